@@ -101,7 +101,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [`keys --start` missed an acknowledged write](new-keys-from-a-start-misses-a-write.md)
 - [A deploy, a rollback or an id window that was delivered late undid a newer one](new-late-deploy-undoes-a-newer-one.md)
 - [A caller who had not said who it was could make a node keep a frame of any legal length](new-long-greeting-fills-memory.md)
-- [While one record group has no majority, every topic and timer waits](new-lost-group-stalls-queues.md). **Open.**
+- [While one record group had no majority, every topic and timer waited](new-lost-group-stalls-queues.md)
 - [A node with an old disk and a marker just as old voted at once, and acknowledged writes were lost](new-marker-as-old-as-its-disk.md). **Open in part.**
 - [Two `stores` commands with opposed aims undid each other's work, and both succeeded](new-opposed-stores-commands-fight.md)
 - [A paused store node was ended by a SIGHUP](new-paused-node-gets-a-sighup.md)

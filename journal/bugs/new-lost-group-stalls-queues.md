@@ -1,40 +1,52 @@
-# While one record group has no majority, every topic and timer waits
-
-Still open. It delays, and loses nothing: all comes once the group is back.
+# While one record group had no majority, every topic and timer waited
 
 ## How it showed
 
-With [38](38-one-record-group-stops-every-key.md) fixed, keys of sound groups went on, but events and timers stopped across the cluster. The runbook says that only requests that need the group wait.
+With [38](38-one-record-group-stops-every-key.md) fixed, keys of sound groups went on, but events and timers stopped across the cluster until the group was back.
+The runbook says that only requests that need the group wait.
 
 ## Cause
 
-A queue is made of ordinary keys, and each hashes to a group of its own, so every queue needs every group.
+A queue is made of ordinary keys, and each hashes to a shard of its own, so every queue needed every shard.
 
-- Each chunk is a new key. A worker sorts its outboxes in one transaction, which waits for the first chunk whose name falls in the lost group. It then tries the same again, with all
-  that has been posted since, of any topic. With three groups, that takes about three chunks.
-- That transaction also needs the worker's list of links and 16 or more of its 64 outboxes, which a new worker cannot claim.
-- A consumer opens up to 64 chunks in one transaction, and so waits if any is in that group. Likewise for a page of the index, and for the ids of timers that are removed together.
+- Each chunk is a new key. A worker sorts its outboxes in one transaction, which waited for the first chunk whose name fell in the lost shard, and then tried the same again.
+- That transaction also needs the worker's list of links and 16 of its outboxes, and a first event needs the registry. A new worker could claim none that were there.
+- A consumer opens up to 64 chunks in one transaction, and so waited if any was there. Likewise for a page of the index.
+- Links to an index that was there would have filled the list, which stops the sorting for all queues.
 
-A workflow that emits or schedules still commits while its worker has an outbox at hand with room.
+## Fix
 
-## What was tried
+A worker [takes a shard for lost](../../crates/engine/src/coordinator/outages.rs) when it has answered no claim, or taken no write-back, for two seconds. The second matters: on real
+processes a leader with no majority went on granting keys to the workers that it knew, and they went on making chunks that no new worker could reach. Then:
 
-Sorting each outbox by itself, and leaving one that fails. Still only 2 of 20 events came, since later commits append to the outbox that is stuck. Passing over that would only
-use up the 64 outboxes, one for each chunk that falls in the lost group.
+- A new chunk keeps its name, and so its events their ids, but goes under [a spare key](../../crates/engine/src/queues/sites.rs) in a shard that answers. Its pointer says which. An
+  acknowledgement looks at its own key and then at the spares, and succeeds only if it finds the chunk or has seen them all. A restore puts it under its own key.
+- The registry, the directory and [a tenure's list](../../crates/engine/src/queues/lists.rs) have spares too. New pages and made-up timer ids get names in other shards.
+- Steps pass over the outboxes, chunks and pages that are there, and never take them for empty. One that was already waiting is run again without them.
+- Links to a lost index are tried for 100 ms, and parked in keys of their own once there are many.
 
-So chunks must avoid the group, and we found no small way to do that:
+| Other ways | Why not |
+|---|---|
+| Sort each outbox by itself, and leave one that fails | Tried: 2 of 20 events came, since later commits append to the outbox that is stuck. |
+| Name the chunk again | That changes its events' ids, and a backup that holds the outbox would give them the first ones. |
+| Choose the name when the first event is posted | Nobody knows then that the shard is lost, so the first events would still be stuck, with all in their outboxes. |
+| Keep a queue's keys in its index's slot | One topic, and all timers, could never outgrow one group. |
 
-- **Naming a chunk again** changes its events' ids. A backup that holds the outbox gives them the first ids, so after a restore a consumer could not tell what it had seen.
-- **The same name under another key** leaves an acknowledgement, which has only the id, to look in the lost group first.
-- **Keeping a queue's keys in its index's slot** would work, with outboxes and sorting for each group apart. But one topic, and all timers, could then never outgrow one group.
+## What still needs the group
 
-The likeliest design chooses each chunk's name when its first event is posted, from groups that answer, and opens chunks group by group. That changes the outbox's format, and every step.
+- A topic whose index is there, unless the worker that is asked has that already or knows who does. All timers share one index.
+- Messages in chunks or pages that are there, which includes some from the first two seconds. A timer whose id or keys are there.
+- An acknowledgement of an event that is gone already, if one of its keys is there. It is `unknown`, since the event might be under that key.
+- Whatever a worker held or had yet to link when it died, since its recovery needs every shard.
+- A shard is avoided whole, even if it has been split and only one of its groups is out. So all queues wait in a store that was founded with one record group, or if the first four are all out.
 
 ## Test
 
-`a_topic_goes_on_while_a_shard_that_does_not_have_its_index_is_lost` in [`scripts/lost_shard.rs`](../../crates/engine/src/scripts/lost_shard.rs) is expected to fail: 2 of 20 events
-come during the outage. It also checks that the rest come afterwards.
+[`scripts/lost_queues.rs`](../../crates/engine/src/scripts/lost_queues.rs). Before, 2 of 20 events came during the outage. The simulator now often loses a shard for seconds
+while events are posted and other faults strike, and must reach spare chunks, spare lists and parked links. Three bugs are planted in the new code.
 
 ## Cost
 
-None, as nothing was changed.
+With every shard up, acknowledging a chunk that is gone takes up to four more claims, and the oldest worker reads up to four more records each second, and at each retirement.
+A shard that is half a second late with a claim is also read, at most five times a second by each worker. In an outage, events are about two seconds late at first, and a `receive` or two may
+be `unknown`. While some index is lost, the others' events are up to 100 ms later. The queues' keys and steps have changed, within store format 17, schema 11 and peer protocol 11. Outboxes have not.

@@ -52,4 +52,6 @@ pub(crate) enum OwnPurpose {
     WriteBack(CallId),
     /// For that other worker, which cannot reach the shard.
     Probe(Tenure, Shard),
+    /// To see whether a shard that is late with a claim answers.
+    Recheck(Shard),
 }

@@ -13,6 +13,7 @@ use crate::calls::Pace;
 use crate::commit::Commit;
 use crate::config::Config;
 use crate::message::Message;
+use crate::outage::Outage;
 use crate::peers::Peers;
 use crate::placement::Placement;
 use crate::snapshots::Snapshots;
@@ -24,6 +25,7 @@ pub(crate) struct Context {
     pub tenure: Tenure,
     pub config: Config,
     pub layout: Layout,
+    pub outage: Arc<Outage>,
     pub view: Arc<View>,
     /// `None` while the shell's list of them is out of date.
     pub access_tokens: Option<Arc<GoodTokens>>,

@@ -21,6 +21,7 @@ use crate::execute::Executed;
 use crate::ids::Ticket;
 use crate::membership::{Membership, Renewing};
 use crate::message::Envelope;
+use crate::outage::Outage;
 use crate::recovery::{Forgetting, Recoveries};
 use crate::stats::{Counter, Gauges, Stats};
 use crate::submission::Submission;
@@ -333,6 +334,10 @@ impl Engine {
     /// A bit for each of this tenure's outboxes that has been written since the last call.
     pub(crate) fn take_written_outboxes(&mut self) -> u64 {
         self.current.as_mut().map_or(0, Coordinator::take_written_outboxes)
+    }
+
+    pub(crate) fn outage(&self) -> Option<&Arc<Outage>> {
+        self.current.as_ref().map(Coordinator::outage)
     }
 
     /// The hottest of the users' keys whose home is here, hottest first.

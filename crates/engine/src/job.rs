@@ -38,6 +38,8 @@ pub(crate) struct Job {
     pub crossed_workers: bool,
     /// It was routed again after a forward, and that copy may have run, or may yet.
     pub has_copies: bool,
+    /// How often it has stopped waiting for a lost shard, to look for other keys.
+    pub diversions: u8,
 }
 
 #[derive(Debug)]

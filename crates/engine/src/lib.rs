@@ -44,6 +44,7 @@ mod job;
 mod leases;
 mod membership;
 mod message;
+mod outage;
 mod peers;
 mod placement;
 mod queues;

@@ -63,6 +63,7 @@ counters! {
     AppendBytes "append_bytes" "Bytes sent to the journal",
     AppendsRewound "appends_rewound" "Times that appends were sent again",
     RecordsCarried "records_carried" "After-images journaled again, as their shard was out of reach",
+    Diversions "diversions" "Runs that stopped waiting for a lost shard, and looked for other keys for their events and timers",
     RecordsWrittenBack "records_written_back" "After-images copied from the journal to records",
     StoreCalls "store_calls" "Calls to the store",
     PeerMessages "peer_messages" "Messages to other workers",

@@ -272,7 +272,7 @@ impl World {
     }
 
     /// Cuts one way, the other, or both.
-    fn cut(&mut self, near: Vec<Node>, far: Vec<Node>, until_us: u64) {
+    pub(crate) fn cut(&mut self, near: Vec<Node>, far: Vec<Node>, until_us: u64) {
         let holds = self.dice.chance(0.4);
         let (outward, inward) = self.dice.pick(&[(true, true), (true, false), (false, true)]);
         debug!("cut {near:?} from {far:?}: outward {outward}, inward {inward}, holds {holds}");

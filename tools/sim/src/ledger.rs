@@ -174,9 +174,14 @@ impl Ledger {
         ids.filter(|key| date_ms(key).is_some_and(is_pinned)).min()
     }
 
-    /// How many of the queues' keys that start with `prefix` have ever had a value.
-    pub(crate) fn queue_keys_ever(&self, prefix: &str) -> u64 {
-        let is_wanted = |key: &&Key| key.space() == Space::Queue && key.name().starts_with(prefix);
+    /// How many of the queues' keys that start with `prefix`, and have so many parts, have ever had
+    /// a value.
+    pub(crate) fn queue_keys_ever(&self, prefix: &str, parts: usize) -> u64 {
+        let is_wanted = |key: &&Key| {
+            key.space() == Space::Queue
+                && key.name().starts_with(prefix)
+                && key.name().split('/').count() == parts
+        };
         self.states.keys().filter(is_wanted).filter(|key| self.has_had_a_value(key)).count() as u64
     }
 

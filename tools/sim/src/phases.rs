@@ -75,7 +75,7 @@ impl World {
 
     /// One seed in ten has no faults, and so no excuse for a slow answer.
     pub(crate) fn suffer(&mut self) -> Checked {
-        let is_calm = self.dice.chance(0.1);
+        let is_calm = self.dice.chance(0.1) && self.faults.over_us <= self.now_us();
         let duration_us = self.dice.within(500 * MS..=6000 * MS);
         let fault_chance = if is_calm { 0.0 } else { self.dice.pick(&[0.1, 0.3, 0.8]) };
         self.clients.expect_service = is_calm;

@@ -17,7 +17,7 @@ const SEEDS: u64 = 400;
 const THREADS: u64 = 4;
 
 /// What the simulator counts for itself, besides faults and answers.
-const RARE_EVENTS: [&str; 25] = [
+const RARE_EVENTS: [&str; 28] = [
     "ambushes",
     "appends_after_seal",
     "claims_after_removal",
@@ -36,10 +36,13 @@ const RARE_EVENTS: [&str; 25] = [
     "grants_void",
     "hints",
     "ids_expired",
+    "links_parked",
     "overtaken_grants_stranded",
     "pasts_read",
     "queue_pages",
     "replies_of_earlier_epochs",
+    "spare_chunks",
+    "spare_lists",
     "splits_read",
     "tombstones_dropped",
     "transfers_with_no_grace",

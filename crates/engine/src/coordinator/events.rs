@@ -113,6 +113,7 @@ impl Coordinator {
             OwnPurpose::Trial => self.handle_trial(reply),
             OwnPurpose::Claim(call) => self.leases.handle_claimed(cx, call, reply),
             OwnPurpose::Probe(asker, shard) => self.handle_probed(asker, shard, reply.is_ok()),
+            OwnPurpose::Recheck(shard) => self.handle_rechecked(shard, reply.is_ok()),
             OwnPurpose::WriteBack(call) => {
                 cx.commit.write_back.handle_reply(call, reply == Ok(Reply::Done), cx.now_ms)
             }
@@ -213,6 +214,7 @@ impl Coordinator {
     fn tick(&mut self) {
         let now_ms = self.cx.now_ms;
         self.leases.tick(&mut self.cx, now_ms - self.ticked_ms);
+        self.review_shards();
         self.review_jobs();
         self.review_admission();
         self.review_placement();

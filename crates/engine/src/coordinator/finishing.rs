@@ -142,7 +142,7 @@ impl Coordinator {
             return;
         }
         for id in self.jobs.keys().collect::<Vec<_>>() {
-            let job = &mut self.jobs[id];
+            let job = &self.jobs[id];
             let stage =
                 matches!(job.phase, Phase::Started).then(|| self.leases.stage(id)).flatten();
             let has_begun =
@@ -166,10 +166,12 @@ impl Coordinator {
                     self.cx.stats.count(Counter::Overloaded);
                     self.give_up(id, Code::Overloaded, TOO_SLOW);
                 }
+                (_, Some(Stage::Gathering { .. })) if self.should_divert(id) => self.divert(id),
                 // Otherwise a slow shard or a lost worker would leave the executors idle behind it.
                 (_, Some(Stage::Gathering { .. }))
                     if self.admission.window.is_straggler(self.leases.round(id).0, now_ms) =>
                 {
+                    let job = &mut self.jobs[id];
                     // One that has missed before may be taking turns with others, which is a queue.
                     if job.task.discovered.is_empty() {
                         self.admission.excuse(&mut job.place);

@@ -14,6 +14,7 @@
 mod deploying;
 mod events;
 mod finishing;
+mod outages;
 mod probing;
 mod routing;
 mod state;

@@ -4,9 +4,9 @@
 
 use std::sync::Arc;
 
-use leaseflow_protocol::Tenure;
 use leaseflow_protocol::advice::ArgumentHash;
 use leaseflow_protocol::request::{Answer, Code, Operation};
+use leaseflow_protocol::{Key, Space, Tenure};
 
 use super::state::Coordinator;
 use crate::admission::{Arrival, Place};
@@ -84,6 +84,7 @@ impl Coordinator {
             has_turn: false,
             reserves: false,
             has_copies: false,
+            diversions: 0,
         });
         if let Origin::Client(ticket) = origin {
             self.by_ticket.insert(ticket, id);
@@ -161,7 +162,12 @@ impl Coordinator {
             (Operation::Get { .. } | Operation::Outcome { .. }, _) => Weight::NONE,
             (_, hottest) => hottest.as_ref().map_or(Weight::COLD, |hottest| hottest.weight),
         };
-        let is_stuck = |(key, _)| cx.commit.write_back.is_stuck(cx.layout.shard_of(key));
+        // Queues make no new keys in a shard that they avoid. The few that they have there are
+        // written again and again, which adds nothing to what waits.
+        let is_stuck = |(key, _): (&Key, _)| {
+            cx.commit.write_back.is_stuck(cx.layout.shard_of(key))
+                && !(key.space() == Space::Queue && cx.outage.covers(key))
+        };
         if cx.commit.is_full_for_stuck_shards(cx.view.members.len())
             && task.wants(&cx.placement).any(is_stuck)
         {

@@ -1,5 +1,6 @@
 //! A tenure's parts, and what can be asked of them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use leaseflow_protocol::admin::HotKey;
@@ -7,6 +8,7 @@ use leaseflow_protocol::membership::{DeploymentId, Stall};
 use leaseflow_protocol::store::{Layout, Shard};
 use leaseflow_protocol::{Key, Record, SnapshotEpoch, Tenure};
 
+use super::outages::Suspect;
 use super::trial::Trial;
 use crate::action::Action;
 use crate::admission::{Admission, Quotas};
@@ -19,6 +21,7 @@ use crate::ids::{JobId, Map, Set, Ticket};
 use crate::job::Jobs;
 use crate::leases::Leases;
 use crate::membership::Renewing;
+use crate::outage::Outage;
 use crate::peers::Peers;
 use crate::placement::Placement;
 use crate::scheduler::Scheduler;
@@ -37,6 +40,8 @@ pub(crate) struct Coordinator {
     pub(super) forwards_open: Set<(Tenure, JobId)>,
     /// The shards that are being read for another worker.
     pub(super) probing: Set<Shard>,
+    /// Those that are late with a claim of our own.
+    pub(super) suspects: BTreeMap<Shard, Suspect>,
     /// What goes out last at the next poll.
     pub(super) answers: Vec<Action>,
     pub(super) ticked_ms: u64,
@@ -76,6 +81,7 @@ impl Coordinator {
                 snapshots: Snapshots::default(),
                 deployments: Barrier::at(loaded),
                 peers: Peers::new(tenure, is_rejoining),
+                outage: Outage::of(&layout, Vec::new()),
                 placement,
                 config,
                 layout,
@@ -84,6 +90,7 @@ impl Coordinator {
             by_ticket: Map::default(),
             forwards_open: Set::default(),
             probing: Set::default(),
+            suspects: BTreeMap::new(),
             answers: Vec::new(),
             ticked_ms: now_ms,
             failed_ms: 0,
@@ -137,6 +144,10 @@ impl Coordinator {
 
     pub(crate) fn take_written_outboxes(&mut self) -> u64 {
         self.leases.take_written_outboxes()
+    }
+
+    pub(crate) fn outage(&self) -> &Arc<Outage> {
+        &self.cx.outage
     }
 
     pub(crate) fn read_lease_of(&self, key: &Key) -> Option<&Record> {

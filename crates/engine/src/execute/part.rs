@@ -22,6 +22,7 @@ use super::neighbours::Neighbours;
 use super::perform::{passed_a_limit, perform};
 use super::reconnaissance::{Chain, reconnoitre, sequence_among};
 use super::transaction::Transaction;
+use crate::outage::Outage;
 use crate::submission::Submission;
 
 /// An import has many more keys than a workflow, and may make no larger an entry with their
@@ -50,6 +51,7 @@ pub struct Part {
     /// Its workflows run this code, or newer.
     pub(crate) deployment: DeploymentId,
     pub(crate) view: Arc<View>,
+    pub(crate) outage: Arc<Outage>,
     pub(crate) runs: Vec<Run>,
     pub(crate) cells: Vec<Cell>,
     /// Indexes into `cells`. Each run owns a range of them.
@@ -164,7 +166,8 @@ impl Part {
             run.end = loop {
                 let mut transaction = Transaction::new(&mut self.cells, &indexes, run.escrow_owner)
                     .speculating(run.speculates, None)
-                    .among(&self.view);
+                    .among(&self.view)
+                    .during(&self.outage);
                 let answer = perform(&run.submission, setting, &mut transaction, runner);
                 run.has_passed_a_limit |= answer.as_ref().is_ok_and(passed_a_limit);
                 match answer {
@@ -202,7 +205,7 @@ impl Part {
             }
         }
         if !chain.is_empty() {
-            reconnoitre(chain, &self.cells, setting, runner, goes_on);
+            reconnoitre(chain, &self.cells, setting, &self.outage, runner, goes_on);
         }
         carry.take_from(self.number, &self.cells);
         drop(carry);

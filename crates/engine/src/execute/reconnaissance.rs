@@ -15,6 +15,7 @@ use leaseflow_protocol::workflow::Runner;
 use super::cell::{Cell, Run, RunEnd, SequenceHint};
 use super::perform::{passed_a_limit, perform};
 use super::transaction::Transaction;
+use crate::outage::Outage;
 
 pub(super) fn sequence_among<'a>(cells: &'a [Cell], indexes: &[usize]) -> Option<&'a SequenceHint> {
     indexes.iter().find_map(|index| cells[*index].sequence_hint.as_deref())
@@ -28,6 +29,7 @@ pub(super) fn reconnoitre(
     chain: Chain<'_>,
     cells: &[Cell],
     setting: (Tenure, &View),
+    outage: &Outage,
     runner: &mut dyn Runner,
     mut goes_on: impl FnMut() -> bool,
 ) {
@@ -38,7 +40,8 @@ pub(super) fn reconnoitre(
         }
         let sequence_hint = sequence_among(cells, &indexes);
         let mut transaction = Transaction::new(&mut copies, &indexes, run.escrow_owner)
-            .speculating(true, sequence_hint);
+            .speculating(true, sequence_hint)
+            .during(outage);
         let answer = perform(&run.submission, setting, &mut transaction, runner);
         if answer.as_ref().is_ok_and(passed_a_limit) {
             // A wrong guess may be what made it endless.

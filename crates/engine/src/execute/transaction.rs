@@ -17,6 +17,7 @@ use smallvec::{SmallVec, smallvec};
 use super::cell::{Cell, IMAGE_OVERHEAD_BYTES, SequenceHint, Want};
 use super::split::Owner;
 use crate::ids::{Map, Set};
+use crate::outage::Outage;
 
 /// A run with no more keys than this allocates nothing here.
 const USUAL_KEYS: usize = 10;
@@ -52,6 +53,7 @@ pub(crate) struct Transaction<'a> {
     view: Option<&'a View>,
     /// The same as owners, once that has been needed.
     members: OnceCell<Set<Owner>>,
+    outage: Option<&'a Outage>,
     /// See [`workflow::Transaction::chores`].
     pub(super) chores: usize,
     /// The keys that the workflow has named, which is what its limit counts.
@@ -85,6 +87,7 @@ impl<'a> Transaction<'a> {
             escrow_owner,
             view: None,
             members: OnceCell::new(),
+            outage: None,
             chores: 0,
             named: SmallVec::new(),
             cursor: 0,
@@ -111,6 +114,19 @@ impl<'a> Transaction<'a> {
 
     pub(super) fn among(self, view: &'a View) -> Self {
         Self { view: Some(view), ..self }
+    }
+
+    pub(super) fn during(self, outage: &'a Outage) -> Self {
+        Self { outage: Some(outage), ..self }
+    }
+
+    pub(crate) fn outage(&self) -> &'a Outage {
+        self.outage.expect("a run that uses queues is part of a tenure")
+    }
+
+    /// Whether the key is at hand, or could be gathered without waiting for a lost shard.
+    pub(crate) fn can_reach(&self, key: &Key) -> bool {
+        !self.outage().covers(key) || self.gathered_keys().any(|gathered| gathered == key)
     }
 
     pub(super) fn has_departed(&self, owner: Owner) -> bool {

@@ -39,6 +39,10 @@ impl Leases {
         self.claims.push(cx.layout.shard_of(&self.cache[slot].key), (slot, Some(attempt)));
     }
 
+    pub(crate) fn oldest_claim_ms(&self, shard: Shard) -> Option<u64> {
+        self.claims.oldest_ms(shard)
+    }
+
     /// A call's worth of the keys that `shard` has yet to answer for.
     pub(crate) fn unanswered_keys(&self, shard: Shard) -> Vec<Key> {
         let entries = self.claims.unanswered(shard).filter_map(|slot| self.cache.get(slot));

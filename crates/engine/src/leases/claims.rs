@@ -27,10 +27,19 @@ pub(crate) struct ClaimCall {
     number: u64,
 }
 
+struct OpenCall {
+    number: u64,
+    batch: Vec<Wanted>,
+    /// When it was made, or the first of the failed calls that it repeats.
+    since_ms: u64,
+}
+
 #[derive(Default)]
 struct Queue {
     unsent: VecDeque<Wanted>,
-    calls: VecDeque<(u64, Vec<Wanted>)>,
+    calls: VecDeque<OpenCall>,
+    /// When those of `unsent` that have been in a failed call were first sent.
+    failed_since_ms: Option<u64>,
     keys_in_flight: usize,
     backoff: Backoff,
     /// When the shard last answered, or owed us nothing.
@@ -70,16 +79,23 @@ impl Claims {
             .collect()
     }
 
+    /// When the oldest claim that is unanswered was first sent. Later ones may have been answered.
+    pub(super) fn oldest_ms(&self, shard: Shard) -> Option<u64> {
+        let Queue { calls, failed_since_ms, .. } = &self.queues[usize::from(shard.0)];
+        calls.iter().map(|call| call.since_ms).chain(*failed_since_ms).min()
+    }
+
     /// Those in flight come first.
     pub(super) fn unanswered(&self, shard: Shard) -> impl Iterator<Item = Slot> {
         let Queue { calls, unsent, .. } = &self.queues[usize::from(shard.0)];
-        calls.iter().flat_map(|(_, batch)| batch).chain(unsent).map(|(slot, _)| *slot)
+        calls.iter().flat_map(|call| &call.batch).chain(unsent).map(|(slot, _)| *slot)
     }
 
     pub(super) fn tick(&mut self, now_ms: u64) {
         self.stalled_keys = 0;
         for queue in &mut self.queues {
             let keys = queue.unsent.len() + queue.keys_in_flight;
+            queue.failed_since_ms.take_if(|_| queue.unsent.is_empty());
             if keys == 0 {
                 queue.heard_ms = now_ms;
             } else if now_ms >= queue.heard_ms + STALL_MS {
@@ -117,7 +133,8 @@ impl Claims {
         let queue = self.queue(shard);
         queue.backoff.take_turn(now_ms);
         queue.keys_in_flight += batch.len();
-        queue.calls.push_back((number, batch));
+        let since_ms = queue.failed_since_ms.take().unwrap_or(now_ms);
+        queue.calls.push_back(OpenCall { number, batch, since_ms });
         ClaimCall { shard, number }
     }
 
@@ -129,14 +146,17 @@ impl Claims {
         now_ms: u64,
     ) -> Vec<Wanted> {
         let queue = self.queue(call.shard);
-        let place = queue.calls.iter().position(|(number, _)| *number == call.number);
-        let Some((_, batch)) = place.and_then(|place| queue.calls.remove(place)) else {
+        let place = queue.calls.iter().position(|open| open.number == call.number);
+        let Some(OpenCall { batch, since_ms, .. }) =
+            place.and_then(|place| queue.calls.remove(place))
+        else {
             return Vec::new();
         };
         queue.keys_in_flight -= batch.len();
         queue.backoff.record(is_answered, now_ms);
         if !is_answered {
             queue.unsent.extend(batch);
+            queue.failed_since_ms = Some(since_ms.min(queue.failed_since_ms.unwrap_or(since_ms)));
             return Vec::new();
         }
         (queue.heard_ms, queue.cut_off_until_ms) = (now_ms, 0);

@@ -10,7 +10,7 @@
 
 use std::mem;
 
-use leaseflow_protocol::Key;
+use leaseflow_protocol::{Key, Space};
 use smallvec::SmallVec;
 
 use super::entry::{Lease, User};
@@ -41,8 +41,10 @@ impl Leases {
     pub(crate) fn gather(&mut self, cx: &mut Context, job: JobId, wanted: GatherRequest<'_>) {
         let GatherRequest { task, only, hottest, patience_ms } = wanted;
         let has_asked = self.let_go(job);
-        let wants =
-            task.wants(&cx.placement).filter(|(key, _)| only.is_none_or(|only| only == *key));
+        let passed_over = self.passed_over(cx, task);
+        let wants = task.wants(&cx.placement).enumerate();
+        let wants = wants.filter(|(place, _)| !passed_over.contains(place)).map(|(_, want)| want);
+        let wants = wants.filter(|(key, _)| only.is_none_or(|only| only == *key));
         let needs = self.enlist(job, wants, cx.now_ms);
         let (priority, round_began_ms) = (task.submission.priority, cx.now_ms);
         self.youngest = self.youngest.max(priority);
@@ -77,6 +79,24 @@ impl Leases {
         if awaited == 0 {
             self.make_ready(cx, job);
         }
+    }
+
+    /// The places of the declared keys that are not waited for. A queue's step does what it can
+    /// without those of a lost shard.
+    fn passed_over(&self, cx: &Context, task: &Task) -> Vec<usize> {
+        if cx.outage.lost().is_empty() {
+            return Vec::new();
+        }
+        let is_lost =
+            |key: &Key| key.space() == Space::Queue && cx.outage.covers(key) && !self.can_read(key);
+        let keys = &task.submission.keys;
+        (0..keys.len()).filter(|place| is_lost(&keys[*place])).collect()
+    }
+
+    /// Those of a gathering job's keys that are not here.
+    pub(crate) fn missing_keys(&self, job: JobId) -> impl Iterator<Item = &Key> {
+        let entries = self.jobs[job].needs.iter().map(|need| &self.cache[need.slot]);
+        entries.filter(|entry| entry.lease == Lease::None).map(|entry| &entry.key)
     }
 
     /// Lists the job as a user of each of its keys, once.

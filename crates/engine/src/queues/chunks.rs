@@ -12,8 +12,9 @@ use leaseflow_protocol::id::{encode_date, is_pinned, split_date, unpinned};
 use leaseflow_protocol::workflow::Stop;
 
 use super::format::{Message, TIMERS, Timer, chunk_key, decode, pointer_to};
-use super::index::Name;
-use super::steps::{Opened, Places, Removed, read, write};
+use super::index::Pointer;
+use super::sites::{Found, find_chunks};
+use super::steps::{Opened, Places, Removed, hidden, read, write};
 use crate::execute::Transaction;
 use crate::ids::Set;
 
@@ -46,18 +47,25 @@ pub(super) fn is_tried_alone(message: &Message) -> bool {
     Company::after(message.deliveries.saturating_sub(1)) == Company::Alone
 }
 
-/// Each chunk gives those that have been due for longest. The first decides who may join it.
+/// Each chunk gives those that have been due for longest. The first decides who may join it. One
+/// that is out of reach gives none, and its pointer is put off.
 pub(super) fn open(
     keys: &mut Transaction<'_>,
     queue: &str,
-    names: &[Name],
+    taken: &[Pointer],
     max: usize,
     (now_ms, until_ms): (u64, u64),
 ) -> Result<Opened, Stop> {
     let (mut chunks, mut chosen, mut bytes) = (Vec::new(), Vec::new(), 0);
     let mut first = None;
-    for name in names {
-        let chunk: Vec<Message> = read(keys, &chunk_key(queue, *name))?.unwrap_or_default();
+    let key_of = |it: &Pointer| it.site.key(&chunk_key(queue, it.name), &keys.outage().layout);
+    let near: Vec<_> =
+        taken.iter().map(|it| Some(key_of(it)).filter(|key| keys.can_reach(key))).collect();
+    // All are touched before any stops the run, so that one miss finds them all.
+    let stored: Vec<_> =
+        near.iter().map(|key| key.as_ref().map_or(Ok(None), |key| read(keys, key))).collect();
+    for chunk in stored {
+        let chunk: Vec<Message> = chunk?.unwrap_or_default();
         let mut due: Vec<_> = (0..chunk.len()).filter(|at| chunk[*at].due_ms <= now_ms).collect();
         due.sort_by_key(|at| chunk[*at].due_ms);
         for at in due {
@@ -77,14 +85,19 @@ pub(super) fn open(
     let mut messages = Vec::new();
     for &(chunk, at) in &chosen {
         chunks[chunk][at].due_ms = until_ms;
-        messages.push((names[chunk], chunks[chunk][at].clone()));
+        messages.push((taken[chunk].name, chunks[chunk][at].clone()));
     }
-    for (place, (name, chunk)) in names.iter().zip(&chunks).enumerate() {
+    let mut pointers = Vec::new();
+    for (place, (pointer, chunk)) in taken.iter().zip(&chunks).enumerate() {
+        let Some(key) = &near[place] else {
+            pointers.push(Some(hidden(pointer, now_ms)));
+            continue;
+        };
         if chosen.iter().any(|(chunk, _)| *chunk == place) {
-            write(keys, &chunk_key(queue, *name), Some(chunk));
+            write(keys, key, Some(chunk));
         }
+        pointers.push(pointer_to(pointer.name, pointer.site, chunk));
     }
-    let pointers = names.iter().zip(&chunks).map(|(name, it)| pointer_to(*name, it)).collect();
     Ok(Opened { messages, pointers })
 }
 
@@ -111,9 +124,12 @@ pub(super) fn renew(
     (from_ms, until_ms): (u64, u64),
 ) -> Result<Opened, Stop> {
     let (mut messages, mut pointers) = (Vec::new(), Vec::new());
-    for (name, numbers) in places {
-        let key = chunk_key(queue, *name);
-        let mut chunk: Vec<Message> = read(keys, &key)?.unwrap_or_default();
+    let chunks = find_chunks(keys, queue, places.iter().map(|(name, _)| *name))?;
+    for ((name, numbers), found) in places.iter().zip(chunks) {
+        let Found::At(site, key, mut chunk) = found else {
+            pointers.push(None);
+            continue;
+        };
         let count_before = messages.len();
         for message in &mut chunk {
             if message.due_ms == from_ms && numbers.binary_search(&message.number).is_ok() {
@@ -125,7 +141,7 @@ pub(super) fn renew(
         if messages.len() > count_before {
             write(keys, &key, Some(&chunk));
         }
-        pointers.push(pointer_to(*name, &chunk));
+        pointers.push(pointer_to(*name, site, &chunk));
     }
     Ok(Opened { messages, pointers })
 }
@@ -136,10 +152,11 @@ pub(super) fn remove(
     places: &Places,
     store_ms: u64,
 ) -> Result<Removed, Stop> {
-    let mut removed = Removed { count: 0, emptied: Vec::new() };
-    for (name, numbers) in places {
-        let key = chunk_key(queue, *name);
-        let mut chunk: Vec<Message> = read(keys, &key)?.unwrap_or_default();
+    let mut removed = Removed { count: 0, emptied: Vec::new(), is_partial: false };
+    let chunks = find_chunks(keys, queue, places.iter().map(|(name, _)| *name))?;
+    for ((name, numbers), found) in places.iter().zip(chunks) {
+        removed.is_partial |= matches!(found, Found::OutOfReach);
+        let Found::At(_, key, mut chunk) = found else { continue };
         let count_before = removed.count;
         for message in chunk.extract_if(.., |it| numbers.binary_search(&it.number).is_ok()) {
             removed.count += 1;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use leaseflow_protocol::request::Problem;
+use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::{Key, Value};
 
 use super::chunks::is_tried_alone;
@@ -88,13 +88,13 @@ impl Queues {
             TIMERS => (now.unix_ms, lease_ms),
             _ => (now.uptime_ms, lease_ms + now.lag_ms),
         };
-        let take = Step::Take { queue: queue.into(), max, now_ms };
+        let take =
+            Step::Take { queue: queue.into(), max, now_ms, lost: self.outage().lost().to_vec() };
         let Taken { pointers: taken, mut next } = step(host, take, now.unix_ms).await?;
         if taken.is_empty() {
             return Ok((Vec::new(), now_ms, next));
         }
-        let chunks = taken.iter().map(|pointer| pointer.name).collect();
-        let open = Step::Open { queue: queue.into(), chunks, max, now_ms, lease_ms };
+        let open = Step::Open { queue: queue.into(), chunks: taken.clone(), max, now_ms, lease_ms };
         let Opened { messages, pointers: left } = step(host, open, now.unix_ms).await?;
         // A chunk keeps its place in line, but not for events that only keep coming back. Those
         // that are tried alone take a call each, which new events must not wait for.
@@ -146,16 +146,22 @@ pub(super) async fn remove(
         timer_keys: std::mem::take(&mut timer_keys),
     };
     let removals = chunks.chunks(STEP_CHUNKS_MAX).map(removal).collect();
-    let (mut count, mut emptied) = (0, Vec::new());
+    let (mut count, mut emptied, mut is_partial) = (0, Vec::new(), false);
     for reply in steps::<Removed>(host, removals, host.unix_ms()).await {
         let removed = reply?;
         count += removed.count;
+        is_partial |= removed.is_partial;
         emptied.extend(removed.emptied);
     }
     if !emptied.is_empty() {
         // If this fails, whoever next takes those pointers finds their chunks gone.
         let unlink = Step::Relink { queue: queue.into(), pointers: Vec::new(), emptied };
         drop(step::<()>(host, unlink, host.unix_ms()).await);
+    }
+    if is_partial {
+        let message = "a group of the store that may have some of these is out of reach; the \
+                       others are acknowledged; try again later";
+        return Err(Problem::new(Code::Unavailable, message));
     }
     Ok(count)
 }

@@ -6,9 +6,12 @@
 //! | `q` | The names of the first queues to have an index, for the metrics |
 //! | `o/TENURE/N` | An outbox: [`Post`]s end to end, of which the first is its [`Names`] |
 //! | `l/TENURE` | [`Links`]: those that may not have reached their indexes |
+//! | `w/TENURE/NAME` | More of them, which wait for a lost index |
 //! | `c/QUEUE/NAME` | A chunk: [`Message`]s |
 //! | `i/QUEUE`, `p/QUEUE/NAME` | A queue's index, and a page that it has spilled |
 //! | `t/ID` | Only in old backups: a marker, which says that a timer with this id is waiting |
+//!
+//! `r`, `q`, a list and a chunk may have `/NUMBER` after that, at another [site](super::sites).
 
 use leaseflow_protocol::{Key, Space, Tenure, Value};
 use serde::de::DeserializeOwned;
@@ -16,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::index::{Due, Name, Pointer};
+use super::sites::Site;
 use crate::ids::Priority;
 
 /// Each tenure has this many, so that parts run in parallel, and go on while some are sorted.
@@ -73,6 +77,8 @@ pub(super) struct Links {
     /// Each with the number of the sort that made it, by which an index knows a repeat.
     pub pending: Vec<(u64, Link)>,
     pub sorts: u64,
+    /// The names of keys that have more.
+    pub parked: Vec<Name>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -124,9 +130,9 @@ pub(super) enum Guard {
 }
 
 /// What an index should know of a chunk, unless that is empty.
-pub(super) fn pointer_to(name: Name, messages: &[Message]) -> Option<Pointer> {
+pub(super) fn pointer_to(name: Name, site: Site, messages: &[Message]) -> Option<Pointer> {
     let due_ms = messages.iter().map(|message| message.due_ms).min()?;
-    Some(Pointer { due: Due::At(due_ms), name, height: 0, count: messages.len() as u64 })
+    Some(Pointer { due: Due::At(due_ms), name, height: 0, count: messages.len() as u64, site })
 }
 
 pub(super) fn event_id(chunk: Name, number: u16) -> String {
@@ -181,6 +187,10 @@ pub(super) fn links_key(tenure: Tenure) -> Key {
     key(&format!("l/{}", tenure.0))
 }
 
+pub(super) fn parked_key(tenure: Tenure, name: Name) -> Key {
+    key(&format!("w/{}/{name:x}", tenure.0))
+}
+
 pub(super) fn chunk_key(queue: &str, name: Name) -> Key {
     key(&format!("c/{queue}/{name:x}"))
 }
@@ -207,9 +217,10 @@ pub(crate) fn is_index(key: &Key) -> bool {
     name_after(key, "i/").is_some()
 }
 
-/// The queue and the name in a chunk's key.
+/// The queue and the name in a chunk's key, at any site.
 pub(super) fn parse_chunk(name: &str) -> Option<(&str, Name)> {
     let (queue, name) = name.strip_prefix("c/")?.split_once('/')?;
+    let name = name.split_once('/').map_or(name, |(name, _)| name);
     Some((queue, Name::from_str_radix(name, 16).ok()?))
 }
 

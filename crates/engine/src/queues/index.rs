@@ -11,6 +11,7 @@ use leaseflow_protocol::Tenure;
 use leaseflow_protocol::membership::View;
 use serde::{Deserialize, Serialize};
 
+use super::sites::Site;
 use crate::ids::Map;
 
 /// Names a chunk or a page. None is ever used twice.
@@ -46,6 +47,7 @@ impl Due {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredPointer", into = "StoredPointer")]
 pub(crate) struct Pointer {
     pub(super) due: Due,
     pub(super) name: Name,
@@ -53,6 +55,23 @@ pub(crate) struct Pointer {
     pub(super) height: u8,
     /// How many messages it led to when it was made, less any that another pointer counts.
     pub(super) count: u64,
+    /// Which key has the chunk.
+    pub(super) site: Site,
+}
+
+/// The site goes above the height in one byte, so that outboxes in backups without it still decode.
+type StoredPointer = (Due, Name, u8, u64);
+
+impl From<StoredPointer> for Pointer {
+    fn from((due, name, packed, count): StoredPointer) -> Self {
+        Self { due, name, height: packed & 0x1f, count, site: Site(packed >> 5) }
+    }
+}
+
+impl From<Pointer> for StoredPointer {
+    fn from(Pointer { due, name, height, count, site }: Pointer) -> Self {
+        (due, name, site.0 << 5 | height, count)
+    }
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -142,7 +161,7 @@ impl Index {
             self.pointers.remove(*place);
         }
         let (height, count) = (page[0].height + 1, page.iter().map(|it| it.count).sum());
-        self.pointers[run[0]] = Pointer { name, height, count, ..page[0] };
+        self.pointers[run[0]] = Pointer { name, height, count, site: Site::HOME, ..page[0] };
         Some(page)
     }
 }
@@ -162,7 +181,13 @@ mod tests {
         let tries = [(1, 20, 20), (1, 20, 20), (2, 20, 40), (1, 30, 50), (1, 20, 50)];
         for (tenure, chunks, total) in tries {
             let name = |sort| Name::from(100 * u64::from(tenure) + sort);
-            let pointer = |sort| Pointer { due: Due::At(0), name: name(sort), height: 0, count: 1 };
+            let pointer = |sort| Pointer {
+                due: Due::At(0),
+                name: name(sort),
+                height: 0,
+                count: 1,
+                site: Site::HOME,
+            };
             let chunks: Vec<_> = (1..=chunks).map(|sort| (sort, pointer(sort))).collect();
             index.add(Tenure(tenure), &chunks);
             while index.spill(pages.next().unwrap()).is_some() {}
@@ -184,7 +209,13 @@ mod tests {
         let mut dues: Vec<_> =
             (0..20_000_u32).map(|it| Due::At(xxh3_64(&it.to_le_bytes()) >> 40)).collect();
         for due in &dues {
-            index.pointers.push(Pointer { due: *due, name: 0, height: 0, count: 1 });
+            index.pointers.push(Pointer {
+                due: *due,
+                name: 0,
+                height: 0,
+                count: 1,
+                site: Site::HOME,
+            });
             spill(&mut index, &mut pages);
         }
         assert_eq!(index.pointers.iter().map(|pointer| pointer.count).sum::<u64>(), 20_000);

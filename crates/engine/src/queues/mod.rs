@@ -14,10 +14,12 @@
 //! These always hold:
 //!
 //! - A message is in exactly one outbox or chunk, from its commit until it is removed.
-//! - A chunk is made once. After that it only loses messages, and their times only rise. So
+//! - A chunk is made once, at one site. After that it only loses messages, and their times only rise. So
 //!   whatever was once seen of it stays a safe thing to tell its index, however late or often.
 //!   Only an event that is given back falls due sooner, and at worst it waits out its lease.
-//! - Every chunk is in its queue's index, or in its maker's list of chunks to link.
+//! - Every chunk is in its queue's index, or its maker's lists of chunks to link lead to it.
+//! - No step waits for a shard that is known to be lost, unless that has its queue's index. What is
+//!   there already is passed over, and is never taken to be gone.
 //! - Only its own tenure appends to an outbox, and only once the *registry* names that tenure.
 //!   So when it is retired, others can find its outboxes and empty them for good.
 //! - A timer runs under an id, so however often it is delivered, it takes effect once.
@@ -34,19 +36,25 @@
 //! | `index` | A priority queue that spills to keys |
 //! | `posting` | What a workflow's commit adds |
 //! | `sorting` | How an outbox becomes chunks, which gives each event its id |
-//! | `steps`, `chunks` | Each transaction after that |
+//! | `steps`, `emptying`, `chunks` | Each transaction after that |
+//! | `lists` | The chunks that a tenure has yet to link, and how the sweeper finds them |
+//! | `sites` | Where a key goes while its own shard is lost |
 //! | `clock` | When a timer is due, and when a lease is over |
-//! | `relay`, `consumer`, `timers` | The loops that ask for those, through any [`Host`] |
+//! | `relay`, `delivery`, `consumer`, `timers` | The loops that ask for those, through any [`Host`] |
 //! | `batch_size` | How many timers a worker takes at once |
 
 mod batch_size;
 mod chunks;
 mod clock;
 mod consumer;
+mod delivery;
+mod emptying;
 mod format;
 mod index;
+mod lists;
 mod posting;
 mod relay;
+mod sites;
 mod sorting;
 mod steps;
 mod timers;

@@ -10,15 +10,18 @@ use leaseflow_protocol::limits::{
 };
 use leaseflow_protocol::request::Mode;
 use leaseflow_protocol::workflow::{self, NotACounter, Schedule, Stop, is_topic};
-use leaseflow_protocol::{Space, Tenure, Value, check_json};
+use leaseflow_protocol::{Key, Space, Tenure, Value, check_json};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::emptying::write_chunks;
 use super::format::{
-    Guard, Links, Message, Names, Post, TIMERS, Timer, chunk_key, decode, encode, is_backed_up,
-    links_key, outbox_key, outbox_of, parse_chunk, pointer_to, push, registry_key, try_decode,
+    Guard, Message, Names, OUTBOXES, Post, TIMERS, Timer, chunk_key, decode, encode, is_backed_up,
+    outbox_key, outbox_of, parse_chunk, pointer_to, push, try_decode,
 };
+use super::lists::{register, site_for_list};
+use super::sites::Site;
 use super::sorting::{Sorting, Waiting, messages_in};
-use super::steps::{read, write, write_chunks};
+use super::steps::write;
 use crate::execute::Transaction;
 use crate::ids::Priority;
 use crate::submission::Submission;
@@ -27,7 +30,7 @@ use crate::submission::Submission;
 const OUTBOX_BYTES_MAX: usize = 256 << 10;
 /// Runs with no outbox ask for one of the first few. If they asked for any, their backlog would
 /// keep every one busy, and so all later runs would miss too.
-const MISSED_OUTBOXES: u32 = 4;
+const MISSED_OUTBOXES: usize = 4;
 
 /// A workflow's transaction, with the events and timers that it has made so far.
 pub(crate) struct Posting<'a, 'b> {
@@ -51,6 +54,16 @@ impl<'a, 'b> Posting<'a, 'b> {
         transaction.check("bytes in an event or a timer", body.len(), VALUE_BYTES_MAX)?;
         transaction.check("events and timers in a workflow", self.count, WORKFLOW_MESSAGES_MAX)?;
         transaction.check("bytes of events and timers", self.bytes, WORKFLOW_MESSAGE_BYTES_MAX)
+    }
+
+    /// For the latest message. Any id will do, so it is one whose shard answers.
+    fn make_up_id(&self) -> String {
+        let Priority { unix_ms, seed } = self.submission.priority;
+        let numbers = (self.count..).step_by(WORKFLOW_MESSAGES_MAX);
+        let mut ids = numbers.map(|it| with_checksum(&format!("timer-{unix_ms}-{seed:016x}-{it}")));
+        let outage = self.transaction.outage();
+        let is_sound = |id: &String| outage.lost().is_empty() || !outage.covers(&Key::id(id));
+        ids.find(is_sound).expect("some shard is not lost")
     }
 
     /// For a run that commits: adds its messages to its writes. Says whether there was room.
@@ -115,9 +128,7 @@ impl workflow::Transaction for Posting<'_, '_> {
         let Schedule { workflow, arguments, at_ms, id } = timer;
         assert!(id.is_none_or(is_id), "the runner checks an id");
         self.admit(&arguments)?;
-        let Priority { unix_ms, seed } = self.submission.priority;
         let workflow = workflow.to_owned();
-        let made_up = || with_checksum(&format!("timer-{unix_ms}-{seed:016x}-{}", self.count));
         if let Some(id) = id.filter(|id| Some(*id) == self.id()) {
             // It may be meant, and so be in every run.
             static WARNING: Once = Once::new();
@@ -130,7 +141,7 @@ impl workflow::Transaction for Posting<'_, '_> {
             // Whoever has such an id was given it by a call that scheduled it.
             return Ok(id.to_owned());
         }
-        let (guard, id) = (Guard::Placeholder, id.map_or_else(made_up, str::to_owned));
+        let (guard, id) = (Guard::Placeholder, id.map_or_else(|| self.make_up_id(), str::to_owned));
         self.timers.push(Timer { id: id.clone(), guard, at_ms, workflow, arguments });
         Ok(id)
     }
@@ -159,13 +170,14 @@ fn append(
     let at_hand = transaction.find_gathered(|key, value| {
         key.space() == Space::Queue && outbox_of(key, tenure).is_some() && has_room(value)
     });
-    let key = at_hand.unwrap_or_else(|| outbox_key(tenure, priority.seed as u32 % MISSED_OUTBOXES));
+    let key = at_hand.unwrap_or_else(|| outbox_to_miss(transaction, tenure, priority));
     let outbox = transaction.read(Space::Queue, key.name())?;
     if !has_room(outbox.as_ref()) {
         return Ok(false);
     }
     if outbox.is_none() {
-        register(transaction, tenure)?;
+        let site = site_for_list(transaction, tenure).unwrap_or(Site::HOME);
+        register(transaction, tenure, site)?;
     }
     let value = match outbox.filter(|outbox| outbox.len() > 1) {
         Some(outbox) => [&outbox[..], posts].concat(),
@@ -175,16 +187,11 @@ fn append(
     Ok(true)
 }
 
-/// A tenure has a list of links for just as long as the registry names it.
-fn register(transaction: &mut Transaction<'_>, tenure: Tenure) -> Result<(), Stop> {
-    let links = links_key(tenure);
-    if transaction.read(Space::Queue, links.name())?.is_none() {
-        let mut tenures: Vec<Tenure> = read(transaction, &registry_key())?.unwrap_or_default();
-        tenures.push(tenure);
-        write(transaction, &registry_key(), Some(&tenures));
-        write(transaction, &links, Some(&Links::default()));
-    }
-    Ok(())
+fn outbox_to_miss(transaction: &Transaction<'_>, tenure: Tenure, priority: Priority) -> Key {
+    let keys = (0..OUTBOXES).map(|number| outbox_key(tenure, number));
+    let near = keys.filter(|key| transaction.can_reach(key));
+    let chosen = near.take(1 + priority.seed as usize % MISSED_OUTBOXES).last();
+    chosen.unwrap_or_else(|| outbox_key(tenure, 0))
 }
 
 /// Whether [`Posting`] made `id` up. No id of a user's own does by chance, however alike it looks.
@@ -223,7 +230,7 @@ pub(crate) fn restore(
             let mut messages: Vec<Message> = decode(value);
             // An event's lease was by the other cluster's clock.
             messages.iter_mut().filter(|_| queue != TIMERS).for_each(|event| event.due_ms = 0);
-            if let Some(pointer) = pointer_to(name, &messages) {
+            if let Some(pointer) = pointer_to(name, Site::HOME, &messages) {
                 write(transaction, &chunk_key(queue, name), Some(&messages));
                 links.push((queue.to_owned(), pointer));
             }
@@ -235,7 +242,7 @@ pub(crate) fn restore(
     }
     // Any links that the outboxes had are to chunks that the backup has too.
     let mut names = Names::of(priority);
-    links.extend(write_chunks(transaction, sorting, &mut names));
+    links.extend(write_chunks(transaction, sorting, &mut names, |_| Site::HOME));
     let mut posts = Vec::new();
     links.into_iter().for_each(|link| push(&mut posts, &Post::Link(link)));
     Ok(posts.is_empty() || append(transaction, tenure, priority, names, &posts)?)

@@ -1,13 +1,12 @@
-//! The loops that take messages from outboxes to their queues.
+//! What the loops that move messages share: a worker's state, and how they ask for steps.
 //!
 //! They are clients of the engine like any other, written as futures that wait only for their
 //! [`Host`]. So a server, the simulator and the testbed all run the same ones. Any may stop at any
 //! point, or run beside a copy of itself. Where no workflow emits or schedules, all that they do
-//! is for one worker to read one record when a tenure is retired.
+//! is for one worker to read a few records when a tenure is retired.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
-use std::mem;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
@@ -20,25 +19,18 @@ use serde::de::DeserializeOwned;
 
 use super::batch_size::BatchSize;
 use super::clock::Reading;
-use super::format::{OUTBOXES, TIMERS, decode, directory_key, encode, index_key, registry_key};
-use super::index::{Index, Name, Pointer};
-use super::steps::{Sorted, Step};
+use super::format::{TIMERS, decode, directory_key, encode, index_key};
+use super::index::Index;
+use super::sites::Site;
+use super::steps::Step;
 use super::timers::Late;
 use crate::engine::Engine;
-use crate::stats::{Counter, Stats};
+use crate::outage::Outage;
+use crate::stats::Stats;
 
-/// The pause between rounds of sorting, which is what makes chunks large under load.
-const SORT_PAUSE_MS: u64 = 5;
-/// No part is given an outbox that is being sorted, so a round takes only so many,
-const SORTED_OUTBOXES_MAX: usize = 16;
-/// and these besides, in turn, which brings all of them into the cache.
-const WARMED_OUTBOXES: u64 = 0xffff;
-/// Older jobs go first, and sorting is dated back by this. When it waits, outboxes grow, and
-/// each is journaled whole whenever it is written.
-const HEAD_START_MS: u64 = 1000;
 pub(super) const RETRY_PAUSE_MS: u64 = 50;
 /// A step on an index is forwarded, and may be lost on the way. Any other only waits for its keys.
-const INDEX_TIMEOUT_MS: u32 = 1000;
+pub(super) const INDEX_TIMEOUT_MS: u32 = 1000;
 
 /// A worker, as its queues see it.
 pub trait Host {
@@ -70,18 +62,23 @@ pub trait Host {
 
 /// One worker's part in events and timers. Nothing here needs to outlast its process.
 pub struct Queues {
-    layout: Layout,
+    pub(super) layout: Layout,
     state: Mutex<State>,
 }
 
 #[derive(Default)]
 pub(super) struct State {
-    tenure: Option<Tenure>,
-    view: Arc<View>,
+    pub tenure: Option<Tenure>,
+    pub view: Arc<View>,
     /// That tenure's outboxes that have been written since they were sorted.
-    written: u64,
+    pub written: u64,
+    /// If anything of that tenure's waits for a lost shard, the outboxes that do.
+    pub postponed: Option<u64>,
+    /// The spare sites where it may have lists with links.
+    pub spares: BTreeSet<Site>,
+    outage: Option<Arc<Outage>>,
     /// The outbox that the next round starts from.
-    turn: u32,
+    pub turn: u32,
     /// When to look for timers that are due. While there are any, some worker has such a time.
     pub timers_due_ms: Option<u64>,
     pub batch_size: BatchSize,
@@ -96,7 +93,7 @@ pub(super) struct State {
 impl State {
     /// How many tenures are retired, if this worker is the *sweeper*: the oldest of those that
     /// serve the newest code. One that cannot load any runs no steps.
-    fn retirements(&self) -> Option<usize> {
+    pub(super) fn retirements(&self) -> Option<usize> {
         let count = self.view.tenures_begun as usize - self.view.members.len();
         let sweeper = self.view.live().min_by_key(|member| Reverse(member.serving))?;
         (Some(sweeper.tenure) == self.tenure).then_some(count)
@@ -113,6 +110,10 @@ impl Queues {
         self.state.lock().expect("a panic stops the process")
     }
 
+    pub(super) fn outage(&self) -> Arc<Outage> {
+        Arc::clone(self.state().outage.get_or_insert_with(|| Outage::of(&self.layout, Vec::new())))
+    }
+
     /// What has happened here. None of it is among the engine's own counts.
     pub fn stats(&self) -> Stats {
         self.state().stats.clone()
@@ -123,84 +124,26 @@ impl Queues {
         let (state, written) = (&mut *self.state(), engine.take_written_outboxes());
         let mut has_news = written != 0 && state.written == 0;
         if state.tenure != engine.tenure() || state.view.revision != engine.view().revision {
-            state.written &= if state.tenure == engine.tenure() { u64::MAX } else { 0 };
+            if state.tenure != engine.tenure() {
+                (state.written, state.postponed, state.spares) = Default::default();
+            }
             (state.tenure, state.view) = (engine.tenure(), Arc::clone(engine.view()));
             has_news = true;
         }
+        if state.outage.as_ref().map(Arc::as_ptr) != engine.outage().map(Arc::as_ptr) {
+            state.outage = engine.outage().cloned();
+        }
         state.written |= written;
         has_news
-    }
-
-    /// Empties this worker's outboxes, for ever.
-    pub async fn deliver(&self, host: &impl Host) {
-        loop {
-            host.wait(None, || self.state().written != 0).await;
-            self.flush(host).await;
-        }
-    }
-
-    /// Empties them until they stay empty. What an ended tenure leaves is for the sweeper.
-    pub async fn flush(&self, host: &impl Host) {
-        let Some(tenure) = self.state().tenure else { return };
-        let mut round = Round { tenure, outboxes: 0, linked: Vec::new(), is_retired: false };
-        let mut written = 0;
-        while self.state().tenure == Some(tenure) {
-            let turn = {
-                let mut state = self.state();
-                written |= mem::take(&mut state.written);
-                state.turn = (state.turn + WARMED_OUTBOXES.count_ones()) % OUTBOXES;
-                state.turn
-            };
-            let in_turn = (0..OUTBOXES).map(|step| 1 << ((turn + step) % OUTBOXES));
-            let chosen: u64 =
-                in_turn.filter(|bit| written & bit != 0).take(SORTED_OUTBOXES_MAX).sum();
-            round.outboxes = chosen | WARMED_OUTBOXES << turn;
-            let is_done = self.sort_and_link(host, &mut round).await;
-            written = written & !chosen | round.outboxes;
-            if is_done && written == 0 {
-                break;
-            }
-        }
-    }
-
-    /// Empties the outboxes of tenures as they are retired, for ever.
-    pub async fn sweep(&self, host: &impl Host) {
-        let mut swept = Some(0);
-        loop {
-            host.wait(None, || self.state().retirements().is_some_and(|it| Some(it) != swept))
-                .await;
-            let (retirements, view) = {
-                let state = self.state();
-                (state.retirements(), Arc::clone(&state.view))
-            };
-            // A retired tenure's journal is written back, so the record has whatever it wrote.
-            let Some(registry) = self.read_record(host, registry_key()).await else {
-                sleep(host, RETRY_PAUSE_MS).await;
-                continue;
-            };
-            if let Some(registry) = registry {
-                // It may have been the only one that was watching the timers.
-                self.look_for_timers(host, 0);
-                let tenures: Vec<Tenure> = decode(&registry);
-                for tenure in tenures.into_iter().filter(|tenure| view.is_retired(*tenure)) {
-                    let (outboxes, linked) = (u64::MAX, Vec::new());
-                    let mut round = Round { tenure, outboxes, linked, is_retired: true };
-                    while !self.sort_and_link(host, &mut round).await {
-                        round.outboxes = u64::MAX;
-                    }
-                }
-            }
-            swept = retirements;
-        }
     }
 
     /// About how many messages each queue has, if this worker is the sweeper and the store
     /// answers. It reads only the indexes' records, so it moves no lease and scans nothing.
     pub async fn backlog(&self, host: &impl Host) -> Option<Backlog> {
         self.state().retirements()?;
-        let directory = self.read_record(host, directory_key()).await?;
+        let directories = self.read_sites(host, directory_key()).await?;
         let mut backlog = Backlog::default();
-        for queue in directory.map_or_else(Vec::<String>::new, |value| decode(&value)) {
+        for queue in directories.iter().flat_map(|value| decode::<Vec<String>>(value)) {
             let index = self.read_record(host, index_key(&queue)).await?;
             let pointers = index.map_or_else(Index::default, |value| decode(&value)).pointers;
             let count = pointers.iter().map(|pointer| pointer.count).sum();
@@ -213,54 +156,20 @@ impl Queues {
         Some(backlog)
     }
 
+    /// The values at all of a key's sites.
+    pub(super) async fn read_sites(&self, host: &impl Host, home: Key) -> Option<Vec<Value>> {
+        let mut values = Vec::new();
+        for site in Site::all(&self.layout) {
+            values.extend(self.read_record(host, site.key(&home, &self.layout)).await?);
+        }
+        Some(values)
+    }
+
     async fn read_record(&self, host: &impl Host, key: Key) -> Option<Option<Value>> {
         let request = Request::Records(self.layout.shard_of(&key), RecordRequest::Read(vec![key]));
         let Reply::Records(mut records) = host.call_store(request).await? else { return None };
         Some(records.pop()?.value)
     }
-
-    /// Says whether there is nothing left to do.
-    async fn sort_and_link(&self, host: &impl Host, round: &mut Round) -> bool {
-        let Round { tenure, outboxes, is_retired, .. } = *round;
-        let dated_ms = host.unix_ms().saturating_sub(HEAD_START_MS);
-        let sort = Step::Sort { tenure, outboxes, linked: round.linked.clone(), is_retired };
-        let Ok(Sorted { links, left, events, timers }) = step(host, sort, dated_ms).await else {
-            sleep(host, RETRY_PAUSE_MS).await;
-            return false;
-        };
-        self.state().stats.add(Counter::EventsQueued, events);
-        self.state().stats.add(Counter::TimersQueued, timers);
-        (round.outboxes, round.linked) = (left, Vec::new());
-        if links.is_empty() {
-            return left == 0;
-        }
-        let mut queues = BTreeMap::<String, Vec<(u64, Pointer)>>::new();
-        for (sort, (queue, pointer)) in links {
-            queues.entry(queue).or_default().push((sort, pointer));
-        }
-        let link = |(queue, chunks): (&String, &Vec<_>)| Step::Link {
-            queue: queue.clone(),
-            tenure,
-            chunks: chunks.clone(),
-        };
-        let replies = steps::<()>(host, queues.iter().map(link).collect(), dated_ms).await;
-        for ((queue, chunks), _) in queues.iter().zip(replies).filter(|(_, it)| it.is_ok()) {
-            round.linked.extend(chunks.iter().map(|(_, pointer)| pointer.name));
-            if let Some(due) = chunks.iter().map(|it| it.1.due).min().filter(|_| queue == TIMERS) {
-                self.look_for_timers(host, due.unix_ms());
-            }
-        }
-        sleep(host, if round.linked.is_empty() { RETRY_PAUSE_MS } else { SORT_PAUSE_MS }).await;
-        false
-    }
-}
-
-/// How far the emptying of one tenure's outboxes has got.
-struct Round {
-    tenure: Tenure,
-    outboxes: u64,
-    linked: Vec<Name>,
-    is_retired: bool,
 }
 
 pub(super) async fn sleep(host: &impl Host, duration_ms: u64) {
@@ -281,10 +190,21 @@ pub(super) async fn steps<T: DeserializeOwned>(
     steps: Vec<Step>,
     unix_ms: u64,
 ) -> Vec<Result<T, Problem>> {
-    let is_on_index =
-        |step: &Step| matches!(step, Step::Link { .. } | Step::Relink { .. } | Step::Take { .. });
+    let is_on_index = |step: &Step| matches!(step, Step::Relink { .. } | Step::Take { .. });
     let timeout_ms =
         if steps.iter().all(is_on_index) { INDEX_TIMEOUT_MS } else { TIMEOUT_MS_DEFAULT };
+    steps_within(host, steps, unix_ms, timeout_ms).await
+}
+
+pub(super) async fn steps_within<T: DeserializeOwned>(
+    host: &impl Host,
+    steps: Vec<Step>,
+    unix_ms: u64,
+    timeout_ms: u32,
+) -> Vec<Result<T, Problem>> {
+    if steps.is_empty() {
+        return Vec::new();
+    }
     let operations = steps.iter().map(|step| Operation::Queue(encode(step))).collect();
     let reply = |answer| match answer {
         Answer::Found(Some(reply)) => Ok(decode(&reply)),

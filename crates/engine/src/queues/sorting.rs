@@ -236,6 +236,7 @@ mod tests {
     use leaseflow_protocol::limits::IMPORT_BYTES_MAX;
 
     use super::super::index::{Due, Pointer};
+    use super::super::sites::Site;
     use super::*;
 
     fn posts(numbers: std::ops::Range<usize>) -> Vec<u8> {
@@ -268,8 +269,10 @@ mod tests {
 
     #[test]
     fn an_outbox_with_any_number_of_links_is_restored_within_the_limits_and_keeps_its_ids() {
-        let (mut rest, pointer) =
-            (Vec::new(), Pointer { due: Due::At(0), name: !0, height: 0, count: 1 });
+        let (mut rest, pointer) = (
+            Vec::new(),
+            Pointer { due: Due::At(0), name: !0, height: 0, count: 1, site: Site::HOME },
+        );
         (0..60_100).for_each(|_| push(&mut rest, &Post::Link(("topic".into(), pointer))));
         rest.extend(posts(0..6000));
         let outbox = Outbox { names: Names::default(), rest: &rest }.encode();

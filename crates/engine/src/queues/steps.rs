@@ -3,29 +3,28 @@
 //! Those on an index carry only pointers. That key is hot, so they go to its home. Those on
 //! chunks run where they are asked for, so a message goes straight from producer to consumer.
 
-use std::mem;
-
 use leaseflow_protocol::membership::View;
+use leaseflow_protocol::store::Shard;
 use leaseflow_protocol::workflow::Stop;
 use leaseflow_protocol::{Key, Space, Tenure, Value};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::chunks::{open, remove, renew};
+use super::emptying::{Sort, numbers, sort};
 use super::format::{
-    FORMAT, Link, Links, Message, Names, OUTBOXES, TIMERS, chunk_key, decode, directory_key,
-    encode, index_key, links_key, outbox_key, page_key, pointer_to, registry_key, try_decode,
+    Message, Names, TIMERS, chunk_key, decode, directory_key, encode, index_key, links_key,
+    outbox_key, page_key, try_decode,
 };
 use super::index::{Due, Index, Name, Pointer};
-use super::sorting::{CHUNK_SCATTERED_MAX, Chunk, Outbox, Sorting};
+use super::sites::{Site, sound_name};
+use super::sorting::CHUNK_SCATTERED_MAX;
 use crate::execute::Transaction;
-use crate::ids::{Priority, Set};
+use crate::ids::Priority;
 
 /// What one step opens.
 pub(super) const STEP_CHUNKS_MAX: usize = 64;
 const STEP_PAGES_MAX: usize = 8;
-/// With this many chunks not yet linked, sorting waits, and so in the end do workflows.
-const LINKS_MAX: usize = 2048;
 /// Each is a series in Prometheus.
 const DIRECTORY_QUEUES_MAX: usize = 256;
 /// Whoever takes a pointer has this long to open its chunk and link it again.
@@ -37,24 +36,17 @@ pub(super) type Places = Vec<(Name, Vec<u16>)>;
 /// Each `now_ms` is by its queue's [clock](super::clock).
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Step {
-    /// Moves messages from the outboxes in a bit set to new chunks. → [`Sorted`]
-    Sort {
-        tenure: Tenure,
-        outboxes: u64,
-        /// Chunks that are now known to be in their indexes.
-        linked: Vec<Name>,
-        /// The tenure is retired, so once it has nothing left, its keys go.
-        is_retired: bool,
-    },
+    /// Moves messages from the outboxes in a bit set to new chunks. → [`Sorted`](super::emptying::Sorted)
+    Sort(Sort),
     /// Tells an index of a tenure's new chunks, each with the number of its sort. → `()`
     Link { queue: String, tenure: Tenure, chunks: Vec<(u64, Pointer)> },
     /// Tells it what has since been seen of some chunks. → `()`
     Relink { queue: String, pointers: Vec<Pointer>, emptied: Vec<Name> },
     /// Picks chunks that should have about `max` messages due, and hides them for a while.
-    /// → [`Taken`]
-    Take { queue: String, max: usize, now_ms: u64 },
+    /// Those in shards that the asker has `lost` are only hidden. → [`Taken`]
+    Take { queue: String, max: usize, now_ms: u64, lost: Vec<Shard> },
     /// Leases up to `max` messages that are due. → [`Opened`]
-    Open { queue: String, chunks: Vec<Name>, max: usize, now_ms: u64, lease_ms: u64 },
+    Open { queue: String, chunks: Vec<Pointer>, max: usize, now_ms: u64, lease_ms: u64 },
     /// Gives a new lease to those whose lease still ends at `from_ms`. → [`Opened`]
     Renew { queue: String, messages: Places, from_ms: u64, now_ms: u64, lease_ms: u64 },
     /// Removes messages. → [`Removed`]
@@ -64,16 +56,6 @@ pub(crate) enum Step {
         /// If they are timers, their ids.
         timer_keys: Vec<Key>,
     },
-}
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct Sorted {
-    /// All that may not be in their indexes, old and new.
-    pub links: Vec<(u64, Link)>,
-    /// The outboxes that still have something.
-    pub left: u64,
-    pub events: usize,
-    pub timers: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -94,6 +76,8 @@ pub(super) struct Opened {
 pub(super) struct Removed {
     pub count: usize,
     pub emptied: Vec<Name>,
+    /// Some may be left in a lost shard.
+    pub is_partial: bool,
 }
 
 impl Step {
@@ -109,7 +93,7 @@ impl Step {
     /// Those that are known before it runs.
     pub(crate) fn keys(&self) -> Vec<Key> {
         match self {
-            Self::Sort { tenure, outboxes, .. } => {
+            Self::Sort(Sort { tenure, outboxes, .. }) => {
                 let outboxes = numbers(*outboxes).map(|number| outbox_key(*tenure, number));
                 outboxes.chain([links_key(*tenure)]).collect()
             }
@@ -117,7 +101,8 @@ impl Step {
                 vec![index_key(queue)]
             }
             Self::Open { queue, chunks, .. } => {
-                chunks.iter().map(|name| chunk_key(queue, *name)).collect()
+                let at_home = chunks.iter().filter(|it| it.site == Site::HOME);
+                at_home.map(|it| chunk_key(queue, it.name)).collect()
             }
             Self::Renew { queue, messages, .. } => {
                 messages.iter().map(|(name, _)| chunk_key(queue, *name)).collect()
@@ -144,14 +129,7 @@ impl Step {
             lease_ms + if queue == TIMERS { now_ms.max(store_ms) } else { now_ms }
         };
         Ok(match self {
-            Self::Sort { tenure, outboxes, linked, is_retired } => {
-                let sorted = sort(keys, names, tenure, outboxes, &linked)?;
-                if is_retired && sorted.left == 0 && sorted.links.is_empty() {
-                    assert_eq!(outboxes, u64::MAX, "outboxes go only once all are seen empty");
-                    unregister(keys, tenure)?;
-                }
-                encode(&sorted)
-            }
+            Self::Sort(ask) => encode(&sort(keys, names, &ask, priority.unix_ms)?),
             Self::Link { queue, tenure, chunks } => {
                 encode(&change_index(keys, names, &queue, |_, index| {
                     index.add(tenure, &chunks);
@@ -167,9 +145,9 @@ impl Step {
                     Ok(())
                 })?)
             }
-            Self::Take { queue, max, now_ms } => {
+            Self::Take { queue, max, now_ms, lost } => {
                 encode(&change_index(keys, names, &queue, |keys, index| {
-                    take(keys, &queue, index, max, now_ms)
+                    take(keys, &queue, index, max, now_ms, &lost)
                 })?)
             }
             Self::Open { queue, chunks, max, now_ms, lease_ms } => {
@@ -199,77 +177,8 @@ pub(super) fn write(keys: &mut Transaction<'_>, key: &Key, contents: Option<&imp
     keys.write(Space::Queue, key.name(), contents.map(encode));
 }
 
-fn delete(keys: &mut Transaction<'_>, key: &Key) {
+pub(super) fn delete(keys: &mut Transaction<'_>, key: &Key) {
     keys.write(Space::Queue, key.name(), None);
-}
-
-fn numbers(outboxes: u64) -> impl Iterator<Item = u32> {
-    (0..OUTBOXES).filter(move |number| outboxes >> number & 1 == 1)
-}
-
-/// Gives the links to them. `names` are for the timers' chunks.
-pub(super) fn write_chunks(
-    keys: &mut Transaction<'_>,
-    sorting: Sorting<'_>,
-    names: &mut Names,
-) -> Vec<Link> {
-    let write_one = |Chunk { queue, name, messages }| {
-        write(keys, &chunk_key(queue, name), Some(&messages));
-        Some((queue.to_owned(), pointer_to(name, &messages)?))
-    };
-    sorting.into_chunks(names).into_iter().filter_map(write_one).collect()
-}
-
-fn sort(
-    keys: &mut Transaction<'_>,
-    names: &mut Names,
-    tenure: Tenure,
-    outboxes: u64,
-    linked: &[Name],
-) -> Result<Sorted, Stop> {
-    let Some(Links { pending: mut links, sorts }) = read(keys, &links_key(tenure))? else {
-        return Ok(Sorted { links: Vec::new(), left: 0, events: 0, timers: 0 });
-    };
-    let linked: Set<_> = linked.iter().collect();
-    links.retain(|(_, (_, pointer))| !linked.contains(&pointer.name));
-    let mut values = Vec::new();
-    for number in numbers(outboxes) {
-        let key = outbox_key(tenure, number);
-        match keys.read(Space::Queue, key.name())? {
-            Some(value) => values.push((number, key, value)),
-            // With a value it stays in the cache, where a part can be given it.
-            None => keys.write(Space::Queue, key.name(), Some([FORMAT][..].into())),
-        }
-    }
-    let (mut sorting, mut left) = (Sorting::default(), 0);
-    for (number, key, value) in &values {
-        let mut outbox = Outbox::of(key.name(), value).expect("it is in this format");
-        let is_sorted = !outbox.is_empty() && !sorting.is_full() && links.len() < LINKS_MAX;
-        if is_sorted {
-            sorting.take_from(&mut outbox).expect("an outbox has whole posts");
-        }
-        left |= u64::from(!outbox.is_empty()) << number;
-        if is_sorted {
-            keys.write(Space::Queue, key.name(), Some(outbox.encode()));
-        }
-    }
-    let (events, timers) = sorting.counts();
-    let (restored, sorts) = (mem::take(&mut sorting.links), sorts + 1);
-    let made = restored.into_iter().chain(write_chunks(keys, sorting, names));
-    links.extend(made.map(|link| (sorts, link)));
-    let links = Links { pending: links, sorts };
-    write(keys, &links_key(tenure), Some(&links));
-    Ok(Sorted { links: links.pending, left, events, timers })
-}
-
-/// The registry keeps a value even so, which says that the cluster has used queues.
-fn unregister(keys: &mut Transaction<'_>, tenure: Tenure) -> Result<(), Stop> {
-    let mut tenures: Vec<Tenure> = read(keys, &registry_key())?.unwrap_or_default();
-    tenures.retain(|other| *other != tenure);
-    write(keys, &registry_key(), Some(&tenures));
-    delete(keys, &links_key(tenure));
-    numbers(u64::MAX).for_each(|number| delete(keys, &outbox_key(tenure, number)));
-    Ok(())
 }
 
 fn change_index<T>(
@@ -283,7 +192,7 @@ fn change_index<T>(
     let (is_new, mut index) = (stored.is_none(), stored.unwrap_or_default());
     let before = index.pointers.clone();
     let reply = change(keys, &mut index)?;
-    while let name = names.next()
+    while let name = sound_name(names, keys.outage(), |name| page_key(queue, name))
         && let Some(page) = index.spill(name)
     {
         write(keys, &page_key(queue, name), Some(&page));
@@ -298,12 +207,19 @@ fn change_index<T>(
 }
 
 fn add_to_directory(keys: &mut Transaction<'_>, queue: &str) -> Result<(), Stop> {
-    let mut queues: Vec<String> = read(keys, &directory_key())?.unwrap_or_default();
+    let (home, outage) = (directory_key(), keys.outage());
+    let key = Site::for_new(&home, outage).key(&home, &outage.layout);
+    let mut queues: Vec<String> = read(keys, &key)?.unwrap_or_default();
     if queues.len() < DIRECTORY_QUEUES_MAX || queue == TIMERS {
         queues.push(queue.to_owned());
-        write(keys, &directory_key(), Some(&queues));
+        write(keys, &key, Some(&queues));
     }
     Ok(())
+}
+
+/// It comes back by itself, unless it is replaced first.
+pub(super) fn hidden(pointer: &Pointer, now_ms: u64) -> Pointer {
+    Pointer { due: Due::At(now_ms + TAKEN_MS), ..*pointer }
 }
 
 fn take(
@@ -312,12 +228,23 @@ fn take(
     index: &mut Index,
     max: usize,
     now_ms: u64,
+    lost: &[Shard],
 ) -> Result<Taken, Stop> {
+    // Pages are read here, and chunks by the asker.
+    let (outage, mut passed_over) = (keys.outage(), Vec::new());
+    let is_lost = |it: &Pointer| match (it.height, &outage.layout) {
+        (0, _) if lost.is_empty() => false,
+        (0, layout) => {
+            lost.contains(&layout.shard_of(&it.site.key(&chunk_key(queue, it.name), layout)))
+        }
+        _ => outage.covers(&page_key(queue, it.name)),
+    };
     let (mut pointers, mut count, mut pages_left) = (Vec::<Pointer>::new(), 0, STEP_PAGES_MAX);
     index.advance(now_ms);
     if queue == TIMERS {
         // Scattered timers come from many pages at once. This finds them all with one miss.
-        let is_wanted = |it: &&Pointer| it.height > 0 && matches!(it.due, Due::Ready(_));
+        let is_wanted =
+            |it: &&Pointer| it.height > 0 && matches!(it.due, Due::Ready(_)) && !is_lost(it);
         for page in index.pointers.iter().filter(is_wanted).take(STEP_PAGES_MAX) {
             keys.read(Space::Queue, page_key(queue, page.name).name()).ok();
         }
@@ -328,6 +255,10 @@ fn take(
         && (first.height == 0 || pages_left > 0)
     {
         index.pointers.remove(0);
+        if is_lost(&first) {
+            passed_over.push(first);
+            continue;
+        }
         if let Some(twin) =
             pointers.iter_mut().find(|it| first.height == 0 && it.name == first.name)
         {
@@ -348,7 +279,10 @@ fn take(
         index.advance(now_ms);
         pages_left -= 1;
     }
-    let hidden = |pointer: &Pointer| Pointer { due: Due::At(now_ms + TAKEN_MS), ..*pointer };
-    index.pointers.extend(pointers.iter().map(hidden));
-    Ok(Taken { pointers, next: index.pointers.iter().map(|pointer| pointer.due).min() })
+    index.pointers.extend(pointers.iter().chain(&passed_over).map(|it| hidden(it, now_ms)));
+    let next = index.pointers.iter().map(|pointer| pointer.due).min();
+    // Those that are passed over come round again, so asking again at once might never end.
+    let is_in_vain = pointers.is_empty() && !passed_over.is_empty();
+    let next = if is_in_vain { next.max(Some(Due::At(now_ms + 1))) } else { next };
+    Ok(Taken { pointers, next })
 }

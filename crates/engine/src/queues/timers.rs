@@ -143,6 +143,9 @@ impl Queues {
         let longest_ms = FIRST_TIMEOUT_MS.saturating_mul(2_u32.saturating_pow(doublings));
         let timer = |(name, it): (Name, Message)| ((name, it.number), decode::<Timer>(&it.body));
         let mut timers: Vec<_> = messages.into_iter().map(timer).collect();
+        // These could only keep the others waiting.
+        let outage = self.outage();
+        timers.retain(|(_, timer)| outage.lost().is_empty() || !outage.covers(&Key::id(&timer.id)));
         let (mut done, mut late) = (Vec::new(), Vec::new());
         for _ in 0..TRIES_MAX {
             let run = |(_, timer): &(_, Timer)| {

@@ -280,6 +280,7 @@ impl Scheduler {
             keeps_before_images: !cx.view.has_snapshot_ended(snapshot),
             deployment: cx.deployments.begin_part(),
             view: Arc::clone(&cx.view),
+            outage: Arc::clone(&cx.outage),
             runs,
             cells,
             cell_indexes,

@@ -115,6 +115,7 @@ impl Host for Worker<'_> {
         while tickets.iter().any(|ticket| world.answer(*ticket).is_none()) {
             world.wait(TICK_MS);
         }
+        self.queues.observe(world.engine(self.index));
         tickets.into_iter().filter_map(|ticket| world.answer(ticket).cloned()).collect()
     }
 

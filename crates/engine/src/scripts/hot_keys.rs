@@ -10,7 +10,9 @@ use crate::queues::Step;
 #[test]
 fn a_topics_index_is_not_reported_and_does_not_crowd_out_a_users_key() {
     let mut world = World::new();
-    let take = Operation::Queue(Step::Take { queue: "emails".into(), max: 1, now_ms: 0 }.encode());
+    let take = Operation::Queue(
+        Step::Take { queue: "emails".into(), max: 1, now_ms: 0, lost: Vec::new() }.encode(),
+    );
     for _ in 0..100 {
         for _ in 0..10 {
             world.submit_operation(A, take.clone());

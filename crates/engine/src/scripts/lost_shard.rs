@@ -1,21 +1,18 @@
 //! A record shard that takes no calls for a long time, while the other one does.
 
-use std::cell::RefCell;
-
+use leaseflow_protocol::Key;
 use leaseflow_protocol::request::{Answer, Code};
 use leaseflow_protocol::store::{JournalRequest, Layout, Reply, Request, Sequence, Shard};
-use leaseflow_protocol::{Key, Space};
 
-use super::host::{finish, workers};
 use super::world::World;
 use super::{A, B, FAILOVER_MS};
-use crate::{Counter, Receive, Redo};
+use crate::{Counter, Redo};
 
 const LOST: Shard = Shard(0);
 const SOUND: Shard = Shard(1);
 const JOURNAL_BYTES_MAX: usize = 1 << 20;
 
-fn names_in(shard: Shard) -> impl Iterator<Item = String> {
+pub(super) fn names_in(shard: Shard) -> impl Iterator<Item = String> {
     let names = (0..).map(|number| format!("key-{number}"));
     names.filter(move |name| Layout::even(2).shard_of(&Key::user(name)) == shard)
 }
@@ -139,27 +136,4 @@ fn keys_that_leave_are_forgotten_if_their_own_shard_has_them() {
     }
     work_on(&mut world, 20);
     assert!(world.count(Counter::Releases) >= 100 && world.gauges(A).cached_keys < 20);
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_topic_goes_on_while_a_shard_that_does_not_have_its_index_is_lost() {
-    let world = RefCell::new(World::new());
-    let [a, ..] = workers(&world);
-    let comes_during_the_outage = |_: &u32| {
-        a.commit("emit_undeclared", &["1"], None);
-        let ask = Receive { max: 100, lease_ms: 600_000 };
-        let (events, _) = finish(a.queues.receive(&a, "topic", ask)).unwrap();
-        assert_eq!(events.len(), 1, "it may be late, but it must come");
-        world.borrow().lost_shard.is_some()
-    };
-    // So that the worker holds its outboxes already.
-    assert_eq!((0..8).filter(comes_during_the_outage).count(), 0);
-    {
-        let (mut world, index) = (world.borrow_mut(), Key::new(Space::Queue, "i/topic"));
-        world.lost_shard = Some(Shard(1 - Layout::even(2).shard_of(&index).0));
-        world.lost_until_ms = world.now_ms + 60_000;
-    }
-    let count = (0..20).filter(comes_during_the_outage).count();
-    assert_eq!(count, 20, "known issue: a queue's chunks are in every shard");
 }

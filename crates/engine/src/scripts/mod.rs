@@ -16,6 +16,7 @@ mod hot_keys;
 mod id_window;
 mod limits;
 mod links;
+mod lost_queues;
 mod lost_shard;
 mod overload;
 mod packet;

@@ -42,6 +42,9 @@ impl Runner for Workflows {
                 let emit = |it: &String| transaction.emit("topic", it.clone().into()).map(|()| 0);
                 keys.iter().map(emit).collect()
             }
+            "emit_to_undeclared" => {
+                keys.iter().map(|topic| transaction.emit(topic, "1".into()).map(|()| 0)).collect()
+            }
             "boast" => Ok(vec![u64::MAX; VALUE_BYTES_CEILING / 21]),
             "schedule_undeclared" => schedule(transaction, &keys).map(|()| Vec::new()),
             "bloat" => {

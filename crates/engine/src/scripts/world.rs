@@ -11,7 +11,7 @@ use leaseflow_protocol::request::{Answer, Operation, Outcome};
 use leaseflow_protocol::store::{
     JournalRequest, Layout, MetaRequest, RecordRequest, Reply, Request, Shard,
 };
-use leaseflow_protocol::{Id, Key, Record, Tenure};
+use leaseflow_protocol::{Id, Key, Record, Space, Tenure, Value};
 
 use super::FAILOVER_MS;
 use super::packet::{Body, Kind, Packet, message_kind, request_kind};
@@ -34,6 +34,8 @@ pub(super) struct World {
     pub broken_links: Vec<(usize, usize)>,
     /// Calls to this record shard wait in the network.
     pub lost_shard: Option<Shard>,
+    /// It answers claims all the same, as a leader may that has lost its followers.
+    pub lost_shard_grants: bool,
     /// It comes back by itself then, for a script that is kept waiting meanwhile.
     pub lost_until_ms: u64,
     pub store_clock_error_ms: i64,
@@ -78,6 +80,7 @@ impl World {
             broken_links: Vec::new(),
             store_clock_error_ms: 0,
             lost_shard: None,
+            lost_shard_grants: false,
             lost_until_ms: u64::MAX,
             bearer: None,
             engines: (0..3).map(engine).collect(),
@@ -190,6 +193,12 @@ impl World {
             Reply::Records(mut records) => records.remove(0),
             other => panic!("a read got {other:?}"),
         }
+    }
+
+    /// The queues' keys whose records have values, by name.
+    pub(super) fn queue_values(&self) -> Vec<(String, Value)> {
+        let records = self.store.records().filter(|(key, _)| key.space() == Space::Queue);
+        records.filter_map(|(key, it)| Some((key.name().to_owned(), it.value.clone()?))).collect()
     }
 
     /// The count in the key's record.
@@ -361,7 +370,8 @@ impl World {
             let is_free = |packet: &Packet| {
                 !self.held.contains(&(packet.worker, packet.kind))
                     && !self.paused.contains(&packet.worker)
-                    && !self.lost_shard.is_some_and(|shard| packet.is_call_to(shard))
+                    && (!self.lost_shard.is_some_and(|shard| packet.is_call_to(shard))
+                        || self.lost_shard_grants && packet.kind == Kind::Claim)
             };
             let Some(place) = self.packets.iter().position(is_free) else { return };
             let packet = self.packets.remove(place);

@@ -13,8 +13,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use leaseflow_engine::{Counter, Engine, Event, Host, Receive, Submission, Ticket};
-use leaseflow_protocol::Id;
 use leaseflow_protocol::request::{Answer, Operation, Outcome};
+use leaseflow_protocol::store::Shard;
+use leaseflow_protocol::{Id, Key, Space};
 use tracing::debug;
 
 use self::host::Mailbox;
@@ -22,6 +23,7 @@ pub(crate) use self::host::{Tasks, is_own};
 use self::workflows::{LETTER, POST, Place, Post, Posted, TOPICS, json, parse, place_of, post_id};
 use crate::agenda::MS;
 use crate::dice::Dice;
+use crate::network::Node;
 use crate::violation::Checked;
 use crate::world::World;
 
@@ -45,6 +47,8 @@ pub(crate) struct Log {
     presence: f64,
     diligence: f64,
     flood: Option<Flood>,
+    /// Posts need few keys, so that many commit though a shard is lost.
+    are_plain: bool,
     /// The furthest that the store's clock has been ahead, and any clock.
     store_lead_ms: i64,
     lead_ms: i64,
@@ -71,6 +75,9 @@ impl World {
         if presence == 0.0 && self.dice.chance(0.4) {
             log.borrow_mut().flood = Some(self.dice.pick(&[Flood::Events, Flood::Timers]));
         }
+        if self.groups.len() > 1 && self.dice.chance(0.4) {
+            self.lose_a_shard(&log)?;
+        }
         self.suffer()?;
         if self.dice.chance(0.3) {
             self.clients.expect_service = false;
@@ -87,19 +94,52 @@ impl World {
         self.await_empty_queues()?;
         log.borrow_mut().presence = 0.0;
         self.await_rest()?;
-        self.tally.add("queue_pages", self.ledger.queue_keys_ever("p/"));
+        self.tally.add("queue_pages", self.ledger.queue_keys_ever("p/", 3));
+        self.tally.add("links_parked", self.ledger.queue_keys_ever("w/", 3));
+        self.tally.add("spare_chunks", self.ledger.queue_keys_ever("c/", 4));
+        self.tally.add("spare_lists", self.ledger.queue_keys_ever("l/", 3));
         let letters = log.borrow().acknowledged.keys().filter(|place| place.1 >= LETTER).count();
         self.tally.add("dead_letters", letters as u64);
         self.check_queues(&log.borrow())
     }
 
+    /// For long enough that the queues go round it, and into the time of the other faults.
+    /// On some seeds it has an index that nobody holds yet, for which many links then wait.
+    fn lose_a_shard(&mut self, log: &SharedLog) -> Checked {
+        self.clients.expect_service = false;
+        let (dice, index) = (&mut self.dice, Key::new(Space::Queue, &format!("i/{}", TOPICS[0])));
+        let (has_index, lost_us) = (dice.chance(0.25), dice.within(3..=12) * 1000 * MS);
+        let (shard, before_us, count) = if has_index {
+            (self.store.layout().shard_of(&index), 0, 1000)
+        } else {
+            let shard = Shard(dice.below(self.groups.len()) as u16);
+            (shard, dice.pick(&[0, 500 * MS]), dice.pick(&[50, 200, 600]))
+        };
+        log.borrow_mut().are_plain = has_index;
+        for _ in 0..count {
+            let delay_us = self.dice.within(0..=before_us + lost_us);
+            self.plan_new_request(delay_us);
+        }
+        self.run_for(before_us)?;
+        let until_us = self.now_us() + lost_us;
+        debug!("{} fault: {shard:?} is lost until {until_us}", self.now_us());
+        self.faults.over_us = until_us;
+        let workers = (0..self.workers.len()).map(Node::Worker).collect();
+        self.cut(workers, vec![Node::Records(shard)], until_us);
+        let alone_us = self.dice.within(lost_us / 2..=lost_us);
+        self.run_for(alone_us)?;
+        log.borrow_mut().are_plain = false;
+        Ok(())
+    }
+
     /// Has a client send a workflow that posts. One with an id goes to two workers at once.
     pub(crate) fn post(&mut self, log: &SharedLog) {
         let (dice, has_window) = (&mut self.dice, self.clients.id_window_ms.is_some());
-        let number = log.borrow().posts.len();
+        let (number, are_plain) = (log.borrow().posts.len(), log.borrow().are_plain);
         let (event_count, padding_bytes, timer_count) = match log.borrow().flood {
             Some(Flood::Events) if number < 100 => (7, 33_000, 0),
             Some(Flood::Timers) if number < 24 => (0, 0, 200),
+            _ if are_plain => (3, 0, 0),
             _ if dice.chance(0.01) => (3, 60_000, 40),
             _ => (dice.within(0..=3), dice.below(40), number % 3),
         };
@@ -113,7 +153,8 @@ impl World {
         let timers = (0..timer_count).map(timer).collect();
         let (is_hot, commits, throws) = (dice.chance(0.3), dice.chance(0.85), dice.chance(0.6));
         let post = Post { number, topics, padding_bytes, timers, is_hot, commits, throws };
-        let (has_id, cancels, arguments) = (dice.chance(0.7), dice.chance(0.2), json(&post));
+        let (has_id, cancels, arguments) =
+            (!are_plain && dice.chance(0.7), dice.chance(0.2), json(&post));
         log.borrow_mut().posts.push(post);
         let first_sent_ms = Some(self.unix_ms());
         let id = has_id.then(|| Id { name: post_id(number), first_sent_ms });

@@ -1,0 +1,261 @@
+//! Events and timers while one of the two record shards is lost.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+
+use leaseflow_protocol::membership::DeploymentId;
+use leaseflow_protocol::request::{Code, Operation};
+use leaseflow_protocol::restore::Step;
+use leaseflow_protocol::store::{Layout, Shard};
+use leaseflow_protocol::{Key, Space};
+
+use super::host::{Worker, finish, workers};
+use super::lost_shard::names_in;
+use super::world::World;
+use super::{A, B, FAILOVER_MS};
+use crate::{Counter, Event, Receive, batches_of_queues, is_backed_up, messages_in};
+
+const SHARDS: [Shard; 2] = [Shard(0), Shard(1)];
+/// A script that is kept waiting is let go after this, and fails.
+const OUTAGE_MS_MAX: u64 = 120_000;
+
+fn shard_of_index(queue: &str) -> Shard {
+    Layout::even(2).shard_of(&Key::new(Space::Queue, &format!("i/{queue}")))
+}
+
+fn topic_in(shard: Shard) -> String {
+    let mut topics = (0..).map(|number| format!("topic-{number}"));
+    topics.find(|topic| shard_of_index(topic) == shard).unwrap()
+}
+
+fn other_than(shard: Shard) -> Shard {
+    Shard(1 - shard.0)
+}
+
+fn lose(world: &RefCell<World>, shard: Shard) {
+    let mut world = world.borrow_mut();
+    (world.lost_shard, world.lost_until_ms) = (Some(shard), world.now_ms + OUTAGE_MS_MAX);
+}
+
+#[track_caller]
+fn bring_back(world: &RefCell<World>) {
+    let mut world = world.borrow_mut();
+    assert!(world.lost_shard.take().is_some(), "something waited for the lost shard");
+    world.wait(1000);
+}
+
+fn ids(events: &[Event]) -> Vec<String> {
+    events.iter().map(|event| event.id.clone()).collect()
+}
+
+impl Worker<'_> {
+    /// Each in a chunk of its own.
+    fn emit_to(&self, topic: &str, count: usize) {
+        (0..count).for_each(|_| drop(self.commit("emit_to_undeclared", &[topic], None)));
+    }
+
+    /// All that are due and can be reached.
+    fn receive_all(&self, topic: &str) -> Vec<Event> {
+        let (mut all, ask) = (Vec::new(), Receive { max: 3, lease_ms: 600_000 });
+        let mut failures = 0;
+        for _ in 0..100 {
+            match finish(self.queues.receive(self, topic, ask)) {
+                Ok((events, _)) => all.extend(events),
+                Err(_) => failures += 1,
+            }
+        }
+        assert!(failures <= 2, "calls fail only until the shard is known to be lost");
+        all
+    }
+
+    fn drain(&self, topic: &str) -> usize {
+        let ids = ids(&self.receive_all(topic));
+        finish(self.queues.acknowledge(self, topic, &ids)).unwrap();
+        assert_eq!(ids.iter().collect::<BTreeSet<_>>().len(), ids.len());
+        ids.len()
+    }
+}
+
+#[track_caller]
+fn assert_no_message_is_left(world: &RefCell<World>) {
+    world.borrow_mut().wait(1000);
+    for (name, value) in world.borrow().queue_values() {
+        assert!(messages_in(&name, &value).unwrap().is_empty(), "{name} is left");
+        assert!(!name.starts_with("w/"), "{name} is left");
+    }
+}
+
+#[test]
+fn a_topic_goes_on_while_a_shard_that_does_not_have_its_index_is_lost() {
+    for (lost, has_emitted) in SHARDS.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let (world, topic) = (RefCell::new(World::new()), topic_in(other_than(lost)));
+        let [a, b, c] = workers(&world);
+        // Otherwise the worker has no outbox and no list, and the cluster no registry.
+        if has_emitted {
+            a.emit_to(&topic, 8);
+            assert_eq!(b.drain(&topic), 8);
+        }
+        lose(&world, lost);
+        for _ in 0..20 {
+            a.emit_to(&topic, 1);
+            let events = b.receive_all(&topic);
+            assert_eq!(events.len(), 1);
+            finish(c.queues.acknowledge(&c, &topic, &ids(&events))).unwrap();
+        }
+        a.emit_to(&topic, 20);
+        bring_back(&world);
+        assert_eq!(finish(a.queues.backlog(&a)).unwrap().topics[&topic], 20);
+        assert_eq!(b.drain(&topic), 20);
+        assert_no_message_is_left(&world);
+    }
+}
+
+#[test]
+fn no_chunk_is_made_in_a_shard_that_grants_keys_but_can_store_nothing() {
+    let (world, topic) = (RefCell::new(World::new()), topic_in(SHARDS[1]));
+    let [a, b, _] = workers(&world);
+    lose(&world, SHARDS[0]);
+    world.borrow_mut().lost_shard_grants = true;
+    a.emit_to(&topic, 10);
+    assert_eq!(a.drain(&topic), 10);
+    a.pass(3000);
+    a.emit_to(&topic, 20);
+    world.borrow_mut().lost_shard_grants = false;
+    assert_eq!(b.drain(&topic), 20);
+    bring_back(&world);
+}
+
+#[test]
+fn queues_go_on_when_all_other_work_for_the_lost_shard_is_turned_away() {
+    for lost in SHARDS {
+        let world = RefCell::new(World::with(|config| config.journal_bytes_max = 1 << 20));
+        let ([a, b, _], topic) = (workers(&world), topic_in(other_than(lost)));
+        let held: Vec<_> = names_in(lost).take(6).collect();
+        held.iter().for_each(|key| world.borrow_mut().place(A, key));
+        a.emit_to(&topic, 8);
+        lose(&world, lost);
+        held.iter().for_each(|key| drop(a.commit("bloat", &[key], None)));
+        a.pass(3000);
+        a.emit_to(&topic, 20);
+        assert!(b.drain(&topic) >= 20);
+        bring_back(&world);
+    }
+}
+
+#[test]
+fn timers_are_set_and_run_while_a_shard_that_does_not_have_their_index_is_lost() {
+    let (world, sound) = (RefCell::new(World::new()), shard_of_index("#timers"));
+    let [a, b, _] = workers(&world);
+    // What they add to may be in either shard.
+    world.borrow_mut().place(B, "x");
+    world.borrow_mut().place(A, "timer");
+    lose(&world, other_than(sound));
+    for count in 2..20 {
+        a.commit("schedule_undeclared", &["add", "0", ""], None);
+        finish(b.queues.run_due_timers(&b)).unwrap();
+        assert_eq!(b.commit("read", &["x"], None), [count]);
+    }
+    bring_back(&world);
+    assert_no_message_is_left(&world);
+}
+
+#[test]
+fn a_topic_whose_index_is_lost_holds_up_no_other_and_loses_nothing() {
+    for lost in SHARDS {
+        let (stuck, topic) = (topic_in(lost), topic_in(other_than(lost)));
+        let world = RefCell::new(World::new());
+        let [a, b, _] = workers(&world);
+        lose(&world, lost);
+        a.emit_to(&stuck, 100);
+        a.emit_to(&topic, 10);
+        assert_eq!(b.drain(&topic), 10);
+        bring_back(&world);
+        finish(a.queues.flush(&a));
+        a.pass(1000);
+        assert_eq!(finish(a.queues.backlog(&a)).unwrap().topics[&stuck], 100);
+        assert_eq!(b.drain(&stuck), 100);
+        assert_no_message_is_left(&world);
+    }
+}
+
+#[test]
+fn events_that_are_in_the_lost_shard_wait_and_hold_up_no_newer_ones() {
+    let (world, topic) = (RefCell::new(World::new()), topic_in(SHARDS[1]));
+    let [a, b, _] = workers(&world);
+    a.emit_to(&topic, 60);
+    a.pass(1000);
+    lose(&world, SHARDS[0]);
+    let old = b.drain(&topic);
+    for _ in 0..10 {
+        a.emit_to(&topic, 5);
+        a.pass(1000);
+        assert!(b.drain(&topic) >= 5);
+    }
+    let early = b.queues.stats().get(Counter::EventsAcknowledged) as usize - 50;
+    assert!(old <= early && early < 60);
+    bring_back(&world);
+    // What was last passed over stays hidden for a while.
+    let late = b.drain(&topic);
+    b.pass(2000);
+    assert_eq!(early + late + b.drain(&topic), 60);
+    assert_no_message_is_left(&world);
+}
+
+#[test]
+fn an_event_that_cannot_be_reached_is_not_said_to_be_acknowledged() {
+    let (world, topic) = (RefCell::new(World::new()), topic_in(SHARDS[1]));
+    let [a, b, _] = workers(&world);
+    a.emit_to(&topic, 20);
+    let ids = ids(&a.receive_all(&topic));
+    lose(&world, SHARDS[0]);
+    let refusal = finish(b.queues.acknowledge(&b, &topic, &ids)).unwrap_err();
+    assert_eq!(refusal.code, Code::Unavailable);
+    bring_back(&world);
+    finish(b.queues.acknowledge(&b, &topic, &ids)).unwrap();
+    assert_no_message_is_left(&world);
+}
+
+#[test]
+fn what_a_worker_leaves_when_it_dies_in_an_outage_comes_afterwards() {
+    for lost in SHARDS {
+        let (world, stuck) = (RefCell::new(World::new()), topic_in(lost));
+        let [a, b, _] = workers(&world);
+        lose(&world, lost);
+        a.emit_to(&stuck, 50);
+        let tenure = world.borrow().tenure(A);
+        world.borrow_mut().run(A, "emit_to_undeclared", &[&stuck]);
+        world.borrow_mut().pause(A);
+        bring_back(&world);
+        b.pass(FAILOVER_MS);
+        b.commit("read", &[], None);
+        finish(b.queues.sweep_retired(&b)).unwrap();
+        assert_eq!(b.drain(&stuck), 51);
+        assert_no_message_is_left(&world);
+        let owner = tenure.0.to_string();
+        let is_its_own = |name: &str| name.starts_with(['o', 'l']) && name[2..].starts_with(&owner);
+        assert!(!world.borrow().queue_values().iter().any(|(name, _)| is_its_own(name)));
+    }
+}
+
+#[test]
+fn events_keep_their_ids_in_a_backup_of_chunks_that_avoided_a_shard() {
+    let (world, topic) = (RefCell::new(World::new()), topic_in(SHARDS[1]));
+    let [a, ..] = workers(&world);
+    lose(&world, SHARDS[0]);
+    a.emit_to(&topic, 20);
+    let seen = BTreeSet::from_iter(ids(&a.receive_all(&topic)));
+    bring_back(&world);
+    let mut pairs = world.borrow().queue_values();
+    pairs.retain(|(name, _)| is_backed_up(name));
+
+    let world = RefCell::new(World::new());
+    let [a, ..] = workers(&world);
+    a.ask(Operation::RestoreStep(Step::Begin { nonce: 1, deployment: DeploymentId(0) }));
+    for (number, batch) in (0..).zip(batches_of_queues(pairs).unwrap()) {
+        a.ask(Operation::RestoreStep(Step::Load { nonce: 1, number, batch }));
+    }
+    let restored = ids(&a.receive_all(&topic));
+    assert_eq!((restored.len(), BTreeSet::from_iter(restored.clone())), (20, seen));
+    finish(a.queues.acknowledge(&a, &topic, &restored)).unwrap();
+    assert_no_message_is_left(&world);
+}
