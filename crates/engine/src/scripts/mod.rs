@@ -5,6 +5,7 @@
 //! `workflows`.
 
 mod backlogs;
+mod cold_start;
 mod contention;
 mod counters;
 mod deploys;
