@@ -81,7 +81,7 @@ that turns out to wander has its kept keys swept out. Wallets' handoffs fell fro
 **Near its peak, a cluster that falls behind may not catch up.** A store that starts with cold caches serves about 85,000 a second for 15 s. Offered 160,000 to 200,000 from then,
 clusters served 118,000 to 172,000 for as long as we watched. Refusals bring retries, the generator's threads fill and send in bursts, and each burst is admitted and then dropped. We do not know how much of that is the
 generator's doing. One part was ours: a worker that waited for the store ran little, so it seemed to have room, and was given others' hot keys. A worker with a queue now takes none. The benchmark's warm-up now raises the load gradually, which
-keeps this out of its figures and does not cure it.
+keeps this out of its figures and does not cure it. ([It no longer shows](bugs/new-cold-start-near-the-peak.md).)
 
 Next, we would try:
 

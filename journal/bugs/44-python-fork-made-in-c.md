@@ -19,3 +19,8 @@ The thread is looked up by the process's id at each call, with no lock.
 ## Cost
 
 One `getpid` for each blocking call.
+
+## What no client can mend
+
+If C code forks while another Python thread is running, and does not tell the interpreter, the child may hang inside CPython. That was 4 of 8 forks while
+another thread made calls, and 12 of 20 with no client at all.

@@ -92,6 +92,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [Two refusals of another format did not say so](new-another-format-is-not-named.md)
 - [A long backlog was counted too high](new-backlog-counts-chunks-twice.md)
 - [A group that went back to before a spread filled it lost keys of any age](new-child-goes-back-to-before-it-was-filled.md). **Open in part.**
+- [A cluster that starts cold near its peak was thought to stay behind](new-cold-start-near-the-peak.md). Not a bug.
 - [A damaged manifest made RocksDB delete a table's later files](new-damaged-manifest-deletes-runs.md)
 - [After an id window was enlarged, ids were kept twice as long as documented](new-enlarged-window-keeps-ids-twice.md)
 - [Five minutes of failed reads set data aside, even on every node at once](new-failed-reads-set-data-aside.md)
