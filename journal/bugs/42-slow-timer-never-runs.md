@@ -35,7 +35,7 @@ space to give them back, so in one try of 8 s only 7 were decided. The steps tha
 
 [A worker's batches](../../crates/engine/src/queues/batch_size.rs) now begin at 16 timers. They double while the steps that lease and remove them take under
 750 ms together, and halve when those fail or take twice that. How long the timers themselves take does not count, or a few that wait for a lost key would
-hold back all the rest. A removal that fails is tried again 16 at a time. None of the 300 variants fails now, and tries with no outcome fell from 11,000 a variant to 2,600.
+hold back all the rest. A removal that fails is tried again 16 at a time. None of the 300 variants fails now, nor of 300 more, and tries with no outcome fell from 11,000 a variant to 2,600.
 
 Three scripts in `timers.rs` show it: `a_worker_takes_fewer_timers_for_as_long_as_it_is_slow_to_remove_them`, in which every batch was full,
 `timers_that_have_run_leave_their_queue_at_a_worker_too_slow_to_remove_them_all_at_once`, in which they stayed queued, and

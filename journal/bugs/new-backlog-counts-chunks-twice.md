@@ -3,7 +3,8 @@
 ## How it showed
 
 `a_long_backlog_of_dead_letters_is_counted_until_it_is_discarded` failed once on a very crowded machine. With store nodes paused during a burst, the
-gauge said 334 for 300 letters. The letters themselves were right.
+gauge said 334 for 300 letters. The letters themselves were right. With 3,000 large events that were leased again and again, and no
+fault, it climbed to 15,900, and 80 came twice in one delivery.
 
 ## Cause
 
