@@ -21,6 +21,8 @@ That is what `--accept-data-loss` is. In the first history it loses nothing. A n
 
 [A node whose folder cannot be read](new-failed-reads-set-data-aside.md) is C again. A volume that is away gives the same errors as one that is ruined, for as long as it is away. If C set its folder aside after any time and
 joined empty, then in the second history one old disk and one passing outage would lose the commit. A failed checksum is different: it proves that the copy is gone, so waiting could bring nothing back.
+So is a node that can still read where its logs end, and finds that the others have as much. It mends itself. If it has more, it may well be C, and waits: the others could
+fetch those entries from it first, which has not been tried.
 
 ## X5. On PostgreSQL, a careless failover is the operator's to prevent
 

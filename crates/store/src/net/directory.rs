@@ -8,6 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use leaseflow_protocol::store::Incarnation;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -17,10 +18,12 @@ use tokio::sync::{Notify, watch};
 use crate::membership::{Membership, Nodes};
 use crate::net::detector::Detector;
 use crate::net::timeouts::Pace;
-use crate::net::{Callee, Connection, DIAL_TIMEOUT, Network, Purpose, within};
+use crate::net::{Callee, Connection, DIAL_TIMEOUT, Network, Purpose, Service, within};
 use crate::rebalance::placement::PlacementMap;
 use crate::shape::{ClusterId, Group, Identity, NodeIndex, Shape};
+use crate::startup::{self, Report, Reports};
 use crate::status::NodeStatus;
+use crate::storage::LogEnds;
 
 /// Clones learn together.
 #[derive(Clone)]
@@ -173,6 +176,26 @@ impl Directory {
         let led = replicas.filter(|replica| replica.leader.is_some_and(|leader| leader != node));
         let led: Vec<_> = led.map(|replica| &replica.name).collect();
         self.groups().iter().all(|group| led.contains(&&group.to_string()))
+    }
+
+    /// Whether the others have all that `node` ever acknowledged, given where its logs `end`.
+    pub(crate) async fn has_all_of(&self, node: NodeIndex, ends: &LogEnds) -> bool {
+        self.survey().await;
+        let checks = ends.iter().map(async |(&group, end)| {
+            let membership = self.membership(group);
+            let others = &membership.nodes() - &[node].into();
+            let purpose = Purpose::Replica(group, Service::Report);
+            let asking = others.iter().map(|other| self.ask::<Report>(*other, purpose));
+            let Ok(reports) = try_join_all(asking).await else { return false };
+            let reports: Reports = others.into_iter().zip(reports).collect();
+            // A second empty disk would make a majority, and only this node may know of a move.
+            let is_sound = |report: &Report| {
+                report.hard_state.position.is_some()
+                    && report.committed_membership.since >= membership.since
+            };
+            reports.values().all(is_sound) && startup::highest(&reports).position >= Some(*end)
+        });
+        futures::future::join_all(checks).await.into_iter().all(|has_it| has_it)
     }
 
     /// For a client, whose placement map is only in memory. Learns from each node as it answers,

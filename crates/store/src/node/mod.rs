@@ -187,12 +187,24 @@ impl Supervisor {
         })
     }
 
+    /// Whether no acknowledged write would be lost with this node's data.
+    fn is_dispensable(&self) -> io::Result<bool> {
+        let (directory, me) = (self.config.peer_directory(), self.config.index);
+        let asking = async {
+            if directory.serves_without(me).await {
+                return true;
+            }
+            // After a reboot they are waiting for this node, and so cannot serve.
+            let Some((placement, ends)) = &self.folder.readable else { return false };
+            directory.learn(placement.clone());
+            directory.has_all_of(me, ends).await
+        };
+        Ok(runtime::Builder::new_current_thread().enable_all().build()?.block_on(asking))
+    }
+
     /// Leaves no thread or open file behind.
     fn run_once(&mut self) -> io::Result<()> {
-        self.folder.others_serve = self.folder.is_long_unreadable() && {
-            let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
-            runtime.block_on(self.config.peer_directory().serves_without(self.config.index))
-        };
+        self.folder.others_serve = self.folder.is_long_unreadable() && self.is_dispensable()?;
         let disk = self.folder.open()?;
         let start = |count, name, helpers_max| -> io::Result<Vec<_>> {
             (0..count).map(|_| runtime_of_one_thread(name, helpers_max)).collect()

@@ -3,6 +3,7 @@ use std::os::unix::fs::symlink;
 
 use super::*;
 use crate::shape::ClusterId;
+use crate::status::GroupStatus;
 
 fn until(holds: impl Fn() -> bool) {
     let deadline = std::time::Instant::now() + Duration::from_secs(90);
@@ -14,6 +15,16 @@ fn until(holds: impl Fn() -> bool) {
 
 #[test]
 fn a_node_with_a_bad_sector_mends_itself_once_the_others_serve() -> io::Result<()> {
+    mend_a_bad_sector(false)
+}
+
+#[test]
+fn after_a_reboot_a_bad_sector_is_mended_if_the_others_have_all_that_its_logs_do() -> io::Result<()>
+{
+    mend_a_bad_sector(true)
+}
+
+fn mend_a_bad_sector(has_rebooted: bool) -> io::Result<()> {
     let (scratch, markers) = (tempfile::tempdir()?, tempfile::tempdir_in("/dev/shm")?);
     let listeners = [0, 1, 2].map(|_| leaseflow_net::bind(([127, 0, 0, 1], 0).into()).unwrap());
     let addresses = listeners.each_ref().map(|listener| listener.local_addr().unwrap());
@@ -35,7 +46,20 @@ fn a_node_with_a_bad_sector_mends_itself_once_the_others_serve() -> io::Result<(
     };
     let nodes = [0, 1, 2].map(start);
     until(|| nodes.iter().all(|node| node.status().is_ready()));
-    drop(nodes);
+    if has_rebooted {
+        let [first, others @ ..] = nodes;
+        drop(first);
+        let is_led_by_another = |group: &GroupStatus| group.leader.is_some_and(|node| node != 0);
+        let has_logged = |node: &Node, place: usize| {
+            let group = &node.status().groups[place];
+            is_led_by_another(group) && group.applied_index == group.last_index
+        };
+        until(|| (0..3).all(|place| others.iter().all(|node| has_logged(node, place))));
+        drop(others);
+        configs.iter().try_for_each(|config| fs::remove_file(config.marker_path().unwrap()))?;
+    } else {
+        drop(nodes);
+    }
 
     // Reading the first page of this fails just as a bad sector does.
     let file = configs[0].directory.join("data/tables/meta/0/CURRENT");

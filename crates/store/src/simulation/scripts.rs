@@ -12,7 +12,7 @@ use leaseflow_protocol::{AfterImage, Key, Record, Tenure};
 
 use super::disk::Durable;
 use super::world::{HANDSHAKE, World, directory};
-use crate::consensus;
+use crate::consensus::{self, LogId};
 use crate::machine::Saved;
 use crate::shape::{Group, Shape};
 use crate::storage::Disk;
@@ -134,6 +134,21 @@ fn the_store_serves_without_a_node_only_while_a_majority_is_left() {
         let answer = Rc::new(Cell::new(None));
         let slot = answer.clone();
         world.add_client(async move |_| slot.set(Some(directory(SHAPE).serves_without(0).await)));
+        world.run_until("asked", |_| answer.get().is_some());
+        assert_eq!(answer.get(), Some(expected));
+    }
+}
+
+#[test]
+fn the_others_do_not_stand_in_for_a_log_that_is_longer_than_theirs() {
+    let (mut world, group) = (settled(), Group::Journals(0));
+    world.run_for(100);
+    let last = world.nodes[0].disk.header(group).unwrap().last.unwrap();
+    for (index, expected) in [(last.index, true), (last.index + 1, false)] {
+        let (answer, ends) = (Rc::new(Cell::new(None)), [(group, LogId { index, ..last })].into());
+        let slot = answer.clone();
+        world
+            .add_client(async move |_| slot.set(Some(directory(SHAPE).has_all_of(0, &ends).await)));
         world.run_until("asked", |_| answer.get().is_some());
         assert_eq!(answer.get(), Some(expected));
     }

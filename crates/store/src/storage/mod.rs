@@ -74,6 +74,9 @@ pub(crate) trait Disk: Send + Sync + 'static {
     fn set_aside(&self) -> &[PathBuf];
 }
 
+/// The last entry of each log that has any.
+pub(crate) type LogEnds = BTreeMap<Group, LogId>;
+
 /// Where one group's log begins and ends, and its vote.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Header {

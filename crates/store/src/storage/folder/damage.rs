@@ -6,7 +6,7 @@
 //! - A shortage of descriptors, memory or space is never damage, nor is a failed write or sync.
 //! - Wrong or missing bytes are damage once a fresh open has found them too.
 //! - A read error is damage once fresh opens have met it for [`UNREADABLE_PATIENCE`], and the
-//!   other nodes serve without this one. Otherwise it may be a volume that is away from under all.
+//!   other nodes serve without this one, or have all that its logs do. Otherwise it may be a volume that is away from under all.
 
 use std::collections::BTreeMap;
 use std::io;

@@ -65,8 +65,9 @@ pub use self::log::handles_panic;
 use self::marker::MarkerFile;
 use self::open::OpenFolder;
 use crate::config::{Error, NodeConfig, is_in_memory};
+use crate::rebalance::placement::PlacementMap;
 use crate::shape::{ClusterId, Tier};
-use crate::storage::{LogWrite, Marker};
+use crate::storage::{Disk, LogEnds, LogWrite, Marker};
 
 const DATA: &str = "data";
 /// One that a crash left is deleted, so it has a name that nobody else would choose.
@@ -84,7 +85,9 @@ pub(crate) struct Folder {
     /// Since when no open has got past a read error.
     unreadable_since: Option<Instant>,
     pub unreadable_patience: Duration,
-    /// Whether every group was just now seen to serve without this node.
+    /// What the last open could read, if it got as far as the ends of the logs.
+    pub readable: Option<(PlacementMap, LogEnds)>,
+    /// Whether every group was just now seen to serve without this node, or to have all of its log.
     pub others_serve: bool,
     _lock: File,
 }
@@ -117,6 +120,7 @@ impl Folder {
             unconfirmed: None,
             unreadable_since: None,
             unreadable_patience: UNREADABLE_PATIENCE,
+            readable: None,
             others_serve: false,
             _lock: lock,
         })
@@ -218,6 +222,7 @@ impl Folder {
     }
 
     fn open_and_verify(&mut self) -> io::Result<Arc<OpenFolder>> {
+        self.readable = None;
         let found = identity::read(&self.data)?;
         let is_anonymous = found == Found::Nothing;
         self.accept(found).map_err(io::Error::other)?;
@@ -234,7 +239,19 @@ impl Folder {
         let disk = OpenFolder::open(&self.data, &self.config, &self.suspects)?;
         sync_directory(&self.data)?;
         sync_directory(&self.config.directory)?;
-        self.verify_suspects(&disk).map(|()| Arc::new(disk))
+        let verified = self.verify_suspects(&disk);
+        if verified.is_err() {
+            self.readable = self.log_ends(&disk).ok().map(|ends| (disk.placement(), ends));
+        }
+        verified.map(|()| Arc::new(disk))
+    }
+
+    fn log_ends(&self, disk: &OpenFolder) -> io::Result<LogEnds> {
+        let mut ends = LogEnds::new();
+        for group in disk.placement().groups(self.config.shape) {
+            ends.extend(disk.header(group)?.last.map(|last| (group, last)));
+        }
+        Ok(ends)
     }
 
     fn verify_suspects(&mut self, disk: &OpenFolder) -> io::Result<()> {
