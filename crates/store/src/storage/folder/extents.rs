@@ -1,8 +1,9 @@
 //! The file that says how much of a log must be there.
 //!
 //! A log's own files cannot say. Damage to the last batch looks like a write that a power cut
-//! tore, and a lost file looks like a purged one. So for each queue of files this keeps the first
-//! file that is needed, and how far the last has been synced. These always hold:
+//! tore, a lost file looks like a purged one, and one that is cut between two batches looks whole.
+//! So for each queue of files this keeps the first file that is needed, how far the last has been
+//! synced, and the size of those before it. These always hold:
 //!
 //! - It is never ahead of the log: a sync is noted only after it has ended.
 //! - It is durable before any file is deleted or used again.
@@ -15,6 +16,7 @@
 //! The only replica has no such repair, so its extents are *strict*: durable after each batch,
 //! before that is acknowledged or the next is begun. Any that are lost or further behind are damage.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
@@ -39,6 +41,17 @@ pub(super) struct Extent {
     pub first_file: Option<u64>,
     /// A file and an offset in it. All before that was synced.
     pub synced: (u64, u64),
+    /// Of the files from the first up to that one, together. They never change.
+    pub closed_bytes: u64,
+}
+
+/// Of one queue's files, by number.
+pub(super) type Lengths = BTreeMap<u64, u64>;
+
+impl Extent {
+    pub(super) fn measure_closed(&self, lengths: &Lengths) -> u64 {
+        lengths.range(..self.synced.0).map(|(_, length)| length).sum()
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -56,7 +69,7 @@ pub(super) struct Extents {
     /// As it was at the opening.
     pub found: Found,
     /// By queue.
-    known: Mutex<[Extent; 2]>,
+    known: Mutex<([Extent; 2], [Lengths; 2])>,
     changes: AtomicU64,
     /// Rises only once a sync has ended, so that no thread relies on one that another has begun.
     synced_changes: AtomicU64,
@@ -73,8 +86,16 @@ impl Extents {
             None if bytes.trim_ascii() == WAIVER.as_bytes() => (Found::Waiver, Default::default()),
             None => (Found::Nothing, Default::default()),
         };
-        let (known, changes, synced_changes) = (Mutex::new(known), 0.into(), 0.into());
-        Ok(Self { file, path, is_strict, found, known, changes, synced_changes })
+        let known = Mutex::new((known, Default::default()));
+        Ok(Self {
+            file,
+            path,
+            is_strict,
+            found,
+            known,
+            changes: 0.into(),
+            synced_changes: 0.into(),
+        })
     }
 
     /// Whether they must be there, and at most one batch behind the log.
@@ -92,7 +113,12 @@ impl Extents {
     }
 
     pub(super) fn of(&self, queue: Queue) -> Extent {
-        self.known.lock()[queue as usize]
+        self.known.lock().0[queue as usize]
+    }
+
+    /// Call it before noting anything, with the files that are needed.
+    pub(super) fn set_lengths(&self, queue: Queue, lengths: Lengths) {
+        self.known.lock().1[queue as usize] = lengths;
     }
 
     /// Whether a sync has covered the byte at `offset`.
@@ -101,13 +127,19 @@ impl Extents {
     }
 
     pub(super) fn note_synced(&self, file: FileId, end: u64) -> io::Result<()> {
-        self.change(file.queue, |extent| extent.synced = extent.synced.max((file.number, end)))?;
+        self.change(file.queue, |extent, lengths| {
+            extent.synced = extent.synced.max((file.number, end));
+            lengths.insert(file.number, end);
+        })?;
         if self.is_strict { self.sync_if_changed() } else { Ok(()) }
     }
 
     /// Durably. It also makes durable how much was rewritten, which purging relies on.
     pub(super) fn note_first_file(&self, queue: Queue, number: u64) -> io::Result<()> {
-        self.change(queue, |extent| extent.first_file = extent.first_file.max(Some(number)))?;
+        self.change(queue, |extent, lengths| {
+            extent.first_file = extent.first_file.max(Some(number));
+            lengths.retain(|file, _| *file >= number);
+        })?;
         self.sync_if_changed()
     }
 
@@ -120,10 +152,16 @@ impl Extents {
         Ok(())
     }
 
-    fn change(&self, queue: Queue, change: impl FnOnce(&mut Extent)) -> io::Result<()> {
-        let mut known = self.known.lock();
-        change(&mut known[queue as usize]);
-        let mut sector = seal::close(&*known);
+    fn change(
+        &self,
+        queue: Queue,
+        change: impl FnOnce(&mut Extent, &mut Lengths),
+    ) -> io::Result<()> {
+        let (extents, lengths) = &mut *self.known.lock();
+        let (extent, lengths) = (&mut extents[queue as usize], &mut lengths[queue as usize]);
+        change(extent, lengths);
+        extent.closed_bytes = extent.measure_closed(lengths);
+        let mut sector = seal::close(extents);
         sector.resize(SECTOR_BYTES, 0);
         self.file.write_all_at(&sector, 0)?;
         self.changes.fetch_add(1, Ordering::Release);

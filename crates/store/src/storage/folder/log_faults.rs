@@ -229,6 +229,27 @@ fn a_missing_file_is_damage_and_costs_no_other_file() -> io::Result<()> {
     Ok(())
 }
 
+/// Such a file looks whole, and may have had the last that an idle group wrote.
+#[test]
+fn an_older_file_that_is_cut_between_two_batches_is_damage() -> io::Result<()> {
+    let first = scratch()?;
+    let disk = folder_in(first.path()).open()?;
+    for _ in 0..8 {
+        append(&disk, BUSY, 20)?;
+    }
+    disk.reclaim()?;
+    append(&disk, BUSY, 50).and(append(&disk, SLOW, 1)).and(append(&disk, SLOW, 50))?;
+    let file = log_files(first.path(), "raftlog").pop().expect("a queue always has a file");
+    append(&disk, BUSY, 1)?;
+    let bounds = batch_bounds(&fs::read(first.path().join(&file))?);
+    for end in &bounds[..bounds.len() - 1] {
+        let image = image_of(first.path())?;
+        File::options().write(true).open(image.path().join(&file))?.set_len(*end as u64)?;
+        assert!(reopen(image.path()).is_err_and(|error| is_damage(&error)), "cut at {end}");
+    }
+    Ok(())
+}
+
 #[test]
 fn a_new_node_frees_its_rewritten_entries_with_no_restart() -> io::Result<()> {
     let first = scratch()?;

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use itertools::Itertools;
 
 use super::damage::Fault;
-use super::extents::{Extent, Extents, Found};
+use super::extents::{Extent, Extents, Found, Lengths};
 use super::log_format::{FILE_HEADER, FileId, Queue, has_later_batch, number_of_spare};
 
 type ByNumber = BTreeMap<u64, PathBuf>;
@@ -34,7 +34,10 @@ pub(super) fn prepare(directory: &Path, extents: &Extents) -> io::Result<LogFile
         let mut files =
             numbered(&|path| Some(FileId::of(path).filter(|id| id.queue == queue)?.number));
         let needed = files.split_off(&extents.of(queue).first_file.unwrap_or(0));
-        check_all_are_there(directory, &needed, extents.of(queue))?;
+        let lengths = needed.iter().map(|(number, path)| Ok((*number, fs::metadata(path)?.len())));
+        let lengths = lengths.collect::<io::Result<_>>()?;
+        check_all_are_there(directory, &lengths, extents.of(queue))?;
+        extents.set_lengths(queue, lengths);
         if extents.must_be_current() {
             check_extents_are_current(queue, &needed, extents)?;
         }
@@ -100,19 +103,20 @@ fn after_last_gap(files: &ByNumber) -> Option<u64> {
     pairs.find(|(later, earlier)| **later != **earlier + 1).map(|(later, _)| *later)
 }
 
-fn check_all_are_there(directory: &Path, files: &ByNumber, extent: Extent) -> io::Result<()> {
+fn check_all_are_there(directory: &Path, files: &Lengths, extent: Extent) -> io::Result<()> {
     let (synced_file, synced_end) = extent.synced;
     let last_file = files.keys().next_back().map_or(synced_file, |last| synced_file.max(*last));
     let mut expected = extent.first_file.into_iter().flat_map(|first| first..=last_file);
-    if let Some(lost) = expected.find(|number| !files.contains_key(number)) {
-        return Err(Fault::Corrupt(format!("{} has lost file {lost}", directory.display())).into());
-    }
-    match files.get(&synced_file) {
-        Some(path) if fs::metadata(path)?.len() < synced_end => {
-            Err(Fault::Corrupt(format!("{} has lost its end", path.display())).into())
-        }
-        _ => Ok(()),
-    }
+    let loss = if let Some(lost) = expected.find(|number| !files.contains_key(number)) {
+        format!("file {lost}")
+    } else if files.get(&synced_file).is_some_and(|length| *length < synced_end) {
+        format!("the end of file {synced_file}")
+    } else if extent.measure_closed(files) < extent.closed_bytes {
+        format!("the end of a file before {synced_file}")
+    } else {
+        return Ok(());
+    };
+    Err(Fault::Corrupt(format!("{} has lost {loss}", directory.display())).into())
 }
 
 /// Returns the newest file, if a crash came before it had its header.
