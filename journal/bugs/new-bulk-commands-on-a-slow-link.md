@@ -16,6 +16,9 @@ The store's calls fail only when they stop making progress, so a snapshot bounds
 is still under way at the timeout, the answer begins, and heartbeats fill the wait. Batches have [a congestion window](../../crates/cli/src/window.rs), and a first try that
 is longer by their size. That import now takes 39 s, and a restore of all of it 59 s and 466 MB.
 
+The wait for every worker to enter the snapshot is still bounded by the timeout, since that includes the wait for a turn. At 10 Mbit/s, just after workers had been
+fenced with commits of 16 MB in flight, a backup was refused so, and the export that followed succeeded.
+
 ## Test
 
 `a_snapshot_waits_beyond_its_timeout_for_a_slow_store_but_not_for_one_that_fails` in `crates/worker/tests/worker/http.rs`, whose export was refused.
