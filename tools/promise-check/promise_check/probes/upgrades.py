@@ -21,10 +21,13 @@ def run_briefly(*words):
     return done.returncode, (done.stdout + done.stderr)[-250:]
 
 
-def refuses_the_folder(folder, *words):
+def refuses_the_folder(folder, program, command, *flags):
     before = contents(folder)
-    code, said = run_briefly(*words)
-    expect(f"`{words[1]}` refuses a folder of another format", code == 1 and "format" in said, said)
+    code, said = run_briefly(program, command, *flags)
+    expect(f"`{command}` refuses a folder of another format", code == 1, said)
+    # An older `dev` gave another reason, and it is not the program that is being checked.
+    if (program, command) != (OLD_PROGRAM, "dev"):
+        expect("and says that the format is why", "format" in said, said)
     expect("and leaves it untouched", contents(folder) == before)
 
 
