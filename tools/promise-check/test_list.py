@@ -10,7 +10,7 @@ ROWS = rows.read()
 
 
 def test_the_rows_are_numbered_in_order_and_none_is_gone():
-    assert [row.number for row in ROWS] == [f"P{n + 1}" for n in range(max(len(ROWS), 114))]
+    assert [row.number for row in ROWS] == [f"P{n + 1}" for n in range(max(len(ROWS), 122))]
 
 
 def test_every_row_names_checks_and_all_of_them_exist():
