@@ -7,7 +7,7 @@ use leaseflow_client::{
     Answer, Client, Code, Connection, Download, Error, Operation, Outcome, Problem,
 };
 use leaseflow_net::wire::{Reader, Writer};
-use leaseflow_protocol::batch::{Call, FRAME_BYTES_MAX, Return, UPGRADE};
+use leaseflow_protocol::batch::{Call, DATED, DatedCall, FRAME_BYTES_MAX, Return, UPGRADE};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -43,8 +43,13 @@ impl Puppet {
     }
 
     async fn accept(&self) -> Line {
-        let response =
-            format!("HTTP/1.1 101 OK\r\nConnection: upgrade\r\nUpgrade: {UPGRADE}\r\n\r\n");
+        self.accept_with("").await
+    }
+
+    async fn accept_with(&self, headers: &str) -> Line {
+        let response = format!(
+            "HTTP/1.1 101 OK\r\nConnection: upgrade\r\nUpgrade: {UPGRADE}\r\n{headers}\r\n"
+        );
         let (source, sink) = self.respond(&response).await.into_split();
         Line { reader: Reader::new(source, FRAME_BYTES_MAX), writer: Writer::new(sink) }
     }
@@ -196,11 +201,14 @@ async fn a_refusal_does_not_disown_an_earlier_copy() {
 /// A step of a restore has no id, so a worker may refuse it for a passing reason.
 #[tokio::test]
 async fn nor_does_a_refusal_that_lasts_until_the_deadline() {
-    let (client, mut line) = Puppet::new().await.client(&[]).await;
-    let client = client.with_timeout(Duration::from_secs(2));
+    let worker = Puppet::new().await;
+    let takes_dates = format!("{DATED}: 1\r\n");
+    let (client, mut line) =
+        tokio::join!(Client::connect([&worker.url]), worker.accept_with(&takes_dates));
+    let client = client.unwrap().with_timeout(Duration::from_secs(2));
     let answer = tokio::spawn(async move { client.submit(Operation::FenceImports).await });
-    line.call().await;
-    drop(line);
+    line.reader.next::<DatedCall>().await.unwrap();
+    drop((worker, line));
     let answer = answer.await.unwrap();
     assert!(matches!(answer, Answer::Unknown(_)), "{answer:?}");
 }
