@@ -39,10 +39,14 @@ impl Leases {
 
     pub(super) fn grant_read_lease(&mut self, cx: &mut Context, slot: Slot, request: LeaseRequest) {
         cx.stats.count(Counter::ReadLeases);
-        let sharers = self.cache[slot].record.sharers().iter().copied();
-        let others = sharers.filter(|other| *other != request.from && !cx.view.is_retired(*other));
-        let sharers = others.chain([request.from]).collect();
-        self.set_sharers(cx, slot, sharers);
+        let sharers = self.cache[slot].record.sharers();
+        // The reply waits for an append either way (rule 2). If each repeat of a request added to a
+        // journal that is behind, they could come faster than it catches up.
+        if self.is_durable(cx, slot) || !sharers.contains(&request.from) {
+            let stays = |other: &Tenure| *other != request.from && !cx.view.is_retired(*other);
+            let sharers = sharers.iter().copied().filter(stays).chain([request.from]).collect();
+            self.set_sharers(cx, slot, sharers);
+        }
         let read_lease =
             self.reply_to(slot, request, LeaseReply::ReadLease(self.cache[slot].record.clone()));
         self.send_once_durable(cx, slot, request.from, read_lease);

@@ -46,6 +46,20 @@ fn a_key_is_shared_again_after_a_write_though_its_holder_never_reads_it() {
 }
 
 #[test]
+fn asking_again_for_a_read_lease_adds_nothing_to_a_journal_that_is_behind() {
+    let mut world = with_a_read_mostly_key();
+    world.wait(1000);
+    world.hold(A, Kind::Append);
+    let read = world.start(B, "read", &["tariff"]);
+    let journal_bytes = world.gauges(A).journal_bytes;
+    world.wait(1000);
+    assert!(world.count(Counter::ReadLeases) > 1 && world.answer(read).is_none());
+    assert_eq!(world.gauges(A).journal_bytes, journal_bytes);
+    world.release(A, Kind::Append);
+    assert_eq!(world.result(read), [1]);
+}
+
+#[test]
 fn a_write_waits_until_a_silent_sharer_is_retired() {
     let mut world = with_a_read_mostly_key();
     world.run(B, "read", &["tariff"]);
