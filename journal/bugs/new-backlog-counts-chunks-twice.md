@@ -20,6 +20,12 @@ spoil the gauge, but never lose a chunk. Pointers to one chunk that are taken to
 
 A first fix remembered only the names of the latest new chunks, and failed if another worker linked some between the two tries.
 
+## After an outage
+
+A link to a lost index may take effect though it times out. If it is then [parked](new-lost-group-stalls-queues.md), it comes back under a new number, and counted again: on PostgreSQL the
+gauge said 162 for 141 dead letters. Now a chunk whose pointer is in the index is a repeat, whatever its number. `a_chunk_that_is_linked_again_under_a_later_number_counts_once` saw two pointers.
+One whose pointer has spilled still counts twice. One from a list that was out of reach, while later sorts were linked, does not count. Both last only as long as the chunk.
+
 ## Test
 
 `chunks_that_are_linked_again_after_they_have_spilled_count_once` in `crates/engine/src/queues/index.rs` has the repeats.

@@ -12,7 +12,7 @@ use leaseflow_protocol::membership::View;
 use serde::{Deserialize, Serialize};
 
 use super::sites::Site;
-use crate::ids::Map;
+use crate::ids::{Map, Set};
 
 /// Names a chunk or a page. None is ever used twice.
 pub(super) type Name = u128;
@@ -94,7 +94,8 @@ struct Maker {
 
 impl Index {
     /// Adds a tenure's new chunks, each with the number of its sort. Those that an earlier try has
-    /// added may be in pages by now, so they are known by that number.
+    /// added may be in pages by now, so they are known by that number. One that was parked has a
+    /// new number, and is known only if its pointer is still here.
     pub(super) fn add(&mut self, tenure: Tenure, chunks: &[(u64, Pointer)]) {
         let place = self.makers.iter().position(|it| it.tenure == tenure).unwrap_or_else(|| {
             self.makers.push(Maker { tenure, sort: 0, retired_ms: None });
@@ -102,7 +103,9 @@ impl Index {
         });
         let counted = self.makers[place].sort;
         self.makers[place].sort = chunks.iter().fold(counted, |last, (sort, _)| last.max(*sort));
-        let (repeats, new): (Vec<_>, Vec<_>) = chunks.iter().partition(|it| it.0 <= counted);
+        let here: Set<_> = self.pointers.iter().map(|pointer| pointer.name).collect();
+        let (repeats, new): (Vec<_>, Vec<_>) =
+            chunks.iter().partition(|(sort, it)| *sort <= counted || here.contains(&it.name));
         self.update(repeats.into_iter().map(|(_, pointer)| pointer).collect(), &[]);
         self.pointers.extend(new.into_iter().map(|(_, pointer)| pointer));
     }
@@ -193,6 +196,14 @@ mod tests {
             while index.spill(pages.next().unwrap()).is_some() {}
             assert_eq!(index.pointers.iter().map(|it| it.count).sum::<u64>(), total);
         }
+    }
+
+    #[test]
+    fn a_chunk_that_is_linked_again_under_a_later_number_counts_once() {
+        let mut index = Index::default();
+        let pointer = Pointer { due: Due::At(0), name: 1, height: 0, count: 3, site: Site::HOME };
+        [1, 2].into_iter().for_each(|sort| index.add(Tenure(1), &[(sort, pointer)]));
+        assert_eq!(index.pointers, [pointer]);
     }
 
     #[test]
