@@ -32,13 +32,28 @@ processes a leader with no majority went on granting keys to the workers that it
 | Choose the name when the first event is posted | Nobody knows then that the shard is lost, so the first events would still be stuck, with all in their outboxes. |
 | Keep a queue's keys in its index's slot | One topic, and all timers, could never outgrow one group. |
 
+## If a worker dies meanwhile
+
+Only a worker that has set timers watches their index, and the sweeper took that over when the worker was retired. But no tenure is retired until every shard has answered. So if
+the only such worker died in an outage, no timer ran until its end. The sweeper now looks as soon as a tenure has ended, even if it cannot read the registry.
+`timers_go_on_if_the_worker_that_set_them_dies_while_a_shard_is_lost`, in `crates/worker/tests/worker/queues.rs`, saw the timer never run. It costs up to five more reads for each tenure that ends.
+
 ## What still needs the group
 
-- A topic whose index is there, unless the worker that is asked has that already or knows who does. All timers share one index.
+- A topic whose index is there. All timers share one index. If some worker has that already, links that take under 100 ms go on.
 - Messages in chunks or pages that are there, which includes some from the first two seconds. A timer whose id or keys are there.
 - An acknowledgement of an event that is gone already, if one of its keys is there. It is `unknown`, since the event might be under that key.
-- Whatever a worker held or had yet to link when it died, since its recovery needs every shard.
-- A shard is avoided whole, even if it has been split and only one of its groups is out. So all queues wait in a store that was founded with one record group, or if the first four are all out.
+- On PostgreSQL, the keys of workers whose journals are in that shard. They may include any index, and the registry, which a tenure needs for its first event.
+
+## What is left
+
+These wait though they do not need the group. Nothing is lost.
+
+- A shard is avoided whole, even if it has been split and only one of its groups is out, since the engine knows nothing of groups. So all queues wait in a store that was founded
+  with one record group, or if the first four are all out. Links that are parked wait until no shard is lost, and not just their own.
+- What a worker had yet to link when it died, which is usually the last few milliseconds' worth. Its outboxes are swept once it is retired. Sweeping them sooner would be safe, but has not been tried.
+
+`events_do_not_wait_for_another_group_of_their_shard` and `events_that_a_dead_worker_had_yet_to_queue_do_not_wait_for_a_shard_that_they_do_not_need` show these, and are expected to fail.
 
 ## Test
 

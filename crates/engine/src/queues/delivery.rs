@@ -74,15 +74,15 @@ impl Queues {
         }
     }
 
-    /// Empties the outboxes of tenures as they are retired, for ever.
+    /// Takes over the timers of tenures as they end, and empties their outboxes as they are retired,
+    /// for ever. While a shard is lost, none is retired.
     pub async fn sweep(&self, host: &impl Host) {
-        let mut swept = Some(0);
+        let mut swept = Some([0; 2]);
         loop {
-            host.wait(None, || self.state().retirements().is_some_and(|it| Some(it) != swept))
-                .await;
-            let retirements = self.state().retirements();
+            host.wait(None, || self.state().departures().is_some_and(|it| Some(it) != swept)).await;
+            let departures = self.state().departures();
             match self.sweep_retired(host).await {
-                Some(()) => swept = retirements,
+                Some(()) => swept = departures,
                 None => sleep(host, RETRY_PAUSE_MS).await,
             }
         }
@@ -92,13 +92,13 @@ impl Queues {
     pub(crate) async fn sweep_retired(&self, host: &impl Host) -> Option<()> {
         let view = Arc::clone(&self.state().view);
         // A retired tenure's journal is written back, so the records have whatever it wrote.
-        let registries = self.read_sites(host, registry_key()).await?;
-        if !registries.is_empty() {
+        let registries = self.read_sites(host, registry_key()).await;
+        if registries.as_ref().is_none_or(|it| !it.is_empty()) {
             // It may have been the only one that was watching the timers.
             self.look_for_timers(host, 0);
         }
         let tenures: BTreeSet<_> =
-            registries.iter().flat_map(|it| decode::<Vec<Tenure>>(it)).collect();
+            registries?.iter().flat_map(|it| decode::<Vec<Tenure>>(it)).collect();
         for tenure in tenures.into_iter().filter(|tenure| view.is_retired(*tenure)) {
             self.sweep_tenure(host, tenure).await;
         }

@@ -3,7 +3,7 @@
 //! They are clients of the engine like any other, written as futures that wait only for their
 //! [`Host`]. So a server, the simulator and the testbed all run the same ones. Any may stop at any
 //! point, or run beside a copy of itself. Where no workflow emits or schedules, all that they do
-//! is for one worker to read a few records when a tenure is retired.
+//! is for one worker to read a few records when a tenure ends, and when it is retired.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
@@ -91,12 +91,13 @@ pub(super) struct State {
 }
 
 impl State {
-    /// How many tenures are retired, if this worker is the *sweeper*: the oldest of those that
-    /// serve the newest code. One that cannot load any runs no steps.
-    pub(super) fn retirements(&self) -> Option<usize> {
-        let count = self.view.tenures_begun as usize - self.view.members.len();
+    /// How many tenures have ended and how many are retired, if this worker is the *sweeper*: the
+    /// oldest of those that serve the newest code. One that cannot load any runs no steps.
+    pub(super) fn departures(&self) -> Option<[usize; 2]> {
+        let left = [self.view.live().count(), self.view.members.len()];
+        let counts = left.map(|left| self.view.tenures_begun as usize - left);
         let sweeper = self.view.live().min_by_key(|member| Reverse(member.serving))?;
-        (Some(sweeper.tenure) == self.tenure).then_some(count)
+        (Some(sweeper.tenure) == self.tenure).then_some(counts)
     }
 }
 
@@ -140,7 +141,7 @@ impl Queues {
     /// About how many messages each queue has, if this worker is the sweeper and the store
     /// answers. It reads only the indexes' records, so it moves no lease and scans nothing.
     pub async fn backlog(&self, host: &impl Host) -> Option<Backlog> {
-        self.state().retirements()?;
+        self.state().departures()?;
         let directories = self.read_sites(host, directory_key()).await?;
         let mut backlog = Backlog::default();
         for queue in directories.iter().flat_map(|value| decode::<Vec<String>>(value)) {

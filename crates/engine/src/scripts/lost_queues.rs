@@ -238,6 +238,35 @@ fn what_a_worker_leaves_when_it_dies_in_an_outage_comes_afterwards() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn events_that_a_dead_worker_had_yet_to_queue_do_not_wait_for_a_shard_that_they_do_not_need() {
+    let (world, topic) = (RefCell::new(World::new()), topic_in(SHARDS[1]));
+    let [a, b, _] = workers(&world);
+    lose(&world, SHARDS[0]);
+    a.emit_to(&topic, 10);
+    assert_eq!(b.drain(&topic), 10);
+    world.borrow_mut().run(A, "emit_to_undeclared", &[&topic]);
+    world.borrow_mut().pause(A);
+    b.pass(FAILOVER_MS);
+    b.commit("read", &[], None);
+    finish(b.queues.sweep_retired(&b)).unwrap();
+    assert_eq!(b.drain(&topic), 1, "known issue: outboxes are swept only after a retirement");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn events_do_not_wait_for_another_group_of_their_shard() {
+    let (world, topic) = (RefCell::new(World::new()), topic_in(SHARDS[1]));
+    let [a, b, _] = workers(&world);
+    a.emit_to(&topic, 20);
+    let key = names_in(SHARDS[0]).next().unwrap();
+    world.borrow_mut().lost_key = Some(Key::user(&key));
+    world.borrow_mut().start(B, "read", &[&key]);
+    b.pass(3000);
+    assert_eq!(b.drain(&topic), 20, "known issue: a shard is avoided whole");
+}
+
+#[test]
 fn events_keep_their_ids_in_a_backup_of_chunks_that_avoided_a_shard() {
     let (world, topic) = (RefCell::new(World::new()), topic_in(SHARDS[1]));
     let [a, ..] = workers(&world);

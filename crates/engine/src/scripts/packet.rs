@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use leaseflow_protocol::Key;
 use leaseflow_protocol::store::{JournalRequest, RecordRequest, Reply, Request, Shard};
 
 use crate::message::{LeaseReply, Message};
@@ -40,6 +41,12 @@ pub(super) struct Packet {
 impl Packet {
     pub(super) fn is_call_to(&self, shard: Shard) -> bool {
         matches!(&self.body, Body::Call(_, Request::Records(to, _)) if *to == shard)
+    }
+
+    pub(super) fn asks_for(&self, key: &Key) -> bool {
+        let Body::Call(_, Request::Records(_, request)) = &self.body else { return false };
+        matches!(request, RecordRequest::Claim { keys, .. } | RecordRequest::Read(keys)
+            if keys.contains(key))
     }
 
     /// The same envelope, with another message in it.

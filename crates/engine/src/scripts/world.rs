@@ -38,6 +38,8 @@ pub(super) struct World {
     pub lost_shard_grants: bool,
     /// It comes back by itself then, for a script that is kept waiting meanwhile.
     pub lost_until_ms: u64,
+    /// Claims and reads of this key wait, as if its shard had been split, and its group were out.
+    pub lost_key: Option<Key>,
     pub store_clock_error_ms: i64,
     /// The token that requests are sent with.
     pub bearer: Option<Bearer>,
@@ -82,6 +84,7 @@ impl World {
             lost_shard: None,
             lost_shard_grants: false,
             lost_until_ms: u64::MAX,
+            lost_key: None,
             bearer: None,
             engines: (0..3).map(engine).collect(),
             store: MemoryStore::new(layout),
@@ -370,6 +373,7 @@ impl World {
             let is_free = |packet: &Packet| {
                 !self.held.contains(&(packet.worker, packet.kind))
                     && !self.paused.contains(&packet.worker)
+                    && !self.lost_key.as_ref().is_some_and(|key| packet.asks_for(key))
                     && (!self.lost_shard.is_some_and(|shard| packet.is_call_to(shard))
                         || self.lost_shard_grants && packet.kind == Kind::Claim)
             };

@@ -7,7 +7,10 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use leaseflow_protocol::failure::DEAD_LETTERS;
-use leaseflow_protocol::store::{Layout, PendingReply, RecordRequest, Request, Store, Unavailable};
+use leaseflow_protocol::store::{
+    Layout, MetaRequest, PendingReply, RecordRequest, Request, Store, Unavailable,
+};
+use leaseflow_protocol::{Key, Space};
 use reqwest::Method;
 use rustix::time::{ClockId, clock_gettime};
 use serde_json::Value as Json;
@@ -28,6 +31,8 @@ export const slow = workflow({
   },
   run: (tx) => tx.add("runs", 1),
 });
+export const ring = workflow({ run: (tx) => tx.put("rung", true) });
+export const alarm = workflow({ run: (tx) => tx.schedule("ring", null, { atMs: 0 }) });
 export const plan = workflow({
   run(tx, count) { while (count--) tx.schedule("slow", count, { atMs: 0 }); },
 });
@@ -139,4 +144,41 @@ async fn a_dead_letter_that_is_listed_and_acknowledged_does_not_come_back() {
         timeout(PATIENCE, discard).await.unwrap();
     }
     assert_eq!(node.get("/v1/dead-letters").await.text, "");
+}
+
+/// A worker's way to the store, on which some requests fail.
+struct Failing<F>(Arc<TestStore>, F);
+
+impl<F: Fn(&Request) -> bool + Send + Sync + 'static> Store for Failing<F> {
+    fn layout(&self) -> &Layout {
+        self.0.layout()
+    }
+
+    fn call(&self, request: Request) -> PendingReply {
+        if self.1(&request) {
+            return Box::pin(std::future::ready(Err(Unavailable("the test holds it".into()))));
+        }
+        self.0.call(request)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn timers_go_on_if_the_worker_that_set_them_dies_while_a_shard_is_lost() {
+    let (store, index) = (TestStore::new(), Key::new(Space::Queue, "i/#timers"));
+    let needed = [&index, &Key::user("rung")].map(|key| store.layout().shard_of(key));
+    let lost = store.layout().shards().find(|shard| !needed.contains(shard)).unwrap();
+    let is_lost = move |it: &Request| matches!(it, Request::Records(shard, _) if *shard == lost);
+    let survivor = start(Arc::new(Failing(store.clone(), is_lost))).await;
+    // With no clock it runs no timer itself.
+    let fails = move |it: &Request| is_lost(it) || matches!(it, Request::Meta(MetaRequest::Clock));
+    let victim = Node::start(config("victim"), Arc::new(Failing(store.clone(), fails))).await;
+    victim.worker.ready().await;
+    let set = async || victim.call(Method::POST, "/v1/workflows/alarm", &[], "0").await.status;
+    eventually(async || set().await == 200).await;
+    eventually(async || store.memory.lock().record(&index).is_some_and(|it| it.value.is_some()))
+        .await;
+    let tenure = victim.tenure().await;
+    drop(victim);
+    store.call(Request::Meta(MetaRequest::Resign(tenure))).await.unwrap();
+    eventually(async || survivor.value("rung").await.is_some()).await;
 }
