@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 
 use leaseflow_machines::{Claim, Directive, GrantLimits, Grants, MemoryTable, Records, SoftAnswer};
 use leaseflow_protocol::id::encode_date;
+use leaseflow_protocol::limits::CALL_KEYS_MAX;
 use leaseflow_protocol::store::{Claimed, Listing, RecordRequest, Reply, Request, Shard};
 use leaseflow_protocol::{AfterImage, FencingToken, Key, Record, Space, Tenure, Version};
 use rand::rngs::SmallRng;
@@ -167,7 +168,9 @@ async fn large_runs_hold_offers_that_may_make_a_row_and_offers_that_may_not() {
             .await;
     }
     replicas.checkpoint(0, true).await;
-    replicas.call(RecordRequest::Read(keys)).await;
+    for keys in keys.chunks(CALL_KEYS_MAX) {
+        replicas.call(RecordRequest::Read(keys.to_vec())).await;
+    }
 }
 
 #[tokio::test]
