@@ -25,6 +25,12 @@ impl Leadership {
     pub(crate) const fn unelected(term: u64, node_id: NodeIndex) -> Self {
         Self { term, node_id, nonce: [0; 8] }
     }
+
+    /// Later than any that `node_id` may draw in `term`.
+    #[cfg(test)]
+    pub(crate) const fn last_of(term: u64, node_id: NodeIndex) -> Self {
+        Self { term, node_id, nonce: [u8::MAX; 8] }
+    }
 }
 
 impl RaftLeaderId for Leadership {

@@ -12,6 +12,7 @@ mod bookkeeper;
 mod disk;
 mod epochs;
 mod faults;
+mod forgotten_elections;
 mod forgotten_handovers;
 mod garbage;
 mod going_back;

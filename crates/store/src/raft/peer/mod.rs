@@ -34,7 +34,7 @@ use self::deference::Deference;
 use self::fork::Fork;
 use self::snapshot::Transfers;
 use self::vote::Ballots;
-use crate::consensus::{LogId, Types, Vote};
+use crate::consensus::{Leadership, LogId, Types, Vote};
 use crate::machine::{Contents, Snapshot};
 use crate::membership::Membership;
 use crate::net::directory::Directory;
@@ -42,6 +42,7 @@ use crate::net::timeouts::Transfer;
 use crate::net::{Connection, Purpose, Service, within};
 use crate::raft::log::Log;
 use crate::shape::{Group, NodeIndex};
+use crate::startup::NOBODY;
 
 /// For an exchange that may wait on the peer's disk.
 const DISK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -72,6 +73,17 @@ pub(crate) struct Peers {
 impl Peers {
     pub(crate) fn check_term(&self, heard: Vote) -> io::Result<()> {
         validator::check_term(heard, self.log.header().vote.unwrap_or(Vote::new(0, 0)))
+    }
+
+    /// A peer may have a vote for this node from an election that it has forgotten with its disk. Raft
+    /// would adopt that without stepping down, and never campaign again. So it is shown one for nobody.
+    fn disown(&self, heard: Vote) -> Vote {
+        let Leadership { term, node_id, .. } = heard.leader_id;
+        if node_id == self.me && Some(heard.leader_id) > self.log.header().hard_state().leadership()
+        {
+            return Vote { leader_id: Leadership::unelected(term, NOBODY), committed: false };
+        }
+        heard
     }
 
     /// openraft drops no entry at all while it is streaming obsolete ones to a replica. That
@@ -170,11 +182,14 @@ impl RaftNetworkV2<Types> for Peer {
                 crossings: &peers.directory.detector.crossings,
             };
             let results = self.pipeline.insert(pipeline).send(requests, watch, committed);
-            let check = move |result: io::Result<AppendResult<Types>>| {
+            let check = move |mut result: io::Result<AppendResult<Types>>| {
                 peers.fork.check().map_err(unreachable)?;
-                let checked = match result {
-                    Ok(Ok(matched)) => peers.check_pace(matched, &mut least_lag),
-                    Ok(Err(AppendError::HigherVote(vote))) => peers.check_term(vote),
+                let checked = match &mut result {
+                    Ok(Ok(matched)) => peers.check_pace(*matched, &mut least_lag),
+                    Ok(Err(AppendError::HigherVote(vote))) => {
+                        *vote = peers.disown(*vote);
+                        peers.check_term(*vote)
+                    }
                     _ => Ok(()),
                 };
                 Ok(checked.and(result).map_err(unreachable)?)
@@ -195,7 +210,8 @@ impl RaftNetworkV2<Types> for Peer {
             let membership = Membership::of(&metrics.borrow_watched().membership_config);
             self.peers.ballots.request((self.target, connection), &request, membership).await
         };
-        Ok(within(self.patience(DISK_TIMEOUT), voting).await.map_err(unreachable)?)
+        let response = within(self.patience(DISK_TIMEOUT), voting).await.map_err(unreachable)?;
+        Ok(VoteResponse { vote: self.peers.disown(response.vote), ..response })
     }
 
     async fn pre_vote(
@@ -211,7 +227,7 @@ impl RaftNetworkV2<Types> for Peer {
         if response.vote_granted {
             self.peers.check_candidate(request.last_log_id).await.map_err(unreachable)?;
         }
-        Ok(response)
+        Ok(VoteResponse { vote: self.peers.disown(response.vote), ..response })
     }
 
     async fn full_snapshot(
@@ -229,7 +245,7 @@ impl RaftNetworkV2<Types> for Peer {
         tokio::select! {
             biased;
             closed = cancel => Err(closed.into()),
-            sent = sending => Ok(SnapshotResponse::new(sent.map_err(unreachable)?)),
+            sent = sending => Ok(SnapshotResponse::new(self.peers.disown(sent.map_err(unreachable)?))),
         }
     }
 
