@@ -33,6 +33,12 @@ In `crates/store/src/simulation/markers.rs`. Without the fix, each of these lost
 And these never saw a new incarnation: `a_later_run_that_is_heard_of_late_makes_workers_start_afresh`, `a_leader_that_has_forgotten_what_it_sent_sets_its_data_aside` and
 `a_follower_does_not_pass_other_entries_off_as_those_that_were_committed`. No test resumes a real process. They give its peers what it would have sent them.
 
+A review found that the first form of this fix could harm a healthy node in two ways:
+
+- A leader contradicted an entry by its id alone, so a frame of zeros, which names every log's first entry, had the node set its data aside. It now sends the follower's own
+  digest back. `a_frame_of_zeros_sets_no_data_aside`, in `crates/store/src/simulation/garbage.rs`, failed without that.
+- [A second process with a live node's index](new-two-live-nodes-with-one-index.md) announced a run.
+
 ## What is left
 
 Suppose that a running node is copied with its memory, takes more writes, and is put back, while every node that has those writes is down. The copy and the nodes that are up have

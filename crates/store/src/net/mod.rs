@@ -118,7 +118,7 @@ pub(crate) enum Service {
     Extent,
     /// The caller sends an index, and the replica a page of its log from there.
     Excerpt,
-    /// A leader names an entry that it has with other contents, and the replica sends `()`.
+    /// A leader sends the fingerprint of an entry that the replica should not have, and the replica sends `()`.
     Contradict,
 }
 

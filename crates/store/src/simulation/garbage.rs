@@ -163,6 +163,24 @@ fn no_peer_can_name_an_index_that_has_no_next() {
     world.run_until("went on", World::is_ready);
 }
 
+/// Zeros are the id of every log's first entry.
+#[test]
+fn a_frame_of_zeros_sets_no_data_aside() {
+    let mut world = World::new(0, Shape::for_nodes(3), 1 << 20);
+    world.run_until("started", World::is_ready);
+    world.add_client(async |_| {
+        let directory = directory(Shape::for_nodes(3));
+        for service in SERVICES {
+            let mut node =
+                directory.dial(1, Purpose::Replica(Group::Meta, *service)).await.unwrap();
+            node.send(&[0_u8; 32]).await.ok();
+            within(Duration::from_millis(50), node.receive::<()>()).await.ok();
+        }
+    });
+    world.run_for(3000);
+    assert_eq!(world.nodes[1].disk.state().condemned, None);
+}
+
 /// Each may be two bytes in the call, and half a megabyte in the answer.
 #[test]
 fn a_call_that_names_too_many_keys_is_not_carried_out() {

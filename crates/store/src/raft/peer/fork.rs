@@ -90,9 +90,9 @@ impl Peers {
                 && header.hard_state().leadership() == Some(id.leader_id)
         };
         let forgotten = Some(last).filter(|last| is_own(last.id) && Some(last.id) > header.last);
-        let Some(Fingerprint { id, .. }) = clash.or(forgotten) else { return Ok(()) };
+        let Some(wrong) = clash.or(forgotten) else { return Ok(()) };
 
-        if is_own(*id) && !self.has_committed_against(follower).await? {
+        if is_own(wrong.id) && !self.has_committed_against(follower).await? {
             let group = self.group;
             return Err(self.fork.found(format!(
                 "this node has forgotten entries of {group} that it sent to store node {follower}, \
@@ -100,7 +100,7 @@ impl Peers {
             )));
         }
         let purpose = Purpose::Replica(self.group, Service::Contradict);
-        self.directory.converse::<()>(follower, purpose, id).await?;
+        self.directory.converse::<()>(follower, purpose, wrong).await?;
         Err(io::Error::other("that replica has other entries than this one"))
     }
 

@@ -12,9 +12,9 @@ use openraft::async_runtime::WatchReceiver;
 use tokio::time::sleep;
 
 use super::Replica;
-use crate::consensus::LogId;
 use crate::membership::Membership;
 use crate::net::Connection;
+use crate::raft::log::fingerprints::Fingerprint;
 use crate::raft::{Raft, leader_in_touch};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -53,9 +53,10 @@ impl Replica {
     }
 
     pub(super) async fn serve_contradiction(&self, mut leader: Connection) -> io::Result<()> {
-        let (id, group): (LogId, _) = (leader.receive().await?, self.group);
+        let wrong: Fingerprint = leader.receive().await?;
         // The leader may have seen an earlier run of this node, with another disk.
-        if self.log.last_fingerprints().iter().any(|own| own.id == id) {
+        if self.log.last_fingerprints().contains(&wrong) {
+            let (group, id) = (self.group, wrong.id);
             self.peers.fork.found(format!("{group} has other entries than this node at {id}"));
         }
         leader.send(&()).await
