@@ -19,11 +19,14 @@ impl Context {
     /// Runs until another node answers there.
     pub(crate) async fn watch_own_address(&self) -> io::Result<Infallible> {
         loop {
-            if let Some(address) = self.directory.address(self.identity.index) {
-                self.check_address(address).await?;
-            }
+            self.check_own_address().await?;
             sleep(CHECK_INTERVAL).await;
         }
+    }
+
+    pub(crate) async fn check_own_address(&self) -> io::Result<()> {
+        let Some(address) = self.directory.address(self.identity.index) else { return Ok(()) };
+        self.check_address(address).await
     }
 
     /// Fails if the placement map has this node elsewhere, and another answers there.

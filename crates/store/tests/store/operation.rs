@@ -129,3 +129,31 @@ async fn a_second_node_with_a_live_ones_index_stops_and_says_why() {
         assert_eq!(cluster.status(3).fault, None);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_node_with_a_live_ones_index_casts_no_doubt_on_its_marker() {
+    let mut cluster = Cluster::plan(4, |config| config.shape = Shape::for_nodes(3));
+    let spare = cluster.configs.pop().unwrap();
+    for founder in &mut cluster.configs {
+        founder.peers.truncate(3);
+        Node::create(founder).unwrap();
+    }
+    cluster.start(0..3).await;
+    cluster.ready().await;
+    cluster.stop([2]);
+    cluster.start([2]).await;
+    cluster.ready().await;
+    let faults = async || {
+        let metrics = cluster.get(2, "/metrics").await.1;
+        metrics.lines().find(|line| line.contains("faults_total")).unwrap().to_owned()
+    };
+    let before = faults().await;
+
+    let peers = [&spare.peers[..2], &[spare.peer_listen.to_string()]].concat();
+    let config = NodeConfig { index: 2, peers, marker_directory: None, ..spare };
+    let twin = Node::start(config).await.unwrap();
+    cluster.until(|| twin.status().fault.is_some_and(|it| it.contains("already running"))).await;
+    // Two rounds of gossip.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    assert_eq!(faults().await, before);
+}

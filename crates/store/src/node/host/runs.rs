@@ -15,7 +15,7 @@ use futures::future::join_all;
 use tokio::time::sleep;
 
 use super::Host;
-use crate::rebalance::placement::Run;
+use crate::rebalance::placement::{PlacementMap, Run};
 use crate::shape::Group;
 use crate::storage::{Marker, Marks};
 
@@ -24,16 +24,20 @@ const RETRY_PAUSE: Duration = Duration::from_millis(40);
 impl Host {
     pub(super) async fn begin_run(self: Arc<Self>) -> io::Result<Infallible> {
         let context = &self.context;
-        let own =
-            context.directory.placement().runs.get(&context.identity.index).map(|it| it.number);
+        let run_in = |map: &PlacementMap| Some(map.runs.get(&context.identity.index)?.number);
+        let own = run_in(&context.directory.placement());
         let vouched_for = self.groups_vouched_for()?;
-        let heard = self.ask_for_latest_run().await;
+        let answers = self.ask_for_placements().await;
+        let heard = answers.iter().filter_map(run_in).max();
         let is_stale = heard > own;
         if is_stale {
             // First, since the disk is about to look current.
             self.drop_marks(&vouched_for)?;
         }
         context.run.is_marker_stale.set(is_stale).expect("a host runs once");
+        if is_stale {
+            self.check_for_twin(answers).await?;
+        }
         // The time is most likely above any run that only silent peers know of.
         let follows = heard.max(own);
         let number = follows.map_or(0, |latest| latest.saturating_add(1)).max((context.wall_ms)());
@@ -44,6 +48,15 @@ impl Host {
         }
         context.run.is_belied.wait().await;
         self.end_belied_run().await
+    }
+
+    /// The later run may still be going on. This node then stops, and must not belie it first.
+    async fn check_for_twin(&self, answers: Vec<PlacementMap>) -> io::Result<()> {
+        for answer in answers {
+            self.context.learn(answer).await?;
+        }
+        self.context.check_former_address().await?;
+        self.context.check_own_address().await
     }
 
     /// It may have helped to elect a leader that lacks acknowledged writes, and must not do so again.
@@ -60,7 +73,7 @@ impl Host {
     }
 
     /// Waits for some peer to answer, if nothing could be served without one anyway.
-    async fn ask_for_latest_run(&self) -> Option<u64> {
+    async fn ask_for_placements(&self) -> Vec<PlacementMap> {
         let (directory, identity) = (&self.context.directory, self.context.identity);
         loop {
             let (known, mut peers) = (directory.placement(), self.context.other_nodes());
@@ -68,10 +81,7 @@ impl Host {
             let asking = peers.iter().map(|node| directory.swap_placements(*node, &known));
             let answers: Vec<_> = join_all(asking).await.into_iter().flatten().collect();
             if !answers.is_empty() || identity.shape.replicas == 1 {
-                return answers
-                    .iter()
-                    .filter_map(|map| Some(map.runs.get(&identity.index)?.number))
-                    .max();
+                return answers;
             }
             sleep(RETRY_PAUSE).await;
         }
