@@ -48,8 +48,12 @@ seen just what they would if it had crashed when it was copied. They must serve 
 A peer that is only late is the same case until it is heard, however short the delay: whatever time they wait for it, it may take longer. Here it has 200 ms, or more if it is known to be slow. Once they have
 committed something else, there are two histories with acknowledged writes, and one must go. That is then noticed if the peer has applied its entries, knows of a later run, or has entries with the same ids.
 If none of these holds, as when it has restarted since, its entries look just like those that a deposed leader never got committed, and Raft drops them in silence.
+Only its memory knew that they were committed. For its disk to know, every commit would have to wait for a second sync, and that would save no write.
+`a_write_that_a_copy_of_a_running_node_has_lost_makes_workers_start_afresh` shows it, and is expected to fail.
 
-One wait still has a limit. If a longer log can be neither elected nor copied for 15 s, as over a link that passes only small packets, the others go on. No test shows that.
+One wait still has a limit. If a longer log can be neither elected nor copied for 15 s, as over a link that passes only small packets, the others go on. They have seen just what they would if that
+peer had logged an entry as leader and could never send it, which is usual on such a link. With no limit, that one fault would stop the group for as long as it lasted.
+`a_copy_of_a_running_node_loses_no_write_though_it_cannot_be_fetched_from_who_knows_better` shows it, and is expected to fail.
 
 ## Cost
 

@@ -5,8 +5,10 @@ use leaseflow_protocol::store::{Incarnation, JournalRequest, Reply, Request, Seq
 
 use openraft::EntryPayload;
 
+use super::bad_links::{self, Harm};
+use super::gray_failures::harm_links;
 use super::scripts::{SHAPE, append, call, leads_all, settled};
-use super::world::World;
+use super::world::{World, incompressible};
 use crate::consensus::Entry;
 use crate::shape::Group;
 use crate::storage::{Disk, Header, LogWrite};
@@ -24,15 +26,19 @@ fn forget_a_write(has_restarted_since: bool) -> World {
     forget_writes(world, 1)
 }
 
-fn forget_writes(mut world: World, count: u64) -> World {
+fn forget_writes(world: World, count: u64) -> World {
+    forget(world, (1..=count).map(append))
+}
+
+fn forget(mut world: World, writes: impl IntoIterator<Item = Request>) -> World {
     let disk = world.nodes[1].disk.clone();
     let durable = disk.state().durable.clone();
     let marks = disk.state().marks.clone();
     world.start(1);
     world.run_for(1000);
     world.kill(&[2]);
-    for sequence in 1..=count {
-        call(&mut world, &[0, 1], append(sequence)).unwrap();
+    for write in writes {
+        call(&mut world, &[0, 1], write).unwrap();
     }
     world.kill(&[0, 1]);
     disk.state().durable = durable;
@@ -208,4 +214,30 @@ fn a_copy_of_a_running_node_loses_no_write_though_all_who_know_better_are_down()
     let mut world = forget_a_write(false);
     [1, 2].into_iter().for_each(|node| world.start(node));
     assert_ne!(has_the_write(&mut world), Some(false), "known issue: its marker is believed");
+}
+
+/// To nodes 1 and 2, all is just as if node 0 had logged an entry that it could never send.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_copy_of_a_running_node_loses_no_write_though_it_cannot_be_fetched_from_who_knows_better() {
+    bad_links::enable(0);
+    let append = JournalRequest::Append { sequence: Sequence(1), entry: incompressible(64 << 10) };
+    let world = forget(with_a_bystander(1 << 20), [Request::Journal(Tenure(1), append)]);
+    harm_links(&world, 0, 0..3, Harm::LosesLargePackets);
+    let mut world = beside_a_peer_that_cannot_lead(world);
+    assert_ne!(has_the_write(&mut world), Some(false), "known issue: the wait has a limit");
+}
+
+/// Node 0 has restarted, and so no longer knows that its last entry was committed.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_write_that_a_copy_of_a_running_node_has_lost_makes_workers_start_afresh() {
+    let mut world = forget_a_write(false);
+    let before = incarnation(&world);
+    [1, 2].into_iter().for_each(|node| world.start(node));
+    let is_lost = has_the_write(&mut world) == Some(false);
+    world.nodes[0].has_forked.set(true);
+    world.start(0);
+    world.run_for(5000);
+    assert!(!is_lost || incarnation(&world) != before, "known issue: it is dropped in silence");
 }
