@@ -13,6 +13,8 @@ The check of an id was a regular expression, which turns anything into text. The
 - `[undefined]`, an invalid `Date` and `new Number(NaN)` were sent as `null`, and a promise as `{}`.
 - Python's `ack(topic, id)` acknowledged each letter of the id, and `keys(None)` listed the prefix "None".
 - Go sent U+FFFD for each byte of a string that was not UTF-8, so two names could arrive as one.
+- Found later: `run(name, args, "payment-1")`, with the id in the place of the options, made up an id, so a retry took effect again.
+  And an iterator, an `Error` or `URLSearchParams` was still sent as `{}`.
 
 ## Fix
 
@@ -20,7 +22,7 @@ Each is refused before anything is sent, by checks that the client and the testb
 
 ## Test
 
-`sdk/typescript/test/arguments.test.js` (all five), `test_a_mistaken_type_is_refused_and_not_taken_for_something_else` in `sdk/python/tests/test_client.py`,
+`sdk/typescript/test/arguments.test.js` (all six), `test_a_mistaken_type_is_refused_and_not_taken_for_something_else` in `sdk/python/tests/test_client.py`,
 and `testBrokenText` in `sdk/go/client_test.go`. Without the fix the calls were not refused.
 
 ## Cost

@@ -12,7 +12,10 @@ const OPAQUE_KINDS = [
   types.isPromise,
   types.isRegExp,
   types.isAnyArrayBuffer,
+  isBareBuiltIn,
 ];
+/** JSON sees all that these hold, even if they have no members. */
+const PLAIN_TAGS = ["Object", "Array", "String", "Boolean"].map((kind) => `[object ${kind}]`);
 
 class LeaseflowError extends Error {
   /** @param {string} code @param {string} message @param {object} [details] */
@@ -65,6 +68,13 @@ function checkId(id) {
   throw new RefusedError("bad_request", "an id must be made of visible ASCII characters");
 }
 
+/** An id in their place would be left out, and a retry would run again. @param {unknown} options */
+function checkOptions(options) {
+  if (typeof options === "object" && options !== null) return;
+  const message = `options must be an object, such as { id }, and not ${inspect(options)}`;
+  throw new RefusedError("bad_request", message);
+}
+
 /** @param {string} what @param {unknown} number */
 function checkNumber(what, number) {
   if (typeof number === "number" && !Number.isNaN(number)) return;
@@ -103,6 +113,12 @@ function isLost(holder, name, member) {
   return Array.isArray(holder) && ["undefined", "function", "symbol"].includes(typeof member);
 }
 
+/** Such as an iterator, an error or `URLSearchParams`. @param {object} object */
+function isBareBuiltIn(object) {
+  const tag = Object.prototype.toString.call(object);
+  return !PLAIN_TAGS.includes(tag) && Object.keys(object).length === 0;
+}
+
 /**
  * `JSON.parse`, but an integer beyond 2^53 becomes a bigint, and is not rounded.
  * @param {string} text
@@ -134,6 +150,7 @@ module.exports = {
   checkName,
   checkId,
   checkNumber,
+  checkOptions,
   toJson,
   fromJson,
 };

@@ -10,7 +10,7 @@ const { readFileSync } = require("node:fs");
 const { setTimeout: sleep } = require("node:timers/promises");
 const { AbortedError, AddressError, LeaseflowError } = require("./answers.js");
 const { RefusedError, UnknownError, resultOf, toJson } = require("./answers.js");
-const { checkId, checkName, checkNumber } = require("./answers.js");
+const { checkId, checkName, checkNumber, checkOptions } = require("./answers.js");
 const { Worker } = require("./worker.js");
 const { PASSING_CODES, Workers } = require("./workers.js");
 
@@ -49,6 +49,7 @@ class Client {
 
   /** @param {string} name @param {unknown} args @param {import("../client.js").RunOptions} options */
   async run(name, args, options = {}) {
+    checkOptions(options);
     const { id = randomUUID(), firstSentMs = Date.now(), timeoutMs = this.#timeoutMs } = options;
     checkName("a workflow's name", name);
     checkId(id);

@@ -8,7 +8,7 @@
 const { spawn } = require("node:child_process");
 const { createInterface } = require("node:readline");
 const { fileURLToPath } = require("node:url");
-const { checkId, checkName, fromJson, resultOf, toJson } = require("./answers.js");
+const { checkId, checkName, checkOptions, fromJson, resultOf, toJson } = require("./answers.js");
 
 class Testbed {
   now = Date.now();
@@ -44,7 +44,9 @@ class Testbed {
   }
 
   /** @param {string} workflow @param {unknown} args @param {{ id?: string }} options */
-  async run(workflow, args, { id = `testbed-${++this.#idsMade}` } = {}) {
+  async run(workflow, args, options = {}) {
+    checkOptions(options);
+    const { id = `testbed-${++this.#idsMade}` } = options;
     checkName("a workflow's name", workflow);
     checkId(id);
     const run = { workflow, arguments: toJson(args), id, now: Math.floor(this.now) };

@@ -41,6 +41,15 @@ test("the testbed refuses what the client does", async () => {
   assert.equal(await bed.get("credit"), undefined);
 });
 
+test("an id in the place of the options is refused, and not left out", async () => {
+  for (const runner of [connect(), new Testbed(WORKFLOWS)]) {
+    for (const id of /** @type {any[]} */ (["payment-1", 17])) {
+      await assert.rejects(runner.run("increment", { keys: ["twice"] }, id), refused);
+    }
+    assert.equal(await runner.get("twice"), undefined);
+  }
+});
+
 test("a listing with a bad bound is refused, and does not look empty", async () => {
   /** @type {any} */
   const nothing = null;
@@ -68,6 +77,10 @@ test("a time that is not a number is refused, and harms no other call", async ()
 test("arguments that JSON would turn into something else are an error", async () => {
   const client = connect();
   const lost = [[undefined], Array(1), [() => 1], [Symbol()], new Date(NaN), Promise.resolve(1)];
+  const unseen = [new Set([1]).values(), new URLSearchParams("a=1"), new Error("a"), new WeakMap()];
+  for (const value of unseen) {
+    await assert.rejects(client.run("put", { key: "lost", value }), TypeError);
+  }
   for (const value of [...lost, new Number(NaN), new Number(2 ** 60), /a/, new ArrayBuffer(1)]) {
     await assert.rejects(client.run("put", { key: "lost", value }), TypeError);
   }
@@ -76,6 +89,7 @@ test("arguments that JSON would turn into something else are an error", async ()
     TypeError,
   );
   const value = { absent: undefined, at: new Date(0), boxed: new Number(1), none: [null] };
+  Object.assign(value, { empty: [{}, [], new (class {})(), new String(""), new Boolean(false)] });
   await client.run("put", { key: "kept", value });
   assert.deepEqual(await client.get("kept"), JSON.parse(JSON.stringify(value)));
 });
