@@ -4,11 +4,8 @@
 //! count. It cuts a torn end off its last file, and would do the same to a
 //! damaged one, so [`FailStop`] lets it cut only what was never synced.
 
-use std::any::Any;
-use std::cell::Cell;
 use std::io;
 use std::ops::Range;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -18,8 +15,9 @@ use protobuf::well_known_types::BytesValue;
 use raft_engine::internals::LogQueue;
 use raft_engine::{Command, Config, Engine, Error, LogBatch, MessageExt, ReadableSize};
 
-use super::damage::{Fault, Place, Suspects};
+use super::damage::{Fault, Suspects};
 use super::fail_stop::FailStop;
+use super::guard::Guard;
 use super::sync_directory;
 use crate::codec::{decode, encode_after};
 use crate::config::NodeConfig;
@@ -67,7 +65,7 @@ impl Logs {
         let retained_bytes = node.log_retained_bytes;
         let file_bytes = FILE_BYTES_MAX.min(retained_bytes);
         let files = FailStop::over(&directory, node.shape.replicas == 1)?;
-        let guard = Guard { files, tier, suspects };
+        let guard = Guard::new(files, tier, suspects);
         sync_directory(&data.join(DIRECTORY))?;
         let spare_files = guard.files.spare_files;
         let config = Config {
@@ -135,7 +133,7 @@ impl Logs {
 
     fn entries_of(&self, region: u64, indexes: Range<u64>, bytes: usize) -> io::Result<Vec<Entry>> {
         let (start, end, mut stored) = (number(indexes.start), number(indexes.end), Vec::new());
-        self.guard.run(|| {
+        self.guard.read(|| {
             self.engine.fetch_entries_to::<Numbered>(region, start, end, Some(bytes), &mut stored)
         })?;
         let encoded = stored.iter().map(|entry| entry.value.get(size_of::<u64>()..));
@@ -173,7 +171,7 @@ impl Logs {
         // raft-engine moves an idle group's entries only after it has named the group so often.
         // Meanwhile the log would grow, and then have more files than it keeps to use again.
         for _ in 0..PURGE_ROUNDS_MAX {
-            if self.guard.run(|| self.engine.purge_expired_files())?.is_empty() {
+            if self.guard.read_on_new_thread(|| self.engine.purge_expired_files())?.is_empty() {
                 break;
             }
         }
@@ -189,7 +187,7 @@ impl Logs {
         };
         let files = count_files();
         if files > 2 * self.compacted_files.fetch_min(files, Ordering::Relaxed) {
-            self.guard.run(|| {
+            self.guard.read_on_new_thread(|| {
                 self.engine.purge_manager().must_rewrite_rewrite_queue();
                 Ok(())
             })?;
@@ -204,67 +202,6 @@ impl Logs {
             fill(&mut batch)?;
             self.engine.write(&mut batch, true).map(drop)
         })
-    }
-}
-
-thread_local! {
-    static IS_GUARDED: Cell<bool> = const { Cell::new(false) };
-}
-
-/// Whether a panic on this thread, now, is a fault of the log, from which the node
-/// recovers. A panic hook that aborts the process must let those unwind.
-pub fn handles_panic() -> bool {
-    // raft-engine replays its files on a pool, which passes a panic on to the guarded thread.
-    IS_GUARDED.get() || rayon::current_thread_index().is_some()
-}
-
-/// Stands around every call to raft-engine that may touch a file.
-struct Guard {
-    files: FailStop,
-    tier: Tier,
-    suspects: Suspects,
-}
-
-impl Guard {
-    fn run<T>(&self, work: impl FnOnce() -> Result<T, Error>) -> io::Result<T> {
-        let was_guarded = IS_GUARDED.replace(true);
-        let ended = catch_unwind(AssertUnwindSafe(work));
-        IS_GUARDED.set(was_guarded);
-        match (ended, self.files.fault()) {
-            (_, Some(fault)) => Err(self.fail(fault.clone())),
-            (Ok(Ok(value)), None) => Ok(value),
-            // Raft may ask for entries while they are being purged, and that harms no file.
-            (Ok(Err(error @ (Error::EntryCompacted | Error::EntryNotFound))), None) => {
-                Err(io::Error::other(error))
-            }
-            (Ok(Err(error)), None) => Err(self.fail(fault_of_error(&error))),
-            (Err(panic), None) => Err(self.fail(fault_of_panic(panic.as_ref()))),
-        }
-    }
-
-    fn fail(&self, fault: Fault) -> io::Error {
-        self.suspects.report(Place::Log(self.tier), self.files.stop(fault))
-    }
-}
-
-fn fault_of_error(error: &Error) -> Fault {
-    let is_cut_short = matches!(error, Error::Io(io) if io.kind() == io::ErrorKind::UnexpectedEof);
-    if is_cut_short || matches!(error, Error::Corruption(_) | Error::Codec(_) | Error::Protobuf(_))
-    {
-        Fault::Corrupt(format!("the log is corrupt: {error}"))
-    } else {
-        Fault::Passing(format!("cannot use the log: {error}"))
-    }
-}
-
-/// raft-engine panics over entries that do not fit together. It also unwraps the system's
-/// errors when it syncs its folder and starts its threads.
-fn fault_of_panic(panic: &(dyn Any + Send)) -> Fault {
-    let message = panic.downcast_ref::<String>().map_or("", String::as_str);
-    if message.contains("Os { code") {
-        Fault::Passing(format!("cannot use the log: {message}"))
-    } else {
-        Fault::Corrupt(format!("the log cannot be understood: {message}"))
     }
 }
 

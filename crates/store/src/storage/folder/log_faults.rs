@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
+use leaseflow_protocol::store::Shard;
 use openraft::LogIdOptionExt;
 use tempfile::TempDir;
 
 use super::log_format::SECTOR_BYTES;
-use super::sabotage::{copy, files, folder_in};
+use super::sabotage::{copy, entry, files, folder_in};
 use super::shortages::append;
 use super::*;
 use crate::shape::Group;
@@ -247,6 +248,39 @@ fn an_older_file_that_is_cut_between_two_batches_is_damage() -> io::Result<()> {
         File::options().write(true).open(image.path().join(&file))?.set_len(*end as u64)?;
         assert!(reopen(image.path()).is_err_and(|error| is_damage(&error)), "cut at {end}");
     }
+    Ok(())
+}
+
+/// A node's two logs both begin with batches of one size, as does the one that replaces either.
+#[test]
+fn a_log_never_gives_the_entry_that_another_has_in_the_same_place() -> io::Result<()> {
+    for terms in [[1, 2], [3, 4]] {
+        let first = scratch()?;
+        let disk = folder_in(first.path()).open()?;
+        for (group, term) in [SLOW, Group::Records(Shard(0))].into_iter().zip(terms) {
+            let entries = vec![entry(term, 0)];
+            let header = Header { last: Some(entries[0].log_id), ..Header::default() };
+            disk.logs_of(group).commit(&[&LogWrite { group, entries, header, index: None }])?;
+            assert_eq!(Some(disk.entries(group, 0..1, usize::MAX)?[0].log_id), header.last);
+        }
+    }
+    Ok(())
+}
+
+/// That copy would have a sound checksum, and be the only one.
+#[test]
+fn nor_does_it_rewrite_that_entry_as_its_own() -> io::Result<()> {
+    let (first, other) = (scratch()?, Group::Records(Shard(0)));
+    let disk = folder_in(first.path()).open()?;
+    for (group, term) in [(SLOW, 1), (other, 2)] {
+        let entries = vec![entry(term, 0)];
+        let header = Header { last: Some(entries[0].log_id), ..Header::default() };
+        disk.logs_of(group).commit(&[&LogWrite { group, entries, header, index: None }])?;
+    }
+    disk.entries(other, 0..1, usize::MAX)?;
+    (0..16).try_for_each(|_| append(&disk, BUSY, 20).and_then(|_| disk.reclaim()))?;
+    assert!(!first.path().join(JOURNALS).join("0000000000000001.raftlog").exists());
+    assert_eq!(disk.entries(SLOW, 0..1, usize::MAX)?[0].log_id, entry(1, 0).log_id);
     Ok(())
 }
 

@@ -20,6 +20,7 @@ mod direct;
 mod extents;
 mod fail_stop;
 mod generation;
+mod guard;
 mod identity;
 #[cfg(test)]
 mod inject;
@@ -59,9 +60,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use self::damage::{Fault, Place, Suspects, UNREADABLE_PATIENCE};
+pub use self::guard::handles_panic;
 use self::identity::Found;
 use self::log::Logs;
-pub use self::log::handles_panic;
 use self::marker::MarkerFile;
 use self::open::OpenFolder;
 use crate::config::{Error, NodeConfig, is_in_memory};
