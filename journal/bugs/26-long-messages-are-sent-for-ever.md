@@ -32,9 +32,10 @@ what has arrived, the receiver says so.
 - On a link with a deep queue, a long message makes its leader's probes late, so the leader was replaced and the message begun again. At 25 Mbit/s and 200 ms,
   leaders were replaced 2,356 times in six minutes, and a journal was never recovered. Now such a leader is [held](#leaders-that-are-slowed-by-their-load).
 - Code is fetched and deployed on a session apart from renewals. We did not add jitter: the link is the limit. But all workers fetch at once, which fills the leader's link and has it
-  replaced, and each then began again at the next. So that session finishes an answer that is arriving, for up to two minutes. A leader also
-  [sends two copies at a time](../../crates/store/src/raft/replica/code_turns.rs). In one run each on a crowded machine, 16 workers at 10 Mbit/s took 158 s and 91 changes of leader
-  before. With the present hold-down, the first fix alone took 105 s and 20 changes, and both took 69 s and 38. A full link still gets some leaders replaced.
+  replaced, and each then began again at the next. So that session finishes an answer that is arriving, for up to two minutes.
+  In one run each on a crowded machine, 16 workers at 10 Mbit/s took 158 s and 91 changes of leader before, and 105 s and 20 after. A full link still gets some leaders replaced.
+- `46c6cca` had a leader send two copies at a time, and was undone. Where each of 40 workers had its own link of 10 Mbit/s, the largest deployment took 48 s and `deploy` failed, against 4.5 s
+  without it. Ten workers that froze in the line cost the others 38 s. Nor was it quicker when all shared 10 Mbit/s: 142 s against 97.
 
 ## Leaders that are slowed by their load
 
@@ -58,7 +59,7 @@ The seventh checks that failover is as quick in the middle of one. `a_peer_is_to
 `crates/postgres/tests/postgres/slow_links.rs` also failed with "it never crossed".
 `slow_leaders.rs` slows each leader in turn. Under the first rule, `a_long_message_that_slows_every_leader_is_begun_again_only_once` took eight leaders, and in
 `with_no_long_message_each_gives_way_as_soon_as_the_first` the fifth stayed for 3 s. They replace two tests in which a delay stood for a long message, and none was sent.
-`code_that_is_arriving_is_not_fetched_again_from_a_new_leader` began again without its fix, and `code_turns.rs` has its own two.
+`code_that_is_arriving_is_not_fetched_again_from_a_new_leader` began again without its fix.
 The two about links that only trickle failed without the bounds, one with "it kept its keys".
 `a_leader_shows_progress_while_its_heartbeats_are_late_but_not_once_its_quorum_is_gone` fails if the leader's bound of 1 s is 250 ms, and if there is none.
 

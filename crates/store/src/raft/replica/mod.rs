@@ -4,7 +4,6 @@
 //! make it a voter or a leader passes the startup check here.
 
 mod children;
-mod code_turns;
 mod forks;
 mod hold_down;
 mod leading;
@@ -31,7 +30,6 @@ use openraft::raft::VoteRequest;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OnceCell, watch};
 
-use self::code_turns::CodeTurns;
 use self::hold_down::HoldDown;
 use self::proposer::{Queue, Submitted};
 use crate::command::ClaimOutcome;
@@ -72,7 +70,6 @@ pub(crate) struct Replica {
     has_drawn: AtomicBool,
     /// Set once the replica is no longer waiting.
     raft: OnceLock<Raft>,
-    code_turns: CodeTurns,
     replays: Queue,
     requests: Queue,
     submitted: tokio::sync::Mutex<Submitted>,
@@ -138,7 +135,6 @@ impl Replica {
             excused: Mutex::default(),
             has_drawn: false.into(),
             raft: OnceLock::new(),
-            code_turns: CodeTurns::default(),
             replays,
             requests,
             submitted: submitted.into(),

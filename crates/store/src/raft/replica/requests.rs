@@ -21,31 +21,24 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
 use super::Replica;
-use super::code_turns::is_fetch;
 use super::proposer::{PROPOSAL_BYTES, SUBMITTED_BYTES_MAX, Submission};
 use crate::codec::MESSAGE_BYTES_MAX;
 use crate::consensus::request_bytes;
 use crate::net::{Call, Connection, Priority, Reader, Response, Writer};
 use crate::raft::{Raft, leader_in_touch};
-use crate::shape::Group;
 
 /// For each connection.
 const UNANSWERED_SUBMISSIONS_MAX: usize = 256;
-pub(super) const REASSURE_INTERVAL: Duration = Duration::from_millis(100);
+const REASSURE_INTERVAL: Duration = Duration::from_millis(100);
 /// Shorter than an election, so that a client is looking by the time that one ends.
 const QUORUM_SILENCE_MAX: Duration = Duration::from_millis(250);
 /// The same while a long message is crossing, since heartbeats queue behind it.
 const CROSSING_QUORUM_SILENCE_MAX: Duration = Duration::from_secs(1);
 /// Longer than a client usually bears silence.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
-pub(super) const WRITE_STALL_MAX: Duration = Duration::from_secs(10);
+const WRITE_STALL_MAX: Duration = Duration::from_secs(10);
 
-/// Calls that were submitted together.
-struct Pending {
-    answers: oneshot::Receiver<Vec<Value>>,
-    /// Whether they ask for code. Such a connection carries nothing that cannot wait.
-    is_fetch: bool,
-}
+type Pending = oneshot::Receiver<Vec<Value>>;
 
 impl Replica {
     pub(super) async fn serve_requests(
@@ -88,11 +81,7 @@ impl Replica {
             }
             counter.inc_by(calls.len() as u64);
             let (answers, receiver) = oneshot::channel();
-            let is_fetch = self.group == Group::Meta && calls.iter().all(is_fetch);
-            pending
-                .send(Pending { answers: receiver, is_fetch })
-                .await
-                .map_err(io::Error::other)?;
+            pending.send(receiver).await.map_err(io::Error::other)?;
             let is_replay = calls[0].priority == Priority::Replay;
             let queue = if is_replay { &self.replays } else { &self.requests };
             let room = queue.room.clone().acquire_many_owned(bytes.min(SUBMITTED_BYTES_MAX) as u32);
@@ -123,16 +112,10 @@ impl Replica {
             }
             let (mut spoke_at, mut replicated) = (Instant::now(), parts_replicated());
             while let Some(mut pending) = next {
-                next = match timeout(REASSURE_INTERVAL, &mut pending.answers).await {
+                next = match timeout(REASSURE_INTERVAL, &mut pending).await {
                     Ok(answers) => {
-                        for answer in answers.map_err(io::Error::other)? {
-                            let answer = Response::Answer(answer);
-                            if pending.is_fetch {
-                                self.code_turns.send(&mut writer, &answer).await?;
-                            } else {
-                                writer.push(&answer);
-                            }
-                        }
+                        let answers = answers.map_err(io::Error::other)?;
+                        answers.into_iter().for_each(|it| writer.push(&Response::Answer(it)));
                         answerable.try_recv().ok()
                     }
                     Err(_) => {
@@ -149,8 +132,7 @@ impl Replica {
                     }
                 };
                 // Those that shared an entry share a write too.
-                if writer.queued_bytes() > 0 && next.as_ref().is_none_or(|it| it.answers.is_empty())
-                {
+                if writer.queued_bytes() > 0 && next.as_ref().is_none_or(Pending::is_empty) {
                     writer.flush_steadily(WRITE_STALL_MAX).await?;
                     spoke_at = Instant::now();
                 }
