@@ -49,7 +49,9 @@ Now each process notes the nodes that messages of 256 KiB or more are [crossing]
 - If long messages were crossing to that one, the next is [held](../../crates/store/src/raft/replica/hold_down.rs) for 20 s, and each further one for twice as long. A series
   is remembered for a minute. A hold ends within 5 s once nothing long is crossing to that leader.
 - With no long messages, no leader is held.
-- While any are crossing, a group is not handed back, for up to a minute.
+- While any are crossing, a group is not handed back, for up to a minute, or for as long as they slow its leader.
+- The preferred leader is never held. At first it was, and one with a narrow link, which seems sound until it leads, kept its own series going. After another node had been slow
+  for 3 s just once, it led for 40 s of every 45 from then on, and nine commits in ten were not made.
 
 ## Test
 
@@ -59,6 +61,7 @@ The seventh checks that failover is as quick in the middle of one. `a_peer_is_to
 `crates/postgres/tests/postgres/slow_links.rs` also failed with "it never crossed".
 `slow_leaders.rs` slows each leader in turn. Under the first rule, `a_long_message_that_slows_every_leader_is_begun_again_only_once` took eight leaders, and in
 `with_no_long_message_each_gives_way_as_soon_as_the_first` the fifth stayed for 3 s. They replace two tests in which a delay stood for a long message, and none was sent.
+In `the_preferred_leader_gives_way_at_once_each_time_that_it_is_back`, it had stayed until the message had crossed.
 `code_that_is_arriving_is_not_fetched_again_from_a_new_leader` began again without its fix.
 The two about links that only trickle failed without the bounds, one with "it kept its keys".
 `a_leader_shows_progress_while_its_heartbeats_are_late_but_not_once_its_quorum_is_gone` fails if the leader's bound of 1 s is 250 ms, and if there is none.
@@ -74,6 +77,6 @@ A node that is paused for longer than an election takes still loses its groups, 
 
 The store's protocol has new notices. A worker on a link that only trickles keeps its keys for 30 s and more, by the bound above, where it used to be fenced within seconds.
 A worker that fetches code keeps one more connection, and waits 4 s or more for a leader that falls silent in the middle of it.
-If two leaders in a row are impaired while long messages cross to them, the second stays for up to 20 s. Under a steady load of such messages, a node that is back
+If two leaders in a row are impaired while long messages cross to them, the second stays for up to 20 s. A message begins once more each time that the preferred leader is elected among them. Under a steady load of such messages, a node that is back
 leads again up to a minute later. A probe has a new field.
 A leader that loses its majority in the middle of a long message is left up to 750 ms later.

@@ -1,8 +1,10 @@
 //! One leader after another turns slow. They are given time only if a long message is the cause.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::rc::Rc;
 
+use itertools::iproduct;
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::store::{JournalRequest, Request, Sequence};
 
@@ -13,8 +15,8 @@ use super::scripts::leads_all;
 use super::world::{World, incompressible};
 
 const STEP_MS: u64 = 100;
-/// The sender of the long message.
-const SENDER: usize = CLIENTS.end;
+/// Each long message has its own.
+const SENDERS: Range<usize> = CLIENTS.end..CLIENTS.end + 3;
 
 /// Slows each leader of the journals once it has led for `sound_ms`, until `is_over`. Gives how
 /// long each led, or `None` if that took over `limit_ms`.
@@ -28,8 +30,8 @@ fn slow_each_leader(
         let leader = world.status(1).unwrap().groups[1].leader;
         if leader.is_some() && leader != led {
             bad_links::heal();
-            for node in &world.names[..CLIENTS.start] {
-                bad_links::harm(&format!("client-{SENDER}"), node, Harm::Narrows);
+            for (sender, node) in iproduct!(SENDERS, &world.names[..CLIENTS.start]) {
+                bad_links::harm(&format!("client-{sender}"), node, Harm::Narrows);
             }
             led = leader;
             reigns_ms.push(0);
@@ -57,7 +59,7 @@ fn send_long_message(world: &mut World, seconds: usize) -> impl Fn(&[u64]) -> bo
         insist(&client, Request::Journal(Tenure(2), append)).await;
         done.set(true);
     });
-    assert_eq!(sender, SENDER);
+    assert!(SENDERS.contains(&sender));
     move |_| is_done.get()
 }
 
@@ -74,11 +76,31 @@ fn a_long_message_that_slows_every_leader_is_begun_again_only_once() {
     }
 }
 
+/// Its own link may be narrow, and it is given its groups back whenever it has been rid of them.
+#[test]
+fn the_preferred_leader_gives_way_at_once_each_time_that_it_is_back() {
+    let (mut world, _) = under_load(0);
+    for _ in SENDERS {
+        let is_done = send_long_message(&mut world, 8);
+        let reigns_ms = slow_each_leader(&mut world, (0, 40_000), is_done).unwrap();
+        assert!(matches!(reigns_ms[..], [first, _] if first < 2000), "{reigns_ms:?}");
+        bad_links::heal();
+        world.run_until("led again", |world| leads_all(world, 0));
+    }
+}
+
 #[test]
 fn a_longer_one_is_given_longer_at_each_leader() {
     let (mut world, _) = under_load(0);
     let is_done = send_long_message(&mut world, 30);
     slow_each_leader(&mut world, (0, 60_000), is_done).expect("it never crossed");
+}
+
+#[test]
+fn a_leader_that_is_held_does_not_hand_its_group_back() {
+    let (mut world, _) = under_load(0);
+    let is_done = send_long_message(&mut world, 70);
+    slow_each_leader(&mut world, (0, 150_000), is_done).expect("it never crossed");
 }
 
 #[test]
@@ -89,7 +111,7 @@ fn a_leader_that_stops_taking_a_long_message_is_given_no_more_time() {
     slow_each_leader(&mut world, (0, 10_000), is_held).expect("the second was given no time");
     let leader = |world: &World| world.status(1).unwrap().groups[1].leader;
     let held = leader(&world);
-    harm_links(&world, held.unwrap().into(), CLIENTS.chain([SENDER]), Harm::Silent);
+    harm_links(&world, held.unwrap().into(), CLIENTS.chain([SENDERS.start]), Harm::Silent);
     world.run_for(6000);
     assert_ne!(leader(&world), held);
 }

@@ -6,6 +6,8 @@
 //! one is left alone for a while, which doubles with each further one: a *hold-down timer*.
 //!
 //! No leader is held unless long messages are crossing to it or from it, or are just about to.
+//! Nor is the preferred leader. It is handed the group whenever it seems sound, as one with a narrow
+//! link does until it leads. So it would keep a series going for ever, and be held each time.
 
 use std::time::Duration;
 
@@ -34,24 +36,29 @@ struct Impairment {
 
 impl HoldDown {
     /// Notes that `leadership` is impaired now, and says whether it may be replaced yet.
-    pub(super) fn has_run_out(&mut self, leadership: Leadership, crossings: &Crossings) -> bool {
+    pub(super) fn has_run_out(
+        &mut self,
+        leadership: Leadership,
+        is_preferred: bool,
+        crossings: &Crossings,
+    ) -> bool {
         let (now, leader) = (Instant::now(), leadership.node_id);
         let (began, hold) = match self.0.take().filter(|last| now < last.last_seen + MEMORY) {
             Some(last) if last.leadership == leadership => (last.began, last.hold),
             Some(last) if crossings.has_had_any(last.leadership.node_id, last.last_seen) => {
                 let is_same_node = last.leadership.node_id == leader;
-                (
-                    now,
-                    if is_same_node {
-                        last.hold
-                    } else {
-                        (2 * last.hold).clamp(HOLD_MIN, HOLD_MAX)
-                    },
-                )
+                let hold = match (is_preferred, is_same_node) {
+                    // Another has borne the load in between.
+                    (true, true) => Duration::ZERO,
+                    (false, false) => (2 * last.hold).clamp(HOLD_MIN, HOLD_MAX),
+                    _ => last.hold,
+                };
+                (now, hold)
             }
             _ => (now, Duration::ZERO),
         };
         self.0 = Some(Impairment { leadership, began, last_seen: now, hold });
-        now >= began + if crossings.has_had_any(leader, now) { hold } else { hold.min(NEWS_DELAY) }
+        let hold = if crossings.has_had_any(leader, now) { hold } else { hold.min(NEWS_DELAY) };
+        is_preferred || now >= began + hold
     }
 }

@@ -316,9 +316,13 @@ impl Replica {
     }
 
     fn wants_to_replace(&self, vote: Vote) -> bool {
-        vote.committed
-            && self.is_impaired(vote.leader_id.node_id)
-            && self.hold_down.lock().has_run_out(vote.leader_id, self.crossings())
+        vote.committed && self.is_impaired(vote.leader_id.node_id) && self.note_impaired(vote)
+    }
+
+    /// Says whether that leader's hold-down has run out.
+    fn note_impaired(&self, Vote { leader_id, .. }: Vote) -> bool {
+        let is_preferred = self.preferred_leader() == Some(leader_id.node_id);
+        self.hold_down.lock().has_run_out(leader_id, is_preferred, self.crossings())
     }
 
     fn crossings(&self) -> &Crossings {

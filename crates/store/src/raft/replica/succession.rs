@@ -56,6 +56,10 @@ impl Replica {
             }
             let vote = current_vote(raft);
             let leader = vote.leader_id.node_id;
+            // A replica's own turn counts in a series of impaired leaders, as the others' do.
+            if self.leading().is_some() && self.context.directory.detector.is_impaired(leader) {
+                self.note_impaired(vote);
+            }
             if !self.may_succeed(vote) || !self.wants_to_replace(vote) {
                 continue;
             }

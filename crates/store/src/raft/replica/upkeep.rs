@@ -113,12 +113,14 @@ impl Replica {
                 && !self.is_impaired(preferred)
                 && matched.is_some_and(|matched| matched.get(&preferred) >= Some(&last_before));
             last_before = self.log.header().last;
-            steady_checks = if keeps_up && self.can_lead_at(preferred, true).await {
+            let is_crossing = self.crossings().is_any_under_way();
+            // The preferred leader would be slowed in the same way, and is given no time.
+            let is_held = is_crossing && self.context.directory.detector.is_impaired(me);
+            steady_checks = if keeps_up && !is_held && self.can_lead_at(preferred, true).await {
                 steady_checks + 1
             } else {
                 0
             };
-            let is_crossing = self.crossings().is_any_under_way();
             if steady_checks >= if is_crossing { CROSSING_STEADY_CHECKS } else { STEADY_CHECKS } {
                 self.transfer_to(preferred, raft).await;
                 steady_checks = 0;
