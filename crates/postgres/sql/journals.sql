@@ -65,7 +65,8 @@ language plpgsql as $$
 begin
     perform leaseflow.check_copy();
     update leaseflow.succession
-    set sealed_through = through, incarnation = current_setting('leaseflow.incarnation', true)
+    set sealed_through = through, incarnation = current_setting('leaseflow.incarnation', true),
+        life = current_setting('leaseflow.life', true)
     where sealed_through < through;
     commit;
     perform leaseflow.check_copy();

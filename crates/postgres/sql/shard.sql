@@ -15,14 +15,16 @@ create table leaseflow.shard (
 );
 
 -- One row. Every tenure up to these is of an earlier incarnation, and is sealed or retired
--- though it may have no row that says so. The incarnation is the one that sealed them.
+-- though it may have no row that says so. The incarnation is the one that sealed them, and the
+-- life is the one that this shard was then in.
 create table leaseflow.succession (
     sealed_through bigint not null,
     retired_through bigint not null,
     incarnation text,
+    life text,
     ids_forgotten_before bytea not null
 );
-insert into leaseflow.succession values (0, 0, null, '');
+insert into leaseflow.succession values (0, 0, null, null, '');
 
 -- Names this copy of the tables, since a restore makes the row again.
 create view leaseflow.this_copy as select concat_ws(' ', tableoid, xmin) as name from leaseflow.shard;

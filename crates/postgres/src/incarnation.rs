@@ -22,7 +22,8 @@ use crate::session::Session;
 /// A dump has neither the ids of its database and tables, nor those of the transactions that wrote it.
 pub(crate) const LIFE: &str = "select concat_ws(' ', extract(epoch from pg_postmaster_start_time()), \
     (select oid from pg_database where datname = current_database()), shard.tableoid, shard.xmin) \
-    as name, incarnation, sealed_through, retired_through from leaseflow.shard, leaseflow.succession";
+    as name, incarnation, life, sealed_through, retired_through \
+    from leaseflow.shard, leaseflow.succession";
 /// A restore adds the primary keys last.
 const IS_WHOLE: &str = "select bool_and(to_regclass('leaseflow.' || name || '_pkey') is not null) \
     from unnest(array['meta_log', 'code', 'journals', 'entries', 'records', 'retired']) name";
@@ -32,6 +33,8 @@ const IS_WHOLE: &str = "select bool_and(to_regclass('leaseflow.' || name || '_pk
 struct Life {
     name: String,
     sealed_by: Option<String>,
+    /// The name that it had then.
+    sealed_as: Option<String>,
     sealed_through: i64,
     retired_through: i64,
 }
@@ -41,6 +44,7 @@ impl Life {
         Ok(Self {
             name: row.try_get("name")?,
             sealed_by: row.try_get("incarnation")?,
+            sealed_as: row.try_get("life")?,
             sealed_through: row.try_get("sealed_through")?,
             retired_through: row.try_get("retired_through")?,
         })
@@ -70,7 +74,7 @@ impl Binding {
         }
         let names: Vec<_> = lives.iter().map(|life| life.name.as_str()).collect();
         let incarnation = Incarnation(xxh3_128(names.join(",").as_bytes()));
-        check_none_is_replaced(&lives, incarnation)?;
+        check_none_is_replaced(&lives)?;
         let is_superseded = watch::Sender::new(false);
         let bind = |life| Self { incarnation, life, is_superseded: is_superseded.clone() };
         Ok(lives.into_iter().map(bind).collect())
@@ -80,8 +84,9 @@ impl Binding {
     pub(crate) async fn bind(&self, session: &mut Session) -> Result<(), Error> {
         session.binding = Some(self.clone());
         let sql = "select set_config('leaseflow.incarnation', $1, false), \
+            set_config('leaseflow.life', $2, false), \
             set_config('leaseflow.copy', name, false) from leaseflow.this_copy";
-        session.call(sql, &[&self.incarnation.to_string()]).await.map(drop)
+        session.call(sql, &[&self.incarnation.to_string(), &self.life.name]).await.map(drop)
     }
 
     /// Takes what [`LIFE`] gave. Only this incarnation's own succession may have changed that.
@@ -107,12 +112,14 @@ impl Binding {
 /// A shard may be restored to other servers while the old ones run on. Workers that are left with
 /// those would take the other shards back, and serve all that the restore has lost.
 ///
-/// A succession retires tenures only once it has sealed them at every shard. So if a shard that this
-/// incarnation sealed has missed one, and has not gone back since, a copy of it was sealed instead.
-fn check_none_is_replaced(lives: &[Life], incarnation: Incarnation) -> Result<(), Error> {
+/// A succession retires tenures only once it has sealed them at every shard. So if a shard has missed
+/// one, though it is in the same life as at its own last, a copy of it was sealed instead. What has
+/// happened to the other shards since makes no difference.
+fn check_none_is_replaced(lives: &[Life]) -> Result<(), Error> {
     let retired_through = lives.iter().map(|life| life.retired_through).max();
     for (index, life) in (0..).zip(lives) {
-        if life.is_sealed_by(incarnation) && Some(life.sealed_through) < retired_through {
+        let has_missed_one = Some(life.sealed_through) < retired_through;
+        if has_missed_one && life.sealed_as.as_ref() == Some(&life.name) {
             let reason = "the other shards have gone on with a copy of it; give that copy's URL, \
                           or stop the workers that use it and restart this shard's primary";
             return Err(in_shard(index)(Error::Unavailable(reason.to_owned())));

@@ -145,3 +145,18 @@ async fn a_shard_is_not_served_again_once_the_others_have_gone_on_with_a_copy_of
     servers.primary().start().await.unwrap();
     as_worker(&[&first, &second]).await;
 }
+
+#[tokio::test]
+async fn a_shard_that_was_replaced_is_not_served_again_when_another_fails_over() {
+    let (servers, first, second) = two_shards().await;
+    succeed(&as_worker(&[&first, &second]).await, Tenure(9)).await;
+    let copy = servers.database("copy").await;
+    restore(&copy, &dump(&first));
+    succeed(&as_worker(&[&copy, &second]).await, Tenure(19)).await;
+    // Like a failover, this begins another life with all the same data.
+    restore(&second, &dump(&second));
+
+    let refusal = PostgresStore::connect(&worker_config(&[&first, &second])).await.err().unwrap();
+    assert!(refusal.to_string().contains("shard 0: the other shards have gone on"), "{refusal}");
+    as_worker(&[&copy, &second]).await;
+}
