@@ -19,6 +19,19 @@ has nobody to ask. And workers greet each other with their incarnation, and turn
 
 `a_worker_on_a_copy_of_the_database_leaves_the_live_cluster_alone`, in `crates/cli/tests/end_to_end/going_back.rs`. With the old program, a request for the key never got an outcome.
 
+## What a review found
+
+With two shards, a drill's worker that named one copy and one live shard made a succession of its own there. That stopped the live workers until a primary was
+restarted. It also wrote back the live shard's journals, partly to the copy, and trimmed them: under load, five acknowledged commits were lost.
+
+To that worker, this looked just like a restore of one shard to other servers. The difference is that the live workers still hear from all their shards, so they now leave
+a [heartbeat](../../crates/postgres/src/heartbeat.rs) in each while they do. No worker joins while another incarnation's is recent, and one that is starting exits
+if it goes on. A worker does not wait for the incarnation that it has seen end, so a failover takes no longer. While the live cluster is down or stalled, nothing tells
+the two cases apart, and the worker is taken at its word.
+
+`a_drill_is_refused_a_live_shard_and_given_copies_of_them_all`, in `crates/postgres/tests/postgres/one_shard.rs`, was given that shard before. The two tests after it show who need not wait.
+
 ## Cost
 
-None beyond bug 2's.
+With several shards, each worker updates a row in each once a second, in place of an empty read at all but the first. If every worker is restarted during a failover,
+they may wait up to five seconds more. A shard cannot be replaced while its old servers and their workers both run.

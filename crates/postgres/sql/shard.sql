@@ -37,3 +37,15 @@ begin
         raise 'the tables have been restored';
     end if;
 end $$;
+
+-- One row: the last incarnation whose worker had an answer from all its shards, and when.
+create table leaseflow.heartbeat (incarnation text, life text, beat_at timestamptz) with (fillfactor = 10);
+insert into leaseflow.heartbeat values (null, null, null);
+
+create procedure leaseflow.beat() language plpgsql as $$
+begin
+    perform leaseflow.check_copy();
+    update leaseflow.heartbeat set beat_at = now(),
+        incarnation = current_setting('leaseflow.incarnation'), life = current_setting('leaseflow.life');
+    commit;
+end $$;

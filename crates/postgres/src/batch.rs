@@ -24,6 +24,7 @@ pub(crate) enum Batch {
     Claims(Claims),
     Journal(Tenure, JournalRequest),
     Records(RecordRequest),
+    Heartbeat,
 }
 
 impl Batch {
@@ -78,6 +79,10 @@ impl Batch {
             Self::Claims(claims) => claims.run(session).await?,
             Self::Journal(tenure, request) => vec![journals::call(session, tenure, request).await?],
             Self::Records(request) => vec![records::call(session, request).await?],
+            Self::Heartbeat => {
+                session.call("call leaseflow.beat()", &[]).await?;
+                vec![Reply::Done]
+            }
         })
     }
 }

@@ -16,6 +16,7 @@ mod code;
 mod database;
 mod durability;
 mod error;
+mod heartbeat;
 mod identity;
 mod incarnation;
 mod journals;

@@ -3,22 +3,19 @@
 //! Renewals, appends and claims each have pools of their own, so that none of them
 //! waits behind another, or behind a write-back.
 
-use std::convert::Infallible;
 use std::future::{pending, ready};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use futures::future::{BoxFuture, try_join_all};
-use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryFutureExt};
 use leaseflow_protocol::AfterImage;
 use leaseflow_protocol::store::{
     Incarnation, JournalRequest, Layout, MetaRequest, PendingReply, RecordRequest, Reply, Request,
     Store, Unavailable,
 };
-use tokio::time::sleep;
 
 use crate::batch::Batch;
 use crate::database::Database;
@@ -27,7 +24,7 @@ use crate::incarnation::Binding;
 use crate::lookout::Lookout;
 use crate::pool::Pool;
 use crate::transfer::Link;
-use crate::{Durability, Error};
+use crate::{Durability, Error, heartbeat};
 
 /// With two, an append need not wait for the one before it to be replicated.
 const APPEND_CONNECTIONS: usize = 2;
@@ -37,7 +34,6 @@ const CLAIM_CONNECTIONS: usize = 4;
 const BACKGROUND_CONNECTIONS: usize = 4;
 /// A larger write-back is shared among those connections.
 const WRITE_BACK_IMAGES_MAX: usize = 256;
-const TOUCH_INTERVAL: Duration = Duration::from_secs(1);
 /// A worker whose appends wait several times as long is expired.
 const PATIENCE_DEFAULT: Duration = Duration::from_secs(1);
 
@@ -58,6 +54,8 @@ pub struct Config {
     pub is_bound_to_incarnation: bool,
     /// If so, how long appends wait for another shard to say whether it has been restored.
     pub patience: Duration,
+    /// The incarnation that this worker has seen end, whose other workers it need not wait for.
+    pub predecessor: Option<Incarnation>,
 }
 
 impl Config {
@@ -71,6 +69,7 @@ impl Config {
             durability: Durability::Majority,
             is_bound_to_incarnation: false,
             patience: PATIENCE_DEFAULT,
+            predecessor: None,
         }
     }
 }
@@ -94,17 +93,6 @@ struct Pools {
     background: Pool,
 }
 
-impl Pools {
-    /// Renewals go only to the first shard, and a [`Lookout`] believes a deposed primary. So a
-    /// worker that has its keys cached may have no other way to hear of a new one here.
-    async fn keep_in_touch(&self) -> Infallible {
-        loop {
-            sleep(TOUCH_INTERVAL).await;
-            self.background.call(Batch::Records(RecordRequest::Read(Vec::new()))).await.ok();
-        }
-    }
-}
-
 impl PostgresStore {
     /// Checks every shard, and creates the tables if the cluster is new.
     pub async fn connect(config: &Config) -> Result<Self, Error> {
@@ -117,6 +105,9 @@ impl PostgresStore {
         let mut bindings = Vec::new();
         if config.is_bound_to_incarnation {
             bindings = Binding::to_all(&databases).await?;
+        }
+        if count > 1 {
+            heartbeat::outlast_rivals(&databases, &bindings, config).await?;
         }
         let identity = |index| Identity { cluster_id, index, count };
         let lookout = |(index, (database, binding))| {
@@ -204,11 +195,10 @@ impl Store for PostgresStore {
     fn superseded(&self) -> BoxFuture<'_, ()> {
         let Some(binding) = self.bindings.first() else { return Box::pin(pending()) };
         let mut is_superseded = binding.is_superseded.subscribe();
-        let mut watching =
-            FuturesUnordered::from_iter(self.shards[1..].iter().map(Pools::keep_in_touch));
+        let pools = self.shards.iter().map(|pools| &pools.background).collect();
         Box::pin(async move {
             tokio::select! {
-                Some(never) = watching.next() => match never {},
+                never = heartbeat::keep_beating(pools), if self.shards.len() > 1 => match never {},
                 _ = is_superseded.wait_for(|is| *is) => {}
             }
         })

@@ -40,7 +40,9 @@ impl Opened {
             Self::Postgres(store, config) => {
                 // Or a database that has been emptied for a restore would be made a new cluster.
                 let cluster_id = Some(store.cluster_id());
-                let config = leaseflow_postgres::Config { cluster_id, ..config.clone() };
+                let predecessor = store.incarnation();
+                let config =
+                    leaseflow_postgres::Config { cluster_id, predecessor, ..config.clone() };
                 let connected = PostgresStore::connect(&config).await;
                 let store = connected.map_err(|error| Unavailable(error.to_string()))?;
                 Ok(Self::Postgres(store.into(), config))

@@ -8,11 +8,12 @@ use leaseflow_protocol::Tenure;
 use leaseflow_protocol::store::{JournalRequest, RecordRequest, Request, Shard, Store};
 use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::going_back::{as_worker, dump, restore, worker_config};
-use crate::servers::{Servers, append, keys, open};
+use crate::servers::{Servers, append, keys, open, until};
 
 /// The URLs of two shards. The journal that `append` names is on the second.
 async fn two_shards() -> (Servers, String, String) {
@@ -159,4 +160,51 @@ async fn a_shard_that_was_replaced_is_not_served_again_when_another_fails_over()
     let refusal = PostgresStore::connect(&worker_config(&[&first, &second])).await.err().unwrap();
     assert!(refusal.to_string().contains("shard 0: the other shards have gone on"), "{refusal}");
     as_worker(&[&copy, &second]).await;
+}
+
+/// A worker of the two shards, from when it has left a heartbeat in the second.
+async fn running_worker(servers: &Servers, first: &str, second: &str) -> JoinHandle<()> {
+    let worker = as_worker(&[first, second]).await;
+    let running = tokio::spawn(async move { worker.superseded().await });
+    until(servers.primary(), "select beat_at from leaseflow.heartbeat").await;
+    running
+}
+
+#[tokio::test]
+async fn a_drill_is_refused_a_live_shard_and_given_copies_of_them_all() {
+    let (servers, first, second) = two_shards().await;
+    let live = running_worker(&servers, &first, &second).await;
+    let copies = [servers.database("copy_0").await, servers.database("copy_1").await];
+    restore(&copies[0], &dump(&first));
+    restore(&copies[1], &dump(&second));
+
+    for (urls, shard) in [([&copies[0], &second], 1), ([&first, &copies[1]], 0)] {
+        let refusal = open(&worker_config(&urls.map(String::as_str))).await.err().unwrap();
+        assert!(refusal.contains(&format!("shard {shard}: running workers use it")), "{refusal}");
+    }
+    as_worker(&[&copies[0], &copies[1]]).await;
+    as_worker(&[&first, &second]).await;
+    assert!(!live.is_finished());
+}
+
+#[tokio::test]
+async fn workers_that_have_lost_a_shard_do_not_keep_others_from_its_copy() {
+    let (servers, first, second) = two_shards().await;
+    let _left = running_worker(&servers, &first, &second).await;
+    let copy = servers.database("copy").await;
+    restore(&copy, &dump(&first));
+    servers.primary().sql("drop database first with (force)").await.unwrap();
+    let patience = Duration::from_secs(1);
+    open(&Config { patience, ..worker_config(&[&copy, &second]) }).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_worker_that_saw_its_incarnation_end_does_not_wait_for_its_heartbeats() {
+    let (servers, first, second) = two_shards().await;
+    let predecessor = as_worker(&[&first, &second]).await.incarnation();
+    let running = running_worker(&servers, &first, &second).await;
+    restore(&first, &dump(&first));
+    running.await.unwrap();
+    let config = Config { predecessor, ..worker_config(&[&first, &second]) };
+    timeout(Duration::from_secs(600), open(&config)).await.unwrap().unwrap();
 }
