@@ -12,13 +12,16 @@ They took the view in one worker's status for the cluster's. It is empty until t
 
 ## Fix
 
-`Client::view` takes a view only from a worker that has a tenure. It tries each in turn, and fails if none has joined in time. `status`, which must work with no
+`Client::view` takes a view only from a worker that has a tenure, and gets an answer from the store. It tries each in turn, and fails if none has joined in time. `status`, which must work with no
 store, speaks only for its worker while that is not ready.
+
+At first a tenure was enough. But a worker that is cut off, or is waiting to start afresh, keeps its tenure and its last view for as long as that lasts.
 
 ## Test
 
 `a_worker_that_has_yet_to_join_is_not_believed_about_the_window`, in `crates/cli/tests/end_to_end/id_window.rs`. Without the fix, the command said "for ever".
+So it did in `a_worker_that_has_lost_the_store_is_not_believed_about_the_window`, with the first fix.
 
 ## Cost
 
-None.
+One more request for each view, and `id-window` fails while the store is down.

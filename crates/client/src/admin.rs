@@ -109,20 +109,37 @@ impl Client {
     }
 
     /// The cluster as one of its members sees it. A worker that has just started, or started
-    /// afresh, has an empty view in its status.
+    /// afresh, has an empty view in its status, and one that has lost the store has an old one.
     pub async fn view(&self) -> Result<View, Error> {
-        let (deadline, mut client) = (Instant::now() + self.timeout, self.clone());
+        let deadline = Instant::now() + self.timeout;
         loop {
-            let status = client.status().await?;
-            if status.tenure.is_some() {
-                return Ok(status.view);
+            let (mut is_one_joining, mut last) = (false, None);
+            for connection in self.connections() {
+                match self.view_at(connection.endpoint()).await {
+                    Ok(Some(view)) => return Ok(view),
+                    Ok(None) => is_one_joining = true,
+                    Err(error) => last = Some(error),
+                }
+            }
+            if !is_one_joining {
+                return Err(last.expect("a client has a worker"));
             } else if Instant::now() >= deadline {
                 let message = "no worker has joined the cluster yet; see `leaseflow status`";
                 return Err(Error::Refused(Problem::new(Code::Unavailable, message)));
             }
-            client = client.shifted(1);
             tokio::time::sleep(JOIN_POLL_INTERVAL).await;
         }
+    }
+
+    async fn view_at(&self, endpoint: &Endpoint) -> Result<Option<View>, Error> {
+        let get = |path| self.attempt(endpoint, endpoint.request(Method::GET, path));
+        let status: Status = self.json(get("/v1/status").await?).await?;
+        if status.tenure.is_none() {
+            return Ok(None);
+        }
+        // Only a worker that is in touch with the store can list these.
+        get("/v1/deployments").await?;
+        Ok(Some(status.view))
     }
 
     /// Who holds the lease of `key`. Asking moves nothing.

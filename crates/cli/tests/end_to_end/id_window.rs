@@ -87,3 +87,13 @@ async fn a_worker_that_has_yet_to_join_is_not_believed_about_the_window() {
     }
     assert!(worker.command(&["id-window"]).succeeds().contains("kept for 1h"));
 }
+
+/// It keeps its tenure and its view, however the window is changed meanwhile.
+#[tokio::test]
+async fn a_worker_that_has_lost_the_store_is_not_believed_about_the_window() {
+    let test = TestCluster::start().await;
+    let worker = test.worker(0);
+    test.cluster.with_role(Role::Store).for_each(|store| store.kill().unwrap());
+    let asked = worker.command(&["id-window", "--timeout-ms", "1000"]);
+    assert_eq!(asked.code, Some(1), "{asked:?}");
+}
