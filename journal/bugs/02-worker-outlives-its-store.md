@@ -72,7 +72,7 @@ every journal first. It did not hold for the rest, and the cut could be undone. 
 
 - **A look before each append.** The worker asks every other shard for its life, after the workflows ran and before their entry is sent, so nothing
   is committed on a lost value either. Lookups of leases and deployments do the same, and listings and exports ask every shard anyway.
-  A look needs no commit. A shard that turns a new connection away, or has its tables locked or missing, has finished no restore, and the append goes on.
+  A look needs no commit. A shard that turns a new connection away, or has its tables locked or missing, is passed over, and the append goes on.
 - **A succession ends the old incarnation at every shard, for every call.** A shard that was not restored used to go on serving a worker that had not
   heard: it could read there, and begin a tenure among the new ones. Each call now also fails if another incarnation has sealed its shard since the worker joined.
 - **A shard that was replaced by a copy stays replaced.** When one was restored to other servers and the old ones ran on, workers that named those saw no
@@ -90,12 +90,12 @@ events, timers and the three SDKs. Every command failed or was right, [but for o
 
 ## What is left
 
-A worker that cannot reach a shard, or has had no answer from it for a second, goes on without a look. If the shard is restored meanwhile, the worker
+A worker that cannot reach a shard, is turned away by it, as at a limit on connections, or has had no answer from it for a second, goes on without a look. If the shard is restored meanwhile, the worker
 may give a value that was lost. `a_worker_that_is_cut_off_from_a_shard_answers_nothing_once_that_is_restored` is expected to fail.
 
 **It cannot pass along with `a_shard_that_is_silent_stops_no_append`.** The two workers receive the same bytes, so they do the same. One that answered in neither
-would let any shard stop every key, which is [bug 38](38-one-record-group-stops-every-key.md). Stopping only that shard's keys would not do, since it also has
-journals, whose writes are to any key, and perhaps the deployments.
+would let any shard stop every key, which is [bug 38](38-one-record-group-stops-every-key.md): promise 5 lets only workflows that need unreachable keys wait.
+Stopping only that shard's keys would not do, since it also has journals, whose writes are to any key, and the first has the deployments, on which every workflow rests.
 
 **No client can tell this from a restore that came a little later.** Let the restore end at *r*, and let *s* be when a succession has first sealed every shard.
 
@@ -105,7 +105,10 @@ journals, whose writes are to any key, and perhaps the deployments.
 
 So had the shard only been out of reach from *r*, and been restored just before it was sealed, every client would have had the same answers, and every shard
 the same contents. Only the operator knows better, or one who reads the shard with SQL, or one whose access token the restore took or brought back, since tokens
-are checked before a succession ends. Step 2 needs the worker to reach some server that the new incarnation uses. One that reaches none is a cluster of its own, as in [bug 50](50-restore-drill-freezes-live-keys.md).
+are checked before a succession ends. Step 2 needs the worker to reach some server that the new incarnation uses. One that reaches none is a cluster of its own, as in [bug 50](50-restore-drill-freezes-live-keys.md),
+which is why a shard's old servers must be stopped before it is restored to others.
+
+Every value that is given meanwhile is the last that was committed, so the history up to *s* keeps all five promises. It is the restore that takes commits back.
 
 ## Cost
 

@@ -5,9 +5,11 @@
 //! at each of them, begun after the workflow ran. One of three things comes of it:
 //!
 //! - The shard answers. If it is another life, the append is not sent.
-//! - It turns a new connection away, or its tables are locked or missing. Then no restore has ended.
-//! - It says nothing. To wait for it would let any shard stop every key, so it is passed over until
-//!   it answers again. The next incarnation still seals this journal before it serves (rule 16).
+//! - It turns a new connection away, or its tables are locked or missing. The append goes on.
+//! - It says nothing. It is passed over until it answers again.
+//!
+//! To wait in those two cases would let any shard stop every key. If it has been restored after all,
+//! the next incarnation still seals this journal before it serves (rule 16).
 
 use std::pin::pin;
 use std::sync::Arc;
