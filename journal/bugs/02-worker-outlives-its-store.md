@@ -79,7 +79,8 @@ every journal first. It did not hold for the rest, and the cut could be undone. 
   change. They made a succession of their own, and served the lost state again. A shard that has missed a succession which another shard has finished,
   and is still in the life in which it was last sealed, is now refused until its primary restarts. For that, a new store's first succession seals too.
   At first this compared incarnations, and so the next failover of any *other* shard let the old workers take the cluster back after all.
-  `a_shard_that_was_replaced_is_not_served_again_when_another_fails_over` shows that.
+  `a_shard_that_was_replaced_is_not_served_again_when_another_fails_over` shows that. The price is that a copy on which a drill has run looks the same:
+  if it replaces a live shard, the other primaries must be restarted.
 
 The tests are in `crates/postgres/tests/postgres/one_shard.rs`, where four failed before, and
 `nobody_is_told_what_a_shard_has_lost_once_anybody_is_told_what_it_has_left`, in which the old worker listed the lost value after the new one had replaced it.
