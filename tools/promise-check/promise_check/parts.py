@@ -30,6 +30,7 @@ PARTS = {
     "faults:many-workers": module("faults", "--workers 26 --cache-mib 1 --rate 300"),
     "faults:clocks": module("faults", "--checker verify --kinds clock,process"),
     "faults:endure": module("faults", "--endure"),
+    "faults:long-pauses": module("faults", "--kinds pause_one,pause_leader_and_worker --hold 40"),
     "faults:disks": module("faults", "--kinds disk"),
     "faults:reshaping": module("faults", "--kinds reshape,process,network"),
     "faults:shortages": module("faults", "--kinds shortage"),

@@ -89,11 +89,12 @@ def listing():
 
 
 def imports():
-    cluster = Cluster(workers=3)
+    cluster, exit_codes = Cluster(workers=3), []
     pairs = [(f"k{random.randrange(5000)}", number) for number in range(300_000)]
     for _ in range(3):
         with cluster.faults():
             done = cluster.load(pairs, check=False, timeout=300)
+        exit_codes.append(done.returncode)
         expect("the later of two lines wins", done.returncode or cluster.export() == dict(pairs))
         pairs = [(key, value + 1) for key, value in reversed(pairs)]
     for number, bad in enumerate(BAD_LINES):
@@ -103,6 +104,7 @@ def imports():
         expect(f"{bad:.20} is named", done.returncode == 1 and "7002" in done.stderr, done.stderr)
         kept = cluster.export("--prefix", f"b{number}/")
         expect(f"an import stops just at {bad:.20}", kept == dict(good[:7001]), len(kept))
+    assert 0 in exit_codes, "no import got through the faults, so none was compared"
 
 
 def each():

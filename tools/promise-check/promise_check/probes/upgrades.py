@@ -25,9 +25,9 @@ def refuses_the_folder(folder, program, command, *flags):
     before = contents(folder)
     code, said = run_briefly(program, command, *flags)
     expect(f"`{command}` refuses a folder of another format", code == 1, said)
-    # An older `dev` gave another reason, and it is not the program that is being checked.
-    if (program, command) != (OLD_PROGRAM, "dev"):
-        expect("and says that the format is why", "format" in said, said)
+    # An older `dev` blames the node that it finds there. No other error counts as a refusal.
+    is_old_refusal = (program, command) == (OLD_PROGRAM, "dev") and "already holds" in said
+    expect("and says why", "format" in said or is_old_refusal, said)
     expect("and leaves it untouched", contents(folder) == before)
 
 
