@@ -16,6 +16,9 @@ The store's calls fail only when they stop making progress, so a snapshot bounds
 is still under way at the timeout, the answer begins, and heartbeats fill the wait. Batches have [a congestion window](../../crates/cli/src/window.rs), and a first try that
 is longer by their size. That import now takes 39 s, and a restore of all of it 59 s and 466 MB.
 
+At first that try was 9 s for a megabyte on any link, and doubled. An import then failed if three of four workers froze under it, where it had taken 8 s. So
+it [goes by the last batch](../../crates/client/src/pace.rs).
+
 The wait for every worker to enter the snapshot is still bounded by the timeout, since that includes the wait for a turn. At 10 Mbit/s, just after workers had been
 fenced with commits of 16 MB in flight, a backup was refused so, and the export that followed succeeded.
 
@@ -23,7 +26,9 @@ fenced with commits of 16 MB in flight, a backup was refused so, and the export 
 
 `a_snapshot_waits_beyond_its_timeout_for_a_slow_store_but_not_for_one_that_fails` in `crates/worker/tests/worker/http.rs`, whose export was refused.
 `no_batch_runs_out_of_time_behind_others_on_a_slow_link` is in `window.rs`.
+In `a_batch_is_given_little_longer_than_the_last_one_took`, in `crates/client/tests/faults.rs`, it was given 6 s after one of 9 ms.
 
 ## Cost
 
-An import or a restore takes a few round trips to reach its full pace. A batch of a megabyte waits 9 s for a frozen worker, and not 1 s, before it tries another.
+An import or a restore takes a few round trips to reach its full pace. Before it tries another, a batch waits for a frozen worker for 1 s and four times what the last one took, or up to 9 s
+if it is the first. Batches then find that worker out one after another, so that import with three frozen takes 8 to 14 s.

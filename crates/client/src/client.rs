@@ -12,6 +12,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 
+use crate::pace::Pace;
 use crate::table::TIMEOUT_MAX;
 use crate::{
     Answer, Code, Connection, Credentials, Error, Id, Operation, Outcome, Pool, Problem,
@@ -20,8 +21,6 @@ use crate::{
 
 /// How long the first worker gets. It doubles, so that slow work still finishes.
 const ATTEMPT_TIMEOUT_FIRST: Duration = Duration::from_secs(1);
-/// A batch gets longer by its size, as at 1 Mbit/s. A second copy would only slow the first.
-const BULK_BYTES_PER_MS: u64 = 125;
 const PAUSE_FIRST: Duration = Duration::from_millis(5);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 /// Overload outlasts a fault, and each retry adds to it.
@@ -42,6 +41,7 @@ pub struct Client {
     pool: Arc<Pool>,
     preferred: Arc<AtomicUsize>,
     budget: Arc<RetryBudget>,
+    pace: Arc<Pace>,
     pub(crate) timeout: Duration,
 }
 
@@ -65,6 +65,7 @@ impl Client {
             pool: Arc::new(Pool::new(connections)),
             preferred: Arc::new(AtomicUsize::new(index)),
             budget: Arc::default(),
+            pace: Arc::default(),
             timeout: Duration::from_millis(TIMEOUT_MS_DEFAULT.into()),
         })
     }
@@ -132,7 +133,17 @@ impl Client {
             let index = (self.preferred.load(Ordering::Relaxed) + overloads / OVERLOAD_TRIES)
                 % self.pool.connections().len();
             let timeout = patience.min(deadline.saturating_duration_since(Instant::now()));
+            let began = operation.is_bulk().then(Instant::now);
             let answer = self.pool.call(index, operation.clone(), timeout).await;
+            match (began, &answer) {
+                (Some(_), Answer::Unknown(Problem { code: Code::Timeout, .. })) => {
+                    self.pace.back_off();
+                }
+                (Some(began), Answer::Decided { .. } | Answer::Found(_)) if !may_have_run => {
+                    self.pace.record_first_try(operation.size_bytes(), began.elapsed());
+                }
+                _ => {}
+            }
             let code = match &answer {
                 Answer::Unknown(problem)
                     if operation.is_repeatable() && !is_about_access(problem.code) =>
@@ -181,7 +192,7 @@ impl Client {
 
     fn first_patience(&self, operation: &Operation) -> Duration {
         if operation.is_bulk() {
-            let crossing = Duration::from_millis(operation.size_bytes() as u64 / BULK_BYTES_PER_MS);
+            let crossing = self.pace.time_for(operation.size_bytes());
             ATTEMPT_TIMEOUT_FIRST + crossing.min(self.timeout / 2)
         } else if operation.is_repeatable() {
             ATTEMPT_TIMEOUT_FIRST

@@ -21,6 +21,7 @@ mod client;
 mod connection;
 mod credentials;
 mod endpoint;
+mod pace;
 mod pool;
 mod table;
 

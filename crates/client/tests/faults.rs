@@ -1,6 +1,6 @@
 //! What the client does when workers misbehave, played by hand from the worker's side.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::{FutureExt, TryStreamExt};
 use leaseflow_client::{
@@ -211,6 +211,30 @@ async fn nor_does_a_refusal_that_lasts_until_the_deadline() {
     drop((worker, line));
     let answer = answer.await.unwrap();
     assert!(matches!(answer, Answer::Unknown(_)), "{answer:?}");
+}
+
+/// Or a few frozen workers would use up all of its time, before it came to one that is sound.
+#[tokio::test]
+async fn a_batch_is_given_little_longer_than_the_last_one_took() {
+    let worker = Puppet::new().await;
+    let takes_dates = format!("{DATED}: 1\r\n");
+    let (client, mut line) =
+        tokio::join!(Client::connect([&worker.url]), worker.accept_with(&takes_dates));
+    let client = client.unwrap();
+    let mut timeout_of_batch = async || {
+        let pairs = vec![("key".to_owned(), vec![b'1'; 1_000_000].into())];
+        let answering = async {
+            let DatedCall { call, .. } = line.reader.next().await.unwrap();
+            line.answer(&call, committed("null")).await;
+            Duration::from_millis(call.timeout_ms.into())
+        };
+        tokio::join!(client.submit(Operation::Import { id: "id".into(), pairs }), answering).1
+    };
+    let began = Instant::now();
+    timeout_of_batch().await;
+    let took = began.elapsed();
+    let timeout = timeout_of_batch().await;
+    assert!(timeout < Duration::from_secs(2) + 5 * took, "{timeout:?} after one of {took:?}");
 }
 
 #[test]
