@@ -12,13 +12,17 @@ The client learned of a fork only from `os.register_at_fork`, whose hooks C code
 
 The thread is looked up by the process's id at each call, with no lock.
 
+If the URL had a name, the child still hung as it exited, so uWSGI with `--max-requests` stopped serving. asyncio had looked that up in a pool, whose threads
+Python joins at exit. The blocking client's loop now looks each name up on a thread that nobody joins.
+
 ## Test
 
 `test_a_client_outlives_a_fork_that_python_is_not_told_of` in `sdk/python/tests/test_processes.py`. Without the fix the child printed nothing, and was ended by its alarm.
+So it was in `test_such_a_child_can_exit_though_its_parent_had_looked_a_name_up`.
 
 ## Cost
 
-One `getpid` for each blocking call.
+One `getpid` for each blocking call, and a thread for each connection to a name, until that is found. The client's own loop ignores the process's event loop policy.
 
 ## What no client can mend
 

@@ -5,9 +5,11 @@ That is how the calls of many threads come to travel together.
 
 import asyncio
 import os
+import socket
 import sys
 import threading
 from collections.abc import Coroutine, Generator, Iterable, Iterator
+from concurrent.futures import Future
 from typing import Any
 
 from ._answers import Event, Outcome
@@ -25,6 +27,26 @@ from ._async import (
 )
 
 
+class Loop(asyncio.SelectorEventLoop):
+    """Looks each name up on a thread of its own, which nobody joins.
+
+    Python joins a pool's threads at exit, and after a fork made in C it waits for them for ever.
+    """
+
+    async def getaddrinfo(self, *args: Any, **options: Any) -> Any:
+        found: Future[Any] = Future()
+        found.set_running_or_notify_cancel()
+
+        def look_up() -> None:
+            try:
+                found.set_result(socket.getaddrinfo(*args, **options))
+            except Exception as error:  # noqa: BLE001 - the caller is given it
+                found.set_exception(error)
+
+        threading.Thread(target=look_up, name="leaseflow", daemon=True).start()
+        return await asyncio.wrap_future(found)
+
+
 class LoopThread:
     """An event loop, which is started when it is first needed."""
 
@@ -36,7 +58,7 @@ class LoopThread:
     def wait(self, call: Coroutine[Any, Any, T]) -> T:
         with self._lock:
             if not self._loop:
-                loop = asyncio.new_event_loop()
+                loop = Loop()
                 self._thread = threading.Thread(
                     target=loop.run_forever, name="leaseflow", daemon=True
                 )

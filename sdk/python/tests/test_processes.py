@@ -28,9 +28,10 @@ def printed_by(script, url):
 
 FORKED_IN_C = """
 import ctypes, leaseflow, os, signal, threading, time
+from contextlib import suppress
 
 def is_polling(thread):
-    with open(f"/proc/self/task/{thread.native_id}/wchan") as file:
+    with suppress(OSError), open(f"/proc/self/task/{thread.native_id}/wchan") as file:
         return "poll" in file.read()
 
 client = leaseflow.Client(timeout_s=int(os.environ["PATIENCE_S"]))
@@ -50,6 +51,12 @@ print(*client.run("increment", {"keys": ["forked"]}))
 
 def test_a_client_outlives_a_fork_that_python_is_not_told_of(cluster):
     assert printed_by(FORKED_IN_C, cluster.urls[0]) == "2\n3\n"
+
+
+def test_such_a_child_can_exit_though_its_parent_had_looked_a_name_up(cluster):
+    script = FORKED_IN_C.replace("forked", "exits").replace("os._exit(0)", "raise SystemExit")
+    script = script.replace("os.wait()", "print(os.wait()[1])")
+    assert printed_by(script, cluster.urls[0].replace("127.0.0.1", "localhost")) == "2\n0\n3\n"
 
 
 AFTER_THE_MAIN_THREAD = """
