@@ -170,6 +170,7 @@ impl Run {
             };
             self.reached.insert(what);
             self.world.nodes[node].disk.state().durable = durable;
+            self.world.nodes[node].may_restart.set(true);
         }
     }
 

@@ -43,6 +43,7 @@ fn forget(mut world: World, writes: impl IntoIterator<Item = Request>) -> World 
     world.kill(&[0, 1]);
     disk.state().durable = durable;
     disk.state().marks = marks;
+    world.nodes[1].may_restart.set(true);
     world
 }
 

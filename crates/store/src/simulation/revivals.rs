@@ -38,6 +38,8 @@ fn leave_the_founders() -> (Run, Vec<Durable>) {
     run.world.run_for(500);
     run.world.kill(&[0, 1, 3, 4, 5]);
     run.world.nodes[2].disk.state().durable.placement = Default::default();
+    // With that it has forgotten its own runs, as an old disk has.
+    run.world.nodes[2].may_restart.set(true);
     // These clients know of the move, and would tell.
     for (client, founder) in itertools::iproduct!(6..run.world.names.len(), 0..3) {
         run.world.cut(client, founder);
@@ -52,6 +54,7 @@ fn restore(world: &World, disks: &[Durable], has_rebooted: bool) {
         disk.durable = durable.clone();
         disk.durable.placement = Default::default();
         disk.marks.retain(|_, _| !has_rebooted);
+        node.may_restart.set(!has_rebooted);
     }
 }
 
@@ -225,8 +228,10 @@ fn go_on_with_removed_nodes(has_markers: bool) {
 
         world.nodes[2].has_forked.set(true);
         boot(&mut world, 10);
-        // So that only the logs can show it.
-        world.nodes[3..].iter().for_each(|node| node.disk.state().durable.placement.runs.clear());
+        // So that only the logs can show it, and not the runs that would belie those markers.
+        for node in world.nodes[3..].iter().filter(|_| has_markers) {
+            node.disk.state().durable.placement.runs.clear();
+        }
         [3, 4].into_iter().for_each(|node| world.start(node));
         let reason = Some(format!("{} went on without writes applied here", Group::Journals(0)));
         world.run_until("condemned it", |world| {

@@ -54,6 +54,8 @@ pub(super) struct SimulatedNode {
     killed: Notify,
     /// Whether its machine runs on without it.
     has_exited: Cell<bool>,
+    /// Whether it is meant to find, once, that it took part with an old disk, and so to restart.
+    pub may_restart: Cell<bool>,
     /// Whether it has stopped in order to start again.
     is_restarting: Cell<bool>,
     /// Has it hand its groups over, and keep running.
@@ -138,6 +140,7 @@ impl World {
             status: RefCell::default(),
             killed: Notify::new(),
             has_exited: Cell::new(false),
+            may_restart: Cell::new(false),
             is_restarting: Cell::new(false),
             stopping: Notify::new(),
             addresses_given: self.shape.nodes.max(index + 1).into(),
@@ -175,8 +178,9 @@ impl World {
             async move {
                 let stopped = if node.has_exited.get() { Ok(()) } else { node.run(context).await };
                 node.status.take();
-                let kind = stopped.as_ref().err().map(io::Error::kind);
-                node.is_restarting.set(kind == Some(io::ErrorKind::Interrupted));
+                let is_belied =
+                    stopped.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::Interrupted);
+                node.is_restarting.set(is_belied && node.may_restart.take());
                 // A full disk is the only other good reason to fail.
                 if !node.is_restarting.get() && !node.disk.state().full {
                     stopped?;
