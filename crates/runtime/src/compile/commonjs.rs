@@ -198,8 +198,10 @@ if (missed) throw new Error({what} + ` would leave out ${{missed}}; export them 
         // A package may have been written for bundlers, which let it look for what is not there.
         let importer = &importer.module.name;
         if !spelled_out.contains(name) && !importer.contains(PACKAGES) {
-            let lack =
-                format!("\"{specifier}\" has no export named {name}, which {importer} imports");
+            let lack = format!(
+                "\"{specifier}\" has no export named {name}, which {importer} imports; if it is a \
+                 type, write `import type` or `export type`"
+            );
             code += &format!(
                 "if (_{number} === undefined && !({quoted} in Object(all))) throw new Error({});",
                 Json::from(lack)
