@@ -13,12 +13,17 @@ Markers and messages were loaded together, in the order of the scan, after the c
 Markers have a pass of their own, before the code, and no event or timer is loaded until that is done.
 
 The code has always come before the events and timers. A client that arrives between them, against the guide's advice, finds every key and id, and every waiting
-timer's id taken. All that it can notice is that events and timers are late, and their order was never promised.
+timer's id taken. Events and timers are late, and their order was never promised.
+
+But a consumer that had an event from the lost cluster could acknowledge it then, be told `committed`, and be given it again once it was loaded. So from when the keys
+are there until the restore has ended, an acknowledgement that finds no chunk is `unknown`. Before that, no answer of the cluster means anything yet, and a
+restore that stopped so early may never go on, which would leave repeats `unknown` for good.
 
 ## Test
 
 `no_timer_runs_before_the_markers_of_the_others_are_back` in `crates/cli/tests/end_to_end/restore.rs`. Without the fix the later timer had an outcome.
+Without the second, `an_event_that_a_restore_has_yet_to_load_is_not_said_to_be_acknowledged` in `crates/engine/src/scripts/events.rs` was told that it was.
 
 ## Cost
 
-A backup that has markers is read once more.
+A backup that has markers is read once more. An acknowledgement whose chunk is gone, as a repeat's may be, also reads the restore's mark, and is `unknown` while that key's shard is lost.

@@ -23,7 +23,7 @@ pub(crate) use self::cell::{Cell, Counting, Run, RunEnd, SequenceHint, Want};
 pub(crate) use self::import::epoch_key;
 pub(crate) use self::part::Carry;
 pub use self::part::{Executed, Part};
-pub(crate) use self::restore::keys_of_restore;
+pub(crate) use self::restore::{keys_of_restore, may_lack_events};
 pub(crate) use self::split::Owner;
 pub use self::split::Split;
 pub(crate) use self::transaction::Transaction;

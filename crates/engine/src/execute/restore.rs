@@ -4,7 +4,7 @@
 //! cluster is fit to be restored into at all is for the command to find out.
 
 use leaseflow_protocol::request::{Answer, Code, Problem};
-use leaseflow_protocol::restore::{Batch, Kind, Mark, Step};
+use leaseflow_protocol::restore::{Batch, Kind, Mark, Stage, Step};
 use leaseflow_protocol::workflow::Stop;
 use leaseflow_protocol::{Key, Space, Tenure};
 
@@ -35,6 +35,20 @@ fn space_of(kind: Kind) -> Option<Space> {
     }
 }
 
+/// Whether a restore has loaded every key, and may have events still to add. One that stopped
+/// sooner does not count, since it may never be able to go on.
+pub(crate) fn may_lack_events(transaction: &mut Transaction<'_>) -> Result<bool, Stop> {
+    if !transaction.can_reach(&Key::new(Space::Queue, MARK)) {
+        return Ok(true);
+    }
+    let mark = transaction.read(Space::Queue, MARK)?.as_deref().map(decode);
+    Ok(mark.is_some_and(|mark| matches!(mark.stage, Stage::Loaded | Stage::Deployed)))
+}
+
+fn decode(stored: &[u8]) -> Mark {
+    Mark::decode(stored).expect("only this module writes it")
+}
+
 pub(super) fn perform(
     step: &Step,
     submission: &Submission,
@@ -42,7 +56,7 @@ pub(super) fn perform(
     transaction: &mut Transaction<'_>,
 ) -> Result<Answer, Stop> {
     let stored = transaction.read(Space::Queue, MARK)?;
-    let mark = stored.as_deref().map(|it| Mark::decode(it).expect("only this module writes it"));
+    let mark = stored.as_deref().map(decode);
     let mark = match (step, mark) {
         (Step::Begin { nonce, deployment }, mark) if mark.as_ref().is_none_or(Mark::is_blank) => {
             Mark::new(*nonce, *deployment)

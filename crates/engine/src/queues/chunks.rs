@@ -15,7 +15,7 @@ use super::format::{Message, TIMERS, Timer, chunk_key, decode, pointer_to};
 use super::index::Pointer;
 use super::sites::{Found, find_chunks};
 use super::steps::{Opened, Places, Removed, hidden, read, write};
-use crate::execute::Transaction;
+use crate::execute::{Transaction, may_lack_events};
 use crate::ids::Set;
 
 /// What one step leases.
@@ -156,6 +156,9 @@ pub(super) fn remove(
     let chunks = find_chunks(keys, queue, places.iter().map(|(name, _)| *name))?;
     for ((name, numbers), found) in places.iter().zip(chunks) {
         removed.is_partial |= matches!(found, Found::OutOfReach);
+        if matches!(found, Found::Gone) && queue != TIMERS && !removed.is_partial {
+            removed.is_partial = may_lack_events(keys)?;
+        }
         let Found::At(_, key, mut chunk) = found else { continue };
         let count_before = removed.count;
         for message in chunk.extract_if(.., |it| numbers.binary_search(&it.number).is_ok()) {

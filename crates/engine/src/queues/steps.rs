@@ -76,7 +76,7 @@ pub(super) struct Opened {
 pub(super) struct Removed {
     pub count: usize,
     pub emptied: Vec<Name>,
-    /// Some may be left in a lost shard.
+    /// Some may be left in a lost shard, or be yet to come from a backup.
     pub is_partial: bool,
 }
 

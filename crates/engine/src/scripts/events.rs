@@ -3,9 +3,13 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 
+use leaseflow_protocol::membership::DeploymentId;
+use leaseflow_protocol::request::Operation;
+use leaseflow_protocol::restore::{Stage, Step};
+
 use super::host::{Worker, finish, workers};
 use super::world::World;
-use crate::{Event, Receive};
+use crate::{Event, Receive, batches_of_queues, is_backed_up};
 
 const LEASE_MS: u64 = 3000;
 /// More than a lease, and than a jump that goes unnoticed.
@@ -168,4 +172,32 @@ fn events_that_are_leased_from_a_long_queue_count_once() {
         a.pass(LEASE_MS / 10);
         assert_eq!(finish(a.queues.backlog(&a)).unwrap().topics["topic"], 120);
     }
+}
+
+#[test]
+fn an_event_that_a_restore_has_yet_to_load_is_not_said_to_be_acknowledged() {
+    let world = RefCell::new(World::new());
+    let [a, ..] = workers(&world);
+    a.emit(&["1"]);
+    let ids = [a.receive(1).remove(0).id];
+    a.pass(1000);
+    let mut pairs = world.borrow().queue_values();
+    pairs.retain(|(name, _)| is_backed_up(name));
+
+    let world = RefCell::new(World::new());
+    let [a, b, _] = workers(&world);
+    let restore = |step| drop(a.ask(Operation::RestoreStep(step)));
+    let acknowledge = || finish(b.queues.acknowledge(&b, "topic", &ids));
+    restore(Step::Begin { nonce: 1, deployment: DeploymentId(0) });
+    for stage in [Stage::Loaded, Stage::Deployed] {
+        restore(Step::Reach { nonce: 1, stage });
+        assert!(acknowledge().is_err(), "it would be delivered afterwards");
+    }
+    for (number, batch) in (0..).zip(batches_of_queues(pairs).unwrap()) {
+        restore(Step::Load { nonce: 1, number, batch });
+    }
+    acknowledge().unwrap();
+    restore(Step::Reach { nonce: 1, stage: Stage::Ended });
+    acknowledge().unwrap();
+    assert!(a.receive(1).is_empty());
 }
