@@ -103,7 +103,7 @@ async fn answers_find_their_calls_in_any_order() {
 #[tokio::test]
 async fn a_worker_that_is_too_old_for_an_import_is_said_to_be() {
     let (client, _line) = Puppet::new().await.client(&[]).await;
-    let refusal = client.with_timeout(Duration::from_secs(4)).fence_imports().await.unwrap_err();
+    let refusal = client.with_timeout(LONG).fence_imports().await.unwrap_err();
     assert!(matches!(&refusal, Error::Refused(it) if it.message.contains("older")), "{refusal}");
 }
 

@@ -243,6 +243,8 @@ async fn each_does_not_go_back_over_a_named_job_that_nobody_has_finished() {
     let job = proxy.api.spawn(&folder, &each);
     proxy.wait_until_holding().await;
     job.end_by(Signal::KILL).await;
+    // A bookmark holds only if its own key is done, which a busy worker may have turned away.
+    worker.run_as("bonus:k:1000", "visit", r#"{"key":"k:1000"}"#).await.result();
     worker.run("remove", json!({"key": "k:0000"})).await.result();
     let resumed = worker.spawn(&folder, &each).finished().await;
     assert!(resumed.stderr.contains("is done: 2500 committed"), "{resumed:?}");
