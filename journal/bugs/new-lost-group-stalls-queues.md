@@ -32,6 +32,12 @@ processes a leader with no majority went on granting keys to the workers that it
 | Choose the name when the first event is posted | Nobody knows then that the shard is lost, so the first events would still be stuck, with all in their outboxes. |
 | Keep a queue's keys in its index's slot | One topic, and all timers, could never outgrow one group. |
 
+## On a slow link
+
+At first a worker read all the keys of a late claim, to see whether their shard answered. But a claim is also late if its values are large, and then they came several times over,
+even where nobody used queues. At 20 Mbit/s, reading 28 MB of cold keys took 43 s instead of 14, and with two clients 6 of 8 requests timed out. Now one key is read, drawn anew each time, and
+that takes 15 s. In `crates/engine/src/scripts/lost_shard.rs`, `a_late_claim_does_not_have_all_its_values_sent_again` saw all 20 read. If only one group of a split shard is out, it may take a few draws to notice.
+
 ## If a worker dies meanwhile
 
 Only a worker that has set timers watches their index, and the sweeper took that over when the worker was retired. But no tenure is retired until every shard has answered. So if
@@ -63,5 +69,5 @@ while events are posted and other faults strike, and must reach spare chunks, sp
 ## Cost
 
 With every shard up, acknowledging a chunk that is gone takes up to four more claims, and the oldest worker reads up to four more records each second, and at each retirement.
-A shard that is half a second late with a claim is also read, at most five times a second by each worker. In an outage, events are about two seconds late at first, and a `receive` or two may
+A shard that is half a second late with a claim is also read, for one key, at most five times a second by each worker. With values of 60 KB on that slow link, that adds up to a fifth to the traffic. In an outage, events are about two seconds late at first, and a `receive` or two may
 be `unknown`. While some index is lost, the others' events are up to 100 ms later. The queues' keys and steps have changed, within store format 17, schema 11 and peer protocol 11. Outboxes have not.

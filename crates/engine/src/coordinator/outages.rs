@@ -1,14 +1,16 @@
 //! Noticing that a shard is lost, and that it is back.
 //!
-//! When a claim is late, its keys are read, again and again, whether or not anybody still wants them.
-//! The shard is lost if that goes on for long, and back as soon as it answers. Other keys would not
-//! do: a shard may have been split among several groups, of which only one is out.
+//! When a claim is late, one of its keys is read, again and again, whether or not anybody still wants
+//! it. The shard is lost if that goes on for long, and back as soon as it answers. It may have been
+//! split among several groups, of which only one is out, so each time the key is drawn anew. Reading
+//! them all would make things worse if the claim is late only because its values are large.
 //!
 //! It is lost too while it takes no write-back, since a leader with no majority may go on granting keys
 //! to the workers that it knows.
 
 use leaseflow_protocol::store::{RecordRequest, Request, Shard};
 use leaseflow_protocol::{Key, Space};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::state::Coordinator;
 use crate::action::{Action, Call, OwnPurpose, Purpose};
@@ -25,8 +27,8 @@ const RECHECK_PAUSE_MS: u64 = 200;
 const DIVERSIONS_MAX: u8 = 2;
 
 pub(super) struct Suspect {
-    keys: Vec<Key>,
-    /// `None` while they are being read.
+    key: Key,
+    /// `None` while it is being read.
     recheck_ms: Option<u64>,
     /// `None` once it is lost.
     lost_ms: Option<u64>,
@@ -41,16 +43,17 @@ impl Coordinator {
                 && let keys = self.leases.unanswered_keys(shard)
                 && !keys.is_empty()
             {
+                let key = keys[xxh3_64(&now_ms.to_le_bytes()) as usize % keys.len()].clone();
                 let (recheck_ms, lost_ms) =
                     (Some(now_ms + RECHECK_PAUSE_MS), Some(now_ms + LOST_AFTER_MS));
-                self.suspects.insert(shard, Suspect { keys, recheck_ms, lost_ms });
+                self.suspects.insert(shard, Suspect { key, recheck_ms, lost_ms });
             }
         }
-        for (shard, Suspect { keys, recheck_ms, lost_ms }) in &mut self.suspects {
+        for (shard, Suspect { key, recheck_ms, lost_ms }) in &mut self.suspects {
             lost_ms.take_if(|due_ms| now_ms >= *due_ms);
             if recheck_ms.take_if(|due_ms| now_ms >= *due_ms).is_some() {
                 let call = Call(Purpose::Own(tenure, OwnPurpose::Recheck(*shard)));
-                let read = Request::Records(*shard, RecordRequest::Read(keys.clone()));
+                let read = Request::Records(*shard, RecordRequest::Read(vec![key.clone()]));
                 self.answers.push(Action::Store(call, read));
             }
         }

@@ -4,6 +4,7 @@ use leaseflow_protocol::Key;
 use leaseflow_protocol::request::{Answer, Code};
 use leaseflow_protocol::store::{JournalRequest, Layout, Reply, Request, Sequence, Shard};
 
+use super::packet::Kind;
 use super::world::World;
 use super::{A, B, FAILOVER_MS};
 use crate::{Counter, Redo};
@@ -124,6 +125,29 @@ fn workers_share_one_bound_on_what_waits_for_a_lost_shard() {
     world.wait(3000);
     let add = world.start(A, "add", &[&held[0]]);
     assert!(matches!(world.answer(add), Some(Answer::Refused(_))), "{:?}", world.answer(add));
+}
+
+#[test]
+fn a_late_claim_does_not_have_all_its_values_sent_again() {
+    let (mut world, _) = lose_a_shard(0, JOURNAL_BYTES_MAX);
+    let names: Vec<_> = names_in(LOST).take(20).collect();
+    world.start(A, "read", &names.iter().map(String::as_str).collect::<Vec<_>>());
+    world.wait(1000);
+    let reads = world.intercept_all(A, Kind::Other);
+    let is_read = |name: &&String| reads.iter().any(|it| it.asks_for(&Key::user(name)));
+    assert_eq!(names.iter().filter(is_read).count(), 1);
+}
+
+#[test]
+fn a_shard_is_lost_though_only_some_keys_of_a_late_claim_are_out_of_reach() {
+    let names: Vec<_> = names_in(LOST).take(4).collect();
+    for name in &names {
+        let mut world = World::new();
+        world.lost_key = Some(Key::user(name));
+        world.start(A, "read", &names.iter().map(String::as_str).collect::<Vec<_>>());
+        world.wait(9000);
+        assert_eq!(world.engine(A).outage().unwrap().lost(), [LOST]);
+    }
 }
 
 #[test]
