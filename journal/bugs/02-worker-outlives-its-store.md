@@ -119,5 +119,6 @@ Every value that is given meanwhile is the last that was committed, so the histo
 - Each call to PostgreSQL has one more small query, in the same round trip, and one that writes has two. An idle worker calls each shard once a second.
 - With several shards, a worker has one more connection to each, and each append first waits for a small query at all the others. On two shards and a crowded machine,
   a lone commit took 4.9 ms in place of 4.5. The highest rate was not measured. While a shard turned connections away, commits at the others took 90 ms in place of 10. When one froze, they stalled once, for a second.
+  One that is slow, but answers within a second, slows every commit by up to two of its round trips: with 450 ms, commits at the other took 900 ms in place of 4.
 - Tenure numbers jump by 10,000 each time, which allows about 400,000 incarnations. A member's `verdict` may be `Superseded`.
 - The store's greeting, placement map and state, and PostgreSQL's schema, have changed.
