@@ -91,11 +91,17 @@ impl Client {
         let shape = self.shape();
         let journals = (shape.journal_groups..wanted.journals).map(Group::Journals);
         let records = (shape.record_groups..wanted.records).map(Shard).map(Group::Records);
-        let mut placement = self.placement();
+        let (known, mut placement) = (self.directory.placement(), self.placement());
         let mut add = |child| {
-            let nodes = plan::initial_nodes(&placement, zones, child, shape.replicas.into());
-            placement.entry(child).or_insert(nodes.clone());
-            self.await_settled(aim, child, Step::CreateChild(child, nodes), report)
+            let step = if let Some(founding) = known.added.get(&child) {
+                // Its parent may have gone back and forgotten it, and must not put it elsewhere.
+                Step::RestoreChild(child, founding.initial_nodes.clone())
+            } else {
+                let nodes = plan::initial_nodes(&placement, zones, child, shape.replicas.into());
+                placement.entry(child).or_insert(nodes.clone());
+                Step::CreateChild(child, nodes)
+            };
+            self.await_settled(aim, child, step, report)
         };
         stream::iter(journals).then(&mut add).try_collect::<()>().await?;
         // A page waits for two logs in turn, so about one group for each node is filled at a time.

@@ -29,9 +29,9 @@ pub(crate) struct Address {
 /// Where a group that was added is created, as its parent's log has it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Founding {
-    /// Once it is, an empty disk has lost something, and must not create the group again.
+    /// It is once a replica votes. An empty disk has then lost something, and must not create the group.
     pub is_over: bool,
-    /// Once its parent has dropped its copies, logs that end before this may lack keys of any age.
+    /// Once its parent may have dropped its copies, logs that end before this may lack keys of any age.
     pub filled_by: Option<LogId>,
     pub initial_nodes: Nodes,
 }

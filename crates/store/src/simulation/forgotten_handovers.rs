@@ -16,7 +16,7 @@ use super::world::World;
 use crate::client::{Client, GroupCounts};
 use crate::command::Step;
 use crate::membership::Nodes;
-use crate::rebalance::placement::Aim;
+use crate::rebalance::placement::{Aim, Founding};
 use crate::shape::{Group, NodeIndex, Shape};
 
 const PARENT: Group = Group::Records(Shard(0));
@@ -25,6 +25,7 @@ const UNREPLICATED: Shape = Shape { nodes: 2, replicas: 1, ..SHAPE };
 const KEYS: usize = 100;
 /// Ample for a parent to drop its copies, if it may.
 const DROP_MS: u64 = 3000;
+const FIRST_PAGES_MS: u64 = 30;
 
 fn keys() -> impl Iterator<Item = Key> {
     (0..KEYS).map(|number| Key::user(&number.to_string()))
@@ -126,6 +127,41 @@ fn a_parent_that_has_forgotten_a_handover_leaves_those_keys_to_its_child() {
     assert_eq!(succeed(&mut world, 2), KEYS);
 }
 
+/// Its node has not yet gossiped that it released any.
+#[test]
+fn so_does_a_parent_that_goes_back_just_after_its_child_has_the_first_pages() {
+    let mut world = with_keys(UNREPLICATED, 0);
+    let copy = disk(&world, 0);
+    begin_handover(&mut world, [1].into());
+    world.run_for(FIRST_PAGES_MS);
+    put_back(&mut world, 0, copy);
+    world.run_until("became ready", World::is_ready);
+    assert_eq!(succeed(&mut world, 2), KEYS);
+}
+
+/// Placed afresh, it would have two sets of first nodes, and the one that won might be empty.
+#[test]
+fn a_child_that_started_after_its_parent_forgot_it_is_filled_where_it_is() {
+    let mut world = World::new(0, Shape { nodes: 3, ..UNREPLICATED }, 1 << 10);
+    world.run_until("became ready", World::is_ready);
+    world.kill(&[0, 1, 2]);
+    let founding = Founding { is_over: false, filled_by: None, initial_nodes: [1].into() };
+    for node in 0..3 {
+        let mut disk = world.nodes[node].disk.state();
+        disk.durable.placement.added.insert(CHILD, founding.clone());
+        disk.durable.placement.aim = Aim { revision: 1, nodes: [0, 1, 2].into() };
+    }
+    (0..3).for_each(|node| world.start(node));
+    world.run_until("became ready", World::is_ready);
+    play(&mut world, async |client| {
+        join_all(keys().map(async |key| put(&client, &key, "old".into()).await)).await;
+        client.spread(GroupCounts { journals: 1, records: 2 }, drop).await.unwrap();
+        assert_eq!(scan_all(&client, Space::User).await.len(), KEYS);
+    });
+    world.run_for(DROP_MS);
+    assert!(world.is_ready() && world.status(2).unwrap().groups.is_empty());
+}
+
 #[test]
 fn a_parent_remembers_a_child_whose_first_nodes_have_since_been_removed() {
     let mut world = go_back_across_a_handover(0);
@@ -214,6 +250,18 @@ fn keys_that_no_disk_has_are_served_as_absent_only_on_an_operators_word() {
     assert_eq!(world.status(1).unwrap().awaiting(), [1].into());
     go_on_without(&mut world, 1);
     succeed(&mut world, 2);
+}
+
+/// Or a parent that crashed just then would leave its child free to start from an old disk.
+#[test]
+fn a_parent_saves_how_far_its_child_must_be_before_it_drops_its_copies() {
+    let mut world = with_keys(UNREPLICATED, 0);
+    begin_handover(&mut world, [1].into());
+    let disk = world.nodes[0].disk.clone();
+    play(&mut world, async move |client| {
+        while client.show_after(PARENT, Step::Show).await.unwrap().children[0].has_copies() {}
+        assert!(disk.state().durable.placement.added[&CHILD].filled_by.is_some());
+    });
 }
 
 /// Every replica had them, so the parent could not tell that it should keep its copies.

@@ -15,6 +15,7 @@ use crate::consensus::LogId;
 use crate::net::{Purpose, Service};
 use crate::raft::Raft;
 use crate::rebalance::key_range::{Child, Copies, KeyRange, Stage};
+use crate::rebalance::placement::{Founding, PlacementMap};
 use crate::shape::Group;
 use crate::startup::{self, Reports};
 use crate::storage::Header;
@@ -33,6 +34,19 @@ impl Replica {
             return Ok(());
         };
         self.log.clone().blocking_append([membership.first_entry()]).await.map_err(io::Error::other)
+    }
+
+    /// Call it before the replica first votes. So a child that has taken anything is known of on its own
+    /// nodes, and a succession finds it though its parent has forgotten it and told nobody.
+    pub(super) async fn end_founding(&self) -> io::Result<()> {
+        self.save_founded(self.group, None).await
+    }
+
+    async fn save_founded(&self, child: Group, filled_by: Option<LogId>) -> io::Result<()> {
+        let founding = self.context.directory.placement().added.get(&child).cloned();
+        let Some(founding) = founding else { return Ok(()) };
+        let added = [(child, Founding { is_over: true, filled_by, ..founding })].into();
+        self.context.learn(PlacementMap { added, ..PlacementMap::default() }).await
     }
 
     /// Whenever it leads, takes up any handover that is unfinished.
@@ -78,6 +92,8 @@ impl Replica {
             if let Some(child) = child.filter(|_| self.leading().is_some())
                 && let Some(filled_by) = self.filled_everywhere(child).await
             {
+                // First, so that no crash leaves the copies dropped and the child's start unguarded.
+                self.save_founded(child, Some(filled_by)).await?;
                 let step = Step::DropCopies(child, filled_by);
                 self.log_own(raft, None, Some(Command::Step(step))).await;
             }

@@ -80,6 +80,7 @@ impl Replica {
     }
 
     async fn start_voting(&self) -> io::Result<()> {
+        self.end_founding().await?;
         self.log.trust().await?;
         self.set_startup(Startup::Voting);
         Ok(())
