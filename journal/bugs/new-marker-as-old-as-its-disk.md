@@ -59,4 +59,5 @@ peer had logged an entry as leader and could never send it, which is usual on su
 
 A restart takes a second longer while some node is silent, or two if no peer was up at first. An ordinary failover is as it was. An election after a start, or after a second with no leader, takes about half a second longer
 if a replica is silent, and a second or two longer if the longest log cannot win. If that log's node falls silent just then, it is waited for for 5 s. A node that can dial no peer follows no leader.
+A copy raises its replica's term. So if two of five replicas are cut from the leader but not from the rest, the end of that cut may cost an election.
 Each entry is hashed as it is logged, and a start reads each log's last 16. Each start makes every node save its placement map. That, and Raft's messages, have changed.
