@@ -46,7 +46,7 @@ to its preferred leader three seconds after that was rid of its load, which bega
 Now each process notes the nodes that messages of 256 KiB or more are [crossing](../../crates/store/src/net/detector/crossings.rs) to or from, and workers pass that on in their probes.
 
 - The first impaired leader is replaced at once, whatever it is being sent. Its own link may be narrow.
-- If long messages were crossing to that one, the next is [held](../../crates/store/src/raft/replica/hold_down.rs) for 20 s, and each further one for twice as long. A series
+- If long messages were crossing to that one, the next is [held](../../crates/store/src/raft/replica/hold_down.rs) for 20 s, and each further one for twice as long, if the last needed most of its hold. A series
   is remembered for a minute. A hold ends within 5 s once nothing long is crossing to that leader.
 - With no long messages, no leader is held.
 - While any are crossing, a group is not handed back, for up to a minute, or for as long as they slow its leader.
@@ -62,6 +62,7 @@ The seventh checks that failover is as quick in the middle of one. `a_peer_is_to
 `slow_leaders.rs` slows each leader in turn. Under the first rule, `a_long_message_that_slows_every_leader_is_begun_again_only_once` took eight leaders, and in
 `with_no_long_message_each_gives_way_as_soon_as_the_first` the fifth stayed for 3 s. They replace two tests in which a delay stood for a long message, and none was sent.
 In `the_preferred_leader_gives_way_at_once_each_time_that_it_is_back`, it had stayed until the message had crossed.
+`holds_that_were_long_enough_do_not_lengthen_the_next` failed while every hold doubled. A leader that lost a quarter of its packets had then stayed for 55 s.
 `code_that_is_arriving_is_not_fetched_again_from_a_new_leader` began again without its fix.
 The two about links that only trickle failed without the bounds, one with "it kept its keys".
 `a_leader_shows_progress_while_its_heartbeats_are_late_but_not_once_its_quorum_is_gone` fails if the leader's bound of 1 s is 250 ms, and if there is none.

@@ -96,6 +96,21 @@ fn a_longer_one_is_given_longer_at_each_leader() {
     slow_each_leader(&mut world, (0, 60_000), is_done).expect("it never crossed");
 }
 
+/// The next may have a fault of its own.
+#[test]
+fn holds_that_were_long_enough_do_not_lengthen_the_next() {
+    let (mut world, _) = under_load(0);
+    for _ in 1..SENDERS.len() {
+        let is_done = send_long_message(&mut world, 6);
+        slow_each_leader(&mut world, (0, 40_000), is_done).unwrap();
+        bad_links::heal();
+        world.run_until("led again", |world| leads_all(world, 0));
+    }
+    let _ = send_long_message(&mut world, 60);
+    slow_each_leader(&mut world, (0, 25_000), |reigns_ms| reigns_ms.len() > 2)
+        .expect("the second was held for longer");
+}
+
 #[test]
 fn a_leader_that_is_held_does_not_hand_its_group_back() {
     let (mut world, _) = under_load(0);

@@ -3,7 +3,7 @@
 //! A long message fills the queue of its link, so the leader's probes are late. Its successor is
 //! sent that message from the start, and would go the same way for ever. The first leader is replaced
 //! at once, since its own link may be at fault. If the next goes the same way, it is the load. So that
-//! one is left alone for a while, which doubles with each further one: a *hold-down timer*.
+//! one is left alone for a while, which doubles each time that it is used up: a *hold-down timer*.
 //!
 //! No leader is held unless long messages are crossing to it or from it, or are just about to.
 //! Nor is the preferred leader. It is handed the group whenever it seems sound, as one with a narrow
@@ -50,8 +50,10 @@ impl HoldDown {
                 let hold = match (is_preferred, is_same_node) {
                     // Another has borne the load in between.
                     (true, true) => Duration::ZERO,
-                    (false, false) => (2 * last.hold).clamp(HOLD_MIN, HOLD_MAX),
-                    _ => last.hold,
+                    (false, true) => last.hold,
+                    // A longer hold is no use unless the last needed most of its own.
+                    _ if last.last_seen < last.began + last.hold / 2 => last.hold,
+                    _ => (2 * last.hold).clamp(HOLD_MIN, HOLD_MAX),
                 };
                 (now, hold)
             }
