@@ -319,6 +319,10 @@ paths:
       x-scope: admin
       summary: Every key and id, and the deployment, at one consistent snapshot
       parameters:
+        - name: allow_partial
+          in: query
+          description: Without this, it is refused while a restore is unfinished.
+          schema: { type: boolean, default: false }
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200":

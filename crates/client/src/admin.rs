@@ -162,9 +162,14 @@ impl Client {
             .map(body::without_blank_lines)
     }
 
-    /// The bytes of a [backup](leaseflow_protocol::backup).
+    /// The bytes of a [backup](leaseflow_protocol::backup). It is refused while a restore is open.
     pub async fn backup(&self) -> Result<Download, Error> {
         self.download("backup", "").await
+    }
+
+    /// The same, though it may have only part of what a restore is loading.
+    pub async fn partial_backup(&self) -> Result<Download, Error> {
+        self.download("backup", "?allow_partial=true").await
     }
 
     /// JSON lines, each a [`DeadLetter`](leaseflow_protocol::failure::DeadLetter), as an export's.

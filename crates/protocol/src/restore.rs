@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 use crate::Value;
 use crate::membership::DeploymentId;
 
+/// The mark's name in [`Space::Queue`](crate::Space::Queue), which no workflow can reach. Backups
+/// leave it out.
+pub const MARK: &str = "restore";
 /// How far a batch may be ahead of the first that is missing.
 pub const BATCHES_AHEAD_MAX: u16 = 256;
 
@@ -27,7 +30,7 @@ pub enum Step {
         /// The deployment that it is to replace.
         deployment: DeploymentId,
     },
-    /// Loads a batch, unless that is done. It is refused if it would overwrite a key or an id.
+    /// Loads a batch that an open restore lacks. It is refused if it would overwrite a key or an id.
     Load {
         /// Which backup.
         nonce: u64,
@@ -36,7 +39,7 @@ pub enum Step {
         /// What it holds.
         batch: Batch,
     },
-    /// Moves on to a stage, unless it is past that.
+    /// Moves on to a stage, unless it is past that or is no longer open.
     Reach {
         /// Which backup.
         nonce: u64,
@@ -78,6 +81,8 @@ pub enum Stage {
     Deployed,
     /// Nothing is left.
     Ended,
+    /// An operator has given up on what was left, and the cluster goes on with what it has.
+    Abandoned,
 }
 
 /// Which restore a cluster has had, and how far that has got.
@@ -103,6 +108,11 @@ impl Mark {
     /// Whether it has still done nothing, so that another may take its place.
     pub fn is_blank(&self) -> bool {
         *self == Self::new(self.nonce, self.deployment)
+    }
+
+    /// Whether more may yet be loaded.
+    pub fn is_open(&self) -> bool {
+        self.stage < Stage::Ended
     }
 
     /// Whether that batch is loaded.

@@ -12,6 +12,7 @@ use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use leaseflow_engine::Split;
 use leaseflow_protocol::membership::{DeploymentId, SnapshotStatus, View};
 use leaseflow_protocol::request::{Code, Problem};
+use leaseflow_protocol::restore::{MARK, Mark};
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Shard, Store};
 use leaseflow_protocol::{AfterImage, Key, SnapshotEpoch, Space, Value};
 use tokio::sync::{OwnedSemaphorePermit, watch};
@@ -84,6 +85,21 @@ impl Snapshot {
             DeploymentId(0) => Ok(None),
             id => self.unless_down(deployments::code_of(&*self.store, id)).await.map(Some),
         }
+    }
+
+    /// Fails if it has only part of a restore, which would pass for a whole backup.
+    pub(crate) async fn check_no_restore_is_open(&self) -> Result<(), Problem> {
+        self.unless_down(self.written_back()).await?;
+        let key = Key::new(Space::Queue, MARK);
+        let record = self.unless_down(records::read(&*self.store, &key)).await?;
+        let mark = record.value_at(self.epoch).and_then(|mark| Mark::decode(mark));
+        if mark.is_some_and(|mark| mark.is_open()) {
+            let message = "a restore into this cluster has not ended, so a backup would lack data; \
+                           if it has stopped, run it again, or keep just what it has loaded with \
+                           `leaseflow restore --abandon`";
+            return Err(Problem::new(Code::Unavailable, message));
+        }
+        Ok(())
     }
 
     /// Every key that begins with `prefix`, and had a value. A shard's next page is read only

@@ -31,16 +31,21 @@ use crate::terminal::time;
 use crate::window::Window;
 
 const HAS_OTHER: &str = "this cluster has data from another backup; restore into a new one";
+const ABANDONED: &str = "a restore into this cluster was abandoned; restore into a new one";
 /// Between looks at a cluster that another run of this command is loading.
 const BUSY_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
     /// What `leaseflow backup` saved. `-` is standard input. A pipe is first copied to $TMPDIR.
-    file: PathBuf,
+    #[arg(required_unless_present = "abandon")]
+    file: Option<PathBuf>,
     /// Only check that the file is whole and can be restored, and say what is in it.
     #[arg(long)]
     check: bool,
+    /// Give up for good on a restore that has not ended, and keep just what it has loaded.
+    #[arg(long, conflicts_with_all = ["file", "check"])]
+    abandon: bool,
     /// How many batches to have in flight at most.
     #[arg(long, value_name = "N", default_value_t = 8)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=BATCHES_AHEAD_MAX.into()))]
@@ -50,10 +55,11 @@ pub(crate) struct Args {
 }
 
 pub(crate) async fn run(args: Args) -> Result<()> {
-    let name = args.file.display();
-    let mut file = open(&args.file).with_context(|| format!("cannot read {name}"))?;
+    let Some(path) = &args.file else { return abandon(&args.remote.connect().await?).await };
+    let name = path.display();
+    let mut file = open(path).with_context(|| format!("cannot read {name}"))?;
     // It is read more than once, and no write may come before it is known to be whole.
-    if !args.check && (args.file == Path::new("-") || !file.metadata()?.is_file()) {
+    if !args.check && (path == Path::new("-") || !file.metadata()?.is_file()) {
         file = copy_of(file).with_context(|| format!("cannot copy {name} to a temporary file"))?;
     }
     let contents = Contents::check(&file).with_context(|| format!("{name} cannot be restored"))?;
@@ -75,6 +81,18 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     progress.finish_and_clear();
     restored.context("the restore is incomplete; run it again to go on")?;
     eprintln!("restored {contents}, in {:.1?}", progress.elapsed());
+    Ok(())
+}
+
+async fn abandon(client: &Client) -> Result<()> {
+    let mut mark = client.restore(Step::Read).await?;
+    while let Some(Mark { nonce, .. }) = mark.clone().filter(Mark::is_open) {
+        mark = client.restore(Step::Reach { nonce, stage: Stage::Abandoned }).await?;
+    }
+    match mark.map(|mark| mark.stage) {
+        Some(Stage::Abandoned) => eprintln!("the restore is abandoned; what it had loaded stays"),
+        _ => eprintln!("no restore is unfinished here; nothing was changed"),
+    }
     Ok(())
 }
 
@@ -103,6 +121,7 @@ async fn begin(client: &Client, file: &File, nonce: u64) -> Result<Mark> {
     loop {
         let mark = client.restore(Step::Read).await?;
         match &mark {
+            Some(mark) if mark.stage == Stage::Abandoned => bail!(ABANDONED),
             Some(mark) if mark.nonce != nonce && !mark.is_blank() => bail!(HAS_OTHER),
             Some(mark) if mark.stage > Stage::Loading => return Ok(mark.clone()),
             _ => {}
@@ -124,6 +143,7 @@ async fn begin(client: &Client, file: &File, nonce: u64) -> Result<Mark> {
 
 async fn take_step(client: &Client, nonce: u64, step: Step) -> Result<Mark> {
     let mark = client.restore(step).await?.context("another cluster now answers there")?;
+    ensure!(mark.stage != Stage::Abandoned, ABANDONED);
     ensure!(mark.nonce == nonce, HAS_OTHER);
     Ok(mark)
 }

@@ -71,5 +71,6 @@ impl Digest {
 pub(super) async fn is_unused(client: &Client, file: &File, mark: Option<&Mark>) -> Result<bool> {
     let mark = mark.filter(|mark| !mark.is_blank());
     let loaded = mark.map(|mark| Digest::of_loaded(file, mark)).transpose()?.unwrap_or_default();
-    relay(client.backup().await?, |_| Ok(()), move |snapshot| loaded.matches(snapshot)).await
+    relay(client.partial_backup().await?, |_| Ok(()), move |snapshot| loaded.matches(snapshot))
+        .await
 }

@@ -132,6 +132,35 @@ async fn an_abandoned_restore_does_not_go_on_once_its_cluster_has_been_used() {
 }
 
 #[tokio::test]
+async fn no_backup_is_taken_of_half_a_restore_unless_that_is_given_up() {
+    let place = Place::new().await;
+    drop(Small::backed_up(&place).await);
+    let whole = fs::read(place.path("monday")).unwrap();
+    // With nothing loaded, with the wallet but not its id, and with all but the code.
+    for trigger in ["wallet", "first-id", "POST /v1/deployments"] {
+        let new = Small::new(&place).await;
+        new.abandon_restore("monday", trigger).await;
+        new.run(&["backup", "monday"]).await.fails_saying("restore --abandon");
+        assert_eq!(fs::read(place.path("monday")).unwrap(), whole);
+        new.run(&["restore", "monday"]).await.succeeds();
+        new.run(&["restore", "--abandon"]).await.succeeds();
+        new.run(&["restore", "monday"]).await.succeeds();
+        new.run(&["backup", "tuesday"]).await.succeeds();
+    }
+
+    let new = Small::new(&place).await;
+    let proxy = Proxy::holding(&new.api, Way::Up, "first-id").await;
+    let restore = proxy.api.spawn(&place.path(""), &["restore", "monday", "--parallel=1"]);
+    proxy.wait_until_holding().await;
+    new.run(&["restore", "--abandon"]).await.succeeds();
+    proxy.release().await;
+    restore.finished().await.fails_saying("was abandoned");
+    new.run(&["restore", "monday"]).await.fails_saying("was abandoned");
+    let saved = new.run(&["backup", "tuesday"]).await;
+    assert!(saved.stderr.contains("saved 1 keys and 0 ids"), "{saved:?}");
+}
+
+#[tokio::test]
 async fn a_restore_that_wakes_in_a_cluster_in_use_overwrites_nothing() {
     let place = Place::new().await;
     drop(Small::backed_up(&place).await);

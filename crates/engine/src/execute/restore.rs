@@ -4,16 +4,13 @@
 //! cluster is fit to be restored into at all is for the command to find out.
 
 use leaseflow_protocol::request::{Answer, Code, Problem};
-use leaseflow_protocol::restore::{Batch, Kind, Mark, Stage, Step};
+use leaseflow_protocol::restore::{Batch, Kind, MARK, Mark, Step};
 use leaseflow_protocol::workflow::Stop;
 use leaseflow_protocol::{Key, Space, Tenure};
 
 use super::transaction::Transaction;
 use crate::queues;
 use crate::submission::Submission;
-
-/// In [`Space::Queue`], which no workflow can reach, under a name that backups leave out.
-const MARK: &str = "restore";
 
 /// Those that are known before it runs.
 pub(crate) fn keys_of_restore(step: &Step) -> Vec<Key> {
@@ -35,14 +32,13 @@ fn space_of(kind: Kind) -> Option<Space> {
     }
 }
 
-/// Whether a restore has loaded every key, and may have events still to add. One that stopped
-/// sooner does not count, since it may never be able to go on.
+/// Whether a restore may have events still to add.
 pub(crate) fn may_lack_events(transaction: &mut Transaction<'_>) -> Result<bool, Stop> {
     if !transaction.can_reach(&Key::new(Space::Queue, MARK)) {
         return Ok(true);
     }
     let mark = transaction.read(Space::Queue, MARK)?.as_deref().map(decode);
-    Ok(mark.is_some_and(|mark| matches!(mark.stage, Stage::Loaded | Stage::Deployed)))
+    Ok(mark.is_some_and(|mark| mark.is_open()))
 }
 
 fn decode(stored: &[u8]) -> Mark {
@@ -62,7 +58,7 @@ pub(super) fn perform(
             Mark::new(*nonce, *deployment)
         }
         (Step::Load { nonce, number, batch }, Some(mut mark))
-            if mark.nonce == *nonce && !mark.has(*number) =>
+            if mark.nonce == *nonce && mark.is_open() && !mark.has(*number) =>
         {
             if !mark.add(*number) {
                 return Ok(refusal("this batch is too far ahead of the others".to_owned()));
@@ -73,7 +69,9 @@ pub(super) fn perform(
             }
             mark
         }
-        (Step::Reach { nonce, stage }, Some(mut mark)) if mark.nonce == *nonce => {
+        (Step::Reach { nonce, stage }, Some(mut mark))
+            if mark.nonce == *nonce && mark.is_open() =>
+        {
             mark.stage = mark.stage.max(*stage);
             mark
         }

@@ -38,6 +38,12 @@ struct ExportQuery {
     prefix: String,
 }
 
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct BackupQuery {
+    allow_partial: bool,
+}
+
 pub(super) async fn export(call: Call) -> Result<Response, Failure> {
     let ExportQuery { prefix } = call.query()?;
     let snapshot = snapshot(&call).await?;
@@ -103,11 +109,24 @@ fn json_lines(
 }
 
 pub(super) async fn backup(call: Call) -> Result<Response, Failure> {
+    let BackupQuery { allow_partial } = call.query()?;
     let (snapshot, taken_unix_ms) = (snapshot(&call).await?, unix_ms());
+    // A stream can only break off, and not say why. So it is left this check only if that is slow.
+    let is_checked = allow_partial
+        || match call.ask(snapshot.check_no_restore_is_open()).await {
+            Err(Problem { code: Code::Timeout, .. }) => false,
+            checked => checked.map(|()| true)?,
+        };
     let heartbeat = (Section::Keys(Vec::new()), silence_max(&call)?);
     let read = snapshot.clone();
-    // The code is first, since the store keeps that of only the last few deployments.
-    let sections = async move { Ok(backed_up(read.clone(), read.code().await?, taken_unix_ms)) };
+    let sections = async move {
+        // The code is first, since the store keeps that of only the last few deployments.
+        let code = read.code().await?;
+        if !is_checked {
+            read.check_no_restore_is_open().await?;
+        }
+        Ok(backed_up(read, code, taken_unix_ms))
+    };
     let mut writer = Writer::default();
     let chunks = snapshot.serve(sections.try_flatten_stream(), heartbeat).map_ok(move |sections| {
         let mut bytes = Vec::new();

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use leaseflow_client::Download;
 use leaseflow_protocol::backup::{Reader, Section};
+use leaseflow_protocol::restore::Step;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::Method;
 use serde_json::json;
@@ -173,4 +174,14 @@ async fn a_snapshot_waits_beyond_its_timeout_for_a_slow_store_but_not_for_one_th
     store.records_stuck.store(true, SeqCst);
     node.add(&["key"]).await;
     assert!(client.backup().await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_of_an_open_restore_breaks_off_if_the_store_was_too_slow_to_refuse_it() {
+    let (store, [node]) = cluster().await;
+    store.records_slow.send_replace(true);
+    node.client.restore(Step::Begin { nonce: 1, deployment: Default::default() }).await.unwrap();
+    let backup = node.client.with_timeout(Duration::from_secs(4)).backup().await.unwrap();
+    store.records_slow.send_replace(false);
+    assert!(backup.map_ok(Vec::from).try_concat().await.is_err());
 }
