@@ -393,9 +393,14 @@ paths:
       operationId: status
       x-scope: monitor
       summary: This worker, and its view of the others
+      parameters:
+        - name: current
+          in: query
+          description: Wait for the store's view, in place of the last that this worker heard.
+          schema: { type: boolean, default: false }
       responses:
         "200":
-          description: It is given even while the store is down.
+          description: Without `current`, it is given even while the store is down.
           content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } }
         default: { $ref: "#/components/responses/NoOutcome" }
 

@@ -108,7 +108,7 @@ impl Client {
         self.call(Method::GET, "/v1/status", "").await
     }
 
-    /// The cluster as one of its members sees it. A worker that has just started, or started
+    /// The cluster as its store has it now. A worker that has just started, or started
     /// afresh, has an empty view in its status, and one that has lost the store has an old one.
     pub async fn view(&self) -> Result<View, Error> {
         let deadline = Instant::now() + self.timeout;
@@ -137,8 +137,7 @@ impl Client {
         if status.tenure.is_none() {
             return Ok(None);
         }
-        // Only a worker that is in touch with the store can list these.
-        get("/v1/deployments").await?;
+        let status: Status = self.json(get("/v1/status?current=true").await?).await?;
         Ok(Some(status.view))
     }
 

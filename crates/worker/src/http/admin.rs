@@ -20,6 +20,7 @@ use leaseflow_protocol::overview::Overview;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::{IdWindow, Key, Value};
 use leaseflow_runtime::Limits;
+use serde::Deserialize;
 use tokio::sync::{Mutex, OwnedSemaphorePermit};
 
 use super::call::{Call, malformed};
@@ -149,20 +150,30 @@ pub(super) async fn revoke_token(mut call: Call) -> Reply<TokenSpecs> {
     call.change(TOKENS_ARE_LATE, tokens::revoke(&*call.shell.store, &name)).await.map(Json)
 }
 
-pub(super) async fn status(Call { shell, caller, .. }: Call) -> Json<Status> {
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct StatusQuery {
+    /// Whether to give the store's view, and not the last that this worker heard.
+    current: bool,
+}
+
+pub(super) async fn status(call: Call) -> Reply<Status> {
+    let StatusQuery { current } = call.query()?;
+    let view = if current { Some(call.ask(call.shell.current_view()).await?) } else { None };
+    let Call { shell, caller, .. } = call;
     let hot_keys = shell.report_for(&caller).await.hot_keys;
     let standing = shell.standing.borrow().clone();
     let deployment = shell.deployment.borrow().clone();
-    Json(Status {
+    Ok(Json(Status {
         name: shell.config.name.clone(),
         tenure: standing.tenure,
         ready: shell.reason_not_ready().is_none(),
         serving: deployment.id,
         workflows: deployment.workflows,
-        view: (*standing.view).clone(),
+        view: view.unwrap_or_else(|| (*standing.view).clone()),
         departed: standing.departed(),
         hot_keys,
-    })
+    }))
 }
 
 /// It needs only the scope that still holds while the store is down, when it matters most.

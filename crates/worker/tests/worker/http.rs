@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use leaseflow_client::Download;
+use leaseflow_protocol::IdWindow;
 use leaseflow_protocol::backup::{Reader, Section};
 use leaseflow_protocol::restore::Step;
+use leaseflow_protocol::store::{MetaRequest, Request};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::Method;
 use serde_json::json;
@@ -184,4 +186,20 @@ async fn a_backup_of_an_open_restore_breaks_off_if_the_store_was_too_slow_to_ref
     let backup = node.client.with_timeout(Duration::from_secs(4)).backup().await.unwrap();
     store.records_slow.send_replace(false);
     assert!(backup.map_ok(Vec::from).try_concat().await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_worker_that_finds_the_store_again_does_not_give_the_id_window_from_before() {
+    let (store, [node]) = cluster().await;
+    store.down.store(true, SeqCst);
+    let window = IdWindow { length_ms: Some(3_600_000), horizon_ms: 1 };
+    let set = MetaRequest::SetIdWindow { window, revision: u64::MAX };
+    store.memory.lock().apply(Request::Meta(set), 0).unwrap();
+    let mending = async {
+        // Time enough to be asked while it is cut off, on most machines.
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        store.down.store(false, SeqCst);
+    };
+    let (view, ()) = tokio::join!(node.client.view(), mending);
+    assert_eq!(view.unwrap().id_window.length_ms, window.length_ms);
 }
