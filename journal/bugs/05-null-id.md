@@ -14,7 +14,7 @@ The check of an id was a regular expression, which turns anything into text. The
 - Python's `ack(topic, id)` acknowledged each letter of the id, and `keys(None)` listed the prefix "None".
 - Go sent U+FFFD for each byte of a string that was not UTF-8, so two names could arrive as one.
 - Found later: `run(name, args, "payment-1")`, with the id in the place of the options, made up an id, so a retry took effect again.
-  And an iterator, an `Error` or `URLSearchParams` was still sent as `{}`.
+  And an iterator, an `Error` or `URLSearchParams` was still sent as `{}`. At first that check also refused a typed array, but only when it was empty.
 
 ## Fix
 

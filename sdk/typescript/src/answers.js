@@ -115,6 +115,7 @@ function isLost(holder, name, member) {
 
 /** Such as an iterator, an error or `URLSearchParams`. @param {object} object */
 function isBareBuiltIn(object) {
+  if (types.isTypedArray(object)) return false;
   const tag = Object.prototype.toString.call(object);
   return !PLAIN_TAGS.includes(tag) && Object.keys(object).length === 0;
 }

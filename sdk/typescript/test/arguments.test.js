@@ -90,6 +90,7 @@ test("arguments that JSON would turn into something else are an error", async ()
   );
   const value = { absent: undefined, at: new Date(0), boxed: new Number(1), none: [null] };
   Object.assign(value, { empty: [{}, [], new (class {})(), new String(""), new Boolean(false)] });
+  Object.assign(value, { bytes: [new Uint8Array(1), new Uint8Array(0)] });
   await client.run("put", { key: "kept", value });
   assert.deepEqual(await client.get("kept"), JSON.parse(JSON.stringify(value)));
 });
