@@ -32,3 +32,5 @@ In `a_batch_is_given_little_longer_than_the_last_one_took`, in `crates/client/te
 
 An import or a restore takes a few round trips to reach its full pace. Before it tries another, a batch waits for a frozen worker for 1 s and four times what the last one took, or up to 9 s
 if it is the first. Batches then find that worker out one after another, so that import with three frozen takes 8 to 14 s.
+A link that slows abruptly gets a few copies of the batches in flight. Going from 400 Mbit/s to 10 added 5 s to an import. Going to 3, it failed four times of four,
+where it had once in four, and going to 2 it fails either way. It says so, and the next run starts slowly.
