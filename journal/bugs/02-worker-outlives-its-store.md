@@ -82,7 +82,12 @@ every journal first. It did not hold for the rest, and the cut could be undone. 
   `a_shard_that_was_replaced_is_not_served_again_when_another_fails_over` shows that. The price is that a copy on which a drill has run looks the same:
   if it replaces a live shard, the other primaries must be restarted.
 
-The tests are in `crates/postgres/tests/postgres/one_shard.rs`, where four failed before, and
+**A seal could come late.** A worker was paused in a succession, the first shard was restored and forgot its number, and the next succession picked none higher.
+The worker then woke, and sealed another shard in its own incarnation's name. That refused every write-back until a primary restarted. Now a succession takes each shard
+when it first asks for its last tenure, and only from the incarnation that its worker found there on joining. So a seal is either counted in the answer, or refused.
+Both tests in `crates/postgres/tests/postgres/late_seals.rs` failed before. It costs one more update in each shard for each succession.
+
+The other tests are in `crates/postgres/tests/postgres/one_shard.rs`, where four failed before, and
 `nobody_is_told_what_a_shard_has_lost_once_anybody_is_told_what_it_has_left`, in which the old worker listed the lost value after the new one had replaced it.
 On real processes under load, six restores of one shard, from dumps and from old disks, were followed by 125 reads of a lost value, and twelve are now followed by none.
 

@@ -59,14 +59,22 @@ begin
     commit;
 end $$;
 
--- The first update waits for the journals that are being made, so the second sees them.
+-- Even a call that only asks takes the shard for its incarnation, by compare-and-swap from the one that
+-- its worker found. So no earlier incarnation's seal comes after the answer that a succession rests on.
+-- The first transaction waits for the journals that are being made, so the second sees them.
 create procedure leaseflow.seal_through(through bigint, out last_tenure bigint, out untrimmed bigint[])
 language plpgsql as $$
+declare
+    own constant text := current_setting('leaseflow.incarnation', true);
+    taken_by text;
 begin
     perform leaseflow.check_copy();
-    update leaseflow.succession
-    set sealed_through = through, incarnation = current_setting('leaseflow.incarnation', true),
-        life = current_setting('leaseflow.life', true)
+    select incarnation into taken_by from leaseflow.succession for update;
+    if taken_by not in (own, current_setting('leaseflow.found_incarnation', true)) then
+        raise 'the store is another incarnation';
+    end if;
+    update leaseflow.succession set incarnation = own where coalesce(incarnation, '') <> own;
+    update leaseflow.succession set sealed_through = through, life = current_setting('leaseflow.life', true)
     where sealed_through < through;
     commit;
     perform leaseflow.check_copy();

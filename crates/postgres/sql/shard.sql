@@ -15,8 +15,8 @@ create table leaseflow.shard (
 );
 
 -- One row. Every tenure up to these is of an earlier incarnation, and is sealed or retired
--- though it may have no row that says so. The incarnation is the one that sealed them, and the
--- life is the one that this shard was then in.
+-- though it may have no row that says so. The incarnation is the last to have begun sealing, and
+-- the life is the one that this shard was in when they were sealed.
 create table leaseflow.succession (
     sealed_through bigint not null,
     retired_through bigint not null,

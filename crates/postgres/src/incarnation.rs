@@ -33,7 +33,7 @@ const IS_WHOLE: &str = "select bool_and(to_regclass('leaseflow.' || name || '_pk
 struct Life {
     name: String,
     sealed_by: Option<String>,
-    /// The name that it had then.
+    /// The name that it had when `sealed_through` last rose.
     sealed_as: Option<String>,
     sealed_through: i64,
     retired_through: i64,
@@ -85,8 +85,10 @@ impl Binding {
         session.binding = Some(self.clone());
         let sql = "select set_config('leaseflow.incarnation', $1, false), \
             set_config('leaseflow.life', $2, false), \
+            set_config('leaseflow.found_incarnation', $3, false), \
             set_config('leaseflow.copy', name, false) from leaseflow.this_copy";
-        session.call(sql, &[&self.incarnation.to_string(), &self.life.name]).await.map(drop)
+        let found = self.life.sealed_by.as_deref().unwrap_or_default();
+        session.call(sql, &[&self.incarnation.to_string(), &self.life.name, &found]).await.map(drop)
     }
 
     /// Takes what [`LIFE`] gave. Only this incarnation's own succession may have changed that.

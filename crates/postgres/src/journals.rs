@@ -36,7 +36,7 @@ pub(crate) async fn call(
             let untrimmed = row.try_get::<_, Vec<i64>>(1)?.into_iter().map(tenure);
             let untrimmed = untrimmed.collect::<Result<_, _>>()?;
             // So that even a worker's first succession has something to seal, which is what
-            // leaves its incarnation's name in each shard.
+            // leaves the name of each shard's life there.
             let least = i64::from(session.binding.is_some());
             let last_tenure = Some(tenure(least.max(row.try_get(0)?))?);
             Ok(Reply::Traces(Traces { last_tenure, untrimmed, ..Traces::default() }))

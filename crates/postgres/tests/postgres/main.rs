@@ -4,6 +4,7 @@ mod code;
 mod concurrency;
 mod durability;
 mod going_back;
+mod late_seals;
 mod one_shard;
 mod opening;
 mod servers;

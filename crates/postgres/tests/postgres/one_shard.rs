@@ -16,7 +16,7 @@ use crate::going_back::{as_worker, dump, restore, worker_config};
 use crate::servers::{Servers, append, keys, open, until};
 
 /// The URLs of two shards. The journal that `append` names is on the second.
-async fn two_shards() -> (Servers, String, String) {
+pub(crate) async fn two_shards() -> (Servers, String, String) {
     let servers = Servers::start().await;
     let (first, second) = (servers.database("first").await, servers.primary().url.clone());
     (servers, first, second)
@@ -46,12 +46,12 @@ async fn cut_off_worker(servers: &Servers, second: &str) -> PostgresStore {
     worker
 }
 
-fn read() -> Request {
+pub(crate) fn read() -> Request {
     Request::Records(Shard(1), RecordRequest::Read(keys(1)))
 }
 
 /// All that a succession does to the shards, if no journal has anything left.
-async fn succeed(worker: &PostgresStore, earlier: Tenure) {
+pub(crate) async fn succeed(worker: &PostgresStore, earlier: Tenure) {
     insist(worker, Request::Journal(earlier, JournalRequest::SealThrough)).await;
     for shard in worker.layout().shards() {
         insist(worker, Request::Records(shard, RecordRequest::RetireThrough(earlier))).await;
