@@ -26,10 +26,25 @@ restarted. It also wrote back the live shard's journals, partly to the copy, and
 
 To that worker, this looked just like a restore of one shard to other servers. The difference is that the live workers still hear from all their shards, so they now leave
 a [heartbeat](../../crates/postgres/src/heartbeat.rs) in each while they do. No worker joins while another incarnation's is recent, and one that is starting exits
-if it goes on. A worker does not wait for the incarnation that it has seen end, so a failover takes no longer. While the live cluster is down or stalled, nothing tells
-the two cases apart, and the worker is taken at its word.
+if it goes on. A worker does not wait for the incarnation that it has seen end, so a failover takes no longer.
 
 `a_drill_is_refused_a_live_shard_and_given_copies_of_them_all`, in `crates/postgres/tests/postgres/one_shard.rs`, was given that shard before. The two tests after it show who need not wait.
+
+## What is left
+
+If the live workers are down, or have not heard from all their shards for five seconds, such a drill still takes the live shard, and acknowledged commits are lost.
+`a_drill_is_refused_a_live_shard_while_the_live_workers_are_down` is expected to fail. Compare:
+
+1. The workers are stopped. A shard's backup is restored to other servers for a drill, and a worker is given that URL and, by mistake, the other shard's.
+2. The same steps are taken because that shard is lost, which is [the documented restore](../../docs/postgresql.md#what-a-failover-tool-must-guarantee).
+
+The worker has the same arguments and reads the same bytes, so it does the same, and in the second it must serve. No longer wait helps, since an outage may be longer.
+Nor would it help to keep the journals that it recovers: its own workflows then change live keys, from values that are out of date.
+To ask after the old servers would need their addresses, and would still fail in the outages that matter. So only the operator can say which it is. A flag
+for that would change the documented restore, and one that stayed on a command line would be copied to the next drill. It has not been tried.
+
+Workers that were left with a replaced shard's old servers can take the others back in the same way, if that primary is restarted and the new workers then stall or fail over.
+To them it is a restore of that shard from an old disk, which running workers must follow. That is a primary that was started from an old disk, and so is [X5](exclusions.md#x5-on-postgresql-a-careless-failover-is-the-operators-to-prevent).
 
 ## Cost
 

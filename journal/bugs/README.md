@@ -61,7 +61,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 
 - [48. An accepted deployment could be too slow to load again, so a restarted worker never returned](48-accepted-deployment-cannot-be-loaded.md)
 - [49. A leader whose large packets were lost was never replaced or named](49-leader-that-loses-large-packets.md)
-- [50. A worker on a restored copy of PostgreSQL froze keys in the live cluster](50-restore-drill-freezes-live-keys.md)
+- [50. A worker on a restored copy of PostgreSQL froze keys in the live cluster](50-restore-drill-freezes-live-keys.md). **Open in part.**
 - [51. With two PostgreSQL shards, a worker that was cut from the one without its journal kept its hot keys](51-cut-off-worker-keeps-hot-keys.md)
 - [52. `backup`, `export`, `keys` and `dead-letters` waited for ever on a frozen worker](52-backup-hangs-on-a-frozen-worker.md)
 - [53. A restore could not go on after its id window](53-restore-and-its-id-window.md)

@@ -208,3 +208,15 @@ async fn a_worker_that_saw_its_incarnation_end_does_not_wait_for_its_heartbeats(
     let config = Config { predecessor, ..worker_config(&[&first, &second]) };
     timeout(Duration::from_secs(600), open(&config)).await.unwrap().unwrap();
 }
+
+/// It sees just what a worker does after a restore of that shard to other servers.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_drill_is_refused_a_live_shard_while_the_live_workers_are_down() {
+    let (servers, first, second) = two_shards().await;
+    succeed(&as_worker(&[&first, &second]).await, Tenure(9)).await;
+    let copy = servers.database("copy").await;
+    restore(&copy, &dump(&first));
+    let drill = open(&worker_config(&[&copy, &second])).await;
+    assert!(drill.is_err(), "known issue: it is taken for a restore");
+}
