@@ -80,7 +80,7 @@ every journal first. It did not hold for the rest, and the cut could be undone. 
   and is still in the life in which it was last sealed, is now refused until its primary restarts. For that, a new store's first succession seals too.
   At first this compared incarnations, and so the next failover of any *other* shard let the old workers take the cluster back after all.
   `a_shard_that_was_replaced_is_not_served_again_when_another_fails_over` shows that. The price is that a copy on which a drill has run looks the same:
-  if it replaces a live shard, the other primaries must be restarted.
+  if it replaces a live shard, the other primaries must be restarted. So may a later backup of one shard, after all were restored to an earlier one.
 
 **A seal could come late.** A worker was paused in a succession, the first shard was restored and forgot its number, and the next succession picked none higher.
 The worker then woke, and sealed another shard in its own incarnation's name. That refused every write-back until a primary restarted. Now a succession takes each shard

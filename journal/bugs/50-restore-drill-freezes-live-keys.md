@@ -28,7 +28,11 @@ To that worker, this looked just like a restore of one shard to other servers. T
 a [heartbeat](../../crates/postgres/src/heartbeat.rs) in each while they do. No worker joins while another incarnation's is recent, and one that is starting exits
 if it goes on. A worker does not wait for the incarnation that it has seen end, so a failover takes no longer.
 
-`a_drill_is_refused_a_live_shard_and_given_copies_of_them_all`, in `crates/postgres/tests/postgres/one_shard.rs`, was given that shard before. The two tests after it show who need not wait.
+`a_drill_is_refused_a_live_shard_and_given_copies_of_them_all`, in `crates/postgres/tests/postgres/one_shard.rs`, was given that shard before. The tests after it show who need not wait.
+
+At first a heartbeat rested on the answers of a second before, so a worker that had been paused left one more. When fifteen woke a second apart, after a real restore
+to other servers, the new worker took them for a running cluster and exited. Each now asks every shard just before it leaves one.
+`a_worker_that_wakes_to_find_a_shard_gone_leaves_no_heartbeat` failed before.
 
 ## What is left
 
@@ -48,5 +52,5 @@ To them it is a restore of that shard from an old disk, which running workers mu
 
 ## Cost
 
-With several shards, each worker updates a row in each once a second, in place of an empty read at all but the first. If every worker is restarted during a failover,
-they may wait up to five seconds more. A shard cannot be replaced while its old servers and their workers both run.
+With several shards, each worker updates a row in each once a second, after an empty read, which the first shard used to be spared. If every worker is restarted during a failover,
+they may wait up to five seconds more, or ten if a server's clock was set back. A shard cannot be replaced while its old servers and their workers both run.

@@ -34,11 +34,12 @@ const FIND_RIVAL: &str = "select beat_at from leaseflow.heartbeat \
 /// Takes a pool for each shard. Renewals go only to the first, and a lookout believes a deposed
 /// primary. So these calls may also be the only way to hear of a new one at the others.
 pub(crate) async fn keep_beating(pools: Vec<&Pool>) -> Infallible {
-    let mut is_whole = true;
     loop {
-        let touch = || Batch::Records(RecordRequest::Read(Vec::new()));
-        let call = |pool: &&Pool| pool.call(if is_whole { Batch::Heartbeat } else { touch() });
-        is_whole = join_all(pools.iter().map(call)).await.iter().all(Result::is_ok);
+        // The last round's answers would not do, since this worker may have been paused.
+        let touch = |pool: &&Pool| pool.call(Batch::Records(RecordRequest::Read(Vec::new())));
+        if join_all(pools.iter().map(touch)).await.iter().all(Result::is_ok) {
+            join_all(pools.iter().map(|pool| pool.call(Batch::Heartbeat))).await;
+        }
         sleep(INTERVAL).await;
     }
 }

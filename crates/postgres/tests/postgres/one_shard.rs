@@ -198,6 +198,17 @@ async fn workers_that_have_lost_a_shard_do_not_keep_others_from_its_copy() {
     open(&Config { patience, ..worker_config(&[&copy, &second]) }).await.unwrap();
 }
 
+/// Workers that woke one after another would look like a running cluster, and a new one would exit.
+#[tokio::test]
+async fn a_worker_that_wakes_to_find_a_shard_gone_leaves_no_heartbeat() {
+    let (servers, first, second) = two_shards().await;
+    let worker = as_worker(&[&first, &second]).await;
+    servers.primary().sql("drop database first with (force)").await.unwrap();
+    timeout(Duration::from_secs(3), worker.superseded()).await.unwrap_err();
+    let beats = servers.primary().sql("select count(beat_at) from leaseflow.heartbeat").await;
+    assert_eq!(beats.unwrap().as_deref(), Some("0"));
+}
+
 #[tokio::test]
 async fn a_worker_that_saw_its_incarnation_end_does_not_wait_for_its_heartbeats() {
     let (servers, first, second) = two_shards().await;
