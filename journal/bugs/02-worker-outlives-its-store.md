@@ -116,6 +116,11 @@ which is why a shard's old servers must be stopped before it is restored to othe
 
 Every value that is given meanwhile is the last that was committed, so the history up to *s* keeps all five promises. It is the restore that takes commits back.
 
+**A shard that is restored to a later succession than the others have seen stops the cluster** until their primaries restart, though running workers should go on by themselves.
+`a_shard_is_served_when_another_is_restored_to_a_later_succession` is expected to fail. Workers that were left with a replaced shard see the same once another fails over: their
+own is in its old life, and the other is in a new one and further on. To serve those loses commits, so both are refused. A list of past incarnations in each shard would not
+settle it, since the other shard may also have been restored while it went on with the copy.
+
 ## Cost
 
 - Workers start afresh, with empty caches and metrics, after any reboot of most of a group's nodes, and after **every restart or failover of a

@@ -162,6 +162,25 @@ async fn a_shard_that_was_replaced_is_not_served_again_when_another_fails_over()
     as_worker(&[&copy, &second]).await;
 }
 
+/// That it cannot tell this from the last test is why this one fails.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_shard_is_served_when_another_is_restored_to_a_later_succession() {
+    let (_servers, first, second) = two_shards().await;
+    let earlier = as_worker(&[&first, &second]).await;
+    let backups = [dump(&first), dump(&second)];
+    succeed(&earlier, Tenure(19)).await;
+    let later = dump(&second);
+    restore(&first, &backups[0]);
+    restore(&second, &backups[1]);
+    succeed(&as_worker(&[&first, &second]).await, Tenure(9)).await;
+    restore(&second, &later);
+
+    if let Err(refusal) = PostgresStore::connect(&worker_config(&[&first, &second])).await {
+        assert!(!refusal.to_string().contains("have gone on with a copy"), "known issue");
+    }
+}
+
 /// A worker of the two shards, from when it has left a heartbeat in the second.
 async fn running_worker(servers: &Servers, first: &str, second: &str) -> JoinHandle<()> {
     let worker = as_worker(&[first, second]).await;
