@@ -17,6 +17,7 @@ has been fenced gives out nothing. The stamp that it repeats cannot have been re
 ## Test
 
 `asking_again_for_a_read_lease_adds_nothing_to_a_journal_that_is_behind`, in `crates/engine/src/scripts/sharing.rs`, saw the journal grow with each repeat.
+The three scripts after it hold such repeats back past a revocation, fence their holder, and lose them all.
 
 ## Cost
 

@@ -6,9 +6,9 @@ use leaseflow_protocol::request::Answer;
 use super::packet::Kind;
 use super::world::World;
 use super::{A, B, C, FAILOVER_MS};
-use crate::Counter;
 use crate::message::Message;
 use crate::placement::{Notice, Weight};
+use crate::{Counter, Ticket};
 
 /// A holds the tariff, and has read it often enough to share it with whoever asks.
 fn with_a_read_mostly_key() -> World {
@@ -56,6 +56,49 @@ fn asking_again_for_a_read_lease_adds_nothing_to_a_journal_that_is_behind() {
     assert!(world.count(Counter::ReadLeases) > 1 && world.answer(read).is_none());
     assert_eq!(world.gauges(A).journal_bytes, journal_bytes);
     world.release(A, Kind::Append);
+    assert_eq!(world.result(read), [1]);
+}
+
+/// B has asked for a read lease several times, and A's journal has yet to take the first.
+fn with_a_repeated_request() -> (World, Ticket) {
+    let mut world = with_a_read_mostly_key();
+    world.hold(A, Kind::Append);
+    let read = world.start(B, "read", &["tariff"]);
+    world.wait(1000);
+    assert!(world.count(Counter::ReadLeases) > 1 && world.answer(read).is_none());
+    (world, read)
+}
+
+#[test]
+fn a_repeated_read_lease_that_comes_after_its_revocation_is_not_used() {
+    let (mut world, read) = with_a_repeated_request();
+    world.hold(B, Kind::ReadLease);
+    world.release(A, Kind::Append);
+    assert_eq!(world.run(A, "add", &["tariff"]), [2]);
+    world.release(B, Kind::ReadLease);
+    assert_eq!([world.result(read), world.run(B, "read", &["tariff"])], [[2], [2]]);
+}
+
+#[test]
+fn a_repeated_read_lease_dies_with_a_holder_that_never_journaled_it() {
+    let (mut world, read) = with_a_repeated_request();
+    world.pause(A);
+    world.wait(FAILOVER_MS);
+    assert_eq!(world.result(read), [1]);
+    assert_eq!(world.run(C, "add", &["tariff"]), [2]);
+    world.resume(A);
+    world.release(A, Kind::Append);
+    assert_eq!(world.run(B, "read", &["tariff"]), [2]);
+}
+
+#[test]
+fn a_read_lease_is_given_again_if_every_repeat_of_it_is_lost() {
+    let (mut world, read) = with_a_repeated_request();
+    world.hold(B, Kind::ReadLease);
+    world.release(A, Kind::Append);
+    assert!(world.intercept_all(B, Kind::ReadLease).len() > 1);
+    world.release(B, Kind::ReadLease);
+    world.wait(1000);
     assert_eq!(world.result(read), [1]);
 }
 
