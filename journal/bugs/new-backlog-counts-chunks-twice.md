@@ -25,6 +25,8 @@ A first fix remembered only the names of the latest new chunks, and failed if an
 A link to a lost index may take effect though it times out. If it is then [parked](new-lost-group-stalls-queues.md), it comes back under a new number, and counted again: on PostgreSQL the
 gauge said 162 for 141 dead letters. Now a chunk whose pointer is in the index is a repeat, whatever its number. `a_chunk_that_is_linked_again_under_a_later_number_counts_once` saw two pointers.
 One whose pointer has spilled still counts twice. One from a list that was out of reach, while later sorts were linked, does not count. Both last only as long as the chunk.
+`chunks_that_were_parked_after_they_were_linked_and_had_spilled_count_once` and `a_chunk_from_a_list_that_was_out_of_reach_counts` show these, and are expected to fail.
+An index has only one number for each tenure by which to tell a repeat. To be exact it would have to read its pages at each link, or keep a number for each list and for what is parked. Neither has been tried.
 
 ## Test
 

@@ -206,6 +206,30 @@ mod tests {
         assert_eq!(index.pointers, [pointer]);
     }
 
+    /// Links a chunk of one message for each pair of a sort and a name, and gives the backlog.
+    fn backlog_after(links: impl IntoIterator<Item = (u64, Name)>) -> u64 {
+        let (mut index, mut pages) = (Index::default(), 1000..);
+        for (sort, name) in links {
+            let pointer = Pointer { due: Due::At(0), name, height: 0, count: 1, site: Site::HOME };
+            index.add(Tenure(1), &[(sort, pointer)]);
+            while index.spill(pages.next().unwrap()).is_some() {}
+        }
+        index.pointers.iter().map(|pointer| pointer.count).sum()
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn chunks_that_were_parked_after_they_were_linked_and_had_spilled_count_once() {
+        let links = (1..=20).zip(0..).chain((21..=40).zip(0..));
+        assert_eq!(backlog_after(links), 20, "known issue: a parked link gets a new number");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_chunk_from_a_list_that_was_out_of_reach_counts() {
+        assert_eq!(backlog_after([(2, 2), (1, 1)]), 2, "known issue: it is taken for a repeat");
+    }
+
     #[test]
     fn pointers_come_out_in_order_and_the_index_stays_small() {
         let (mut index, mut pages, mut names) = (Index::default(), BTreeMap::new(), 0..);
