@@ -28,6 +28,13 @@ A shard that has taken no write-back for two seconds is *stuck*.
 
 Trimming holes out of a journal was the other way. It would have kept whole entries for the sake of one after-image each, and changed both stores.
 
+## On a full link
+
+A shard also seems stuck if its write-backs are only slow to cross, and each one that newly does so calls for another carry. On real processes, with 20 Mbit/s for all that was sent to
+the store nodes, a burst of 1,000 writes of 60 KB took a journal from 27 MB to 272 MB, all of which had to be appended before any other commit. Now nothing is carried while entries wait for a
+place in the pipeline. The journal then peaked at 59 MB, and the worker served again after 130 s. `nothing_is_carried_until_the_journal_has_caught_up` saw a carry behind such a queue.
+Some carries are still made in vain there, one after another.
+
 ## Test
 
 [`scripts/lost_shard.rs`](../../crates/engine/src/scripts/lost_shard.rs). All failed before, most with "expected a commit, not None".

@@ -141,6 +141,11 @@ impl Journal {
         self.closed.len() >= self.in_flight_max + QUEUED_ENTRIES_MAX
     }
 
+    /// Whether some entries have no place in the pipeline.
+    pub(super) fn has_queue(&self) -> bool {
+        self.closed.len() > self.in_flight_max
+    }
+
     pub(crate) fn stalled_since_ms(&self) -> Option<u64> {
         self.waiting_since_ms.map(|since_ms| since_ms.max(self.progressed_ms))
     }

@@ -68,7 +68,11 @@ impl Commit {
     pub(crate) fn carry_if_due(&mut self, layout: &Layout) -> usize {
         let write_back = &mut self.write_back;
         let stuck_bytes = write_back.stuck_bytes();
-        if stuck_bytes == 0 || !write_back.tail.is_carry_due(stuck_bytes, self.bytes_max) {
+        // On a full link shards seem stuck by turns, and carries would come faster than they leave.
+        if stuck_bytes == 0
+            || self.journal.has_queue()
+            || !write_back.tail.is_carry_due(stuck_bytes, self.bytes_max)
+        {
             return 0;
         }
         let shards: Vec<_> = layout.shards().filter(|it| write_back.is_stuck(*it)).collect();

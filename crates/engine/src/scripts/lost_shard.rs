@@ -60,6 +60,25 @@ fn work_on_other_shards_goes_on_and_the_journal_stays_short() {
 }
 
 #[test]
+fn nothing_is_carried_until_the_journal_has_caught_up() {
+    let (mut world, held) = lose_a_shard(1, 32 << 20);
+    world.run(A, "add", &[&held[0]]);
+    work_on(&mut world, 40);
+    world.hold(A, Kind::Append);
+    for key in names_in(SOUND).take(300) {
+        world.start(A, "bloat", &[&key]);
+    }
+    for _ in 0..6 {
+        world.wait(500);
+        world.show_journal_progress(A);
+    }
+    assert_eq!(world.count(Counter::RecordsCarried), 0);
+    world.release(A, Kind::Append);
+    world.wait(2000);
+    assert!(journal_bytes(&mut world) < JOURNAL_BYTES_MAX);
+}
+
+#[test]
 fn what_was_carried_forward_outlives_its_worker() {
     let (mut world, held) = lose_a_shard(3, JOURNAL_BYTES_MAX);
     for round in 2..6 {
