@@ -36,7 +36,7 @@ processes a leader with no majority went on granting keys to the workers that it
 
 At first a worker read all the keys of a late claim, to see whether their shard answered. But a claim is also late if its values are large, and then they came several times over,
 even where nobody used queues. At 20 Mbit/s, reading 28 MB of cold keys took 43 s instead of 14, and with two clients 6 of 8 requests timed out. Now one key is read, drawn anew each time, and
-that takes 15 s. In `crates/engine/src/scripts/lost_shard.rs`, `a_late_claim_does_not_have_all_its_values_sent_again` saw all 20 read. If only one group of a split shard is out, it may take a few draws to notice.
+that takes 15 s. In `crates/engine/src/scripts/lost_shard.rs`, `a_late_claim_does_not_have_all_its_values_sent_again` saw all 20 read. If only one group of a split shard is out, it may take a few draws to notice: in a script, up to 10 s if it had one of the claim's 8 keys, and 26 s if one of 32.
 
 ## If a worker dies meanwhile
 

@@ -1,5 +1,7 @@
 //! Too much work is turned away, a stall is waited out, and neither harms bystanders.
 
+use std::collections::VecDeque;
+
 use leaseflow_protocol::request::{Answer, Operation};
 use leaseflow_protocol::store::Reply;
 
@@ -354,4 +356,24 @@ fn a_burst_that_drains_too_slowly_is_refused_and_does_not_time_out() {
         burst.into_iter().partition(|it| world.answer(*it).is_some_and(Answer::is_overloaded));
     assert!(!refused.is_empty() && served.len() >= 70, "{} were served", served.len());
     served.into_iter().for_each(|ticket| assert_eq!(world.result(ticket), [1]));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_burst_that_is_too_large_for_the_link_to_the_store_is_refused_and_does_not_time_out() {
+    let (mut world, mut link) = (World::new(), VecDeque::new());
+    world.hold(A, Kind::Append);
+    let burst: Vec<_> =
+        (0..1000).map(|index| world.submit(A, "bloat", &[&index.to_string()], None)).collect();
+    // An entry has about a megabyte, so this is 20 Mbit/s.
+    for _ in 0..27 {
+        world.wait(400);
+        link.extend(world.intercept_all(A, Kind::Append));
+        link.pop_front().into_iter().for_each(|append| world.inject(append));
+    }
+    let answers: Vec<_> = burst.into_iter().map(|it| world.answer(it).unwrap()).collect();
+    let served = answers.iter().filter(|it| matches!(it, Answer::Decided { .. })).count();
+    let refused = answers.iter().filter(|it| it.is_overloaded()).count();
+    assert!(served >= 300, "{served} were served");
+    assert_eq!(served + refused, 1000, "known issue: a journal is bounded in bytes, not in time");
 }
