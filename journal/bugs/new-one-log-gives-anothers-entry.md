@@ -22,6 +22,8 @@ A thread reads entries from only one opening of one log. For any other, and to r
 `a_log_never_gives_the_entry_that_another_has_in_the_same_place` and `nor_does_it_rewrite_that_entry_as_its_own`, in `crates/store/src/storage/folder/log_faults.rs`.
 Without the fix each was given the other log's entry.
 
+On real processes, `make promises ONLY=faults:more-nodes` creates five nodes with three replicas, three journal groups and five record groups. Without the fix they set their data aside.
+
 ## Cost
 
 A node starts two short-lived threads a second, and a few more as it opens its replicas.

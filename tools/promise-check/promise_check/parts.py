@@ -26,7 +26,11 @@ def program(words):
 
 PARTS = {
     "faults:restless": module("faults", "--restless --doctor"),
-    "faults:five-replicas": module("faults", "--stores 5 --tls --id-window 30s"),
+    "faults:five-replicas": module("faults", "--stores 5 --replicas 5 --tls --id-window 30s"),
+    # With these groups, a node's two logs begin with different batches of one length.
+    "faults:more-nodes": module(
+        "faults", "--stores 5 --journal-groups 3 --record-groups 5 --id-window 30s"
+    ),
     "faults:many-workers": module("faults", "--workers 26 --cache-mib 1 --rate 300"),
     "faults:clocks": module("faults", "--checker verify --kinds clock,process"),
     "faults:endure": module("faults", "--endure"),

@@ -4,7 +4,6 @@ import argparse
 import collections
 import os
 import random
-import re
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -26,7 +25,10 @@ def parse_options():
     flag = parser.add_argument
     flag("--seconds", type=int, default=240)
     flag("--workers", type=int, default=4)
-    flag("--stores", type=int, default=3, help="and so replicas: 3 or 5")
+    flag("--stores", type=int, default=3, help="the nodes that the store is created on")
+    flag("--replicas", type=int, default=3, choices=[3, 5])
+    flag("--journal-groups", type=int, help="at first, in place of the program's default")
+    flag("--record-groups", type=int, help="likewise")
     flag("--rate", type=int, default=600, help="jobs a second, between bursts of eight times that")
     flag("--cache-mib", type=int, default=16, help="of each node")
     flag("--lease-ms", type=int, default=2000)
@@ -120,8 +122,7 @@ def check(options):
     print(report[-12000:])
     together(Node.stop, site.everyone())
     for node in site.stores_ever + site.workers:
-        if panic := re.search(r".*panicked.*\n.*", node.log.read_text(errors="replace")):
-            problem("crashes", f"{node}: {panic[0][:400]}")
+        node.check_log()
     print(f"{counts.total()} faults: {dict(counts)}")
     print(f"The most memory in a worker was {max(node.peak_mib for node in site.workers)} MiB.")
     store_mib = max(node.peak_mib for node in site.stores_ever)

@@ -26,6 +26,7 @@ def copy_a_disk(site):
 
 
 def put_back_an_old_copy(node):
+    node.times_spoiled += 1
     shutil.rmtree(node.dir, ignore_errors=True)
     (node.disk / "filler").unlink(missing_ok=True)
     shell("cp", "-a", "--sparse=always", random.choice(node.old_copies), node.dir)
@@ -33,6 +34,7 @@ def put_back_an_old_copy(node):
 
 
 def damage_files(node):
+    node.times_spoiled += 1
     files = [
         file
         for file in node.dir.glob("data/**/*")
@@ -58,7 +60,7 @@ def spoil(node):
 
 
 def spoil_disks(site):
-    for node in random.sample(site.stores, site.options.stores // 2):
+    for node in random.sample(site.stores, site.options.replicas // 2):
         spoil(node)
         node.start()
     nap(0, 3)
@@ -66,7 +68,7 @@ def spoil_disks(site):
 
 def spoil_the_second_copy(site):
     """A minority misses writes. Another's disks are spoiled, while all who have those are away."""
-    order, count = random.sample(site.stores, len(site.stores)), site.options.stores // 2
+    order, count = random.sample(site.stores, len(site.stores)), site.options.replicas // 2
     stale, spoiled, good = order[:count], order[count : 2 * count], order[2 * count :]
     with filtering(both_ways(stale, site.everyone())):
         nap(3, 5)

@@ -29,6 +29,7 @@ GROUP_BY_WORD = {
 # shrinks the id window.
 ALLOWED_WITH_WRONG_CLOCKS = ["4: timer early by our clock", "4: expired too soon"]
 ENDURANCE = "going on without a minority"
+HEALTHY_DATA = "keeping healthy data"
 
 began = time.monotonic()
 problems = collections.defaultdict(list)
@@ -67,7 +68,7 @@ def judge(options, report, exit_code, counts):
         problems["the five promises"].append("see the report of `leaseflow verify` above")
 
     checked = [*FIVE_PROMISES.values(), *(GROUP_BY_WORD.values() if is_outside else [])]
-    own = ["crashes", "recovery", "memory"] + [ENDURANCE] * options.endure
+    own = ["crashes", "recovery", "memory", HEALTHY_DATA] + [ENDURANCE] * options.endure
     for group in dict.fromkeys([*checked, *own, *problems]):
         if group in problems:
             result = "BROKEN: " + problems[group][0].split("\n")[0][:200]

@@ -7,6 +7,7 @@ ext4 on a loop device, in memory. Faults overlap, so whatever changes a machine 
 import fcntl
 import itertools
 import os
+import re
 import shutil
 import signal
 import struct
@@ -15,7 +16,7 @@ import threading
 from pathlib import Path
 
 from ..lab import PROGRAM, SCRATCH, cli, peak_mib, shell, until
-from .findings import problem
+from .findings import HEALTHY_DATA, problem
 
 MEMORY = Path("/dev/shm")
 DISK_SIZE = "8G"
@@ -43,6 +44,7 @@ class Node:
         self.disk = SCRATCH / self.name
         self.dir = self.disk / "data"
         self.old_copies = []
+        self.times_spoiled = 0
         self.wall_offset_s = self.monotonic_offset_s = 0
         self.clock_file = MEMORY / f"{self.name}.clock"
         self.clock_file.write_bytes(bytes(16))
@@ -85,14 +87,22 @@ class Node:
             "stores": self.site.store_addresses(),
         }
         if self.role == "store":
-            flags |= {"index": self.index, "founders": options.stores, "replicas": options.stores}
-            flags |= {"dir": self.dir, "marker-dir": self.marker}
+            flags |= {
+                "index": self.index,
+                "founders": options.stores,
+                "replicas": options.replicas,
+                "journal-groups": options.journal_groups,
+                "record-groups": options.record_groups,
+                "dir": self.dir,
+                "marker-dir": self.marker,
+            }
         else:
             flags["lease-timeout-ms"] = options.lease_ms
+        given = [f"--{name}={value}" for name, value in flags.items() if value is not None]
         return [
             *self.enter_network,
             *["env", f"LD_PRELOAD={self.site.clock_library}", f"CLOCK_FILE={self.clock_file}"],
-            *[PROGRAM, self.role, *(f"--{name}={value}" for name, value in flags.items())],
+            *[PROGRAM, self.role, *given],
             f"--tls-dir={SCRATCH}/certs/nodes/{self.name}" if options.tls else "--insecure",
         ]
 
@@ -111,6 +121,16 @@ class Node:
                 problem("crashes", f"{self} ended by itself, with {code}: {ending}")
                 self.process = None
             return bool(self.process)
+
+    def check_log(self):
+        """It may set its data aside once for each time that its disk was spoiled."""
+        text = self.log.read_text(errors="replace")
+        if panic := re.search(r".*panicked.*\n.*", text):
+            problem("crashes", f"{self}: {panic[0][:400]}")
+        asides = re.findall(r"data is damaged, and will be copied.*(reason=.*)", text)
+        if len(asides) > self.times_spoiled:
+            counts = f"{len(asides)} times, and was spoiled {self.times_spoiled} times"
+            problem(HEALTHY_DATA, f"{self} set its data aside {counts}: {asides}")
 
     def is_paused(self):
         with self.lock:

@@ -10,8 +10,8 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 
-from ..lab import SCRATCH, build_library, cli, shell, together, until
-from .findings import ENDURANCE, problem, say
+from ..lab import SCRATCH, Broken, build_library, cli, shell, together, until
+from .findings import ENDURANCE, problem, problems, say
 from .node import Node
 
 RECOVERY_SECONDS = 90
@@ -32,7 +32,8 @@ class Site:
         self.workers = [Node(self, "worker", index) for index in range(options.workers)]
         # With those that have been removed.
         self.stores_ever = self.stores[:]
-        self.record_groups, self.journal_groups = 2 * options.stores, 1
+        self.record_groups = options.record_groups or 2 * options.stores
+        self.journal_groups = options.journal_groups or 1
         # Each `stores` command that was cut short, and the node that leaves once it has finished.
         self.unfinished = []
         self.current_faults = "the start"
@@ -53,7 +54,10 @@ class Site:
             made = cli("tokens", "create", "admin", "--scopes", "admin", env=env)
             self.token = made.stdout.strip()
             self.client_env |= {"LEASEFLOW_TOKEN": self.token, "LEASEFLOW_CA": authority}
-        assert self.heal(), "the cluster did not start"
+        if not self.heal():
+            for node in self.everyone():
+                node.check_log()
+            raise Broken(f"the cluster did not start: {', '.join(sorted(problems))}")
 
     def everyone(self):
         return self.stores + self.workers
