@@ -9,7 +9,7 @@ use leaseflow_protocol::request::import_batches;
 use leaseflow_protocol::restore::{Mark, Step};
 
 use crate::client::{decided, failure};
-use crate::{Answer, Client, Code, Error, Operation, Outcome, Problem, Value, new_id};
+use crate::{Answer, Client, Code, Error, Id, Operation, Outcome, Problem, Value, new_id};
 
 /// A worker notices a timeout only at its next tick.
 const EXPIRY_MARGIN: Duration = Duration::from_millis(250);
@@ -43,14 +43,14 @@ impl Client {
     }
 
     /// Commits one batch of an import, and moves on to any later `epoch`. Calls that run in
-    /// parallel are faster if each has another `copy`.
+    /// parallel are faster if each has another `copy`. It is written at most once for `id`.
     pub async fn import_fenced(
         &self,
+        id: Id,
         pairs: Vec<(String, Value)>,
         epoch: &mut Value,
         copy: u8,
     ) -> Result<(), Error> {
-        let id = new_id();
         loop {
             let (id, pairs) = (id.clone(), pairs.clone());
             let batch = Operation::FencedImport { id, pairs, epoch: epoch.clone(), copy };

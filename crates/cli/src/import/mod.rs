@@ -19,7 +19,7 @@ use std::{mem, thread};
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
-use leaseflow_client::{Client, Value};
+use leaseflow_client::{Client, Value, new_id};
 use leaseflow_protocol::Key;
 use leaseflow_protocol::limits::{
     IMPORT_BYTES_MAX, IMPORT_KEYS_MAX, VALUE_BYTES_CEILING, VALUE_BYTES_MAX,
@@ -132,20 +132,22 @@ async fn send(
 ) -> Result<()> {
     let mut watcher = is_stopping.subscribe();
     loop {
-        let next = async {
-            let batch = queue.recv().await?;
-            Some((window.room_for(&batch).await, batch))
-        };
         let next = tokio::select! {
             biased;
             _ = watcher.wait_for(|is_stopping| *is_stopping) => None,
-            next = next => next,
+            next = queue.recv() => next,
         };
-        let Some((_room, batch)) = next else { return Ok(()) };
-        let keys = batch.len() as u64;
-        let sent = client.import_fenced(batch, &mut epoch, partition).await;
-        sent.inspect_err(|_| _ = is_stopping.send_replace(true))?;
-        report(keys);
+        let Some(batch) = next else { return Ok(()) };
+        let mut id = None;
+        let attempt = async || {
+            if !*is_stopping.borrow() {
+                let id = id.get_or_insert_with(new_id).clone();
+                client.import_fenced(id, batch.clone(), &mut epoch, partition).await?;
+                report(batch.len() as u64);
+            }
+            Ok(())
+        };
+        window.send(&batch, attempt).await.inspect_err(|_| _ = is_stopping.send_replace(true))?;
     }
 }
 

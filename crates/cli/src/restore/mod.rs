@@ -142,7 +142,11 @@ async fn begin(client: &Client, file: &File, nonce: u64) -> Result<Mark> {
 }
 
 async fn take_step(client: &Client, nonce: u64, step: Step) -> Result<Mark> {
-    let mark = client.restore(step).await?.context("another cluster now answers there")?;
+    own_mark(client.restore(step).await?, nonce)
+}
+
+fn own_mark(mark: Option<Mark>, nonce: u64) -> Result<Mark> {
+    let mark = mark.context("another cluster now answers there")?;
     ensure!(mark.stage != Stage::Abandoned, ABANDONED);
     ensure!(mark.nonce == nonce, HAS_OTHER);
     Ok(mark)
@@ -225,8 +229,9 @@ impl Restore {
             let shown =
                 if matches!(batch.kind, Kind::Keys | Kind::Ids) { batch.pairs.len() } else { 0 };
             if !self.mark.has(number) {
-                let _room = self.window.room_for(&batch.pairs).await;
-                take_step(&self.client, nonce, Step::Load { nonce, number, batch }).await?;
+                let step = Step::Load { nonce, number, batch: batch.clone() };
+                let attempt = async || self.client.restore(step.clone()).await;
+                own_mark(self.window.send(&batch.pairs, attempt).await?, nonce)?;
             }
             self.progress.inc(shown as u64);
             anyhow::Ok(())
