@@ -31,7 +31,7 @@ use crate::rebalance::key_range::Place;
 use crate::shape::{ClusterId, Group, Identity, Shape};
 use crate::startup::Report;
 use crate::status::NodeStatus;
-use crate::storage::{Header, LogWrite};
+use crate::storage::{Disk, Header, LogWrite};
 
 const SHAPE: Shape = Shape { nodes: 1, replicas: 1, journal_groups: 1, record_groups: 1 };
 const SERVICES: &[Service] = &[
@@ -139,6 +139,42 @@ fn no_peer_can_use_up_the_terms() {
     world.kill(&[0]);
     world.start(0);
     world.run_until("elected a leader", World::is_ready);
+}
+
+/// Node 1 reports such a term, to a node that starts with its marker, with only its disk, or with neither.
+#[test]
+fn nor_does_a_node_that_starts_take_such_a_term_from_a_report() {
+    const ABSURD: u64 = u64::MAX / 2;
+    for (has_marker, has_disk) in [(true, true), (false, true), (false, false)] {
+        let mut world = World::new(0, Shape::for_nodes(3), 1 << 10);
+        world.run_until("started", World::is_ready);
+        world.kill(&[0, 1]);
+        let disks = [0, 1].map(|node| world.nodes[node].disk.clone());
+        let header = |node: usize| disks[node].header(Group::Meta).unwrap();
+        let report = |header| {
+            let write = LogWrite { group: Group::Meta, entries: Vec::new(), header, index: None };
+            disks[1].state().durable.apply([&write]);
+        };
+        let truth = header(1);
+        report(Header { vote: Some(Vote::new(ABSURD, 2)), ..header(1) });
+        if !has_marker {
+            disks[0].state().marks.clear();
+        }
+        if !has_disk {
+            disks[0].state().durable = Default::default();
+        }
+        world.start(1);
+        world.start(0);
+        world.run_for(3000);
+        let term = header(0).vote.map(|vote| vote.leader_id.term);
+        assert!(term < Some(ABSURD), "it took the term {term:?}");
+
+        world.kill(&[1]);
+        report(Header { vote: truth.vote, ..header(1) });
+        disks[1].state().marks.clear();
+        world.start(1);
+        world.run_until("went on", World::is_ready);
+    }
 }
 
 #[test]

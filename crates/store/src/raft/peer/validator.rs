@@ -8,6 +8,7 @@
 use std::io;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use openraft::RaftMetrics;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::AppendEntriesRequest;
@@ -17,8 +18,8 @@ use tokio::sync::watch;
 use super::fork::Fork;
 use crate::consensus::{LogId, Types, Vote};
 use crate::membership::Nodes;
-use crate::shape::Group;
-use crate::startup::EXCUSAL_TERMS;
+use crate::shape::{Group, NodeIndex};
+use crate::startup::{EXCUSAL_TERMS, Reports};
 
 /// Thousands of times what a group ever skips at once.
 const TERMS_AHEAD_MAX: u64 = 1 << 32;
@@ -90,6 +91,15 @@ pub(super) fn check_term(heard: Vote, own: Vote) -> io::Result<()> {
         return Err(io::Error::other("a peer's term is further ahead than any can be"));
     }
     Ok(())
+}
+
+/// The node whose term is too far ahead of every other that is reported. The asker's own would be a
+/// poor measure, since its disk may be empty or very old.
+pub(crate) fn lone_far_term(reports: &Reports) -> Option<NodeIndex> {
+    let votes = reports.iter().filter_map(|(node, report)| Some((report.hard_state.vote?, *node)));
+    let ((highest, node), (next, _)) =
+        votes.k_largest_by_key(2, |(vote, _)| vote.leader_id.term).next_tuple()?;
+    check_term(highest, next).is_err().then_some(node)
 }
 
 fn check_index(position: Option<LogId>) -> io::Result<()> {

@@ -11,6 +11,7 @@ use super::Replica;
 use crate::consensus::{self};
 use crate::membership::Nodes;
 use crate::raft::Raft;
+use crate::raft::peer::validator::lone_far_term;
 use crate::startup::{self, Floor, Obstacle, Reports, Startup};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(40);
@@ -148,7 +149,7 @@ impl Replica {
         floor.unanimous && floor.position < filled_by
     }
 
-    /// Its own, and those of the witnesses that answer.
+    /// Its own, and those of the witnesses that answer. One with an absurd term counts as silent.
     pub(super) async fn gather_reports(&self) -> io::Result<Reports> {
         let me = self.context.identity.index;
         let mut reports = Reports::from([(me, self.report().await?)]);
@@ -158,6 +159,9 @@ impl Replica {
         {
             reports.extend(self.ask_for_reports(&unasked).await);
             asked.extend(unasked);
+        }
+        if let Some(node) = lone_far_term(&reports).filter(|node| *node != me) {
+            reports.remove(&node);
         }
         Ok(reports)
     }
