@@ -70,6 +70,24 @@ async fn groups_spread_over_more_nodes_and_leaders_return_home() {
     assert_holds(&client, 10).await;
 }
 
+/// Only then do a node's two logs begin with different entries. The simulation's disk has no such logs.
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_that_each_have_only_some_groups_start_with_no_fault() {
+    let mut cluster = Cluster::up(6, |_| ()).await;
+    let client = cluster.client().await;
+    write(&client, 0..10).await;
+    for _ in 0..2 {
+        assert_holds(&client, 10).await;
+        for node in 0..6 {
+            let (_, metrics) = cluster.get(node, "/metrics").await;
+            assert!(metrics.contains("faults_total 0"), "{metrics}");
+        }
+        cluster.stop(0..6);
+        cluster.start(0..6).await;
+        cluster.ready().await;
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_embedded_store_is_durable() {
     let directory = tempfile::tempdir().unwrap();

@@ -168,6 +168,14 @@ impl Logs {
 
     pub(super) fn reclaim(&self) -> io::Result<()> {
         self.guard.run(|| Ok(self.guard.files.sync_extents()?))?;
+        match self.purge().and_then(|()| self.bound_rewrite_queue()) {
+            // No thread could be started. A node that stopped for that could not start again either.
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(()),
+            reclaimed => reclaimed,
+        }
+    }
+
+    fn purge(&self) -> io::Result<()> {
         // raft-engine moves an idle group's entries only after it has named the group so often.
         // Meanwhile the log would grow, and then have more files than it keeps to use again.
         for _ in 0..PURGE_ROUNDS_MAX {
@@ -175,7 +183,7 @@ impl Logs {
                 break;
             }
         }
-        self.bound_rewrite_queue()
+        Ok(())
     }
 
     /// raft-engine compacts this queue by its share of dead entries, but counts only those of the

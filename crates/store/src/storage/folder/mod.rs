@@ -51,6 +51,8 @@ mod table;
 mod tables;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod thread_shortage;
 mod tuning;
 
 use std::fs::{self, File, TryLockError};
