@@ -38,3 +38,4 @@ An import or a restore takes a few round trips to reach its full pace. Before it
 if it is the first. Batches then find that worker out one after another, so that import with three frozen takes 8 to 14 s.
 A link that slows abruptly gets a few copies of the batches in flight. Going from 400 Mbit/s to 10 added 5 s to an import. Going to 3, much of one timeout is spent on copies.
 If no batch at all gets through in that time, as when going to 2, it fails as it always did. It says so, and the next run starts slowly.
+A restore with `--parallel 24` also still failed on going to 3, and one with the default did not.
