@@ -90,7 +90,10 @@ async fn abandon(client: &Client) -> Result<()> {
         mark = client.restore(Step::Reach { nonce, stage: Stage::Abandoned }).await?;
     }
     match mark.map(|mark| mark.stage) {
-        Some(Stage::Abandoned) => eprintln!("the restore is abandoned; what it had loaded stays"),
+        Some(Stage::Abandoned) => eprintln!(
+            "the restore is abandoned; what it had loaded stays. If it had yet to load the ids or \
+             the id window, a retry of an old request may take effect again"
+        ),
         _ => eprintln!("no restore is unfinished here; nothing was changed"),
     }
     Ok(())
