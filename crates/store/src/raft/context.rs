@@ -49,6 +49,8 @@ pub(crate) struct Context {
 /// What a node knows of its present run.
 #[derive(Default)]
 pub(crate) struct OwnRun {
+    /// Set once its own address has been dialled, and no other node has answered there.
+    pub is_alone: SetOnce<()>,
     /// Whether a peer knows of a later run of this node than its disk does. Set once one has answered.
     pub is_marker_stale: SetOnce<bool>,
     /// As its peers are told it.

@@ -20,11 +20,12 @@ impl Context {
     pub(crate) async fn watch_own_address(&self) -> io::Result<Infallible> {
         loop {
             self.check_own_address().await?;
+            self.run.is_alone.set(()).ok();
             sleep(CHECK_INTERVAL).await;
         }
     }
 
-    pub(crate) async fn check_own_address(&self) -> io::Result<()> {
+    async fn check_own_address(&self) -> io::Result<()> {
         let Some(address) = self.directory.address(self.identity.index) else { return Ok(()) };
         self.check_address(address).await
     }

@@ -1,10 +1,14 @@
 //! What an operator sees, and the mistakes that one can make.
 
 use std::io::ErrorKind::AddrInUse;
+use std::net::SocketAddr;
+use std::time::Duration;
 
 use leaseflow_protocol::Key;
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Request, Shard, Store};
 use leaseflow_store::{Client, ClusterId, Error, Node, NodeConfig, NodeStatus, Shape};
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::cluster::{Cluster, once_answered};
 
@@ -143,17 +147,64 @@ async fn a_second_node_with_a_live_ones_index_casts_no_doubt_on_its_marker() {
     cluster.stop([2]);
     cluster.start([2]).await;
     cluster.ready().await;
-    let faults = async || {
-        let metrics = cluster.get(2, "/metrics").await.1;
-        metrics.lines().find(|line| line.contains("faults_total")).unwrap().to_owned()
-    };
-    let before = faults().await;
+    let before = faults(&cluster, 2).await;
 
     let peers = [&spare.peers[..2], &[spare.peer_listen.to_string()]].concat();
     let config = NodeConfig { index: 2, peers, marker_directory: None, ..spare };
     let twin = Node::start(config).await.unwrap();
     cluster.until(|| twin.status().fault.is_some_and(|it| it.contains("already running"))).await;
     // Two rounds of gossip.
-    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
-    assert_eq!(faults().await, before);
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(faults(&cluster, 2).await, before);
+}
+
+/// Its disk knows of the live node's run, as that of a clone does. It reaches its peers sooner than that node.
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_one_with_a_copy_of_its_folder() {
+    let mut cluster = Cluster::plan(4, |config| config.shape = Shape::for_nodes(3));
+    let spare = cluster.configs.pop().unwrap();
+    let distant = behind_slow_dials(cluster.configs[2].peer_listen).await;
+    for founder in &mut cluster.configs {
+        founder.peers.splice(2.., [distant.to_string()]);
+        Node::create(founder).unwrap();
+    }
+    cluster.start(0..3).await;
+    cluster.ready().await;
+    cluster.stop([2]);
+    cluster.start([2]).await;
+    cluster.ready().await;
+    let before = faults(&cluster, 2).await;
+
+    let (data, copy) = (cluster.directory(2).join("data"), spare.directory.join("data"));
+    std::fs::create_dir_all(&copy).unwrap();
+    for name in ["identity.json", "chart"] {
+        std::fs::copy(data.join(name), copy.join(name)).unwrap();
+    }
+    let peers = cluster.configs[2].peers.clone();
+    let config = NodeConfig { index: 2, peers, marker_directory: None, ..spare };
+    let twin = Node::start(config).await.unwrap();
+    cluster.until(|| twin.status().fault.is_some_and(|it| it.contains("already running"))).await;
+    // Two rounds of gossip.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(faults(&cluster, 2).await, before);
+}
+
+async fn faults(cluster: &Cluster, node: usize) -> String {
+    let metrics = cluster.get(node, "/metrics").await.1;
+    metrics.lines().find(|line| line.contains("faults_total")).unwrap().to_owned()
+}
+
+/// Another address for `target`, at which each connection takes a while to get through.
+async fn behind_slow_dials(target: SocketAddr) -> SocketAddr {
+    let listener = TcpListener::bind((target.ip(), 0)).await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(async move {
+        while let Ok((mut caller, _)) = listener.accept().await {
+            tokio::spawn(async move {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                copy_bidirectional(&mut caller, &mut TcpStream::connect(target).await?).await
+            });
+        }
+    });
+    address
 }

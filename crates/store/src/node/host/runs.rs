@@ -28,6 +28,8 @@ impl Host {
         let own = run_in(&context.directory.placement());
         let vouched_for = self.groups_vouched_for()?;
         let answers = self.ask_for_placements().await;
+        // A copy of a node that is still running stops, and must not belie it first.
+        context.run.is_alone.wait().await;
         let heard = answers.iter().filter_map(run_in).max();
         let is_stale = heard > own;
         if is_stale {
@@ -50,13 +52,12 @@ impl Host {
         self.end_belied_run().await
     }
 
-    /// The later run may still be going on. This node then stops, and must not belie it first.
+    /// The later run may still be going on, at an address that only its peers know.
     async fn check_for_twin(&self, answers: Vec<PlacementMap>) -> io::Result<()> {
         for answer in answers {
             self.context.learn(answer).await?;
         }
-        self.context.check_former_address().await?;
-        self.context.check_own_address().await
+        self.context.check_former_address().await
     }
 
     /// It may have helped to elect a leader that lacks acknowledged writes, and must not do so again.
