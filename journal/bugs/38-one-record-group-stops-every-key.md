@@ -35,6 +35,9 @@ the store nodes, a burst of 1,000 writes of 60 KB took a journal from 27 MB to 2
 place in the pipeline. The journal then peaked at 59 MB, and the worker served again after 130 s. `nothing_is_carried_until_the_journal_has_caught_up` saw a carry behind such a queue.
 Some carries are still made in vain there, one after another.
 
+Steady load cannot put a carry off for ever: at the journal's bound no job starts, so the queue drains. With one group out, and 160 clients filling a link of 500 Mbit/s,
+a worker made as many commits as without this rule, and the longest gap between two was 0.8 s either way.
+
 ## Test
 
 [`scripts/lost_shard.rs`](../../crates/engine/src/scripts/lost_shard.rs). All failed before, most with "expected a commit, not None".

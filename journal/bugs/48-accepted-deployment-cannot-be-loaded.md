@@ -22,3 +22,5 @@ machine. Without the fix it passed the CPU limit of 2000 ms.
 ## Cost
 
 64 MiB more address space for each sandbox, which is not touched.
+
+A worker still loads its sandboxes one after another, so it is slow to start with such a module. With `--threads=8` that took 32 s of CPU, and 160 s on a fifth of a core. No load failed.
