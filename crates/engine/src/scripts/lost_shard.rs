@@ -80,8 +80,18 @@ fn nothing_is_carried_until_the_journal_has_caught_up() {
 
 #[test]
 fn what_was_carried_forward_outlives_its_worker() {
+    carry_and_fail_over(5);
+}
+
+/// Each round takes a call, until the shard has no room for more and rewrites wait in its outbox.
+#[test]
+fn what_was_carried_forward_includes_rewrites_that_no_call_had_room_for() {
+    carry_and_fail_over(20);
+}
+
+fn carry_and_fail_over(last_round: u64) {
     let (mut world, held) = lose_a_shard(3, JOURNAL_BYTES_MAX);
-    for round in 2..6 {
+    for round in 2..=last_round {
         held.iter().for_each(|key| assert_eq!(world.run(A, "add", &[key]), [round]));
         world.wait(3000);
         work_on(&mut world, 20);
@@ -90,7 +100,7 @@ fn what_was_carried_forward_outlives_its_worker() {
     world.pause(A);
     world.lost_shard = None;
     world.wait(FAILOVER_MS);
-    held.iter().for_each(|key| assert_eq!(world.run(B, "read", &[key]), [5]));
+    held.iter().for_each(|key| assert_eq!(world.run(B, "read", &[key]), [last_round]));
 }
 
 #[test]

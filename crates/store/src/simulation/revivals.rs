@@ -18,9 +18,9 @@ use super::faults::Run;
 use super::moves::{JOINERS, THREE_REPLICAS, rearrange};
 use super::scripts::{SHAPE, append, call};
 use super::world::World;
-use crate::shape::Group;
+use crate::shape::{ClusterId, Group, Identity};
 use crate::status::Phase;
-use crate::storage::Disk;
+use crate::storage::{Disk, LogWrite};
 
 /// Returns the initial nodes' disks as they were before the move. Node 2 is left with no placement
 /// map.
@@ -97,9 +97,28 @@ fn old_disks_revive_no_group_if_they_are_given_a_newcomers_address() {
 
 #[test]
 fn old_disks_revive_no_group_while_a_newcomer_that_only_a_founder_knows_of_is_slow() {
-    let (mut run, disks) = leave_the_founders();
+    let (run, disks) = leave_the_founders();
     restore(&run.world, &disks, true);
-    run.world.nodes[2].disk.state().durable.placement = disks[2].placement.clone();
+    assert_waiting_for_a_slow_newcomer(run, &disks[2]);
+}
+
+/// Disks as they were created begin no incarnation, which would have them consult everyone anyway.
+#[test]
+fn unused_disks_revive_no_group_while_a_newcomer_that_only_a_founder_knows_of_is_slow() {
+    let (run, disks) = leave_the_founders();
+    let unused = [0, 1].map(|index| {
+        let identity = Identity { cluster: ClusterId(1), shape: run.world.shape, index };
+        let mut disk = Durable::default();
+        disk.apply(&LogWrite::founding(identity));
+        disk
+    });
+    restore(&run.world, &unused, true);
+    assert_waiting_for_a_slow_newcomer(run, &disks[2]);
+}
+
+/// Only node 2 knows of the newcomers, by the placement map of its `old` disk.
+fn assert_waiting_for_a_slow_newcomer(mut run: Run, old: &Durable) {
+    run.world.nodes[2].disk.state().durable.placement = old.placement.clone();
     [3, 0, 1, 2].into_iter().for_each(|node| run.world.start(node));
     let initial_nodes = ["store-0", "store-1", "store-2"];
     initial_nodes.into_iter().for_each(|founder| run.world.sim.hold("store-3", founder));

@@ -10,7 +10,6 @@ use leaseflow_protocol::store::{
 };
 use leaseflow_protocol::{AfterImage, Key, Record, Tenure};
 
-use super::disk::Durable;
 use super::world::{HANDSHAKE, World, directory};
 use crate::consensus::{self, LogId};
 use crate::machine::Saved;
@@ -192,11 +191,24 @@ fn a_replica_that_is_catching_up_refuses_the_leader_that_it_once_deposed() {
 
 #[test]
 fn a_replica_that_is_still_catching_up_elects_nobody() {
+    lose_the_leader_while_catching_up(false);
+}
+
+/// Its placement map has its last run, so no peer can tell it that it has lost anything.
+#[test]
+fn a_replica_that_kept_only_its_placement_map_and_is_still_catching_up_elects_nobody() {
+    lose_the_leader_while_catching_up(true);
+}
+
+fn lose_the_leader_while_catching_up(keeps_placement: bool) {
     let mut world = settled();
     world.kill(&[2]);
     call(&mut world, &[0], claim(1)).unwrap();
     world.kill(&[1]);
-    world.nodes[1].disk.state().durable = Durable::default();
+    let lost = std::mem::take(&mut world.nodes[1].disk.state().durable);
+    if keeps_placement {
+        world.nodes[1].disk.state().durable.placement = lost.placement;
+    }
     // Node 1 hears from everyone, but its disk is too slow to catch up before node 0 dies.
     world.nodes[1].disk.state().sync_ms_max = 100;
     world.cut(0, 2);

@@ -55,6 +55,8 @@ enum Harm {
     FlipAt(u64),
     ZeroBlockAt(u64),
     AddJunk,
+    /// Of a log file. Its extents go too, so that nothing shows the loss before raft-engine meets it.
+    LoseBatchesAndExtents,
 }
 
 impl Harm {
@@ -70,6 +72,10 @@ impl Harm {
                 file.write_all_at(&vec![0; length as usize], start)
             }
             Self::AddJunk => file.write_all_at(&[0xa5; 100], bytes.len() as u64),
+            Self::LoseBatchesAndExtents => {
+                file.set_len(LOG_FILE_HEADER_BYTES as u64)?;
+                fs::remove_file(path.with_file_name("extents"))
+            }
         }
     }
 
@@ -191,10 +197,13 @@ fn recover(directory: &Path, past: &[Contents]) -> Result<(), String> {
 #[test]
 fn a_node_recovers_from_any_damage_to_any_file() -> io::Result<()> {
     static WOULD_ABORT: AtomicBool = AtomicBool::new(false);
+    static HAS_PANICKED_IN_REPLAY: AtomicBool = AtomicBool::new(false);
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
         let is_of_the_log = panic.location().is_some_and(|at| at.file().contains("raft-engine"));
         WOULD_ABORT.fetch_or(is_of_the_log && !handles_panic(), Ordering::Relaxed);
+        let is_on_pool = rayon::current_thread_index().is_some();
+        HAS_PANICKED_IN_REPLAY.fetch_or(is_of_the_log && is_on_pool, Ordering::Relaxed);
         report(panic);
     }));
     let setting = |name| std::env::var(name).ok().and_then(|text| text.parse::<usize>().ok());
@@ -217,13 +226,17 @@ fn a_node_recovers_from_any_damage_to_any_file() -> io::Result<()> {
     let failures: Vec<_> = thread::scope(|scope| {
         let tries = files.iter().map(|file| {
             let bytes = fs::read(image.path().join(file)).unwrap();
-            let harms = Harm::all_for(&bytes, setting("PLACES").unwrap_or(1), random);
+            let mut harms = Harm::all_for(&bytes, setting("PLACES").unwrap_or(1), random);
+            if file.extension().is_some_and(|ending| ending == "raftlog") {
+                harms.push(Harm::LoseBatchesAndExtents);
+            }
             scope.spawn(|| try_all(file, harms))
         });
         tries.collect::<Vec<_>>().into_iter().flat_map(|tried| tried.join().unwrap()).collect()
     });
     assert!(failures.is_empty(), "{failures:#?}");
     assert!(!WOULD_ABORT.load(Ordering::Relaxed), "a panic above would have ended the process");
+    assert!(HAS_PANICKED_IN_REPLAY.load(Ordering::Relaxed), "no harm made the replay panic");
     Ok(())
 }
 
