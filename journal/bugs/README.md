@@ -88,28 +88,44 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 
 **Seen once, only read, or found while fixing the others**
 
+- [An absurd index in a Raft message crashed the node that heard it](new-absurd-index-crashes-a-node.md)
 - [With another cluster at one of its addresses, a starting worker sometimes exited](new-another-cluster-at-one-address.md)
 - [Two refusals of another format did not say so](new-another-format-is-not-named.md)
-- [A long backlog was counted too high](new-backlog-counts-chunks-twice.md)
+- [A long backlog was counted too high](new-backlog-counts-chunks-twice.md). **Open in part.**
+- [A backup that was taken during a restore had part of the data, and replaced a whole one](new-backup-of-half-a-restore.md)
+- [`backup`, `export` and `import` ran out of time on a slow link, though they were making progress](new-bulk-commands-on-a-slow-link.md)
+- [Requests that have started time out behind a saturated journal](new-burst-outlasts-its-timeout.md). **Open.**
 - [A group that went back to before a spread filled it lost keys of any age](new-child-goes-back-to-before-it-was-filled.md). **Open in part.**
 - [A cluster that starts cold near its peak was thought to stay behind](new-cold-start-near-the-peak.md). Not a bug.
 - [A damaged manifest made RocksDB delete a table's later files](new-damaged-manifest-deletes-runs.md)
 - [After an id window was enlarged, ids were kept twice as long as documented](new-enlarged-window-keeps-ids-twice.md)
 - [Five minutes of failed reads set data aside, even on every node at once](new-failed-reads-set-data-aside.md)
+- [A forwarded request that was malformed crashed the worker that ran it](new-forward-is-not-checked.md)
 - [`cluster up --stores 1` and then `--stores 3` left one replica](new-grown-cluster-keeps-one-replica.md)
 - [An id window never forgot an id that a dead worker had held or shared](new-ids-of-the-dead-are-kept.md)
 - [A leader that workers could not reach stayed while another replica was down](new-impaired-leader-stays-while-a-replica-is-down.md)
 - [`keys --start` missed an acknowledged write](new-keys-from-a-start-misses-a-write.md)
 - [A deploy, a rollback or an id window that was delivered late undid a newer one](new-late-deploy-undoes-a-newer-one.md)
+- [A leader that was shown a vote for itself, which it had forgotten, never served again](new-leader-adopts-a-forgotten-vote.md)
 - [A caller who had not said who it was could make a node keep a frame of any legal length](new-long-greeting-fills-memory.md)
-- [While one record group had no majority, every topic and timer waited](new-lost-group-stalls-queues.md)
+- [While one record group had no majority, every topic and timer waited](new-lost-group-stalls-queues.md). **Open in part.**
 - [A node with an old disk and a marker just as old voted at once, and acknowledged writes were lost](new-marker-as-old-as-its-disk.md). **Open in part.**
+- [An older log file that was cut between two batches looked whole](new-older-log-file-is-cut.md)
+- [One frame with an absurd term stopped every store node, for good](new-one-frame-uses-up-the-terms.md)
+- [One log gave the entry that another had in the same place](new-one-log-gives-anothers-entry.md)
 - [Two `stores` commands with opposed aims undid each other's work, and both succeeded](new-opposed-stores-commands-fight.md)
 - [A paused store node was ended by a SIGHUP](new-paused-node-gets-a-sighup.md)
+- [Four planted bugs were missed by their tests](new-planted-bugs-were-missed.md)
 - [The check that a port was free could keep the node from it](new-port-probe-keeps-a-node-out.md)
+- [Repeated requests for read leases kept a slow worker's journal behind for ever](new-read-leases-congest-a-journal.md)
+- [The Rust client could call a step that may have run refused, and hung once its runtime had stopped](new-rust-client-disowns-or-hangs.md)
+- [A short call could make a store node allocate without bound](new-short-read-fills-memory.md)
 - [`verify` once took 105 s to get past killing every store node during a split](new-slow-crash-in-a-spread.md)
+- [A PostgreSQL server that had just started could outlive its kill, and so fail `verify`](new-starting-server-ignores-its-kill.md)
 - [A power cut while the log compacted its rewritten entries could pass for damage](new-torn-rewrite-is-taken-for-damage.md)
 - [Two live store nodes with one index both acted as it](new-two-live-nodes-with-one-index.md)
-- [The TypeScript and Go SDKs hung when a proxy answered an ordinary request with 101](new-unasked-upgrade-hangs-sdks.md)
+- [New. The TypeScript and Go SDKs hung when a proxy answered an ordinary request with 101](new-unasked-upgrade-hangs-sdks.md)
+- [A worker that had yet to join was believed about the id window](new-unjoined-worker-is-believed.md)
 - [Two guards of soft claims had no test that could fail](new-untested-guards-of-soft-claims.md)
 - [A worker's clients could take the descriptors that it needed to reach the store](new-worker-keeps-no-descriptors.md)
+- [A worker that could not commit took keys again after each fence, and stalled all the others](new-worker-that-cannot-commit-stalls-the-rest.md)
