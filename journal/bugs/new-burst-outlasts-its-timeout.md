@@ -12,7 +12,7 @@ On real processes, with 20 Mbit/s for all that was sent to the store nodes, 547 
 
 ## Cause
 
-A burst starts before its pace is known, and [only a job that is still queued](t07-long-burst-timed-out.md) is refused for being late. None starts while the journal is behind, but that is
+A burst starts before its pace is known, and [only a job that is still queued](t07-a-long-burst-times-out-with-no-fault.md) is refused for being late. None starts while the journal is behind, but that is
 measured in entries and bytes, and those that have started still run. So 41 MB waited for a link that carries 25 MB in a request's time. A job that has run cannot be refused, since it may commit.
 
 ## What is left
