@@ -20,6 +20,9 @@ A thread reads entries from only one opening of one log. For any other, and to r
 At first a node stopped if it could not start that thread, which it does every second. So a limit on threads that all three nodes had reached for 8 s stopped the store for as long,
 where it used to serve on. Old files now wait for the next round.
 
+A checkpoint has always needed a new thread, so a longer shortage under writes still stops a node. That is a crash like any other, and it comes back once it can.
+Doing that work in place was tried and undone: two nodes then hung as they caught up, even after the shortage.
+
 ## Test
 
 `a_log_never_gives_the_entry_that_another_has_in_the_same_place` and `nor_does_it_rewrite_that_entry_as_its_own`, in `crates/store/src/storage/folder/log_faults.rs`.
