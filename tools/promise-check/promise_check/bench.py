@@ -16,7 +16,8 @@ STORM_P99_MS_MAX = 1000
 
 
 def finding(report, name):
-    [value] = [it["value"] for it in report["findings"] if it["name"].strip().startswith(name)]
+    findings = report["load"]["findings"]
+    [value] = [it["value"] for it in findings if it["name"].strip().startswith(name)]
     return math.inf if value is None else value
 
 
@@ -40,7 +41,7 @@ def judge_pause(report):
 def check(words):
     load = [f"{flag}={value}" for flag, value in LOAD.items() if flag not in words]
     done = cli("bench", *words, *load, "--json", "--dir", "/dev/shm", check=False, timeout=1800)
-    print(done.stderr)
+    print(done.stderr + done.stdout)
     reports = list(map(json.loads, done.stdout.splitlines()))
     assert reports, "it gave no report"
     if done.returncode:
