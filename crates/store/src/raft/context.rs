@@ -51,7 +51,7 @@ pub(crate) struct Context {
 pub(crate) struct OwnRun {
     /// Set once its own address has been dialled, and no other node has answered there.
     pub is_alone: SetOnce<()>,
-    /// Whether a peer knows of a later run of this node than its disk does. Set once one has answered.
+    /// Whether its disk is old, by its own marker or a later run that a peer knows of. Set once one has answered.
     pub is_marker_stale: SetOnce<bool>,
     /// As its peers are told it.
     pub announced: OnceLock<Run>,

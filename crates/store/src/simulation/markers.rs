@@ -31,20 +31,24 @@ fn forget_writes(world: World, count: u64) -> World {
 }
 
 fn forget(mut world: World, writes: impl IntoIterator<Item = Request>) -> World {
-    let disk = world.nodes[1].disk.clone();
-    let durable = disk.state().durable.clone();
-    let marks = disk.state().marks.clone();
+    let marks = world.nodes[1].disk.state().marks.clone();
+    forget_on_disk(&mut world, writes);
+    world.nodes[1].disk.state().marks = marks;
+    world.nodes[1].may_restart.set(true);
+    world
+}
+
+/// Leaves node 1 its marker, which shows the loss.
+fn forget_on_disk(world: &mut World, writes: impl IntoIterator<Item = Request>) {
+    let durable = world.nodes[1].disk.state().durable.clone();
     world.start(1);
     world.run_for(1000);
     world.kill(&[2]);
     for write in writes {
-        call(&mut world, &[0, 1], write).unwrap();
+        call(world, &[0, 1], write).unwrap();
     }
     world.kill(&[0, 1]);
-    disk.state().durable = durable;
-    disk.state().marks = marks;
-    world.nodes[1].may_restart.set(true);
-    world
+    world.nodes[1].disk.state().durable = durable;
 }
 
 /// Node 3 has no replicas, and node 0 leads every group.
@@ -167,6 +171,26 @@ fn a_later_run_that_is_heard_of_late_ends_the_trust_in_a_marker() {
     world.start(0);
     world.run_until("became ready", World::is_ready);
     assert_eq!(has_the_write(&mut world), Some(true));
+}
+
+/// Node 1's marker fits its disk in the groups that took no write. Only the bystander knows that it has run since.
+#[test]
+fn a_later_run_that_is_heard_of_late_does_not_undo_going_on_without_a_node() {
+    let mut world = with_a_bystander(1 << 20);
+    world.kill(&[1, 2]);
+    forget_on_disk(&mut world, [append(1)]);
+    world.kill(&[3]);
+    world.nodes[1].may_restart.set(true);
+    [1, 2].into_iter().for_each(|node| world.start(node));
+    world.run_for(3000);
+    for node in [0, 3] {
+        world.add_client(async move |client| drop(client.go_on_without(node).await));
+        world.run_for(5000);
+    }
+    assert_eq!(has_the_write(&mut world), Some(false));
+    world.start(3);
+    world.run_for(5000);
+    assert_eq!(has_the_write(&mut world), Some(false));
 }
 
 /// A simulation cannot put a process back. So node 1 is given what its leader, node 0, would have sent

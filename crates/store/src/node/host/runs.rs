@@ -5,6 +5,8 @@
 //! a peer knows of a later run than the disk does, the node goes on as if it had no marker.
 //!
 //! Each run also names the one that it follows, so a peer that is heard from later can still expose it.
+//! That restarts the node, which forgets whom an operator has given up on. So a disk that its own marker
+//! shows to be old in one group is believed in none, from the start.
 
 use std::convert::Infallible;
 use std::io;
@@ -26,12 +28,14 @@ impl Host {
         let context = &self.context;
         let run_in = |map: &PlacementMap| Some(map.runs.get(&context.identity.index)?.number);
         let own = run_in(&context.directory.placement());
-        let vouched_for = self.groups_vouched_for()?;
+        let (vouched_for, behind) = self.compare_marks()?;
+        // A replica that has moved away is erased, and keeps its mark.
+        let is_old = behind.into_iter().any(|group| context.is_member_of(group));
         let answers = self.ask_for_placements().await;
         // A copy of a node that is still running stops, and must not belie it first.
         context.run.is_alone.wait().await;
         let heard = answers.iter().filter_map(run_in).max();
-        let is_stale = heard > own;
+        let is_stale = is_old || heard > own;
         if is_stale {
             // First, since the disk is about to look current.
             self.drop_marks(&vouched_for)?;
@@ -88,13 +92,14 @@ impl Host {
         }
     }
 
-    fn groups_vouched_for(&self) -> io::Result<Vec<Group>> {
-        let mut groups = Vec::new();
+    /// The groups in which the disk has all that the marker says it had, and those in which it is behind.
+    fn compare_marks(&self) -> io::Result<(Vec<Group>, Vec<Group>)> {
+        let (mut covered, mut behind) = (Vec::new(), Vec::new());
         for (group, mark) in &self.marks {
             let is_covered = self.context.disk.header(*group)?.hard_state().covers(mark);
-            groups.extend(is_covered.then_some(group));
+            if is_covered { &mut covered } else { &mut behind }.push(*group);
         }
-        Ok(groups)
+        Ok((covered, behind))
     }
 
     /// The others stay, since they show what the disk has lost.
@@ -102,7 +107,7 @@ impl Host {
         let Some(marking) = &self.marking else { return Ok(()) };
         let (marker, marks) = &mut *marking.lock();
         for group in groups {
-            tracing::warn!(%group, "this node has run since this disk and its marker were current");
+            tracing::warn!(%group, "this disk is old, so its marker is not believed");
             marks.remove(group);
         }
         marker.write(marks)

@@ -9,7 +9,7 @@ use super::Replica;
 use crate::startup::{self, Obstacle, Startup};
 
 impl Replica {
-    /// Whether its disk has all that its marker says it had, and no peer has shown both to be old.
+    /// Whether its disk has all that its marker says it had, and nothing else has shown it to be old.
     pub(super) fn is_vouched_for(&self) -> bool {
         self.mark.is_some_and(|mark| self.log.header().hard_state().covers(&mark))
             && self.context.run.is_marker_stale.get() != Some(&true)
