@@ -6,11 +6,14 @@ use leaseflow_protocol::store::{Incarnation, JournalRequest, Reply, Request, Seq
 use openraft::EntryPayload;
 
 use super::bad_links::{self, Harm};
+use super::disk::SimulatedDisk;
 use super::gray_failures::harm_links;
+use super::moves::rearrange;
 use super::scripts::{SHAPE, append, call, leads_all, settled};
 use super::world::{World, incompressible};
 use crate::consensus::Entry;
-use crate::shape::Group;
+use crate::shape::{Group, Shape};
+use crate::status::Phase;
 use crate::storage::{Disk, Header, LogWrite};
 
 const JOURNALS: Group = Group::Journals(0);
@@ -191,6 +194,54 @@ fn a_later_run_that_is_heard_of_late_does_not_undo_going_on_without_a_node() {
     world.start(3);
     world.run_for(5000);
     assert_eq!(has_the_write(&mut world), Some(false));
+}
+
+/// Stops node 0 in the very millisecond in which `holds` comes true.
+fn crash_once(world: &mut World, holds: impl Fn(&SimulatedDisk) -> bool) {
+    let has_come = (0..20_000).any(|_| {
+        world.run_for(1);
+        holds(&world.nodes[0].disk)
+    });
+    assert!(has_come);
+    world.cut_power(&[0]);
+}
+
+#[test]
+fn a_crash_as_uncommitted_entries_are_dropped_does_not_make_a_disk_look_old() {
+    let mut world = settled();
+    world.run_for(1000);
+    itertools::iproduct!([0], [1, 2]).for_each(|(from, to)| world.cut(from, to));
+    call(&mut world, &[0], append(1)).unwrap_err();
+    let last = world.nodes[0].disk.header(JOURNALS).unwrap().last;
+    world.heal();
+    crash_once(&mut world, |disk| disk.header(JOURNALS).unwrap().last < last);
+    world.kill(&[2]);
+    world.start(0);
+    world.run_for(5000);
+    let phases = Vec::from_iter(world.status(0).unwrap().groups.iter().map(|group| group.phase));
+    assert_eq!(phases, [Phase::Voting; 3]);
+}
+
+#[test]
+fn a_crash_as_an_erased_replica_moves_back_does_not_make_a_disk_look_old() {
+    let shape = Shape { nodes: 1, replicas: 1, ..SHAPE };
+    let mut world = World::with_joiners(1, shape, 1 << 20, 1);
+    world.run_until("became ready", World::is_ready);
+    rearrange(&mut world, &[1], &[0]);
+    world.run_for(2000);
+    world.kill(&[0]);
+    world.start(0);
+    world.run_until("became ready", World::is_ready);
+    let before = world.nodes[0].disk.placement().incarnation;
+
+    // The other groups are back by then.
+    world.add_informed_client(async |client| drop(client.rearrange(&[0], &[1], drop).await));
+    crash_once(&mut world, |disk| {
+        disk.placement().membership(shape, Group::Meta).learners.contains(&0)
+    });
+    world.start(0);
+    world.run_for(5000);
+    assert_eq!(world.nodes[0].disk.placement().incarnation, before);
 }
 
 /// A simulation cannot put a process back. So node 1 is given what its leader, node 0, would have sent

@@ -28,9 +28,7 @@ impl Host {
         let context = &self.context;
         let run_in = |map: &PlacementMap| Some(map.runs.get(&context.identity.index)?.number);
         let own = run_in(&context.directory.placement());
-        let (vouched_for, behind) = self.compare_marks()?;
-        // A replica that has moved away is erased, and keeps its mark.
-        let is_old = behind.into_iter().any(|group| context.is_member_of(group));
+        let (vouched_for, is_old) = self.compare_marks()?;
         let answers = self.ask_for_placements().await;
         // A copy of a node that is still running stops, and must not belie it first.
         context.run.is_alone.wait().await;
@@ -92,14 +90,16 @@ impl Host {
         }
     }
 
-    /// The groups in which the disk has all that the marker says it had, and those in which it is behind.
-    fn compare_marks(&self) -> io::Result<(Vec<Group>, Vec<Group>)> {
-        let (mut covered, mut behind) = (Vec::new(), Vec::new());
+    /// The groups in which the disk has all that the marker says it had, and whether it is old in another.
+    fn compare_marks(&self) -> io::Result<(Vec<Group>, bool)> {
+        let (mut covered, mut is_old) = (Vec::new(), false);
         for (group, mark) in &self.marks {
-            let is_covered = self.context.disk.header(*group)?.hard_state().covers(mark);
-            if is_covered { &mut covered } else { &mut behind }.push(*group);
+            let found = self.context.disk.header(*group)?.hard_state();
+            covered.extend(found.covers(mark).then_some(group));
+            // A replica that has moved away is erased, keeps its mark, and may be moving back.
+            is_old |= found.position.is_some() && !found.covers(mark);
         }
-        Ok((covered, behind))
+        Ok((covered, is_old))
     }
 
     /// The others stay, since they show what the disk has lost.

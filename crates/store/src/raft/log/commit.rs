@@ -2,6 +2,7 @@
 //!
 //! The order is the point: the disk, then the marker, then the acknowledgement.
 //! So the marker is never ahead of the disk, and never behind a promise.
+//! Only where a log is cut short does the marker go first.
 
 use std::io;
 use std::sync::Arc;
@@ -107,7 +108,23 @@ impl Committer {
         (changes, waiters)
     }
 
+    /// Entries that are being dropped were never committed, and a crash must not look like their loss.
+    fn lower_marks(&self, changes: &[Change]) -> io::Result<()> {
+        let Some(marking) = &self.marking else { return Ok(()) };
+        let (marker, marks) = &mut *marking.lock();
+        for Change { write, .. } in changes.iter().filter(|change| change.trusted) {
+            if let Some(mark) = marks.get_mut(&write.group)
+                && mark.position > write.header.last
+            {
+                mark.position = write.header.last;
+                marker.write(marks)?;
+            }
+        }
+        Ok(())
+    }
+
     async fn commit(&mut self, changes: Vec<Change>) -> io::Result<()> {
+        self.lower_marks(&changes)?;
         let started = Instant::now();
         let writes: Vec<_> = changes.iter().map(|change| &change.write).collect();
         self.disk.commit(&writes).await?;
