@@ -244,6 +244,31 @@ fn a_crash_as_an_erased_replica_moves_back_does_not_make_a_disk_look_old() {
     assert_eq!(world.nodes[0].disk.placement().incarnation, before);
 }
 
+/// Node 1's marker is as old as its disk, and it is node 2, which has rebooted, that waits for the operator.
+#[test]
+#[should_panic(expected = "known issue")]
+fn late_news_of_a_marker_as_old_as_its_disk_does_not_undo_going_on_without_a_node() {
+    let mut world = with_a_bystander(1 << 20);
+    world.kill(&[1, 2]);
+    let mut world = forget_writes(world, 1);
+    world.kill(&[3]);
+    world.nodes[2].disk.state().marks.clear();
+    [1, 2].into_iter().for_each(|node| world.start(node));
+    world.run_for(3000);
+    for node in [0, 3] {
+        world.add_client(async move |client| drop(client.go_on_without(node).await));
+        world.run_for(5000);
+    }
+    assert_eq!(has_the_write(&mut world), Some(false));
+    world.start(3);
+    world.run_for(5000);
+    assert_eq!(
+        has_the_write(&mut world),
+        Some(false),
+        "known issue: its restart forgets the operator"
+    );
+}
+
 /// A simulation cannot put a process back. So node 1 is given what its leader, node 0, would have sent
 /// it after the copy was made: `rewrite` makes that of the one that it lacks. Gives who sets its data aside.
 fn resume_a_leader(rewrite: fn(&mut Vec<Entry>)) -> [bool; 2] {
