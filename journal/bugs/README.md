@@ -106,7 +106,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [A leader that workers could not reach stayed while another replica was down](new-impaired-leader-stays-while-a-replica-is-down.md)
 - [`keys --start` missed an acknowledged write](new-keys-from-a-start-misses-a-write.md)
 - [A deploy, a rollback or an id window that was delivered late undid a newer one](new-late-deploy-undoes-a-newer-one.md)
-- [Late news of an old disk undid `go-on-without`](new-late-news-undoes-going-on.md)
+- [Late news of an old disk undid `go-on-without`](new-late-news-undoes-going-on.md). **Open in part.**
 - [A leader that was shown a vote for itself, which it had forgotten, never served again](new-leader-adopts-a-forgotten-vote.md)
 - [A caller who had not said who it was could make a node keep a frame of any legal length](new-long-greeting-fills-memory.md)
 - [While one record group had no majority, every topic and timer waited](new-lost-group-stalls-queues.md). **Open in part.**

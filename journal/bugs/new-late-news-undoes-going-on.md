@@ -14,12 +14,24 @@ If the news came after the operator's word, the node dropped its marker, and for
 ## Fix
 
 A disk that its own marker shows to be old in one of its groups is believed in none, just as if a peer had known of a later run at the start.
-So every group waits for the operator, and later news changes nothing. The test that failed is as it was.
+So each of its groups waits for the operator, and it has no marker left to drop. The test that failed is as it was.
+
+A review found two crashes that then made a healthy disk look old:
+
+- One as an erased replica moved back, with an empty log and its old mark. Only a log that has entries now counts.
+- One between dropping uncommitted entries and writing the marker. That had always made one group wait. The mark is now lowered first.
 
 ## Test
 
 `a_later_run_that_is_heard_of_late_does_not_undo_going_on_without_a_node`, in `crates/store/src/simulation/markers.rs`. Without the fix, nothing was served once the news had come.
+`a_crash_as_an_erased_replica_moves_back_does_not_make_a_disk_look_old` and `a_crash_as_uncommitted_entries_are_dropped_does_not_make_a_disk_look_old` failed with its first form.
+
+## What is left
+
+If the marker is as old as the disk, or shows a loss only in logs that are empty, the node still takes part, and still restarts when it hears better. It must stop voting then,
+and if the operator has given up on its peer meanwhile, it waits to be told so again. Nothing more is lost. No fix has been tried.
+`late_news_of_a_marker_as_old_as_its_disk_does_not_undo_going_on_without_a_node` is expected to fail.
 
 ## Cost
 
-While a peer is down, such a node also waits in the groups that had lost nothing.
+While a peer is down, such a node also waits in the groups that had lost nothing. Dropping uncommitted entries writes the marker once more.
