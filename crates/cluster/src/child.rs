@@ -21,11 +21,11 @@ pub(crate) fn detached(mut process: Command) -> io::Result<Child> {
     process.spawn()
 }
 
-/// It is killed when this process ends, however that does, and even if it is paused.
-pub(crate) fn dependent(mut process: Command) -> io::Result<Child> {
+/// It gets `signal` when this process ends, however that does.
+pub(crate) fn dependent(mut process: Command, signal: Signal) -> io::Result<Child> {
     let parent = getpid();
     let end_with_parent = move || {
-        set_parent_process_death_signal(Some(Signal::KILL))?;
+        set_parent_process_death_signal(Some(signal))?;
         if getppid() == Some(parent) { Ok(()) } else { Err(io::ErrorKind::Interrupted.into()) }
     };
     // SAFETY: these are two system calls, which are safe between fork and exec.

@@ -163,6 +163,7 @@ impl Node {
     }
 
     /// PostgreSQL has many processes. At `QUIT` they all end at once, and save nothing.
+    /// `KILL` would leave its shared memory behind.
     pub(crate) fn crash_signal(&self) -> Signal {
         if self.is_postgres() { Signal::QUIT } else { Signal::KILL }
     }
@@ -209,7 +210,11 @@ impl Node {
         if self.is_postgres() {
             postgres::prepare_server(&self.lock, &self.dir, &mut process)?;
         }
-        let spawned = if detached { child::detached(process) } else { child::dependent(process) };
+        let spawned = if detached {
+            child::detached(process)
+        } else {
+            child::dependent(process, self.crash_signal())
+        };
         spawned.with_context(|| format!("cannot run {}", self.command[0]))
     }
 

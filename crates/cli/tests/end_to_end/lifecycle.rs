@@ -4,10 +4,11 @@ use std::fs;
 use std::net::TcpStream;
 use std::process::Stdio;
 
-use leaseflow_cluster::{Cluster, Node, Spec};
+use leaseflow_cluster::{Cluster, Node, Role, Spec};
 use reqwest::Method;
 use rustix::process::{Pid, Signal, getpgid};
 use serde_json::{Value, json};
+use tempfile::TempDir;
 
 use crate::harness::{
     Api, BINARY, Finished, Place, STORES, TestCluster, WORKERS, eventually, leaseflow,
@@ -204,4 +205,39 @@ async fn the_nodes_of_verify_are_in_no_group_with_it_and_yet_end_with_it() {
     verify.end_by(Signal::KILL).await;
     eventually("their end", async || cluster.nodes().iter().all(Node::has_ended).then_some(()))
         .await;
+}
+
+#[tokio::test]
+async fn the_postgresql_servers_of_a_verify_that_is_killed_leave_no_shared_memory() {
+    // PostgreSQL does not run as root, so its folder must be where anyone can reach it.
+    let (_place, dir) = (Place::new().await, TempDir::new().unwrap());
+    let flags = [
+        "verify",
+        "--dir=run",
+        "--postgres=1",
+        "--faults=pause-worker",
+        "--rate=10",
+        "--seconds=600",
+    ];
+    let verify = Api::new(String::new()).spawn(dir.path(), &flags);
+    // The seventh line has the key and the id of the server's segment.
+    let segment_of = |server: &Node| {
+        let lines = fs::read_to_string(server.dir.join("postmaster.pid")).ok()?;
+        Some(lines.lines().nth(6)?.split_whitespace().collect::<Vec<_>>().join(" "))
+    };
+    let is_there = |segment: &String| {
+        let all = fs::read_to_string("/proc/sysvipc/shm").unwrap();
+        all.lines().any(|line| line.split_whitespace().take(2).eq(segment.split(' ')))
+    };
+    let started = async || {
+        let cluster = Cluster::open(&dir.path().join("run/cluster")).ok()?;
+        let segments: Vec<_> =
+            cluster.with_role(Role::Store).map(segment_of).collect::<Option<_>>()?;
+        segments.iter().all(is_there).then(|| (segments, cluster.down_on_drop()))
+    };
+    let (segments, cluster) = eventually("its servers", started).await;
+    verify.end_by(Signal::KILL).await;
+    eventually("their end", async || cluster.nodes().iter().all(Node::has_ended).then_some(()))
+        .await;
+    assert_eq!(segments.into_iter().find(is_there), None);
 }
