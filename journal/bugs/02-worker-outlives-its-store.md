@@ -77,10 +77,14 @@ every journal first. It did not hold for the rest, and the cut could be undone. 
   heard: it could read there, and begin a tenure among the new ones. Each call now also fails if another incarnation has sealed its shard since the worker joined.
 - **A shard that was replaced by a copy stays replaced.** When one was restored to other servers and the old ones ran on, workers that named those saw no
   change. They made a succession of their own, and served the lost state again. A shard that has missed a succession which another shard has finished,
-  and is still in the life in which it was last sealed, is now refused until its primary restarts. For that, a new store's first succession seals too.
+  and is still in the life in which it was last sealed, is now refused. For that, a new store's first succession seals too.
   At first this compared incarnations, and so the next failover of any *other* shard let the old workers take the cluster back after all.
-  `a_shard_that_was_replaced_is_not_served_again_when_another_fails_over` shows that. The price is that a copy on which a drill has run looks the same:
-  if it replaces a live shard, the other primaries must be restarted. So may a later backup of one shard, after all were restored to an earlier one.
+  `a_shard_that_was_replaced_is_not_served_again_when_another_fails_over` shows that.
+
+**That check also stopped the cluster when a shard was restored to a later succession than the others had seen**, from a later backup or a drill's copy. Each shard now
+[remembers the lives that it was used with](50-restore-drill-freezes-live-keys.md#while-the-live-workers-are-down), and where it was. Its succession counts against another shard only if it came after the two
+were used together, and in the place where it is now. Workers that were left with a replaced shard are also refused by its address, whatever has been restarted.
+`a_shard_is_served_when_another_is_restored_to_a_later_succession` failed before, and `a_shard_is_served_when_another_is_restored_from_a_copy_that_a_drill_has_used` is its sibling.
 
 **A seal could come late.** A worker was paused in a succession, the first shard was restored and forgot its number, and the next succession picked none higher.
 The worker then woke, and sealed another shard in its own incarnation's name. That refused every write-back until a primary restarted. Now a succession takes each shard
@@ -116,10 +120,7 @@ which is why a shard's old servers must be stopped before it is restored to othe
 
 Every value that is given meanwhile is the last that was committed, so the history up to *s* keeps all five promises. It is the restore that takes commits back.
 
-**A shard that is restored to a later succession than the others have seen stops the cluster** until their primaries restart, though running workers should go on by themselves.
-`a_shard_is_served_when_another_is_restored_to_a_later_succession` is expected to fail. Workers that were left with a replaced shard see the same once another fails over: their
-own is in its old life, and the other is in a new one and further on. To serve those loses commits, so both are refused. A list of past incarnations in each shard would not
-settle it, since the other shard may also have been restored while it went on with the copy.
+A time limit on such answers would not end it either: a restore waits for no worker, so the limit would have to be zero. Only *r* is out of place, and no reply shows *r*.
 
 ## Cost
 

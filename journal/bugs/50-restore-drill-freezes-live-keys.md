@@ -34,23 +34,30 @@ At first a heartbeat rested on the answers of a second before, so a worker that 
 to other servers, the new worker took them for a running cluster and exited. Each now asks every shard just before it leaves one.
 `a_worker_that_wakes_to_find_a_shard_gone_leaves_no_heartbeat` failed before.
 
+## While the live workers are down
+
+With no heartbeat, such a drill still took the live shard. Its worker has the same arguments, and reads the same bytes, as one after a real restore of that shard to other servers.
+No wait can tell them apart, so now the operator does. Each shard [remembers](../../crates/postgres/src/topology.rs) where workers found all the shards. If one is still where
+it was and another is not, a worker writes nothing, and gives a code for `--confirm-shards`. That is a digest of the shards' lives and of the last generation that they remember.
+So it is no use for the next drill, or a second time, and it does not overrule a heartbeat. A drill with copies of all the shards is asked nothing, so nobody learns to confirm by habit.
+
+The same check stops workers that were left with a replaced shard's old servers. They used to take the others back once that primary had restarted.
+
+The tests are in `crates/postgres/tests/postgres/moves.rs`. Without the check, `a_drill_is_refused_a_live_shard_while_the_live_workers_are_down` and five more were given the shard.
+
 ## What is left
 
-If the live workers are down, or have not heard from all their shards for five seconds, such a drill still takes the live shard, and acknowledged commits are lost.
-`a_drill_is_refused_a_live_shard_while_the_live_workers_are_down` is expected to fail. Compare:
+A copy of a shard's *disk*, reached at that shard's own address, still passes, as when a drill's machine has the live cluster's tunnels and only one was pointed elsewhere.
+`a_drill_is_refused_a_live_shard_though_a_copied_disk_is_at_the_others_own_address` is expected to fail. We compared system identifiers, which catches a dump on other servers, but a disk keeps its own.
+Such a copy has the bytes and the address that a promoted standby would, so to refuse it is to need an operator for every failover. The server's own IP address changes in a failover too.
 
-1. The workers are stopped. A shard's backup is restored to other servers for a drill, and a worker is given that URL and, by mistake, the other shard's.
-2. The same steps are taken because that shard is lost, which is [the documented restore](../../docs/postgresql.md#what-a-failover-tool-must-guarantee).
-
-The worker has the same arguments and reads the same bytes, so it does the same, and in the second it must serve. No longer wait helps, since an outage may be longer.
-Nor would it help to keep the journals that it recovers: its own workflows then change live keys, from values that are out of date.
-To ask after the old servers would need their addresses, and would still fail in the outages that matter. So only the operator can say which it is. A flag
-for that would change the documented restore, and one that stayed on a command line would be copied to the next drill. It has not been tried.
-
-Workers that were left with a replaced shard's old servers can take the others back in the same way, if that primary is restarted and the new workers then stall or fail over.
-To them it is a restore of that shard from an old disk, which running workers must follow. That is a primary that was started from an old disk, and so is [X5](exclusions.md#x5-on-postgresql-a-careless-failover-is-the-operators-to-prevent).
+For the same reason a running worker follows its own URLs, wherever they are pointed. And if every shard is a copy of a disk or a live one, and the live one has both failed over and been
+given wholly new names since a worker last joined, it is taken for a copy too.
 
 ## Cost
 
 With several shards, each worker updates a row in each once a second, after an empty read, which the first shard used to be spared. If every worker is restarted during a failover,
 they may wait up to five seconds more, or ten if a server's clock was set back. A shard cannot be replaced while its old servers and their workers both run.
+
+PostgreSQL's schema is 12. A restore of some shards to other servers needs an operator's code, and so do [a few changes of address](../../docs/postgresql.md#drills-and-shards-that-move).
+With several shards, a worker makes two more connections to each as it joins, one after the other, which adds to every failover.

@@ -34,8 +34,8 @@ Workers are its clients. They choose no primary, and keep no copy of a commit on
 Every server and worker ends in the same state. To refuse the first is to refuse the second, and so never to survive a crash of the primary. Nor would refusing keep promise 1,
 since the tool has erased the last copy. A worker that lives through it could notice the loss, but not undo it. Only what chooses the primary can prevent it, and that is the built-in store's job there.
 
-The old servers of a shard that was restored to others are such a disk. If their primary is started again while workers still name it, those cannot tell that from one more restore,
-and [may take the other shards back](50-restore-drill-freezes-live-keys.md#what-is-left).
+The old servers of a shard that was restored to others are such a disk. If their primary is started again while workers still name it, those
+[are refused](50-restore-drill-freezes-live-keys.md#while-the-live-workers-are-down), unless the new servers have the same names.
 
 **[Incarnations](02-worker-outlives-its-store.md) have narrowed this.** Running workers used to go on with leases and tenures that the database had forgotten, so *later* commits were lost too, and
 money was spent twice. Now any change of primary makes each start afresh. The harm ends with what the database lost, which may include an id's outcome, or with several shards half of a workflow.

@@ -49,3 +49,36 @@ begin
         incarnation = current_setting('leaseflow.incarnation'), life = current_setting('leaseflow.life');
     commit;
 end $$;
+
+-- The sets of shards that workers have joined with. Each array has an element for each shard.
+-- `retired_through` is this shard's, as the worker found it.
+create table leaseflow.topologies (
+    generation bigint not null,
+    incarnation text not null,
+    retired_through bigint not null,
+    lives text[] not null,
+    systems text[] not null,
+    primaries text[] not null,
+    addresses text[] not null
+);
+
+-- A generation is of one incarnation, so of two workers that read the same rows, only one gets past here.
+create procedure leaseflow.join_with(
+    own_generation bigint, found_retired bigint,
+    own_lives text[], own_systems text[], own_primaries text[], own_addresses text[]
+) language plpgsql as $$
+declare
+    own constant text := current_setting('leaseflow.incarnation');
+    generations_kept constant bigint := 1000;
+begin
+    perform leaseflow.check_copy();
+    perform from leaseflow.succession for update;
+    if exists (select from leaseflow.topologies where generation >= own_generation and incarnation <> own) then
+        raise 'the store is another incarnation';
+    end if;
+    insert into leaseflow.topologies
+    select own_generation, own, found_retired, own_lives, own_systems, own_primaries, own_addresses
+    except select * from leaseflow.topologies;
+    delete from leaseflow.topologies where generation <= own_generation - generations_kept;
+    commit;
+end $$;

@@ -3,6 +3,8 @@
 //! A connection is either encrypted, to a server that has proved its name, or plain.
 //! It never falls back from one to the other.
 
+use std::fmt::Display;
+use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -59,6 +61,20 @@ impl Database {
         Ok(Self { login, servers, tls, durability: config.durability, link: Arc::default() })
     }
 
+    /// The database on each server that the URL names, with no credentials.
+    pub(crate) fn addresses(&self) -> Vec<String> {
+        let address = |(host, port): &(String, u16)| match host.parse::<IpAddr>() {
+            Ok(ip) => self.address_at(SocketAddr::new(ip, *port)),
+            Err(_) => self.address_at(format!("{}:{port}", host.to_lowercase())),
+        };
+        self.servers.iter().map(address).collect()
+    }
+
+    pub(crate) fn address_at(&self, server: impl Display) -> String {
+        let name = self.login.get_dbname().or(self.login.get_user()).unwrap_or_default();
+        format!("{server}/{}", name.escape_debug())
+    }
+
     /// Tries every server at once, and takes the first that can pass a barrier. Asking
     /// each in turn whether it is the primary would stop at a deposed one.
     ///
@@ -91,15 +107,15 @@ impl Database {
     }
 
     async fn connect_to(&self, host: &str, port: u16) -> Result<Option<Session>, Error> {
-        let socket = leaseflow_net::names::dial_host(host, port)
+        let (server, socket) = leaseflow_net::names::dial_host(host, port)
             .await
-            .and_then(|socket| socket.set_nodelay(true).map(|()| socket))
+            .and_then(|socket| socket.set_nodelay(true).and(Ok((socket.peer_addr()?, socket))))
             .map_err(|error| Error::Unavailable(error.to_string()))?;
         let tls = MakeTlsConnect::<TcpStream>::make_tls_connect(&mut self.tls.clone(), host)
             .map_err(|error| Error::Refused(format!("{error}; {URL_ADVICE}")))?;
         let (meter, socket) = Meter::on(socket, self.link.clone());
         let (client, connection) = self.login.connect_raw(socket, tls).await?;
-        Session::begin(client, connection, meter, self.durability).await
+        Session::begin(client, connection, server, meter, self.durability).await
     }
 }
 

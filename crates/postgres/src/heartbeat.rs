@@ -5,7 +5,8 @@
 //! into the copy. The difference is that the old incarnation is still *whole*: all its shards answer.
 //!
 //! So each worker leaves a heartbeat in every shard for as long as that is so, and none joins while
-//! another incarnation's is recent. That is only a guard against a mistake: no promise rests on it.
+//! another incarnation's is recent. Not even an operator's code overrules that. While no
+//! worker is running, it is `topology` that stops the mistake.
 
 use std::convert::Infallible;
 use std::time::{Duration, SystemTime};
@@ -61,8 +62,7 @@ async fn outlast_rival(
     binding: &Binding,
     config: &Config,
 ) -> Result<(), Error> {
-    let mut session = database.connect().await?;
-    binding.bind(&mut session).await?;
+    let mut session = binding.connect(database).await?;
     let own = [binding.incarnation].into_iter().chain(config.predecessor);
     let own: Vec<_> = own.map(|incarnation| incarnation.to_string()).collect();
     let lifetime = config.patience.as_secs_f64() * LIFETIME_IN_PATIENCES;

@@ -30,13 +30,13 @@ const IS_WHOLE: &str = "select bool_and(to_regclass('leaseflow.' || name || '_pk
 
 /// A shard's life, and how far the last succession has got there.
 #[derive(Clone, PartialEq, Eq)]
-struct Life {
-    name: String,
+pub(crate) struct Life {
+    pub name: String,
     sealed_by: Option<String>,
     /// The name that it had when `sealed_through` last rose.
-    sealed_as: Option<String>,
-    sealed_through: i64,
-    retired_through: i64,
+    pub sealed_as: Option<String>,
+    pub sealed_through: i64,
+    pub retired_through: i64,
 }
 
 impl Life {
@@ -60,7 +60,7 @@ impl Life {
 pub(crate) struct Binding {
     pub incarnation: Incarnation,
     /// As it was found.
-    life: Life,
+    pub life: Life,
     /// All the shards share it.
     pub is_superseded: watch::Sender<bool>,
 }
@@ -74,10 +74,16 @@ impl Binding {
         }
         let names: Vec<_> = lives.iter().map(|life| life.name.as_str()).collect();
         let incarnation = Incarnation(xxh3_128(names.join(",").as_bytes()));
-        check_none_is_replaced(&lives)?;
         let is_superseded = watch::Sender::new(false);
         let bind = |life| Self { incarnation, life, is_superseded: is_superseded.clone() };
         Ok(lives.into_iter().map(bind).collect())
+    }
+
+    /// A new connection, which is bound.
+    pub(crate) async fn connect(&self, database: &Database) -> Result<Session, Error> {
+        let mut session = database.connect().await?;
+        self.bind(&mut session).await?;
+        Ok(session)
     }
 
     /// Fails unless `session` is to the shard's same life, and makes its later calls do so too.
@@ -111,23 +117,9 @@ impl Binding {
     }
 }
 
-/// A shard may be restored to other servers while the old ones run on. Workers that are left with
-/// those would take the other shards back, and serve all that the restore has lost.
-///
-/// A succession retires tenures only once it has sealed them at every shard. So if a shard has missed
-/// one, though it is in the same life as at its own last, a copy of it was sealed instead. What has
-/// happened to the other shards since makes no difference.
-fn check_none_is_replaced(lives: &[Life]) -> Result<(), Error> {
-    let retired_through = lives.iter().map(|life| life.retired_through).max();
-    for (index, life) in (0..).zip(lives) {
-        let has_missed_one = Some(life.sealed_through) < retired_through;
-        if has_missed_one && life.sealed_as.as_ref() == Some(&life.name) {
-            let reason = "the other shards have gone on with a copy of it; give that copy's URL, \
-                          or stop the workers that use it and restart this shard's primary";
-            return Err(in_shard(index)(Error::Unavailable(reason.to_owned())));
-        }
-    }
-    Ok(())
+/// The part of a life's name that stands for its copy of the tables.
+pub(crate) fn tables_in(life: &str) -> Option<&str> {
+    life.split_once(' ').map(|(_started_at, tables)| tables)
 }
 
 async fn life_of(database: &Database) -> Result<Life, Error> {

@@ -27,6 +27,7 @@ mod records;
 mod rows;
 mod session;
 mod store;
+mod topology;
 mod transfer;
 
 pub use durability::Durability;

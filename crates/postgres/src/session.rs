@@ -14,6 +14,7 @@
 //! call. The statements' own commits wait for nothing, which keeps locks brief.
 
 use std::collections::HashMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use futures::future::OptionFuture;
@@ -55,6 +56,7 @@ const BARRIER: &str = "select set_config('synchronous_commit', 'on', true), \
 /// After an error it may be in any state, and should be dropped.
 pub(crate) struct Session {
     client: Client,
+    pub server: SocketAddr,
     durability: Durability,
     /// If there is one, every call ends by checking it.
     pub binding: Option<Binding>,
@@ -75,6 +77,7 @@ impl Session {
             impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
             impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         >,
+        server: SocketAddr,
         meter: Meter,
         durability: Durability,
     ) -> Result<Option<Self>, Error> {
@@ -101,6 +104,7 @@ impl Session {
         let prepared = HashMap::new();
         let mut session = Self {
             client,
+            server,
             durability,
             binding: None,
             prepared,

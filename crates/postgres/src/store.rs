@@ -23,6 +23,7 @@ use crate::identity::{self, Identity, in_shard};
 use crate::incarnation::Binding;
 use crate::lookout::Lookout;
 use crate::pool::Pool;
+use crate::topology::Survey;
 use crate::transfer::Link;
 use crate::{Durability, Error, heartbeat};
 
@@ -56,6 +57,8 @@ pub struct Config {
     pub patience: Duration,
     /// The incarnation that this worker has seen end, whose other workers it need not wait for.
     pub predecessor: Option<Incarnation>,
+    /// The code in a refusal, by which an operator says that those shards belong together.
+    pub confirmation: Option<String>,
 }
 
 impl Config {
@@ -70,6 +73,7 @@ impl Config {
             is_bound_to_incarnation: false,
             patience: PATIENCE_DEFAULT,
             predecessor: None,
+            confirmation: None,
         }
     }
 }
@@ -106,8 +110,8 @@ impl PostgresStore {
         if config.is_bound_to_incarnation {
             bindings = Binding::to_all(&databases).await?;
         }
-        if count > 1 {
-            heartbeat::outlast_rivals(&databases, &bindings, config).await?;
+        if bindings.len() > 1 {
+            join(&databases, &bindings, config).await?;
         }
         let identity = |index| Identity { cluster_id, index, count };
         let lookout = |(index, (database, binding))| {
@@ -225,6 +229,21 @@ impl Store for PostgresStore {
             reply.await
         })
     }
+}
+
+/// Writes nothing unless these shards may be used together.
+async fn join(databases: &[Database], bindings: &[Binding], config: &Config) -> Result<(), Error> {
+    let survey = Survey::of(databases, bindings).await?;
+    let is_confirmed = config.confirmation == Some(survey.code());
+    if !is_confirmed {
+        survey.check_none_is_replaced()?;
+    }
+    // Before a code is offered, since none would help.
+    heartbeat::outlast_rivals(databases, bindings, config).await?;
+    if !is_confirmed {
+        survey.check_none_has_moved(config.predecessor.is_some())?;
+    }
+    survey.record().await
 }
 
 fn write_back(pool: &Pool, mut images: Vec<AfterImage>) -> PendingReply {

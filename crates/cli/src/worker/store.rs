@@ -66,6 +66,10 @@ pub(super) struct Args {
     /// failover may then lose acknowledged commits, and break every other promise.
     #[arg(long, conflicts_with = "stores")]
     accept_weaker_durability: bool,
+    /// Go on with a PostgreSQL shard that was restored to other servers, and with the
+    /// others as they are. The code is in the refusal, and works once.
+    #[arg(long, value_name = "CODE", conflicts_with = "stores")]
+    confirm_shards: Option<String>,
     /// Refuse to join any other cluster.
     #[arg(long, value_name = "HEX")]
     cluster_id: Option<ClusterId>,
@@ -108,6 +112,7 @@ impl Args {
         config.password = std::env::var(PASSWORD_VARIABLE).ok();
         config.root_certificates = std::env::var_os(ROOT_CERTIFICATES_VARIABLE).map(Into::into);
         config.cluster_id = self.cluster_id.map(|cluster| cluster.0);
+        config.confirmation.clone_from(&self.confirm_shards);
         config.is_bound_to_incarnation = true;
         if self.accept_weaker_durability {
             config.durability = Durability::AsConfigured;

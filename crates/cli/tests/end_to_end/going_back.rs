@@ -128,7 +128,9 @@ async fn nobody_is_told_what_a_shard_has_lost_once_anybody_is_told_what_it_has_l
     before.api.put_and_hold("count", json!(10)).await;
 
     before.signal(Signal::STOP);
-    let after = ExtraWorker::start(&[&kept, &copy]).await;
+    let refusal = ExtraWorker::refusal(&[&kept, &copy]).await;
+    let code = refusal.split_once("--confirm-shards ").unwrap().1.trim();
+    let after = ExtraWorker::start_with(&[&kept, &copy], &["--confirm-shards", code]).await;
     after.api.put("count", json!(20)).await;
     before.signal(Signal::CONT);
     eventually("the old worker to say why it waits", async || {
@@ -152,19 +154,35 @@ struct ExtraWorker {
 }
 
 impl ExtraWorker {
-    async fn start(shards: &[&str]) -> Self {
+    fn spawn(shards: &[&str], flags: &[&str]) -> Self {
         let (ports, log) = (Ports::reserve(2).unwrap(), NamedTempFile::new().unwrap());
         let [listen, peers] = [0, 1].map(|step| format!("127.0.0.1:{}", ports.base() + step));
         let mut command = tokio::process::Command::new(BINARY);
         command.args(["worker", "--name", &listen, "--listen", &listen, "--peer-listen", &peers]);
-        command.args(shards.iter().flat_map(|url| ["--store", url]));
+        command.args(shards.iter().flat_map(|url| ["--store", url])).args(flags);
         let process = command.stderr(log.reopen().unwrap()).kill_on_drop(true).spawn().unwrap();
-        let api = Api::new(format!("http://{listen}"));
+        Self { api: Api::new(format!("http://{listen}")), process, log, _ports: ports }
+    }
+
+    async fn start(shards: &[&str]) -> Self {
+        Self::start_with(shards, &[]).await
+    }
+
+    async fn start_with(shards: &[&str], flags: &[&str]) -> Self {
+        let worker = Self::spawn(shards, flags);
         eventually("the worker to be ready", async || {
-            api.request(Method::GET, "/readyz").send().await.ok()?.error_for_status().ok()
+            worker.api.request(Method::GET, "/readyz").send().await.ok()?.error_for_status().ok()
         })
         .await;
-        Self { api, process, log, _ports: ports }
+        worker
+    }
+
+    /// What it says as it exits.
+    async fn refusal(shards: &[&str]) -> String {
+        let mut worker = Self::spawn(shards, &[]);
+        let exit = eventually("the worker to exit", async || worker.process.try_wait().unwrap());
+        assert!(!exit.await.success());
+        fs::read_to_string(&worker.log).unwrap()
     }
 
     fn signal(&self, signal: Signal) {

@@ -18,8 +18,8 @@ use tokio::time::{Instant, sleep};
 use tokio_postgres::{Client, NoTls};
 
 pub(crate) const WAITING: &str = "from pg_stat_activity where wait_event = 'SyncRep'";
-const PATIENCE: Duration = Duration::from_secs(120);
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 static TURNS: LazyLock<Semaphore> =
     LazyLock::new(|| Semaphore::new(available_parallelism().map_or(1, usize::from).div_ceil(4)));
@@ -31,9 +31,14 @@ pub(crate) struct Servers {
 
 impl Servers {
     pub(crate) async fn start() -> Self {
+        Self::for_shards(1).await
+    }
+
+    pub(crate) async fn for_shards(count: u8) -> Self {
         let turn = TURNS.acquire().await.unwrap();
-        let (dir, ports) = (TempDir::new().unwrap(), Ports::reserve(6).unwrap());
-        let mut spec = Spec::new("unused", dir.path(), 0, 0, ports.base()).on_postgres(Some(1));
+        let (dir, ports) =
+            (TempDir::new().unwrap(), Ports::reserve(6 * usize::from(count)).unwrap());
+        let mut spec = Spec::new("unused", dir.path(), 0, 0, ports.base()).on_postgres(Some(count));
         spec.store_flags = vec!["--shared_buffers=32MB".to_owned()];
         let cluster = Cluster::up(&spec).await.unwrap().down_on_drop();
         Self { cluster, _rest: (dir, ports, turn) }

@@ -1,0 +1,243 @@
+//! Keeping a shard from being used with another copy of some other shard than the one it knows.
+//!
+//! A drill that names one live shard by mistake looks just like a restore of the rest to other
+//! servers, and so do workers that were left with a replaced shard. Only an operator can say which.
+//!
+//! So each shard remembers the *topologies* that workers have joined with: every shard's life, and
+//! where it was reached. A shard that is not where it remembers itself is a copy, and has no say. Of
+//! the others, those that remember the latest topology must find every shard where they left it:
+//!
+//! | Since then | Who has a say | Outcome |
+//! |---|---|---|
+//! | Failovers, restarts, restores in place | All | Nothing has moved |
+//! | New names for the same servers | All | Nothing has moved |
+//! | Every shard was copied elsewhere | None | A cluster of its own |
+//! | Some were copied elsewhere | The rest | Refused, unless an operator confirms it |
+//!
+//! The code that confirms it is a digest of what the worker found, so it is good for nothing else.
+
+use tokio_postgres::Row;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Error;
+use crate::database::Database;
+use crate::identity::in_shard;
+use crate::incarnation::{Binding, tables_in};
+
+const SYSTEM: &str = "select system_identifier::text from pg_control_system()";
+
+/// One shard, as one worker found it.
+struct Place {
+    life: String,
+    /// PostgreSQL's system identifier, which standbys and copies of disks share.
+    system: String,
+    /// What the name of the server that answered stood for.
+    primary: String,
+    /// One for each server in the URL.
+    addresses: Vec<String>,
+}
+
+impl Place {
+    fn addresses_in_common(&self, other: &Self) -> usize {
+        self.addresses.iter().filter(|address| other.addresses.contains(address)).count()
+    }
+
+    /// A standby that was split off is a copy, so one address in common is not enough.
+    fn is_at(&self, known: &Self) -> bool {
+        self.life == known.life
+            || self.primary == known.primary
+            || 2 * known.addresses_in_common(self) > known.addresses.len()
+    }
+
+    /// Errs the other way, since a live shard that is taken for a copy has no protection.
+    fn may_be(&self, known: &Self) -> bool {
+        let is_near = self.is_at(known)
+            || self.addresses_in_common(known) > 0
+            || known.addresses.contains(&self.primary)
+            || self.addresses.contains(&known.primary);
+        is_near && self.system == known.system
+    }
+
+    /// Failovers and copies of disks keep them, and a dump does not.
+    fn has_tables_of(&self, known: &Self) -> bool {
+        tables_in(&self.life) == tables_in(&known.life)
+    }
+}
+
+/// A row of `leaseflow.topologies`.
+struct Topology {
+    generation: i64,
+    incarnation: String,
+    retired_through: i64,
+    places: Vec<Place>,
+}
+
+impl Topology {
+    fn decode(row: &Row, shards: usize) -> Result<Self, Error> {
+        let column = |name| -> Result<Vec<String>, Error> {
+            let column = Some(row.try_get(name)?).filter(|all: &Vec<_>| all.len() == shards);
+            column.ok_or_else(|| Error::malformed("a shard's list of the others"))
+        };
+        let (lives, systems) = (column("lives")?, column("systems")?);
+        let (primaries, addresses) = (column("primaries")?, column("addresses")?);
+        let place = |shard: usize| Place {
+            life: lives[shard].clone(),
+            system: systems[shard].clone(),
+            primary: primaries[shard].clone(),
+            addresses: addresses[shard].split('\n').map(String::from).collect(),
+        };
+        Ok(Self {
+            generation: row.try_get("generation")?,
+            incarnation: row.try_get("incarnation")?,
+            retired_through: row.try_get("retired_through")?,
+            places: (0..shards).map(place).collect(),
+        })
+    }
+}
+
+/// Where a worker finds the shards, and what each of them remembers.
+pub(crate) struct Survey<'a> {
+    databases: &'a [Database],
+    bindings: &'a [Binding],
+    places: Vec<Place>,
+    memories: Vec<Vec<Topology>>,
+}
+
+impl<'a> Survey<'a> {
+    /// Writes nothing.
+    pub(crate) async fn of(
+        databases: &'a [Database],
+        bindings: &'a [Binding],
+    ) -> Result<Self, Error> {
+        let mut survey = Self { databases, bindings, places: Vec::new(), memories: Vec::new() };
+        for (index, (database, binding)) in (0..).zip(databases.iter().zip(bindings)) {
+            survey.add(database, binding).await.map_err(in_shard(index))?;
+        }
+        Ok(survey)
+    }
+
+    async fn add(&mut self, database: &Database, binding: &Binding) -> Result<(), Error> {
+        let mut session = binding.connect(database).await?;
+        let rows = session.call("select * from leaseflow.topologies", &[]).await?;
+        let memory = rows.iter().map(|row| Topology::decode(row, self.databases.len()));
+        self.memories.push(memory.collect::<Result<_, _>>()?);
+        self.places.push(Place {
+            life: binding.life.name.clone(),
+            system: session.call_for_row(SYSTEM, &[]).await?.try_get(0)?,
+            primary: database.address_at(session.server),
+            addresses: database.addresses(),
+        });
+        Ok(())
+    }
+
+    /// What an operator gives to have these shards used together. It changes once they have been.
+    pub(crate) fn code(&self) -> String {
+        let found = (self.bindings[0].incarnation.0, self.last_generation());
+        format!("{:016x}", xxh3_64(format!("{found:?}").as_bytes()))
+    }
+
+    /// Fails if a shard that may be in use knows some other shard at other servers.
+    ///
+    /// A name may mean other servers on a drill's machine. A worker that `was_running` has been
+    /// served at these names, so it follows them to servers that were made anew.
+    pub(crate) fn check_none_has_moved(&self, was_running: bool) -> Result<(), Error> {
+        let is_still = |place: &Place, known: &Place| {
+            place.is_at(known) && (was_running || place.system == known.system)
+        };
+        let generation = |shard: usize| self.latest(shard).next().map(|known| known.generation);
+        let last = self.originals().map(generation).max();
+        for original in self.originals().filter(|shard| Some(generation(*shard)) == last) {
+            for (index, place) in self.places.iter().enumerate() {
+                let known: Vec<_> = self.latest(original).map(|all| &all.places[index]).collect();
+                if !known.iter().any(|known| is_still(place, known)) {
+                    let (was, advice) = (known[0].addresses.join(", "), self.advice());
+                    return Err(in_shard(index as u16)(Error::Refused(format!(
+                        "it is not the one that was last used, at {was}, and shard {original} may be \
+                         a live one, which this worker would take over; {advice}"
+                    ))));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A shard may be restored to other servers while the old ones run on, even under the same names.
+    /// Workers that are left with those would take the other shards back, and serve all that was lost.
+    ///
+    /// A succession retires tenures only once it has sealed them at every shard. So if a shard has
+    /// missed one, though it is in the same life as at its own last, a copy of it was sealed instead.
+    /// That counts only if the shard that saw it had been used with this life before. Otherwise it was
+    /// itself restored, from a history that this life had no part in.
+    pub(crate) fn check_none_is_replaced(&self) -> Result<(), Error> {
+        for (index, Binding { life, .. }) in self.bindings.iter().enumerate() {
+            let has_gone_on = |original: usize| {
+                let memory = self.memories[original].iter();
+                let together = memory.filter(|known| known.places[index].life == life.name);
+                let then = together.map(|known| known.retired_through).max();
+                let now = self.bindings[original].life.retired_through;
+                life.sealed_through < now && then.is_some_and(|then| then < now)
+            };
+            if life.sealed_as.as_ref() == Some(&life.name) && self.originals().any(has_gone_on) {
+                return Err(in_shard(index as u16)(Error::Unavailable(format!(
+                    "the other shards have gone on with a copy of it; give that copy's URL, or {}",
+                    self.advice()
+                ))));
+            }
+        }
+        Ok(())
+    }
+
+    /// Has every shard remember this topology. Once one does, no worker needs the code.
+    pub(crate) async fn record(&self) -> Result<(), Error> {
+        let (last, own) = (self.last_generation(), self.bindings[0].incarnation.to_string());
+        let mut latest = self.memories.iter().flatten().filter(|known| known.generation == last);
+        let generation = last + i64::from(latest.any(|known| known.incarnation != own));
+        let column = |field: fn(&Place) -> String| Vec::from_iter(self.places.iter().map(field));
+        let lives = column(|place| place.life.clone());
+        let systems = column(|place| place.system.clone());
+        let primaries = column(|place| place.primary.clone());
+        let addresses = column(|place| place.addresses.join("\n"));
+        for (index, (database, binding)) in (0..).zip(self.databases.iter().zip(self.bindings)) {
+            let joining = async {
+                let sql = "call leaseflow.join_with($1, $2, $3, $4, $5, $6)";
+                let retired = binding.life.retired_through;
+                let mut session = binding.connect(database).await?;
+                session
+                    .call(sql, &[&generation, &retired, &lives, &systems, &primaries, &addresses])
+                    .await
+            };
+            joining.await.map_err(in_shard(index))?;
+        }
+        Ok(())
+    }
+
+    fn advice(&self) -> String {
+        format!(
+            "for a drill, name copies of all the shards. Only if the live cluster is to use these \
+             very URLs from now on, stop its other workers and start one with --confirm-shards {}",
+            self.code()
+        )
+    }
+
+    /// The shards that may be where they remember themselves, or are the only ones not from dumps.
+    fn originals(&self) -> impl Iterator<Item = usize> {
+        (0..self.places.len()).filter(|&shard| {
+            self.latest(shard).any(|known| {
+                let (place, was) = (&self.places[shard], &known.places[shard]);
+                let mut all = self.places.iter().zip(&known.places);
+                place.may_be(was)
+                    || place.has_tables_of(was) && !all.all(|(now, was)| now.has_tables_of(was))
+            })
+        })
+    }
+
+    /// There are several if workers know the servers by different names.
+    fn latest(&self, shard: usize) -> impl Iterator<Item = &Topology> {
+        let last = self.memories[shard].iter().map(|known| known.generation).max();
+        self.memories[shard].iter().filter(move |known| Some(known.generation) == last)
+    }
+
+    fn last_generation(&self) -> i64 {
+        self.memories.iter().flatten().map(|known| known.generation).max().unwrap_or_default()
+    }
+}
