@@ -1,31 +1,37 @@
-# Requests that have started time out behind a saturated journal
+# Requests that had started timed out behind a saturated journal
 
 ## How it showed
 
-About one simulator seed in 30,000 fails on progress, such as 20270125144. So did 14 of 400 runs of four such seeds' clusters with other workloads and faults: a request
-timed out with no fault, or a backlog drained too slowly. Each cluster has a worker with one append in flight, and entries of under 30 bytes. No flag sets either, and with the
-real 8 and 1 MiB all 400 pass.
+In a script, 1,000 requests that each write 64 KiB came at once to a worker that could append 20 Mbit/s. Of those, 400 committed, 113 were answered `overloaded`, and 487 timed out as `unknown`.
+On real processes, with 20 Mbit/s for all that was sent to the store nodes, 234 to 944 of such a burst timed out, and the worker took up to two minutes to catch up.
 
-Large writes on a slow link saturate a journal with the real limits. In a script, 1,000 requests that each write 64 KiB come at once to a worker that can append 20 Mbit/s. Of those,
-400 commit, 113 are answered `overloaded`, and 487 time out as `unknown`. With 300 requests, or at 80 Mbit/s, all commit.
-On real processes, with 20 Mbit/s for all that was sent to the store nodes, 547 to 944 of such a burst timed out, and the worker took two minutes to catch up.
+About one simulator seed in 30,000 failed on progress, such as 20270125144 and 20270102120148. So did 18 of 360 runs of six such seeds' clusters with other workloads and faults.
+Each has a worker with one append in flight, and entries of under 30 bytes. No flag sets either.
 
 ## Cause
 
-A burst starts before its pace is known, and [only a job that is still queued](t07-a-long-burst-times-out-with-no-fault.md) is refused for being late. None starts while the journal is behind, but that is
-measured in entries and bytes, and those that have started still run. So 41 MB waited for a link that carries 25 MB in a request's time. A job that has run cannot be refused, since it may commit.
+A burst starts before its pace is known, and [only a job that was still queued](t07-a-long-burst-times-out-with-no-fault.md) was refused for being late. None started while the journal was behind, but that was
+measured in entries and bytes, and those that had started still ran. So 41 MB waited for a link that carries 25 MB in a request's time. A job that has run cannot be refused, since it may commit.
 
-## What is left
+With tiny entries, each handoff also took an entry and a round trip of its own, however many were waiting.
 
-It is not fixed. No answer is wrong, nothing is lost, and the backlog drains. A fix would bound the journal by the time that it takes to drain, hold back jobs that are ready, and refuse
-them when they are late. That is a new flow control on the path of every commit, which must tell a slow link from a failover, and it has not been tried.
+## Fix
 
-Letting small entries grow while the journal is behind might make those seeds pass, but would change nothing for a real worker. The simulator's checks are as they were.
+The journal has a congestion window: 1 MiB, and what has become durable in about the last second. While that is full, or the journal is congested, no job starts or runs. The executors share its room.
+A job that has not run is then refused as `overloaded` if it has a quarter of its time left, or less than twice what the oldest entry has waited. A journal that makes no progress is a stall, and is waited out as before.
+
+Two rules keep the round trips few. With half of the window in use, entries fill before they leave. In a congested journal none closes at under 16 KiB.
+
+The script now commits 401 and refuses 599. On real processes none times out, and the worker is back in 2 s. All 360 runs pass, and the simulator's checks are as they were.
 
 ## Test
 
-`a_burst_that_is_too_large_for_the_link_to_the_store_is_refused_and_does_not_time_out`, in `crates/engine/src/scripts/overload.rs`, is expected to fail.
+In `crates/engine/src/scripts/overload.rs`, these failed without the fix: `a_burst_that_is_too_large_for_the_link_to_the_store_is_refused_and_does_not_time_out`,
+`a_link_of_any_speed_is_kept_busy_by_a_burst_and_what_is_refused_has_no_effects` and `handoffs_share_entries_in_a_congested_journal_however_small_those_are_meant_to_be`.
+The simulator's tests run the two seeds.
 
 ## Cost
 
-None.
+A burst of large writes takes a few round trips to reach its full pace, and the last of its time is not used. On that real link 184 committed within their 10 s, where 593 had before.
+A job that is ready, and not only one that is queued, may be refused when it is late. What is on its way when a link slows abruptly may still time out, and so may one commit that is too large for its time.
+Each executor runs at least one job when there is room, so with many threads the window can be passed by that many commits.

@@ -14,8 +14,8 @@ two jobs, of which a flow gets one. Its trace shows one job at a time, each with
 The floor is still 20, unless the workers' windows and the seed's network allow less with four claims in turn. It is then that figure, and never under 12.
 Only a lone worker with a window of two, on the slowest networks, gets less than 20.
 
-The floor is still too high for about one seed in 30,000, since it allows a request only one append. In 20270125144, a worker with entries of one byte and one append in flight makes 55 a second, its
-most, and four in five are handoffs. The cluster drains a steady 22 a second, so a third of its seconds count as slow. The check has been left as it is, and [the issue is open](new-burst-outlasts-its-timeout.md).
+About one seed in 30,000 still missed the floor. In 20270125144, a worker with entries of one byte and one append in flight made 55 a second, its
+most, and four in five were handoffs. There the check was left as it is, and [the worker was fixed](new-burst-outlasts-its-timeout.md).
 
 ## Test
 

@@ -145,7 +145,7 @@ fn a_stall_gets_no_more_time_than_the_patience() {
 
 #[test]
 fn seeds_that_once_failed_on_progress_pass() {
-    for seed in [7310049228, 9200005126, 9200014563, 7310048260] {
+    for seed in [7310049228, 9200005126, 9200014563, 7310048260, 20270125144, 20270102120148] {
         simulate(seed).unwrap_or_else(|violation| panic!("seed {seed} {violation}"));
     }
 }

@@ -10,6 +10,10 @@
 //! - An entry closes only between workflows (rule 10), and is encoded once.
 //! - A waiter is released only by an append that was first sent after it was held (rule 2). So even
 //!   a read proves that the tenure was not yet fenced, as Raft's ReadIndex does of a leader.
+//!
+//! A job that has run cannot be refused, since it may commit. So the journal has a congestion window
+//! in bytes, which bounds it in time: about what became durable in the last second. No job runs while
+//! that is full.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -28,7 +32,10 @@ use crate::message::Message;
 /// Answers and grants queue behind full entries, so new work stops when this many have no
 /// place in the pipeline.
 const QUEUED_ENTRIES_MAX: usize = 14;
-/// Letting a key go closes no entry that is smaller than this.
+/// The window is this much, and what has become durable lately, which fades in about this time.
+const WINDOW_BYTES_MIN: usize = 1 << 20;
+const WINDOW_MS: f32 = 1000.0;
+/// Letting a key go closes no entry that is smaller than this, and in a congested journal nothing does.
 const RELEASE_BYTES_MIN: usize = 16 << 10;
 /// How long progress excuses any append, since it may be behind another worker's long one.
 const EXCUSED_MS_MIN: u64 = 30_000;
@@ -93,6 +100,8 @@ struct Closed {
     batch: Batch,
     waiters: Vec<Waiter>,
     encoded: Value,
+    /// When it was first sent.
+    sent_ms: Option<u64>,
 }
 
 #[derive(Default)]
@@ -112,6 +121,8 @@ pub(crate) struct Journal {
     /// The last whose waiters have been released. It catches up with `appended` in the same event.
     durable: Sequence,
     closed_bytes: usize,
+    /// Each byte that has become durable counts for less as it ages.
+    recent_bytes: f32,
     /// How often sending has started over, so that one loss does not cause that twice.
     rewinds: u64,
     backoff: Backoff,
@@ -141,9 +152,28 @@ impl Journal {
         self.closed.len() >= self.in_flight_max + QUEUED_ENTRIES_MAX
     }
 
-    /// Whether some entries have no place in the pipeline.
+    /// How much more may be journaled, and still be durable soon.
+    pub(crate) fn room_bytes(&self) -> usize {
+        (WINDOW_BYTES_MIN + self.recent_bytes as usize).saturating_sub(self.undurable_bytes())
+    }
+
+    /// Whether jobs should wait before they run, while they can still be refused.
+    pub(crate) fn is_full(&self) -> bool {
+        self.room_bytes() == 0 || self.is_congested()
+    }
+
+    /// How long the oldest entry has been on its way.
+    pub(crate) fn lag_ms(&self, now_ms: u64) -> u64 {
+        self.closed.front().and_then(|entry| entry.sent_ms).map_or(0, |sent_ms| now_ms - sent_ms)
+    }
+
+    pub(crate) fn tick(&mut self, elapsed_ms: u64) {
+        self.recent_bytes *= (-(elapsed_ms as f32) / WINDOW_MS).exp();
+    }
+
+    /// Whether some entries have no place in the pipeline, or jobs none in the window.
     pub(super) fn has_queue(&self) -> bool {
-        self.closed.len() > self.in_flight_max
+        self.closed.len() > self.in_flight_max || self.is_full()
     }
 
     pub(crate) fn stalled_since_ms(&self) -> Option<u64> {
@@ -194,9 +224,11 @@ impl Journal {
         self.waiters.push(waiter);
     }
 
-    /// Marks a point between workflows, where a full entry may end.
+    /// Marks a point between workflows, where a full entry may end. Handoffs cannot be held back as
+    /// jobs are, so in a congested journal they share an entry, however small those are meant to be.
     pub(crate) fn boundary(&mut self) {
-        if self.open.bytes >= self.entry_bytes_max {
+        let bytes_min = if self.is_congested() { RELEASE_BYTES_MIN } else { 0 };
+        if self.open.bytes >= self.entry_bytes_max.max(bytes_min) {
             self.close();
         }
     }
@@ -223,7 +255,7 @@ impl Journal {
         self.closed_bytes += batch.bytes;
         let next = Vec::with_capacity(self.waiters.len());
         let waiters = mem::replace(&mut self.waiters, next);
-        self.closed.push_back(Closed { batch, waiters, encoded });
+        self.closed.push_back(Closed { batch, waiters, encoded, sent_ms: None });
     }
 
     fn encode(&mut self, entry: &Entry) -> Value {
@@ -250,7 +282,7 @@ impl Journal {
             let batch = Batch { bytes, ..Batch::default() };
             let encoded = self.encode(&Entry::Carried(carried));
             self.closed_bytes += bytes;
-            self.closed.push_back(Closed { batch, waiters: Vec::new(), encoded });
+            self.closed.push_back(Closed { batch, waiters: Vec::new(), encoded, sent_ms: None });
         }
         first..=Sequence(self.open_sequence().0 - 1)
     }
@@ -261,12 +293,17 @@ impl Journal {
             return None;
         }
         let in_flight = self.closed.iter().map(|entry| entry.waiters.len());
+        // With half of the window in use, another entry would only queue, so it may as well fill.
+        let is_busy = self.sent > 1 && self.undurable_bytes() > self.room_bytes();
         if self.sent == self.closed.len()
+            && !is_busy
             && pace.is_due(now_ms, self.waiters.len(), self.sent, in_flight.sum())
         {
             self.close();
         }
-        let entry = self.closed.get(self.sent)?.encoded.clone();
+        let closed = self.closed.get_mut(self.sent)?;
+        closed.sent_ms.get_or_insert(now_ms);
+        let entry = closed.encoded.clone();
         self.backoff.take_turn(now_ms);
         self.sent += 1;
         self.waiting_since_ms.get_or_insert(now_ms);
@@ -306,6 +343,7 @@ impl Journal {
         let Closed { batch, waiters, .. } = self.closed.pop_front()?;
         self.durable = self.durable.next();
         self.closed_bytes -= batch.bytes;
+        self.recent_bytes += batch.bytes as f32;
         self.sent = self.sent.saturating_sub(1);
         self.waiting_since_ms = (!self.closed.is_empty()).then_some(now_ms);
         Some((batch, waiters))

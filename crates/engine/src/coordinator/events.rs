@@ -214,6 +214,7 @@ impl Coordinator {
     fn tick(&mut self) {
         let now_ms = self.cx.now_ms;
         self.leases.tick(&mut self.cx, now_ms - self.ticked_ms);
+        self.cx.commit.journal.tick(now_ms - self.ticked_ms);
         self.review_shards();
         self.review_jobs();
         self.review_admission();

@@ -13,6 +13,7 @@ use crate::execute::{Part, RunEnd};
 use crate::ids::{JobId, Ticket};
 use crate::job::{Job, Origin, Phase};
 use crate::leases::Stage;
+use crate::membership::Renewing;
 use crate::message::Message;
 use crate::placement::HottestKey;
 use crate::stats::Counter;
@@ -20,8 +21,10 @@ use crate::submission::Submission;
 
 /// A forwarded job is routed again after this many peer timeouts without an answer.
 const FORWARD_TIMEOUTS: u64 = 4;
-/// A job that is still queued when only this part of its time is left is refused.
+/// A job that still waits for its turn when only this part of its time is left is refused.
 const LAST_SHARE: u32 = 4;
+/// Behind a full journal, so is one that has less than this many times that journal's lag.
+const LAGS_MIN: u64 = 2;
 /// How often deadlines are looked at.
 const REVIEW_INTERVAL_MS: u64 = 40;
 
@@ -158,11 +161,7 @@ impl Coordinator {
                     self.give_up(id, Code::Timeout, "there was no outcome in the time allowed");
                 }
                 // A burst is admitted before its pace is known, and may have been too long.
-                (Phase::Queued, _)
-                    if self.admission.window.is_committing()
-                        && job.deadline_ms - now_ms
-                            < u64::from(job.task.submission.timeout_ms / LAST_SHARE) =>
-                {
+                (Phase::Queued | Phase::Started, _) if self.is_too_late(job, stage) => {
                     self.cx.stats.count(Counter::Overloaded);
                     self.give_up(id, Code::Overloaded, TOO_SLOW);
                 }
@@ -183,6 +182,19 @@ impl Coordinator {
                 _ => {}
             }
         }
+    }
+
+    /// Whether a job that has not run has too little time left for the work ahead of it. A stall is
+    /// waited out, and so is a key that is slow to come.
+    fn is_too_late(&self, job: &Job, stage: Option<Stage>) -> bool {
+        let (journal, now_ms) = (&self.cx.commit.journal, self.cx.now_ms);
+        let left_ms = job.deadline_ms - now_ms;
+        let is_late = left_ms < u64::from(job.task.submission.timeout_ms / LAST_SHARE);
+        if journal.is_full() && self.stall().is_none() {
+            return is_late || left_ms < LAGS_MIN * journal.lag_ms(now_ms);
+        }
+        let is_gathering = matches!(stage, Some(Stage::Gathering { .. }));
+        is_late && !is_gathering && self.admission.window.is_committing()
     }
 
     fn review_forward(&mut self, id: JobId) {

@@ -131,6 +131,9 @@ impl Scheduler {
 
     /// Dispatches all that should run now.
     pub(crate) fn poll(&mut self, cx: &mut Context, leases: &mut Leases, jobs: &Jobs) {
+        if cx.commit.journal.is_full() {
+            return;
+        }
         while self.has_news && self.queue.unexamined() > 0 && self.idle().next().is_some() {
             if cx.now_ms < self.patient_until_ms && self.queue.unexamined() < self.part_jobs_min(cx)
             {
@@ -265,6 +268,7 @@ impl Scheduler {
         // Those that miss rely on nothing running between them and their next try.
         let keeps_order = runs.iter().any(|run| run.reserves)
             || cells.iter().any(|cell| cell.sequence_hint.is_some());
+        let share_bytes = cx.commit.journal.room_bytes().div_ceil(self.executors.len());
         let state = &mut self.executors[executor];
         state.dispatched += 1;
         state.follow_at_jobs = (!has_suspects && !keeps_order).then_some(FOLLOWING_JOBS_MIN);
@@ -284,7 +288,7 @@ impl Scheduler {
             runs,
             cells,
             cell_indexes,
-            journaled_bytes_max: cx.config.entry_bytes_max,
+            journaled_bytes_max: share_bytes.min(cx.config.entry_bytes_max),
         });
         if has_suspects {
             self.runaways.is_running = true;

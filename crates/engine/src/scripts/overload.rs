@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 
 use leaseflow_protocol::request::{Answer, Operation};
-use leaseflow_protocol::store::Reply;
+use leaseflow_protocol::store::{JournalRequest, Reply, Request};
 
-use super::packet::{Body, Kind};
+use super::packet::{Body, Kind, Packet};
 use super::world::World;
 use super::{A, B, C};
 use crate::config::TICK_MS;
@@ -359,7 +359,6 @@ fn a_burst_that_drains_too_slowly_is_refused_and_does_not_time_out() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_burst_that_is_too_large_for_the_link_to_the_store_is_refused_and_does_not_time_out() {
     let (mut world, mut link) = (World::new(), VecDeque::new());
     world.hold(A, Kind::Append);
@@ -375,5 +374,72 @@ fn a_burst_that_is_too_large_for_the_link_to_the_store_is_refused_and_does_not_t
     let served = answers.iter().filter(|it| matches!(it, Answer::Decided { .. })).count();
     let refused = answers.iter().filter(|it| it.is_overloaded()).count();
     assert!(served >= 300, "{served} were served");
-    assert_eq!(served + refused, 1000, "known issue: a journal is bounded in bytes, not in time");
+    assert_eq!(served + refused, 1000);
+}
+
+/// For `duration_ms`, the appends of `A` cross in turn, each for as long as its size takes.
+fn append_over_a_link(world: &mut World, bytes_per_ms: usize, duration_ms: u64) {
+    let (mut link, mut crossed_bytes) = (VecDeque::new(), 0);
+    let bytes_of = |packet: &Packet| match &packet.body {
+        Body::Call(_, Request::Journal(_, JournalRequest::Append { entry, .. })) => entry.len(),
+        _ => unreachable!(),
+    };
+    for _ in 0..duration_ms / TICK_MS {
+        link.extend(world.intercept_all(A, Kind::Append));
+        world.wait(TICK_MS);
+        world.show_journal_progress(A);
+        crossed_bytes += bytes_per_ms * TICK_MS as usize;
+        while let Some(append) = link.pop_front_if(|it| bytes_of(it) <= crossed_bytes) {
+            crossed_bytes -= bytes_of(&append);
+            world.inject(append);
+        }
+        crossed_bytes *= usize::from(!link.is_empty());
+    }
+    assert!(link.is_empty(), "the journal has yet to drain");
+}
+
+#[test]
+fn a_link_of_any_speed_is_kept_busy_by_a_burst_and_what_is_refused_has_no_effects() {
+    for (bytes_per_ms, served_min) in [(250, 16), (500, 32), (2500, 250), (10_000, 1000)] {
+        let mut world = World::new();
+        world.hold(A, Kind::Append);
+        let keys: Vec<_> = (0..1000).map(|index| index.to_string()).collect();
+        let burst: Vec<_> = keys.iter().map(|key| world.submit(A, "bloat", &[key], None)).collect();
+        append_over_a_link(&mut world, bytes_per_ms, 10_100);
+        world.release(A, Kind::Append);
+        assert_eq!(world.count(Counter::TimedOut), 0, "at {bytes_per_ms} bytes a millisecond");
+        let mut served = 0;
+        for (key, ticket) in keys.iter().zip(burst) {
+            let count = u64::from(!world.answer(ticket).unwrap().is_overloaded());
+            assert_eq!(world.run(A, "read", &[key]), [count]);
+            served += count;
+        }
+        assert!(served >= served_min, "{served} were served at {bytes_per_ms}");
+    }
+}
+
+#[test]
+fn large_writes_that_are_held_back_by_a_stall_of_the_store_are_served_in_full() {
+    let mut world = World::with(|config| config.profile.lease_timeout_ms = 8000);
+    world.hold(A, Kind::Append);
+    let burst: Vec<_> =
+        (0..200).map(|index| world.submit(A, "bloat", &[&index.to_string()], None)).collect();
+    world.wait(5000);
+    world.release(A, Kind::Append);
+    burst.into_iter().for_each(|ticket| assert_eq!(world.result(ticket), [1]));
+}
+
+#[test]
+fn handoffs_share_entries_in_a_congested_journal_however_small_those_are_meant_to_be() {
+    let mut world =
+        World::with(|config| (config.entry_bytes_max, config.appends_in_flight_max) = (1, 1));
+    let keys: Vec<_> = (0..200).map(|index| index.to_string()).collect();
+    keys.iter().for_each(|key| world.place(A, key));
+    world.hold(A, Kind::Append);
+    let burst: Vec<_> = keys.iter().map(|key| world.submit(B, "add", &[key], None)).collect();
+    for _ in 0..40 {
+        world.wait(20);
+        world.let_through(A, Kind::Append);
+    }
+    burst.into_iter().for_each(|ticket| assert_eq!(world.result(ticket), [2]));
 }
