@@ -21,7 +21,6 @@ it [goes by the last batch](../../crates/client/src/pace.rs).
 
 A link that slowed abruptly still found more in flight than could cross in one timeout, and shorter first tries added copies. From 400 Mbit/s to 3, an import
 failed every time. So a batch that runs out of time goes back to wait for room in the window, under the same id, if another has got through slowly meanwhile.
-Each repeat needs such progress, so a cluster that is down is given up on as soon as before.
 
 The wait for every worker to enter the snapshot is still bounded by the timeout, since that includes the wait for a turn. At 10 Mbit/s, just after workers had been
 fenced with commits of 16 MB in flight, a backup was refused so, and the export that followed succeeded.
@@ -37,5 +36,4 @@ In `a_batch_is_given_little_longer_than_the_last_one_took`, in `crates/client/te
 An import or a restore takes a few round trips to reach its full pace. Before it tries another, a batch waits for a frozen worker for 1 s and four times what the last one took, or up to 9 s
 if it is the first. Batches then find that worker out one after another, so that import with three frozen takes 8 to 14 s.
 A link that slows abruptly gets a few copies of the batches in flight. Going from 400 Mbit/s to 10 added 5 s to an import. Going to 3, much of one timeout is spent on copies.
-If no batch at all gets through in that time, as when going to 2, it fails as it always did. It says so, and the next run starts slowly.
-A restore with `--parallel 24` also still failed on going to 3, and one with the default did not.
+If no batch at all got through in that time, as when going to 2, it still failed. That was [fixed later](new-batches-crowd-each-other-out.md).
