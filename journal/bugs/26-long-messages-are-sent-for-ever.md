@@ -48,7 +48,7 @@ Now each process notes the nodes that messages of 256 KiB or more are [crossing]
 - The first impaired leader is replaced at once, whatever it is being sent. Its own link may be narrow.
 - If long messages were crossing to that one, the next is [held](../../crates/store/src/raft/replica/hold_down.rs) for 20 s, and each further one for twice as long, if the last needed most of its hold. A series
   is remembered for a minute. A hold ends within 5 s once nothing long is crossing to that leader.
-- With no long messages, no leader is held.
+- With no long messages, no leader is held. Nor is [one that most workers cannot reach](new-held-leader-is-out-of-reach.md), unless the one before fell silent too.
 - While any are crossing, a group is not handed back, for up to a minute, or for as long as they slow its leader.
 - The preferred leader is never held. At first it was, and one with a narrow link, which seems sound until it leads, kept its own series going. After another node had been slow
   for 3 s just once, it led for 40 s of every 45 from then on, and nine commits in ten were not made.

@@ -103,12 +103,13 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [Five minutes of failed reads set data aside, even on every node at once](new-failed-reads-set-data-aside.md)
 - [A forwarded request that was malformed crashed the worker that ran it](new-forward-is-not-checked.md)
 - [`cluster up --stores 1` and then `--stores 3` left one replica](new-grown-cluster-keeps-one-replica.md)
+- [A leader that was given time for long messages kept it, though most workers could not reach it](new-held-leader-is-out-of-reach.md)
 - [An id window never forgot an id that a dead worker had held or shared](new-ids-of-the-dead-are-kept.md)
 - [A leader that workers could not reach stayed while another replica was down](new-impaired-leader-stays-while-a-replica-is-down.md)
 - [`keys --start` missed an acknowledged write](new-keys-from-a-start-misses-a-write.md)
 - [A `verify --postgres` that was killed left shared memory behind](new-killed-verify-leaks-shared-memory.md)
 - [A deploy, a rollback or an id window that was delivered late undid a newer one](new-late-deploy-undoes-a-newer-one.md)
-- [Late news of an old disk undid `go-on-without`](new-late-news-undoes-going-on.md). **Open in part.**
+- [Late news of an old disk undid `go-on-without`](new-late-news-undoes-going-on.md)
 - [A leader that was shown a vote for itself, which it had forgotten, never served again](new-leader-adopts-a-forgotten-vote.md)
 - [A caller who had not said who it was could make a node keep a frame of any legal length](new-long-greeting-fills-memory.md)
 - [While one record group had no majority, every topic and timer waited](new-lost-group-stalls-queues.md). **Open in part.**

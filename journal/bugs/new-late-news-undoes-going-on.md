@@ -16,6 +16,13 @@ If the news came after the operator's word, the node dropped its marker, and for
 A disk that its own marker shows to be old in one of its groups is believed in none, just as if a peer had known of a later run at the start.
 So each of its groups waits for the operator, and it has no marker left to drop. The test that failed is as it was.
 
+If the marker is as old as the disk, the node still takes part, and must restart when it hears better. So every node notes whom the operator has given up on, even if none of its
+replicas is waiting, and [that one restart](../../crates/store/src/raft/context.rs) keeps the note. It does not outlive its occasion:
+
+- It is in memory only. A crash, a reboot or any other fault forgets it.
+- A node is struck off as soon as it answers.
+- Only a replica that has a log heeds it, and only for a node whose silence is in its way.
+
 A review found two crashes that then made a healthy disk look old:
 
 - One as an erased replica moved back, with an empty log and its old mark. Only a log that has entries now counts.
@@ -26,12 +33,10 @@ A review found two crashes that then made a healthy disk look old:
 `a_later_run_that_is_heard_of_late_does_not_undo_going_on_without_a_node`, in `crates/store/src/simulation/markers.rs`. Without the fix, nothing was served once the news had come.
 `a_crash_as_an_erased_replica_moves_back_does_not_make_a_disk_look_old` and `a_crash_as_uncommitted_entries_are_dropped_does_not_make_a_disk_look_old` failed with its first form.
 
-## What is left
-
-If the marker is as old as the disk, or shows a loss only in logs that are empty, the node still takes part, and still restarts when it hears better. It must stop voting then,
-and if the operator has given up on its peer meanwhile, it waits to be told so again. Nothing more is lost. No fix has been tried.
-`late_news_of_a_marker_as_old_as_its_disk_does_not_undo_going_on_without_a_node` is expected to fail.
+`late_news_of_a_marker_as_old_as_its_disk_does_not_undo_going_on_without_a_node` and `late_news_does_not_undo_going_on_without_a_node_that_has_no_replicas` served nothing without the note.
+`a_node_that_was_given_up_on_is_awaited_again_once_it_has_been_back` fails if nobody is struck off.
 
 ## Cost
 
 While a peer is down, such a node also waits in the groups that had lost nothing. Dropping uncommitted entries writes the marker once more.
+After that restart, workers start afresh once more.

@@ -172,6 +172,8 @@ pub(crate) struct HardState {
     pub vote: Option<Vote>,
     /// The end of its log.
     pub position: Option<LogId>,
+    /// The last entry that it knows to be committed. It is no promise, and may be far behind.
+    pub committed: Option<LogId>,
 }
 
 impl HardState {

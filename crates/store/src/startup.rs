@@ -197,7 +197,8 @@ mod tests {
 
     fn starting(term: u64, index: u64) -> Report {
         let vote = Some(Vote { leader_id: Leadership::unelected(term, 1), committed: true });
-        Report { hard_state: HardState { vote, position: position(term, index) }, ..empty() }
+        let hard_state = HardState { vote, position: position(term, index), committed: None };
+        Report { hard_state, ..empty() }
     }
 
     fn follower(term: u64, index: u64) -> Report {

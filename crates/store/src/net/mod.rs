@@ -116,7 +116,7 @@ pub(crate) enum Service {
     StepAside,
     /// The replica sends how far its log goes, without waiting for its disk.
     Extent,
-    /// The caller sends an index, and the replica a page of its log from there.
+    /// The caller sends an index, and the replica a page of its log from there, whole or in pieces.
     Excerpt,
     /// A leader sends the fingerprint of an entry that the replica should not have, and the replica sends `()`.
     Contradict,

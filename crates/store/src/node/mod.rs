@@ -32,7 +32,7 @@ use crate::machine::CacheBudget;
 use crate::metrics::Metrics;
 use crate::net::directory::Directory;
 use crate::net::{Connection, Purpose, tuned};
-use crate::raft::context::Context;
+use crate::raft::context::{Context, OwnRun};
 use crate::shape::Tier;
 use crate::status::NodeStatus;
 use crate::storage::folder::Folder;
@@ -161,8 +161,10 @@ struct Supervisor {
 
 impl Supervisor {
     fn run(mut self) {
+        let mut run = OwnRun::default();
         while !*self.stopping.borrow() {
-            let Err(fault) = self.run_once() else { return };
+            let Err(fault) = self.run_once(run) else { return };
+            run = OwnRun::after(&fault);
             tracing::error!(%fault, "the store node has stopped, and will start again");
             self.watch.metrics.faults.inc();
             self.watch.show(Weak::new(), Some(fault.to_string()));
@@ -203,7 +205,7 @@ impl Supervisor {
     }
 
     /// Leaves no thread or open file behind.
-    fn run_once(&mut self) -> io::Result<()> {
+    fn run_once(&mut self, run: OwnRun) -> io::Result<()> {
         self.folder.others_serve = self.folder.is_long_unreadable() && self.is_dispensable()?;
         let disk = self.folder.open()?;
         let start = |count, name, helpers_max| -> io::Result<Vec<_>> {
@@ -234,7 +236,7 @@ impl Supervisor {
             wall_ms: leaseflow_net::unix_ms,
             metrics: self.watch.metrics.clone(),
             saving_placement: Arc::default(),
-            run: Default::default(),
+            run,
             has_gossiped: false.into(),
             refusals: Default::default(),
             is_stopping: false.into(),

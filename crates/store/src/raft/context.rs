@@ -1,6 +1,7 @@
 //! What all of a node's replicas share.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
@@ -9,6 +10,7 @@ use tokio::sync::{Mutex, SetOnce};
 use tokio::time::Instant;
 
 use crate::machine::CacheBudget;
+use crate::membership::Nodes;
 use crate::metrics::Metrics;
 use crate::net::directory::Directory;
 use crate::raft::epochs::Epochs;
@@ -57,6 +59,27 @@ pub(crate) struct OwnRun {
     pub announced: OnceLock<Run>,
     /// Set if a peer that was not heard at first turns out to know of a later run.
     pub is_belied: SetOnce<()>,
+    /// The nodes that an operator has given up on, and that have not answered since.
+    pub given_up: parking_lot::Mutex<Nodes>,
+}
+
+/// How a run ends once it is belied. The next has the same disk, and would wait for the same nodes.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "this node took part with an old disk, and a marker just as old; acknowledged writes may be \
+     lost, so workers will start afresh"
+)]
+pub(crate) struct Belied {
+    pub given_up: Nodes,
+}
+
+impl OwnRun {
+    /// For the run that follows, in the same process, one that ended with `fault`.
+    pub(crate) fn after(fault: &io::Error) -> Self {
+        let belied = fault.get_ref().and_then(|cause| cause.downcast_ref::<Belied>());
+        let given_up = belied.map(|belied| belied.given_up.clone()).unwrap_or_default();
+        Self { given_up: given_up.into(), ..Self::default() }
+    }
 }
 
 impl Context {

@@ -50,6 +50,7 @@ impl Context {
                 return Ok(Some(node));
             };
             self.refusals.lock().remove(&node);
+            self.run.given_up.lock().remove(&node);
             self.learn(theirs).await?;
             self.has_gossiped.store(true, Ordering::Relaxed);
             io::Result::Ok(None)

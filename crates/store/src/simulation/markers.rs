@@ -5,23 +5,21 @@ use leaseflow_protocol::store::{Incarnation, JournalRequest, Reply, Request, Seq
 
 use openraft::EntryPayload;
 
-use super::bad_links::{self, Harm};
 use super::disk::SimulatedDisk;
-use super::gray_failures::harm_links;
 use super::moves::rearrange;
 use super::scripts::{SHAPE, append, call, leads_all, settled};
-use super::world::{World, incompressible};
+use super::world::World;
 use crate::consensus::Entry;
 use crate::shape::{Group, Shape};
 use crate::status::Phase;
 use crate::storage::{Disk, Header, LogWrite};
 
-const JOURNALS: Group = Group::Journals(0);
+pub(super) const JOURNALS: Group = Group::Journals(0);
 /// Longer than a replica waits for a peer whose log may never have been acknowledged.
 const DEFERENCE_MS: u64 = 20_000;
 
 /// Only nodes 0 and 1 take a write. Then all stop, and node 1 is put back as it was before that.
-fn forget_a_write(has_restarted_since: bool) -> World {
+pub(super) fn forget_a_write(has_restarted_since: bool) -> World {
     let mut world = settled();
     if has_restarted_since {
         world.kill(&[1]);
@@ -29,20 +27,25 @@ fn forget_a_write(has_restarted_since: bool) -> World {
     forget_writes(world, 1)
 }
 
-fn forget_writes(world: World, count: u64) -> World {
-    forget(world, (1..=count).map(append))
+pub(super) fn forget_writes(world: World, count: u64) -> World {
+    forget(world, (1..=count).map(append), 0)
 }
 
-fn forget(mut world: World, writes: impl IntoIterator<Item = Request>) -> World {
+/// The nodes stop `idle_ms` after the last write.
+pub(super) fn forget(
+    mut world: World,
+    writes: impl IntoIterator<Item = Request>,
+    idle_ms: u64,
+) -> World {
     let marks = world.nodes[1].disk.state().marks.clone();
-    forget_on_disk(&mut world, writes);
+    forget_on_disk(&mut world, writes, idle_ms);
     world.nodes[1].disk.state().marks = marks;
     world.nodes[1].may_restart.set(true);
     world
 }
 
 /// Leaves node 1 its marker, which shows the loss.
-fn forget_on_disk(world: &mut World, writes: impl IntoIterator<Item = Request>) {
+fn forget_on_disk(world: &mut World, writes: impl IntoIterator<Item = Request>, idle_ms: u64) {
     let durable = world.nodes[1].disk.state().durable.clone();
     world.start(1);
     world.run_for(1000);
@@ -50,19 +53,20 @@ fn forget_on_disk(world: &mut World, writes: impl IntoIterator<Item = Request>) 
     for write in writes {
         call(world, &[0, 1], write).unwrap();
     }
+    world.run_for(idle_ms);
     world.kill(&[0, 1]);
     world.nodes[1].disk.state().durable = durable;
 }
 
 /// Node 3 has no replicas, and node 0 leads every group.
-fn with_a_bystander(log_retained_bytes: u64) -> World {
+pub(super) fn with_a_bystander(log_retained_bytes: u64) -> World {
     let mut world = World::with_joiners(1, SHAPE, log_retained_bytes, 1);
     world.run_until("settled", |world| world.is_ready() && leads_all(world, 0));
     world
 }
 
 /// `None` if no answer comes.
-fn has_the_write(world: &mut World) -> Option<bool> {
+pub(super) fn has_the_write(world: &mut World) -> Option<bool> {
     let read = Request::Journal(Tenure(1), JournalRequest::Read { after: Sequence(0) });
     match (0..3).find_map(|_| call(world, &[0, 1, 2], read.clone()).ok())? {
         Reply::Entries { entries, .. } => Some(!entries.is_empty()),
@@ -95,7 +99,7 @@ fn a_node_with_a_marker_helps_elect_nobody_over_a_slow_peer_that_has_more() {
 }
 
 /// Node 0 has rebooted, and so waits for the bystander.
-fn beside_a_peer_that_cannot_lead(mut world: World) -> World {
+pub(super) fn beside_a_peer_that_cannot_lead(mut world: World) -> World {
     world.kill(&[3]);
     world.nodes[0].disk.state().marks.clear();
     (0..3).for_each(|node| world.start(node));
@@ -135,7 +139,7 @@ fn a_peer_that_has_more_is_heeded_however_long_after_a_start() {
     assert_eq!(has_the_write(&mut world), Some(true));
 }
 
-fn incarnation(world: &World) -> Incarnation {
+pub(super) fn incarnation(world: &World) -> Incarnation {
     world.nodes[2].disk.state().durable.placement.incarnation
 }
 
@@ -145,6 +149,8 @@ fn a_later_run_that_is_heard_of_late_makes_workers_start_afresh() {
     let mut world = settled();
     world.kill(&[1, 2]);
     let mut world = forget_writes(world, 1);
+    // Or its log would give the loss away too.
+    world.nodes[0].disk.state().marks.values_mut().for_each(|mark| mark.committed = None);
     [1, 2].into_iter().for_each(|node| world.start(node));
     world.run_for(3000);
     let before = incarnation(&world);
@@ -152,6 +158,25 @@ fn a_later_run_that_is_heard_of_late_makes_workers_start_afresh() {
     world.run_until("drew an incarnation", |world| incarnation(world) != before);
     world.run_for(1000);
     world.run_until("became ready", World::is_ready);
+}
+
+/// Two of three then lose their markers or their data at once.
+#[test]
+fn a_store_goes_on_after_a_node_has_both_told_of_a_later_run_and_set_its_data_aside() {
+    let mut world = settled();
+    world.kill(&[1, 2]);
+    let mut world = forget_writes(world, 1);
+    [1, 2].into_iter().for_each(|node| world.start(node));
+    world.run_for(3000);
+    world.nodes[0].has_forked.set(true);
+    world.start(0);
+    world.run_until("condemned it", |world| world.nodes[0].disk.state().condemned.is_some());
+    world.kill(&[0]);
+    world.nodes[0].disk.state().durable = Default::default();
+    world.start(0);
+    world.run_for(1000);
+    world.run_until("became ready", World::is_ready);
+    assert_eq!(has_the_write(&mut world), Some(false));
 }
 
 /// Only the bystander knows that node 1 has run since, and it is back before there is a quorum.
@@ -181,7 +206,7 @@ fn a_later_run_that_is_heard_of_late_ends_the_trust_in_a_marker() {
 fn a_later_run_that_is_heard_of_late_does_not_undo_going_on_without_a_node() {
     let mut world = with_a_bystander(1 << 20);
     world.kill(&[1, 2]);
-    forget_on_disk(&mut world, [append(1)]);
+    forget_on_disk(&mut world, [append(1)], 0);
     world.kill(&[3]);
     world.nodes[1].may_restart.set(true);
     [1, 2].into_iter().for_each(|node| world.start(node));
@@ -194,6 +219,69 @@ fn a_later_run_that_is_heard_of_late_does_not_undo_going_on_without_a_node() {
     world.start(3);
     world.run_for(5000);
     assert_eq!(has_the_write(&mut world), Some(false));
+}
+
+/// Node 1's marker is as old as its disk, and it is node 2, which has rebooted, that waits for the operator.
+/// Only node 3 knows that node 1 has run since. All but nodes 1 and 2 are given up on.
+fn go_on_beside_an_old_marker(mut world: World) -> World {
+    world.kill(&[1, 2]);
+    let mut world = forget_writes(world, 1);
+    let bystanders = Vec::from_iter(3..world.nodes.len());
+    world.kill(&bystanders);
+    world.nodes[2].disk.state().marks.clear();
+    [1, 2].into_iter().for_each(|node| world.start(node));
+    world.run_for(3000);
+    for node in [0].into_iter().chain(bystanders) {
+        world.add_client(async move |client| drop(client.go_on_without(node as u16).await));
+        world.run_for(5000);
+    }
+    assert_eq!(has_the_write(&mut world), Some(false));
+    world
+}
+
+fn bring_late_news(world: &mut World) {
+    world.start(3);
+    world.run_for(5000);
+    assert!(!world.nodes[1].may_restart.get(), "it was never found out");
+}
+
+#[test]
+fn late_news_of_a_marker_as_old_as_its_disk_does_not_undo_going_on_without_a_node() {
+    let mut world = go_on_beside_an_old_marker(with_a_bystander(1 << 20));
+    bring_late_news(&mut world);
+    assert_eq!(has_the_write(&mut world), Some(false));
+}
+
+#[test]
+fn late_news_does_not_undo_going_on_without_a_node_that_has_no_replicas() {
+    let mut world = World::with_joiners(1, SHAPE, 1 << 20, 2);
+    world.run_until("settled", |world| world.is_ready() && leads_all(world, 0));
+    let mut world = go_on_beside_an_old_marker(world);
+    bring_late_news(&mut world);
+    assert_eq!(has_the_write(&mut world), Some(false));
+}
+
+#[test]
+fn a_node_that_was_given_up_on_is_awaited_again_after_any_other_restart() {
+    let mut world = go_on_beside_an_old_marker(with_a_bystander(1 << 20));
+    bring_late_news(&mut world);
+    world.kill(&[1]);
+    world.nodes[1].disk.state().marks.clear();
+    world.start(1);
+    assert_eq!(has_the_write(&mut world), None);
+    assert_eq!(world.status(1).unwrap().awaiting(), [0].into());
+}
+
+#[test]
+fn a_node_that_was_given_up_on_is_awaited_again_once_it_has_been_back() {
+    let mut world = go_on_beside_an_old_marker(with_a_bystander(1 << 20));
+    world.nodes[0].disk.state().durable = Default::default();
+    world.start(0);
+    world.run_for(5000);
+    world.kill(&[0]);
+    bring_late_news(&mut world);
+    assert_eq!(has_the_write(&mut world), None);
+    assert_eq!(world.status(1).unwrap().awaiting(), [0].into());
 }
 
 /// Stops node 0 in the very millisecond in which `holds` comes true.
@@ -244,31 +332,6 @@ fn a_crash_as_an_erased_replica_moves_back_does_not_make_a_disk_look_old() {
     assert_eq!(world.nodes[0].disk.placement().incarnation, before);
 }
 
-/// Node 1's marker is as old as its disk, and it is node 2, which has rebooted, that waits for the operator.
-#[test]
-#[should_panic(expected = "known issue")]
-fn late_news_of_a_marker_as_old_as_its_disk_does_not_undo_going_on_without_a_node() {
-    let mut world = with_a_bystander(1 << 20);
-    world.kill(&[1, 2]);
-    let mut world = forget_writes(world, 1);
-    world.kill(&[3]);
-    world.nodes[2].disk.state().marks.clear();
-    [1, 2].into_iter().for_each(|node| world.start(node));
-    world.run_for(3000);
-    for node in [0, 3] {
-        world.add_client(async move |client| drop(client.go_on_without(node).await));
-        world.run_for(5000);
-    }
-    assert_eq!(has_the_write(&mut world), Some(false));
-    world.start(3);
-    world.run_for(5000);
-    assert_eq!(
-        has_the_write(&mut world),
-        Some(false),
-        "known issue: its restart forgets the operator"
-    );
-}
-
 /// A simulation cannot put a process back. So node 1 is given what its leader, node 0, would have sent
 /// it after the copy was made: `rewrite` makes that of the one that it lacks. Gives who sets its data aside.
 fn resume_a_leader(rewrite: fn(&mut Vec<Entry>)) -> [bool; 2] {
@@ -306,39 +369,4 @@ fn a_leader_that_has_forgotten_what_it_sent_sets_its_data_aside() {
 #[test]
 fn a_follower_does_not_pass_other_entries_off_as_those_that_were_committed() {
     assert_eq!(resume_a_leader(|entries| entries[0].payload = EntryPayload::Blank), [false, true]);
-}
-
-/// To nodes 1 and 2, all is just as if node 1 had crashed when the copy was made.
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_copy_of_a_running_node_loses_no_write_though_all_who_know_better_are_down() {
-    let mut world = forget_a_write(false);
-    [1, 2].into_iter().for_each(|node| world.start(node));
-    assert_ne!(has_the_write(&mut world), Some(false), "known issue: its marker is believed");
-}
-
-/// To nodes 1 and 2, all is just as if node 0 had logged an entry that it could never send.
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_copy_of_a_running_node_loses_no_write_though_it_cannot_be_fetched_from_who_knows_better() {
-    bad_links::enable(0);
-    let append = JournalRequest::Append { sequence: Sequence(1), entry: incompressible(64 << 10) };
-    let world = forget(with_a_bystander(1 << 20), [Request::Journal(Tenure(1), append)]);
-    harm_links(&world, 0, 0..3, Harm::LosesLargePackets);
-    let mut world = beside_a_peer_that_cannot_lead(world);
-    assert_ne!(has_the_write(&mut world), Some(false), "known issue: the wait has a limit");
-}
-
-/// Node 0 has restarted, and so no longer knows that its last entry was committed.
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_write_that_a_copy_of_a_running_node_has_lost_makes_workers_start_afresh() {
-    let mut world = forget_a_write(false);
-    let before = incarnation(&world);
-    [1, 2].into_iter().for_each(|node| world.start(node));
-    let is_lost = has_the_write(&mut world) == Some(false);
-    world.nodes[0].has_forked.set(true);
-    world.start(0);
-    world.run_for(5000);
-    assert!(!is_lost || incarnation(&world) != before, "known issue: it is dropped in silence");
 }

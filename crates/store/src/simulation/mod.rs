@@ -26,6 +26,7 @@ mod outages;
 mod restarts;
 mod revivals;
 mod rivals;
+mod running_copies;
 pub(crate) mod runtime;
 mod scripts;
 mod slow_leaders;

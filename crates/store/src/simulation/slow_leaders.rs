@@ -22,6 +22,15 @@ const SENDERS: Range<usize> = CLIENTS.end..CLIENTS.end + 3;
 /// long each led, or `None` if that took over `limit_ms`.
 fn slow_each_leader(
     world: &mut World,
+    times: (u64, u64),
+    is_over: impl Fn(&[u64]) -> bool,
+) -> Option<Vec<u64>> {
+    harm_each_leader(world, Harm::Delays, times, is_over)
+}
+
+fn harm_each_leader(
+    world: &mut World,
+    harm: Harm,
     (sound_ms, limit_ms): (u64, u64),
     is_over: impl Fn(&[u64]) -> bool,
 ) -> Option<Vec<u64>> {
@@ -38,7 +47,7 @@ fn slow_each_leader(
         }
         let reign_ms = reigns_ms.last_mut().expect("it began with a leader");
         if let Some(node) = led.filter(|_| *reign_ms == sound_ms) {
-            harm_links(world, node.into(), CLIENTS, Harm::Delays);
+            harm_links(world, node.into(), CLIENTS, harm);
         }
         world.run_for(STEP_MS);
         *reign_ms += STEP_MS;
@@ -129,6 +138,28 @@ fn a_leader_that_stops_taking_a_long_message_is_given_no_more_time() {
     harm_links(&world, held.unwrap().into(), CLIENTS.chain([SENDERS.start]), Harm::Silent);
     world.run_for(6000);
     assert_ne!(leader(&world), held);
+}
+
+#[test]
+fn a_held_leader_that_most_clients_cannot_reach_gives_way_though_a_long_message_still_crosses() {
+    for harm in [Harm::Silent, Harm::LosesLargePackets] {
+        let (mut world, _) = under_load(0);
+        let _ = send_long_message(&mut world, 60);
+        let is_held = |reigns_ms: &[u64]| matches!(reigns_ms, [_, 3000]);
+        slow_each_leader(&mut world, (0, 10_000), is_held).expect("the second was given no time");
+        let leader = |world: &World| world.status(1).unwrap().groups[1].leader;
+        let held = leader(&world);
+        harm_links(&world, held.unwrap().into(), CLIENTS, harm);
+        world.run_for(7000);
+        assert_ne!(leader(&world), held, "{harm:?}");
+    }
+}
+
+#[test]
+fn a_long_message_crosses_though_it_silences_every_leader() {
+    let (mut world, _) = under_load(0);
+    let is_done = send_long_message(&mut world, 30);
+    harm_each_leader(&mut world, Harm::Silent, (0, 90_000), is_done).expect("it never crossed");
 }
 
 #[test]

@@ -47,6 +47,7 @@ pub(super) fn add_crowd(world: &mut World, call_interval_ms: usize) {
         loop {
             connection
                 .send(&Probe {
+                    silent: [].into(),
                     suspects: Some([].into()),
                     crossing: [].into(),
                     padding: Default::default(),

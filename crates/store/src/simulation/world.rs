@@ -27,7 +27,7 @@ use crate::metrics::Metrics;
 use crate::net::directory::Directory;
 use crate::net::{Connection, Network};
 use crate::node::host::{Host, Opened};
-use crate::raft::context::Context;
+use crate::raft::context::{Context, OwnRun};
 use crate::raft::log::commit::Committer;
 use crate::shape::{ClusterId, Identity, NodeIndex, Shape};
 use crate::status::NodeStatus;
@@ -58,6 +58,8 @@ pub(super) struct SimulatedNode {
     pub may_restart: Cell<bool>,
     /// Whether it has stopped in order to start again.
     is_restarting: Cell<bool>,
+    /// What its process keeps meanwhile.
+    next_run: Cell<OwnRun>,
     /// Has it hand its groups over, and keep running.
     pub stopping: Notify,
     /// How many nodes' addresses it is given at its next start.
@@ -142,6 +144,7 @@ impl World {
             has_exited: Cell::new(false),
             may_restart: Cell::new(false),
             is_restarting: Cell::new(false),
+            next_run: Cell::default(),
             stopping: Notify::new(),
             addresses_given: self.shape.nodes.max(index + 1).into(),
             zone: Cell::default(),
@@ -169,7 +172,7 @@ impl World {
                 wall_ms: || turmoil::elapsed().as_millis() as u64,
                 metrics: metrics.clone(),
                 saving_placement: Arc::default(),
-                run: Default::default(),
+                run: node.next_run.take(),
                 has_gossiped: false.into(),
                 refusals: Default::default(),
                 is_stopping: false.into(),
@@ -181,6 +184,9 @@ impl World {
                 let is_belied =
                     stopped.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::Interrupted);
                 node.is_restarting.set(is_belied && node.may_restart.take());
+                if let (Err(fault), true) = (&stopped, node.is_restarting.get()) {
+                    node.next_run.set(OwnRun::after(fault));
+                }
                 // A full disk is the only other good reason to fail.
                 if !node.is_restarting.get() && !node.disk.state().full {
                     stopped?;

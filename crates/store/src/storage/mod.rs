@@ -85,13 +85,15 @@ pub(crate) struct Header {
     pub purged: Option<LogId>,
     /// Equal to `purged` when there are none.
     pub last: Option<LogId>,
+    /// See [`commit_index`](crate::raft::log::commit_index).
+    pub committed: Option<LogId>,
     /// How many bytes have ever been appended.
     pub end_offset: u64,
 }
 
 impl Header {
     pub(crate) fn hard_state(&self) -> HardState {
-        HardState { vote: self.vote, position: self.last }
+        HardState { vote: self.vote, position: self.last, committed: self.committed }
     }
 
     /// Whether this log can go on from a table that has `applied` so much. A table may

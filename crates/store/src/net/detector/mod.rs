@@ -29,6 +29,7 @@ use tokio::time::Instant;
 
 pub(crate) use self::crossings::Crossings;
 use crate::membership::Nodes;
+use crate::net::timeouts::TRANSFER_SILENCE_MAX;
 use crate::net::{Connection, within};
 use crate::shape::NodeIndex;
 
@@ -63,6 +64,8 @@ const CALL_INTERVAL_MS_MAX: u64 = 8;
 pub(crate) struct Probe {
     /// Whom the sender suspects, if it is a client.
     pub suspects: Option<Nodes>,
+    /// The nodes that have answered none of its probes for longer than congestion explains.
+    pub silent: Nodes,
     /// The nodes that a client has long messages [`Crossings`] to or from.
     pub crossing: Nodes,
     pub padding: Value,
@@ -84,7 +87,13 @@ pub(crate) struct Detector {
 struct State {
     links: BTreeMap<NodeIndex, Link>,
     /// At a node: each client's last probe, by the number of its connection.
-    opinions: BTreeMap<u64, (Instant, Nodes)>,
+    opinions: BTreeMap<u64, Opinion>,
+}
+
+struct Opinion {
+    heard_at: Instant,
+    suspects: Nodes,
+    silent: Nodes,
 }
 
 #[derive(Default)]
@@ -152,13 +161,18 @@ impl State {
         self.links.iter().filter(|(_, link)| link.is_suspect).map(|(node, _)| *node).collect()
     }
 
+    fn silent(&self) -> Nodes {
+        let silent = self.links.iter().filter(|(_, link)| link.delay() > TRANSFER_SILENCE_MAX);
+        silent.map(|(node, _)| *node).collect()
+    }
+
     /// What a node asks of its clients.
     fn own_call_interval_ms(&self) -> u64 {
         (self.opinions.len() / (CLIENTS_PER_INTERVAL_MS * (self.links.len() + 1))) as u64
     }
 
     fn end_round(&mut self) {
-        self.opinions.retain(|_, (heard_at, _)| heard_at.elapsed() < OPINION_LIFETIME);
+        self.opinions.retain(|_, opinion| opinion.heard_at.elapsed() < OPINION_LIFETIME);
         // With one node of three dead, the median would otherwise be the slower of the other two.
         let is_any_answering = self.links.values().any(Link::is_answering);
         let compared = self.links.values().filter(|link| link.is_answering() || !is_any_answering);
@@ -215,6 +229,12 @@ impl Detector {
         is_prompt && self.suspicion(node).affects_most_clients()
     }
 
+    pub(crate) fn is_silent_for_most_clients(&self, node: NodeIndex) -> bool {
+        let opinions = &self.lock().opinions;
+        2 * opinions.values().filter(|opinion| opinion.silent.contains(&node)).count()
+            > opinions.len()
+    }
+
     /// How many clients reach this node, which is `me`, and do not suspect it.
     pub(crate) fn clients_served(&self, me: NodeIndex) -> usize {
         let Suspicion { clients, clients_affected, .. } = self.suspicion(me);
@@ -231,7 +251,7 @@ impl Detector {
 
     fn suspicion(&self, node: NodeIndex) -> Suspicion {
         let (is_first_hand, state) = (self.suspects(node), self.lock());
-        let affected = state.opinions.values().filter(|(_, suspects)| suspects.contains(&node));
+        let affected = state.opinions.values().filter(|opinion| opinion.suspects.contains(&node));
         let (clients_affected, clients) = (affected.count(), state.opinions.len());
         Suspicion { node, is_first_hand, clients_affected, clients }
     }
@@ -240,11 +260,12 @@ impl Detector {
     pub(crate) async fn serve(&self, mut prober: Connection) -> io::Result<()> {
         let number = self.connections.fetch_add(1, Ordering::Relaxed);
         loop {
-            let Probe { suspects, crossing, padding } =
+            let Probe { suspects, silent, crossing, padding } =
                 within(2 * PROBE_TIMEOUT, prober.receive()).await?;
             if let Some(suspects) = suspects {
                 prober.admit_client()?;
-                self.lock().opinions.insert(number, (Instant::now(), suspects));
+                let opinion = Opinion { heard_at: Instant::now(), suspects, silent };
+                self.lock().opinions.insert(number, opinion);
                 self.crossings.record_news(crossing);
             }
             let interval_ms = self.lock().own_call_interval_ms();

@@ -63,7 +63,9 @@ impl Directory {
             sent += 1;
             let suspects = is_client.then(|| self.detector.lock().suspects());
             let crossing = if is_client { self.detector.crossings.news() } else { Nodes::new() };
-            let probe = Probe { suspects, crossing, padding: vec![0; padding_bytes].into() };
+            let silent = self.detector.lock().silent();
+            let probe =
+                Probe { suspects, silent, crossing, padding: vec![0; padding_bytes].into() };
             let sent_at = Instant::now();
             let exchange = async {
                 connection.send(&probe).await?;

@@ -125,7 +125,7 @@ impl Host {
     fn open_replica(&self, slot: &ReplicaSlot) -> io::Result<Arc<Replica>> {
         let (group, mark) = (slot.group, self.marks.get(&slot.group).copied());
         let queue = self.queues[group.tier() as usize].clone();
-        let log = Log::open(group, self.context.disk.clone(), queue)?;
+        let log = Log::open(group, self.context.disk.clone(), queue, self.marking.clone())?;
         let replica = Arc::new(Replica::open(self.context.clone(), group, log, mark)?);
         Ok(slot.replica.get_or_init(|| replica).clone())
     }
@@ -255,6 +255,7 @@ impl Host {
             Purpose::Run => caller.send(&self.context.run_id).await,
             Purpose::Status => caller.send(&self.status()).await,
             Purpose::GoOnWithout(node) => {
+                self.context.run.given_up.lock().insert(node);
                 self.replicas().iter().for_each(|replica| replica.go_on_without(node));
                 caller.send(&()).await
             }

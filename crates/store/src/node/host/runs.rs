@@ -5,7 +5,7 @@
 //! a peer knows of a later run than the disk does, the node goes on as if it had no marker.
 //!
 //! Each run also names the one that it follows, so a peer that is heard from later can still expose it.
-//! That restarts the node, which forgets whom an operator has given up on. So a disk that its own marker
+//! That restarts the node, which remembers only whom an operator has given up on. A disk that its own marker
 //! shows to be old in one group is believed in none, from the start.
 
 use std::convert::Infallible;
@@ -17,6 +17,7 @@ use futures::future::join_all;
 use tokio::time::sleep;
 
 use super::Host;
+use crate::raft::context::Belied;
 use crate::rebalance::placement::{PlacementMap, Run};
 use crate::shape::Group;
 use crate::storage::{Marker, Marks};
@@ -70,9 +71,8 @@ impl Host {
         }
         self.context.begin_incarnation().await?;
         self.context.exchange_placements(&self.context.other_nodes()).await?;
-        let fault = "this node took part with an old disk, and a marker just as old; acknowledged \
-            writes may be lost, so workers will start afresh";
-        Err(io::Error::new(io::ErrorKind::Interrupted, fault))
+        let given_up = self.context.run.given_up.lock().clone();
+        Err(io::Error::new(io::ErrorKind::Interrupted, Belied { given_up }))
     }
 
     /// Waits for some peer to answer, if nothing could be served without one anyway.

@@ -16,7 +16,7 @@ use prometheus_client::metrics::histogram::Histogram;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
-use crate::consensus::{Types, entry_bytes};
+use crate::consensus::{HardState, Types, entry_bytes};
 use crate::metrics::Metrics;
 use crate::shape::Tier;
 use crate::storage::{Disk, LogWrite, Marker, Marks};
@@ -136,7 +136,10 @@ impl Committer {
         let (marker, marks) = &mut *marking.lock();
         for Change { write, trusted, .. } in &changes {
             if *trusted {
-                marks.insert(write.group, write.header.hard_state());
+                // More may have been committed during the sync.
+                let (state, known) = (write.header.hard_state(), marks.get(&write.group));
+                let committed = state.committed.max(known.and_then(|mark| mark.committed));
+                marks.insert(write.group, HardState { committed, ..state });
             } else {
                 marks.remove(&write.group);
             }

@@ -5,6 +5,7 @@
 //! its disk. Every entry that is not in memory is durable.
 
 pub(crate) mod commit;
+pub(crate) mod commit_index;
 pub(crate) mod fingerprints;
 pub(crate) mod index;
 
@@ -23,7 +24,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use self::commit::{Change, Job, Queue, Waiter};
+use self::commit::{Change, Job, Marking, Queue, Waiter};
 use self::fingerprints::Latest;
 use self::index::{Index, Landmark};
 use crate::consensus::HardState;
@@ -45,6 +46,7 @@ pub(crate) struct Log {
     group: Group,
     disk: Arc<dyn Disk>,
     queue: Queue,
+    marking: Option<Marking>,
     state: Arc<Mutex<State>>,
 }
 
@@ -60,6 +62,8 @@ struct State {
     fingerprints: Latest,
     /// The entries before this index are on the disk. Set by the committer.
     durable_end: Arc<AtomicU64>,
+    /// What the last write had for `header.committed`.
+    saved_commit: Option<LogId>,
     trusted: bool,
     vote_settles_at: Option<Instant>,
 }
@@ -98,10 +102,15 @@ impl State {
 }
 
 impl Log {
-    pub(crate) fn open(group: Group, disk: Arc<dyn Disk>, queue: Queue) -> io::Result<Self> {
+    pub(crate) fn open(
+        group: Group,
+        disk: Arc<dyn Disk>,
+        queue: Queue,
+        marking: Option<Marking>,
+    ) -> io::Result<Self> {
         let (header, index) = (disk.header(group)?, disk.log_index(group)?);
-        let state = State { header, index, ..State::default() };
-        Ok(Self { group, disk, queue, state: Arc::new(Mutex::new(state)) })
+        let state = State { header, index, saved_commit: header.committed, ..State::default() };
+        Ok(Self { group, disk, queue, marking, state: Arc::new(Mutex::new(state)) })
     }
 
     /// The log as it is in memory. Some of it may not be durable yet.
@@ -169,6 +178,7 @@ impl Log {
         // Queued under the lock, so that the disk sees headers in the order they were made.
         let mut state = self.state.lock();
         change(&mut state, &entries);
+        state.saved_commit = state.header.committed;
         let index = std::mem::take(&mut state.has_index_changed).then(|| state.index.clone());
         let write = LogWrite { group: self.group, entries, header: state.header, index };
         let durable_end = state.durable_end.clone();
@@ -287,6 +297,10 @@ impl RaftLogStorage<Types> for Log {
         let settling = (started.elapsed() * SETTLING_SYNCS).min(SETTLING_MAX);
         self.state.lock().vote_settles_at = Some(Instant::now() + settling);
         Ok(())
+    }
+
+    async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {
+        self.record_commit(committed)
     }
 
     async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>

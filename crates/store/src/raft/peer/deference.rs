@@ -30,7 +30,7 @@ const SURVEY_TIMEOUT: Duration = Duration::from_millis(200);
 const SURVEY_LIFE: Duration = Duration::from_millis(500);
 /// How long a peer's log is heeded after it was last shown.
 const SILENCE_MAX: Duration = Duration::from_secs(5);
-/// For a log that can be neither elected nor copied. Most likely its end was never acknowledged.
+/// For entries that are slow to copy, and not known to be committed. Most likely they never were.
 const DEFERENCE_MAX: Duration = Duration::from_secs(15);
 
 /// What one replica has been shown since it last had a leader.
@@ -53,8 +53,9 @@ struct State {
 /// How far a replica's log goes.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Extent {
-    /// Certainly committed, so no log that ends before this may ever win.
     pub purged: Option<LogId>,
+    /// No log that ends before this may ever win. Nor could it, unless a voter has forgotten entries.
+    pub committed: Option<LogId>,
     pub last: Option<LogId>,
 }
 
@@ -100,7 +101,8 @@ impl Peers {
             return Ok(());
         }
         let since = *state.deferring_since.get_or_insert_with(Instant::now);
-        if since.elapsed() < DEFERENCE_MAX || state.logs().any(|(_, log)| log.purged > position) {
+        if since.elapsed() < DEFERENCE_MAX || state.logs().any(|(_, log)| log.committed > position)
+        {
             return Err(io::Error::other("a peer has a longer log than that candidate"));
         }
         Ok(())

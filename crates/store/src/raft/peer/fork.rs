@@ -17,7 +17,7 @@ use openraft::async_runtime::WatchReceiver;
 use tokio::sync::SetOnce;
 
 use super::Peers;
-use super::excerpt::Excerpt;
+use super::excerpt::{Delivery, Excerpt};
 use crate::consensus::LogId;
 use crate::net::{Purpose, Service};
 use crate::raft::log::fingerprints::Fingerprint;
@@ -110,7 +110,7 @@ impl Peers {
         let Some(committed @ LogId { index, .. }) = committed else { return Ok(false) };
         let own = self.log.fingerprints(index, index).await?;
         let own = own.into_iter().find(|own| own.id == committed);
-        let excerpt = self.excerpt(follower, index).await?;
+        let excerpt = self.excerpt(follower, index, Delivery::Whole).await?;
         Ok(excerpt.is_some_and(|Excerpt { entries, .. }| {
             entries.first().is_none_or(|entry| own.is_some_and(|own| own != Fingerprint::of(entry)))
         }))

@@ -1,7 +1,7 @@
 //! Checks on what a leader sends, which openraft takes for granted.
 //!
 //! Given a malformed message it would panic or write a broken log. Given a leader
-//! whose log contradicts what was applied here, it would diverge in silence. That
+//! whose log contradicts what was committed here, it would diverge in silence. That
 //! happens when an operator gave up on this node, and the node came back, or when it went
 //! on with old copies of nodes that the group has left.
 
@@ -18,6 +18,7 @@ use tokio::sync::watch;
 use super::fork::Fork;
 use crate::consensus::{LogId, Types, Vote};
 use crate::membership::Nodes;
+use crate::raft::log::Log;
 use crate::shape::{Group, NodeIndex};
 use crate::startup::{EXCUSAL_TERMS, Reports};
 
@@ -31,6 +32,7 @@ pub(crate) struct Validator {
     /// The store's other nodes. Any may lead, since this replica's membership may be old.
     pub others: Nodes,
     pub metrics: WatchReceiverOf<Types, RaftMetrics<Types>>,
+    pub log: Log,
     pub fork: Arc<Fork>,
     /// A leader that is being replaced, and is sent no acknowledgements meanwhile.
     pub ignored: watch::Receiver<Option<Vote>>,
@@ -67,14 +69,19 @@ impl Validator {
         };
         check_term(vote, own_vote)?;
         check_index(position)?;
+        // Since a start, Raft may have applied less than is known to be committed.
+        let header = self.log.header();
+        let committed = applied.max(header.committed);
         // A deposed leader may well have entries that lost. A current one cannot.
-        if let Some((position, applied)) = position.zip(applied)
+        if let Some((position, committed)) = position.zip(committed)
             && vote >= own_vote
-            && vote.leader_id >= applied.leader_id
-            && !fit_one_log(position, applied)
+            && Some(vote) >= header.vote
+            && vote.leader_id >= committed.leader_id
+            && !fit_one_log(position, committed)
         {
             let reason = format!("{} went on without writes applied here", self.group);
-            let was_given_up_on = vote.leader_id.term - applied.leader_id.term > EXCUSAL_TERMS / 2;
+            let was_given_up_on =
+                vote.leader_id.term - committed.leader_id.term > EXCUSAL_TERMS / 2;
             return Err(match was_given_up_on {
                 true => self.fork.expected(reason),
                 false => self.fork.found(reason),

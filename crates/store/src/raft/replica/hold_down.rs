@@ -8,13 +8,16 @@
 //! No leader is held unless long messages are crossing to it or from it, or are just about to.
 //! Nor is the preferred leader. It is handed the group whenever it seems sound, as one with a narrow
 //! link does until it leads. So it would keep a series going for ever, and be held each time.
+//!
+//! Load makes a leader late, but seldom silent. So one that most clients cannot reach at all is held only
+//! if the one before it went the same way.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
 
 use crate::consensus::Leadership;
-use crate::net::detector::Crossings;
+use crate::net::detector::Detector;
 
 const HOLD_MIN: Duration = Duration::from_secs(20);
 const HOLD_MAX: Duration = Duration::from_secs(640);
@@ -32,6 +35,10 @@ struct Impairment {
     began: Instant,
     last_seen: Instant,
     hold: Duration,
+    /// Whether the last before it that could be held fell silent.
+    follows_silence: bool,
+    /// The same, for its successor.
+    leaves_silence: bool,
 }
 
 impl HoldDown {
@@ -40,11 +47,19 @@ impl HoldDown {
         &mut self,
         leadership: Leadership,
         is_preferred: bool,
-        crossings: &Crossings,
+        detector: &Detector,
     ) -> bool {
-        let (now, leader) = (Instant::now(), leadership.node_id);
-        let (began, hold) = match self.0.take().filter(|last| now < last.last_seen + MEMORY) {
-            Some(last) if last.leadership == leadership => (last.began, last.hold),
+        let (now, leader, crossings) = (Instant::now(), leadership.node_id, &detector.crossings);
+        let first = |hold, follows_silence| Impairment {
+            leadership,
+            began: now,
+            last_seen: now,
+            hold,
+            follows_silence,
+            leaves_silence: is_preferred && follows_silence,
+        };
+        let impairment = match self.0.take().filter(|last| now < last.last_seen + MEMORY) {
+            Some(last) if last.leadership == leadership => Impairment { last_seen: now, ..last },
             Some(last) if crossings.has_had_any(last.leadership.node_id, last.last_seen) => {
                 let is_same_node = last.leadership.node_id == leader;
                 let hold = match (is_preferred, is_same_node) {
@@ -55,12 +70,15 @@ impl HoldDown {
                     _ if last.last_seen < last.began + last.hold / 2 => last.hold,
                     _ => (2 * last.hold).clamp(HOLD_MIN, HOLD_MAX),
                 };
-                (now, hold)
+                first(hold, last.leaves_silence)
             }
-            _ => (now, Duration::ZERO),
+            _ => first(Duration::ZERO, false),
         };
-        self.0 = Some(Impairment { leadership, began, last_seen: now, hold });
+        let Impairment { began, hold, follows_silence, .. } = impairment;
+        let is_silent = !is_preferred && detector.is_silent_for_most_clients(leader);
+        let leaves_silence = impairment.leaves_silence || is_silent;
+        self.0 = Some(Impairment { leaves_silence, ..impairment });
         let hold = if crossings.has_had_any(leader, now) { hold } else { hold.min(NEWS_DELAY) };
-        is_preferred || now >= began + hold
+        is_preferred || is_silent && !follows_silence || now >= began + hold
     }
 }

@@ -20,7 +20,7 @@ use crate::consensus::{Leadership, Vote};
 use crate::membership::Membership;
 use crate::net::Connection;
 use crate::raft::peer::deference::Extent;
-use crate::raft::peer::excerpt::Excerpt;
+use crate::raft::peer::excerpt::{Delivery, Excerpt};
 use crate::raft::peer::validator::fit_one_log;
 use crate::raft::{Raft, leader_in_touch};
 use crate::shape::NodeIndex;
@@ -53,24 +53,54 @@ impl Replica {
             Some(raft) => Some(Membership::of(&raft.metrics().borrow_watched().membership_config)),
             None => self.first_membership.get().cloned(),
         };
-        let (me, Header { purged, last, .. }) = (self.context.identity.index, self.log.header());
+        let (me, Header { purged, last, committed, .. }) =
+            (self.context.identity.index, self.log.header());
         // A log with no trace of a committed move may be a second group's.
-        let committed = self.context.directory.membership(self.group);
-        if !membership.is_some_and(|own| own.gives_a_vote(me) && own.since >= committed.since) {
+        let moved = self.context.directory.membership(self.group);
+        if !membership.is_some_and(|own| own.gives_a_vote(me) && own.since >= moved.since) {
             return Err(io::Error::other("this replica's log is not one to defer to"));
         }
-        caller.send(&Extent { purged, last }).await
+        let committed = committed.filter(|id| Some(*id) <= last).max(purged);
+        caller.send(&Extent { purged, committed, last }).await
+    }
+
+    /// Gives up once there is a leader, since a slow copy may take far longer than it is waited for.
+    async fn fetch(
+        &self,
+        (node, start): (NodeIndex, u64),
+        delivery: &mut Delivery,
+        raft: &Raft,
+    ) -> io::Result<Option<Excerpt>> {
+        let fetching = async {
+            match self.peers.excerpt(node, start, *delivery).await {
+                Err(error) if error.kind() == io::ErrorKind::TimedOut => {
+                    *delivery = Delivery::InPieces;
+                    self.peers.excerpt(node, start, *delivery).await
+                }
+                fetched => fetched,
+            }
+        };
+        let led = async {
+            while leader_in_touch(raft, CHECK_INTERVAL).is_none() {
+                sleep(CHECK_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = led => Err(io::Error::other("this replica has a leader now")),
+            fetched = fetching => fetched,
+        }
     }
 
     async fn copy_log_of(&self, node: NodeIndex, raft: &Raft) -> io::Result<()> {
-        let mut raised = None;
+        let (mut raised, mut delivery) = (None, Delivery::Whole);
         loop {
             let own = self.log.header();
-            let excerpt = self.peers.excerpt(node, own.last.next_index()).await?;
+            let excerpt = self.fetch((node, own.last.next_index()), &mut delivery, raft).await?;
             let Excerpt { previous, entries, last } = excerpt.ok_or(io::ErrorKind::NotFound)?;
             let Some(last) = last.filter(|last| Some(*last) > own.last) else { return Ok(()) };
             // Raft would take any entry at an index that it has committed for its own.
-            let committed = raft.metrics().borrow_watched().local_committed;
+            let committed = raft.metrics().borrow_watched().local_committed.max(own.committed);
             if previous.next_index() < committed.next_index()
                 || previous.zip(committed).is_some_and(|(one, other)| !fit_one_log(one, other))
             {

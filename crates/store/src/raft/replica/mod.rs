@@ -66,6 +66,8 @@ pub(crate) struct Replica {
     mark: Option<HardState>,
     startup: Mutex<Startup>,
     excused: Mutex<Nodes>,
+    /// Whom an operator gave up on in the run before, if that ended only because it was belied.
+    given_up_before: Nodes,
     /// Whether it has begun an incarnation, since it started or an operator last excused a node.
     has_drawn: AtomicBool,
     /// Set once the replica is no longer waiting.
@@ -106,6 +108,10 @@ impl Replica {
         if shape.replicas > 1 {
             log.read_fingerprints()?;
         }
+        mark.inspect(|mark| log.recall_commit(*mark));
+        // One with no log is new here, or has lost what its node had when the operator spoke.
+        let given_up_before =
+            log.header().last.map(|_| context.run.given_up.lock().clone()).unwrap_or_default();
         context.disk.delete_other_tables(group)?;
         let others =
             &context.directory.membership(group).nodes() - &[context.identity.index].into();
@@ -133,6 +139,7 @@ impl Replica {
             key_range: watch::Sender::default(),
             mark,
             excused: Mutex::default(),
+            given_up_before,
             has_drawn: false.into(),
             raft: OnceLock::new(),
             replays,
@@ -152,6 +159,7 @@ impl Replica {
     pub(crate) async fn run(&self) -> io::Result<Infallible> {
         let led_before = self.log.header().vote.map(|vote| epoch_of(vote.leader_id));
         let raft = self.start().await?;
+        let has_peers = self.context.identity.shape.replicas > 1;
         let living = async {
             self.catch_up(raft).await?;
             self.balance_leaders(raft).await
@@ -169,6 +177,7 @@ impl Replica {
             failure = self.raise_children() => failure,
             failure = self.drop_copies(raft) => failure,
             failure = self.bound_log(raft) => failure,
+            failure = self.log.save_commits_when_idle(), if has_peers => failure,
         }
     }
 
@@ -263,7 +272,7 @@ impl Replica {
         Ok(outcome)
     }
 
-    /// Stops waiting for `node`, for this start only.
+    /// Stops waiting for `node`, for this start only, or the next if this one is belied.
     pub(crate) fn go_on_without(&self, node: NodeIndex) {
         if self.startup() != Startup::Voting && (self.is_awaiting(node) || self.is_member(node)) {
             tracing::warn!(group = %self.group, node, "an operator gave up on a node's data");
@@ -322,7 +331,7 @@ impl Replica {
     /// Says whether that leader's hold-down has run out.
     fn note_impaired(&self, Vote { leader_id, .. }: Vote) -> bool {
         let is_preferred = self.preferred_leader() == Some(leader_id.node_id);
-        self.hold_down.lock().has_run_out(leader_id, is_preferred, self.crossings())
+        self.hold_down.lock().has_run_out(leader_id, is_preferred, &self.context.directory.detector)
     }
 
     fn crossings(&self) -> &Crossings {
@@ -335,8 +344,8 @@ impl Replica {
 
     fn validator(&self, raft: &Raft) -> Validator {
         let (others, fork) = (self.context.other_nodes(), self.peers.fork.clone());
-        let ignored = self.ignored_leader.subscribe();
-        Validator { group: self.group, others, metrics: raft.metrics(), fork, ignored }
+        let (log, ignored) = (self.log.clone(), self.ignored_leader.subscribe());
+        Validator { group: self.group, others, metrics: raft.metrics(), log, fork, ignored }
     }
 
     fn leading(&self) -> Option<Leadership> {

@@ -62,6 +62,7 @@ impl Replica {
                         }
                         Err(obstacle) => Startup::CatchingUp(floor, Some(obstacle)),
                     });
+                    self.excuse_again();
                 }
             }
         }
@@ -104,8 +105,24 @@ impl Replica {
                 Ok(floor) => return Ok(floor),
                 Err(obstacle) => self.set_startup(Startup::Waiting(obstacle)),
             }
+            self.excuse_again();
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Only those whose silence is in its way, and that have been silent ever since the operator spoke.
+    fn excuse_again(&self) {
+        use Obstacle::{Awaiting, Unconsulted};
+        let (Startup::Waiting(obstacle) | Startup::CatchingUp(_, Some(obstacle))) = self.startup()
+        else {
+            return;
+        };
+        let (Awaiting(silent) | Unconsulted(silent)) = obstacle else { return };
+        let given_up = &self.given_up_before & &*self.context.run.given_up.lock();
+        silent
+            .into_iter()
+            .filter(|node| given_up.contains(node))
+            .for_each(|node| self.go_on_without(node));
     }
 
     async fn find_floor(&self) -> io::Result<Result<Floor, Obstacle>> {

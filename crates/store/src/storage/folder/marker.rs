@@ -53,7 +53,7 @@ mod tests {
 
     fn marks(term: u64) -> Marks {
         let vote = Vote { leader_id: Leadership::unelected(term, 0), committed: false };
-        [(Group::Meta, HardState { vote: Some(vote), position: None })].into()
+        [(Group::Meta, HardState { vote: Some(vote), ..HardState::default() })].into()
     }
 
     proptest! {

@@ -1,0 +1,55 @@
+//! Remembering how far a log is committed, so that a peer that has forgotten that is found out.
+//!
+//! Raft has no need of it, and is never told it. So no commit waits for a second sync: it goes to the
+//! marker before the entry is applied, and to the disk with the next write, or once the log is idle.
+
+use std::convert::Infallible;
+use std::io;
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use super::Log;
+use crate::consensus::{HardState, LogId};
+
+/// A power cut forgets the commits of up to twice this, and a sync.
+const IDLE_MAX: Duration = Duration::from_millis(100);
+
+impl Log {
+    pub(super) fn record_commit(&self, committed: Option<LogId>) -> io::Result<()> {
+        {
+            let mut state = self.state.lock();
+            // Raft commits old entries again after each start.
+            if committed <= state.header.committed {
+                return Ok(());
+            }
+            state.header.committed = committed;
+        }
+        let Some(marking) = &self.marking else { return Ok(()) };
+        let (marker, marks) = &mut *marking.lock();
+        let Some(mark) = marks.get_mut(&self.group) else { return Ok(()) };
+        mark.committed = committed;
+        marker.write(marks)
+    }
+
+    /// For a log that has just been opened. The mark may be another disk's, but one leader has one log.
+    pub(crate) fn recall_commit(&self, mark: HardState) {
+        let header = &mut self.state.lock().header;
+        if let Some((committed, last)) = mark.committed.zip(header.last)
+            && committed.leader_id == last.leader_id
+            && header.hard_state().covers(&mark)
+        {
+            header.committed = header.committed.max(Some(committed.min(last)));
+        }
+    }
+
+    pub(crate) async fn save_commits_when_idle(&self) -> io::Result<Infallible> {
+        loop {
+            let known = self.header().committed;
+            sleep(IDLE_MAX).await;
+            if self.state.lock().saved_commit < known {
+                self.change_durably(|_| ()).await?;
+            }
+        }
+    }
+}

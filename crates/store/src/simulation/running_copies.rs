@@ -1,0 +1,132 @@
+//! Scripts in which node 1 is put back as it was while it ran, so that only node 0's log shows what it has lost.
+
+use leaseflow_protocol::Tenure;
+use leaseflow_protocol::store::{JournalRequest, Request, Sequence};
+
+use super::bad_links::{self, Harm, NARROW_BYTES_PER_SECOND};
+use super::gray_failures::harm_links;
+use super::markers::{
+    JOURNALS, beside_a_peer_that_cannot_lead, forget, forget_a_write, has_the_write, incarnation,
+    with_a_bystander,
+};
+use super::scripts::{append, call, settled};
+use super::world::{World, incompressible};
+use crate::storage::Disk;
+
+/// Long enough for a node to have saved how far its log is committed.
+const IDLE_MS: u64 = 300;
+/// It takes a minute to cross a narrow link.
+const LONG_BYTES: usize = 60 * NARROW_BYTES_PER_SECOND;
+
+fn write_of(bytes: usize) -> Request {
+    let append = JournalRequest::Append { sequence: Sequence(1), entry: incompressible(bytes) };
+    Request::Journal(Tenure(1), append)
+}
+
+/// To nodes 1 and 2, all is just as if node 1 had crashed when the copy was made.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_copy_of_a_running_node_loses_no_write_though_all_who_know_better_are_down() {
+    let mut world = forget_a_write(false);
+    [1, 2].into_iter().for_each(|node| world.start(node));
+    assert_ne!(has_the_write(&mut world), Some(false), "known issue: its marker is believed");
+}
+
+/// Node 0 reboots `idle_ms` after the write, and is back behind a bad link.
+fn forget_behind(harm: Harm, bytes: usize, idle_ms: u64) -> World {
+    bad_links::enable(0);
+    let world = forget(with_a_bystander(1 << 26), [write_of(bytes)], idle_ms);
+    harm_links(&world, 0, 0..3, harm);
+    beside_a_peer_that_cannot_lead(world)
+}
+
+#[test]
+fn a_copy_of_a_running_node_loses_no_write_though_it_cannot_be_fetched_from_who_knows_better() {
+    let mut world = forget_behind(Harm::LosesLargePackets, 64 << 10, 0);
+    assert_eq!(has_the_write(&mut world), Some(true));
+}
+
+#[test]
+fn an_entry_that_is_known_to_be_committed_is_awaited_however_long_it_takes_to_copy() {
+    let mut world = forget_behind(Harm::Narrows, LONG_BYTES, IDLE_MS);
+    assert_eq!(has_the_write(&mut world), None);
+    bad_links::heal();
+    world.run_for(5000);
+    assert_eq!(has_the_write(&mut world), Some(true));
+}
+
+/// Every node is just as in the next test, where nothing was acknowledged.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_write_that_is_slow_to_copy_is_not_lost_though_its_node_lost_power_as_it_was_committed() {
+    let mut world = forget_behind(Harm::Narrows, LONG_BYTES, 0);
+    assert_ne!(has_the_write(&mut world), Some(false), "known issue: the wait has a limit");
+}
+
+#[test]
+fn an_uncommitted_entry_that_is_slow_to_copy_neither_stops_a_group_nor_deposes_its_next_leader() {
+    bad_links::enable(0);
+    let mut world = with_a_bystander(1 << 26);
+    world.run_for(1000);
+    world.kill(&[1, 2]);
+    let last = world.nodes[0].disk.header(JOURNALS).unwrap().last;
+    call(&mut world, &[0], write_of(LONG_BYTES)).unwrap_err();
+    assert!(world.nodes[0].disk.header(JOURNALS).unwrap().last > last);
+    world.kill(&[0]);
+    harm_links(&world, 0, 0..3, Harm::Narrows);
+    let mut world = beside_a_peer_that_cannot_lead(world);
+    assert_eq!(has_the_write(&mut world), Some(false));
+    let terms = |world: &World| [1, 2].map(|node| world.status(node).unwrap().groups[1].term);
+    let before = terms(&world);
+    world.run_for(50_000);
+    assert_eq!(terms(&world), before);
+}
+
+/// Node 0 is back only after the others have gone on, and taken so many writes.
+fn is_lost_in_silence(mut world: World, writes: u64) -> bool {
+    [1, 2].into_iter().for_each(|node| world.start(node));
+    world.run_for(5000);
+    assert_eq!(has_the_write(&mut world), Some(false));
+    (1..=writes).for_each(|sequence| drop(call(&mut world, &[1, 2], append(sequence)).unwrap()));
+    let before = incarnation(&world);
+    world.nodes[0].has_forked.set(true);
+    world.start(0);
+    world.run_for(5000);
+    incarnation(&world) == before
+}
+
+#[test]
+fn a_write_that_a_copy_of_a_running_node_has_lost_makes_workers_start_afresh() {
+    assert!(!is_lost_in_silence(forget_a_write(false), 0));
+}
+
+fn forget_and_reboot(idle_ms: u64) -> World {
+    let world = forget(settled(), [append(1)], idle_ms);
+    world.nodes[0].disk.state().marks.clear();
+    world
+}
+
+#[test]
+fn a_lost_write_is_noticed_though_the_node_that_has_it_has_rebooted() {
+    assert!(!is_lost_in_silence(forget_and_reboot(IDLE_MS), 0));
+}
+
+/// Its disk is just as if the entry had never been committed.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_lost_write_is_noticed_though_its_node_lost_power_as_it_was_committed() {
+    assert!(!is_lost_in_silence(forget_and_reboot(0), 0), "known issue: it is dropped in silence");
+}
+
+#[test]
+fn a_lost_write_is_noticed_though_the_others_have_written_more_since() {
+    assert!(!is_lost_in_silence(forget(settled(), [append(1)], IDLE_MS), 100));
+}
+
+/// A snapshot does not say which entries it was made of.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_lost_write_is_noticed_though_the_others_have_dropped_that_part_of_their_logs() {
+    let world = forget(with_a_bystander(1 << 10), [append(1)], IDLE_MS);
+    assert!(!is_lost_in_silence(world, 100), "known issue: a snapshot replaces it in silence");
+}
