@@ -26,4 +26,4 @@ If no silent leader is ever held, `a_long_message_crosses_though_it_silences_eve
 A load that silences every leader begins its messages once more. A probe has a new field.
 
 A held leader that answers late, as when it loses a quarter of its packets, looks just like one whose link is full, and keeps its hold. It still serves: in one run it stayed for 161 s,
-and calls took 1.1 s at the median. A hold is 20 s at first, and reaches 640 s only after ten minutes in which every leader was impaired.
+and calls took 1.1 s at the median. A hold is 20 s at first, and reaches 640 s only after five minutes or more in which every leader was impaired.
