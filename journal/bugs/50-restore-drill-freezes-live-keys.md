@@ -45,14 +45,38 @@ The same check stops workers that were left with a replaced shard's old servers.
 
 The tests are in `crates/postgres/tests/postgres/moves.rs`. Without the check, `a_drill_is_refused_a_live_shard_while_the_live_workers_are_down` and five more were given the shard.
 
+## What a second review found
+
+Each has a test in `moves.rs` that failed before.
+
+- **Only the shards with the highest generation had a say**, though a drill's copy counts in a history of its own. One that is still in the life that it remembers has forgotten nothing, so it now has a say too.
+- **A drill's running worker followed its names to a live shard.** Such a shard now yields to a running worker only if it has served that worker's incarnation.
+- **One gateway's IP address stood for every server behind it**, so a copy there passed under any name. The server's own address must now match as well.
+- **Workers that were left with a replaced shard took the cluster back** when another was made anew under its old names, since that then had no say. It has for a running worker.
+- **A running worker with names of its own was refused after two quick failovers**, if only others had joined between them. Its names now hold until a shard moves.
+- **A user that may not call `pg_control_system()` could not start a worker.** It now does without.
+
 ## What is left
 
-A copy of a shard's *disk*, reached at that shard's own address, still passes, as when a drill's machine has the live cluster's tunnels and only one was pointed elsewhere.
-`a_drill_is_refused_a_live_shard_though_a_copied_disk_is_at_the_others_own_address` is expected to fail. We compared system identifiers, which catches a dump on other servers, but a disk keeps its own.
-Such a copy has the bytes and the address that a promoted standby would, so to refuse it is to need an operator for every failover. The server's own IP address changes in a failover too.
+**A copy of a shard's *disk*, reached at that shard's own address, still passes**, as when a drill's machine has the live cluster's tunnels and only one was pointed elsewhere.
+`a_drill_is_refused_a_live_shard_though_a_copied_disk_is_at_the_others_own_address` is expected to fail. Stop the workers, and compare:
 
-For the same reason a running worker follows its own URLs, wherever they are pointed. And if every shard is a copy of a disk or a live one, and the live one has both failed over and been
-given wholly new names since a worker last joined, it is taken for a copy too.
+1. A shard's primary is lost. Its standbys are detached, one is promoted, and the shard's address is pointed at it. A worker is started.
+2. The same standbys are detached and one is promoted, for a drill. Only the drill's machine points the address at it. A worker is started there.
+
+Every server that the worker can reach has the same bytes in both, and the worker has the same arguments and no state. They differ only in what the operator means to do with a primary
+that it cannot reach. So no check can serve the first and refuse the second, and the first is every failover that no running worker saw.
+
+We tried system identifiers, which catch a dump on other servers, but a disk keeps its own. We also tried asking every worker that starts for a code whenever a shard is in a new life.
+That refused this drill, and with it every start after a failover or a restart: `a_failover_needs_no_code_unless_the_url_has_lost_most_of_its_servers` failed. No cluster would come back
+from a power cut by itself, and a code that is asked for so often would be given in the drill too.
+
+Two more need a live shard that has failed over or restarted since a live worker last ran. Each has a test that is expected to fail.
+
+- **It is given wholly new names, and the rest are copies of disks.** It then has the bytes of a copy of its own disk, at an address that nobody knows, as in a drill on copies of all the disks.
+  To ask for a code there would refuse every such drill. The test is `a_drill_with_copied_disks_is_refused_a_live_shard_that_has_failed_over_and_has_new_names`.
+- **A drill has run on copies, and one of its names is then pointed at that shard.** It looks like the drill's own copy, restored in place from an older disk, which running workers must follow.
+  The test is `a_drills_running_worker_does_not_follow_a_name_to_a_live_shard_that_has_restarted`.
 
 ## Cost
 

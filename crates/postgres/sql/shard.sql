@@ -59,13 +59,14 @@ create table leaseflow.topologies (
     lives text[] not null,
     systems text[] not null,
     primaries text[] not null,
+    backends text[] not null,
     addresses text[] not null
 );
 
 -- A generation is of one incarnation, so of two workers that read the same rows, only one gets past here.
 create procedure leaseflow.join_with(
     own_generation bigint, found_retired bigint,
-    own_lives text[], own_systems text[], own_primaries text[], own_addresses text[]
+    own_lives text[], own_systems text[], own_primaries text[], own_backends text[], own_addresses text[]
 ) language plpgsql as $$
 declare
     own constant text := current_setting('leaseflow.incarnation');
@@ -77,7 +78,7 @@ begin
         raise 'the store is another incarnation';
     end if;
     insert into leaseflow.topologies
-    select own_generation, own, found_retired, own_lives, own_systems, own_primaries, own_addresses
+    select own_generation, own, found_retired, own_lives, own_systems, own_primaries, own_backends, own_addresses
     except select * from leaseflow.topologies;
     delete from leaseflow.topologies where generation <= own_generation - generations_kept;
     commit;

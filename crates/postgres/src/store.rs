@@ -233,7 +233,7 @@ impl Store for PostgresStore {
 
 /// Writes nothing unless these shards may be used together.
 async fn join(databases: &[Database], bindings: &[Binding], config: &Config) -> Result<(), Error> {
-    let survey = Survey::of(databases, bindings).await?;
+    let survey = Survey::of(databases, bindings, config.predecessor).await?;
     let is_confirmed = config.confirmation == Some(survey.code());
     if !is_confirmed {
         survey.check_none_is_replaced()?;
@@ -241,7 +241,7 @@ async fn join(databases: &[Database], bindings: &[Binding], config: &Config) -> 
     // Before a code is offered, since none would help.
     heartbeat::outlast_rivals(databases, bindings, config).await?;
     if !is_confirmed {
-        survey.check_none_has_moved(config.predecessor.is_some())?;
+        survey.check_none_has_moved()?;
     }
     survey.record().await
 }

@@ -5,7 +5,8 @@
 //!
 //! So each shard remembers the *topologies* that workers have joined with: every shard's life, and
 //! where it was reached. A shard that is not where it remembers itself is a copy, and has no say. Of
-//! the others, those that remember the latest topology must find every shard where they left it:
+//! the others, those that remember the latest topology must find every shard where they left it, and
+//! so must any that cannot have forgotten one:
 //!
 //! | Since then | Who has a say | Outcome |
 //! |---|---|---|
@@ -16,6 +17,9 @@
 //!
 //! The code that confirms it is a digest of what the worker found, so it is good for nothing else.
 
+use std::collections::BTreeMap;
+
+use leaseflow_protocol::store::Incarnation;
 use tokio_postgres::Row;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -24,15 +28,19 @@ use crate::database::Database;
 use crate::identity::in_shard;
 use crate::incarnation::{Binding, tables_in};
 
+const SERVER: &str = "select concat_ws(':', inet_server_addr(), inet_server_port()), \
+    has_function_privilege('pg_control_system()', 'execute')";
 const SYSTEM: &str = "select system_identifier::text from pg_control_system()";
 
 /// One shard, as one worker found it.
 struct Place {
     life: String,
-    /// PostgreSQL's system identifier, which standbys and copies of disks share.
+    /// PostgreSQL's system identifier, which standbys and copies of disks share. Empty if the user may not ask.
     system: String,
     /// What the name of the server that answered stood for.
     primary: String,
+    /// That server's own idea of its address, since one gateway may stand for many servers.
+    backend: String,
     /// One for each server in the URL.
     addresses: Vec<String>,
 }
@@ -45,7 +53,7 @@ impl Place {
     /// A standby that was split off is a copy, so one address in common is not enough.
     fn is_at(&self, known: &Self) -> bool {
         self.life == known.life
-            || self.primary == known.primary
+            || self.primary == known.primary && self.backend == known.backend
             || 2 * known.addresses_in_common(self) > known.addresses.len()
     }
 
@@ -55,7 +63,11 @@ impl Place {
             || self.addresses_in_common(known) > 0
             || known.addresses.contains(&self.primary)
             || self.addresses.contains(&known.primary);
-        is_near && self.system == known.system
+        is_near && self.has_system_of(known)
+    }
+
+    fn has_system_of(&self, known: &Self) -> bool {
+        self.system == known.system || self.system.is_empty() || known.system.is_empty()
     }
 
     /// Failovers and copies of disks keep them, and a dump does not.
@@ -80,10 +92,12 @@ impl Topology {
         };
         let (lives, systems) = (column("lives")?, column("systems")?);
         let (primaries, addresses) = (column("primaries")?, column("addresses")?);
+        let backends = column("backends")?;
         let place = |shard: usize| Place {
             life: lives[shard].clone(),
             system: systems[shard].clone(),
             primary: primaries[shard].clone(),
+            backend: backends[shard].clone(),
             addresses: addresses[shard].split('\n').map(String::from).collect(),
         };
         Ok(Self {
@@ -99,6 +113,8 @@ impl Topology {
 pub(crate) struct Survey<'a> {
     databases: &'a [Database],
     bindings: &'a [Binding],
+    /// The incarnation that served this worker, if it was running.
+    predecessor: Option<String>,
     places: Vec<Place>,
     memories: Vec<Vec<Topology>>,
 }
@@ -108,8 +124,11 @@ impl<'a> Survey<'a> {
     pub(crate) async fn of(
         databases: &'a [Database],
         bindings: &'a [Binding],
+        predecessor: Option<Incarnation>,
     ) -> Result<Self, Error> {
-        let mut survey = Self { databases, bindings, places: Vec::new(), memories: Vec::new() };
+        let predecessor = predecessor.map(|incarnation| incarnation.to_string());
+        let mut survey =
+            Self { databases, bindings, predecessor, places: Vec::new(), memories: Vec::new() };
         for (index, (database, binding)) in (0..).zip(databases.iter().zip(bindings)) {
             survey.add(database, binding).await.map_err(in_shard(index))?;
         }
@@ -121,10 +140,15 @@ impl<'a> Survey<'a> {
         let rows = session.call("select * from leaseflow.topologies", &[]).await?;
         let memory = rows.iter().map(|row| Topology::decode(row, self.databases.len()));
         self.memories.push(memory.collect::<Result<_, _>>()?);
+        let (server, mut system) = (session.call_for_row(SERVER, &[]).await?, String::new());
+        if server.try_get(1)? {
+            system = session.call_for_row(SYSTEM, &[]).await?.try_get(0)?;
+        }
         self.places.push(Place {
             life: binding.life.name.clone(),
-            system: session.call_for_row(SYSTEM, &[]).await?.try_get(0)?,
+            system,
             primary: database.address_at(session.server),
+            backend: server.try_get(0)?,
             addresses: database.addresses(),
         });
         Ok(())
@@ -138,18 +162,21 @@ impl<'a> Survey<'a> {
 
     /// Fails if a shard that may be in use knows some other shard at other servers.
     ///
-    /// A name may mean other servers on a drill's machine. A worker that `was_running` has been
-    /// served at these names, so it follows them to servers that were made anew.
-    pub(crate) fn check_none_has_moved(&self, was_running: bool) -> Result<(), Error> {
-        let is_still = |place: &Place, known: &Place| {
-            place.is_at(known) && (was_running || place.system == known.system)
-        };
-        let generation = |shard: usize| self.latest(shard).next().map(|known| known.generation);
-        let last = self.originals().map(generation).max();
-        for original in self.originals().filter(|shard| Some(generation(*shard)) == last) {
+    /// A name may mean other servers on a drill's machine. A running worker has been served at these
+    /// names, so it follows them to servers that were made anew, but not to a shard that never served it.
+    pub(crate) fn check_none_has_moved(&self) -> Result<(), Error> {
+        let last = self.originals().map(|shard| self.generation(shard)).max();
+        let has_a_say =
+            |shard: &usize| Some(self.generation(*shard)) == last || self.remembers_all(*shard);
+        for original in self.originals().filter(has_a_say) {
+            let follows_names = self.predecessor.is_some()
+                && (self.served_at(original).is_some() || !self.remembers_all(original));
             for (index, place) in self.places.iter().enumerate() {
                 let known: Vec<_> = self.latest(original).map(|all| &all.places[index]).collect();
-                if !known.iter().any(|known| is_still(place, known)) {
+                let is_still = |known: &&Place| {
+                    place.is_at(known) && (follows_names || place.has_system_of(known))
+                };
+                if !known.iter().chain(&self.aliases(original, index)).any(is_still) {
                     let (was, advice) = (known[0].addresses.join(", "), self.advice());
                     return Err(in_shard(index as u16)(Error::Refused(format!(
                         "it is not the one that was last used, at {was}, and shard {original} may be \
@@ -196,14 +223,26 @@ impl<'a> Survey<'a> {
         let lives = column(|place| place.life.clone());
         let systems = column(|place| place.system.clone());
         let primaries = column(|place| place.primary.clone());
+        let backends = column(|place| place.backend.clone());
         let addresses = column(|place| place.addresses.join("\n"));
         for (index, (database, binding)) in (0..).zip(self.databases.iter().zip(self.bindings)) {
             let joining = async {
-                let sql = "call leaseflow.join_with($1, $2, $3, $4, $5, $6)";
+                let sql = "call leaseflow.join_with($1, $2, $3, $4, $5, $6, $7)";
                 let retired = binding.life.retired_through;
                 let mut session = binding.connect(database).await?;
                 session
-                    .call(sql, &[&generation, &retired, &lives, &systems, &primaries, &addresses])
+                    .call(
+                        sql,
+                        &[
+                            &generation,
+                            &retired,
+                            &lives,
+                            &systems,
+                            &primaries,
+                            &backends,
+                            &addresses,
+                        ],
+                    )
                     .await
             };
             joining.await.map_err(in_shard(index))?;
@@ -226,14 +265,52 @@ impl<'a> Survey<'a> {
                 let (place, was) = (&self.places[shard], &known.places[shard]);
                 let mut all = self.places.iter().zip(&known.places);
                 place.may_be(was)
+                    || self.predecessor.is_some() && place.is_at(was)
                     || place.has_tables_of(was) && !all.all(|(now, was)| now.has_tables_of(was))
             })
         })
     }
 
+    /// Only a new life forgets, so another shard's generation may be higher and yet of another history.
+    /// But a worker may have died before it told this shard of a topology that it told another.
+    fn remembers_all(&self, shard: usize) -> bool {
+        let has_life = |known: &&Topology| known.places[shard].life == self.places[shard].life;
+        let last = self.memories.iter().flatten().filter(has_life).map(|known| known.generation);
+        self.latest(shard).any(|known| has_life(&known)) && last.max() == self.generation(shard)
+    }
+
+    /// The generation in which `shard` served this worker, if it remembers that.
+    fn served_at(&self, shard: usize) -> Option<i64> {
+        let is_own = |known: &&Topology| Some(&known.incarnation) == self.predecessor.as_ref();
+        self.memories[shard].iter().filter(is_own).map(|known| known.generation).max()
+    }
+
+    /// Where `original` has known `shard` since it served this worker, or nothing if that has moved.
+    /// Workers that know it by other names may have been alone in joining since.
+    fn aliases(&self, original: usize, shard: usize) -> Vec<&Place> {
+        let Some(served_at) = self.served_at(original) else { return Vec::new() };
+        let mut generations = BTreeMap::<_, Vec<_>>::new();
+        for known in self.memories[original].iter().filter(|known| known.generation >= served_at) {
+            generations.entry(known.generation).or_default().push(&known.places[shard]);
+        }
+        let mut aliases = Vec::<&Place>::new();
+        for places in generations.into_values() {
+            let has_stayed = |place: &&Place| aliases.iter().any(|known| place.is_at(known));
+            if !aliases.is_empty() && !places.iter().any(has_stayed) {
+                return Vec::new();
+            }
+            aliases.extend(places);
+        }
+        aliases
+    }
+
+    fn generation(&self, shard: usize) -> Option<i64> {
+        self.memories[shard].iter().map(|known| known.generation).max()
+    }
+
     /// There are several if workers know the servers by different names.
     fn latest(&self, shard: usize) -> impl Iterator<Item = &Topology> {
-        let last = self.memories[shard].iter().map(|known| known.generation).max();
+        let last = self.generation(shard);
         self.memories[shard].iter().filter(move |known| Some(known.generation) == last)
     }
 

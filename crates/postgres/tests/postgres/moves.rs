@@ -2,14 +2,16 @@
 
 use std::net::SocketAddr;
 
+use leaseflow_cluster::Node;
 use leaseflow_harness::Shard;
-use leaseflow_postgres::{Config, PostgresStore};
+use leaseflow_postgres::{Config, Error, PostgresStore};
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::store::Store;
 use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
+use tokio_postgres::NoTls;
 
 use crate::going_back::{as_worker, dump, restore, worker_config};
 use crate::one_shard::{succeed, two_shards};
@@ -23,6 +25,7 @@ pub(crate) async fn code_for(config: &Config) -> String {
             if let Some((_, code)) = refusal.to_string().split_once("--confirm-shards ") {
                 return code.to_owned();
             }
+            assert!(matches!(refusal, Error::Unavailable(_)), "a worker would exit: {refusal}");
             sleep(POLL_INTERVAL).await;
         }
     };
@@ -144,6 +147,36 @@ async fn a_failover_needs_no_code_unless_the_url_has_lost_most_of_its_servers() 
     as_worker(&[&replaced, &second]).await;
 }
 
+#[tokio::test]
+async fn a_user_that_may_not_ask_for_the_system_identifier_is_served_and_refused_like_any() {
+    let servers = Servers::start().await;
+    let primary = servers.primary();
+    primary.sql("create user plain in role pg_read_all_stats").await.unwrap();
+    let mut urls = Vec::new();
+    for name in ["first", "second", "copy"] {
+        let url = servers.database(name).await;
+        primary.sql(&format!("alter database {name} owner to plain")).await.unwrap();
+        let (client, connection) = tokio_postgres::connect(&url, NoTls).await.unwrap();
+        tokio::spawn(connection);
+        client.batch_execute("revoke all on function pg_control_system from public").await.unwrap();
+        urls.push(url.replace("postgres@", "plain@"));
+    }
+    as_worker(&[&urls[0], &urls[1]]).await;
+    restore(&urls[2], &dump(&urls[0]));
+    code_for(&worker_config(&[&urls[2], &urls[1]])).await;
+}
+
+#[tokio::test]
+async fn a_worker_that_dies_as_it_confirms_a_move_leaves_no_need_for_another_code() {
+    let (servers, first, second) = used_shards().await;
+    let copy = copy_of(&servers, &first, "copy").await;
+    confirmed(&[&copy, &second]).await;
+    let untell = "delete from leaseflow.topologies \
+        where generation = (select max(generation) from leaseflow.topologies)";
+    servers.primary().sql(untell).await.unwrap();
+    as_worker(&[&copy, &second]).await;
+}
+
 /// A URL, and the means to say which server it stands for.
 async fn tunnel_to(server: SocketAddr) -> (String, watch::Sender<SocketAddr>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -163,7 +196,7 @@ async fn tunnel_to(server: SocketAddr) -> (String, watch::Sender<SocketAddr>) {
 #[tokio::test]
 async fn only_a_running_worker_follows_a_shards_address_to_a_dump_on_other_servers() {
     let servers = Servers::for_shards(2).await;
-    let other = Shard::all(&servers.cluster).nth(1).unwrap().primary().unwrap();
+    let other = primary_of(&servers, 1);
     let (first, switch) = tunnel_to(servers.primary().peer_address).await;
     let second = servers.database("second").await;
     let predecessor = as_worker(&[&first, &second]).await.incarnation();
@@ -173,6 +206,117 @@ async fn only_a_running_worker_follows_a_shards_address_to_a_dump_on_other_serve
     code_for(&worker_config(&[&first, &second])).await;
     open(&Config { predecessor, ..worker_config(&[&first, &second]) }).await.unwrap();
     as_worker(&[&first, &second]).await;
+}
+
+fn primary_of(servers: &Servers, shard: usize) -> &Node {
+    Shard::all(&servers.cluster).nth(shard).unwrap().primary().unwrap()
+}
+
+#[tokio::test]
+async fn a_running_worker_with_names_of_its_own_needs_no_code_though_it_missed_an_incarnation() {
+    let (servers, first, second) = used_shards().await;
+    let (own, _switch) = tunnel_to(servers.primary().peer_address).await;
+    let predecessor = as_worker(&[&first, &own]).await.incarnation();
+    restore(&second, &dump(&second));
+    as_worker(&[&first, &second]).await;
+    restore(&second, &dump(&second));
+    open(&Config { predecessor, ..worker_config(&[&first, &own]) }).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_drill_is_refused_a_live_shard_though_a_copied_disk_is_behind_the_others_gateway() {
+    let servers = Servers::for_shards(2).await;
+    let second = &primary_of(&servers, 1).url;
+    let (first, switch) = tunnel_to(servers.primary().peer_address).await;
+    as_worker(&[&first, second]).await;
+    switch.send_replace(servers.shard().fail_over().await.unwrap().peer_address);
+    code_for(&worker_config(&[&renamed(&first), second])).await;
+}
+
+/// A worker that has run on dumps, and the means to point its name for the second shard elsewhere.
+async fn drill_under_the_live_names(servers: &Servers) -> (Config, watch::Sender<SocketAddr>) {
+    let (live, spare) = (primary_of(servers, 0), primary_of(servers, 1));
+    let (first, first_switch) = tunnel_to(live.peer_address).await;
+    let (second, second_switch) = tunnel_to(live.peer_address).await;
+    let second = format!("{}/second", second.rsplit_once('/').unwrap().0);
+    let in_second = |server: &Node| format!("postgres://postgres@{}/second", server.peer_address);
+    for server in [live, spare] {
+        server.sql("create database second").await.unwrap();
+    }
+    as_worker(&[&first, &second]).await;
+
+    restore(&spare.url, &dump(&live.url));
+    restore(&in_second(spare), &dump(&in_second(live)));
+    first_switch.send_replace(spare.peer_address);
+    second_switch.send_replace(spare.peer_address);
+    let predecessor = as_worker(&[&first, &second]).await.incarnation();
+    (Config { predecessor, ..worker_config(&[&first, &second]) }, second_switch)
+}
+
+#[tokio::test]
+async fn a_drills_running_worker_does_not_follow_a_name_to_a_live_shard() {
+    let servers = Servers::for_shards(2).await;
+    let (drill, switch) = drill_under_the_live_names(&servers).await;
+    switch.send_replace(servers.primary().peer_address);
+    code_for(&drill).await;
+}
+
+#[tokio::test]
+async fn a_drill_that_has_seen_more_incarnations_is_refused_a_copy_that_has_become_a_live_shard() {
+    let (servers, first, second) = used_shards().await;
+    let copies =
+        [copy_of(&servers, &first, "copy_0").await, copy_of(&servers, &second, "copy_1").await];
+    for _ in 0..2 {
+        restore(&copies[1], &dump(&copies[1]));
+        as_worker(&[&copies[0], &copies[1]]).await;
+    }
+    restore(&copies[1], &dump(&second));
+    confirmed(&[&first, &copies[1]]).await;
+    code_for(&worker_config(&[&copies[0], &copies[1]])).await;
+}
+
+#[tokio::test]
+async fn workers_that_were_left_with_a_replaced_shard_do_not_follow_another_to_new_servers() {
+    let servers = Servers::for_shards(2).await;
+    let first = servers.database("first").await;
+    let (second, switch) = tunnel_to(servers.primary().peer_address).await;
+    let left = as_worker(&[&first, &second]).await;
+    succeed(&left, Tenure(9)).await;
+    let copy = copy_of(&servers, &first, "copy").await;
+    let moved = confirmed(&[&copy, &second]).await;
+    succeed(&moved, Tenure(19)).await;
+    restore(&primary_of(&servers, 1).url, &dump(&servers.primary().url));
+    switch.send_replace(primary_of(&servers, 1).peer_address);
+
+    code_for(&Config { predecessor: left.incarnation(), ..worker_config(&[&first, &second]) })
+        .await;
+    let predecessor = moved.incarnation();
+    open(&Config { predecessor, ..worker_config(&[&copy, &second]) }).await.unwrap();
+}
+
+/// It sees just what a drill with copies of all the disks does.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_drill_with_copied_disks_is_refused_a_live_shard_that_has_failed_over_and_has_new_names()
+{
+    let servers = Servers::for_shards(2).await;
+    let shards: Vec<_> = Shard::all(&servers.cluster).collect();
+    as_worker(&[&shards[0].url(), &shards[1].url()]).await;
+    let (copy, _switch) = tunnel_to(shards[0].fail_over().await.unwrap().peer_address).await;
+    let (live, _switch) = tunnel_to(shards[1].fail_over().await.unwrap().peer_address).await;
+    let drill = open(&worker_config(&[&copy, &live])).await;
+    assert!(drill.is_err(), "known issue: it is taken for a copy");
+}
+
+/// To it, a live shard that has restarted is its own copy, restored in place.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_drills_running_worker_does_not_follow_a_name_to_a_live_shard_that_has_restarted() {
+    let servers = Servers::for_shards(2).await;
+    let (drill, switch) = drill_under_the_live_names(&servers).await;
+    restart(&servers).await;
+    switch.send_replace(servers.primary().peer_address);
+    assert!(open(&drill).await.is_err(), "known issue: it is taken for a restore");
 }
 
 /// It sees just what a worker does after a failover behind that address.
