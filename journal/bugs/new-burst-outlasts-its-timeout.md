@@ -22,7 +22,21 @@ A job that has not run is then refused as `overloaded` if it has a quarter of it
 
 Two rules keep the round trips few. With half of the window in use, entries fill before they leave. In a congested journal none closes at under 16 KiB.
 
-The script now commits 401 and refuses 599. On real processes none times out, and the worker is back in 2 s. All 360 runs pass, and the simulator's checks are as they were.
+The script now commits 401 and refuses 599. On real processes the worker is back in a few seconds. All 360 runs pass, and the simulator's checks are as they were.
+
+That brought three bugs of its own, each a needless `overloaded`:
+
+- A stall counted as lag. After the store had been paused for 4 s, 120 of 150 large writes were refused just as it came back. Now it does not count.
+- A job whose key had been slow to come was refused while it waited for an executor, though the journal had room. It now runs, as it used to.
+- Idle keys were let go until the journal was congested, and their values kept the window full. They now wait for room too.
+
+## What is left
+
+Each executor runs a job when there is any room, and what that writes is not known until it has run. With 16 threads and links of 100 Mbit/s, 9 of 40 commits of 3.6 MB timed out behind each other, and 5 did before the fix.
+To prevent that, runs that do not fit would have to be thrown away, with some rule so that slow ones do not starve. That has not been tried.
+
+The window also goes by the past. With 20 Mbit/s for all store nodes together, write-backs take much of the link, and the store replaces leaders that seem slow. In half of such bursts, 11 to 29 of the 1,000 still timed out.
+Now and then no append moves for a whole lease. The worker is then fenced as stalled, and answers `unavailable`, as `unknown` if the request had run.
 
 ## Test
 
@@ -30,8 +44,10 @@ In `crates/engine/src/scripts/overload.rs`, these failed without the fix: `a_bur
 `a_link_of_any_speed_is_kept_busy_by_a_burst_and_what_is_refused_has_no_effects` and `handoffs_share_entries_in_a_congested_journal_however_small_those_are_meant_to_be`.
 The simulator's tests run the two seeds.
 
+For the three later bugs, these failed: `a_stall_that_is_over_is_not_taken_for_a_slow_link`, `a_job_whose_key_was_slow_to_come_waits_for_an_executor_and_is_not_refused` and
+`idle_keys_wait_for_room_in_the_journal_and_do_not_keep_jobs_from_it`. `large_commits_that_run_side_by_side_do_not_time_out_behind_each_other` is expected to fail.
+
 ## Cost
 
 A burst of large writes takes a few round trips to reach its full pace, and the last of its time is not used. On that real link 184 committed within their 10 s, where 593 had before.
-A job that is ready, and not only one that is queued, may be refused when it is late. What is on its way when a link slows abruptly may still time out, and so may one commit that is too large for its time.
-Each executor runs at least one job when there is room, so with many threads the window can be passed by that many commits.
+Behind a full journal a job that is ready, and not only one that is queued, may be refused when it is late.

@@ -100,7 +100,7 @@ struct Closed {
     batch: Batch,
     waiters: Vec<Waiter>,
     encoded: Value,
-    /// When it was first sent.
+    /// When it was first sent, put off by any stall since.
     sent_ms: Option<u64>,
 }
 
@@ -148,7 +148,7 @@ impl Journal {
     }
 
     /// Whether what is journaled now would wait behind many round trips to the store.
-    pub(crate) fn is_congested(&self) -> bool {
+    fn is_congested(&self) -> bool {
         self.closed.len() >= self.in_flight_max + QUEUED_ENTRIES_MAX
     }
 
@@ -162,13 +162,19 @@ impl Journal {
         self.room_bytes() == 0 || self.is_congested()
     }
 
-    /// How long the oldest entry has been on its way.
+    /// How long the oldest entry has been on its way, stalls aside.
     pub(crate) fn lag_ms(&self, now_ms: u64) -> u64 {
         self.closed.front().and_then(|entry| entry.sent_ms).map_or(0, |sent_ms| now_ms - sent_ms)
     }
 
-    pub(crate) fn tick(&mut self, elapsed_ms: u64) {
+    pub(crate) fn tick(&mut self, now_ms: u64, elapsed_ms: u64, is_stalled: bool) {
         self.recent_bytes *= (-(elapsed_ms as f32) / WINDOW_MS).exp();
+        // A stall says nothing of how long the next entry will take.
+        if is_stalled {
+            for sent_ms in self.closed.iter_mut().filter_map(|entry| entry.sent_ms.as_mut()) {
+                *sent_ms = now_ms.min(*sent_ms + elapsed_ms);
+            }
+        }
     }
 
     /// Whether some entries have no place in the pipeline, or jobs none in the window.

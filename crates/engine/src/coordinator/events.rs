@@ -13,6 +13,7 @@ use crate::action::{Action, Call, OwnPurpose, Purpose};
 use crate::commit::{Append, Waiter};
 use crate::config::TICK_MS;
 use crate::leases::Event;
+use crate::membership::Renewing;
 use crate::message::{Envelope, Message};
 use crate::stats::{Counter, Stats};
 
@@ -214,7 +215,8 @@ impl Coordinator {
     fn tick(&mut self) {
         let now_ms = self.cx.now_ms;
         self.leases.tick(&mut self.cx, now_ms - self.ticked_ms);
-        self.cx.commit.journal.tick(now_ms - self.ticked_ms);
+        let is_stalled = self.stall().is_some();
+        self.cx.commit.journal.tick(now_ms, now_ms - self.ticked_ms, is_stalled);
         self.review_shards();
         self.review_jobs();
         self.review_admission();

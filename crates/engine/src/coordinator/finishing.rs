@@ -161,7 +161,7 @@ impl Coordinator {
                     self.give_up(id, Code::Timeout, "there was no outcome in the time allowed");
                 }
                 // A burst is admitted before its pace is known, and may have been too long.
-                (Phase::Queued | Phase::Started, _) if self.is_too_late(job, stage) => {
+                (Phase::Queued | Phase::Started, _) if self.is_too_late(job) => {
                     self.cx.stats.count(Counter::Overloaded);
                     self.give_up(id, Code::Overloaded, TOO_SLOW);
                 }
@@ -186,15 +186,14 @@ impl Coordinator {
 
     /// Whether a job that has not run has too little time left for the work ahead of it. A stall is
     /// waited out, and so is a key that is slow to come.
-    fn is_too_late(&self, job: &Job, stage: Option<Stage>) -> bool {
+    fn is_too_late(&self, job: &Job) -> bool {
         let (journal, now_ms) = (&self.cx.commit.journal, self.cx.now_ms);
         let left_ms = job.deadline_ms - now_ms;
         let is_late = left_ms < u64::from(job.task.submission.timeout_ms / LAST_SHARE);
         if journal.is_full() && self.stall().is_none() {
             return is_late || left_ms < LAGS_MIN * journal.lag_ms(now_ms);
         }
-        let is_gathering = matches!(stage, Some(Stage::Gathering { .. }));
-        is_late && !is_gathering && self.admission.window.is_committing()
+        is_late && matches!(job.phase, Phase::Queued) && self.admission.window.is_committing()
     }
 
     fn review_forward(&mut self, id: JobId) {

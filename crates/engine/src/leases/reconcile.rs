@@ -51,7 +51,7 @@ impl Leases {
         self.claims.tick(cx.now_ms);
         cx.placement.loads.cut_off_from = self.claims.cut_off_from(cx.now_ms);
         // These can wait, and would keep new work from starting.
-        if !cx.commit.journal.is_congested() {
+        if !cx.commit.journal.is_full() {
             self.evict_idle(cx, elapsed_ms);
             self.evict_orphans(cx);
         }

@@ -377,25 +377,38 @@ fn a_burst_that_is_too_large_for_the_link_to_the_store_is_refused_and_does_not_t
     assert_eq!(served + refused, 1000);
 }
 
-/// For `duration_ms`, the appends of `A` cross in turn, each for as long as its size takes.
-fn append_over_a_link(world: &mut World, bytes_per_ms: usize, duration_ms: u64) {
-    let (mut link, mut crossed_bytes) = (VecDeque::new(), 0);
-    let bytes_of = |packet: &Packet| match &packet.body {
-        Body::Call(_, Request::Journal(_, JournalRequest::Append { entry, .. })) => entry.len(),
-        _ => unreachable!(),
-    };
-    for _ in 0..duration_ms / TICK_MS {
-        link.extend(world.intercept_all(A, Kind::Append));
-        world.wait(TICK_MS);
-        world.show_journal_progress(A);
-        crossed_bytes += bytes_per_ms * TICK_MS as usize;
-        while let Some(append) = link.pop_front_if(|it| bytes_of(it) <= crossed_bytes) {
-            crossed_bytes -= bytes_of(&append);
-            world.inject(append);
+/// The appends of `A` cross it in turn, each for as long as its size takes.
+#[derive(Default)]
+struct Link {
+    appends: VecDeque<Packet>,
+    crossed_bytes: usize,
+}
+
+impl Link {
+    fn carry(&mut self, world: &mut World, bytes_per_ms: usize, duration_ms: u64) {
+        let Self { appends, crossed_bytes } = self;
+        let bytes_of = |packet: &Packet| match &packet.body {
+            Body::Call(_, Request::Journal(_, JournalRequest::Append { entry, .. })) => entry.len(),
+            _ => unreachable!(),
+        };
+        for _ in 0..duration_ms / TICK_MS {
+            appends.extend(world.intercept_all(A, Kind::Append));
+            world.wait(TICK_MS);
+            world.show_journal_progress(A);
+            *crossed_bytes += bytes_per_ms * TICK_MS as usize;
+            while let Some(append) = appends.pop_front_if(|it| bytes_of(it) <= *crossed_bytes) {
+                *crossed_bytes -= bytes_of(&append);
+                world.inject(append);
+            }
+            *crossed_bytes *= usize::from(!appends.is_empty());
         }
-        crossed_bytes *= usize::from(!link.is_empty());
     }
-    assert!(link.is_empty(), "the journal has yet to drain");
+}
+
+fn append_over_a_link(world: &mut World, bytes_per_ms: usize, duration_ms: u64) {
+    let mut link = Link::default();
+    link.carry(world, bytes_per_ms, duration_ms);
+    assert!(link.appends.is_empty(), "the journal has yet to drain");
 }
 
 #[test]
@@ -442,4 +455,83 @@ fn handoffs_share_entries_in_a_congested_journal_however_small_those_are_meant_t
         world.let_through(A, Kind::Append);
     }
     burst.into_iter().for_each(|ticket| assert_eq!(world.result(ticket), [2]));
+}
+
+#[test]
+fn a_link_that_is_only_long_is_soon_filled() {
+    let mut world = World::new();
+    world.hold(A, Kind::Append);
+    let burst: Vec<_> =
+        (0..400).map(|index| world.start(A, "bloat", &[&index.to_string()])).collect();
+    // At 1 MiB each, there would be 25 round trips.
+    for _ in 0..10 {
+        world.wait(300);
+        world.let_through(A, Kind::Append);
+    }
+    burst.into_iter().for_each(|ticket| assert_eq!(world.result(ticket), [1]));
+}
+
+#[test]
+fn a_stall_that_is_over_is_not_taken_for_a_slow_link() {
+    let mut world = World::with(|config| config.profile.lease_timeout_ms = 8000);
+    world.hold(A, Kind::Append);
+    let burst: Vec<_> =
+        (0..200).map(|index| world.start(A, "bloat", &[&index.to_string()])).collect();
+    world.wait(5000);
+    // The backlog crosses in a fraction of a second, but not in no time.
+    append_over_a_link(&mut world, 10_000, 2000);
+    burst.into_iter().for_each(|ticket| assert_eq!(world.result(ticket), [1]));
+}
+
+#[test]
+fn a_job_whose_key_was_slow_to_come_waits_for_an_executor_and_is_not_refused() {
+    let mut world = World::with(|config| config.executors = 1);
+    world.place(A, "other");
+    world.hold(A, Kind::ClaimReply);
+    let late = world.start(A, "add", &["slow"]);
+    world.wait(8000);
+    world.run(A, "add", &["other"]);
+    world.hold(A, Kind::Results);
+    world.start(A, "add", &["other"]);
+    world.release(A, Kind::ClaimReply);
+    world.wait(50);
+    world.release(A, Kind::Results);
+    assert_eq!(world.result(late), [1]);
+}
+
+#[test]
+fn idle_keys_wait_for_room_in_the_journal_and_do_not_keep_jobs_from_it() {
+    let mut world = World::with(|config| {
+        (config.idle_timeout_ms, config.births_per_second_max) = (20_000, u32::MAX)
+    });
+    (0..400).for_each(|index| drop(world.run(A, "bloat", &[&index.to_string()])));
+    assert_eq!(world.count(Counter::Evictions), 0);
+    world.wait(20_000);
+    world.hold(A, Kind::Append);
+    let mut link = Link::default();
+    let mut jobs = Vec::new();
+    for _ in 0..40 {
+        jobs.push(world.start(A, "add", &["busy"]));
+        link.carry(&mut world, 1250, 1000);
+    }
+    world.release(A, Kind::Append);
+    assert!(world.count(Counter::Evictions) >= 400);
+    jobs.into_iter().for_each(|ticket| drop(world.result(ticket)));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn large_commits_that_run_side_by_side_do_not_time_out_behind_each_other() {
+    let mut world = World::with(|config| config.executors = 16);
+    world.hold(A, Kind::Results);
+    let keys: Vec<_> = (0..16 * 32).map(|index| index.to_string()).collect();
+    for keys in keys.chunks(32) {
+        world.start(A, "bloat", &Vec::from_iter(keys.iter().map(String::as_str)));
+        world.wait(TICK_MS);
+    }
+    world.hold(A, Kind::Append);
+    world.release(A, Kind::Results);
+    // Each would cross in under a second.
+    append_over_a_link(&mut world, 2500, 15_000);
+    assert_eq!(world.count(Counter::TimedOut), 0, "known issue: each executor passes the window");
 }
