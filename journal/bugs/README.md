@@ -95,6 +95,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [A backup that was taken during a restore had part of the data, and replaced a whole one](new-backup-of-half-a-restore.md)
 - [`backup`, `export` and `import` ran out of time on a slow link, though they were making progress](new-bulk-commands-on-a-slow-link.md)
 - [Requests that had started timed out behind a saturated journal](new-burst-outlasts-its-timeout.md). **Open in part.**
+- [The test of accepted code filled gigabytes on a large machine, and timed out at random](new-deploy-test-grew-with-the-cores.md)
 - [`import` and `restore` failed if their link slowed so much that no batch got through](new-batches-crowd-each-other-out.md). **Open in part.**
 - [A group that went back to before a spread filled it lost keys of any age](new-child-goes-back-to-before-it-was-filled.md). **Open in part.**
 - [A cluster that starts cold near its peak was thought to stay behind](new-cold-start-near-the-peak.md). Not a bug.

@@ -30,9 +30,15 @@ struct Small<'a> {
 
 impl<'a> Small<'a> {
     async fn new(place: &'a Place) -> Self {
+        Self::with(place, &[]).await
+    }
+
+    async fn with(place: &'a Place, flags: &[&str]) -> Self {
         let ports = Ports::reserve(Spec::port_count(1, 1)).unwrap();
         let dir = place.path(&leaseflow_client::new_id().name);
-        let cluster = Cluster::up(&Spec::new(BINARY, dir, 1, 1, ports.base())).await.unwrap();
+        let mut spec = Spec::new(BINARY, dir, 1, 1, ports.base());
+        spec.worker_flags.extend(flags.iter().map(|flag| flag.to_string()));
+        let cluster = Cluster::up(&spec).await.unwrap();
         let api = Api::new(cluster.worker_urls().remove(0));
         Self { api, place, _held: (cluster.down_on_drop(), ports) }
     }
@@ -98,7 +104,9 @@ async fn a_used_cluster_is_refused_though_it_has_no_keys_left() {
 #[tokio::test]
 async fn accepted_code_is_restored_and_rolled_back_to_though_it_would_now_fail_its_trial() {
     let place = Place::new().await;
-    let old = Small::new(&place).await;
+    // Each thread loads a copy, so by default a deploy would fill gigabytes on a large machine.
+    let flags = ["--threads=1"];
+    let old = Small::with(&place, &flags).await;
     let table = "export const table = new Uint8Array(80 << 20);";
     let module = place.write("large.ts", &format!("{TIMERS}{table}"));
     old.run(&["deploy", &module]).await.fails_saying("memory");
@@ -108,7 +116,7 @@ async fn accepted_code_is_restored_and_rolled_back_to_though_it_would_now_fail_i
     old.run(&["backup", "monday"]).await.succeeds();
     drop(old);
 
-    let new = Small::new(&place).await;
+    let new = Small::with(&place, &flags).await;
     new.run(&["restore", "monday"]).await.succeeds();
     new.run(&["rollback", "1"]).await.succeeds();
     new.api.run("close", json!({})).await.result();
