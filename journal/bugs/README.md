@@ -91,7 +91,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [An absurd index in a Raft message crashed the node that heard it](new-absurd-index-crashes-a-node.md)
 - [With another cluster at one of its addresses, a starting worker sometimes exited](new-another-cluster-at-one-address.md)
 - [Two refusals of another format did not say so](new-another-format-is-not-named.md)
-- [A long backlog was counted too high](new-backlog-counts-chunks-twice.md). **Open in part.**
+- [A long backlog was counted too high](new-backlog-counts-chunks-twice.md)
 - [A backup that was taken during a restore had part of the data, and replaced a whole one](new-backup-of-half-a-restore.md)
 - [`backup`, `export` and `import` ran out of time on a slow link, though they were making progress](new-bulk-commands-on-a-slow-link.md)
 - [Requests that had started timed out behind a saturated journal](new-burst-outlasts-its-timeout.md). **Open in part.**
@@ -113,7 +113,8 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [Late news of an old disk undid `go-on-without`](new-late-news-undoes-going-on.md)
 - [A leader that was shown a vote for itself, which it had forgotten, never served again](new-leader-adopts-a-forgotten-vote.md)
 - [A caller who had not said who it was could make a node keep a frame of any legal length](new-long-greeting-fills-memory.md)
-- [While one record group had no majority, every topic and timer waited](new-lost-group-stalls-queues.md). **Open in part.**
+- [While one record group had no majority, every topic and timer waited](new-lost-group-stalls-queues.md)
+- [A record group with no majority held up the other groups of its shard](new-lost-group-holds-up-its-shard.md). **Open in part.**
 - [A node with an old disk and a marker just as old voted at once, and acknowledged writes were lost](new-marker-as-old-as-its-disk.md). **Open in part.**
 - [An older log file that was cut between two batches looked whole](new-older-log-file-is-cut.md)
 - [One frame with an absurd term stopped every store node, for good](new-one-frame-uses-up-the-terms.md)

@@ -22,11 +22,14 @@ A first fix remembered only the names of the latest new chunks, and failed if an
 
 ## After an outage
 
-A link to a lost index may take effect though it times out. If it is then [parked](new-lost-group-stalls-queues.md), it comes back under a new number, and counted again: on PostgreSQL the
-gauge said 162 for 141 dead letters. Now a chunk whose pointer is in the index is a repeat, whatever its number. `a_chunk_that_is_linked_again_under_a_later_number_counts_once` saw two pointers.
-One whose pointer has spilled still counts twice. One from a list that was out of reach, while later sorts were linked, does not count. Both last only as long as the chunk.
-`chunks_that_were_parked_after_they_were_linked_and_had_spilled_count_once` and `a_chunk_from_a_list_that_was_out_of_reach_counts` show these, and are expected to fail.
-An index has only one number for each tenure by which to tell a repeat. To be exact it would have to read its pages at each link, or keep a number for each list and for what is parked. Neither has been tried.
+A link to a lost index may take effect though it times out. If it was then [parked](new-lost-group-stalls-queues.md), it came back under a new number, and counted again: on PostgreSQL the
+gauge said 162 for 141 dead letters. And one from a list that was out of reach, while later sorts were linked, was taken for a repeat. An index had only one number for each tenure.
+
+Now a link keeps its number and its list for good, and each list numbers its own sorts. Links come with the range of sorts that they are all that is left of, and an index remembers
+those ranges for each list. They join into one when nothing is parked. An index keeps 256 for a list. It would have to come and go so often in one outage for the gauge to miss some.
+
+`events_count_once_if_their_links_took_effect_and_were_parked_even_so` fails if parked links get new numbers. The two tests in `index.rs` that were
+expected to fail now give the index what a list gives it: `chunks_that_were_parked_after_they_were_linked_and_had_spilled_count_once` and `a_chunk_from_a_list_that_was_out_of_reach_counts`.
 
 ## Test
 
@@ -35,4 +38,4 @@ An index has only one number for each tenure by which to tell a repeat. To be ex
 
 ## Cost
 
-An index has about five more bytes for each worker that posts to it. The formats of the store, of PostgreSQL and between workers changed. Backups have neither indexes nor lists of links.
+An index has about ten more bytes for each worker that posts to it. Links are parked in a key for each index, and not in one for all. The formats of the store, of PostgreSQL and between workers changed. Backups have neither indexes nor lists of links.

@@ -23,7 +23,8 @@ processes a leader with no majority went on granting keys to the workers that it
   acknowledgement looks at its own key and then at the spares, and succeeds only if it finds the chunk or has seen them all. A restore puts it under its own key.
 - The registry, the directory and [a tenure's list](../../crates/engine/src/queues/lists.rs) have spares too. New pages and made-up timer ids get names in other shards.
 - Steps pass over the outboxes, chunks and pages that are there, and never take them for empty. One that was already waiting is run again without them.
-- Links to a lost index are tried for 100 ms, and parked in keys of their own once there are many.
+- Links to a lost index are tried for 100 ms, and parked in keys of their own once there are many. They come back when that index answers, whatever else is still lost.
+- A `receive` that waits for a page there is tried up to three times, by when the loss is known. Before, one or two were `unknown`, and the scripts allowed that. Now they allow none.
 
 | Other ways | Why not |
 |---|---|
@@ -44,22 +45,20 @@ Only a worker that has set timers watches their index, and the sweeper took that
 the only such worker died in an outage, no timer ran until its end. The sweeper now looks as soon as a tenure has ended, even if it cannot read the registry.
 `timers_go_on_if_the_worker_that_set_them_dies_while_a_shard_is_lost`, in `crates/worker/tests/worker/queues.rs`, saw the timer never run. It costs up to five more reads for each tenure that ends.
 
+What it had yet to link waited for its retirement too: on real processes, one or two events of each topic. Now the sweeper sorts the outboxes of a tenure that has only ended, twice a second until it is retired.
+That is an ordinary transaction, which gets each key only once its shard has recovered it. The outboxes are deleted only after the retirement, since the worker may still be running.
+No tenure holds up the sweep of another, and nor does a registry that is out of reach. A leader with no majority answers claims of the dead worker's keys at once, so a step that waits for those has their group checked too.
+`events_that_a_dead_worker_had_yet_to_queue_do_not_wait_for_a_shard_that_they_do_not_need` and `the_sweeper_finds_that_a_shard_is_lost_though_it_answers_claims` failed without these.
+
 ## What still needs the group
 
 - A topic whose index is there. All timers share one index. If some worker has that already, links that take under 100 ms go on.
 - Messages in chunks or pages that are there, which includes some from the first two seconds. A timer whose id or keys are there.
 - An acknowledgement of an event that is gone already, if one of its keys is there. It is `unknown`, since the event might be under that key.
 - On PostgreSQL, the keys of workers whose journals are in that shard. They may include any index, and the registry, which a tenure needs for its first event.
+- A new chunk, if the groups of its own key and of all four spares are out.
 
-## What is left
-
-These wait though they do not need the group. Nothing is lost.
-
-- A shard is avoided whole, even if it has been split and only one of its groups is out, since the engine knows nothing of groups. So all queues wait in a store that was founded
-  with one record group, or if the first four are all out. Links that are parked wait until no shard is lost, and not just their own.
-- What a worker had yet to link when it died, which is usually the last few milliseconds' worth. Its outboxes are swept once it is retired. Sweeping them sooner would be safe, but has not been tried.
-
-`events_do_not_wait_for_another_group_of_their_shard` and `events_that_a_dead_worker_had_yet_to_queue_do_not_wait_for_a_shard_that_they_do_not_need` show these, and are expected to fail.
+A shard was at first avoided whole, though only one of its groups was out. That is [a bug of its own](new-lost-group-holds-up-its-shard.md).
 
 ## Test
 
@@ -69,5 +68,5 @@ while events are posted and other faults strike, and must reach spare chunks, sp
 ## Cost
 
 With every shard up, acknowledging a chunk that is gone takes up to four more claims, and the oldest worker reads up to four more records each second, and at each retirement.
-A shard that is half a second late with a claim is also read, for one key, at most five times a second by each worker. With values of 60 KB on that slow link, that adds up to a fifth to the traffic. In an outage, events are about two seconds late at first, and a `receive` or two may
-be `unknown`. While some index is lost, the others' events are up to 100 ms later. The queues' keys and steps have changed, within store format 17, schema 11 and peer protocol 11. Outboxes have not.
+A shard that is half a second late with a claim is also read, for one key, at most five times a second by each worker. With values of 60 KB on that slow link, that adds up to a fifth to the traffic. In an outage, events are about two seconds late at first. A `receive` for a lost index may take
+three seconds to fail, until that is known. The sweeper reads five records twice a second while a tenure awaits its retirement. While some index is lost, the others' events are up to 100 ms later. The queues' keys and steps have changed, within store format 17, schema 11 and peer protocol 11. Outboxes have not.

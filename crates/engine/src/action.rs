@@ -3,7 +3,7 @@
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::advice::Advice;
 use leaseflow_protocol::request::Answer;
-use leaseflow_protocol::store::{Request, Shard};
+use leaseflow_protocol::store::{RecordGroup, Request};
 
 use crate::calls::CallId;
 use crate::commit::Append;
@@ -51,7 +51,7 @@ pub(crate) enum OwnPurpose {
     Claim(ClaimCall),
     WriteBack(CallId),
     /// For that other worker, which cannot reach the shard.
-    Probe(Tenure, Shard),
+    Probe(Tenure, RecordGroup),
     /// To see whether a shard that is late with a claim answers.
-    Recheck(Shard),
+    Recheck(RecordGroup),
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use leaseflow_protocol::store::{Request, Shard};
+use leaseflow_protocol::store::{RecordGroup, Request};
 
 /// So many calls go at once, however little they carry.
 const PROMPT_CALLS_MAX: usize = 2;
@@ -97,7 +97,7 @@ impl Backoff {
 pub struct CallId {
     number: u64,
     /// `None` for the journals and the meta shard.
-    pub(crate) shard: Option<Shard>,
+    pub(crate) group: Option<RecordGroup>,
 }
 
 struct Pending {
@@ -114,11 +114,11 @@ struct Queue {
 
 /// Calls that are made until they succeed.
 ///
-/// Each record shard has a queue, and everything else shares one. Only the first few of a queue
-/// are in flight, so background work paces itself to the shard. With one, they run in order.
+/// Each record group has a queue, and everything else shares one. Only the first few of a queue
+/// are in flight, so background work paces itself to the group. With one, they run in order.
 pub(crate) struct RetriedCalls {
     /// None is empty.
-    queues: BTreeMap<Option<Shard>, Queue>,
+    queues: BTreeMap<Option<RecordGroup>, Queue>,
     in_flight_max: usize,
     pushed: u64,
 }
@@ -132,22 +132,27 @@ impl RetriedCalls {
         self.queues.is_empty()
     }
 
-    /// Whether another call to `shard` would not have to wait for an earlier one.
-    pub(crate) fn has_room(&self, shard: Option<Shard>) -> bool {
-        self.queues.get(&shard).is_none_or(|queue| queue.calls.len() < self.in_flight_max)
+    /// Whether another call to `group` would not have to wait for an earlier one.
+    pub(crate) fn has_room(&self, group: Option<RecordGroup>) -> bool {
+        self.queues.get(&group).is_none_or(|queue| queue.calls.len() < self.in_flight_max)
     }
 
-    /// The calls to `shard` that have yet to succeed.
-    pub(crate) fn requests(&self, shard: Option<Shard>) -> impl Iterator<Item = &Request> {
-        self.queues.get(&shard).into_iter().flat_map(|queue| &queue.calls).map(|it| &it.request)
+    /// The calls to `group` that have yet to succeed.
+    pub(crate) fn requests(&self, group: Option<RecordGroup>) -> impl Iterator<Item = &Request> {
+        self.queues.get(&group).into_iter().flat_map(|queue| &queue.calls).map(|it| &it.request)
     }
 
+    /// All such calls to one shard share a queue, however it has been split.
     pub(crate) fn push(&mut self, request: Request) -> CallId {
         let shard = if let Request::Records(shard, _) = request { Some(shard) } else { None };
+        self.push_for(shard.map(|shard| RecordGroup(shard.0)), request)
+    }
+
+    pub(crate) fn push_for(&mut self, group: Option<RecordGroup>, request: Request) -> CallId {
         self.pushed += 1;
-        let id = CallId { number: self.pushed, shard };
+        let id = CallId { number: self.pushed, group };
         let call = Pending { id, request, is_in_flight: false };
-        self.queues.entry(shard).or_default().calls.push_back(call);
+        self.queues.entry(group).or_default().calls.push_back(call);
         id
     }
 
@@ -164,27 +169,27 @@ impl RetriedCalls {
     }
 
     fn place_of(&self, id: CallId) -> Option<usize> {
-        let mut calls = self.queues.get(&id.shard)?.calls.iter().take(self.in_flight_max);
+        let mut calls = self.queues.get(&id.group)?.calls.iter().take(self.in_flight_max);
         calls.position(|call| call.id == id && call.is_in_flight)
     }
 
     pub(crate) fn finish(&mut self, id: CallId, succeeded: bool, now_ms: u64) {
         let Some(place) = self.place_of(id) else { return };
-        let queue = self.queues.get_mut(&id.shard).expect("the call was just found in it");
+        let queue = self.queues.get_mut(&id.group).expect("the call was just found in it");
         queue.backoff.record(succeeded, now_ms);
         queue.calls[place].is_in_flight = false;
         if succeeded {
             queue.calls.remove(place);
         }
         if queue.calls.is_empty() {
-            self.queues.remove(&id.shard);
+            self.queues.remove(&id.group);
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use leaseflow_protocol::store::RecordRequest;
+    use leaseflow_protocol::store::{RecordRequest, Shard};
 
     use super::*;
 

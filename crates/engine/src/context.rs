@@ -6,7 +6,7 @@ use leaseflow_protocol::Tenure;
 use leaseflow_protocol::access::{GoodTokens, RevokedKeys};
 use leaseflow_protocol::membership::{DeploymentId, View};
 use leaseflow_protocol::request::Problem;
-use leaseflow_protocol::store::Layout;
+use leaseflow_protocol::store::{Groups, Layout};
 
 use crate::barrier::Barrier;
 use crate::calls::Pace;
@@ -25,6 +25,7 @@ pub(crate) struct Context {
     pub tenure: Tenure,
     pub config: Config,
     pub layout: Layout,
+    pub groups: Groups,
     pub outage: Arc<Outage>,
     pub view: Arc<View>,
     /// `None` while the shell's list of them is out of date.

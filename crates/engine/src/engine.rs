@@ -10,7 +10,7 @@ use leaseflow_protocol::access::{GoodTokens, RevokedKeys};
 use leaseflow_protocol::admin::HotKey;
 use leaseflow_protocol::membership::{DeploymentId, View};
 use leaseflow_protocol::request::Code;
-use leaseflow_protocol::store::{Layout, MetaRequest, Reply, Request, Unavailable};
+use leaseflow_protocol::store::{Groups, Layout, MetaRequest, Reply, Request, Unavailable};
 use leaseflow_protocol::{Key, Record, Tenure, prefetch};
 
 use crate::action::{Action, Call, Purpose};
@@ -33,6 +33,7 @@ use crate::submission::Submission;
 pub struct Engine {
     config: Config,
     layout: Layout,
+    groups: Groups,
     now_ms: u64,
     membership: Membership,
     recoveries: Recoveries,
@@ -52,6 +53,7 @@ impl Engine {
     pub fn new(config: Config, layout: Layout, seed: u64) -> Self {
         Self {
             config,
+            groups: Groups::unsplit(&layout),
             layout,
             now_ms: 0,
             membership: Membership::new(seed),
@@ -164,6 +166,15 @@ impl Engine {
         self.config.call_interval_ms = interval_ms;
     }
 
+    /// Says how the store's shards have been split. It is news only if there are more groups, each
+    /// of which has been split from one that was known.
+    pub fn set_groups(&mut self, groups: Groups) {
+        if groups.all().len() > self.groups.all().len() {
+            self.current.iter_mut().for_each(|current| current.regroup(&groups));
+            self.groups = groups;
+        }
+    }
+
     /// More of a long message to or from a journal has crossed. So the tenure's appends are not
     /// stalled, unless they have waited far longer than their size explains.
     pub fn handle_journal_progress(&mut self, now_ms: u64) {
@@ -224,9 +235,9 @@ impl Engine {
         assert!(self.current.is_none(), "rule 12: nothing is left of the last tenure");
         let is_rejoining = self.stats.get(Counter::TenuresBegun) > 0;
         self.stats.count(Counter::TenuresBegun);
-        let (config, layout) = (self.config.clone(), self.layout.clone());
+        let (config, store) = (self.config.clone(), (self.layout.clone(), self.groups.clone()));
         let code = (self.loaded, self.membership.view.deployment);
-        let mut current = Coordinator::new(tenure, config, layout, self.now_ms, is_rejoining, code);
+        let mut current = Coordinator::new(tenure, config, store, self.now_ms, is_rejoining, code);
         if self.now_ms < self.trials_end_ms {
             current.begin_trial(self.trials_end_ms);
         }

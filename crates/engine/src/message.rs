@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use leaseflow_protocol::request::Answer;
-use leaseflow_protocol::store::Shard;
+use leaseflow_protocol::store::RecordGroup;
 use leaseflow_protocol::{FencingToken, Key, Record, SnapshotEpoch, Stamp, Tenure, Value};
 use serde::{Deserialize, Serialize};
 
@@ -60,9 +60,9 @@ pub(crate) enum Message {
     Ping,
     Pong,
     /// My claims of these keys go unanswered. Can you read them?
-    Probe(Shard, Vec<Key>),
+    Probe(RecordGroup, Vec<Key>),
     /// I could. If not, nothing is said.
-    Reached(Shard),
+    Reached(RecordGroup),
 }
 
 impl Message {

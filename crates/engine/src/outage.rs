@@ -1,4 +1,4 @@
-//! Which record shards a worker cannot reach.
+//! Which record groups a worker cannot reach.
 //!
 //! It is only a belief, and may be wrong either way. It decides where new keys of the queues go,
 //! and which of their old ones are left for later, so a wrong one costs time and nothing else.
@@ -6,26 +6,34 @@
 use std::sync::Arc;
 
 use leaseflow_protocol::Key;
-use leaseflow_protocol::store::{Layout, Shard};
+use leaseflow_protocol::store::{Groups, Layout, RecordGroup};
 
 pub(crate) struct Outage {
     pub layout: Layout,
-    lost: Vec<Shard>,
+    pub groups: Groups,
+    lost: Vec<RecordGroup>,
 }
 
 impl Outage {
-    pub(crate) fn of(layout: &Layout, lost: Vec<Shard>) -> Arc<Self> {
-        assert!(lost.len() < layout.shards().len(), "a new key can be put somewhere");
-        Arc::new(Self { layout: layout.clone(), lost })
+    pub(crate) fn of(layout: &Layout, groups: &Groups, lost: Vec<RecordGroup>) -> Arc<Self> {
+        assert!(
+            groups.owners().iter().any(|it| !lost.contains(it)),
+            "a new key can be put somewhere"
+        );
+        Arc::new(Self { layout: layout.clone(), groups: groups.clone(), lost })
     }
 
-    pub(crate) fn lost(&self) -> &[Shard] {
+    pub(crate) fn lost(&self) -> &[RecordGroup] {
         &self.lost
     }
 
-    /// Whether the key's record is in a lost shard.
+    /// Whether the key's record is in a lost group.
     pub(crate) fn covers(&self, key: &Key) -> bool {
-        !self.lost.is_empty() && self.lost.contains(&self.layout.shard_of(key))
+        self.covers_slot(key.slot())
+    }
+
+    pub(crate) fn covers_slot(&self, slot: usize) -> bool {
+        !self.lost.is_empty() && self.lost.contains(&self.groups.owners()[slot])
     }
 }
 

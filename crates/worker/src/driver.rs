@@ -148,6 +148,9 @@ impl Driver {
         self.update_standing();
         self.update_access();
         self.engine.set_call_interval(self.shell.store.call_interval_ms());
+        if let Some(groups) = self.shell.store.groups() {
+            self.engine.set_groups(groups);
+        }
         let progress = self.shell.store.journal_progress();
         if mem::replace(&mut self.journal_progress, progress) != progress {
             self.engine.handle_journal_progress(now_ms);

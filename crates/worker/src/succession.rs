@@ -19,8 +19,8 @@ use futures::future::join_all;
 use leaseflow_engine::Redo;
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::store::{
-    Incarnation, JournalRequest, Layout, MetaRequest, PendingHealth, PendingReply, RecordRequest,
-    Reply, Request, Store, Traces, Unavailable,
+    Groups, Incarnation, JournalRequest, Layout, MetaRequest, PendingHealth, PendingReply,
+    RecordRequest, Reply, Request, Store, Traces, Unavailable,
 };
 use rand::seq::IteratorRandom;
 use tokio::sync::watch;
@@ -68,6 +68,10 @@ impl Gate {
 impl Store for Gate {
     fn layout(&self) -> &Layout {
         self.store.layout()
+    }
+
+    fn groups(&self) -> Option<Groups> {
+        self.store.groups()
     }
 
     fn has_durable_claims(&self) -> bool {

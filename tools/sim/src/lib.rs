@@ -33,6 +33,7 @@ mod ledger;
 mod network;
 mod phases;
 mod queues;
+mod splits;
 mod store_client;
 #[cfg(test)]
 mod tests;

@@ -17,7 +17,7 @@ const SEEDS: u64 = 400;
 const THREADS: u64 = 4;
 
 /// What the simulator counts for itself, besides faults and answers.
-const RARE_EVENTS: [&str; 28] = [
+const RARE_EVENTS: [&str; 29] = [
     "ambushes",
     "appends_after_seal",
     "claims_after_removal",
@@ -43,6 +43,7 @@ const RARE_EVENTS: [&str; 28] = [
     "replies_of_earlier_epochs",
     "spare_chunks",
     "spare_lists",
+    "split_groups_lost",
     "splits_read",
     "tombstones_dropped",
     "transfers_with_no_grace",

@@ -223,6 +223,9 @@ impl World {
         let unix_ms =
             (EPOCH_UNIX_MS + now_us / MS).saturating_add_signed(worker.wall_clock_error_ms);
         let engine = &mut process.engine;
+        if let Some(groups) = self.splits.news() {
+            engine.set_groups(groups);
+        }
         for input in mem::take(&mut process.inbox) {
             debug!("{now_us} worker {index} takes {input:?}");
             match input {

@@ -18,6 +18,7 @@ use crate::history::History;
 use crate::ledger::Ledger;
 use crate::network::{Network, Node};
 use crate::queues::SharedLog;
+use crate::splits::Splits;
 use crate::store_client::{Order, Response};
 use crate::violation::{Checked, require};
 use crate::worker::{Input, Worker};
@@ -74,6 +75,7 @@ pub(crate) struct World {
     /// Only its meta and journal shards are used.
     pub(crate) store: MemoryStore,
     pub(crate) groups: Vec<Group>,
+    pub(crate) splits: Splits,
     pub(crate) store_clock_error_ms: i64,
     pub(crate) ledger: Ledger,
     pub(crate) clients: Clients,
@@ -103,6 +105,7 @@ impl World {
             network: Network::draw(&mut dice),
             workers,
             groups: layout.shards().map(|_| Group::draw(&mut dice)).collect(),
+            splits: Splits::draw(seed, &layout),
             ledger: Ledger::new(layout.clone()),
             store: MemoryStore::new(layout),
             store_clock_error_ms: 0,
@@ -148,6 +151,7 @@ impl World {
                 Event::Input(worker, input) => self.receive(worker, input),
                 Event::Poll(worker) => self.poll(worker)?,
                 Event::Start(worker) => self.start(worker),
+                Event::Store(_, order) if self.splits.drops(&order, self.now_us()) => {}
                 Event::Store(caller, order) => self.serve(caller, order)?,
                 Event::Commit(shard) => self.commit(shard)?,
                 Event::Propose(shard, entry) if self.group(shard).leader.is_some() => {

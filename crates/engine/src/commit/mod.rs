@@ -16,7 +16,7 @@ mod tail;
 mod write_back;
 
 use leaseflow_protocol::Tenure;
-use leaseflow_protocol::store::Layout;
+use leaseflow_protocol::store::Groups;
 
 pub use self::journal::Entry;
 use self::journal::Journal;
@@ -27,7 +27,7 @@ use self::write_back::WriteBack;
 pub(crate) use self::write_back::{CALL_BYTES_MAX, CALL_KEYS_MAX};
 use crate::config::Config;
 
-/// What waits for stuck shards may come to this part of one journal's bound, in all journals
+/// What waits for stuck groups may come to this part of one journal's bound, in all journals
 /// together. Their store nodes keep it in memory, several times over, for as long as that lasts.
 const STUCK_SHARE: usize = 2;
 
@@ -38,10 +38,10 @@ pub(crate) struct Commit {
 }
 
 impl Commit {
-    pub(crate) fn new(tenure: Tenure, config: &Config, layout: &Layout) -> Self {
+    pub(crate) fn new(tenure: Tenure, config: &Config, groups: &Groups) -> Self {
         Self {
             journal: Journal::new(config),
-            write_back: WriteBack::new(tenure, config, layout),
+            write_back: WriteBack::new(tenure, config, groups),
             bytes_max: config.journal_bytes_max,
         }
     }
@@ -52,41 +52,42 @@ impl Commit {
     }
 
     /// Whether more work would only wait for the store, or make recovery long. What waits for a
-    /// stuck shard has a bound of its own, or it would hold up work that does not need that shard.
+    /// stuck group has a bound of its own, or it would hold up work that does not need that group.
     pub(crate) fn is_behind(&self) -> bool {
         self.journal.is_full() || self.bytes() >= self.bytes_max + self.write_back.excused_bytes()
     }
 
-    /// Whether work that needs a stuck shard is turned away.
+    /// Whether work that needs a stuck group is turned away.
     pub(crate) fn is_full_for_stuck_shards(&self, tenures: usize) -> bool {
         self.write_back.stuck_bytes() * STUCK_SHARE * tenures.max(2) >= self.bytes_max
     }
 
-    /// Appends again all that stuck shards lack, if the entries that it pins have grown large.
+    /// Appends again all that stuck groups lack, if the entries that it pins have grown large.
     /// Says how many after-images that was.
-    pub(crate) fn carry_if_due(&mut self, layout: &Layout) -> usize {
+    pub(crate) fn carry_if_due(&mut self, groups: &Groups) -> usize {
         let write_back = &mut self.write_back;
         let stuck_bytes = write_back.stuck_bytes();
-        // On a full link shards seem stuck by turns, and carries would come faster than they leave.
+        // On a full link groups seem stuck by turns, and carries would come faster than they leave.
         if stuck_bytes == 0
             || self.journal.has_queue()
             || !write_back.tail.is_carry_due(stuck_bytes, self.bytes_max)
         {
             return 0;
         }
-        let shards: Vec<_> = layout.shards().filter(|it| write_back.is_stuck(*it)).collect();
-        let mut images: Vec<_> = shards.iter().flat_map(|it| write_back.lacked_by(*it)).collect();
+        let stuck: Vec<_> = groups.all().filter(|it| write_back.is_stuck(*it)).collect();
+        let mut images: Vec<_> = stuck.iter().flat_map(|it| write_back.lacked_by(*it)).collect();
         let undurable = self.journal.undurable_images();
-        images.extend(undurable.filter(|it| shards.contains(&layout.shard_of(&it.key))).cloned());
+        images.extend(undurable.filter(|it| stuck.contains(&groups.group_of(&it.key))).cloned());
         let (count, bytes) = (images.len(), images.iter().map(image_bytes).sum());
-        write_back.tail.carry = Some(Carry { shards, entries: self.journal.carry(images), bytes });
+        write_back.tail.carry =
+            Some(Carry { groups: stuck, entries: self.journal.carry(images), bytes });
         count
     }
 
     /// Passes the oldest entry on to write-back if it has become durable, and gives its waiters.
-    pub(crate) fn pop_durable(&mut self, layout: &Layout, now_ms: u64) -> Option<Vec<Waiter>> {
+    pub(crate) fn pop_durable(&mut self, now_ms: u64) -> Option<Vec<Waiter>> {
         let (batch, waiters) = self.journal.pop_durable(now_ms)?;
-        self.write_back.push(self.journal.durable(), batch, layout, now_ms);
+        self.write_back.push(self.journal.durable(), batch, now_ms);
         Some(waiters)
     }
 }

@@ -1,6 +1,6 @@
 //! The durable entries that recovery would still need, and when to trim the rest.
 //!
-//! A journal is trimmed only as a prefix, so one after-image for a shard that is stuck would pin
+//! A journal is trimmed only as a prefix, so one after-image for a group that is stuck would pin
 //! all that follows it. Such after-images are therefore *carried* forward: appended again, as a
 //! log-structured store's cleaner moves live data. Say that entry 3 has one, and 4 to 9 are written
 //! back. It is appended again as 10, and once that is durable the journal is trimmed through 9.
@@ -11,7 +11,7 @@
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
-use leaseflow_protocol::store::{Sequence, Shard};
+use leaseflow_protocol::store::{RecordGroup, Sequence};
 
 /// A trim only shortens recovery, so it waits until there is this much, or for this long.
 const TRIM_BYTES: usize = 2 << 20;
@@ -19,9 +19,9 @@ const TRIM_INTERVAL_MS: u64 = 1000;
 /// Entries that only confirm reads are empty, and a carry lets so many go as well.
 const PINNED_ENTRIES_MAX: usize = 1 << 16;
 
-/// Entries that repeat all that some shards lacked of earlier ones.
+/// Entries that repeat all that some groups lacked of earlier ones.
 pub(super) struct Carry {
-    pub shards: Vec<Shard>,
+    pub groups: Vec<RecordGroup>,
     pub entries: RangeInclusive<Sequence>,
     pub bytes: usize,
 }
@@ -65,14 +65,14 @@ impl Tail {
                 || self.entry_bytes.len() >= PINNED_ENTRIES_MAX)
     }
 
-    /// Moves the checkpoint on, given the oldest entry that each shard may lack some of.
+    /// Moves the checkpoint on, given the oldest entry that each group may lack some of.
     pub(super) fn advance(&mut self, lacked: &[Sequence], now_ms: u64) {
         let durable = self.durable();
         let mut needed = lacked.iter().copied().min().unwrap_or(durable.next());
-        let is_reached = |Carry { shards, entries, .. }: &mut Carry| {
-            let mut lacked = (0..).map(Shard).zip(lacked);
+        let is_reached = |Carry { groups, entries, .. }: &mut Carry| {
+            let mut lacked = (0..).map(RecordGroup).zip(lacked);
             *entries.end() <= durable
-                && lacked.all(|(shard, it)| it >= entries.start() || shards.contains(&shard))
+                && lacked.all(|(group, it)| it >= entries.start() || groups.contains(&group))
         };
         if let Some(carry) = self.carry.take_if(is_reached) {
             needed = needed.max(*carry.entries.start());

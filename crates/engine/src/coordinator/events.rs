@@ -86,8 +86,8 @@ impl Coordinator {
             }
             Message::Answer(job, answer) => self.handle_answer(job, answer),
             Message::Placement(notice) => cx.placement.handle_notice(from, notice, cx.now_ms),
-            Message::Probe(shard, keys) => self.handle_probe(from, shard, keys),
-            Message::Reached(shard) => cx.placement.loads.handle_reached(from, shard, cx.now_ms),
+            Message::Probe(group, keys) => self.handle_probe(from, group, keys),
+            Message::Reached(group) => cx.placement.loads.handle_reached(from, group, cx.now_ms),
             Message::Relayed { .. } | Message::Ping | Message::Pong => {}
         }
     }
@@ -113,8 +113,8 @@ impl Coordinator {
             OwnPurpose::Append(append) => self.handle_appended(append, reply),
             OwnPurpose::Trial => self.handle_trial(reply),
             OwnPurpose::Claim(call) => self.leases.handle_claimed(cx, call, reply),
-            OwnPurpose::Probe(asker, shard) => self.handle_probed(asker, shard, reply.is_ok()),
-            OwnPurpose::Recheck(shard) => self.handle_rechecked(shard, reply.is_ok()),
+            OwnPurpose::Probe(asker, group) => self.handle_probed(asker, group, reply.is_ok()),
+            OwnPurpose::Recheck(group) => self.handle_rechecked(group, reply.is_ok()),
             OwnPurpose::WriteBack(call) => {
                 cx.commit.write_back.handle_reply(call, reply == Ok(Reply::Done), cx.now_ms)
             }
@@ -135,7 +135,7 @@ impl Coordinator {
         if self.cx.commit.journal.handle_reply(append, journal_end, self.cx.now_ms) {
             self.cx.stats.count(Counter::AppendsRewound);
         }
-        while let Some(waiters) = self.cx.commit.pop_durable(&self.cx.layout, self.cx.now_ms) {
+        while let Some(waiters) = self.cx.commit.pop_durable(self.cx.now_ms) {
             for waiter in waiters {
                 match waiter {
                     Waiter::Answer(job) => self.answer_committed(job),
@@ -179,7 +179,7 @@ impl Coordinator {
             actions.push(call(OwnPurpose::Claim(claim), request))
         });
         cx.commit.write_back.flush_due(now_ms);
-        cx.stats.add(Counter::RecordsCarried, cx.commit.carry_if_due(&cx.layout));
+        cx.stats.add(Counter::RecordsCarried, cx.commit.carry_if_due(&cx.groups));
         while let Some((append, request)) = cx.commit.journal.poll(cx.pace, now_ms) {
             cx.stats.count(Counter::Appends);
             if let JournalRequest::Append { entry, .. } = &request {
@@ -217,7 +217,7 @@ impl Coordinator {
         self.leases.tick(&mut self.cx, now_ms - self.ticked_ms);
         let is_stalled = self.stall().is_some();
         self.cx.commit.journal.tick(now_ms, now_ms - self.ticked_ms, is_stalled);
-        self.review_shards();
+        self.review_groups();
         self.review_jobs();
         self.review_admission();
         self.review_placement();

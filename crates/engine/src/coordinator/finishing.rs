@@ -154,6 +154,10 @@ impl Coordinator {
                 self.give_up(id, problem.code, &problem.message);
                 continue;
             }
+            if matches!(stage, Some(Stage::Gathering { .. })) {
+                self.suspect_recovery(id);
+            }
+            let job = &self.jobs[id];
             match (&job.phase, stage) {
                 (_, Some(Stage::Running)) => {}
                 _ if now_ms >= job.deadline_ms => {

@@ -1,19 +1,21 @@
-//! Noticing that a shard is lost, and that it is back.
+//! Noticing that a group is lost, and that it is back.
 //!
 //! When a claim is late, one of its keys is read, again and again, whether or not anybody still wants
-//! it. The shard is lost if that goes on for long, and back as soon as it answers. It may have been
-//! split among several groups, of which only one is out, so each time the key is drawn anew. Reading
-//! them all would make things worse if the claim is late only because its values are large.
+//! it. The group is lost if that goes on for long, and back as soon as it answers. It may have been
+//! split unknown to this worker, so each time the key is drawn anew. Reading them all would make
+//! things worse if the claim is late only because its values are large.
 //!
 //! It is lost too while it takes no write-back, since a leader with no majority may go on granting keys
 //! to the workers that it knows.
 
-use leaseflow_protocol::store::{RecordRequest, Request, Shard};
+use leaseflow_protocol::membership::View;
+use leaseflow_protocol::store::{Groups, RecordGroup, RecordRequest, Request};
 use leaseflow_protocol::{Key, Space};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::state::Coordinator;
 use crate::action::{Action, Call, OwnPurpose, Purpose};
+use crate::context::Context;
 use crate::ids::JobId;
 use crate::outage::Outage;
 use crate::stats::Counter;
@@ -23,7 +25,7 @@ const LATE_CLAIM_MS: u64 = 500;
 /// By then a failover would have ended.
 const LOST_AFTER_MS: u64 = 1500;
 const RECHECK_PAUSE_MS: u64 = 200;
-/// If every shard is only very slow, each is lost in turn, and a job must in the end wait for one.
+/// If every group is only very slow, each is lost in turn, and a job must in the end wait for one.
 const DIVERSIONS_MAX: u8 = 2;
 
 pub(super) struct Suspect {
@@ -34,62 +36,94 @@ pub(super) struct Suspect {
     lost_ms: Option<u64>,
 }
 
+impl Suspect {
+    fn of(key: Key, now_ms: u64) -> Self {
+        let (recheck_ms, lost_ms) = (Some(now_ms + RECHECK_PAUSE_MS), Some(now_ms + LOST_AFTER_MS));
+        Self { key, recheck_ms, lost_ms }
+    }
+}
+
+fn is_recovering(view: &View) -> bool {
+    view.members.iter().any(|member| member.expiry_reason.is_some())
+}
+
 impl Coordinator {
-    pub(super) fn review_shards(&mut self) {
+    pub(crate) fn regroup(&mut self, groups: &Groups) {
+        self.leases.regroup(groups);
+        self.cx.commit.write_back.regroup(groups);
+        self.cx.groups = groups.clone();
+        self.cx.outage = Outage::of(&self.cx.layout, groups, Vec::new());
+        self.restate_outage();
+    }
+
+    /// A leader with no majority answers claims of a dead worker's keys at once, and never frees them.
+    pub(super) fn suspect_recovery(&mut self, id: JobId) {
+        let Context { groups, view, now_ms, .. } = &self.cx;
+        if *now_ms >= self.leases.round(id).0 + LATE_CLAIM_MS && is_recovering(view) {
+            for key in self.leases.missing_keys(id).filter(|key| key.space() == Space::Queue) {
+                let suspect = || Suspect::of(key.clone(), *now_ms);
+                self.suspects.entry(groups.group_of(key)).or_insert_with(suspect);
+            }
+        }
+    }
+
+    pub(super) fn review_groups(&mut self) {
         let (tenure, now_ms) = (self.cx.tenure, self.cx.now_ms);
-        for shard in self.cx.layout.shards() {
-            if self.leases.oldest_claim_ms(shard).is_some_and(|it| now_ms >= it + LATE_CLAIM_MS)
-                && !self.suspects.contains_key(&shard)
-                && let keys = self.leases.unanswered_keys(shard)
+        for group in self.cx.groups.all() {
+            if self.leases.oldest_claim_ms(group).is_some_and(|it| now_ms >= it + LATE_CLAIM_MS)
+                && !self.suspects.contains_key(&group)
+                && let keys = self.leases.unanswered_keys(group)
                 && !keys.is_empty()
             {
                 let key = keys[xxh3_64(&now_ms.to_le_bytes()) as usize % keys.len()].clone();
-                let (recheck_ms, lost_ms) =
-                    (Some(now_ms + RECHECK_PAUSE_MS), Some(now_ms + LOST_AFTER_MS));
-                self.suspects.insert(shard, Suspect { key, recheck_ms, lost_ms });
+                self.suspects.insert(group, Suspect::of(key, now_ms));
             }
         }
-        for (shard, Suspect { key, recheck_ms, lost_ms }) in &mut self.suspects {
+        for (group, Suspect { key, recheck_ms, lost_ms }) in &mut self.suspects {
             lost_ms.take_if(|due_ms| now_ms >= *due_ms);
             if recheck_ms.take_if(|due_ms| now_ms >= *due_ms).is_some() {
-                let call = Call(Purpose::Own(tenure, OwnPurpose::Recheck(*shard)));
-                let read = Request::Records(*shard, RecordRequest::Read(vec![key.clone()]));
+                let call = Call(Purpose::Own(tenure, OwnPurpose::Recheck(*group)));
+                let shard = self.cx.groups.shard_of(*group);
+                let read = Request::Records(shard, RecordRequest::Read(vec![key.clone()]));
                 self.answers.push(Action::Store(call, read));
             }
         }
         self.restate_outage();
     }
 
-    pub(super) fn handle_rechecked(&mut self, shard: Shard, was_answered: bool) {
+    pub(super) fn handle_rechecked(&mut self, group: RecordGroup, was_answered: bool) {
         if was_answered {
-            self.suspects.remove(&shard);
-        } else if let Some(suspect) = self.suspects.get_mut(&shard) {
+            self.suspects.remove(&group);
+        } else if let Some(suspect) = self.suspects.get_mut(&group) {
             suspect.recheck_ms = Some(self.cx.now_ms + RECHECK_PAUSE_MS);
         }
     }
 
     fn restate_outage(&mut self) {
         let cx = &mut self.cx;
-        let is_lost = |shard: &Shard| {
-            cx.commit.write_back.is_stuck(*shard)
-                || self.suspects.get(shard).is_some_and(|suspect| suspect.lost_ms.is_none())
+        let is_lost = |group: &RecordGroup| {
+            cx.commit.write_back.is_stuck(*group)
+                || self.suspects.get(group).is_some_and(|suspect| suspect.lost_ms.is_none())
         };
-        let mut shards: Vec<_> = cx.layout.shards().filter(is_lost).collect();
-        // With every shard lost there is nowhere better to go.
-        if shards.len() == cx.layout.shards().len() {
-            shards.clear();
-        }
-        if shards == cx.outage.lost() {
+        let lost: Vec<_> = cx.groups.all().filter(is_lost).collect();
+        // A dead worker's keys are freed a shard at a time, and a step must not wait for those.
+        let is_held_up = |it: &_| cx.groups.siblings(*it).any(|other| lost.contains(&other));
+        let held_up = (!lost.is_empty() && is_recovering(&cx.view))
+            .then(|| cx.groups.all().filter(is_held_up).collect());
+        // With every group lost there is nowhere better to go.
+        let spares_some = |it: &Vec<_>| cx.groups.owners().iter().any(|group| !it.contains(group));
+        let groups = held_up.into_iter().chain([lost]).find(spares_some).unwrap_or_default();
+        if groups == cx.outage.lost() {
             return;
-        } else if shards.is_empty() {
-            tracing::info!("events and timers use every record shard again");
+        } else if groups.is_empty() {
+            tracing::info!("events and timers use every record group again");
         } else {
-            tracing::warn!(?shards, "events and timers avoid record shards that do not answer");
+            tracing::warn!(?groups, "events and timers avoid record groups that do not answer");
         }
-        cx.outage = Outage::of(&cx.layout, shards);
+        cx.outage = Outage::of(&cx.layout, &cx.groups, groups);
     }
 
-    /// Whether the job waits for a key in a lost shard that another run might do without: one of
+    /// Whether the job waits for a key in a lost group that another run might do without: one of
     /// a queue's, or the id that was made up for a timer.
     pub(super) fn should_divert(&self, id: JobId) -> bool {
         let (job, outage) = (&self.jobs[id], &self.cx.outage);

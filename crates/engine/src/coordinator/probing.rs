@@ -1,10 +1,10 @@
-//! Telling a cut between this worker and a shard from a shard that is down for all.
+//! Telling a cut between this worker and a group from a group that is down for all.
 //!
 //! A worker whose claims go unanswered has others read the same keys, as in SWIM's indirect probes.
 //! It sheds its hot keys only to one that could. In an outage nobody else would do better, and a key
 //! whose own record is there would serve nobody for as long as it was on offer.
 
-use leaseflow_protocol::store::{RecordRequest, Request, Shard};
+use leaseflow_protocol::store::{RecordGroup, RecordRequest, Request};
 use leaseflow_protocol::{Key, Tenure};
 
 use super::state::Coordinator;
@@ -13,29 +13,30 @@ use crate::message::Message;
 
 impl Coordinator {
     pub(super) fn ask_for_probes(&mut self, others: &[Tenure]) {
-        for shard in self.cx.placement.loads.cut_off_from.clone() {
-            let keys = self.leases.unanswered_keys(shard);
+        for group in self.cx.placement.loads.cut_off_from.clone() {
+            let keys = self.leases.unanswered_keys(group);
             for other in others.iter().filter(|_| !keys.is_empty()) {
-                self.cx.send(*other, Message::Probe(shard, keys.clone()));
+                self.cx.send(*other, Message::Probe(group, keys.clone()));
             }
         }
     }
 
-    /// One at a time for each shard. Whoever is passed over asks again.
-    pub(super) fn handle_probe(&mut self, asker: Tenure, shard: Shard, keys: Vec<Key>) {
+    /// One at a time for each group. Whoever is passed over asks again.
+    pub(super) fn handle_probe(&mut self, asker: Tenure, group: RecordGroup, keys: Vec<Key>) {
+        let shard = self.cx.groups.shard_of(group);
         let is_sound =
             !keys.is_empty() && keys.iter().all(|key| self.cx.layout.shard_of(key) == shard);
-        if is_sound && self.probing.insert(shard) {
-            let call = Call(Purpose::Own(self.cx.tenure, OwnPurpose::Probe(asker, shard)));
+        if is_sound && self.probing.insert(group) {
+            let call = Call(Purpose::Own(self.cx.tenure, OwnPurpose::Probe(asker, group)));
             let read = Request::Records(shard, RecordRequest::Read(keys));
             self.answers.push(Action::Store(call, read));
         }
     }
 
-    pub(super) fn handle_probed(&mut self, asker: Tenure, shard: Shard, was_answered: bool) {
-        self.probing.remove(&shard);
+    pub(super) fn handle_probed(&mut self, asker: Tenure, group: RecordGroup, was_answered: bool) {
+        self.probing.remove(&group);
         if was_answered {
-            self.cx.send(asker, Message::Reached(shard));
+            self.cx.send(asker, Message::Reached(group));
         }
     }
 }

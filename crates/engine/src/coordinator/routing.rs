@@ -162,10 +162,10 @@ impl Coordinator {
             (Operation::Get { .. } | Operation::Outcome { .. }, _) => Weight::NONE,
             (_, hottest) => hottest.as_ref().map_or(Weight::COLD, |hottest| hottest.weight),
         };
-        // Queues make no new keys in a shard that they avoid. The few that they have there are
+        // Queues make no new keys in a group that they avoid. The few that they have there are
         // written again and again, which adds nothing to what waits.
         let is_stuck = |(key, _): (&Key, _)| {
-            cx.commit.write_back.is_stuck(cx.layout.shard_of(key))
+            cx.commit.write_back.is_stuck(cx.groups.group_of(key))
                 && !(key.space() == Space::Queue && cx.outage.covers(key))
         };
         if cx.commit.is_full_for_stuck_shards(cx.view.members.len())

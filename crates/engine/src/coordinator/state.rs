@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use leaseflow_protocol::admin::HotKey;
 use leaseflow_protocol::membership::{DeploymentId, Stall};
-use leaseflow_protocol::store::{Layout, Shard};
+use leaseflow_protocol::store::{Groups, Layout, RecordGroup};
 use leaseflow_protocol::{Key, Record, SnapshotEpoch, Tenure};
 
 use super::outages::Suspect;
@@ -39,9 +39,9 @@ pub(crate) struct Coordinator {
     /// when we are slow, which is just when more copies would do most harm.
     pub(super) forwards_open: Set<(Tenure, JobId)>,
     /// The shards that are being read for another worker.
-    pub(super) probing: Set<Shard>,
+    pub(super) probing: Set<RecordGroup>,
     /// Those that are late with a claim of our own.
-    pub(super) suspects: BTreeMap<Shard, Suspect>,
+    pub(super) suspects: BTreeMap<RecordGroup, Suspect>,
     /// What goes out last at the next poll.
     pub(super) answers: Vec<Action>,
     pub(super) ticked_ms: u64,
@@ -58,7 +58,7 @@ impl Coordinator {
     pub(crate) fn new(
         tenure: Tenure,
         config: Config,
-        layout: Layout,
+        (layout, groups): (Layout, Groups),
         now_ms: u64,
         is_rejoining: bool,
         (loaded, required): (DeploymentId, DeploymentId),
@@ -67,7 +67,7 @@ impl Coordinator {
         placement.loads.lacks_code = loaded < required;
         Self {
             admission: Admission::new(tenure, &config),
-            leases: Leases::new(tenure, &layout),
+            leases: Leases::new(tenure, &groups),
             scheduler: Scheduler::new(&config),
             cx: Context {
                 tenure,
@@ -77,14 +77,15 @@ impl Coordinator {
                 now_ms,
                 pace: Pace::default(),
                 stats: Stats::default(),
-                commit: Commit::new(tenure, &config, &layout),
+                commit: Commit::new(tenure, &config, &groups),
                 snapshots: Snapshots::default(),
                 deployments: Barrier::at(loaded),
                 peers: Peers::new(tenure, is_rejoining),
-                outage: Outage::of(&layout, Vec::new()),
+                outage: Outage::of(&layout, &groups, Vec::new()),
                 placement,
                 config,
                 layout,
+                groups,
             },
             jobs: Jobs::with_key(),
             by_ticket: Map::default(),

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::iter;
 
-use leaseflow_protocol::store::{Claimed, RecordRequest, Reply, Request, Shard, Unavailable};
+use leaseflow_protocol::store::{Claimed, RecordGroup, RecordRequest, Reply, Request, Unavailable};
 use leaseflow_protocol::{AfterImage, Key, Stamp};
 
 use super::claims::{ClaimCall, Wanted};
@@ -26,7 +26,7 @@ impl Leases {
         let entry = &mut self.cache[slot];
         if !entry.awaits_first_claim {
             entry.awaits_first_claim = true;
-            self.claims.push(cx.layout.shard_of(&entry.key), (slot, None));
+            self.claims.push(cx.groups.group_of(&entry.key), (slot, None));
         }
     }
 
@@ -36,16 +36,16 @@ impl Leases {
         let acquisition = self.acquisition(slot);
         (acquisition.terms, acquisition.step, acquisition.hint) = (terms, Step::Claiming, None);
         let attempt = acquisition.attempt;
-        self.claims.push(cx.layout.shard_of(&self.cache[slot].key), (slot, Some(attempt)));
+        self.claims.push(cx.groups.group_of(&self.cache[slot].key), (slot, Some(attempt)));
     }
 
-    pub(crate) fn oldest_claim_ms(&self, shard: Shard) -> Option<u64> {
-        self.claims.oldest_ms(shard)
+    pub(crate) fn oldest_claim_ms(&self, group: RecordGroup) -> Option<u64> {
+        self.claims.oldest_ms(group)
     }
 
-    /// A call's worth of the keys that `shard` has yet to answer for.
-    pub(crate) fn unanswered_keys(&self, shard: Shard) -> Vec<Key> {
-        let entries = self.claims.unanswered(shard).filter_map(|slot| self.cache.get(slot));
+    /// A call's worth of the keys that `group` has yet to answer for.
+    pub(crate) fn unanswered_keys(&self, group: RecordGroup) -> Vec<Key> {
+        let entries = self.claims.unanswered(group).filter_map(|slot| self.cache.get(slot));
         let keys: BTreeSet<_> = entries.take(CLAIM_KEYS_MAX).map(|entry| &entry.key).collect();
         keys.into_iter().cloned().collect()
     }
@@ -56,10 +56,10 @@ impl Leases {
         mut send: impl FnMut(ClaimCall, Request),
     ) {
         let keys_max = cx.config.call_keys_max.min(CLAIM_KEYS_MAX);
-        for shard in cx.layout.shards() {
-            while let count @ 1.. = self.claims.due(shard, keys_max, cx.pace, cx.now_ms) {
-                if let Some((call, request)) = self.open_claim(cx, shard, count) {
-                    send(call, Request::Records(shard, request));
+        for group in cx.groups.all() {
+            while let count @ 1.. = self.claims.due(group, keys_max, cx.pace, cx.now_ms) {
+                if let Some((call, request)) = self.open_claim(cx, group, count) {
+                    send(call, Request::Records(cx.groups.shard_of(group), request));
                 }
             }
         }
@@ -68,13 +68,13 @@ impl Leases {
     fn open_claim(
         &mut self,
         cx: &mut Context,
-        shard: Shard,
+        group: RecordGroup,
         count: usize,
     ) -> Option<(ClaimCall, RecordRequest)> {
         let (mut batch, mut keys, mut known) =
             (Vec::with_capacity(count), Vec::with_capacity(count), Vec::new());
         while batch.len() < count
-            && let Some(wanted @ (slot, _)) = self.claims.pop(shard)
+            && let Some(wanted @ (slot, _)) = self.claims.pop(group)
         {
             if !self.is_still_wanted(wanted) {
                 continue;
@@ -92,7 +92,7 @@ impl Leases {
             batch.push(wanted);
         }
         cx.stats.add(Counter::Claims, keys.len());
-        let call = (!batch.is_empty()).then(|| self.claims.open(shard, batch, cx.now_ms))?;
+        let call = (!batch.is_empty()).then(|| self.claims.open(group, batch, cx.now_ms))?;
         Some((call, RecordRequest::claim(cx.tenure, keys, known)))
     }
 

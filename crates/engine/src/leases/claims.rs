@@ -1,16 +1,16 @@
 //! Gathering keys to claim into few calls, and keeping each call until it is over.
 //!
-//! A call costs the store far more than a key does. So while a shard is busy
+//! A call costs the store far more than a key does. So while a group is busy
 //! with a few calls of ours, further keys wait for company.
 
 use std::collections::VecDeque;
 
-use leaseflow_protocol::store::{Layout, Shard};
+use leaseflow_protocol::store::{Groups, RecordGroup};
 
 use crate::calls::{Backoff, Pace};
 use crate::ids::{Attempt, Slot};
 
-/// A shard that has not answered for this long is failing over, rather than behind.
+/// A group that has not answered for this long is failing over, rather than behind.
 const STALL_MS: u64 = 100;
 /// One that has not for this long is out of reach, since a failover would have ended.
 const CUT_OFF_MS: u64 = 2000;
@@ -23,7 +23,7 @@ pub(super) type Wanted = (Slot, Option<Attempt>);
 /// Names one call.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ClaimCall {
-    shard: Shard,
+    group: RecordGroup,
     number: u64,
 }
 
@@ -42,7 +42,7 @@ struct Queue {
     failed_since_ms: Option<u64>,
     keys_in_flight: usize,
     backoff: Backoff,
-    /// When the shard last answered, or owed us nothing.
+    /// When the group last answered, or owed us nothing.
     heard_ms: u64,
     cut_off_until_ms: u64,
 }
@@ -50,44 +50,49 @@ struct Queue {
 pub(super) struct Claims {
     queues: Vec<Queue>,
     latest: u64,
-    /// Unsent and in flight, and how many of those were for stalled shards at the last tick.
+    /// Unsent and in flight, and how many of those were for stalled groups at the last tick.
     keys: usize,
     stalled_keys: usize,
 }
 
 impl Claims {
-    pub(super) fn new(layout: &Layout) -> Self {
-        let queues = layout.shards().map(|_| Queue::default()).collect();
+    pub(super) fn new(groups: &Groups) -> Self {
+        let queues = groups.all().map(|_| Queue::default()).collect();
         Self { queues, latest: 0, keys: 0, stalled_keys: 0 }
     }
 
-    fn queue(&mut self, shard: Shard) -> &mut Queue {
-        &mut self.queues[usize::from(shard.0)]
+    /// Keys that are waiting already stay where they are.
+    pub(super) fn regroup(&mut self, groups: &Groups) {
+        self.queues.resize_with(groups.all().len(), Queue::default);
     }
 
-    /// A stalled shard's keys are left out, or it would hold up work that does not need it.
+    fn queue(&mut self, group: RecordGroup) -> &mut Queue {
+        &mut self.queues[usize::from(group.0)]
+    }
+
+    /// A stalled group's keys are left out, or it would hold up work that does not need it.
     pub(super) fn backlog(&self) -> usize {
         self.keys.saturating_sub(self.stalled_keys)
     }
 
-    /// The shards that have long left our claims unanswered.
-    pub(super) fn cut_off_from(&self, now_ms: u64) -> Vec<Shard> {
-        let queues = (0..).map(Shard).zip(&self.queues);
+    /// The groups that have long left our claims unanswered.
+    pub(super) fn cut_off_from(&self, now_ms: u64) -> Vec<RecordGroup> {
+        let queues = (0..).map(RecordGroup).zip(&self.queues);
         queues
             .filter(|(_, queue)| now_ms < queue.cut_off_until_ms)
-            .map(|(shard, _)| shard)
+            .map(|(group, _)| group)
             .collect()
     }
 
     /// When the oldest claim that is unanswered was first sent. Later ones may have been answered.
-    pub(super) fn oldest_ms(&self, shard: Shard) -> Option<u64> {
-        let Queue { calls, failed_since_ms, .. } = &self.queues[usize::from(shard.0)];
+    pub(super) fn oldest_ms(&self, group: RecordGroup) -> Option<u64> {
+        let Queue { calls, failed_since_ms, .. } = &self.queues[usize::from(group.0)];
         calls.iter().map(|call| call.since_ms).chain(*failed_since_ms).min()
     }
 
     /// Those in flight come first.
-    pub(super) fn unanswered(&self, shard: Shard) -> impl Iterator<Item = Slot> {
-        let Queue { calls, unsent, .. } = &self.queues[usize::from(shard.0)];
+    pub(super) fn unanswered(&self, group: RecordGroup) -> impl Iterator<Item = Slot> {
+        let Queue { calls, unsent, .. } = &self.queues[usize::from(group.0)];
         calls.iter().flat_map(|call| &call.batch).chain(unsent).map(|(slot, _)| *slot)
     }
 
@@ -107,35 +112,46 @@ impl Claims {
         }
     }
 
-    pub(super) fn push(&mut self, shard: Shard, wanted: Wanted) {
+    pub(super) fn push(&mut self, group: RecordGroup, wanted: Wanted) {
         self.keys += 1;
-        self.queue(shard).unsent.push_back(wanted);
+        self.queue(group).unsent.push_back(wanted);
     }
 
-    /// How many keys a call to `shard` may take now, which is none if it should wait.
-    pub(super) fn due(&mut self, shard: Shard, keys_max: usize, pace: Pace, now_ms: u64) -> usize {
-        let Queue { unsent, calls, keys_in_flight, backoff, .. } = self.queue(shard);
+    /// How many keys a call to `group` may take now, which is none if it should wait.
+    pub(super) fn due(
+        &mut self,
+        group: RecordGroup,
+        keys_max: usize,
+        pace: Pace,
+        now_ms: u64,
+    ) -> usize {
+        let Queue { unsent, calls, keys_in_flight, backoff, .. } = self.queue(group);
         let is_due = unsent.len() >= keys_max
             || pace.is_due(now_ms, unsent.len(), calls.len(), *keys_in_flight);
         if is_due && backoff.allows(now_ms) { unsent.len().min(keys_max) } else { 0 }
     }
 
-    pub(super) fn pop(&mut self, shard: Shard) -> Option<Wanted> {
-        let wanted = self.queue(shard).unsent.pop_front()?;
+    pub(super) fn pop(&mut self, group: RecordGroup) -> Option<Wanted> {
+        let wanted = self.queue(group).unsent.pop_front()?;
         self.keys -= 1;
         Some(wanted)
     }
 
-    pub(super) fn open(&mut self, shard: Shard, batch: Vec<Wanted>, now_ms: u64) -> ClaimCall {
+    pub(super) fn open(
+        &mut self,
+        group: RecordGroup,
+        batch: Vec<Wanted>,
+        now_ms: u64,
+    ) -> ClaimCall {
         self.latest += 1;
         self.keys += batch.len();
         let number = self.latest;
-        let queue = self.queue(shard);
+        let queue = self.queue(group);
         queue.backoff.take_turn(now_ms);
         queue.keys_in_flight += batch.len();
         let since_ms = queue.failed_since_ms.take().unwrap_or(now_ms);
         queue.calls.push_back(OpenCall { number, batch, since_ms });
-        ClaimCall { shard, number }
+        ClaimCall { group, number }
     }
 
     /// Gives the keys of a call that was answered. Those of one that failed are queued again.
@@ -145,7 +161,7 @@ impl Claims {
         is_answered: bool,
         now_ms: u64,
     ) -> Vec<Wanted> {
-        let queue = self.queue(call.shard);
+        let queue = self.queue(call.group);
         let place = queue.calls.iter().position(|open| open.number == call.number);
         let Some(OpenCall { batch, since_ms, .. }) =
             place.and_then(|place| queue.calls.remove(place))

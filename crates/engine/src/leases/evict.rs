@@ -5,6 +5,7 @@
 //! handed to nobody, and is forgotten once that is written back.
 
 use leaseflow_protocol::Space;
+use leaseflow_protocol::store::Groups;
 
 use super::entry::{Entry, Lease};
 use super::table::Leases;
@@ -65,7 +66,7 @@ impl Leases {
 
     fn evict(&mut self, cx: &mut Context, slot: Slot) {
         // It could not be forgotten, nor claimed again, and its value would fill the journal.
-        if cx.commit.write_back.is_stuck(cx.layout.shard_of(&self.cache[slot].key)) {
+        if cx.commit.write_back.is_stuck(cx.groups.group_of(&self.cache[slot].key)) {
             return;
         }
         cx.stats.count(Counter::Evictions);
@@ -100,7 +101,7 @@ impl Leases {
     /// back (rule 8), and never during an attempt to acquire it (rule 9).
     pub(super) fn forget_if_done(&mut self, cx: &Context, slot: Slot) {
         let entry = &mut self.cache[slot];
-        let written_back = cx.commit.write_back.through_for(cx.layout.shard_of(&entry.key));
+        let written_back = cx.commit.write_back.through_for(cx.groups.group_of(&entry.key));
         let is_written_back = entry.journaled_at <= written_back;
         entry.shrink_if_idle();
         if entry.is_at_rest() && entry.lease == Lease::None && is_written_back {
@@ -108,10 +109,22 @@ impl Leases {
         }
     }
 
+    pub(crate) fn regroup(&mut self, groups: &Groups) {
+        self.claims.regroup(groups);
+        let mut departed: Vec<_> = self.departed.drain(..).flatten().collect();
+        departed.sort_by_key(|(at, _)| *at);
+        self.departed.resize_with(groups.all().len(), Default::default);
+        for (at, slot) in departed {
+            if let Some(entry) = self.cache.get(slot) {
+                self.departed[usize::from(groups.group_of(&entry.key).0)].push_back((at, slot));
+            }
+        }
+    }
+
     pub(crate) fn forget_departed(&mut self, cx: &Context) {
         let mut budget = FORGOTTEN_PER_POLL_MAX;
-        for (place, shard) in cx.layout.shards().enumerate() {
-            let through = cx.commit.write_back.through_for(shard);
+        for (place, group) in cx.groups.all().enumerate() {
+            let through = cx.commit.write_back.through_for(group);
             let due = self.departed[place].iter().take(budget).take_while(|(at, _)| *at <= through);
             let count = due.clone().count();
             if count > 0 {

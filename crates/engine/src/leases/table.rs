@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
-use leaseflow_protocol::store::{Layout, Sequence};
+use leaseflow_protocol::store::{Groups, Sequence};
 use leaseflow_protocol::{AfterImage, Key, Record, Tenure};
 use slotmap::SecondaryMap;
 use smallvec::SmallVec;
@@ -32,7 +32,7 @@ pub(crate) struct Leases {
     pub(super) claims: Claims,
     pub(super) dirty: VecDeque<Slot>,
     pub(super) timers: BinaryHeap<Reverse<(u64, Slot)>>,
-    /// Keys that were given away, by shard, to be forgotten once that is written back.
+    /// Keys that were given away, by group, to be forgotten once that is written back.
     pub(super) departed: Vec<VecDeque<(Sequence, Slot)>>,
     pub(super) attempts: u64,
     /// How many jobs have become ready so far.
@@ -91,14 +91,14 @@ pub(crate) enum Stage {
 }
 
 impl Leases {
-    pub(crate) fn new(tenure: Tenure, layout: &Layout) -> Self {
+    pub(crate) fn new(tenure: Tenure, groups: &Groups) -> Self {
         Self {
             cache: Cache::new(tenure),
             jobs: SecondaryMap::new(),
-            claims: Claims::new(layout),
+            claims: Claims::new(groups),
             dirty: VecDeque::new(),
             timers: BinaryHeap::new(),
-            departed: layout.shards().map(|_| VecDeque::new()).collect(),
+            departed: groups.all().map(|_| VecDeque::new()).collect(),
             attempts: 0,
             turns: 0,
             youngest: Priority::default(),
@@ -197,7 +197,7 @@ impl Leases {
         }
         self.journal(cx, slot, |record| record.pass_to(holder));
         let Entry { key, journaled_at, .. } = &self.cache[slot];
-        self.departed[usize::from(cx.layout.shard_of(key).0)].push_back((*journaled_at, slot));
+        self.departed[usize::from(cx.groups.group_of(key).0)].push_back((*journaled_at, slot));
     }
 
     pub(super) fn is_durable(&self, cx: &Context, slot: Slot) -> bool {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::mem;
 
 use leaseflow_protocol::Tenure;
-use leaseflow_protocol::store::Shard;
+use leaseflow_protocol::store::RecordGroup;
 use serde::{Deserialize, Serialize};
 
 /// A worker whose workflows wait this long for an executor, on average, is busy.
@@ -39,10 +39,10 @@ pub(crate) struct Loads {
     pub(crate) lacks_code: bool,
     /// It has yet to show that it can commit.
     pub(crate) is_on_trial: bool,
-    /// It can commit, but cannot claim these shards' keys. Work on a hot key needs new ids at least.
-    pub(crate) cut_off_from: Vec<Shard>,
+    /// It can commit, but cannot claim these groups' keys. Work on a hot key needs new ids at least.
+    pub(crate) cut_off_from: Vec<RecordGroup>,
     /// When another worker last said that it could reach one of those.
-    reached_ms: BTreeMap<(Tenure, Shard), u64>,
+    reached_ms: BTreeMap<(Tenure, RecordGroup), u64>,
     others: BTreeMap<Tenure, (Load, u64)>,
 }
 
@@ -75,16 +75,16 @@ impl Loads {
         self.others.insert(worker, (load, now_ms));
     }
 
-    pub(crate) fn handle_reached(&mut self, worker: Tenure, shard: Shard, now_ms: u64) {
-        if self.cut_off_from.contains(&shard) {
-            self.reached_ms.insert((worker, shard), now_ms);
+    pub(crate) fn handle_reached(&mut self, worker: Tenure, group: RecordGroup, now_ms: u64) {
+        if self.cut_off_from.contains(&group) {
+            self.reached_ms.insert((worker, group), now_ms);
         }
     }
 
-    /// Whether `worker` has lately reached every shard that this one cannot.
+    /// Whether `worker` has lately reached every group that this one cannot.
     pub(super) fn is_better_connected(&self, worker: Tenure, now_ms: u64) -> bool {
-        self.cut_off_from.iter().all(|shard| {
-            self.reached_ms.get(&(worker, *shard)).is_some_and(|ms| now_ms < ms + NEWS_MS_MAX)
+        self.cut_off_from.iter().all(|group| {
+            self.reached_ms.get(&(worker, *group)).is_some_and(|ms| now_ms < ms + NEWS_MS_MAX)
         })
     }
 

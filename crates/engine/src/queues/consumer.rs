@@ -6,11 +6,14 @@ use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::{Key, Value};
 
 use super::chunks::is_tried_alone;
-use super::format::{Message, TIMERS, event_id, parse_event_id};
+use super::format::{Message, TIMERS, event_id, index_key, parse_event_id};
 use super::index::{Due, Name, Pointer};
 use super::relay::{Host, Queues, step, steps};
 use super::steps::{Opened, Places, Removed, STEP_CHUNKS_MAX, Step, Taken};
 use crate::stats::Counter;
+
+/// One may wait for a page in a lost group, and give up before that is known. These outlast that.
+const TAKE_TRIES_MAX: usize = 3;
 
 /// What a consumer asks for.
 #[derive(Clone, Copy, Debug)]
@@ -83,14 +86,21 @@ impl Queues {
         queue: &str,
         ask: Receive,
     ) -> Result<Batch, Problem> {
-        let (Receive { max, lease_ms }, now) = (ask, self.now(host).await?);
-        let (now_ms, lease_ms) = match queue {
-            TIMERS => (now.unix_ms, lease_ms),
-            _ => (now.uptime_ms, lease_ms + now.lag_ms),
+        let (max, mut tries) = (ask.max, 1..TAKE_TRIES_MAX);
+        let (Taken { pointers: taken, mut next }, now, now_ms, lease_ms) = loop {
+            let (now, outage) = (self.now(host).await?, self.outage());
+            let (now_ms, lease_ms) = match queue {
+                TIMERS => (now.unix_ms, ask.lease_ms),
+                _ => (now.uptime_ms, ask.lease_ms + now.lag_ms),
+            };
+            let take =
+                Step::Take { queue: queue.into(), max, now_ms, lost: outage.lost().to_vec() };
+            match step(host, take, now.unix_ms).await {
+                Err(Problem { code: Code::Timeout, .. })
+                    if !outage.covers(&index_key(queue)) && tries.next().is_some() => {}
+                taken => break (taken?, now, now_ms, lease_ms),
+            }
         };
-        let take =
-            Step::Take { queue: queue.into(), max, now_ms, lost: self.outage().lost().to_vec() };
-        let Taken { pointers: taken, mut next } = step(host, take, now.unix_ms).await?;
         if taken.is_empty() {
             return Ok((Vec::new(), now_ms, next));
         }

@@ -7,7 +7,7 @@ use leaseflow_protocol::{Key, Space, Tenure};
 use serde::{Deserialize, Serialize};
 
 use super::format::{FORMAT, Link, Names, OUTBOXES, chunk_key, outbox_key, pointer_to};
-use super::index::Name;
+use super::index::{Name, Offer};
 use super::lists::{List, site_for_list};
 use super::sites::Site;
 use super::sorting::{Chunk, Outbox, Sorting};
@@ -29,10 +29,10 @@ pub(crate) struct Sort {
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Sorted {
     /// All that may not be in their indexes, old and new.
-    pub links: Vec<(u64, Link)>,
+    pub links: Vec<(String, Offer)>,
     /// The outboxes that still have something.
     pub left: u64,
-    /// If anything has to wait for a lost shard, the outboxes that do.
+    /// If anything has to wait for a lost group, the outboxes that do.
     pub postponed: Option<u64>,
     /// A site for a list, if none of those that were given will do.
     pub site: Option<Site>,
@@ -64,7 +64,6 @@ pub(super) fn sort(
     keys: &mut Transaction<'_>,
     names: &mut Names,
     ask: &Sort,
-    unix_ms: u64,
 ) -> Result<Sorted, Stop> {
     let &Sort { tenure, outboxes, ref sites, ref linked, is_retired } = ask;
     let mut list = List::read(keys, tenure, sites)?;
@@ -92,7 +91,8 @@ pub(super) fn sort(
     // With a value it stays in the cache, where a part can be given it.
     absent.iter().for_each(|key| keys.write(Space::Queue, key.name(), Some([FORMAT][..].into())));
     list.forget(linked);
-    list.park(keys, names)?;
+    list.park(keys, names);
+    list.unpark(keys)?;
     let (mut sorting, mut left) = (Sorting::default(), 0);
     for (number, key, value) in &values {
         let mut outbox = Outbox::of(key.name(), value).expect("it is in this format");
@@ -108,7 +108,7 @@ pub(super) fn sort(
     let ((events, timers), outage) = (sorting.counts(), keys.outage());
     let restored = mem::take(&mut sorting.links);
     let made = write_chunks(keys, sorting, names, |home| Site::for_new(home, outage));
-    let links = list.write(keys, restored.into_iter().chain(made), unix_ms);
+    let links = list.write(keys, restored.into_iter().chain(made));
     let postponed = (far != 0 || list.has_more()).then_some(far);
     if is_retired && left == 0 && links.is_empty() && postponed.is_none() {
         assert_eq!(outboxes, u64::MAX, "outboxes go only once all are seen empty");

@@ -13,6 +13,8 @@
 //!
 //! `r`, `q`, a list and a chunk may have `/NUMBER` after that, at another [site](super::sites).
 
+use std::collections::BTreeMap;
+
 use leaseflow_protocol::{Key, Space, Tenure, Value};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -77,8 +79,16 @@ pub(super) struct Links {
     /// Each with the number of the sort that made it, by which an index knows a repeat.
     pub pending: Vec<(u64, Link)>,
     pub sorts: u64,
-    /// The names of keys that have more.
-    pub parked: Vec<Name>,
+    /// Where there are more, by the slot of their indexes.
+    pub parked: BTreeMap<usize, Parked>,
+}
+
+/// A key with [`Links`] that wait for a lost index. Those may lead to earlier ones.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Parked {
+    pub name: Name,
+    /// None of them is from a later sort, and all that are still pending for that slot are.
+    pub sort: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -7,6 +7,8 @@
 //! A pointer is only a hint. One too many, or too early, costs a look at its chunk. But of those to
 //! one chunk, only one counts its messages, so the counts add up to the backlog.
 
+use std::ops::Range;
+
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::membership::View;
 use serde::{Deserialize, Serialize};
@@ -21,6 +23,8 @@ pub(super) type Name = u128;
 const PAGE_POINTERS: usize = if cfg!(test) { 4 } else { 64 };
 /// Pointers of one height in the index.
 const HEIGHT_POINTERS_MAX: usize = 3 * PAGE_POINTERS;
+/// It takes an index that comes and goes so often in one outage. Then its gauge misses the oldest gap.
+const COUNTED_RANGES_MAX: usize = 256;
 /// Far longer than the sweeper takes to link what a retired tenure has left.
 const RETIRED_MAKER_MS: u64 = 3_600_000;
 
@@ -82,30 +86,59 @@ pub(super) struct Index {
     makers: Vec<Maker>,
 }
 
-/// A tenure whose chunks have been linked.
+/// What one of a tenure's lists has for an index.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Offer {
+    pub(super) site: Site,
+    /// Every chunk of these sorts is among `chunks`, or is linked. Earlier ones may be parked.
+    pub(super) sorts: Range<u64>,
+    /// Each with the number of its sort.
+    pub(super) chunks: Vec<(u64, Pointer)>,
+}
+
+/// A list whose chunks have been linked. Each numbers its own sorts.
 #[derive(Debug, Serialize, Deserialize)]
 struct Maker {
     tenure: Tenure,
-    /// All from its sorts up to this one are counted.
-    sort: u64,
-    /// When it was first seen to be retired.
+    site: Site,
+    /// The sorts whose chunks are counted, in order. There are gaps only while links are parked.
+    counted: Vec<Range<u64>>,
+    /// When its tenure was first seen to be retired.
     retired_ms: Option<u64>,
 }
 
+impl Maker {
+    fn count(&mut self, sorts: Range<u64>) {
+        self.counted.push(sorts);
+        self.counted.sort_by_key(|sorts| sorts.start);
+        self.counted.dedup_by(|next, last| {
+            let is_joined = next.start <= last.end;
+            if is_joined {
+                last.end = last.end.max(next.end);
+            }
+            is_joined
+        });
+        if self.counted.len() > COUNTED_RANGES_MAX {
+            self.counted[0].end = self.counted.remove(1).end;
+        }
+    }
+}
+
 impl Index {
-    /// Adds a tenure's new chunks, each with the number of its sort. Those that an earlier try has
-    /// added may be in pages by now, so they are known by that number. One that was parked has a
-    /// new number, and is known only if its pointer is still here.
-    pub(super) fn add(&mut self, tenure: Tenure, chunks: &[(u64, Pointer)]) {
-        let place = self.makers.iter().position(|it| it.tenure == tenure).unwrap_or_else(|| {
-            self.makers.push(Maker { tenure, sort: 0, retired_ms: None });
+    /// Adds a tenure's new chunks. Those that an earlier try has added may be in pages by now, so
+    /// they are known by their sorts. They are linked again even so, but count nothing.
+    pub(super) fn add(&mut self, tenure: Tenure, Offer { site, sorts, chunks }: &Offer) {
+        let is_theirs = |it: &Maker| (it.tenure, it.site) == (tenure, *site);
+        let place = self.makers.iter().position(is_theirs).unwrap_or_else(|| {
+            self.makers.push(Maker { tenure, site: *site, counted: Vec::new(), retired_ms: None });
             self.makers.len() - 1
         });
-        let counted = self.makers[place].sort;
-        self.makers[place].sort = chunks.iter().fold(counted, |last, (sort, _)| last.max(*sort));
         let here: Set<_> = self.pointers.iter().map(|pointer| pointer.name).collect();
-        let (repeats, new): (Vec<_>, Vec<_>) =
-            chunks.iter().partition(|(sort, it)| *sort <= counted || here.contains(&it.name));
+        let maker = &mut self.makers[place];
+        let (repeats, new): (Vec<_>, Vec<_>) = chunks.iter().partition(|(sort, it)| {
+            maker.counted.iter().any(|sorts| sorts.contains(sort)) || here.contains(&it.name)
+        });
+        maker.count(sorts.clone());
         self.update(repeats.into_iter().map(|(_, pointer)| pointer).collect(), &[]);
         self.pointers.extend(new.into_iter().map(|(_, pointer)| pointer));
     }
@@ -177,24 +210,29 @@ mod tests {
 
     use super::*;
 
+    /// An offer of one chunk from each of `sorts`, which has one message.
+    fn offer(tenure: u32, site: u8, sorts: Range<u64>) -> (Tenure, Offer) {
+        let name = |sort| Name::from(tenure) << 40 | Name::from(site) << 32 | Name::from(sort);
+        let pointer =
+            |name| Pointer { due: Due::At(0), name, height: 0, count: 1, site: Site::HOME };
+        let chunks = sorts.clone().map(|sort| (sort, pointer(name(sort)))).collect();
+        (Tenure(tenure), Offer { site: Site(site), sorts, chunks })
+    }
+
+    /// Gives the backlog.
+    fn link(index: &mut Index, (tenure, offer): (Tenure, Offer)) -> u64 {
+        index.add(tenure, &offer);
+        while index.spill(0).is_some() {}
+        index.pointers.iter().map(|pointer| pointer.count).sum()
+    }
+
     #[test]
     fn chunks_that_are_linked_again_after_they_have_spilled_count_once() {
-        let (mut index, mut pages) = (Index::default(), 1000..);
+        let mut index = Index::default();
         // Another tenure comes between two tries, and the last try is a late copy of the first.
         let tries = [(1, 20, 20), (1, 20, 20), (2, 20, 40), (1, 30, 50), (1, 20, 50)];
         for (tenure, chunks, total) in tries {
-            let name = |sort| Name::from(100 * u64::from(tenure) + sort);
-            let pointer = |sort| Pointer {
-                due: Due::At(0),
-                name: name(sort),
-                height: 0,
-                count: 1,
-                site: Site::HOME,
-            };
-            let chunks: Vec<_> = (1..=chunks).map(|sort| (sort, pointer(sort))).collect();
-            index.add(Tenure(tenure), &chunks);
-            while index.spill(pages.next().unwrap()).is_some() {}
-            assert_eq!(index.pointers.iter().map(|it| it.count).sum::<u64>(), total);
+            assert_eq!(link(&mut index, offer(tenure, 0, 0..chunks)), total);
         }
     }
 
@@ -202,32 +240,38 @@ mod tests {
     fn a_chunk_that_is_linked_again_under_a_later_number_counts_once() {
         let mut index = Index::default();
         let pointer = Pointer { due: Due::At(0), name: 1, height: 0, count: 3, site: Site::HOME };
-        [1, 2].into_iter().for_each(|sort| index.add(Tenure(1), &[(sort, pointer)]));
+        for sort in [1, 2] {
+            let (sorts, chunks) = (0..sort + 1, vec![(sort, pointer)]);
+            index.add(Tenure(1), &Offer { site: Site::HOME, sorts, chunks });
+        }
         assert_eq!(index.pointers, [pointer]);
     }
 
-    /// Links a chunk of one message for each pair of a sort and a name, and gives the backlog.
-    fn backlog_after(links: impl IntoIterator<Item = (u64, Name)>) -> u64 {
-        let (mut index, mut pages) = (Index::default(), 1000..);
-        for (sort, name) in links {
-            let pointer = Pointer { due: Due::At(0), name, height: 0, count: 1, site: Site::HOME };
-            index.add(Tenure(1), &[(sort, pointer)]);
-            while index.spill(pages.next().unwrap()).is_some() {}
-        }
-        index.pointers.iter().map(|pointer| pointer.count).sum()
-    }
-
     #[test]
-    #[should_panic(expected = "known issue")]
     fn chunks_that_were_parked_after_they_were_linked_and_had_spilled_count_once() {
-        let links = (1..=20).zip(0..).chain((21..=40).zip(0..));
-        assert_eq!(backlog_after(links), 20, "known issue: a parked link gets a new number");
+        let mut index = Index::default();
+        // The first half of what is parked had been linked. Later sorts go ahead of it all.
+        for (sorts, total) in [(0..20, 20), (60..80, 40), (40..80, 60), (0..80, 80), (0..20, 80)] {
+            assert_eq!(link(&mut index, offer(1, 0, sorts)), total);
+        }
+        assert_eq!(index.makers[0].counted.len(), 1);
     }
 
     #[test]
-    #[should_panic(expected = "known issue")]
     fn a_chunk_from_a_list_that_was_out_of_reach_counts() {
-        assert_eq!(backlog_after([(2, 2), (1, 1)]), 2, "known issue: it is taken for a repeat");
+        let mut index = Index::default();
+        assert_eq!(link(&mut index, offer(1, 1, 2..3)), 1);
+        assert_eq!(link(&mut index, offer(1, 1, 0..3)), 3);
+        assert_eq!(link(&mut index, offer(1, 0, 1..2)), 4);
+    }
+
+    #[test]
+    fn an_index_remembers_only_so_many_gaps() {
+        let mut index = Index::default();
+        for sort in (0..4 * COUNTED_RANGES_MAX as u64).step_by(2) {
+            assert_eq!(link(&mut index, offer(1, 0, sort..sort + 1)), sort / 2 + 1);
+        }
+        assert_eq!(index.makers[0].counted.len(), COUNTED_RANGES_MAX);
     }
 
     #[test]

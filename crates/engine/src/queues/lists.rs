@@ -1,19 +1,19 @@
 //! A tenure's list of chunks to link, and the registry that leads the sweeper to it.
 //!
 //! A tenure has a list at a [site](super::sites) for just as long as the registry at that site names
-//! it. It has more than one only if a shard has been lost. A sort moves all that it finds in them to
-//! the first.
+//! it. It has more than one only if a group has been lost. New links go in the first that can be
+//! reached. A link stays with its list, and keeps its sort's number, by which an index knows a repeat.
 //!
 //! Links to a lost index would fill the list, and so stop the sorting for every queue. They are
-//! *parked* in keys of their own, which the list leads to, until no shard is lost.
+//! *parked* in keys of their own, which the list leads to, until that index answers.
 
-use std::mem;
+use std::collections::{BTreeMap, BTreeSet};
 
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::workflow::Stop;
 
-use super::format::{Link, Links, Names, index_key, links_key, parked_key, registry_key};
-use super::index::Name;
+use super::format::{Link, Links, Names, Parked, index_key, links_key, parked_key, registry_key};
+use super::index::{Name, Offer};
 use super::sites::{Site, sound_name};
 use super::steps::{delete, read, write};
 use crate::execute::Transaction;
@@ -23,17 +23,23 @@ use crate::ids::Set;
 const LINKS_MAX: usize = if cfg!(test) { 32 } else { 2048 };
 /// Until so many are parked, each sort writes them again.
 const PARKED_LINKS_MIN: usize = 16;
+/// How many keys one sort parks a list's links in, and how many it takes them back from.
+const PARKED_KEYS_MAX: usize = 256;
+const UNPARKED_KEYS_MAX: usize = 16;
 
-/// A tenure's lists, as one.
+/// A tenure's lists.
 pub(super) struct List {
     tenure: Tenure,
-    /// Where those that were read are, in order.
-    sites: Vec<Site>,
-    links: Links,
-    /// Those that are to have this sort's number.
-    added: Vec<Link>,
+    /// Those that were read, in order.
+    lists: Vec<(Site, Links)>,
     /// Some site was out of reach.
     is_partial: bool,
+    /// The slots of the indexes that have just taken links, though their groups may be lost.
+    served: BTreeSet<usize>,
+}
+
+fn slot_of(queue: &str) -> usize {
+    index_key(queue).slot()
 }
 
 impl List {
@@ -42,103 +48,135 @@ impl List {
         tenure: Tenure,
         sites: &[Site],
     ) -> Result<Self, Stop> {
-        let (links, added) = Default::default();
-        let mut list = Self { tenure, sites: Vec::new(), links, added, is_partial: false };
         let key_at = |site: &Site| (*site, site.key(&links_key(tenure), &keys.outage().layout));
         let (near, far): (Vec<_>, Vec<_>) =
             sites.iter().map(key_at).partition(|(_, key)| keys.can_reach(key));
-        list.is_partial = !far.is_empty();
         // All are touched before any stops the run, so that one miss finds them all.
         let stored: Vec<_> = near.iter().map(|(_, key)| read::<Links>(keys, key)).collect();
+        let mut lists = Vec::new();
         for ((site, _), links) in near.into_iter().zip(stored) {
-            let Some(Links { pending, sorts, parked }) = links? else { continue };
-            list.sites.push(site);
-            list.links.pending.extend(pending);
-            list.links.parked.extend(parked);
-            list.links.sorts = list.links.sorts.max(sorts);
+            lists.extend(links?.map(|links| (site, links)));
         }
-        Ok(list)
+        Ok(Self { tenure, lists, is_partial: !far.is_empty(), served: BTreeSet::new() })
     }
 
     pub(super) fn exists(&self) -> bool {
-        !self.sites.is_empty()
+        !self.lists.is_empty()
+    }
+
+    fn pending(&self) -> impl Iterator<Item = &Link> {
+        self.lists.iter().flat_map(|(_, links)| &links.pending).map(|(_, link)| link)
     }
 
     pub(super) fn has_room(&self) -> bool {
-        self.links.pending.len() < LINKS_MAX
+        self.pending().count() < LINKS_MAX
     }
 
     /// Whether it may have links that [`Self::write`] does not give.
     pub(super) fn has_more(&self) -> bool {
-        self.is_partial || !self.links.parked.is_empty()
+        self.is_partial || self.lists.iter().any(|(_, links)| !links.parked.is_empty())
     }
 
     /// Makes one at the best of `sites`, unless one that is as good exists.
     pub(super) fn make(&mut self, keys: &mut Transaction<'_>, sites: &[Site]) -> Result<(), Stop> {
-        let better = sites.iter().take_while(|site| !self.sites.contains(site));
+        let better = sites.iter().take_while(|site| self.lists.iter().all(|(it, _)| it != *site));
         if let Some(site) = better.copied().find(|site| can_register(keys, self.tenure, *site)) {
             register(keys, self.tenure, site)?;
-            self.sites.insert(0, site);
+            self.lists.insert(0, (site, Links::default()));
         }
         Ok(())
     }
 
     pub(super) fn forget(&mut self, linked: &[Name]) {
         let linked: Set<_> = linked.iter().collect();
-        self.links.pending.retain(|(_, (_, pointer))| !linked.contains(&pointer.name));
+        for (_, Links { pending, parked, .. }) in &mut self.lists {
+            for (_, (queue, _)) in pending.extract_if(.., |(_, (_, it))| linked.contains(&it.name))
+            {
+                self.served.extend((!parked.is_empty()).then(|| slot_of(&queue)));
+            }
+        }
     }
 
-    /// Parks the links to lost indexes, if there are many. With none lost, takes some back.
-    pub(super) fn park(
-        &mut self,
-        keys: &mut Transaction<'_>,
-        names: &mut Names,
-    ) -> Result<(), Stop> {
-        let (tenure, outage, Links { pending, parked, .. }) =
-            (self.tenure, keys.outage(), &mut self.links);
-        let is_stuck = |(_, (queue, _)): &(u64, Link)| outage.covers(&index_key(queue));
-        if !outage.lost().is_empty() {
-            if pending.iter().filter(|link| is_stuck(link)).count() >= PARKED_LINKS_MIN {
-                let name = sound_name(names, outage, |name| parked_key(tenure, name));
-                let pending = pending.extract_if(.., |link| is_stuck(link)).collect();
-                let links = Links { pending, sorts: 0, parked: mem::replace(parked, vec![name]) };
-                write(keys, &parked_key(tenure, name), Some(&links));
+    /// Parks the links to lost indexes, if there are many.
+    pub(super) fn park(&mut self, keys: &mut Transaction<'_>, names: &mut Names) {
+        let (tenure, outage) = (self.tenure, keys.outage());
+        let is_stuck = |(queue, _): &Link| outage.covers_slot(slot_of(queue));
+        if outage.lost().is_empty()
+            || self.pending().filter(|link| is_stuck(link)).count() < PARKED_LINKS_MIN
+        {
+            return;
+        }
+        for (_, Links { pending, sorts, parked }) in &mut self.lists {
+            let mut by_slot = BTreeMap::<usize, Vec<_>>::new();
+            for link in pending.extract_if(.., |(_, link)| is_stuck(link)) {
+                by_slot.entry(slot_of(&link.1.0)).or_default().push(link);
             }
-        } else if let Some(name) = parked.pop_if(|_| pending.len() < LINKS_MAX / 2) {
-            let key = parked_key(tenure, name);
-            let links: Links =
-                read(keys, &key)?.expect("it goes only with the name that leads to it");
-            delete(keys, &key);
-            parked.extend(links.parked);
-            // Their index may have had later sorts, and would take these for repeats.
-            self.added.extend(links.pending.into_iter().map(|(_, link)| link));
+            let mut by_slot = Vec::from_iter(by_slot);
+            by_slot.sort_by_key(|(_, links)| links.len());
+            let unparked = by_slot.drain(..by_slot.len().saturating_sub(PARKED_KEYS_MAX));
+            pending.extend(unparked.flat_map(|(_, links)| links));
+            for (slot, pending) in by_slot {
+                let name = sound_name(names, outage, |name| parked_key(tenure, name));
+                let earlier = parked.insert(slot, Parked { name, sort: *sorts });
+                let parked = earlier.map(|earlier| (slot, earlier)).into_iter().collect();
+                write(keys, &parked_key(tenure, name), Some(&Links { pending, sorts: 0, parked }));
+                self.served.remove(&slot);
+            }
+        }
+    }
+
+    /// Takes back the latest that were parked for indexes that answer, while there is much room.
+    pub(super) fn unpark(&mut self, keys: &mut Transaction<'_>) -> Result<(), Stop> {
+        let mut room = (LINKS_MAX / 2).saturating_sub(self.pending().count());
+        for (_, Links { pending, parked, .. }) in &mut self.lists {
+            let answers = |slot| !keys.outage().covers_slot(slot) || self.served.contains(&slot);
+            let due = parked.iter().filter(|(slot, _)| room > 0 && answers(**slot));
+            let due = due.map(|(slot, it)| (*slot, parked_key(self.tenure, it.name)));
+            let due: Vec<_> =
+                due.filter(|(_, key)| keys.can_reach(key)).take(UNPARKED_KEYS_MAX).collect();
+            let stored: Vec<_> = due.iter().map(|(_, key)| read::<Links>(keys, key)).collect();
+            for ((slot, key), links) in due.into_iter().zip(stored) {
+                let links = links?.expect("it goes only with the name that leads to it");
+                if room > 0 {
+                    room = room.saturating_sub(links.pending.len());
+                    delete(keys, &key);
+                    parked.remove(&slot);
+                    parked.extend(links.parked);
+                    pending.extend(links.pending);
+                }
+            }
         }
         Ok(())
     }
 
-    /// Adds what a sort has made, and gives all that are to be linked. Sorts are numbered by the
-    /// time too, since a list that is out of reach may have counted further.
+    /// Adds what a sort has made, and gives all that are to be linked, by queue.
     pub(super) fn write(
         &mut self,
         keys: &mut Transaction<'_>,
         made: impl Iterator<Item = Link>,
-        unix_ms: u64,
-    ) -> Vec<(u64, Link)> {
-        let sort = unix_ms.max(self.links.sorts + 1);
-        self.links.sorts = sort;
-        self.links.pending.extend(self.added.drain(..).chain(made).map(|link| (sort, link)));
-        let (home, empty) = (links_key(self.tenure), Links::default());
-        for (place, site) in self.sites.iter().enumerate() {
-            let key = site.key(&home, &keys.outage().layout);
-            write(keys, &key, Some(if place == 0 { &self.links } else { &empty }));
+    ) -> Vec<(String, Offer)> {
+        let (_, Links { pending, sorts, .. }) = &mut self.lists[0];
+        *sorts += 1;
+        pending.extend(made.map(|link| (*sorts, link)));
+        let mut offers = Vec::new();
+        for (site, links) in &mut self.lists {
+            write(keys, &site.key(&links_key(self.tenure), &keys.outage().layout), Some(links));
+            let mut queues = BTreeMap::<String, Vec<_>>::new();
+            for (sort, (queue, pointer)) in links.pending.drain(..) {
+                queues.entry(queue).or_default().push((sort, pointer));
+            }
+            for (queue, chunks) in queues {
+                let first = links.parked.get(&slot_of(&queue)).map_or(0, |it| it.sort + 1);
+                offers.push((queue, Offer { site: *site, sorts: first..links.sorts + 1, chunks }));
+            }
         }
-        mem::take(&mut self.links.pending)
+        offers
     }
 
     /// A registry keeps a value even so, which says that the cluster has used queues.
     pub(super) fn unregister(self, keys: &mut Transaction<'_>) -> Result<(), Stop> {
         let layout = &keys.outage().layout;
-        for site in self.sites {
+        for (site, _) in self.lists {
             let registry = site.key(&registry_key(), layout);
             let mut tenures: Vec<Tenure> = read(keys, &registry)?.unwrap_or_default();
             tenures.retain(|other| *other != self.tenure);
@@ -151,7 +189,7 @@ impl List {
 
 /// The best site for a list, if any can be reached.
 pub(super) fn site_for_list(keys: &Transaction<'_>, tenure: Tenure) -> Option<Site> {
-    Site::all(&keys.outage().layout).find(|site| can_register(keys, tenure, *site))
+    Site::all().find(|site| can_register(keys, tenure, *site))
 }
 
 fn can_register(keys: &Transaction<'_>, tenure: Tenure, site: Site) -> bool {

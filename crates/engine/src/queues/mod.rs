@@ -18,7 +18,7 @@
 //!   whatever was once seen of it stays a safe thing to tell its index, however late or often.
 //!   Only an event that is given back falls due sooner, and at worst it waits out its lease.
 //! - Every chunk is in its queue's index, or its maker's lists of chunks to link lead to it.
-//! - No step waits for a shard that is known to be lost, unless that has its queue's index. What is
+//! - No step waits for a group that is known to be lost, unless that has its queue's index. What is
 //!   there already is passed over, and is never taken to be gone.
 //! - Only its own tenure appends to an outbox, and only once the *registry* names that tenure.
 //!   So when it is retired, others can find its outboxes and empty them for good.
@@ -38,7 +38,7 @@
 //! | `sorting` | How an outbox becomes chunks, which gives each event its id |
 //! | `steps`, `emptying`, `chunks` | Each transaction after that |
 //! | `lists` | The chunks that a tenure has yet to link, and how the sweeper finds them |
-//! | `sites` | Where a key goes while its own shard is lost |
+//! | `sites` | Where a key goes while its own group is lost |
 //! | `clock` | When a timer is due, and when a lease is over |
 //! | `relay`, `delivery`, `consumer`, `timers` | The loops that ask for those, through any [`Host`] |
 //! | `batch_size` | How many timers a worker takes at once |

@@ -56,7 +56,7 @@ impl<'a, 'b> Posting<'a, 'b> {
         transaction.check("bytes of events and timers", self.bytes, WORKFLOW_MESSAGE_BYTES_MAX)
     }
 
-    /// For the latest message. Any id will do, so it is one whose shard answers.
+    /// For the latest message. Any id will do, so it is one whose group answers.
     fn make_up_id(&self) -> String {
         let Priority { unix_ms, seed } = self.submission.priority;
         let numbers = (self.count..).step_by(WORKFLOW_MESSAGES_MAX);

@@ -3,7 +3,7 @@
 //! They are clients of the engine like any other, written as futures that wait only for their
 //! [`Host`]. So a server, the simulator and the testbed all run the same ones. Any may stop at any
 //! point, or run beside a copy of itself. Where no workflow emits or schedules, all that they do
-//! is for one worker to read a few records when a tenure ends, and when it is retired.
+//! is for one worker to read a few records from when a tenure ends until it is retired.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
@@ -13,7 +13,7 @@ use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::overview::Backlog;
 use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
-use leaseflow_protocol::store::{Layout, RecordRequest, Reply, Request};
+use leaseflow_protocol::store::{Groups, Layout, RecordRequest, Reply, Request};
 use leaseflow_protocol::{Key, Tenure, Value};
 use serde::de::DeserializeOwned;
 
@@ -72,7 +72,7 @@ pub(super) struct State {
     pub view: Arc<View>,
     /// That tenure's outboxes that have been written since they were sorted.
     pub written: u64,
-    /// If anything of that tenure's waits for a lost shard, the outboxes that do.
+    /// If anything of that tenure's waits for a lost group, the outboxes that do.
     pub postponed: Option<u64>,
     /// The spare sites where it may have lists with links.
     pub spares: BTreeSet<Site>,
@@ -112,7 +112,8 @@ impl Queues {
     }
 
     pub(super) fn outage(&self) -> Arc<Outage> {
-        Arc::clone(self.state().outage.get_or_insert_with(|| Outage::of(&self.layout, Vec::new())))
+        let none = || Outage::of(&self.layout, &Groups::unsplit(&self.layout), Vec::new());
+        Arc::clone(self.state().outage.get_or_insert_with(none))
     }
 
     /// What has happened here. None of it is among the engine's own counts.
@@ -158,15 +159,15 @@ impl Queues {
     }
 
     /// The values at all of a key's sites.
-    pub(super) async fn read_sites(&self, host: &impl Host, home: Key) -> Option<Vec<Value>> {
+    async fn read_sites(&self, host: &impl Host, home: Key) -> Option<Vec<Value>> {
         let mut values = Vec::new();
-        for site in Site::all(&self.layout) {
+        for site in Site::all() {
             values.extend(self.read_record(host, site.key(&home, &self.layout)).await?);
         }
         Some(values)
     }
 
-    async fn read_record(&self, host: &impl Host, key: Key) -> Option<Option<Value>> {
+    pub(super) async fn read_record(&self, host: &impl Host, key: Key) -> Option<Option<Value>> {
         let request = Request::Records(self.layout.shard_of(&key), RecordRequest::Read(vec![key]));
         let Reply::Records(mut records) = host.call_store(request).await? else { return None };
         Some(records.pop()?.value)

@@ -4,7 +4,7 @@
 //! chunks run where they are asked for, so a message goes straight from producer to consumer.
 
 use leaseflow_protocol::membership::View;
-use leaseflow_protocol::store::Shard;
+use leaseflow_protocol::store::RecordGroup;
 use leaseflow_protocol::workflow::Stop;
 use leaseflow_protocol::{Key, Space, Tenure, Value};
 use serde::de::DeserializeOwned;
@@ -16,7 +16,7 @@ use super::format::{
     Message, Names, TIMERS, chunk_key, decode, directory_key, encode, index_key, links_key,
     outbox_key, page_key, try_decode,
 };
-use super::index::{Due, Index, Name, Pointer};
+use super::index::{Due, Index, Name, Offer, Pointer};
 use super::sites::{Site, sound_name};
 use super::sorting::CHUNK_SCATTERED_MAX;
 use crate::execute::Transaction;
@@ -38,13 +38,13 @@ pub(super) type Places = Vec<(Name, Vec<u16>)>;
 pub(crate) enum Step {
     /// Moves messages from the outboxes in a bit set to new chunks. → [`Sorted`](super::emptying::Sorted)
     Sort(Sort),
-    /// Tells an index of a tenure's new chunks, each with the number of its sort. → `()`
-    Link { queue: String, tenure: Tenure, chunks: Vec<(u64, Pointer)> },
+    /// Tells an index of a tenure's new chunks. → `()`
+    Link { queue: String, tenure: Tenure, offer: Offer },
     /// Tells it what has since been seen of some chunks. → `()`
     Relink { queue: String, pointers: Vec<Pointer>, emptied: Vec<Name> },
     /// Picks chunks that should have about `max` messages due, and hides them for a while.
-    /// Those in shards that the asker has `lost` are only hidden. → [`Taken`]
-    Take { queue: String, max: usize, now_ms: u64, lost: Vec<Shard> },
+    /// Those in groups that the asker has `lost` are only hidden. → [`Taken`]
+    Take { queue: String, max: usize, now_ms: u64, lost: Vec<RecordGroup> },
     /// Leases up to `max` messages that are due. → [`Opened`]
     Open { queue: String, chunks: Vec<Pointer>, max: usize, now_ms: u64, lease_ms: u64 },
     /// Gives a new lease to those whose lease still ends at `from_ms`. → [`Opened`]
@@ -76,7 +76,7 @@ pub(super) struct Opened {
 pub(super) struct Removed {
     pub count: usize,
     pub emptied: Vec<Name>,
-    /// Some may be left in a lost shard, or be yet to come from a backup.
+    /// Some may be left in a lost group, or be yet to come from a backup.
     pub is_partial: bool,
 }
 
@@ -129,10 +129,10 @@ impl Step {
             lease_ms + if queue == TIMERS { now_ms.max(store_ms) } else { now_ms }
         };
         Ok(match self {
-            Self::Sort(ask) => encode(&sort(keys, names, &ask, priority.unix_ms)?),
-            Self::Link { queue, tenure, chunks } => {
+            Self::Sort(ask) => encode(&sort(keys, names, &ask)?),
+            Self::Link { queue, tenure, offer } => {
                 encode(&change_index(keys, names, &queue, |_, index| {
-                    index.add(tenure, &chunks);
+                    index.add(tenure, &offer);
                     index.forget_retired_makers(view, priority.unix_ms);
                     index.advance(0);
                     Ok(())
@@ -228,14 +228,14 @@ fn take(
     index: &mut Index,
     max: usize,
     now_ms: u64,
-    lost: &[Shard],
+    lost: &[RecordGroup],
 ) -> Result<Taken, Stop> {
     // Pages are read here, and chunks by the asker.
     let (outage, mut passed_over) = (keys.outage(), Vec::new());
     let is_lost = |it: &Pointer| match (it.height, &outage.layout) {
         (0, _) if lost.is_empty() => false,
         (0, layout) => {
-            lost.contains(&layout.shard_of(&it.site.key(&chunk_key(queue, it.name), layout)))
+            lost.contains(&outage.groups.group_of(&it.site.key(&chunk_key(queue, it.name), layout)))
         }
         _ => outage.covers(&page_key(queue, it.name)),
     };

@@ -35,7 +35,8 @@ impl Forgetting {
         reply: Result<Reply, Unavailable>,
     ) {
         self.calls.finish(call, reply.is_ok(), now_ms);
-        if let (Some(shard), Ok(Reply::Page { cursor: Some(cursor), .. })) = (call.shard, reply) {
+        let shard = call.group.map(|founder| Shard(founder.0));
+        if let (Some(shard), Ok(Reply::Page { cursor: Some(cursor), .. })) = (shard, reply) {
             self.go_on(shard, Some(cursor));
         }
     }

@@ -7,7 +7,7 @@ use std::task::{Context, Poll, Waker};
 
 use leaseflow_protocol::Id;
 use leaseflow_protocol::request::{Answer, Code, Operation, Outcome, Problem};
-use leaseflow_protocol::store::{Layout, Reply, Request};
+use leaseflow_protocol::store::{Reply, Request};
 
 use super::world::World;
 use crate::config::TICK_MS;
@@ -27,18 +27,21 @@ pub(super) struct Worker<'a> {
     pub step_keys_max: Cell<Option<usize>>,
     /// How long a step takes for each of its keys.
     pub step_key_ms: Cell<u64>,
+    /// Its links take effect, but seem to have timed out.
+    pub misses_link_replies: Cell<bool>,
 }
 
 pub(super) fn workers(world: &RefCell<World>) -> [Worker<'_>; 3] {
     [0, 1, 2].map(|index| Worker {
         world,
         index,
-        queues: Queues::new(Layout::even(2)),
+        queues: Queues::new(world.borrow().layout().clone()),
         clock_error_ms: Cell::new(0),
         timers_need_ms: Cell::new(0),
         reply_delay_ms: Cell::new(0),
         step_keys_max: Cell::new(None),
         step_key_ms: Cell::new(0),
+        misses_link_replies: Cell::new(false),
     })
 }
 
@@ -109,6 +112,8 @@ impl Host for Worker<'_> {
                 return vec![Answer::Unknown(Problem::new(Code::Timeout, ""))];
             }
         }
+        let is_link = |operation: &Operation| matches!(operation, Operation::Queue(it) if matches!(Step::decode(it), Some(Step::Link { .. })));
+        let is_missed = self.misses_link_replies.get() && operations.iter().all(is_link);
         let submit = |operation| world.submit_at(self.index, operation, unix_ms, timeout_ms);
         let tickets: Vec<_> = operations.into_iter().map(submit).collect();
         world.settle();
@@ -116,6 +121,9 @@ impl Host for Worker<'_> {
             world.wait(TICK_MS);
         }
         self.queues.observe(world.engine(self.index));
+        if is_missed {
+            return vec![Answer::Unknown(Problem::new(Code::Timeout, "")); tickets.len()];
+        }
         tickets.into_iter().filter_map(|ticket| world.answer(ticket).cloned()).collect()
     }
 

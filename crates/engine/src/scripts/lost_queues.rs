@@ -6,21 +6,25 @@ use std::collections::BTreeSet;
 use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::request::{Code, Operation};
 use leaseflow_protocol::restore::Step;
-use leaseflow_protocol::store::{Layout, Shard};
-use leaseflow_protocol::{Key, Space};
+use leaseflow_protocol::store::{Layout, RecordGroup, Shard};
+use leaseflow_protocol::{Key, SLOT_COUNT, Space};
 
 use super::host::{Worker, finish, workers};
 use super::lost_shard::names_in;
 use super::world::World;
-use super::{A, B, FAILOVER_MS};
+use super::{A, B, C, FAILOVER_MS};
 use crate::{Counter, Event, Receive, batches_of_queues, is_backed_up, messages_in};
 
 const SHARDS: [Shard; 2] = [Shard(0), Shard(1)];
 /// A script that is kept waiting is let go after this, and fails.
 const OUTAGE_MS_MAX: u64 = 120_000;
 
+fn index_of(queue: &str) -> Key {
+    Key::new(Space::Queue, &format!("i/{queue}"))
+}
+
 fn shard_of_index(queue: &str) -> Shard {
-    Layout::even(2).shard_of(&Key::new(Space::Queue, &format!("i/{queue}")))
+    Layout::even(2).shard_of(&index_of(queue))
 }
 
 fn topic_in(shard: Shard) -> String {
@@ -57,14 +61,9 @@ impl Worker<'_> {
     /// All that are due and can be reached.
     fn receive_all(&self, topic: &str) -> Vec<Event> {
         let (mut all, ask) = (Vec::new(), Receive { max: 3, lease_ms: 600_000 });
-        let mut failures = 0;
         for _ in 0..100 {
-            match finish(self.queues.receive(self, topic, ask)) {
-                Ok((events, _)) => all.extend(events),
-                Err(_) => failures += 1,
-            }
+            all.extend(finish(self.queues.receive(self, topic, ask)).unwrap().0);
         }
-        assert!(failures <= 2, "calls fail only until the shard is known to be lost");
         all
     }
 
@@ -228,7 +227,7 @@ fn what_a_worker_leaves_when_it_dies_in_an_outage_comes_afterwards() {
         bring_back(&world);
         b.pass(FAILOVER_MS);
         b.commit("read", &[], None);
-        finish(b.queues.sweep_retired(&b)).unwrap();
+        finish(b.queues.sweep_once(&b)).unwrap();
         assert_eq!(b.drain(&stuck), 51);
         assert_no_message_is_left(&world);
         let owner = tenure.0.to_string();
@@ -238,32 +237,138 @@ fn what_a_worker_leaves_when_it_dies_in_an_outage_comes_afterwards() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn events_that_a_dead_worker_had_yet_to_queue_do_not_wait_for_a_shard_that_they_do_not_need() {
-    let (world, topic) = (RefCell::new(World::new()), topic_in(SHARDS[1]));
-    let [a, b, _] = workers(&world);
-    lose(&world, SHARDS[0]);
-    a.emit_to(&topic, 10);
-    assert_eq!(b.drain(&topic), 10);
-    world.borrow_mut().run(A, "emit_to_undeclared", &[&topic]);
-    world.borrow_mut().pause(A);
-    b.pass(FAILOVER_MS);
-    b.commit("read", &[], None);
-    finish(b.queues.sweep_retired(&b)).unwrap();
-    assert_eq!(b.drain(&topic), 1, "known issue: outboxes are swept only after a retirement");
+    for (lost, grants) in SHARDS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (world, topic) = (RefCell::new(World::new()), topic_in(other_than(lost)));
+        let [a, b, c] = workers(&world);
+        lose(&world, lost);
+        a.emit_to(&topic, 10);
+        assert_eq!(b.drain(&topic), 10);
+        world.borrow_mut().lost_shard_grants = grants;
+        world.borrow_mut().run(A, "emit_to_undeclared", &[&topic]);
+        world.borrow_mut().pause(A);
+        b.pass(FAILOVER_MS);
+        // This one has yet to find that the shard is lost.
+        c.queues.observe(world.borrow_mut().engine(C));
+        finish(c.queues.sweep_once(&c)).unwrap();
+        assert_eq!(b.drain(&topic), 1);
+        bring_back(&world);
+        c.commit("read", &[], None);
+        finish(c.queues.sweep_once(&c)).unwrap();
+        assert_eq!(b.drain(&topic), 0);
+        assert_no_message_is_left(&world);
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
+fn the_sweeper_finds_that_a_shard_is_lost_though_it_answers_claims() {
+    // These have outboxes but no spares, so the sweeper is granted nothing that it must write back.
+    for lost in (4..8).map(Shard) {
+        let world = RefCell::new(World::of(Layout::even(8), |_| {}));
+        let [a, b, _] = workers(&world);
+        a.emit_to("topic", 10);
+        a.pass(1000);
+        lose(&world, lost);
+        world.borrow_mut().lost_shard_grants = true;
+        world.borrow_mut().pause(A);
+        b.pass(FAILOVER_MS);
+        b.queues.observe(world.borrow_mut().engine(B));
+        finish(b.queues.sweep_once(&b)).unwrap();
+        assert_eq!(world.borrow_mut().engine(B).outage().unwrap().lost(), [RecordGroup(lost.0)]);
+    }
+}
+
+#[test]
 fn events_do_not_wait_for_another_group_of_their_shard() {
     let (world, topic) = (RefCell::new(World::new()), topic_in(SHARDS[1]));
     let [a, b, _] = workers(&world);
     a.emit_to(&topic, 20);
     let key = names_in(SHARDS[0]).next().unwrap();
+    world.borrow_mut().split(|slot| slot == Key::user(&key).slot());
     world.borrow_mut().lost_key = Some(Key::user(&key));
     world.borrow_mut().start(B, "read", &[&key]);
     b.pass(3000);
-    assert_eq!(b.drain(&topic), 20, "known issue: a shard is avoided whole");
+    assert_eq!(b.drain(&topic), 20);
+}
+
+#[test]
+fn a_topic_goes_on_whichever_other_group_of_a_split_store_is_lost() {
+    for (shards, lost) in [(1, 0), (1, 1), (2, 0), (2, 1), (2, 2), (2, 3)] {
+        let world = RefCell::new(World::of(Layout::even(shards), |_| {}));
+        world.borrow_mut().split(|slot| slot < SLOT_COUNT / 2);
+        let (groups, lost) = (world.borrow().groups.clone(), RecordGroup(lost));
+        let is_beside = |group| group != lost && groups.shard_of(group) == groups.shard_of(lost);
+        let mut topics = (0..).map(|number| format!("topic-{number}"));
+        let topic = topics.find(|topic| is_beside(groups.group_of(&index_of(topic)))).unwrap();
+        let [a, b, c] = workers(&world);
+        (world.borrow_mut().lost_group, world.borrow_mut().lost_until_ms) =
+            (Some(lost), OUTAGE_MS_MAX);
+        for _ in 0..20 {
+            a.emit_to(&topic, 1);
+            let events = b.receive_all(&topic);
+            assert_eq!(events.len(), 1);
+            finish(c.queues.acknowledge(&c, &topic, &ids(&events))).unwrap();
+        }
+        assert!(world.borrow_mut().lost_group.take().is_some(), "something waited for the group");
+        assert_no_message_is_left(&world);
+    }
+}
+
+/// Has A hold the topic's index, and then find that its shard is lost.
+fn lose_an_index_that_is_held<'a>(world: &'a RefCell<World>, topic: &str) -> [Worker<'a>; 3] {
+    let [a, b, c] = workers(world);
+    a.emit_to(topic, 1);
+    assert_eq!(a.drain(topic), 1);
+    let key = names_in(shard_of_index(topic)).next().unwrap();
+    lose(world, shard_of_index(topic));
+    world.borrow_mut().start(A, "read", &[&key]);
+    a.pass(3000);
+    [a, b, c]
+}
+
+#[test]
+fn a_worker_that_has_a_lost_index_goes_on_and_links_what_it_had_parked() {
+    let (world, topic) = (RefCell::new(World::new()), topic_in(SHARDS[0]));
+    let [a, ..] = lose_an_index_that_is_held(&world, &topic);
+    a.emit_to(&topic, 20);
+    assert_eq!(a.drain(&topic), 20);
+    a.misses_link_replies.set(true);
+    a.emit_to(&topic, 40);
+    a.misses_link_replies.set(false);
+    a.emit_to(&topic, 1);
+    assert_eq!(a.drain(&topic), 41);
+    a.pass(1000);
+    assert!(!world.borrow().queue_values().iter().any(|(name, _)| name.starts_with("w/")));
+    bring_back(&world);
+}
+
+#[test]
+fn workers_that_know_who_has_a_lost_index_go_on() {
+    let (world, topic) = (RefCell::new(World::new()), topic_in(SHARDS[0]));
+    let [a, b, _] = workers(&world);
+    for round in 0..20 {
+        if round == 10 {
+            lose(&world, SHARDS[0]);
+        }
+        a.emit_to(&topic, 5);
+        assert_eq!(b.drain(&topic), 5);
+    }
+    bring_back(&world);
+}
+
+#[test]
+fn events_count_once_if_their_links_took_effect_and_were_parked_even_so() {
+    let (world, topic) = (RefCell::new(World::new()), topic_in(SHARDS[0]));
+    let [a, ..] = lose_an_index_that_is_held(&world, &topic);
+    a.misses_link_replies.set(true);
+    a.emit_to(&topic, 60);
+    a.misses_link_replies.set(false);
+    bring_back(&world);
+    a.emit_to(&topic, 1);
+    a.pass(1000);
+    assert_eq!(finish(a.queues.backlog(&a)).unwrap().topics[&topic], 61);
+    assert_eq!(a.drain(&topic), 61);
+    assert_no_message_is_left(&world);
 }
 
 #[test]

@@ -1,12 +1,14 @@
 //! A record shard that takes no calls for a long time, while the other one does.
 
-use leaseflow_protocol::Key;
 use leaseflow_protocol::request::{Answer, Code};
-use leaseflow_protocol::store::{JournalRequest, Layout, Reply, Request, Sequence, Shard};
+use leaseflow_protocol::store::{
+    JournalRequest, Layout, RecordGroup, Reply, Request, Sequence, Shard,
+};
+use leaseflow_protocol::{Key, SLOT_COUNT};
 
 use super::packet::Kind;
 use super::world::World;
-use super::{A, B, FAILOVER_MS};
+use super::{A, B, C, FAILOVER_MS};
 use crate::{Counter, Redo};
 
 const LOST: Shard = Shard(0);
@@ -175,7 +177,7 @@ fn a_shard_is_lost_though_only_some_keys_of_a_late_claim_are_out_of_reach() {
         world.lost_key = Some(Key::user(name));
         world.start(A, "read", &names.iter().map(String::as_str).collect::<Vec<_>>());
         world.wait(9000);
-        assert_eq!(world.engine(A).outage().unwrap().lost(), [LOST]);
+        assert_eq!(world.engine(A).outage().unwrap().lost(), [RecordGroup(LOST.0)]);
     }
 }
 
@@ -189,4 +191,75 @@ fn keys_that_leave_are_forgotten_if_their_own_shard_has_them() {
     }
     work_on(&mut world, 20);
     assert!(world.count(Counter::Releases) >= 100 && world.gauges(A).cached_keys < 20);
+}
+
+/// Splits the shards, and gives keys of the first one's two groups.
+fn split(world: &mut World) -> [Vec<String>; 2] {
+    world.split(|slot| slot < SLOT_COUNT / 2);
+    [0, 2].map(|group| {
+        let is_there = |name: &String| world.groups.group_of(&Key::user(name)).0 == group;
+        names_in(LOST).filter(is_there).take(20).collect()
+    })
+}
+
+#[test]
+fn claims_do_not_wait_for_another_group_of_their_shard() {
+    let mut world = World::new();
+    let [sound, lost] = split(&mut world);
+    world.lost_group = Some(RecordGroup(2));
+    for (sound, lost) in sound.iter().zip(&lost) {
+        world.submit(A, "add", &[lost], None);
+        assert_eq!(world.run(A, "add", &[sound]), [1]);
+    }
+}
+
+#[test]
+fn writes_are_not_turned_away_for_another_group_of_their_shard() {
+    let mut world = World::with(|config| config.journal_bytes_max = JOURNAL_BYTES_MAX);
+    let [sound, lost] = split(&mut world);
+    lost[..6].iter().for_each(|key| world.place(A, key));
+    world.lost_group = Some(RecordGroup(2));
+    lost[..6].iter().for_each(|key| drop(world.run(A, "bloat", &[key])));
+    world.wait(3000);
+    for key in sound.iter().cycle().take(100) {
+        assert_eq!(world.run(A, "bloat", &[key]), [1]);
+        world.wait(20);
+    }
+    world.wait(1500);
+    assert!(journal_bytes(&mut world) < JOURNAL_BYTES_MAX);
+}
+
+#[test]
+fn a_key_is_not_forgotten_while_its_old_group_has_its_write_back() {
+    let [_, moved] = split(&mut World::new());
+    let (mut world, key) = (World::new(), &moved[0]);
+    world.place(A, key);
+    world.hold(A, Kind::WriteBack);
+    assert_eq!(world.run(A, "add", &[key]), [2]);
+    assert_eq!(world.run(B, "add", &[key]), [3]);
+    world.hold(B, Kind::WriteBack);
+    let cached_keys = world.gauges(A).cached_keys;
+    split(&mut world);
+    world.wait(500);
+    assert_eq!(world.gauges(A).cached_keys, cached_keys);
+    assert_eq!(world.run(C, "add", &[key]), [4]);
+    world.release(A, Kind::WriteBack);
+    world.wait(500);
+    assert!(world.gauges(A).cached_keys < cached_keys);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_dead_workers_keys_do_not_wait_for_another_group_of_their_shard() {
+    let mut world = World::new();
+    let [sound, lost] = split(&mut world);
+    [&sound[0], &lost[0]].into_iter().for_each(|key| world.place(A, key));
+    world.lost_group = Some(RecordGroup(2));
+    [&sound[0], &lost[0]].into_iter().for_each(|key| drop(world.run(A, "add", &[key])));
+    world.pause(A);
+    world.wait(FAILOVER_MS);
+    let read = world.start(B, "read", &[&sound[0]]);
+    world.wait(3000);
+    assert!(world.answer(read).is_some(), "known issue: keys are freed a shard at a time");
+    assert_eq!(world.result(read), [2]);
 }

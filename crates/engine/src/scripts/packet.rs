@@ -4,7 +4,9 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use leaseflow_protocol::Key;
-use leaseflow_protocol::store::{JournalRequest, RecordRequest, Reply, Request, Shard};
+use leaseflow_protocol::store::{
+    Groups, JournalRequest, RecordGroup, RecordRequest, Reply, Request, Shard,
+};
 
 use crate::message::{LeaseReply, Message};
 use crate::{Call, Envelope, Executed};
@@ -41,6 +43,14 @@ pub(super) struct Packet {
 impl Packet {
     pub(super) fn is_call_to(&self, shard: Shard) -> bool {
         matches!(&self.body, Body::Call(_, Request::Records(to, _)) if *to == shard)
+    }
+
+    /// One that names no key is for all of its shard's groups.
+    pub(super) fn needs(&self, group: RecordGroup, groups: &Groups) -> bool {
+        let Body::Call(_, Request::Records(shard, request)) = &self.body else { return false };
+        let mut owners = request.keys().map(|key| groups.group_of(key)).peekable();
+        *shard == groups.shard_of(group)
+            && (owners.peek().is_none() || owners.any(|it| it == group))
     }
 
     pub(super) fn asks_for(&self, key: &Key) -> bool {

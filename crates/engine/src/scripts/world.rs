@@ -9,7 +9,7 @@ use leaseflow_protocol::access::{Bearer, GoodTokens};
 use leaseflow_protocol::membership::Profile;
 use leaseflow_protocol::request::{Answer, Operation, Outcome};
 use leaseflow_protocol::store::{
-    JournalRequest, Layout, MetaRequest, RecordRequest, Reply, Request, Shard,
+    Groups, JournalRequest, Layout, MetaRequest, RecordGroup, RecordRequest, Reply, Request, Shard,
 };
 use leaseflow_protocol::{Id, Key, Record, Space, Tenure, Value};
 
@@ -40,6 +40,9 @@ pub(super) struct World {
     pub lost_until_ms: u64,
     /// Claims and reads of this key wait, as if its shard had been split, and its group were out.
     pub lost_key: Option<Key>,
+    /// Calls that need this group of a split shard wait.
+    pub lost_group: Option<RecordGroup>,
+    pub groups: Groups,
     pub store_clock_error_ms: i64,
     /// The token that requests are sent with.
     pub bearer: Option<Bearer>,
@@ -63,7 +66,10 @@ impl World {
     }
 
     pub(super) fn with(adjust: impl Fn(&mut Config)) -> Self {
-        let layout = Layout::even(2);
+        Self::of(Layout::even(2), adjust)
+    }
+
+    pub(super) fn of(layout: Layout, adjust: impl Fn(&mut Config)) -> Self {
         let engine = |index: u64| {
             let (name, url, peer_address) = (index.to_string(), String::new(), index.to_string());
             let mut config =
@@ -85,6 +91,8 @@ impl World {
             lost_shard_grants: false,
             lost_until_ms: u64::MAX,
             lost_key: None,
+            lost_group: None,
+            groups: Groups::unsplit(&layout),
             bearer: None,
             engines: (0..3).map(engine).collect(),
             store: MemoryStore::new(layout),
@@ -99,6 +107,18 @@ impl World {
         };
         world.wait(500);
         world
+    }
+
+    /// Gives each shard a second group, which takes those of its slots that `moves` picks.
+    pub(super) fn split(&mut self, moves: impl Fn(usize) -> bool) {
+        let (layout, shards) = (self.layout(), self.layout().shards().len());
+        let owner = |slot| slot % shards + if moves(slot) { shards } else { 0 };
+        self.groups = Groups::new(layout, |slot| RecordGroup(owner(slot) as u16));
+        self.engines.iter_mut().for_each(|engine| engine.set_groups(self.groups.clone()));
+    }
+
+    pub(super) fn layout(&self) -> &Layout {
+        self.store.layout()
     }
 
     /// Leaves `worker` holding `key`, with a count of 1 that is written back.
@@ -370,10 +390,12 @@ impl World {
                 while !self.paused.contains(&worker) && self.poll(worker) {}
             }
             self.lost_shard.take_if(|_| self.now_ms >= self.lost_until_ms);
+            self.lost_group.take_if(|_| self.now_ms >= self.lost_until_ms);
             let is_free = |packet: &Packet| {
                 !self.held.contains(&(packet.worker, packet.kind))
                     && !self.paused.contains(&packet.worker)
                     && !self.lost_key.as_ref().is_some_and(|key| packet.asks_for(key))
+                    && !self.lost_group.is_some_and(|group| packet.needs(group, &self.groups))
                     && (!self.lost_shard.is_some_and(|shard| packet.is_call_to(shard))
                         || self.lost_shard_grants && packet.kind == Kind::Claim)
             };

@@ -14,6 +14,7 @@
 //! taken back, and what it says of other tenures may be out of date.
 
 mod bounded;
+mod groups;
 mod incarnation;
 mod requests;
 
@@ -22,6 +23,7 @@ use std::pin::Pin;
 use serde::{Deserialize, Serialize};
 
 pub use self::bounded::bounded;
+pub use self::groups::{Groups, RecordGroup};
 pub use self::incarnation::{Incarnation, Succession, Traces};
 pub use self::requests::{
     Claimed, JournalRequest, Listing, MetaRequest, RecordRequest, Reply, Request, Sequence,
@@ -33,6 +35,11 @@ use crate::{Key, SLOT_COUNT};
 pub trait Store: Send + Sync + 'static {
     /// How this store is sharded.
     fn layout(&self) -> &Layout;
+
+    /// How its record shards have been split, if it has heard that any has.
+    fn groups(&self) -> Option<Groups> {
+        None
+    }
 
     /// Whether each claim waits for a durable write, and so takes many times as long as a read.
     fn has_durable_claims(&self) -> bool {

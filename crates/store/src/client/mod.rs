@@ -17,16 +17,16 @@ mod spread;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{self, BoxFuture, join_all};
 use leaseflow_net::tls::Transport;
 use leaseflow_protocol::store::{
-    Incarnation, JournalRequest, Layout, PendingHealth, PendingReply, RecordRequest, Request,
-    Store, Unavailable,
+    Groups, Incarnation, JournalRequest, Layout, PendingHealth, PendingReply, RecordRequest,
+    Request, Shard, Store, Unavailable,
 };
 use tokio_util::task::AbortOnDropHandle;
 
@@ -36,7 +36,7 @@ pub(crate) use self::router::Router;
 pub use self::spread::GroupCounts;
 use crate::net::directory::Directory;
 use crate::net::{Introduction, Purpose};
-use crate::shape::{ClusterId, NodeIndex, Shape};
+use crate::shape::{ClusterId, Group, NodeIndex, Shape};
 use crate::status::{NodeStatus, health};
 
 /// Outlasts an election, so that most calls never notice one.
@@ -50,6 +50,8 @@ const QUIET_MAX: Duration = Duration::from_millis(250);
 pub struct Client {
     directory: Directory,
     layout: Arc<Layout>,
+    /// As they were last worked out.
+    groups: Arc<Mutex<Option<Groups>>>,
     router: Arc<Router>,
     _probes: Option<Arc<AbortOnDropHandle<Infallible>>>,
 }
@@ -99,7 +101,8 @@ impl Client {
 
     pub(crate) fn over(directory: Directory) -> Self {
         let router = Arc::new(Router::new(directory.clone()));
-        Self { layout: Arc::new(directory.shape.layout()), router, directory, _probes: None }
+        let (layout, groups) = (Arc::new(directory.shape.layout()), Arc::default());
+        Self { layout, groups, router, directory, _probes: None }
     }
 
     /// Gives this client a say in which nodes lead.
@@ -166,6 +169,17 @@ impl Client {
 impl Store for Client {
     fn layout(&self) -> &Layout {
         &self.layout
+    }
+
+    fn groups(&self) -> Option<Groups> {
+        let placement = self.directory.placement();
+        let (Group::Records(Shard(last)), _) = placement.added.last_key_value()? else {
+            return None;
+        };
+        let mut known = self.groups.lock().expect("nothing panics while it is held");
+        known.take_if(|groups| groups.all().len() <= usize::from(*last));
+        let owner = |slot| self.directory.shape.heir_of_slot(slot as u16, last.saturating_add(1));
+        Some(known.get_or_insert_with(|| Groups::new(&self.layout, owner)).clone())
     }
 
     fn call_interval_ms(&self) -> u64 {

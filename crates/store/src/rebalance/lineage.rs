@@ -7,7 +7,7 @@
 
 use std::ops::Range;
 
-use leaseflow_protocol::store::Shard;
+use leaseflow_protocol::store::{RecordGroup, Shard};
 use leaseflow_protocol::{SLOT_COUNT, Tenure};
 
 use crate::shape::{Group, Shape};
@@ -79,6 +79,16 @@ impl Shape {
         }
     }
 
+    /// The record group that has `slot` once there are `count`, and all are filled.
+    pub(crate) fn heir_of_slot(&self, slot: u16, count: u16) -> RecordGroup {
+        let mut group = self.group_of_slot(slot);
+        let has_it = |it: &Group| it.number() < count.into() && self.slots_of(*it).contains(&slot);
+        while let Some(child) = self.children_of(group).find(has_it) {
+            group = child;
+        }
+        RecordGroup(group.number() as u16)
+    }
+
     /// Whether `tenure` is in the half of its parent's that a journal group takes.
     pub(crate) fn is_dealt_to(&self, child: Group, tenure: Tenure) -> bool {
         tenure.0 as usize % self.generation_end(child) == child.number()
@@ -90,6 +100,16 @@ mod tests {
     use itertools::Itertools;
 
     use super::*;
+
+    #[test]
+    fn each_further_group_takes_slots_from_its_parent_alone() {
+        let shape = Shape { nodes: 3, replicas: 3, journal_groups: 3, record_groups: 3 };
+        for (count, slot) in (3..SPREAD_GROUPS_MAX).cartesian_product(0..SLOT_COUNT as u16) {
+            let [old, new] = [count, count + 1].map(|count| shape.heir_of_slot(slot, count).0);
+            let parent = shape.parent_of(Group::Records(Shard(new)));
+            assert!(new == old || new == count && parent == Some(Group::Records(Shard(old))));
+        }
+    }
 
     #[test]
     fn each_doubling_deals_slots_and_tenures_out_evenly() {
@@ -106,7 +126,9 @@ mod tests {
             };
             let by_slot = (0..SLOT_COUNT as u16).counts_by(|slot| {
                 let root = Group::Records(Shard(slot % 3));
-                last_heir(root, &|child| shape.slots_of(child).contains(&slot))
+                let heir = last_heir(root, &|child| shape.slots_of(child).contains(&slot));
+                assert_eq!(usize::from(shape.heir_of_slot(slot, count as u16).0), heir.number());
+                heir
             });
             let by_tenure = (0..SLOT_COUNT as u32).counts_by(|tenure| {
                 let root = Group::Journals(tenure as u16 % 3);

@@ -243,3 +243,39 @@ fn a_late_copy_of_a_page_brings_back_no_deleted_value() {
         assert!(!records.is_empty() && records.iter().all(|record| record.value.is_none()));
     });
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_new_client_reaches_a_child_while_its_parent_is_out() {
+    let shape = Shape { nodes: 2, replicas: 1, journal_groups: 1, record_groups: 1 };
+    let mut world = World::new(0, shape, 1 << 10);
+    let mut keys = (0..).map(|number: u32| Key::user(&number.to_string()));
+    let key = keys.find(|key| shape.slots_of(CHILD).contains(&(key.slot() as u16))).unwrap();
+    let read = Request::Records(Shard(0), RecordRequest::Read(vec![key.clone()]));
+    let (again, answers) = (read.clone(), Rc::new(Cell::new([false; 2])));
+    let (of_old, of_new) = (answers.clone(), answers.clone());
+    world.add_client(async move |client| {
+        put(&client, &key, "value".into()).await;
+        client.take(PARENT, Step::CreateChild(CHILD, [1].into())).await.unwrap();
+        loop {
+            let is_answered = client.call(read.clone()).await.is_ok();
+            of_old.update(|[_, new]| [is_answered, new]);
+            sleep(Duration::from_millis(100)).await;
+        }
+    });
+    world.run_for(10_000);
+    world.kill(&[0]);
+    world.add_client(async move |client| {
+        client.status().await;
+        assert_eq!(client.groups().map(|groups| groups.all().len()), Some(2));
+        loop {
+            let is_answered = client.call(again.clone()).await.is_ok();
+            of_new.update(|[old, _]| [old, is_answered]);
+            sleep(Duration::from_millis(100)).await;
+        }
+    });
+    world.run_for(10_000);
+    let [old, new] = answers.get();
+    assert!(old, "a client that has been sent to the child goes there");
+    assert!(new, "known issue: only the parent says which keys its child has");
+}

@@ -75,7 +75,7 @@ impl World {
         if presence == 0.0 && self.dice.chance(0.4) {
             log.borrow_mut().flood = Some(self.dice.pick(&[Flood::Events, Flood::Timers]));
         }
-        if self.groups.len() > 1 && self.dice.chance(0.4) {
+        if (self.groups.len() > 1 || self.splits.exist()) && self.dice.chance(0.4) {
             self.lose_a_shard(&log)?;
         }
         self.suffer()?;
@@ -124,8 +124,13 @@ impl World {
         let until_us = self.now_us() + lost_us;
         debug!("{} fault: {shard:?} is lost until {until_us}", self.now_us());
         self.faults.over_us = until_us;
-        let workers = (0..self.workers.len()).map(Node::Worker).collect();
-        self.cut(workers, vec![Node::Records(shard)], until_us);
+        if let Some(group) = self.splits.lose(shard, &index, until_us) {
+            debug!("but only {group:?} of it");
+            self.tally.add("split_groups_lost", 1);
+        } else {
+            let workers = (0..self.workers.len()).map(Node::Worker).collect();
+            self.cut(workers, vec![Node::Records(shard)], until_us);
+        }
         let alone_us = self.dice.within(lost_us / 2..=lost_us);
         self.run_for(alone_us)?;
         log.borrow_mut().are_plain = false;
