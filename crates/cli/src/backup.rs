@@ -3,6 +3,9 @@
 //! The file gets its name only once it is on disk and has been read back, so a
 //! failed backup never takes the place of a good one. One that goes to a pipe or a device is
 //! checked as it passes, and only the exit status says that it was whole.
+//!
+//! Nor does a backup with no data take the place of one with more. Its cluster may be a new one,
+//! which is waiting for that very file to be restored.
 
 use std::fs::File;
 use std::io::{self, ErrorKind, IsTerminal, PipeReader, Write};
@@ -24,7 +27,8 @@ const UNFIT: &str = "the backup cannot be restored";
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
-    /// Where to save it. A file that is there, or behind a link, is replaced. `-` is standard output.
+    /// Where to save it. A file that is there, or behind a link, is replaced, but a backup with data
+    /// never by one with none. `-` is standard output.
     file: PathBuf,
     #[command(flatten)]
     remote: Remote,
@@ -62,6 +66,14 @@ async fn save(path: &Path, remote: Remote) -> Result<()> {
     }
     partial.as_file().sync_all().with_context(unwritable)?;
     let contents = Contents::check(partial.reopen()?).context(UNFIT)?;
+    ensure!(
+        !contents
+            .would_wipe_out(path)
+            .with_context(|| format!("cannot read {}", path.display()))?,
+        "this cluster has no data, and {} is a backup that may have more; restore it, move it \
+         away, or choose another name",
+        path.display()
+    );
     partial.persist(path).with_context(unwritable)?;
     File::open(folder).and_then(|folder| folder.sync_all()).with_context(unwritable)?;
     progress.finish_and_clear();

@@ -4,11 +4,13 @@
 
 use std::collections::{HashSet, VecDeque};
 use std::fmt;
-use std::io::{BufReader, Read};
+use std::fs::File;
+use std::io::{self, BufReader, ErrorKind, Read};
+use std::path::Path;
 
 use anyhow::{Context, Result};
 use leaseflow_engine::{batches_of_queues, check_restorable};
-use leaseflow_protocol::backup::{Ending, Reader, Section};
+use leaseflow_protocol::backup::{self, Ending, Reader, Section};
 use leaseflow_protocol::restore::{Batch, Kind};
 
 use crate::terminal::time;
@@ -70,6 +72,26 @@ impl Contents {
             kinds.insert(batch.kind);
         }
         Ok(Self { keys, ids, kinds, ending: batches.into_ending() })
+    }
+
+    /// Whether this has no data, and `path` is a backup that has some, or has code that this lacks.
+    pub(crate) fn would_wipe_out(&self, path: &Path) -> io::Result<bool> {
+        if !self.kinds.is_empty() {
+            return Ok(false);
+        }
+        let file = match File::open(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
+            opened => opened?,
+        };
+        let reader = match Reader::new(BufReader::new(file)) {
+            Ok(reader) => reader,
+            Err(backup::Error::NotABackup | backup::Error::Incomplete) => return Ok(false),
+            Err(backup::Error::OtherFormat | backup::Error::Damaged) => return Ok(true),
+            Err(backup::Error::Io(error)) => return Err(error),
+        };
+        let mut old = Batches { reader, ready: VecDeque::new(), ending: None };
+        let is_empty = matches!(old.next(), Ok(None));
+        Ok(!is_empty || old.into_ending().code.is_some() && self.ending.code.is_none())
     }
 }
 

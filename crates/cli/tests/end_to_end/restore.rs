@@ -169,6 +169,33 @@ async fn no_backup_is_taken_of_half_a_restore_unless_that_is_given_up() {
 }
 
 #[tokio::test]
+async fn a_backup_of_a_cluster_that_awaits_its_restore_replaces_none_that_has_more() {
+    let place = Place::new().await;
+    drop(Small::backed_up(&place).await);
+    let whole = fs::read(place.path("monday")).unwrap();
+    let older = [b"leaseflow backup 1\n", &whole[19..]].concat();
+    fs::write(place.path("older"), &older).unwrap();
+    let new = Small::new(&place).await;
+    fs::write(place.path("new"), "").unwrap();
+    for has_code in [false, true] {
+        if has_code {
+            new.deploy().await;
+        }
+        for (name, bytes) in [("monday", &whole), ("older", &older)] {
+            new.run(&["backup", name]).await.fails_saying("this cluster has no data");
+            assert_eq!(&fs::read(place.path(name)).unwrap(), bytes);
+        }
+        // Nothing is lost with these.
+        new.run(&["backup", "new"]).await.succeeds();
+        new.run(&["backup", "new"]).await.succeeds();
+    }
+    let bare = Small::new(&place).await;
+    bare.run(&["backup", "new"]).await.fails_saying("this cluster has no data");
+    new.run(&["restore", "monday"]).await.succeeds();
+    new.run(&["backup", "monday"]).await.succeeds();
+}
+
+#[tokio::test]
 async fn a_restore_that_wakes_in_a_cluster_in_use_overwrites_nothing() {
     let place = Place::new().await;
     drop(Small::backed_up(&place).await);
