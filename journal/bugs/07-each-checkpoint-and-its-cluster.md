@@ -29,6 +29,7 @@ A bookmark could still be stale. A named job was stopped in one folder and finis
 bookmark, skipped those before it, and exited with 0. Not every token may leave a mark of a finished pass in the cluster. So a bookmark has a digest of the names
 before it, a named job lists those once it has reached the end, and if they differ it goes over all of them again. At first it always listed them, and a job of 200,000
 keys that was stopped every 2 s did them all and never exited. So that is skipped while a later key, which the bookmark names, shows that nobody has finished the pass.
+[That key was too near at first](new-each-is-killed-again-and-again.md).
 
 ## Test
 

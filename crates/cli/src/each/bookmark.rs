@@ -7,7 +7,7 @@
 //! It says nothing of keys that have been made before it since. Its digest shows if there are any,
 //! and its witness spares listing them if the pass is known to be unfinished.
 
-use leaseflow_client::{Client, Error};
+use leaseflow_client::{Client, Error, KeyQuery};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -21,7 +21,7 @@ pub(super) struct Bookmark {
     /// Of those keys' names.
     #[serde(default)]
     pub digest: u64,
-    /// A later key, which whoever finishes this pass will do. `None` if somebody may have already.
+    /// The last key, which whoever finishes this pass will do. `None` if somebody may have already.
     pub witness: Option<String>,
 }
 
@@ -42,6 +42,19 @@ impl Bookmark {
     }
 }
 
+/// The last key. A nearer one may have been done already, by a run that got further.
+pub(super) async fn find_witness(client: &Client, prefix: &str) -> Result<Option<String>, Error> {
+    let prefix = prefix.to_owned();
+    let mut query = KeyQuery { prefix, start: None, limit: Some(1), reverse: true, values: false };
+    loop {
+        let (mut page, _) = client.list(&query).await?;
+        if !page.keys.is_empty() || page.next.is_none() {
+            return Ok(page.keys.pop());
+        }
+        query.start = page.next;
+    }
+}
+
 pub(super) fn digest_with<'a>(digest: u64, keys: impl IntoIterator<Item = &'a String>) -> u64 {
     keys.into_iter().map(|key| xxh3_64(key.as_bytes())).fold(digest, u64::wrapping_add)
 }
@@ -56,6 +69,7 @@ pub(super) struct Bookmarks {
 
 impl Bookmarks {
     pub(super) fn push(&mut self, incarnation: &str, bookmark: Bookmark) {
+        self.newest_first.retain(|older| older.key != bookmark.key);
         self.newest_first.truncate(usize::from(self.incarnation == incarnation));
         self.newest_first.insert(0, bookmark);
         incarnation.clone_into(&mut self.incarnation);
@@ -64,5 +78,21 @@ impl Bookmarks {
     /// Those that may hold in this incarnation, best first.
     pub(super) fn of(&self, incarnation: Option<&str>) -> &[Bookmark] {
         if incarnation == Some(&self.incarnation) { &self.newest_first } else { &[] }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The job is stopped each time before it has run the newer one's key.
+    #[test]
+    fn a_bookmark_that_is_made_again_does_not_push_out_the_one_that_holds() {
+        let mut bookmarks = Bookmarks::default();
+        for key in ["a", "b", "c", "c"] {
+            bookmarks.push("store", Bookmark { key: key.to_owned(), ..Bookmark::default() });
+        }
+        let keys = bookmarks.of(Some("store")).iter().map(|bookmark| bookmark.key.as_str());
+        assert_eq!(Vec::from_iter(keys), ["c", "b"]);
     }
 }

@@ -23,7 +23,7 @@ use leaseflow_protocol::id::is_id;
 use serde_json::{Map, Value, json};
 use xxhash_rust::xxh3::xxh3_128;
 
-use self::bookmark::{Bookmark, digest_with};
+use self::bookmark::{Bookmark, digest_with, find_witness};
 use self::checkpoint::Checkpoint;
 use self::jobs::{Cluster, Job};
 use crate::remote::Remote;
@@ -170,12 +170,16 @@ async fn run_pages(
         page = client.keys(&args.prefix, &start.key).await?;
     }
     let (job, mut done, mut aborted) = (&checkpoint.job, start.keys, start.aborted);
-    let (mut digest, is_unfinished) =
-        (start.digest, start.key.is_empty() || start.witness.is_some());
+    let (mut digest, mut witness) = (start.digest, start.witness.clone());
+    if args.id.is_some() && start.key.is_empty() && page.next.is_some() {
+        witness = find_witness(client, &args.prefix).await?;
+    }
     loop {
         let KeyPage { keys, next } = &page;
+        // The very last key is the witness, and must be undone for as long as any other is.
+        let (together, last) = keys.split_at(keys.len().saturating_sub(next.is_none().into()));
         let run = async |(key, client)| run_one(client, args, job, key, progress).await;
-        let runs = stream::iter(keys.iter().zip(clients.iter().cycle())).map(run);
+        let runs = stream::iter(together.iter().zip(clients.iter().cycle())).map(run);
         let outcomes = runs.buffer_unordered(args.parallel.into()).try_collect::<Vec<bool>>();
         let listing = async {
             let Some(next) = next else { return Ok(None) };
@@ -184,12 +188,16 @@ async fn run_pages(
         let (outcomes, following) = tokio::join!(outcomes, listing);
         let done_before = done;
         aborted += outcomes?.iter().filter(|committed| !**committed).count() as u64;
+        for key in last {
+            aborted += u64::from(!run_one(client, args, job, key, progress).await?);
+        }
         done += keys.len() as u64;
         digest = digest_with(digest, keys);
         let (Some(next), Some(following)) = (next, following?) else { return Ok((done, aborted)) };
         if let Some(key) = following.keys.first().cloned() {
             let later = following.next.as_ref().or(following.keys.last());
-            let witness = later.filter(|_| is_unfinished).cloned();
+            // Keys may have been made after it since.
+            let witness = witness.as_ref().and_then(|witness| later.max(Some(witness))).cloned();
             checkpoint.save(Bookmark { key, keys: done, aborted, digest, witness })?;
         }
         if progress.is_hidden() && done_before / KEYS_PER_LINE < done / KEYS_PER_LINE {

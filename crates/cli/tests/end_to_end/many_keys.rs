@@ -250,6 +250,58 @@ async fn each_does_not_go_back_over_a_named_job_that_nobody_has_finished() {
     assert!(resumed.stderr.contains("is done: 2500 committed"), "{resumed:?}");
 }
 
+const BONUS: [&str; 6] = ["each", "k:", "--run", "visit", "--id", "bonus"];
+
+async fn cluster_with_four_pages() -> TestCluster {
+    let test = TestCluster::start().await;
+    let module = test.place.write("visit.ts", &format!("export * from {WORKFLOWS:?};{VISIT}"));
+    test.worker(0).command(&["deploy", &module]).succeeds();
+    import(test.worker(0), &lines((0..3500).map(|n| (format!("k:{n:04}"), json!(0)))));
+    test
+}
+
+/// `trigger` never arrives.
+async fn kill_bonus_at(test: &TestCluster, trigger: &str) {
+    let proxy = Proxy::holding(test.worker(0), Way::Up, trigger).await;
+    let job = proxy.api.spawn(&test.place.path(""), &BONUS);
+    proxy.wait_until_holding().await;
+    job.end_by(Signal::KILL).await;
+}
+
+/// Whether it would be killed at the second page again, which it has long been past.
+async fn does_bonus_go_back(test: &TestCluster) -> bool {
+    let proxy = Proxy::holding(test.worker(0), Way::Up, "start=k%3A1000").await;
+    tokio::select! {
+        () = proxy.wait_until_holding() => true,
+        ended = proxy.api.spawn(&test.place.path(""), &BONUS).finished() => {
+            ended.succeeds();
+            false
+        }
+    }
+}
+
+#[tokio::test]
+async fn each_ends_a_named_job_without_going_back_though_it_was_killed_as_it_replayed() {
+    let test = cluster_with_four_pages().await;
+    kill_bonus_at(&test, r#"{"key":"k:3001"}"#).await;
+    test.worker(0).run_as("bonus:k:3000", "visit", r#"{"key":"k:3000"}"#).await.result();
+    // It starts from its first key, as it also does after a reboot of the store.
+    std::fs::remove_dir_all(test.place.path(".leaseflow/each")).unwrap();
+    kill_bonus_at(&test, r#"{"key":"k:2500"}"#).await;
+    assert!(!does_bonus_go_back(&test).await);
+    assert_eq!(test.worker(0).get("visits").await, Some(json!(3500)));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn each_ends_a_repeated_job_though_no_run_lasts_as_long_as_a_listing() {
+    let test = cluster_with_four_pages().await;
+    test.worker(0).spawn(&test.place.path(""), &BONUS).finished().await.succeeds();
+    kill_bonus_at(&test, r#"{"key":"k:3499"}"#).await;
+    kill_bonus_at(&test, "start=k%3A2000").await;
+    assert!(!does_bonus_go_back(&test).await, "known issue: the listing begins again");
+}
+
 #[tokio::test]
 async fn each_may_end_a_job_through_another_worker() {
     let test = TestCluster::start().await;
