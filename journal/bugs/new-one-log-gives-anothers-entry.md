@@ -15,19 +15,14 @@ But the thread that rewrites old entries has always served both logs, and could 
 
 ## Fix
 
-A thread reads entries from only one opening of one log. For any other, and to rewrite, it starts a thread that has read nothing.
+A thread reads entries from only one opening of one log. For any other, and to rewrite, it uses a thread that reads only that log.
 
-At first a node stopped if it could not start that thread, which it does every second. So a limit on threads that all three nodes had reached for 8 s stopped the store for as long,
-where it used to serve on. Old files now wait for the next round.
-
-A checkpoint has always needed a new thread, so a longer shortage under writes still stops a node. That is a crash like any other, and it comes back once it can.
-Doing that work in place was tried and undone: two nodes then hung as they caught up, even after the shortage.
+At first that was a new thread each time, and [a node stopped if it could not start one](new-shortage-of-threads.md).
 
 ## Test
 
 `a_log_never_gives_the_entry_that_another_has_in_the_same_place` and `nor_does_it_rewrite_that_entry_as_its_own`, in `crates/store/src/storage/folder/log_faults.rs`.
 Without the fix each was given the other log's entry.
-`old_log_files_wait_for_a_thread_to_reclaim_them`, in `thread_shortage.rs` beside it, was given the system's error.
 
 The simulations could not show this, since their disk is a map in memory, with no raft-engine or RocksDB. Of the tests of real nodes, none had more than one node beyond its replicas.
 `nodes_that_each_have_only_some_groups_start_with_no_fault`, in `crates/store/tests/store/replication.rs`, has six. Without the fix, three of them set their data aside.
@@ -36,4 +31,4 @@ On real processes, `make promises ONLY=faults:more-nodes` creates five nodes wit
 
 ## Cost
 
-A node starts two short-lived threads a second, and a few more as it opens its replicas.
+Two more threads for each log.

@@ -69,16 +69,20 @@ impl Lookups {
 
     fn join_or_begin(&self, host: &str) -> io::Result<Lookup> {
         let mut latest = self.latest.lock();
-        latest.retain(|_, lookup| {
-            let ended = lookup.borrow();
-            ended.as_ref().is_none_or(|(found, at)| found.is_ok() && at.elapsed() < ANSWER_LIFETIME)
-        });
-        if let Some(lookup) = latest.get(host) {
+        latest.retain(|_, lookup| lookup.borrow().as_ref().is_none_or(|(found, _)| found.is_ok()));
+        let last = latest.get(host).cloned();
+        let is_fresh = |lookup: &&Lookup| {
+            lookup.borrow().as_ref().is_none_or(|(_, at)| at.elapsed() < ANSWER_LIFETIME)
+        };
+        if let Some(lookup) = last.as_ref().filter(is_fresh) {
             return Ok(lookup.clone());
         }
         let ((answer, lookup), ask, name) = (watch::channel(None), self.ask, host.to_owned());
         let asking = move || drop(answer.send(Some((Arc::new(ask(&name)), Instant::now()))));
-        thread::Builder::new().name("lookup".into()).spawn(asking)?;
+        if let Err(error) = thread::Builder::new().name("lookup".into()).spawn(asking) {
+            // An old answer is better than none.
+            return last.ok_or(error);
+        }
         latest.insert(host.to_owned(), lookup.clone());
         Ok(lookup)
     }

@@ -3,10 +3,14 @@
 //! A commit waits for `store-claims`, `journals-raft` and `journals-log`, which do nothing else.
 //! Checkpoints and merges run at a low priority. The records' Raft threads do not, since they
 //! take the lock that claims read under.
+//!
+//! A process may be refused new threads for any length of time. So a node that is running needs
+//! none: it uses more if it can have them, and otherwise those that it started with.
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use tokio::runtime::{self, Handle, Runtime, RuntimeFlavor};
 
@@ -15,8 +19,10 @@ const BACKGROUND_NICENESS: i32 = 10;
 
 /// For each thread that answers claims. Any more reads queue, since each thread has its own heap.
 pub(crate) const CLAIM_READERS_MAX: usize = 12;
-/// A group's threads wait for each other, so theirs must never queue.
+/// So that a group's short work does not queue behind another's checkpoint.
 pub(crate) const GROUP_HELPERS_MAX: usize = 512;
+/// Well within the 10 s after which tokio ends a helper that has had no work.
+const HELPER_WAKE_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(crate) fn spawn<T: Send + 'static>(
     name: &str,
@@ -29,25 +35,38 @@ pub(crate) fn spawn<T: Send + 'static>(
 pub(crate) fn runtime_of_one_thread(name: &'static str, helpers_max: usize) -> io::Result<Runtime> {
     let is_first = AtomicBool::new(true);
     let name = move || if is_first.swap(false, Ordering::Relaxed) { name } else { "store-table" };
-    runtime::Builder::new_multi_thread()
+    let runtime = runtime::Builder::new_multi_thread()
         .worker_threads(1)
         .max_blocking_threads(helpers_max)
         .thread_name_fn(move || name().into())
         .enable_all()
-        .build()
+        .build()?;
+    runtime.spawn(keep_a_helper());
+    Ok(runtime)
 }
 
-/// Does `work` on a thread of its own, since none may raise its priority again.
-fn in_background<T: Send>(work: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
-    thread::scope(|scope| {
-        let thread =
-            thread::Builder::new().name("checkpoint".into()).spawn_scoped(scope, || {
-                // On Linux this is for one thread, and needs no privilege.
-                rustix::process::nice(BACKGROUND_NICENESS).ok();
-                work()
-            })?;
-        thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-    })
+/// If tokio can start no helper, it queues work for those that it has, but panics if it has none.
+async fn keep_a_helper() {
+    loop {
+        tokio::task::spawn_blocking(|| ()).await.ok();
+        tokio::time::sleep(HELPER_WAKE_INTERVAL).await;
+    }
+}
+
+/// Does `work` on a thread of its own, since none may raise its priority again. If there is none
+/// to be had, does it here, at the usual priority.
+fn in_background<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    let mut work = Some(work);
+    let mut run = || work.take().expect("it is run once")();
+    let done = thread::scope(|scope| {
+        let thread = thread::Builder::new().name("checkpoint".into()).spawn_scoped(scope, || {
+            // On Linux this is for one thread, and needs no privilege.
+            rustix::process::nice(BACKGROUND_NICENESS).ok();
+            run()
+        });
+        Some(thread.ok()?.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+    });
+    done.unwrap_or_else(run)
 }
 
 /// Does work that may wait for a disk without holding up heartbeats. A simulation

@@ -4,15 +4,19 @@
 
 use std::any::Any;
 use std::cell::{Cell, OnceCell};
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::{io, thread};
 
 use raft_engine::Error;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::damage::{Fault, Place, Suspects};
 use super::fail_stop::FailStop;
 use crate::shape::Tier;
+
+/// So that a read does not wait for a rewrite.
+const READERS: usize = 2;
 
 thread_local! {
     static IS_GUARDED: Cell<bool> = const { Cell::new(false) };
@@ -33,12 +37,17 @@ pub(super) struct Guard {
     tier: Tier,
     suspects: Suspects,
     opening: u64,
+    /// They read no other log.
+    readers: ThreadPool,
 }
 
 impl Guard {
-    pub(super) fn new(files: FailStop, tier: Tier, suspects: Suspects) -> Self {
+    pub(super) fn new(files: FailStop, tier: Tier, suspects: Suspects) -> io::Result<Self> {
         static OPENINGS: AtomicU64 = AtomicU64::new(0);
-        Self { files, tier, suspects, opening: OPENINGS.fetch_add(1, Ordering::Relaxed) }
+        let opening = OPENINGS.fetch_add(1, Ordering::Relaxed);
+        let readers = ThreadPoolBuilder::new().num_threads(READERS);
+        let readers = readers.thread_name(|_| "log-reader".into()).build();
+        Ok(Self { files, tier, suspects, opening, readers: readers.map_err(io::Error::other)? })
     }
 
     /// For `work` that reads entries. raft-engine keeps the last batch that a thread read, under its
@@ -48,19 +57,15 @@ impl Guard {
         work: impl FnOnce() -> Result<T, Error> + Send,
     ) -> io::Result<T> {
         let is_own = READS_FROM.with(|only| *only.get_or_init(|| self.opening) == self.opening);
-        if is_own { self.run(work) } else { self.read_on_new_thread(work) }
+        if is_own { self.run(work) } else { self.read_elsewhere(work) }
     }
 
     /// Like [`Self::read`], but leaves this thread free for whichever log it usually reads.
-    pub(super) fn read_on_new_thread<T: Send>(
+    pub(super) fn read_elsewhere<T: Send>(
         &self,
         work: impl FnOnce() -> Result<T, Error> + Send,
     ) -> io::Result<T> {
-        thread::scope(|scope| {
-            let reader = thread::Builder::new().name("log-reader".into());
-            let ended = reader.spawn_scoped(scope, || self.run(work))?.join();
-            ended.unwrap_or_else(|panic| resume_unwind(panic))
-        })
+        self.readers.install(|| self.run(work))
     }
 
     /// For `work` that reads no entry.

@@ -65,7 +65,7 @@ impl Logs {
         let retained_bytes = node.log_retained_bytes;
         let file_bytes = FILE_BYTES_MAX.min(retained_bytes);
         let files = FailStop::over(&directory, node.shape.replicas == 1)?;
-        let guard = Guard::new(files, tier, suspects);
+        let guard = Guard::new(files, tier, suspects)?;
         sync_directory(&data.join(DIRECTORY))?;
         let spare_files = guard.files.spare_files;
         let config = Config {
@@ -168,18 +168,15 @@ impl Logs {
 
     pub(super) fn reclaim(&self) -> io::Result<()> {
         self.guard.run(|| Ok(self.guard.files.sync_extents()?))?;
-        match self.purge().and_then(|()| self.bound_rewrite_queue()) {
-            // No thread could be started. A node that stopped for that could not start again either.
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(()),
-            reclaimed => reclaimed,
-        }
+        self.purge()?;
+        self.bound_rewrite_queue()
     }
 
     fn purge(&self) -> io::Result<()> {
         // raft-engine moves an idle group's entries only after it has named the group so often.
         // Meanwhile the log would grow, and then have more files than it keeps to use again.
         for _ in 0..PURGE_ROUNDS_MAX {
-            if self.guard.read_on_new_thread(|| self.engine.purge_expired_files())?.is_empty() {
+            if self.guard.read_elsewhere(|| self.engine.purge_expired_files())?.is_empty() {
                 break;
             }
         }
@@ -195,7 +192,7 @@ impl Logs {
         };
         let files = count_files();
         if files > 2 * self.compacted_files.fetch_min(files, Ordering::Relaxed) {
-            self.guard.read_on_new_thread(|| {
+            self.guard.read_elsewhere(|| {
                 self.engine.purge_manager().must_rewrite_rewrite_queue();
                 Ok(())
             })?;

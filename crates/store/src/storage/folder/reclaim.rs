@@ -4,7 +4,6 @@
 //! of a whole table drops some, which costs no write of its own. So that an idle table shrinks
 //! too, such merges are also asked for. However often, they take only a small share of the time.
 
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
@@ -12,6 +11,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use leaseflow_machines::Records;
+use parking_lot::Mutex;
 use rocksdb::properties::LIVE_SST_FILES_SIZE;
 use rocksdb::{CompactOptions, DB};
 
@@ -30,22 +30,35 @@ pub(super) struct Reclaimer {
     merges_asked: AtomicU64,
     /// Holds one request, since a merge meets all that were made before it began.
     requests: SyncSender<()>,
-    thread: Option<JoinHandle<()>>,
+    requested: Arc<Mutex<Receiver<()>>>,
+    /// `None` until one could be started.
+    thread: Mutex<Option<JoinHandle<()>>>,
 }
 
 impl Reclaimer {
     /// `database` must have been opened with `merges` as its filter.
-    pub(super) fn start(database: Arc<DB>, merges: Merges) -> io::Result<Self> {
+    pub(super) fn start(database: Arc<DB>, merges: Merges) -> Self {
         let (requests, requested) = sync_channel(1);
-        let work = {
-            let (database, merges) = (database.clone(), merges.clone());
-            move || merge_when_asked(&database, &requested, &merges)
-        };
-        let thread = Some(thread::Builder::new().name("reclaim".into()).spawn(work)?);
-        Ok(Self { database, merges, merges_asked: 0.into(), requests, thread })
+        let (requested, thread) = (Arc::new(requested.into()), None.into());
+        let reclaimer =
+            Self { database, merges, merges_asked: 0.into(), requests, requested, thread };
+        reclaimer.start_thread();
+        reclaimer
+    }
+
+    /// If none is to be had, a request waits until the next checkpoint tries again.
+    fn start_thread(&self) {
+        let mut thread = self.thread.lock();
+        if thread.is_none() {
+            let (database, merges) = (self.database.clone(), self.merges.clone());
+            let requested = self.requested.clone();
+            let work = move || merge_when_asked(&database, &requested.lock(), &merges);
+            *thread = thread::Builder::new().name("reclaim".into()).spawn(work).ok();
+        }
     }
 
     pub(super) fn drop_obsolete(&self, records: Records, merges: u64) {
+        self.start_thread();
         self.merges.handle_saved(records);
         if self.merges_asked.fetch_max(merges, Ordering::Relaxed) < merges {
             self.request_merge();
@@ -81,7 +94,7 @@ impl Drop for Reclaimer {
         self.database.cancel_all_background_work(false);
         self.merges.close();
         self.request_merge();
-        if let Some(thread) = self.thread.take() {
+        if let Some(thread) = self.thread.get_mut().take() {
             thread.thread().unpark();
             thread.join().ok();
         }

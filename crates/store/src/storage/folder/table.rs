@@ -59,7 +59,7 @@ impl RocksTable {
         let place = Place::Table(generation.group);
         let database = Arc::new(opened.map_err(|error| suspects.report(place, fault_of(&error)))?);
         Ok(Self {
-            reclaimer: Reclaimer::start(database.clone(), merges)?,
+            reclaimer: Reclaimer::start(database.clone(), merges),
             database,
             run_options: tuning.run.clone(),
             generation,

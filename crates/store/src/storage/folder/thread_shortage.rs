@@ -1,52 +1,64 @@
-//! A log goes on while its process may start no more threads.
+//! A node's disk goes on while its process may start no more threads.
+
+#[path = "no_threads.rs"]
+mod no_threads;
 
 use std::cell::Cell;
-use std::ffi::{c_int, c_void};
 use std::io;
+use std::time::Duration;
 
 use super::log_faults::scratch;
 use super::sabotage::folder_in;
 use super::shortages::append;
 use crate::shape::Group;
+use crate::storage::Disk;
 
 thread_local! {
     static IS_SHORT: Cell<bool> = const { Cell::new(false) };
 }
 
-type Pointer = *mut c_void;
-
-/// Takes the place of the C library's, as those in [`super::inject`] do.
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_create(
-    thread: Pointer,
-    attributes: Pointer,
-    start: Pointer,
-    argument: Pointer,
-) -> c_int {
-    type Real = unsafe extern "C" fn(Pointer, Pointer, Pointer, Pointer) -> c_int;
-    if IS_SHORT.get() {
-        return libc::EAGAIN;
-    }
-    // SAFETY: the arguments are those of the real function, which has this signature.
-    unsafe {
-        let real = libc::dlsym(libc::RTLD_NEXT, c"pthread_create".as_ptr());
-        std::mem::transmute::<Pointer, Real>(real)(thread, attributes, start, argument)
-    }
+fn is_short() -> bool {
+    IS_SHORT.get()
 }
 
-/// An error would stop the node, which could not start again without threads.
+fn without_threads<T>(work: impl FnOnce() -> T) -> T {
+    IS_SHORT.set(true);
+    let _relief = scopeguard::guard((), |()| IS_SHORT.set(false));
+    work()
+}
+
+/// Or a long shortage would fill the disk.
 #[test]
-fn old_log_files_wait_for_a_thread_to_reclaim_them() -> io::Result<()> {
+fn old_log_files_are_reclaimed_with_no_new_thread() -> io::Result<()> {
     let first = scratch()?;
     let disk = folder_in(first.path()).open()?;
     let oldest = first.path().join("data/log/journals/0000000000000001.raftlog");
-    let live = || (0..16).try_for_each(|_| append(&disk, Group::Meta, 20).and(disk.reclaim()));
-    IS_SHORT.set(true);
-    let lived = live();
-    IS_SHORT.set(false);
-    lived?;
-    assert!(oldest.exists());
-    live()?;
+    without_threads(|| {
+        (0..16).try_for_each(|_| append(&disk, Group::Meta, 20).and(disk.reclaim()))
+    })?;
     assert!(!oldest.exists());
     Ok(())
+}
+
+#[test]
+fn a_table_for_a_snapshot_is_made_with_no_new_thread() -> io::Result<()> {
+    let first = scratch()?;
+    let disk = folder_in(first.path()).open()?;
+    // RocksDB starts one thread with a process's first table.
+    let _own = disk.open_table(Group::Meta)?;
+    without_threads(|| disk.stage_table(Group::Meta)?.flush())
+}
+
+/// An election needs new connections.
+#[tokio::test]
+async fn a_name_that_was_found_before_is_dialled_with_no_new_thread() -> io::Result<()> {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+    let address = format!("localhost:{}", listener.local_addr()?.port());
+    leaseflow_net::names::dial(&address).await?;
+    // Longer than an answer is fresh.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    IS_SHORT.set(true);
+    let dialled = leaseflow_net::names::dial(&address).await;
+    IS_SHORT.set(false);
+    dialled.map(drop)
 }

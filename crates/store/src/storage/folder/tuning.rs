@@ -46,6 +46,8 @@ impl Tuning {
         table.set_merge_operator("offers", merge_operands, combine_operands);
         table.set_compression_type(DBCompressionType::Lz4);
         table.set_keep_log_file_num(4);
+        // If RocksDB cannot start more, opening a table hangs for good.
+        table.set_max_file_opening_threads(1);
         bound_memtables(&mut table, node, &cache);
         pace(&mut table, node)?;
 
