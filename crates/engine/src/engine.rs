@@ -13,7 +13,7 @@ use leaseflow_protocol::request::Code;
 use leaseflow_protocol::store::{Groups, Layout, MetaRequest, Reply, Request, Unavailable};
 use leaseflow_protocol::{Key, Record, Tenure, prefetch};
 
-use crate::action::{Action, Call, Purpose};
+use crate::action::{Action, Call, OwnPurpose, Purpose};
 use crate::admission::Quotas;
 use crate::config::{Config, TICK_MS};
 use crate::coordinator::{Coordinator, TRIAL_MS_MAX};
@@ -194,13 +194,17 @@ impl Engine {
     pub fn handle_store(&mut self, now_ms: u64, call: Call, reply: Result<Reply, Unavailable>) {
         self.current_at(now_ms);
         if matches!(call.0, Purpose::Begin { .. } | Purpose::Renew) && reply.is_ok() {
-            self.membership.handle_answer();
+            self.membership.handle_answer(self.now_ms, &self.config);
         }
         match (call.0, reply) {
             (Purpose::Own(tenure, purpose), reply) => {
                 if let Some(current) =
                     self.current.as_mut().filter(|current| current.tenure() == tenure)
                 {
+                    if matches!(purpose, OwnPurpose::Append(_)) && reply.is_err() {
+                        let since_ms = self.membership.in_touch_since_ms(self.now_ms, &self.config);
+                        current.resign_if_unable_to_commit(since_ms);
+                    }
                     current.handle_store(purpose, reply);
                 }
             }

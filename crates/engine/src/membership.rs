@@ -3,6 +3,7 @@
 //! This outlives any one tenure: a worker that has been fenced begins another.
 
 use std::mem;
+use std::ops::Range;
 use std::sync::Arc;
 
 use leaseflow_protocol::membership::{Changes, DeploymentId, Renewal, Stall, View};
@@ -44,6 +45,8 @@ pub(crate) struct Membership {
     snapshot: SnapshotEpoch,
     /// Whether the membership service has replied since the last call.
     is_answered: bool,
+    /// From when until when it has replied, with no gap as long as a lease.
+    in_touch_ms: Range<u64>,
 }
 
 impl Membership {
@@ -58,6 +61,7 @@ impl Membership {
             is_hurried: false,
             snapshot: SnapshotEpoch::default(),
             is_answered: true,
+            in_touch_ms: 0..0,
         }
     }
 
@@ -92,8 +96,15 @@ impl Membership {
         self.is_hurried = true;
     }
 
-    pub(crate) fn handle_answer(&mut self) {
+    pub(crate) fn handle_answer(&mut self, now_ms: u64, config: &Config) {
         self.is_answered = true;
+        self.in_touch_ms = self.in_touch_since_ms(now_ms, config)..now_ms;
+    }
+
+    /// Since when the membership service has kept replying, which is `now_ms` if it has not.
+    pub(crate) fn in_touch_since_ms(&self, now_ms: u64, config: &Config) -> u64 {
+        let lapses_ms = self.in_touch_ms.end + u64::from(config.profile.lease_timeout_ms);
+        if now_ms < lapses_ms { self.in_touch_ms.start } else { now_ms }
     }
 
     /// The next call to the membership service. It does not wait for the last, which may be lost.
@@ -158,7 +169,7 @@ mod tests {
         assert!(membership.poll(interval_ms, &config, None).is_some());
 
         membership.hurry();
-        membership.handle_answer();
+        membership.handle_answer(interval_ms, &config);
         assert!(membership.poll(interval_ms, &config, None).is_some());
     }
 }

@@ -50,6 +50,8 @@ pub(crate) struct Coordinator {
     /// Whether its journal will never take another entry.
     pub(super) is_sealed: bool,
     pub(super) trial: Option<Trial>,
+    /// When its trial ran out unanswered.
+    pub(super) trial_failed_ms: Option<u64>,
     /// The deployment that was current when the tenure began.
     pub(super) required: DeploymentId,
 }
@@ -97,6 +99,7 @@ impl Coordinator {
             failed_ms: 0,
             is_sealed: false,
             trial: None,
+            trial_failed_ms: None,
             required,
         }
     }

@@ -7,6 +7,10 @@
 //!
 //! A trial that is not answered counts as a stall, so that the worker moves on to another journal
 //! group if this one is sick.
+//!
+//! The membership service takes stalls of most workers for an outage, and fences none. But they may
+//! all have that fault. So a worker whose appends keep failing, while the store keeps taking its
+//! renewals, ends its tenure itself. A store that is only busy fails no call.
 
 use leaseflow_protocol::store::{JournalRequest, Reply, Request, Sequence, Unavailable};
 use xxhash_rust::xxh3::xxh3_64;
@@ -20,6 +24,8 @@ pub(crate) const TRIAL_MS_MAX: u64 = 20_000;
 /// Fills even a jumbo frame.
 const TRIAL_BYTES: usize = 9000;
 const TRIAL_PAUSE_MS: u64 = 100;
+/// The most that the membership service gives a tenure whose calls fail, grace period included.
+const FAILING_LEASES_MAX: u64 = 5;
 
 pub(super) struct Trial {
     pub began_ms: u64,
@@ -34,6 +40,18 @@ impl Coordinator {
         self.set_trial(Some(Trial { began_ms, ends_ms, next_ms: Some(began_ms) }));
     }
 
+    /// An append has got no reply. Renewals have had theirs since `in_touch_since_ms`.
+    pub(crate) fn resign_if_unable_to_commit(&mut self, in_touch_since_ms: u64) {
+        let Some(stalled_ms) = self.cx.commit.journal.stalled_since_ms() else { return };
+        let is_known = self.trial_failed_ms.is_some_and(|it| stalled_ms < it + TRIAL_MS_MAX);
+        let leases = if is_known { 1 } else { FAILING_LEASES_MAX };
+        let patience_ms = leases * u64::from(self.cx.config.profile.lease_timeout_ms);
+        if !self.is_sealed && self.cx.now_ms >= stalled_ms.max(in_touch_since_ms) + patience_ms {
+            tracing::warn!("the store takes renewals but no journal entry; starting a new tenure");
+            self.is_sealed = true;
+        }
+    }
+
     fn set_trial(&mut self, trial: Option<Trial>) {
         self.cx.placement.loads.is_on_trial = trial.is_some();
         self.trial = trial;
@@ -42,6 +60,7 @@ impl Coordinator {
     pub(super) fn poll_trial(&mut self) -> Option<Action> {
         let (trial, tenure, now_ms) = (self.trial.as_mut()?, self.cx.tenure, self.cx.now_ms);
         if now_ms >= trial.ends_ms {
+            self.trial_failed_ms = Some(now_ms);
             self.set_trial(None);
             return None;
         }

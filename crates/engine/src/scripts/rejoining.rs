@@ -5,7 +5,8 @@ use leaseflow_protocol::{Key, Stamp};
 
 use super::packet::Kind;
 use super::world::World;
-use super::{A, B, FAILOVER_MS};
+use super::{A, B, C, FAILOVER_MS};
+use crate::Counter;
 use crate::message::Message;
 
 #[test]
@@ -58,4 +59,61 @@ fn it_tries_again_in_the_end_though_its_journal_has_not_answered() {
     let mut world = world_where_a_cannot_commit();
     world.wait(30_000);
     assert!(world.engine(A).is_ready());
+}
+
+/// A and B each hold a key, and have an append on its way.
+fn world_where_most_cannot_commit() -> World {
+    let mut world = World::new();
+    for (worker, key) in [(A, "x"), (B, "y")] {
+        world.place(worker, key);
+        world.hold(worker, Kind::Append);
+        world.start(worker, "add", &[key]);
+    }
+    world
+}
+
+fn fail_appends(world: &mut World, seconds: u64) {
+    for _ in 0..seconds {
+        world.wait(1000);
+        [A, B].into_iter().for_each(|worker| world.fail(worker, Kind::Append));
+    }
+}
+
+#[test]
+fn workers_that_renew_but_cannot_commit_give_up_their_keys_though_they_are_most() {
+    let mut world = world_where_most_cannot_commit();
+    fail_appends(&mut world, 9);
+    assert_eq!(world.count(Counter::TenuresEnded), 0, "a grace period may last this long");
+    fail_appends(&mut world, 3);
+    assert_eq!(world.count(Counter::TenuresEnded), 2);
+    assert_eq!(world.run(C, "add", &["x", "y"]), [2, 2]);
+
+    // After trials that failed, they hold the keys that they take for much less.
+    fail_appends(&mut world, 21);
+    world.start(A, "add", &["x"]);
+    world.start(B, "add", &["y"]);
+    fail_appends(&mut world, 4);
+    assert_eq!(world.count(Counter::TenuresEnded), 4);
+    assert_eq!(world.run(C, "add", &["x", "y"]), [3, 3]);
+}
+
+#[test]
+fn most_workers_keep_their_tenures_while_their_journal_is_only_busy() {
+    let mut world = world_where_most_cannot_commit();
+    fail_appends(&mut world, 2);
+    world.wait(60_000);
+    assert_eq!(world.count(Counter::TenuresEnded), 0);
+}
+
+#[test]
+fn an_outage_of_the_whole_store_is_not_held_against_a_workers_own_link() {
+    let mut world = world_where_most_cannot_commit();
+    [A, B, C].into_iter().for_each(|worker| world.hold(worker, Kind::Membership));
+    fail_appends(&mut world, 30);
+    for worker in [A, B, C] {
+        world.intercept_all(worker, Kind::Membership);
+        world.release(worker, Kind::Membership);
+    }
+    fail_appends(&mut world, 5);
+    assert_eq!(world.count(Counter::TenuresEnded), 0);
 }

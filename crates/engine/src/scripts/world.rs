@@ -10,6 +10,7 @@ use leaseflow_protocol::membership::Profile;
 use leaseflow_protocol::request::{Answer, Operation, Outcome};
 use leaseflow_protocol::store::{
     Groups, JournalRequest, Layout, MetaRequest, RecordGroup, RecordRequest, Reply, Request, Shard,
+    Unavailable,
 };
 use leaseflow_protocol::{Id, Key, Record, Space, Tenure, Value};
 
@@ -339,6 +340,14 @@ impl World {
     pub(super) fn let_through(&mut self, worker: usize, kind: Kind) {
         self.intercept_all(worker, kind).into_iter().for_each(|packet| self.deliver(packet));
         self.settle();
+    }
+
+    /// The calls of this kind that are in flight get no reply.
+    pub(super) fn fail(&mut self, worker: usize, kind: Kind) {
+        for packet in self.intercept_all(worker, kind) {
+            let Body::Call(call, _) = packet.body else { panic!("this packet is not a call") };
+            self.engines[worker].handle_store(self.now_ms, call, Err(Unavailable(String::new())));
+        }
     }
 
     pub(super) fn intercept_all(&mut self, worker: usize, kind: Kind) -> Vec<Packet> {
