@@ -17,10 +17,16 @@ The next tenure is [on trial](new-worker-that-cannot-commit-stalls-the-rest.md).
 ## Test
 
 `workers_that_renew_but_cannot_commit_give_up_their_keys_though_they_are_most`, in `crates/engine/src/scripts/rejoining.rs`. Without the fix, no tenure ended.
-The two after it show that a busy journal and an outage end none. On real processes, the fourth worker had the keys after 11 s, and from then on for all but up to 3 s in every 23.
+Two others there show that a busy journal and an outage end none. On real processes, the fourth worker had the keys after 11 s, and from then on for all but up to 3 s in every 23.
 
 ## Cost
 
 If the journals of most workers are out for over five leases while the membership service is not, those workers lose their caches, as a few always did.
 Their keys wait for the journals either way. No format has changed.
-If those workers lose large packets to their peers too, they may vote a healthy worker out of reach when their trials end. It rejoins at once.
+
+## What is left
+
+If those workers lose large packets to their peers too, they serve again when their trials end, cannot reach a healthy worker, and outvote it. It rejoins at once, but its
+requests in flight are `unknown`. `workers_whose_trials_failed_do_not_vote_a_healthy_one_out_of_reach` is expected to fail.
+
+Having a worker accuse nobody for 20 s after a failed trial was tried and undone. On real processes the vote only came 20 s later, and the keys then waited for five leases and not one.

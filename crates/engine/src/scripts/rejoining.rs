@@ -98,6 +98,21 @@ fn workers_that_renew_but_cannot_commit_give_up_their_keys_though_they_are_most(
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn workers_whose_trials_failed_do_not_vote_a_healthy_one_out_of_reach() {
+    let mut world = world_where_most_cannot_commit();
+    fail_appends(&mut world, 12);
+    world.run(C, "add", &["x", "y"]);
+    fail_appends(&mut world, 21);
+    let healthy = world.tenure(C);
+    world.broken_links = vec![(A, C), (B, C)];
+    world.start(A, "add", &["x"]);
+    world.start(B, "add", &["y"]);
+    world.wait(10_000);
+    assert_eq!(world.engine(C).tenure(), Some(healthy), "known issue: it was outvoted");
+}
+
+#[test]
 fn most_workers_keep_their_tenures_while_their_journal_is_only_busy() {
     let mut world = world_where_most_cannot_commit();
     fail_appends(&mut world, 2);
