@@ -38,7 +38,11 @@ PARTS = {
     "faults:disks": module("faults", "--kinds disk"),
     "faults:reshaping": module("faults", "--kinds reshape,process,network"),
     "faults:shortages": module("faults", "--kinds shortage"),
+    "faults:delays": module("faults", "--kinds delay,process,disk,reshape --rate 300"),
+    "faults:far-apart": module("faults", "--delay-ms 25 --rate 100"),
     "power:three-replicas": module("power"),
+    "power:five-replicas": module("power", "--stores 5 --replicas 5"),
+    "power:moves": module("power", "--stores 4 --moves"),
     "power:one-replica": module("power", "--stores 1"),
     "power:dev": module("power", "--stores 0"),
     "sabotage:old-disks": module(

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from ..lab import PROGRAM, SCRATCH, build_outside_check, conclude, together, until
 from .choice import BRIEF, choose
+from .delays import set_far_apart
 from .disks import copy_a_disk
 from .findings import judge, problem, say
 from .node import Node
@@ -32,6 +33,7 @@ def parse_options():
     flag("--rate", type=int, default=600, help="jobs a second, between bursts of eight times that")
     flag("--cache-mib", type=int, default=16, help="of each node")
     flag("--lease-ms", type=int, default=2000)
+    flag("--delay-ms", type=int, default=0, help="each way between machines, for the whole run")
     flag("--tls", action="store_true")
     flag("--id-window", help="such as 30s")
     flag("--checker", choices=["outside", "verify"], default="outside")
@@ -108,6 +110,8 @@ def harm(site, checker):
 
 def check(options):
     site = Site(options)
+    if options.delay_ms:
+        set_far_apart(options.delay_ms)
     site.start()
     checker = start_checker(site)
     say(f"seed {options.seed}, in {SCRATCH}")

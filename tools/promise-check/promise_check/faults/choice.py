@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import NamedTuple
 
-from . import disks, network, processes, reshaping
+from . import delays, disks, network, processes, reshaping
 
 
 class Fault(NamedTuple):
@@ -29,6 +29,9 @@ FAULTS = [
     Fault("network", network.flap),
     Fault("network", network.forget_connections),
     Fault("network", network.lose_answers),
+    Fault("delay", delays.delay_one, is_small=True),
+    Fault("delay", delays.delay_between_sides),
+    Fault("delay", delays.delay_everywhere),
     Fault("process", processes.pause_one, is_small=True),
     Fault("process", processes.pause_leader_and_worker, is_small=True),
     Fault("process", processes.kill_one, is_small=True),

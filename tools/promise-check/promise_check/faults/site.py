@@ -10,7 +10,7 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 
-from ..lab import SCRATCH, Broken, build_library, cli, shell, together, until
+from ..lab import PACKAGE, SCRATCH, Broken, build_library, cli, shell, together, until
 from .findings import ENDURANCE, problem, problems, say
 from .node import Node
 
@@ -25,8 +25,14 @@ def nap(least_s, most_s):
 class Site:
     def __init__(self, options):
         self.options = options
+        # A read may take many round trips.
+        self.slack_ms = 30 * options.delay_ms
         shell("mount", "-t", "tmpfs", "private", "/run")
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        # What comes out of a delay line would be taken for a forgery.
+        for devices in "all", "default":
+            Path(f"/proc/sys/net/ipv4/conf/{devices}/rp_filter").write_text("0")
+        shell("cc", "-O2", "-o", SCRATCH / "delay_line", PACKAGE / "faults/delay_line.c")
         self.clock_library = build_library("clock.c")
         self.stores = [Node(self, "store", index) for index in range(options.stores)]
         self.workers = [Node(self, "worker", index) for index in range(options.workers)]
@@ -70,7 +76,10 @@ class Site:
 
     def fetch(self, node, path, timeout=2):
         """Gives the status and the text, or None and no text."""
-        headers = {"Authorization": f"Bearer {self.token}", "Leaseflow-Timeout-Ms": "1500"}
+        headers = {
+            "Authorization": f"Bearer {self.token}",
+            "Leaseflow-Timeout-Ms": str(1500 + self.slack_ms),
+        }
         request = urllib.request.Request(node.url + path, headers=headers)
         try:
             with urllib.request.urlopen(request, timeout=timeout, context=self.trust) as response:
@@ -87,7 +96,11 @@ class Site:
         """Whether it can read the hot keys, and new keys of every group."""
         hot = [f"account/{number}" for number in range(8)] + ["counter/fees"]
         new = [f"probe-{random.random()}" for _ in range(24 if len(self.workers) < 9 else 4)]
-        return all(self.fetch(worker, f"/v1/keys/{key}")[0] in (200, 404) for key in hot + new)
+
+        def can_read(key):
+            return self.fetch(worker, f"/v1/keys/{key}", 2 + self.slack_ms / 1000)[0] in (200, 404)
+
+        return all(together(can_read, hot + new) if self.slack_ms else map(can_read, hot + new))
 
     def leader(self):
         """A store node that leads a group of one kind, if any says so."""

@@ -7,6 +7,7 @@ import time
 
 from ..lab import Broken, build_library, conclude, until
 from .load import Client, Load
+from .moves import Moves
 from .rig import MKFS_FLAGS, Rig
 
 ANY_TIME = "-"
@@ -20,7 +21,9 @@ def parse_options():
     parser = argparse.ArgumentParser(description=__doc__)
     flag = parser.add_argument
     flag("--seconds", type=int, default=80)
-    flag("--stores", type=int, default=3, help="and so replicas; 0 is `leaseflow dev`")
+    flag("--stores", type=int, default=3, help="0 is `leaseflow dev`")
+    flag("--replicas", type=int, choices=[3, 5], help="in place of the program's default")
+    flag("--moves", action="store_true", help="move and spread meanwhile; needs a spare node")
     flag("--file-system", choices=MKFS_FLAGS, default="ext4")
     flag("--moments", default=MOMENTS, help="cut soon after a write that has one of these texts")
     flag("--no-sync", choices=["log", "tables"], help="skip those syncs, which must be caught")
@@ -110,20 +113,29 @@ class Outages:
     def run(self):
         self.start_amid_cuts()
         self.load.start()
+        moves = Moves(self.rig)
+        if self.options.moves:
+            moves.thread.start()
         deadline = time.monotonic() + self.options.seconds
         while time.monotonic() < deadline:
             self.cut_under_load()
+        self.require(moves.stop(), "a `stores` command never finished")
         self.require(self.load.stop(), "some ids never got an outcome")
         self.bring_back(self.cut(0, True, 1, 1))
         keys = self.load.audit_keys()
         self.load.audit_ids()
         self.require()
         commits = sum(self.load.acknowledged)
-        return f"{len(self.cuts)} cuts; {commits:,} commits; {keys:,} keys; nothing set aside"
+        moved = f"; {moves.finished} `stores` commands" * self.options.moves
+        return (
+            f"{len(self.cuts)} cuts{moved}; {commits:,} commits; {keys:,} keys; nothing set aside"
+        )
 
 
 def check(options):
-    with Rig(options.stores, options.file_system, ["--record-groups", 2, "--cache-mib", 96]) as rig:
+    flags = ["--record-groups", 2, "--cache-mib", 96]
+    flags += ["--replicas", options.replicas] if options.replicas else []
+    with Rig(options.stores, options.file_system, flags) as rig:
         if options.no_sync:
             library = str(build_library("power/no_sync.c"))
             for node in rig.stores:

@@ -49,11 +49,11 @@ class Rig:
         self.file_system = file_system
         self.indexes = range(max(stores, 1))
         self.mounts = [SCRATCH / f"machine-{index}" for index in self.indexes]
-        peers = [f"127.0.0.1:{7600 + index}" for index in self.indexes]
-        common = ["--cluster-id", "abc", "--stores", ",".join(peers)]
+        self.peers = [f"127.0.0.1:{7600 + index}" for index in self.indexes]
+        common = ["--cluster-id", "abc", "--stores", ",".join(self.peers)]
 
         def store(index):
-            words = ["store", *common, "--index", index, "--peer-listen", peers[index]]
+            words = ["store", *common, "--index", index, "--peer-listen", self.peers[index]]
             words += ["--dir", self.mounts[index] / "node", "--marker-dir", MARKERS / str(index)]
             return Process(f"store-{index}", 7500 + index, *words, *store_flags)
 
