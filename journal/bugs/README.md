@@ -106,6 +106,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [A damaged manifest made RocksDB delete a table's later files](new-damaged-manifest-deletes-runs.md)
 - [After an id window was enlarged, ids were kept twice as long as documented](new-enlarged-window-keeps-ids-twice.md)
 - [Five minutes of failed reads set data aside, even on every node at once](new-failed-reads-set-data-aside.md)
+- [Store nodes that are 200 ms apart commit nothing](new-far-store-nodes-commit-nothing.md). **Open.**
 - [A forwarded request that was malformed crashed the worker that ran it](new-forward-is-not-checked.md)
 - [`cluster up --stores 1` and then `--stores 3` left one replica](new-grown-cluster-keeps-one-replica.md)
 - [A leader that was given time for long messages kept it, though most workers could not reach it](new-held-leader-is-out-of-reach.md)

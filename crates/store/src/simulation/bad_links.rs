@@ -32,6 +32,8 @@ pub(super) enum Harm {
     LosesAQuarter,
     /// By 50 to 100 ms.
     Delays,
+    /// Everything takes so many milliseconds.
+    Takes(u64),
     /// Each connection carries [`NARROW_BYTES_PER_SECOND`], however much its sender's machine takes.
     Narrows,
     /// As on a path with a wrong MTU.
@@ -123,6 +125,7 @@ fn delay(link: &(String, String), timeout: Duration) -> Duration {
             timeout * ((1 << losses) - 1)
         }
         Some(Harm::Delays) => Duration::from_millis(random.random_range(50..=100)),
+        Some(Harm::Takes(ms)) => Duration::from_millis(*ms),
         Some(Harm::Silent | Harm::Narrows | Harm::LosesLargePackets) | None => Duration::ZERO,
     })
 }

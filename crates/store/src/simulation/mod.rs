@@ -18,6 +18,7 @@ mod garbage;
 mod going_back;
 mod gray_failures;
 mod laggards;
+mod long_links;
 mod markers;
 mod moves;
 mod narrow_links;

@@ -37,6 +37,8 @@ const CLEANUP_INTERVAL: Duration = Duration::from_millis(20);
 const SMALL_CLEANUP_BYTES_MAX: usize = 64 << 10;
 /// Soon after this long without its quorum, Raft turns proposals down though it still leads.
 const QUORUM_SILENCE_MAX: Duration = Duration::from_millis(200);
+/// A quorum that has answered in the second half of such a stall is slow, and not lost.
+const STALL_WARNING: Duration = Duration::from_secs(4);
 const QUORUM_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// How often the queues are rid of abandoned requests, while no entry commits.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
@@ -127,7 +129,16 @@ impl Replica {
             let interval = ENTRY_INTERVAL.max(Duration::from_millis(call_interval_ms) / 2);
             let mut submissions = gather(&mut submitted, &turns, proposed_at, interval).await;
             // A stall then costs only its own length, and no client has to send again.
+            let mut warn_at = Some(Instant::now() + STALL_WARNING);
             while self.leading().is_some() && leader_in_touch(raft, QUORUM_SILENCE_MAX).is_none() {
+                let is_heard = || leader_in_touch(raft, STALL_WARNING / 2).is_some();
+                if warn_at.take_if(|at| *at <= Instant::now() && is_heard()).is_some() {
+                    tracing::warn!(
+                        group = %self.group,
+                        "nothing can commit, since most replicas take over {QUORUM_SILENCE_MAX:?} \
+                         to answer their leader; check the network between the store nodes"
+                    );
+                }
                 sleep(QUORUM_POLL_INTERVAL).await;
                 submissions.retain(Submission::is_awaited);
                 submitted.sweep();

@@ -1,0 +1,53 @@
+//! Store nodes that are all far from each other, so that none is slower than the rest.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use leaseflow_protocol::Tenure;
+use leaseflow_protocol::store::{JournalRequest, Request, Sequence, Store};
+
+use super::bad_links::{self, Harm};
+use super::gray_failures::harm_links;
+use super::moves::rearrange;
+use super::scripts::SHAPE;
+use super::world::World;
+
+/// With one node to spare.
+fn far_apart(round_trip_ms: u64) -> World {
+    bad_links::enable(0);
+    let mut world = World::with_joiners(0, SHAPE, 1 << 20, 1);
+    let nodes = 0..world.nodes.len();
+    for node in nodes.clone() {
+        harm_links(&world, node, nodes.clone(), Harm::Takes(round_trip_ms / 2));
+    }
+    world.run_until("became ready", World::is_ready);
+    world
+}
+
+fn commits(world: &mut World) -> bool {
+    let has_committed = Rc::new(Cell::new(false));
+    let slot = has_committed.clone();
+    world.add_client(async move |client| {
+        let append = JournalRequest::Append { sequence: Sequence(1), entry: "entry".into() };
+        while client.call(Request::Journal(Tenure(1), append.clone())).await.is_err() {}
+        slot.set(true);
+    });
+    world.run_for(20_000);
+    has_committed.get()
+}
+
+#[test]
+fn nodes_that_are_150_ms_apart_elect_commit_and_move() {
+    let mut world = far_apart(150);
+    assert!(commits(&mut world));
+    world.kill(&[0]);
+    assert!(commits(&mut world));
+    rearrange(&mut world, &[3], &[0]);
+    assert!(commits(&mut world));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn nodes_that_are_300_ms_apart_commit() {
+    assert!(commits(&mut far_apart(300)), "known issue: a leader's lease is over before it hears");
+}
