@@ -133,6 +133,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [A short call could make a store node allocate without bound](new-short-read-fills-memory.md)
 - [`verify` once took 105 s to get past killing every store node during a split](new-slow-crash-in-a-spread.md)
 - [A PostgreSQL server that had just started could outlive its kill, and so fail `verify`](new-starting-server-ignores-its-kill.md)
+- [A worker that was stopping dropped answers that it had yet to send](new-stopping-worker-drops-answers.md)
 - [A power cut while the log compacted its rewritten entries could pass for damage](new-torn-rewrite-is-taken-for-damage.md)
 - [Two live store nodes with one index both acted as it](new-two-live-nodes-with-one-index.md)
 - [New. The TypeScript and Go SDKs hung when a proxy answered an ordinary request with 101](new-unasked-upgrade-hangs-sdks.md)

@@ -8,7 +8,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 use std::{io, mem};
 
@@ -36,6 +36,9 @@ pub(crate) struct Outbox {
     filled: Notify,
     emptied: Notify,
     closed: AtomicBool,
+    /// Out of `frames` so far. It changes only under their lock.
+    taken_bytes: AtomicU64,
+    written_bytes: AtomicU64,
 }
 
 /// Bytes that count towards a backlog until they are cleared or dropped.
@@ -101,6 +104,17 @@ impl Outbox {
         bytes
     }
 
+    /// Since it was made, but for those that were cleared.
+    pub(crate) fn pushed_bytes(&self) -> u64 {
+        let frames = self.frames.lock();
+        self.taken_bytes.load(Relaxed) + frames.bytes.len() as u64
+    }
+
+    /// How many of those the socket has been given, at least.
+    pub(crate) fn written_bytes(&self) -> u64 {
+        self.written_bytes.load(Relaxed)
+    }
+
     /// Says that nobody will read it again.
     pub(crate) fn close(&self) {
         self.closed.store(true, Relaxed);
@@ -127,15 +141,22 @@ impl Outbox {
     ) -> io::Result<Infallible> {
         let mut writing = Frames::new(self.frames.lock().backlog.clone());
         loop {
-            mem::swap(&mut writing, &mut self.frames.lock());
+            self.take_into(&mut writing);
             if writing.bytes.is_empty() {
                 self.filled.notified().await;
                 continue;
             }
             self.emptied.notify_one();
             write_steadily(&mut sink, &writing.bytes, WRITE_STALL_MAX).await?;
+            self.written_bytes.fetch_add(writing.bytes.len() as u64, Relaxed);
             writing.clear();
         }
+    }
+
+    fn take_into(&self, empty: &mut Frames) {
+        let mut frames = self.frames.lock();
+        self.taken_bytes.fetch_add(frames.bytes.len() as u64, Relaxed);
+        mem::swap(empty, &mut frames);
     }
 }
 

@@ -12,7 +12,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::{self, Handle, Runtime};
 use tokio::sync::{mpsc, watch};
 use tokio::task::coop::unconstrained;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::config::Config;
 use crate::driver::Driver;
@@ -111,10 +111,10 @@ impl Worker {
     /// Hands its hot keys to other workers, finishes the requests that it has, and ends
     /// its own tenure, so that nobody waits for its lease. Takes a few seconds at most.
     pub async fn shutdown(self) {
-        let shell = self.shell.clone();
+        let (shell, deadline) = (self.shell.clone(), Instant::now() + DRAIN_TIMEOUT);
         shell.tell_engine(Input::Leave);
         let (drained, _) = tokio::join!(
-            timeout(DRAIN_TIMEOUT, shell.memory.drain()),
+            timeout_at(deadline, shell.memory.drain()),
             timeout(HAND_OVER_TIMEOUT, fall_quiet(&shell)),
         );
         shell.refusals.release_all(&shell.metrics);
@@ -124,6 +124,7 @@ impl Worker {
         // An engine that outlived its tenure would begin another.
         shell.tell_engine(Input::Stop);
         shell.inputs.closed().await;
+        shell.is_drained.send_replace(true);
         let tenure = shell.standing.borrow().tenure;
         if let Some(tenure) = tenure {
             let resigning = async {
@@ -136,6 +137,9 @@ impl Worker {
                     "the store is slow to answer, so {tenure} is left for others to end"
                 );
             }
+        }
+        if timeout_at(deadline, shell.is_drained.closed()).await.is_err() {
+            tracing::warn!("stopping with answers that clients may not have read");
         }
         shell.tasks.stop();
         self.connections.stop();
@@ -176,6 +180,7 @@ fn start_shell(
         quotas: Default::default(),
         refusals: Default::default(),
         backlog: Backlog::default(),
+        is_drained: watch::Sender::default(),
         metrics: Metrics::new(),
         sample: watch::Sender::default(),
         standing: watch::Sender::default(),

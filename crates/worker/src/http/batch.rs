@@ -8,11 +8,13 @@
 //! whatever has been written since, so its timeout counts from when it was sent.
 
 use std::convert::Infallible;
+use std::future::pending;
 use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use axum::Extension;
 use axum::extract::{Request as HttpRequest, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -24,7 +26,9 @@ use leaseflow_protocol::batch::{Call, DATED, DatedCall, FRAME_BYTES_MAX, UPGRADE
 use leaseflow_protocol::request::{Answer, Code};
 use tokio::io::AsyncRead;
 use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::sleep;
 
+use super::hangup::Socket;
 use super::spelling;
 use crate::intake::Intake;
 use crate::offload::Stage;
@@ -34,10 +38,12 @@ use crate::shell::Shell;
 
 /// Calls that are prepared within this time reach the engine together.
 const GROUP_TIME_MAX: Duration = Duration::from_micros(250);
+const DELIVERY_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 pub(super) async fn upgrade(
     State(shell): State<Arc<Shell>>,
     caller: Caller,
+    Extension(socket): Extension<Socket>,
     request: HttpRequest,
 ) -> Response {
     let headers = [(header::CONNECTION, "upgrade"), (header::UPGRADE, UPGRADE)];
@@ -61,6 +67,7 @@ pub(super) async fn upgrade(
                 biased;
                 Err(error) = outbox.write_to(sink) => error,
                 Err(error) = read(&shell, &caller, calls, &outbox) => error,
+                never = delay_exit(&shell, &outbox, socket) => match never {},
             };
             tracing::debug!("a batched connection ended: {error}");
             outbox.close();
@@ -68,6 +75,19 @@ pub(super) async fn upgrade(
         }),
     );
     (StatusCode::SWITCHING_PROTOCOLS, headers, opened.map(|_| [(DATED, "1")]), ()).into_response()
+}
+
+/// Keeps a worker that is stopping until the client has its outcomes. To have written them is not
+/// enough: a call that comes to a closed socket resets it, which discards what it had yet to send.
+async fn delay_exit(shell: &Shell, outbox: &Outbox, socket: Socket) -> Infallible {
+    let mut is_drained = shell.is_drained.subscribe();
+    is_drained.wait_for(|is_drained| *is_drained).await.ok();
+    let due_bytes = outbox.pushed_bytes();
+    while outbox.written_bytes() < due_bytes + socket.unacknowledged_bytes() {
+        sleep(DELIVERY_POLL_INTERVAL).await;
+    }
+    drop(is_drained);
+    pending().await
 }
 
 /// The frames of one connection.

@@ -12,7 +12,8 @@ use tokio::time::sleep;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
-/// The socket that a request came by. It must not leave the request's handler.
+/// The socket that a request came by. It must not leave the request's handler, or the task that
+/// has the upgraded connection.
 #[derive(Clone, Copy)]
 pub(super) struct Socket(RawFd);
 
@@ -27,6 +28,14 @@ impl Socket {
         let socket = unsafe { BorrowedFd::borrow_raw(self.0) };
         let mut interest = [PollFd::new(&socket, PollFlags::RDHUP)];
         poll(&mut interest, Some(&Timespec::default())) == Ok(1)
+    }
+
+    /// How much of what was written to it the client's machine has yet to acknowledge.
+    pub(super) fn unacknowledged_bytes(self) -> u64 {
+        let mut bytes: libc::c_int = 0;
+        // SAFETY: this request writes one `int`. If it fails, it writes nothing.
+        unsafe { libc::ioctl(self.0, libc::TIOCOUTQ, &raw mut bytes) };
+        bytes.try_into().unwrap_or(0)
     }
 
     pub(super) async fn hung_up(self) {

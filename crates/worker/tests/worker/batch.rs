@@ -180,3 +180,40 @@ async fn a_call_that_has_not_run_is_dropped_when_its_client_hangs_up() {
     store.claims_stuck.store(false, SeqCst);
     assert_eq!(node.add(&["x"]).await, [1]);
 }
+
+/// The first few answers fit in the socket's buffer, which a call to a closed socket discards.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_worker_that_stops_delivers_its_answers_first() {
+    const WORKERS_PATIENCE: Duration = Duration::from_secs(3);
+    let get = |number| {
+        let operation = Operation::Get { key: "large".to_owned() };
+        Call { number, timeout_ms: 60_000, operation }
+    };
+    for calls in [10, 200] {
+        let (store, [node]) = cluster().await;
+        let value = Value::from(format!("\"{}\"", "v".repeat(60_000)));
+        node.client.import([("large".to_owned(), value)]).await.unwrap();
+        let (source, sink) = upgraded(&node).await.into_split();
+        let mut writer = Writer::new(sink);
+        let finished = async || node.metric("leaseflow_finished_total").await as u64;
+        eventually(async || finished().await == 1).await;
+        for number in 0..calls {
+            writer.push(&get(number));
+        }
+        writer.flush().await.unwrap();
+        let refused = async || node.metric("leaseflow_overloaded_total").await as u64;
+        eventually(async || finished().await + refused().await > calls).await;
+
+        let (tenure, began) = (node.tenure().await, Instant::now());
+        let mut shutdown = tokio::spawn(node.worker.shutdown());
+        eventually(async || store.is_retired(tenure) || shutdown.is_finished()).await;
+        drop(tokio::time::timeout(WORKERS_PATIENCE / 10, &mut shutdown).await);
+        writer.push(&get(calls));
+        drop(writer.flush().await);
+        let (mut reader, mut answered) = (Reader::new(source, FRAME_BYTES_MAX), 0);
+        while let Ok(Return { number, .. }) = reader.next().await {
+            answered += u64::from(number < calls);
+        }
+        assert!(answered == calls || began.elapsed() >= WORKERS_PATIENCE, "{answered} of {calls}");
+    }
+}
