@@ -32,11 +32,12 @@ type Cluster struct {
 	problems        []string
 }
 
+// startCluster takes `stores` for the number of shards, on PostgreSQL.
 func startCluster(dir string, port, workers, stores int, isSecured bool) *Cluster {
 	flags := []string{"cluster", "up", "--dir", dir, "--base-port", fmt.Sprint(port), "--workers", fmt.Sprint(workers),
 		"--worker-flag=--threads=2", "--worker-flag=--cache-mib=" + *cacheMiB}
 	if *postgres {
-		flags = append(flags, "--postgres", "1")
+		flags = append(flags, "--postgres", fmt.Sprint(stores))
 	} else {
 		flags = append(flags, "--stores", fmt.Sprint(stores), "--store-flag=--threads=2", "--store-flag=--cache-mib="+*cacheMiB)
 	}
@@ -87,8 +88,8 @@ func (c *Cluster) signal(signal syscall.Signal, nodes ...*Node) {
 		if !node.isRunning() {
 			c.problems = append(c.problems, node.Name+" ended by itself")
 			node.isDown = true
-		} else if *postgres && node.Role == "store" && signal == syscall.SIGKILL {
-			syscall.Kill(node.Pid, syscall.SIGQUIT) // its crash, which takes its children too
+		} else if *postgres && node.Role == "store" && signal != 0 {
+			node.signalServer(signal)
 		} else {
 			syscall.Kill(node.Pid, signal)
 		}
@@ -107,8 +108,10 @@ func (c *Cluster) stop(signal syscall.Signal, nodes ...*Node) {
 }
 
 // start brings back every node that is down.
-func (c *Cluster) start() {
-	for _, node := range c.nodes() {
+func (c *Cluster) start() { c.startThese(c.nodes()...) }
+
+func (c *Cluster) startThese(nodes ...*Node) {
+	for _, node := range nodes {
 		if !node.isDown {
 			continue
 		}
@@ -117,10 +120,8 @@ func (c *Cluster) start() {
 		command.Stdout, command.Stderr = log, log
 		// As `cluster up` does. The kernel hangs up on a paused member of a group whose shell has exited.
 		command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-		if *postgres && node.Role == "store" && os.Getuid() == 0 {
-			owner := must(os.Stat(node.Dir)).Sys().(*syscall.Stat_t)
-			command.Dir = node.Dir
-			command.SysProcAttr.Credential = &syscall.Credential{Uid: owner.Uid, Gid: owner.Gid}
+		if *postgres && node.Role == "store" {
+			command.Dir, command.SysProcAttr.Credential = node.Dir, node.owner()
 		}
 		try(command.Start())
 		log.Close()

@@ -30,6 +30,7 @@ var (
 	workers  = flag.Int("workers", 4, "with eight for each store node, claims go through gateways")
 	stores   = flag.Int("stores", 3, "store nodes, and so replicas: 3 or 5")
 	postgres = flag.Bool("postgres", false, "use PostgreSQL as the store")
+	shards   = flag.Int("shards", 1, "with -postgres: how many, each a primary and two standbys")
 	secured  = flag.Bool("tls", false, "use TLS and tokens")
 	window   = flag.Duration("id-window", 0, "forget ids after this long")
 	restores = flag.Int("restores", 2, "how many of the backups to restore")
@@ -69,6 +70,9 @@ func run() (*History, []string) {
 	if *urls != "" {
 		target := newTarget(strings.Split(*urls, ","), os.Getenv("LEASEFLOW_CA"), os.Getenv("LEASEFLOW_TOKEN"))
 		return exercise(target, watch, func() {}), nil
+	}
+	if *postgres {
+		*stores, faults = *shards, append(faults, postgresFaults...)
 	}
 	cluster := startCluster(filepath.Join(*dir, "cluster"), *basePort, *workers, *stores, *secured)
 	defer cluster.down()

@@ -50,6 +50,7 @@ PARTS = {
     ),
     "sabotage:no-sync": module("power", "--no-sync log", must_fail_with="after cut"),
     "postgres:outside": module("postgres"),
+    "postgres:shards": module("postgres", "-shards 3 -rate 600 -id-window 60s"),
     "postgres:verify": program("verify --postgres 1"),
     "postgres:deposed": program("verify --postgres 1 --faults depose-primary"),
     **{f"probe:{name}": module("probes", name) for name in PROBES},
