@@ -89,6 +89,8 @@ impl Context {
     }
 
     pub(crate) async fn learn(&self, mut news: PlacementMap) -> io::Result<()> {
+        // No node adds a founding group. One that believed this would open it twice at every start.
+        news.added.retain(|group, _| self.identity.shape.parent_of(*group).is_some());
         // An old disk must not come to look as if it had been there for a later run.
         let heard = news.runs.remove(&self.identity.index);
         if self.run.announced.get().zip(heard).is_some_and(|(own, heard)| own.is_belied_by(&heard))

@@ -28,6 +28,7 @@ use crate::net::{
 };
 use crate::raft::log::fingerprints::Fingerprint;
 use crate::rebalance::key_range::Place;
+use crate::rebalance::placement::{Founding, PlacementMap};
 use crate::shape::{ClusterId, Group, Identity, Shape};
 use crate::startup::Report;
 use crate::status::NodeStatus;
@@ -197,6 +198,18 @@ fn no_peer_can_name_an_index_that_has_no_next() {
     });
     world.run_for(1000);
     world.run_until("went on", World::is_ready);
+}
+
+/// A node would open that group twice at every start, and fail on its table's lock.
+#[test]
+fn no_peer_can_add_a_group_that_the_store_was_founded_with() {
+    survives(async {
+        let founding = Founding { is_over: true, filled_by: None, initial_nodes: [0].into() };
+        let added = SHAPE.groups().map(|group| (group, founding.clone())).collect();
+        let news = PlacementMap { added, ..PlacementMap::default() };
+        let kept = directory(SHAPE).swap_placements(0, &news).await.unwrap();
+        assert_eq!(kept.added, [].into());
+    });
 }
 
 /// Zeros are the id of every log's first entry.
