@@ -51,6 +51,14 @@ function schedule(name, args, options) {
   if (id !== undefined && !(typeof id === "string" && ID.test(id))) {
     throw new TypeError("a timer's id must be 1 to 256 visible ASCII characters");
   }
+  const bytesMax = target.limits?.argumentsBytes;
+  if (bytesMax !== undefined) {
+    const bytes = unescape(encodeURIComponent(JSON.stringify(args ?? null))).length;
+    if (bytes > bytesMax) {
+      const fault = `the arguments: ${bytes} bytes is over the limit of ${bytesMax}`;
+      throw new TypeError(`cannot schedule ${name}: ${fault}`);
+    }
+  }
   if (target.args) {
     const { fault } = validate(target.args, JSON.parse(JSON.stringify(args ?? null)));
     if (fault) throw new TypeError(`cannot schedule ${name}: ${fault}`);

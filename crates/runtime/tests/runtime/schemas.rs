@@ -37,6 +37,18 @@ fn keys_and_run_see_only_what_the_schema_returns() {
 }
 
 #[test]
+fn a_timer_is_not_set_with_more_arguments_than_its_workflow_takes() {
+    let mut sandbox = load(
+        "export const main = workflow({ limits: { argumentsBytes: 10 }, run() {} });
+        export const later = workflow({ run(tx, a) { tx.schedule('main', a, { afterMs: 1 }) } });",
+    );
+    // This transaction stops a run at any timer that reaches it.
+    assert_eq!(call(&mut sandbox, "later", r#""éé😀""#), Ending::Stopped);
+    let timer = call(&mut sandbox, "later", r#""éé😀!""#);
+    assert!(aborted_saying(&timer, "exception", "11 bytes is over the limit of 10"), "{timer:?}");
+}
+
+#[test]
 fn a_check_that_another_copy_might_pass_aborts() {
     for (validate, code, part) in [
         ("(n) => ({ issues: [{ message: `${Date.now() > n}` }] })", "invalid_arguments", "true"),
