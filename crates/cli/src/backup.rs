@@ -39,18 +39,13 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     let sink = match Destination::of(&args.file).with_context(unwritable)? {
         Destination::File(path) => return save(&path, args.remote).await,
         Destination::Stdout => output::stdout()?.as_fd().try_clone_to_owned().map(File::from),
-        Destination::Stream(path) => {
-            // A restore would read the old backup, and never come to the new one behind it.
-            let has_data = path.metadata().is_ok_and(|it| it.is_file() && it.len() > 0);
-            ensure!(
-                !has_data,
-                "{} is open on a file that has data; name that file",
-                path.display()
-            );
-            File::options().append(true).open(path)
-        }
+        Destination::Stream(path) => File::options().append(true).open(path),
     };
-    stream(sink.with_context(unwritable)?, args.remote).await
+    let sink = sink.with_context(unwritable)?;
+    // The new backup would go behind the old one, and the file could not be restored.
+    let has_data = sink.metadata().is_ok_and(|it| it.is_file() && it.len() > 0);
+    ensure!(!has_data, "{} is open on a file that has data; name that file", args.file.display());
+    stream(sink, args.remote).await
 }
 
 async fn save(path: &Path, remote: Remote) -> Result<()> {

@@ -15,6 +15,10 @@ use crate::{IdWindow, Value};
 
 /// The first line. Its number rises with any change to a kind of section or to an id's value.
 const FORMAT: &[u8; 19] = b"leaseflow backup 2\n";
+/// What every version's begins with.
+const NAME: &[u8] = b"leaseflow backup ";
+/// A second backup may come behind the first one's last words, if those were not kept apart.
+const BYTES_BETWEEN_MAX: u64 = 4 << 10;
 const SECTION_BYTES_MAX: usize = DEPLOYMENT_BYTES_MAX + IMPORT_BYTES_MAX;
 
 /// One part of a backup.
@@ -79,6 +83,9 @@ pub enum Error {
     /// Some of its bytes have changed.
     #[error("it is damaged")]
     Damaged,
+    /// Another was added to its end. Whoever reads it surely wants the later one.
+    #[error("it has several backups, one behind another; cut it at their first lines")]
+    Several,
     /// It cannot be read.
     #[error(transparent)]
     Io(io::Error),
@@ -103,7 +110,7 @@ impl<R: Read> Reader<R> {
         let mut reader = Self { source, checksum: 0 };
         match &reader.array()? {
             FORMAT => Ok(reader),
-            line if line.starts_with(b"leaseflow backup ") => Err(Error::OtherFormat),
+            line if line.starts_with(NAME) => Err(Error::OtherFormat),
             _ => Err(Error::NotABackup),
         }
     }
@@ -121,6 +128,13 @@ impl<R: Read> Reader<R> {
             return Err(Error::Damaged);
         }
         postcard::from_bytes(&body).map_err(|_| Error::Damaged)
+    }
+
+    /// Looks behind [`Section::End`]. Anything but a backup may be there, as on a device.
+    pub fn check_is_alone(&mut self) -> Result<(), Error> {
+        let mut rest = Vec::new();
+        self.source.by_ref().take(BYTES_BETWEEN_MAX).read_to_end(&mut rest)?;
+        if rest.windows(NAME.len()).any(|it| it == NAME) { Err(Error::Several) } else { Ok(()) }
     }
 
     fn array<const N: usize>(&mut self) -> io::Result<[u8; N]> {

@@ -71,6 +71,7 @@ impl Contents {
             }
             kinds.insert(batch.kind);
         }
+        batches.reader.check_is_alone()?;
         Ok(Self { keys, ids, kinds, ending: batches.into_ending() })
     }
 
@@ -86,7 +87,9 @@ impl Contents {
         let reader = match Reader::new(BufReader::new(file)) {
             Ok(reader) => reader,
             Err(backup::Error::NotABackup | backup::Error::Incomplete) => return Ok(false),
-            Err(backup::Error::OtherFormat | backup::Error::Damaged) => return Ok(true),
+            Err(backup::Error::OtherFormat | backup::Error::Damaged | backup::Error::Several) => {
+                return Ok(true);
+            }
             Err(backup::Error::Io(error)) => return Err(error),
         };
         let mut old = Batches { reader, ready: VecDeque::new(), ending: None };
