@@ -19,7 +19,6 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::{Method, RequestBuilder, Response};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
 
 use crate::body::{self, Download};
 use crate::client::is_passing;
@@ -199,7 +198,8 @@ impl Client {
     /// Runs a workflow with no effects, and gives JSON that says what it would have done.
     pub async fn dry_run(&self, workflow: &str, arguments: String) -> Result<String, Error> {
         let path = format!("/v1/dry-runs/{}", encode(workflow));
-        Ok(self.call::<Box<RawValue>>(Method::POST, &path, arguments).await?.to_string())
+        let body = body::whole(self.request(Method::POST, &path, arguments).await?, self.timeout);
+        String::from_utf8(body.await?.to_vec()).map_err(unreadable)
     }
 
     /// The whole cluster, as it was about a second ago.

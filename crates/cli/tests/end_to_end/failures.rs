@@ -200,6 +200,10 @@ async fn a_timer_runs_though_its_own_id_looks_made_up() {
 #[tokio::test]
 async fn a_dry_run_says_what_it_would_do_and_does_none_of_it() {
     let test = TestCluster::start().await;
+    let odd = r#"{"key": "odd", "value": {"$serde_json::private::RawValue": "1"}}"#;
+    assert!(
+        test.worker(0).command(&["run", "put", odd, "--dry-run"]).succeeds().contains("RawValue")
+    );
     test.worker(1).put_and_hold("paid", json!(40)).await;
     deploy(&test, "a.cents");
     let dry_run = |arguments| test.worker(0).command(&["run", "pay", arguments, "--dry-run"]);
