@@ -103,11 +103,14 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [`import` and `restore` failed if their link slowed so much that no batch got through](new-batches-crowd-each-other-out.md). **Open in part.**
 - [A group that went back to before a spread filled it lost keys of any age](new-child-goes-back-to-before-it-was-filled.md). **Open in part.**
 - [A cluster that starts cold near its peak was thought to stay behind](new-cold-start-near-the-peak.md). Not a bug.
+- [With a worker of another cluster among its URLs, a command did half of its work there](new-commands-span-two-clusters.md)
 - [A damaged manifest made RocksDB delete a table's later files](new-damaged-manifest-deletes-runs.md)
+- [`run --dry-run` failed on a value with one particular member name](new-dry-run-with-a-reserved-name.md)
 - [After an id window was enlarged, ids were kept twice as long as documented](new-enlarged-window-keeps-ids-twice.md)
 - [Five minutes of failed reads set data aside, even on every node at once](new-failed-reads-set-data-aside.md)
 - [Store nodes that are 200 ms apart commit nothing](new-far-store-nodes-commit-nothing.md). **Open.**
 - [A forwarded request that was malformed crashed the worker that ran it](new-forward-is-not-checked.md)
+- [One placement map that added a founding group kept every store node from starting again](new-founding-group-is-added.md)
 - [`cluster up --stores 1` and then `--stores 3` left one replica](new-grown-cluster-keeps-one-replica.md)
 - [A leader that was given time for long messages kept it, though most workers could not reach it](new-held-leader-is-out-of-reach.md)
 - [An id window never forgot an id that a dead worker had held or shared](new-ids-of-the-dead-are-kept.md)
@@ -126,14 +129,17 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [One log gave the entry that another had in the same place](new-one-log-gives-anothers-entry.md)
 - [Two `stores` commands with opposed aims undid each other's work, and both succeeded](new-opposed-stores-commands-fight.md)
 - [A paused store node was ended by a SIGHUP](new-paused-node-gets-a-sighup.md)
+- [A worker that was paused wrote a batch of an import that had failed, and undid confirmed payments](new-paused-worker-writes-a-late-batch.md)
 - [Four planted bugs were missed by their tests](new-planted-bugs-were-missed.md)
 - [The check that a port was free could keep the node from it](new-port-probe-keeps-a-node-out.md)
 - [Repeated requests for read leases kept a slow worker's journal behind for ever](new-read-leases-congest-a-journal.md)
 - [The Rust client could call a step that may have run refused, and hung once its runtime had stopped](new-rust-client-disowns-or-hangs.md)
+- [A backup that was added to a file was never read, and the oldest was restored in its place](new-second-backup-hides-behind-the-first.md)
 - [A short call could make a store node allocate without bound](new-short-read-fills-memory.md)
 - [`verify` once took 105 s to get past killing every store node during a split](new-slow-crash-in-a-spread.md)
 - [A PostgreSQL server that had just started could outlive its kill, and so fail `verify`](new-starting-server-ignores-its-kill.md)
 - [A worker that was stopping dropped answers that it had yet to send](new-stopping-worker-drops-answers.md)
+- [A timer with more arguments than its workflow takes was set, and never ran](new-timer-over-its-arguments-limit.md)
 - [A power cut while the log compacted its rewritten entries could pass for damage](new-torn-rewrite-is-taken-for-damage.md)
 - [Two live store nodes with one index both acted as it](new-two-live-nodes-with-one-index.md)
 - [New. The TypeScript and Go SDKs hung when a proxy answered an ordinary request with 101](new-unasked-upgrade-hangs-sdks.md)

@@ -30,6 +30,8 @@ impl Remote {
     }
 
     pub(crate) async fn connect(&self) -> Result<Client> {
-        Ok(Client::connect_with(&self.urls, &self.credentials).await?.with_timeout(self.timeout()))
+        let client = Client::connect_with(&self.urls, &self.credentials).await?;
+        client.check_is_of_one_cluster().await?;
+        Ok(client.with_timeout(self.timeout()))
     }
 }

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 
@@ -68,6 +69,23 @@ impl Client {
             pace: Arc::default(),
             timeout: Duration::from_millis(TIMEOUT_MS_DEFAULT.into()),
         })
+    }
+
+    /// Fails if its URLs lead to more than one cluster, since each call would go to any of them.
+    /// A worker that is silent for a second is passed over.
+    pub async fn check_is_of_one_cluster(&self) -> Result<(), Error> {
+        let connections @ [_, _, ..] = self.pool.connections() else { return Ok(()) };
+        let ask = async |connection: &Connection| {
+            let upgrade =
+                tokio::time::timeout(ATTEMPT_TIMEOUT_FIRST, connection.endpoint().upgrade());
+            Some((connection.url().to_owned(), upgrade.await.ok()?.ok()?.cluster?))
+        };
+        let mut answers = join_all(connections.iter().map(ask)).await.into_iter().flatten();
+        let Some((one, cluster)) = answers.next() else { return Ok(()) };
+        let Some((other, _)) = answers.find(|(_, it)| *it != cluster) else { return Ok(()) };
+        Err(Error::Address(format!(
+            "{one} and {other} are workers of different clusters; name only those of one"
+        )))
     }
 
     /// The same client, with another bound on each call, retries included.

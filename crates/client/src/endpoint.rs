@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use leaseflow_protocol::batch;
+use reqwest::header::HeaderValue;
 use reqwest::{Method, RequestBuilder, StatusCode, Upgraded, Url, header};
 
 use crate::{Code, Credentials, Error, Problem};
@@ -20,6 +21,8 @@ pub(crate) struct Stream {
     pub(crate) bytes: Upgraded,
     /// What calls are dated from, if the worker takes dates.
     pub(crate) opened: Option<Instant>,
+    /// The id of the worker's cluster, if it says.
+    pub(crate) cluster: Option<HeaderValue>,
 }
 
 impl Endpoint {
@@ -61,9 +64,10 @@ impl Endpoint {
         match response.status() {
             StatusCode::SWITCHING_PROTOCOLS => {
                 let opened = response.headers().contains_key(batch::DATED).then(Instant::now);
+                let cluster = response.headers().get(batch::CLUSTER).cloned();
                 let bytes = response.upgrade().await;
                 let bytes = bytes.map_err(|error| unavailable(self.explain(&error)))?;
-                Ok(Stream { bytes, opened })
+                Ok(Stream { bytes, opened, cluster })
             }
             StatusCode::UPGRADE_REQUIRED => Err(unavailable(format!(
                 "{url} does not speak {}; use a client of the same version as the cluster",

@@ -1,5 +1,7 @@
 //! A client's request, checked and ready for the engine.
 
+use std::time::Duration;
+
 use leaseflow_protocol::access::Bearer;
 use leaseflow_protocol::id::{PLACEHOLDER, is_id};
 use leaseflow_protocol::limits::{
@@ -124,6 +126,15 @@ impl Submission {
     /// Lets it begin only while `bearer`'s credential is good, at whichever worker it has come to.
     pub fn on_behalf_of(self, bearer: Option<Bearer>) -> Self {
         Self { bearer, ..self }
+    }
+
+    /// Takes what a batch has waited, on its way to the engine, off its timeout. If none is left, its
+    /// import may have ended, and it would undo whatever has been written since.
+    pub fn deduct_wait(&mut self, waited: Duration) -> Result<(), Answer> {
+        let left = Duration::from_millis(self.timeout_ms.into()).checked_sub(waited);
+        let late = || self.not_run(Code::Timeout, "there was no outcome in the time allowed");
+        self.timeout_ms = left.ok_or_else(late)?.as_millis() as u32;
+        Ok(())
     }
 
     /// What the client asked for.

@@ -15,6 +15,8 @@ pub const PATH: &str = "/v1/batch";
 pub const UPGRADE: &str = "leaseflow-batch/4";
 /// A client that sends this header with the upgrade, and gets it back, sends [`DatedCall`]s.
 pub const DATED: &str = "leaseflow-dated-calls";
+/// In a worker's answer to the upgrade: the id of its cluster.
+pub const CLUSTER: &str = "leaseflow-cluster";
 /// The longest frame, in either direction.
 pub const FRAME_BYTES_MAX: usize = 2 << 20;
 

@@ -186,6 +186,25 @@ async fn a_worker_passes_over_another_cluster_at_one_of_its_addresses() {
     leaseflow(&place.path(""), &words).fails_saying("belongs to another cluster");
 }
 
+#[tokio::test]
+async fn a_command_refuses_the_workers_of_two_clusters() {
+    let place = Place::new().await;
+    let (mut clusters, ports) = (Vec::new(), Spec::port_count(1, 1) as u16);
+    for (name, offset) in [("ours", 0), ("other", ports)] {
+        let spec = Spec::new(BINARY, place.path(name), 1, 1, place.base_port + offset);
+        clusters.push(Cluster::up(&spec).await.unwrap().down_on_drop());
+    }
+    let urls = Vec::from_iter(clusters.iter().flat_map(|cluster| cluster.worker_urls()));
+    let (import, line) = (["import", "-"], r#"{"key": "ann", "value": 1}"#);
+    // Either may have a turn at a batch, and each takes it once it has had an import.
+    for url in &urls {
+        Api::new(format!("{url},{url}")).command_with_input(&import, line).succeeds();
+    }
+    let both = Api::new(urls.join(","));
+    both.command_with_input(&import, line).fails_saying("different clusters");
+    both.command(&["backup", &place.write("backup", "")]).fails_saying("different clusters");
+}
+
 /// The kernel hangs up on a group that has a paused process, once the shell that began it exits.
 #[tokio::test]
 async fn the_nodes_of_verify_are_in_no_group_with_it_and_yet_end_with_it() {

@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::thread;
+use std::time::Duration;
 
 use futures::future::join_all;
+use leaseflow_client::{Answer, Connection, Operation, new_id};
 use reqwest::Method;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -134,6 +136,29 @@ async fn a_split_counter_is_exported_and_imported_as_one_number() {
     test.worker(0).command_with_input(&["import", "-"], &line(&key, 100)).succeeds();
     test.worker(1).run("collect", json!({"key": key, "amount": 7})).await.result();
     assert_eq!(test.worker(2).get(&key).await, Some(json!(107)));
+}
+
+/// A machine's clock may stand still while it is suspended, so that no batch seems late to it.
+#[tokio::test]
+async fn a_batch_from_before_its_workers_tenure_is_too_late_whatever_its_clock_says() {
+    let test = TestCluster::start().await;
+    let connection = Connection::open(&test.worker(0).url).await.unwrap();
+    let (node, other) = (test.cluster.node("worker-0").unwrap(), test.worker(1));
+    let tenure =
+        async || test.worker(0).call(Method::GET, "/v1/status").await.body["tenure"].take();
+    test.worker(0).put_and_hold("wallet", json!(0)).await;
+    let first = tenure().await;
+    node.pause().unwrap();
+    other.put("wallet", json!(600)).await;
+    node.resume().unwrap();
+    let is_new = |now: &Value| !now.is_null() && *now != first;
+    eventually("a new tenure", async || Some(tenure().await).filter(is_new)).await;
+    test.worker(0).get("wallet").await;
+
+    let pairs = vec![("wallet".into(), "500".into())];
+    let answer = connection.call(Operation::Import { id: new_id(), pairs }, Duration::MAX).await;
+    assert!(matches!(answer, Answer::Unknown(_)), "{answer:?}");
+    assert_eq!(other.get("wallet").await, Some(json!(600)));
 }
 
 #[tokio::test]

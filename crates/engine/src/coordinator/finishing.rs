@@ -55,7 +55,12 @@ impl Coordinator {
         self.leases.check_in(&mut self.cx, part.cells, part.snapshot);
         self.cx.deployments.end_part(part.deployment, &mut self.cx.commit);
         for (job, end) in unfinished {
+            let Job { task, deadline_ms, .. } = &self.jobs[job];
             match end {
+                // Its import may have ended, and others have since written keys that it has yet to gather.
+                _ if task.submission.operation.is_bulk() && self.cx.now_ms >= *deadline_ms => {
+                    self.time_out(job)
+                }
                 RunEnd::Missed(wants) => self.rerun(job, wants),
                 RunEnd::Reconnoitred(wants) => self.rerun_in_order(job, wants),
                 _ => self.leases.make_ready(&self.cx, job),
@@ -160,10 +165,7 @@ impl Coordinator {
             let job = &self.jobs[id];
             match (&job.phase, stage) {
                 (_, Some(Stage::Running)) => {}
-                _ if now_ms >= job.deadline_ms => {
-                    self.cx.stats.count(Counter::TimedOut);
-                    self.give_up(id, Code::Timeout, "there was no outcome in the time allowed");
-                }
+                _ if now_ms >= job.deadline_ms => self.time_out(id),
                 // A burst is admitted before its pace is known, and may have been too long.
                 (Phase::Queued | Phase::Started, _) if self.is_too_late(job) => {
                     self.cx.stats.count(Counter::Overloaded);
@@ -220,6 +222,11 @@ impl Coordinator {
         } else if is_lost {
             self.give_up(id, Code::Unavailable, "the link to the worker that was running it broke");
         }
+    }
+
+    fn time_out(&mut self, id: JobId) {
+        self.cx.stats.count(Counter::TimedOut);
+        self.give_up(id, Code::Timeout, "there was no outcome in the time allowed");
     }
 
     pub(super) fn give_up(&mut self, id: JobId, code: Code, message: &str) {

@@ -1,8 +1,9 @@
 //! A counter that is split behaves as one number.
 
 use leaseflow_protocol::Key;
-use leaseflow_protocol::request::Answer;
+use leaseflow_protocol::request::{Answer, Operation};
 
+use super::packet::Kind;
 use super::world::World;
 use super::{A, B, C, FAILOVER_MS};
 use crate::{Counter, Split};
@@ -41,6 +42,21 @@ fn that_holds_when_the_counter_is_not_declared() {
     }
     assert_eq!(world.count(Counter::PeerMessages), messages);
     assert_eq!(world.run(B, "read", &["budget"]), [3_030_000]);
+}
+
+#[test]
+fn a_batch_whose_time_ran_out_during_its_run_does_not_go_on_to_gather_escrows() {
+    let mut world = with_three_million();
+    let home = world.holder("budget").unwrap();
+    let batch = Operation::Import { id: "late".into(), pairs: vec![("budget".into(), "7".into())] };
+    world.hold(home, Kind::Results);
+    let batch = world.submit_at(home, batch, world.now_ms, 50);
+    world.wait(100);
+    // The import has failed by now, and this is acknowledged from an escrow.
+    world.run((home + 1) % 3, "count", &["budget"]);
+    world.release(home, Kind::Results);
+    assert_eq!(world.run(home, "read", &["budget"]), [3_010_000]);
+    assert!(matches!(world.answer(batch), Some(Answer::Unknown(_))));
 }
 
 #[test]

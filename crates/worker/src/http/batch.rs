@@ -5,7 +5,8 @@
 //! the connection is checked again for each operation, so revoking it reaches here.
 //!
 //! A network or a proxy can deliver a frame minutes late. A batch of an import would then undo
-//! whatever has been written since, so its timeout counts from when it was sent.
+//! whatever has been written since, so its timeout counts from when it was sent. This machine's
+//! clock may have stood still while it was suspended, so a connection's dates end with its tenure.
 
 use std::convert::Infallible;
 use std::future::pending;
@@ -21,8 +22,9 @@ use axum::response::{IntoResponse, Response};
 use hyper_util::rt::TokioIo;
 use leaseflow_net::access::Caller;
 use leaseflow_net::wire::Reader;
+use leaseflow_protocol::Tenure;
 use leaseflow_protocol::access::Need;
-use leaseflow_protocol::batch::{Call, DATED, DatedCall, FRAME_BYTES_MAX, UPGRADE};
+use leaseflow_protocol::batch::{CLUSTER, Call, DATED, DatedCall, FRAME_BYTES_MAX, UPGRADE};
 use leaseflow_protocol::request::{Answer, Code};
 use tokio::io::AsyncRead;
 use tokio::sync::OwnedSemaphorePermit;
@@ -55,13 +57,15 @@ pub(super) async fn upgrade(
     // The connection keeps its permit from the listener.
     let permit = request.extensions().get::<Arc<OwnedSemaphorePermit>>().cloned();
     let opened = request.headers().contains_key(DATED).then(Instant::now);
+    let tenure = shell.standing.borrow().tenure;
+    let cluster = [(CLUSTER, shell.config.cluster_id.clone())];
     let upgraded = hyper::upgrade::on(request);
     shell.offload.clone().spawn(
         Stage::Intake,
         Box::pin(async move {
             let Ok(stream) = upgraded.await else { return };
             let (source, sink) = tokio::io::split(TokioIo::new(stream));
-            let calls = Calls { reader: Reader::new(source, FRAME_BYTES_MAX), opened };
+            let calls = Calls { reader: Reader::new(source, FRAME_BYTES_MAX), opened, tenure };
             let outbox = Arc::new(Outbox::sharing(shell.backlog.clone()));
             let error = tokio::select! {
                 biased;
@@ -74,7 +78,8 @@ pub(super) async fn upgrade(
             drop(permit);
         }),
     );
-    (StatusCode::SWITCHING_PROTOCOLS, headers, opened.map(|_| [(DATED, "1")]), ()).into_response()
+    (StatusCode::SWITCHING_PROTOCOLS, headers, cluster, opened.map(|_| [(DATED, "1")]), ())
+        .into_response()
 }
 
 /// Keeps a worker that is stopping until the client has its outcomes. To have written them is not
@@ -95,25 +100,31 @@ struct Calls<R> {
     reader: Reader<R>,
     /// What they are dated from, if they are.
     opened: Option<Instant>,
+    /// The worker's, when it was opened.
+    tenure: Option<Tenure>,
 }
 
 impl<R: AsyncRead + Unpin> Calls<R> {
-    async fn next(&mut self) -> io::Result<Call> {
-        let Some(opened) = self.opened else { return self.reader.next().await };
-        in_time(self.reader.next().await?, opened)
+    /// Also gives when it was received. Its timeout counts from then, as do those of any behind it.
+    async fn next(&mut self) -> io::Result<(Call, Instant)> {
+        let Some(opened) = self.opened else {
+            return Ok((self.reader.next().await?, Instant::now()));
+        };
+        let (dated, received) = (self.reader.next().await?, Instant::now());
+        Ok((in_time(dated, received - opened)?, received))
     }
 
-    fn buffered(&mut self) -> io::Result<Option<Call>> {
+    fn buffered(&mut self, received: Instant) -> io::Result<Option<Call>> {
         let Some(opened) = self.opened else { return self.reader.buffered() };
-        self.reader.buffered()?.map(|dated| in_time(dated, opened)).transpose()
+        self.reader.buffered()?.map(|dated| in_time(dated, received - opened)).transpose()
     }
 }
 
 /// A batch that is too late ends the connection. The next one has a new origin, so clocks that
 /// have drifted apart cannot make every batch seem late.
-fn in_time(DatedCall { sent_ms, mut call }: DatedCall, opened: Instant) -> io::Result<Call> {
+fn in_time(DatedCall { sent_ms, mut call }: DatedCall, open_for: Duration) -> io::Result<Call> {
     if call.operation.is_bulk() {
-        let delay = opened.elapsed().saturating_sub(Duration::from_millis(sent_ms));
+        let delay = open_for.saturating_sub(Duration::from_millis(sent_ms));
         let left = Duration::from_millis(call.timeout_ms.into()).checked_sub(delay);
         let left = left.ok_or_else(|| io::Error::other("a batch came after its timeout"))?;
         call.timeout_ms = left.as_millis() as u32;
@@ -142,13 +153,17 @@ fn submit_group(
     shell: &Shell,
     caller: &Caller,
     outbox: &Arc<Outbox>,
-    mut call: Call,
+    (mut call, received): (Call, Instant),
     calls: &mut Calls<impl AsyncRead + Unpin>,
 ) -> io::Result<ControlFlow<()>> {
-    let (received, rights, mut intake) = (Instant::now(), caller.rights(), Intake::new(shell));
+    let (rights, mut intake) = (caller.rights(), Intake::new(shell));
     let may_read = rights.allow(Need::Read);
     loop {
         let Call { number, timeout_ms, operation } = call;
+        let is_dated_batch = calls.opened.is_some() && operation.is_bulk();
+        if is_dated_batch && shell.standing.borrow().tenure != calls.tenure {
+            return Err(io::Error::other("a batch came after its connection's tenure had ended"));
+        }
         let reply_to = ReplyTo::Batch { outbox: outbox.clone(), number };
         let allowed = rights.check(Need::of(&operation));
         match allowed.and_then(|()| shell.memory.reserve(operation.size_bytes())) {
@@ -173,7 +188,7 @@ fn submit_group(
         if received.elapsed() >= GROUP_TIME_MAX {
             return Ok(ControlFlow::Break(()));
         }
-        let Some(next) = calls.buffered()? else { return Ok(ControlFlow::Continue(())) };
+        let Some(next) = calls.buffered(received)? else { return Ok(ControlFlow::Continue(())) };
         call = next;
     }
 }

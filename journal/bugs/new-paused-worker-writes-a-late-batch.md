@@ -1,0 +1,38 @@
+# A worker that was paused wrote a batch of an import that had failed, and undid confirmed payments
+
+## How it showed
+
+A worker was paused for 0.6 s, which is less than its lease, during an import with `--timeout-ms 300`. The import failed, and 20 writes to its keys
+were acknowledged by another worker. When the first went on, it put the imported values back. That happened in 5 tries of 20.
+
+## Cause
+
+[The fix of 06](06-late-import-batch.md) counted a batch's time up to when its frame was read. The engine then gave it all that was left, counted from
+when the engine got it. Checking a mebibyte of JSON lies in between, and so does any pause then.
+
+Reading for more of the kind found another. A job that is running is not timed out. If its run then turned out to need more keys, such as a split counter's
+escrows, it had until the next review to gather them and run again. Adds that those escrows had acknowledged since the import ended were lost.
+
+And a suspended machine's clock may stand still. With that emulated, a batch that the network delivered after the worker had woken seemed to be in time, in 3 tries of 3.
+
+## Fix
+
+A batch's time counts from the one instant at which its frame was read, and what it has waited since is taken off as the engine gets it.
+One that comes back unfinished from a run after its deadline times out at once. The steps of a restore are such batches too.
+
+A suspension costs a worker its tenure. So a batch is too late if its connection was opened in another tenure, or if it was read in one.
+
+## Test
+
+`a_batch_whose_time_ran_out_on_its_way_to_the_engine_is_not_written`, in `crates/worker/src/worker.rs`: without the fix it committed.
+`a_batch_whose_time_ran_out_during_its_run_does_not_go_on_to_gather_escrows`, in `crates/engine/src/scripts/counters.rs`: the counter was 7.
+`nor_is_a_batch_that_was_read_in_an_earlier_tenure` is beside the first, and `a_batch_from_before_its_workers_tenure_is_too_late_whatever_its_clock_says` is in
+`crates/cli/tests/end_to_end/transfer.rs`. Both batches committed.
+
+## Cost
+
+After a worker begins a new tenure, the first batch on each older connection closes it, and is sent again. Other calls on that connection are then `unknown`.
+
+## What is left
+
+A clock that stands still for less than a lease is not noticed. A batch that the network also holds past its timeout could then be that much late. This was not run.
