@@ -133,6 +133,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [Four planted bugs were missed by their tests](new-planted-bugs-were-missed.md)
 - [The check that a port was free could keep the node from it](new-port-probe-keeps-a-node-out.md)
 - [Repeated requests for read leases kept a slow worker's journal behind for ever](new-read-leases-congest-a-journal.md)
+- [`restore` replaced code that was deployed just as it sent its own](new-restore-replaces-newer-code.md)
 - [The Rust client could call a step that may have run refused, and hung once its runtime had stopped](new-rust-client-disowns-or-hangs.md)
 - [A backup that was added to a file was never read, and the oldest was restored in its place](new-second-backup-hides-behind-the-first.md)
 - [A short call could make a store node allocate without bound](new-short-read-fills-memory.md)

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use leaseflow_protocol::access::{NewToken, TokenSpec, TokenSpecs};
 use leaseflow_protocol::admin::{HEARTBEAT_HEADER, REPLACES_HEADER, SEEN_REVISION_HEADER};
 use leaseflow_protocol::limits::{EVENTS_PER_CALL_MAX, LISTING_KEYS_MAX};
-use leaseflow_protocol::membership::View;
+use leaseflow_protocol::membership::{DeploymentId, View};
 use leaseflow_protocol::overview::Overview;
 use leaseflow_protocol::{item_texts, member_text};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -48,6 +48,18 @@ impl Client {
     ) -> Result<Deployed, Error> {
         let path = format!("/v1/deployments?{}", query_of(options));
         self.replace_deployment(&path, bundle.into()).await
+    }
+
+    /// The same, but it is refused unless `current` still is.
+    pub async fn deploy_over(
+        &self,
+        current: DeploymentId,
+        bundle: Vec<u8>,
+        options: &DeployOptions,
+    ) -> Result<Deployed, Error> {
+        let path = format!("/v1/deployments?{}", query_of(options));
+        let condition = Some((REPLACES_HEADER, current.0));
+        self.json(self.request_if(condition, Method::POST, &path, bundle).await?).await
     }
 
     /// The latest deployments.

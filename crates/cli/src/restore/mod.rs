@@ -19,7 +19,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
-use leaseflow_client::Client;
+use leaseflow_client::{Client, Error};
 use leaseflow_protocol::membership::{Deployment, DeploymentId};
 use leaseflow_protocol::restore::{BATCHES_AHEAD_MAX, Batch, Kind, Mark, Stage, Step};
 
@@ -130,7 +130,7 @@ async fn begin(client: &Client, file: &File, nonce: u64) -> Result<Mark> {
             _ => {}
         }
         if unused::is_unused(client, file, mark.as_ref()).await? {
-            let deployment = latest(client).await?.map_or(DeploymentId(0), |it| it.id);
+            let deployment = id_of(&latest(client).await?);
             return take_step(client, nonce, Step::Begin { nonce, deployment }).await;
         }
         if client.restore(Step::Read).await? == mark {
@@ -157,6 +157,10 @@ fn own_mark(mark: Option<Mark>, nonce: u64) -> Result<Mark> {
 
 async fn latest(client: &Client) -> Result<Option<Deployment>> {
     Ok(client.deployments().await?.deployments.into_iter().next())
+}
+
+fn id_of(deployment: &Option<Deployment>) -> DeploymentId {
+    deployment.as_ref().map_or(DeploymentId(0), |it| it.id)
 }
 
 struct Restore {
@@ -208,15 +212,26 @@ impl Restore {
         let Some(code) = &ending.code else { return Ok(()) };
         let message = format!("restored from a backup of {}", time(ending.taken_unix_ms));
         let is_newer =
-            |it: &Deployment| it.id != self.mark.deployment && it.note.message != message;
-        if let Some(Deployment { id, .. }) = latest(&self.client).await?.filter(is_newer) {
-            let news = "was made since this restore began, so it stays in place of the backup's";
-            self.progress.suspend(|| eprintln!("deployment {} {news}", id.0));
-            return Ok(());
-        }
-        let mut options = Note { message: Some(message), author: None }.options(true);
+            |it: &&Deployment| it.id != self.mark.deployment && it.note.message != message;
+        let mut options = Note { message: Some(message.clone()), author: None }.options(true);
         options.was_accepted = true;
-        Ok(self.client.deploy(code.to_vec(), &options).await.map(drop)?)
+        let mut current = latest(&self.client).await?;
+        loop {
+            if let Some(Deployment { id, .. }) = current.as_ref().filter(is_newer) {
+                let news =
+                    "was made since this restore began, so it stays in place of the backup's";
+                self.progress.suspend(|| eprintln!("deployment {} {news}", id.0));
+                return Ok(());
+            }
+            let seen = id_of(&current);
+            let deployed = self.client.deploy_over(seen, code.to_vec(), &options).await;
+            if let Err(Error::Refused(_)) = deployed {
+                current = latest(&self.client).await?;
+            }
+            if id_of(&current) == seen {
+                return Ok(deployed.map(drop)?);
+            }
+        }
     }
 
     /// Loads the batches of these kinds that are missing. They are numbered on from `number`.

@@ -320,3 +320,17 @@ async fn a_backup_passes_its_check_only_if_it_can_be_restored() {
     amend(&place, [Section::Keys(vec![("key".into(), "not JSON".into())])]);
     new.run(&["restore", "--check", "monday"]).await.fails_saying("cannot be restored");
 }
+
+#[tokio::test]
+async fn code_that_is_deployed_while_the_backups_is_on_its_way_stays() {
+    let place = Place::new().await;
+    let (_old, new) = (Small::backed_up(&place).await, Small::new(&place).await);
+    let proxy = Proxy::holding(&new.api, Way::Up, "POST /v1/deployments").await;
+    let restore = proxy.api.spawn(&place.path(""), &["restore", "monday"]);
+    proxy.wait_until_holding().await;
+    new.run(&["deploy", WORKFLOWS, "--message=mended"]).await.succeeds();
+    proxy.release().await;
+    restore.finished().await.succeeds();
+    let listed = new.run(&["deployments"]).await.succeeds();
+    assert!(listed.lines().nth(1).unwrap().ends_with("mended"), "{listed}");
+}
