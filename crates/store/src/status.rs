@@ -115,9 +115,11 @@ impl NodeStatus {
         Self { name, zone, index, cluster, shape, fault, knows_its_groups, groups, suspicions }
     }
 
-    /// Whether each of its replicas votes, and is in touch with a leader.
+    /// Whether each of its replicas votes, is in touch with a leader, and has nothing in its way.
     pub fn is_ready(&self) -> bool {
-        let is_ready = |group: &GroupStatus| group.phase == Phase::Voting && group.leader.is_some();
+        let is_ready = |group: &GroupStatus| {
+            group.phase == Phase::Voting && group.leader.is_some() && group.advice.is_none()
+        };
         self.knows_its_groups && self.groups.iter().all(is_ready)
     }
 
@@ -148,7 +150,8 @@ impl NodeStatus {
             None if in_phase(Phase::CatchingUp) > 0 => {
                 ("catching up in", in_phase(Phase::CatchingUp))
             }
-            None => ("has no leader in", led_by(None)),
+            None if led_by(None) > 0 => ("has no leader in", led_by(None)),
+            None => ("cannot commit in", groups.filter(|group| group.advice.is_some()).count()),
         };
         format!("{state} {count} of {} groups", self.groups.len())
     }

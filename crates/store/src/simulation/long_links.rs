@@ -11,6 +11,7 @@ use super::gray_failures::harm_links;
 use super::moves::rearrange;
 use super::scripts::SHAPE;
 use super::world::World;
+use crate::status::health;
 
 /// With one node to spare.
 fn far_apart(round_trip_ms: u64) -> World {
@@ -34,6 +35,43 @@ fn commits(world: &mut World) -> bool {
     });
     world.run_for(20_000);
     has_committed.get()
+}
+
+/// Whether `status` calls some node unready, and gives the distance as the reason.
+fn blames_distance(world: &World) -> bool {
+    let statuses = world.statuses().map(|status| (status.index, Ok(status))).collect();
+    health(&statuses, |_| None).iter().any(|node| {
+        !node.is_ready && node.advice.iter().any(|it| it.starts_with("nothing can commit"))
+    })
+}
+
+#[test]
+fn status_says_so_while_a_leader_is_too_far_to_commit() {
+    let mut world = far_apart(300);
+    assert!(!commits(&mut world));
+    assert!(blames_distance(&world));
+    bad_links::heal();
+    assert!(commits(&mut world));
+    assert!(world.is_ready());
+}
+
+#[test]
+fn a_majority_that_was_lost_is_not_called_far_when_its_first_answers_are_late() {
+    let mut world = far_apart(0);
+    assert!(commits(&mut world));
+    let nodes = 0..world.nodes.len();
+    let set_links = |world: &World, harm| {
+        nodes.clone().for_each(|node| harm_links(world, node, nodes.clone(), harm));
+    };
+    set_links(&world, Harm::Silent);
+    world.run_for(1000);
+    assert!(!commits(&mut world));
+    assert!(!blames_distance(&world));
+    set_links(&world, Harm::Takes(150));
+    for _ in 0..30 {
+        world.run_for(100);
+        assert!(!blames_distance(&world));
+    }
 }
 
 #[test]

@@ -75,6 +75,8 @@ pub(crate) struct Replica {
     replays: Queue,
     requests: Queue,
     submitted: tokio::sync::Mutex<Submitted>,
+    /// Whether it leads, but its quorum answers too late for Raft to take a proposal.
+    is_too_far: AtomicBool,
     upkeep_wanted: Notify,
     /// Told again and again, for as long as the placement map has the group elsewhere.
     moved_away: Notify,
@@ -145,6 +147,7 @@ impl Replica {
             replays,
             requests,
             submitted: submitted.into(),
+            is_too_far: false.into(),
             upkeep_wanted: Notify::new(),
             moved_away: Notify::new(),
             receiving_snapshot: tokio::sync::Mutex::default(),
@@ -284,7 +287,12 @@ impl Replica {
 
     pub(crate) fn status(&self) -> GroupStatus {
         let key_range = self.key_range.borrow();
-        GroupStatus::new(self.group, &self.context, &self.startup(), &key_range, self.raft.get())
+        let (startup, raft) = (self.startup(), self.raft.get());
+        let mut status = GroupStatus::new(self.group, &self.context, &startup, &key_range, raft);
+        if self.is_too_far.load(Ordering::Relaxed) {
+            status.advice = Some(proposer::TOO_FAR.into());
+        }
+        status
     }
 
     async fn hear_candidate(&self, caller: &mut Connection) -> io::Result<VoteRequest<Types>> {

@@ -13,6 +13,7 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 use std::{io, iter};
 
@@ -37,11 +38,15 @@ const CLEANUP_INTERVAL: Duration = Duration::from_millis(20);
 const SMALL_CLEANUP_BYTES_MAX: usize = 64 << 10;
 /// Soon after this long without its quorum, Raft turns proposals down though it still leads.
 const QUORUM_SILENCE_MAX: Duration = Duration::from_millis(200);
-/// A quorum that has answered in the second half of such a stall is slow, and not lost.
+/// A quorum that has been silent for longer is lost, and not slow. Its first answers may be late too.
+const SLOW_QUORUM_SILENCE_MAX: Duration = Duration::from_secs(3);
+/// People are told once a quorum has been slow for this long, with no break.
 const STALL_WARNING: Duration = Duration::from_secs(4);
 const QUORUM_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// How often the queues are rid of abandoned requests, while no entry commits.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const TOO_FAR: &str = "nothing can commit, since most replicas take 200 ms or more to \
+                                  answer their leader. Check the network between the store nodes";
 
 /// Requests that arrived together on one connection.
 pub(super) struct Submission {
@@ -129,20 +134,17 @@ impl Replica {
             let interval = ENTRY_INTERVAL.max(Duration::from_millis(call_interval_ms) / 2);
             let mut submissions = gather(&mut submitted, &turns, proposed_at, interval).await;
             // A stall then costs only its own length, and no client has to send again.
-            let mut warn_at = Some(Instant::now() + STALL_WARNING);
+            let mut slow_since = Instant::now();
             while self.leading().is_some() && leader_in_touch(raft, QUORUM_SILENCE_MAX).is_none() {
-                let is_heard = || leader_in_touch(raft, STALL_WARNING / 2).is_some();
-                if warn_at.take_if(|at| *at <= Instant::now() && is_heard()).is_some() {
-                    tracing::warn!(
-                        group = %self.group,
-                        "nothing can commit, since most replicas take over {QUORUM_SILENCE_MAX:?} \
-                         to answer their leader; check the network between the store nodes"
-                    );
+                if leader_in_touch(raft, SLOW_QUORUM_SILENCE_MAX).is_none() {
+                    slow_since = Instant::now();
                 }
+                self.set_too_far(slow_since.elapsed() >= STALL_WARNING);
                 sleep(QUORUM_POLL_INTERVAL).await;
                 submissions.retain(Submission::is_awaited);
                 submitted.sweep();
             }
+            self.set_too_far(false);
             submissions.retain(Submission::is_awaited);
             if submissions.is_empty() {
                 continue;
@@ -170,6 +172,13 @@ impl Replica {
             });
             proposed_at = Instant::now();
             raft.write(packed).responder(receipt).await.map_err(io::Error::other)?;
+        }
+    }
+
+    fn set_too_far(&self, is_too_far: bool) {
+        let was_too_far = self.is_too_far.swap(is_too_far, Ordering::Relaxed);
+        if is_too_far && !was_too_far {
+            tracing::warn!(group = %self.group, "{TOO_FAR}");
         }
     }
 }
