@@ -22,12 +22,21 @@ It is not fixed. The lease is also the longest election timeout, and cannot be c
 
 A fix would count the lease from when an answer *comes*, and keep several heartbeats in flight. That is a change to openraft, and has not been tried.
 
-Meanwhile a leader that has been stalled like this for four seconds logs `nothing can commit`, and why.
+Nothing here is safe because of that lease: no read uses it, and no promise depends on clocks. But openraft 0.10.2 has no way round it. Every write and change of
+membership goes through one check, which no setting turns off, and the lease is always `election_timeout_max`. Two other ways were considered, and not tried:
+
+- **A long lease, with our own timer for elections.** Retries after a split vote are drawn up to the same setting, so every kind of failover would have to be done again by us.
+- **Answering heartbeats in the follower's place.** The leader's whole idea of whether it has a quorum would then be false.
+
+Meanwhile a leader that has been stalled like this for four seconds logs `nothing can commit`, and why. `status` says the same, and that node is not ready.
+It still exits with 0, as it does with no majority. A group that is asked nothing does not notice.
+At first the warning counted time with no majority too, so one late answer after an outage set it off. Now the majority must have been slow for all four seconds.
 
 ## Test
 
 In `crates/store/src/simulation/long_links.rs`, `nodes_that_are_300_ms_apart_commit` is expected to fail. `nodes_that_are_150_ms_apart_elect_commit_and_move` shows what works.
+`status_says_so_while_a_leader_is_too_far_to_commit` and `a_majority_that_was_lost_is_not_called_far_when_its_first_answers_are_late` are beside them.
 
 ## Cost
 
-None.
+Such a leader's `/readyz` fails while the delay lasts. No format has changed.

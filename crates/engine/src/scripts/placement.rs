@@ -216,6 +216,29 @@ fn a_worker_whose_claims_go_unanswered_gives_up_its_hot_keys_until_they_are() {
     assert_eq!((world.holder("hot"), world.tenure(A)), (Some(A), tenure));
 }
 
+/// Its commits take up to 1.2 s, which is too little for it to be fenced. B and C use the key as much.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_worker_on_a_slow_link_gives_up_its_hot_keys() {
+    let mut world = World::new();
+    drive(&mut world, 3, &[(A, &["hot"]), (B, &["hot"]), (C, &["hot"])]);
+    assert_eq!(world.holder("hot"), Some(A));
+
+    world.hold(A, Kind::AppendReply);
+    for _ in 0..25 {
+        for _ in 0..12 {
+            for worker in [A, B, C] {
+                world.start(worker, "add", &["hot"]);
+            }
+            world.wait(100);
+        }
+        world.let_through(A, Kind::AppendReply);
+    }
+    let ticket = world.start(B, "add", &["hot"]);
+    let is_decided = matches!(world.answer(ticket), Some(Answer::Decided { .. }));
+    assert!(is_decided, "known issue: after 30 s the others still wait for its link");
+}
+
 /// One of the two shards has the key's own record, which whoever took the key would have to claim.
 #[test]
 fn a_shard_that_is_down_for_all_neither_stops_a_hot_key_nor_moves_it() {
