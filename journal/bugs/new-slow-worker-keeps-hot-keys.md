@@ -5,12 +5,12 @@
 Four workers each had four clients, which moved money between eight keys. Every packet to or from the holder of those keys was delayed. This is what each of the other
 three workers did in 20 s, from 5 s after that began. With no delay at the holder, each committed about 2,700.
 
-| Round trip | Committed | Turned away | Longest wait | The keys |
+| Round trip | Committed | Answered 503 | Longest wait | The keys |
 |---|---|---|---|---|
 | 240 ms | 148 | 0 | 0.7 s | stayed |
 | 600 ms | 44 to 54 | 8 to 24 | 1.8 s | stayed |
 | 900 ms | 32 to 35 | 8 to 16 | 2.8 s | stayed |
-| 1.2 s | 16 to 18 | 32 to 44 | 3.4 s | stayed |
+| 1.2 s | 16 to 18 | 32 to 44 | 3.4 s | stayed, though in another run it was fenced |
 | 1.6 s | about 1,450 | 4 to 16 | 5.9 s | left, since it was fenced |
 
 Nothing was lost, and no answer was wrong. No bound on a wait is promised, so the waits alone would break nothing. But one slow node has the rest turn away much of a light load,

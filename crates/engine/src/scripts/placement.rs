@@ -221,6 +221,7 @@ fn a_worker_whose_claims_go_unanswered_gives_up_its_hot_keys_until_they_are() {
 #[should_panic(expected = "known issue")]
 fn a_worker_on_a_slow_link_gives_up_its_hot_keys() {
     let mut world = World::new();
+    drive(&mut world, 3, &[(A, &["hot"])]);
     drive(&mut world, 3, &[(A, &["hot"]), (B, &["hot"]), (C, &["hot"])]);
     assert_eq!(world.holder("hot"), Some(A));
 
