@@ -13,7 +13,9 @@ three workers did in 20 s, from 5 s after that began. With no delay at the holde
 | 1.2 s | 16 to 18 | 32 to 44 | 3.4 s | stayed, though in another run it was fenced |
 | 1.6 s | about 1,450 | 4 to 16 | 5.9 s | left, since it was fenced |
 
-Nothing was lost, and no answer was wrong. No bound on a wait is promised, so the waits alone would break nothing. But one slow node has the rest turn away much of a light load,
+Those requests had no ids. With ids, the slow worker was fenced at 600 ms and at 1.2 s, and the rest went on. At 900 ms it kept two of the keys: the others waited up to 10 s, and one request timed out.
+
+Nothing was lost, and no answer was wrong. No bound on a wait is promised, so the waits alone would break nothing. But one slow node has the rest fail much of a light load, with `the link to the worker that was running it broke`,
 and that does not end by itself. So P65 does not hold, and `promise-check` with `--endure --kinds delay_one` can fail.
 
 ## Cause
