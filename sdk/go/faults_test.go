@@ -150,6 +150,25 @@ func TestTheWayToAWorker(t *testing.T) {
 		ok(t, <-hungUp)
 	})
 
+	t.Run("a proxy's page that only looks like another call's answer settles nothing", func(t *testing.T) {
+		for status, page := range map[int]string{404: `{"code": "not_found"}`, 200: `{"value": "ok"}`} {
+			status, page := status, page
+			var posts atomic.Int32
+			client := connect(t, at(newProxy(t, c.urls[0], func(w http.ResponseWriter, _ *http.Request) bool {
+				if posts.Add(1)%2 == 0 {
+					return false
+				}
+				http.Error(w, page, status)
+				return true
+			})))
+			ok(t, client.Run(ctx, "put", object{"key": "paged", "value": 1}, nil))
+			outcome, err := client.Cancel(ctx, leaseflow.NewID())
+			ok(t, err)
+			ok(t, client.Ack(ctx, "news"))
+			equal(t, []bool{outcome != nil, posts.Load() >= 6}, []bool{true, true})
+		}
+	})
+
 	t.Run("a token is never sent in the clear", func(t *testing.T) {
 		t.Setenv("LEASEFLOW_TOKEN", "secret")
 		seen := make(chan string, 100)

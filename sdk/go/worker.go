@@ -219,7 +219,7 @@ func (w *worker) send(ctx context.Context, r *request, timeout time.Duration) (a
 		return a, true, fmt.Errorf("%w (it answered %d)", errNotAWorker, response.StatusCode)
 	}
 	body, err := io.ReadAll(io.LimitReader(response.Body, bodyBytesMax))
-	if err == nil && (json.Unmarshal(body, &a) != nil || !isFromWorker(response.StatusCode, &a)) {
+	if err == nil && (json.Unmarshal(body, &a) != nil || !isFromWorker(r.verb, response.StatusCode, &a)) {
 		err = fmt.Errorf("%w (it answered %d)", errNotAWorker, response.StatusCode)
 	}
 	return a, true, err
@@ -289,12 +289,19 @@ func toHTTP(r *request) (method, path string, header http.Header) {
 }
 
 // isFromWorker is false for a proxy's error page, which says nothing about effects, even in JSON.
-func isFromWorker(status int, a *answer) bool {
+// It may look like the answer to another kind of call.
+func isFromWorker(v verb, status int, a *answer) bool {
 	switch {
+	case status == http.StatusOK && v == verbGet:
+		return a.Value != nil
+	case status == http.StatusOK && v == verbList:
+		return a.Keys != nil
+	case status == http.StatusOK && v == verbReceive:
+		return a.Events != nil
 	case status == http.StatusOK:
-		return a.Status == "committed" || a.Value != nil || a.Keys != nil || a.Events != nil
+		return a.Status == "committed"
 	case a.Status == "":
-		return status == http.StatusNotFound && a.Code == "not_found"
+		return (v == verbGet || v == verbOutcome) && status == http.StatusNotFound && a.Code == "not_found"
 	}
 	return a.Status == "aborted" || a.Status == "refused" || a.Status == "unknown"
 }

@@ -223,7 +223,8 @@ class AsyncClient:
         query |= {} if listing.start is None else {"start": listing.start}
         query |= {"reverse": "true"} if listing.reverse else {}
         query |= {"values": "true"} if listing.values else {}
-        page = await self._settle(Request("GET", f"/v1/keys?{urlencode(query)}", {}), timeout_s)
+        request = Request("GET", f"/v1/keys?{urlencode(query)}", {}, reads="keys")
+        page = await self._settle(request, timeout_s)
         listing.start = page["next"]
         if listing.start is None:
             listing.limit = 0
@@ -270,4 +271,5 @@ def _checked(what: str, name: object) -> str:
 
 def _to_topic(topic: str, verb: str, body: Body) -> Request:
     path = f"/v1/topics/{quote(_checked('a topic', topic), safe='')}/{verb}"
-    return Request("POST", path, {"content-type": "application/json"}, json.dumps(body).encode())
+    headers, reads = {"content-type": "application/json"}, "events" if verb == "receive" else None
+    return Request("POST", path, headers, json.dumps(body).encode(), reads)

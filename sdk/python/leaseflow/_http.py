@@ -27,6 +27,8 @@ class Request(NamedTuple):
     path: str
     headers: dict[str, str]
     body: bytes = b""
+    # What it reads, if anything: "value", "keys", "events" or "outcome".
+    reads: str | None = None
 
 
 def to_http(operation: Operation) -> Request:
@@ -34,9 +36,9 @@ def to_http(operation: Operation) -> Request:
     name = quote(subject, safe="")
     headers = {"leaseflow-first-sent": str(first_sent_ms)} if first_sent_ms else {}
     if verb == "get":
-        return Request("GET", f"/v1/keys/{name}", headers)
+        return Request("GET", f"/v1/keys/{name}", headers, reads="value")
     if verb == "outcome":
-        return Request("GET", f"/v1/outcomes/{name}", headers)
+        return Request("GET", f"/v1/outcomes/{name}", headers, reads="outcome")
     if verb == "cancel":
         return Request("POST", f"/v1/outcomes/{name}/cancel", headers)
     headers |= {"content-type": "application/json", "idempotency-key": id or ""}
@@ -111,7 +113,7 @@ class Link(asyncio.Protocol):
                 ):
                     raise ConnectionError("it did not keep to the upgrade")
                 return {}
-        return _parse(status, received)
+        return _parse(request.reads, status, received)
 
     def recycle(self) -> bool:
         """Gets ready for another exchange, if it can."""
@@ -162,20 +164,23 @@ def _close_unwanted(connecting: "asyncio.Task[tuple[asyncio.Transport, Link]]") 
         connecting.result()[1].close()
 
 
-def _parse(status: int, text: bytearray) -> Body:
+def _parse(reads: str | None, status: int, text: bytearray) -> Body:
     try:
         body = json.loads(text)
     except (ValueError, RecursionError):
         body = None
-    if isinstance(body, dict) and _is_from_worker(status, body):
+    if isinstance(body, dict) and _is_from_worker(reads, status, body):
         return body
     raise ConnectionError(f"it is not a Leaseflow worker (it answered {status})")
 
 
-def _is_from_worker(status: int, body: Body) -> bool:
-    """A proxy's error page says nothing about effects, even in JSON."""
+def _is_from_worker(reads: str | None, status: int, body: Body) -> bool:
+    """A proxy's error page says nothing about effects, even in JSON.
+
+    It may look like the answer to another kind of call.
+    """
     if status == 200:
-        return body.get("status") == "committed" or bool(body.keys() & {"value", "keys", "events"})
+        return body.get("status") == "committed" if reads in (None, "outcome") else reads in body
     if "status" not in body:
-        return status == 404 and body.get("code") == "not_found"
+        return reads in ("value", "outcome") and status == 404 and body.get("code") == "not_found"
     return body["status"] in ("aborted", "refused", "unknown") and {"code", "message"} <= set(body)

@@ -179,6 +179,15 @@ def test_a_refusal_that_follows_a_lost_answer_is_unknown(cluster, connect, relay
         client.run("increment", {"keys": ["doubt"]})
 
 
+@pytest.mark.parametrize("page", [(404, b'{"code": "not_found"}'), (200, b'{"value": "ok"}')])
+def test_a_page_that_only_looks_like_another_calls_answer_settles_nothing(
+    cluster, connect, relay, page
+):
+    pages = [page]
+    client = connect(relay(cluster.urls[0], lambda _, answer: pages.pop() if pages else answer))
+    assert client.run("increment", {"keys": [f"paged:{page[0]}"]}) == [1]
+
+
 def test_an_exception_while_the_first_answer_is_read_is_a_lost_answer(
     cluster, connect, monkeypatch, kind
 ):

@@ -86,7 +86,7 @@ class Client {
       const query = new URLSearchParams({ ...listing, limit: `${Math.min(limit, PAGE_KEYS)}` });
       if (start !== undefined) query.set("start", start);
       if (reverse) query.set("reverse", "true");
-      const request = { method: "GET", path: `/v1/keys?${query}` };
+      const request = { method: "GET", path: `/v1/keys?${query}`, reads: "keys" };
       const page = await this.#workers.settle(request, timeoutMs);
       yield page;
       [start, limit] = [page.next, limit - page.keys.length];
@@ -148,7 +148,8 @@ class Client {
     checkName("a topic", topic);
     const path = `/v1/topics/${encodeURIComponent(topic)}/${verb}`;
     const headers = { "content-type": "application/json" };
-    const request = { method: "POST", path, headers, body: toJson(body), signal };
+    const reads = verb === "receive" ? "events" : undefined;
+    const request = { method: "POST", path, headers, body: toJson(body), signal, reads };
     return this.#workers.settle(request, timeoutMs);
   }
 

@@ -24,7 +24,10 @@ const WORKER_SHARE = 0.9;
 const BODY_BYTES_MAX = 8 << 20;
 const NOT_A_WORKER = "it is not a Leaseflow worker";
 
-/** @typedef {{ method: string, path: string, headers?: Record<string, string>, body?: string, signal?: AbortSignal }} Request */
+/**
+ * What it `reads`, if anything, is "value", "keys", "events" or "outcome".
+ * @typedef {{ method: string, path: string, headers?: Record<string, string>, body?: string, signal?: AbortSignal, reads?: string }} Request
+ */
 
 /** @typedef {import("./frames.js").Operation} Operation */
 /** @typedef {import("./frames.js").Reply} Reply */
@@ -157,7 +160,7 @@ class Worker {
         });
         sending.on("response", resolve).on("error", reject).end(request.body);
       });
-      return { body: await read(response) };
+      return { body: await read(response, request.reads) };
     } catch (error) {
       const { code, message } = /** @type {NodeJS.ErrnoException} */ (error);
       const reason = signal.aborted ? undefined : message.trim() || `${code}`;
@@ -205,15 +208,17 @@ function toHttp({ verb, subject, args, id, firstSentMs, traceparent }) {
   const headers = {};
   if (firstSentMs !== undefined) headers["leaseflow-first-sent"] = String(Math.floor(firstSentMs));
   if (traceparent) headers.traceparent = traceparent;
-  if (verb === "get") return { method: "GET", path: `/v1/keys/${name}` };
-  if (verb === "outcome") return { method: "GET", path: `/v1/outcomes/${name}`, headers };
+  if (verb === "get") return { method: "GET", path: `/v1/keys/${name}`, reads: "value" };
+  if (verb === "outcome") {
+    return { method: "GET", path: `/v1/outcomes/${name}`, headers, reads: "outcome" };
+  }
   if (verb === "cancel") return { method: "POST", path: `/v1/outcomes/${name}/cancel`, headers };
   Object.assign(headers, { "content-type": "application/json", "idempotency-key": id });
   return { method: "POST", path: `/v1/workflows/${name}`, headers, body: args };
 }
 
-/** @param {import("node:http").IncomingMessage} response */
-async function read(response) {
+/** @param {import("node:http").IncomingMessage} response @param {string} [reads] */
+async function read(response, reads) {
   const chunks = [];
   let bytes = 0;
   for await (const chunk of response) {
@@ -222,7 +227,7 @@ async function read(response) {
     if (bytes > BODY_BYTES_MAX) break;
   }
   const body = parse(Buffer.concat(chunks).toString());
-  if (isFromWorker(response.statusCode, body)) return body;
+  if (isFromWorker(response.statusCode, body, reads)) return body;
   throw new Error(`${NOT_A_WORKER} (it answered ${response.statusCode})`);
 }
 
@@ -235,12 +240,21 @@ function parse(text) {
   }
 }
 
-/** A proxy's error page says nothing about effects, even in JSON. @param {number | undefined} status @param {any} body */
-function isFromWorker(status, body) {
+/**
+ * A proxy's error page says nothing about effects, even in JSON. It may look like the answer to
+ * another kind of call.
+ * @param {number | undefined} status @param {any} body @param {string} [reads]
+ */
+function isFromWorker(status, body, reads) {
   if (typeof body !== "object" || body === null) return false;
-  if (status === 200)
-    return body.status === "committed" || ["value", "keys", "events"].some((name) => name in body);
-  if (body.status === undefined) return status === 404 && body.code === "not_found";
+  if (status === 200) {
+    return reads === undefined || reads === "outcome" ? body.status === "committed" : reads in body;
+  }
+  if (body.status === undefined) {
+    return (
+      (reads === "value" || reads === "outcome") && status === 404 && body.code === "not_found"
+    );
+  }
   return ["aborted", "refused", "unknown"].includes(body.status);
 }
 

@@ -32,6 +32,19 @@ test("a proxy that switches protocols unasked does not hold a call", patient, as
   await assert.rejects(client.run("pay", {}, { timeoutMs: 300 }), UnknownError);
 });
 
+for (const [status, page] of Object.entries({ 404: { code: "not_found" }, 200: { value: "ok" } })) {
+  test(`a ${status} that only looks like another call's answer settles nothing`, async (t) => {
+    let posts = 0;
+    const urls = await impostor(t, (_, response) => {
+      if (++posts % 2) return response.writeHead(Number(status)).end(JSON.stringify(page));
+      response.end('{"status": "committed", "result": 1}');
+    });
+    const client = new Client({ urls, timeoutMs: PATIENCE_MS });
+    assert.equal(await client.run("pay", {}), 1);
+    assert.deepEqual(await client.cancel("paid"), { status: "committed", result: 1 });
+  });
+}
+
 // The client's own timeout is longer than the test's, so only the signal can end these.
 for (const stuck of ["receive", "ack"]) {
   test(`a signal ends a loop whose ${stuck} is never answered`, patient, async (t) => {
