@@ -129,10 +129,12 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [One frame with an absurd term stopped every store node, for good](new-one-frame-uses-up-the-terms.md)
 - [One log gave the entry that another had in the same place](new-one-log-gives-anothers-entry.md)
 - [Two `stores` commands with opposed aims undid each other's work, and both succeeded](new-opposed-stores-commands-fight.md)
+- [A `stores` command that was slow to begin refilled nodes that had been removed meanwhile](new-paused-command-refills-removed-nodes.md)
 - [A paused store node was ended by a SIGHUP](new-paused-node-gets-a-sighup.md)
 - [A worker that was paused wrote a batch of an import that had failed, and undid confirmed payments](new-paused-worker-writes-a-late-batch.md)
 - [Four planted bugs were missed by their tests](new-planted-bugs-were-missed.md)
 - [The check that a port was free could keep the node from it](new-port-probe-keeps-a-node-out.md)
+- [The Go SDK took a proxy's 404 for a commit](new-proxys-page-passes-for-a-commit.md)
 - [Repeated requests for read leases kept a slow worker's journal behind for ever](new-read-leases-congest-a-journal.md)
 - [`restore` replaced code that was deployed just as it sent its own](new-restore-replaces-newer-code.md)
 - [The Rust client could call a step that may have run refused, and hung once its runtime had stopped](new-rust-client-disowns-or-hangs.md)

@@ -64,23 +64,7 @@ impl Client {
         removed: &[NodeIndex],
         mut report: impl FnMut(Progress),
     ) -> Result<(), Unavailable> {
-        self.directory.survey().await;
-        let nodes = self.placement().into_values().flatten().chain(added.iter().copied());
-        let nodes: Nodes = nodes.filter(|node| !removed.contains(node)).collect();
-        let aim = self.directory.placement().aim.followed_by(nodes);
-        let roll = self.call_roll(&aim.nodes).await?;
-        if let Some(refusal) = added.iter().find_map(|node| roll.down.get(node)) {
-            return Err(refusal.clone());
-        }
-        // A command that is refused must change nothing.
-        roll.moves(self.placement())?;
-        roll.down.keys().for_each(|node| report(Progress::Down(*node)));
-        self.directory.learn(PlacementMap {
-            aim: aim.clone(),
-            dismissed: removed.iter().copied().collect(),
-            ..PlacementMap::default()
-        });
-        self.directory.survey().await;
+        let (aim, roll) = self.take_aim(added, removed, &mut report).await?;
         loop {
             let mut placement = self.placement();
             let moves = roll.moves(placement.clone())?;
@@ -104,6 +88,45 @@ impl Client {
                 if self.placement() == placement {
                     return Ok(());
                 }
+            }
+        }
+    }
+
+    /// Fences off earlier commands, with an aim that allows for all that they have done.
+    async fn take_aim(
+        &self,
+        added: &[NodeIndex],
+        removed: &[NodeIndex],
+        report: &mut impl FnMut(Progress),
+    ) -> Result<(Aim, Roll), Unavailable> {
+        let wanted = || -> Nodes {
+            let nodes = self.placement().into_values().flatten().chain(added.iter().copied());
+            nodes.filter(|node| !removed.contains(node)).collect()
+        };
+        self.directory.survey().await;
+        loop {
+            let nodes = wanted();
+            let aim = self.directory.placement().aim.followed_by(nodes);
+            let roll = self.call_roll(&aim.nodes).await?;
+            if let Some(refusal) = added.iter().find_map(|node| roll.down.get(node)) {
+                return Err(refusal.clone());
+            }
+            // A command that is refused must change nothing.
+            roll.moves(self.placement())?;
+            roll.down.keys().for_each(|node| report(Progress::Down(*node)));
+            self.directory.learn(PlacementMap {
+                aim: aim.clone(),
+                dismissed: removed.iter().copied().collect(),
+                ..PlacementMap::default()
+            });
+            let told = self.directory.swap_with_all().await;
+            if self.directory.placement().aim > aim {
+                return Err(taken_over());
+            }
+            // Until the nodes were told, another command could empty one and say that it may go.
+            let is_fenced = aim.nodes.difference(&told).all(|node| roll.down.contains_key(node));
+            if is_fenced && wanted() == aim.nodes {
+                return Ok((aim, roll));
             }
         }
     }

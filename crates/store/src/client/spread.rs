@@ -71,7 +71,10 @@ impl Client {
             if aim.revision == 0 {
                 aim.nodes = self.placement().into_values().flatten().collect();
             }
-            let Roll { zones, down } = self.call_roll(&aim.nodes).await?;
+            // A command that was stopped as it began may have left an aim from before a removal.
+            let has_left = |node| self.directory.placement().has_left(self.shape(), node);
+            let nodes = aim.nodes.iter().copied().filter(|node| !has_left(*node)).collect();
+            let Roll { zones, down } = self.call_roll(&nodes).await?;
             if let Some(refusal) = down.into_values().next() {
                 return Err(refusal);
             }

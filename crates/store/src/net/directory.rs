@@ -201,9 +201,15 @@ impl Directory {
     /// For a client, whose placement map is only in memory. Learns from each node as it answers,
     /// and tells it, since a client may remember a move that an old disk does not.
     pub(crate) async fn survey(&self) {
+        self.swap_with_all().await;
+    }
+
+    /// A survey that gives the nodes which answered.
+    pub(crate) async fn swap_with_all(&self) -> Nodes {
         let asking = self.nodes().into_iter().map(async |node| {
-            self.learn(self.swap_placements(node, &self.placement()).await.unwrap_or_default());
+            self.learn(self.swap_placements(node, &self.placement()).await.ok()?);
+            Some(node)
         });
-        futures::future::join_all(asking).await;
+        futures::future::join_all(asking).await.into_iter().flatten().collect()
     }
 }

@@ -99,6 +99,19 @@ fn of_two_commands_with_opposed_aims_the_later_wins_and_the_earlier_says_so() {
 }
 
 #[test]
+fn a_command_that_was_paused_as_it_began_refills_no_node_that_was_removed_meanwhile() {
+    let mut world = six_nodes();
+    rearrange(&mut world, NEWCOMERS, &[]);
+    // That a node is down is reported just before a command makes its aim known.
+    world.kill(&[5]);
+    play(&mut world, async |client| {
+        interrupt_to_remove(async |report| client.rearrange(&[], &[0], report).await).await.ok();
+        client.spread(MORE_GROUPS, drop).await.ok();
+    });
+    assert_empty(&world, NEWCOMERS);
+}
+
+#[test]
 fn two_dead_nodes_of_five_are_replaced_in_turn() {
     let mut run = Run::with_replicas(1, SmallRng::seed_from_u64(1), 5, 2);
     run.world.kill(&[3, 4]);
