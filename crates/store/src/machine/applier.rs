@@ -7,6 +7,7 @@ use leaseflow_machines::{Directive, Epoch, Grants, Records};
 use leaseflow_protocol::FencingToken;
 
 use super::cache::{Cache, CacheBudget};
+use super::history::History;
 use super::records::Rows;
 use super::saved::{self, Applied, Saved};
 use super::state::{Effect, Query, Setting, Shard, State};
@@ -26,6 +27,7 @@ pub(super) struct Applier {
     /// And the buffer and the table behind it.
     pub cache: Cache,
     pub applied: Applied,
+    pub history: History,
     pub state: State,
     /// Set while this replica leads a record group in the epoch of `state`. Never saved.
     pub leader: Option<Leader>,
@@ -82,6 +84,7 @@ pub(super) struct Obsolete {
 pub(super) struct Frozen {
     table: Arc<dyn Table>,
     applied: Applied,
+    history: History,
     state: State,
     changes: Arc<Changes>,
 }
@@ -94,7 +97,7 @@ impl Applier {
         buffer_bytes_max: usize,
         budget: Arc<CacheBudget>,
     ) -> io::Result<Self> {
-        let Saved { applied, state } = Saved::read(table.clone())?;
+        let Saved { applied, history, state } = Saved::read(table.clone())?;
         let state = if state.is_empty() { State::first(shape, group) } else { decode(&state)? };
         let root = shape.root_of(group);
         let slots = shape.slots_of(group).filter(|slot| shape.group_of_slot(*slot) == root);
@@ -102,6 +105,7 @@ impl Applier {
             table_rows: table.row_count_estimate(),
             cache: Cache::new(table, slots.collect(), budget),
             applied,
+            history,
             state,
             leader: None,
             group,
@@ -185,6 +189,7 @@ impl Applier {
         Ok(Frozen {
             table: self.cache.table.clone(),
             applied: self.applied.clone(),
+            history: self.history.clone(),
             state: self.state.clone(),
             changes: self.cache.buffer.freeze()?,
         })
@@ -194,7 +199,7 @@ impl Applier {
 impl Frozen {
     /// Returns the table.
     pub(super) fn write(self) -> io::Result<Arc<dyn Table>> {
-        let saved = saved::rows(self.table.as_ref(), &self.applied, &self.state)?;
+        let saved = saved::rows(self.table.as_ref(), &self.applied, &self.history, &self.state)?;
         let saved = saved.iter().map(|(key, row)| (&**key, Change::Put(row)));
         self.table.write(&mut saved.chain(self.changes.sorted_from(Vec::new())))?;
         Ok(self.table)

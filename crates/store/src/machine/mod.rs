@@ -8,6 +8,7 @@
 mod applier;
 mod buffer;
 mod cache;
+mod history;
 mod leader;
 mod lock;
 mod records;
@@ -146,6 +147,7 @@ impl Machine {
             let mut applier = self.applier.lock();
             let before = applier.applied.last_log_id.replace(entry.log_id);
             assert!(before < Some(entry.log_id), "entries are applied once, and in order");
+            applier.history.record(before, entry.log_id);
             applier.cache.buffer.fresh_bytes() >= self.buffer_bytes_max
         };
         drop(turn);

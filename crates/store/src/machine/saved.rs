@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use openraft::type_config::alias;
 
+use super::history::History;
 use super::state::State;
 use crate::codec::{decode, encode};
 use crate::consensus::{LogId, Types};
@@ -14,6 +15,7 @@ use crate::storage::{Cursor, Disk, Table};
 
 /// The first key of any table.
 const APPLIED_KEY: &[u8] = &[0];
+const HISTORY_KEY: &[u8] = &[0, 0];
 const STATE_PREFIX: u8 = 1;
 /// The state is cut up, so that no row is too large for a message.
 const PART_BYTES: usize = 256 << 10;
@@ -23,6 +25,7 @@ pub(crate) type Applied = alias::SnapshotMetaOf<Types>;
 
 pub(crate) struct Saved {
     pub applied: Applied,
+    pub history: History,
     /// Empty if it was never saved.
     pub state: Vec<u8>,
 }
@@ -31,9 +34,14 @@ impl Saved {
     /// Reads a table that nobody is writing to.
     pub(crate) fn read(table: Arc<dyn Table>) -> io::Result<Self> {
         let applied = table.get(APPLIED_KEY)?.map(|bytes| decode(&bytes)).transpose()?;
+        let history = table.get(HISTORY_KEY)?.map(|bytes| decode(&bytes)).transpose()?;
         let parts = (0..).map_while(|part| table.get(&part_key(part)).transpose());
         let state = parts.collect::<io::Result<Vec<_>>>()?.concat();
-        Ok(Self { applied: applied.unwrap_or_default(), state })
+        Ok(Self {
+            applied: applied.unwrap_or_default(),
+            history: history.unwrap_or_default(),
+            state,
+        })
     }
 
     /// How much a table that is not open has applied.
@@ -43,13 +51,15 @@ impl Saved {
     }
 }
 
-/// What saves `applied` and `state` in `table`, in order. An empty row deletes.
+/// What saves `applied`, `history` and `state` in `table`, in order. An empty row deletes.
 pub(super) fn rows(
     table: &dyn Table,
     applied: &Applied,
+    history: &History,
     state: &State,
 ) -> io::Result<Vec<(Vec<u8>, Vec<u8>)>> {
-    let mut rows = vec![(APPLIED_KEY.to_vec(), encode(applied))];
+    let mut rows =
+        vec![(APPLIED_KEY.to_vec(), encode(applied)), (HISTORY_KEY.to_vec(), encode(history))];
     let Parts(parts) = postcard::to_io(state, Parts::default()).map_err(io::Error::other)?;
     let mut parts = parts.into_iter();
     for key in (0..).map(part_key) {

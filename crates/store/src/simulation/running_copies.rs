@@ -11,6 +11,7 @@ use super::markers::{
 };
 use super::scripts::{append, call, settled};
 use super::world::{World, incompressible};
+use crate::startup::EXCUSAL_TERMS;
 use crate::storage::Disk;
 
 /// Long enough for a node to have saved how far its log is committed.
@@ -55,6 +56,65 @@ fn an_entry_that_is_known_to_be_committed_is_awaited_however_long_it_takes_to_co
     assert_eq!(has_the_write(&mut world), Some(true));
 }
 
+fn awaits_node_0(world: &World) -> bool {
+    (1..3).any(|node| world.status(node).unwrap().awaiting().contains(&0))
+}
+
+#[test]
+fn a_peer_that_has_shown_a_committed_entry_is_awaited_though_it_falls_silent() {
+    let mut world = forget_behind(Harm::Narrows, LONG_BYTES, IDLE_MS);
+    world.kill(&[0]);
+    world.run_for(20_000);
+    assert_eq!(has_the_write(&mut world), None);
+    assert!(awaits_node_0(&world));
+    bad_links::heal();
+    world.start(0);
+    world.run_for(5000);
+    assert_eq!(has_the_write(&mut world), Some(true));
+    assert!(!awaits_node_0(&world));
+}
+
+#[test]
+fn an_operator_can_end_the_wait_for_a_committed_entry_and_workers_then_start_afresh() {
+    for is_silent in [false, true] {
+        let mut world = forget_behind(Harm::Narrows, LONG_BYTES, IDLE_MS);
+        if is_silent {
+            world.kill(&[0]);
+        }
+        let before = incarnation(&world);
+        world.nodes[0].has_forked.set(true);
+        world.add_client(async |client| drop(client.go_on_without(0).await));
+        world.run_for(5000);
+        assert_eq!(has_the_write(&mut world), Some(false));
+        assert_ne!(incarnation(&world), before);
+        assert!(world.status(1).unwrap().groups[1].term > EXCUSAL_TERMS);
+    }
+}
+
+#[test]
+fn going_on_without_a_node_ends_no_wait_once_there_has_been_a_leader() {
+    bad_links::enable(0);
+    let mut world = with_a_bystander(1 << 26);
+    world.add_client(async |client| drop(client.go_on_without(0).await));
+    world.run_for(1000);
+    // Node 2 runs on, and misses the write.
+    let (durable, marks) = {
+        let disk = world.nodes[1].disk.state();
+        (disk.durable.clone(), disk.marks.clone())
+    };
+    (0..2).for_each(|node| world.cut(node, 2));
+    call(&mut world, &[0], write_of(LONG_BYTES)).unwrap();
+    world.run_for(IDLE_MS);
+    world.kill(&[0, 1]);
+    world.heal();
+    world.nodes[1].disk.state().durable = durable;
+    world.nodes[1].disk.state().marks = marks;
+    harm_links(&world, 0, 0..3, Harm::Narrows);
+    let mut world = beside_a_peer_that_cannot_lead(world);
+    assert_eq!(world.status(2).unwrap().awaiting(), [0].into());
+    assert_eq!(has_the_write(&mut world), None);
+}
+
 /// Every node is just as in the next test, where nothing was acknowledged.
 #[test]
 #[should_panic(expected = "known issue")]
@@ -63,8 +123,8 @@ fn a_write_that_is_slow_to_copy_is_not_lost_though_its_node_lost_power_as_it_was
     assert_ne!(has_the_write(&mut world), Some(false), "known issue: the wait has a limit");
 }
 
-#[test]
-fn an_uncommitted_entry_that_is_slow_to_copy_neither_stops_a_group_nor_deposes_its_next_leader() {
+/// Node 0 logs a long entry that it never sends, reboots, and is back behind a bad link.
+fn leave_uncommitted_behind(harm: Harm) -> World {
     bad_links::enable(0);
     let mut world = with_a_bystander(1 << 26);
     world.run_for(1000);
@@ -73,13 +133,35 @@ fn an_uncommitted_entry_that_is_slow_to_copy_neither_stops_a_group_nor_deposes_i
     call(&mut world, &[0], write_of(LONG_BYTES)).unwrap_err();
     assert!(world.nodes[0].disk.header(JOURNALS).unwrap().last > last);
     world.kill(&[0]);
-    harm_links(&world, 0, 0..3, Harm::Narrows);
-    let mut world = beside_a_peer_that_cannot_lead(world);
+    harm_links(&world, 0, 0..3, harm);
+    beside_a_peer_that_cannot_lead(world)
+}
+
+#[test]
+fn an_uncommitted_entry_that_is_slow_to_copy_neither_stops_a_group_nor_deposes_its_next_leader() {
+    let mut world = leave_uncommitted_behind(Harm::Narrows);
     assert_eq!(has_the_write(&mut world), Some(false));
     let terms = |world: &World| [1, 2].map(|node| world.status(node).unwrap().groups[1].term);
     let before = terms(&world);
     world.run_for(50_000);
     assert_eq!(terms(&world), before);
+}
+
+/// In pieces it would take over a minute, and keep its connection until then.
+#[test]
+fn a_copy_ends_once_there_is_a_leader() {
+    let mut world = leave_uncommitted_behind(Harm::LosesLargePackets);
+    assert_eq!(has_the_write(&mut world), Some(false));
+    let connections_kept = |world: &mut World| {
+        let samples = (0..200).map(|_| {
+            world.run_for(10);
+            world.nodes[0].connections()
+        });
+        samples.min()
+    };
+    let soon = connections_kept(&mut world);
+    world.run_for(100_000);
+    assert_eq!(soon, connections_kept(&mut world));
 }
 
 /// Node 0 is back only after the others have gone on, and taken so many writes.
@@ -123,10 +205,8 @@ fn a_lost_write_is_noticed_though_the_others_have_written_more_since() {
     assert!(!is_lost_in_silence(forget(settled(), [append(1)], IDLE_MS), 100));
 }
 
-/// A snapshot does not say which entries it was made of.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_lost_write_is_noticed_though_the_others_have_dropped_that_part_of_their_logs() {
     let world = forget(with_a_bystander(1 << 10), [append(1)], IDLE_MS);
-    assert!(!is_lost_in_silence(world, 100), "known issue: a snapshot replaces it in silence");
+    assert!(!is_lost_in_silence(world, 100));
 }

@@ -18,7 +18,7 @@ use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 
 /// Far longer than anything should take, even on a busy machine.
-const PATIENCE: Duration = Duration::from_secs(90);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(90);
 const JOURNALS: u32 = 3;
 
 pub(crate) struct Cluster {

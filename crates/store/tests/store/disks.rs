@@ -2,12 +2,13 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::store::{JournalRequest, Request, Sequence, Store};
-use leaseflow_store::{Client, Embedded, Error, Node, Phase};
+use leaseflow_store::{Client, Embedded, Error, GroupStatus, Node, NodeStatus, Phase};
 
-use crate::cluster::{Cluster, assert_holds, sorted_run_bytes, write};
+use crate::cluster::{Cluster, PATIENCE, assert_holds, sorted_run_bytes, write};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Disk {
@@ -102,6 +103,59 @@ async fn an_operator_can_give_up_on_the_only_copy_with_no_markers() {
     let (_cluster, client) = strand_writes_on_node_0(Disk::Old, Markers::Lost).await;
     client.go_on_without(0).await;
     assert_holds(&client, 5).await;
+}
+
+/// Node 1 is put back with its marker. Only node 3, which has no replicas, knows that it has run since.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_is_found_out_late_still_goes_on_without_those_that_were_given_up_on() {
+    let mut cluster = Cluster::plan(4, |config| {
+        config.shape.nodes = 3;
+        config.peers.truncate(usize::from(config.index + 1).max(3));
+    });
+    cluster.configs[..3].iter().for_each(|config| Node::create(config).unwrap());
+    cluster.start(0..4).await;
+    cluster.ready().await;
+    let client = cluster.client().await;
+    write(&client, 0..5).await;
+    let applied = |node| cluster.status(node).groups.into_iter().map(|group| group.applied_index);
+    cluster.until(|| applied(1).eq(applied(0)) && applied(2).eq(applied(0))).await;
+    cluster.stop(1..4);
+    let (copy, marker) = (cluster.scratch.path().join("copy"), cluster.configs[1].marker_path());
+    let marks = fs::read(marker.as_ref().unwrap()).unwrap();
+    copy_folder(cluster.directory(1), &copy);
+    cluster.start([1]).await;
+    write(&client, 5..10).await;
+    cluster.start([3]).await;
+    cluster.ready().await;
+
+    cluster.stop(0..4);
+    cluster.wipe(1);
+    fs::rename(copy, cluster.directory(1)).unwrap();
+    fs::write(marker.unwrap(), marks).unwrap();
+    cluster.lose_marker(2);
+    cluster.start([1, 2]).await;
+    let is_voting = |status: NodeStatus| {
+        status.knows_its_groups && status.groups.iter().all(|group| group.phase == Phase::Voting)
+    };
+    cluster
+        .until(|| is_voting(cluster.status(1)) && cluster.status(2).awaiting() == [0].into())
+        .await;
+    client.go_on_without(0).await;
+    let awaits_node_3 = |group: &GroupStatus| group.awaiting == [3];
+    cluster.until(|| cluster.status(2).groups.iter().all(awaits_node_3)).await;
+    client.go_on_without(3).await;
+    assert_holds(&cluster.client().await, 5).await;
+
+    cluster.start([3]).await;
+    let has_restarted = async || cluster.get(1, "/metrics").await.1.contains("faults_total 1");
+    let waiting = async {
+        while !has_restarted().await {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, waiting).await.expect("it was never found out");
+    cluster.ready().await;
+    assert_holds(&cluster.client().await, 5).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

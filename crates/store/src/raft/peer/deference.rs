@@ -7,6 +7,8 @@
 //! So such a replica first asks its peers how far they have got. It neither grants a pre-vote nor counts
 //! one for a shorter log than it is shown. An ordinary failover is over before any of this applies.
 //! If the peer is not elected soon, its entries are copied: see `replica::longer_logs`.
+//!
+//! Entries that it knows to be committed are awaited even if it falls silent, until an operator gives up on it.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -19,6 +21,7 @@ use tokio::time::Instant;
 
 use super::Peers;
 use crate::consensus::LogId;
+use crate::membership::Nodes;
 use crate::net::{Purpose, Service, within};
 use crate::shape::NodeIndex;
 
@@ -28,7 +31,7 @@ const LEADERLESS_MAX: Duration = Duration::from_secs(1);
 const SURVEY_TIMEOUT: Duration = Duration::from_millis(200);
 /// Outlasts a round of pre-votes, so that the next need not wait again.
 const SURVEY_LIFE: Duration = Duration::from_millis(500);
-/// How long a peer's log is heeded after it was last shown.
+/// How long a peer's log is heeded after it was last shown, unless it is known to be committed.
 const SILENCE_MAX: Duration = Duration::from_secs(5);
 /// For entries that are slow to copy, and not known to be committed. Most likely they never were.
 const DEFERENCE_MAX: Duration = Duration::from_secs(15);
@@ -48,6 +51,10 @@ struct State {
     shown: BTreeMap<NodeIndex, (Extent, Instant)>,
     /// When it first turned a candidate down, or last copied an entry.
     deferring_since: Option<Instant>,
+    /// Whom an operator has given up on.
+    given_up: Nodes,
+    /// Those of them for whose committed entries workers have been made to start afresh.
+    excused: Nodes,
 }
 
 /// How far a replica's log goes.
@@ -68,6 +75,12 @@ impl State {
         let recent = self.shown.iter().filter(|(_, (_, at))| at.elapsed() < SILENCE_MAX);
         recent.map(|(node, (log, _))| (*node, log))
     }
+
+    /// The peers that have shown a committed entry beyond `position`, however long ago.
+    fn keepers(&self, position: Option<LogId>) -> Nodes {
+        let ahead = self.shown.iter().filter(|(_, (log, _))| log.committed > position);
+        &ahead.map(|(node, _)| *node).collect() - &self.excused
+    }
 }
 
 impl Deference {
@@ -78,6 +91,30 @@ impl Deference {
     pub(crate) fn record_progress(&self) {
         let mut state = self.state.lock();
         state.deferring_since = state.deferring_since.map(|_| Instant::now());
+    }
+
+    /// The peers whose committed entries a log that ends at `own` has long been waiting for.
+    pub(crate) fn overdue(&self, own: Option<LogId>) -> Nodes {
+        let state = self.state.lock();
+        let is_long = state.deferring_since.is_some_and(|since| since.elapsed() >= DEFERENCE_MAX);
+        if is_long { state.keepers(own) } else { Nodes::new() }
+    }
+
+    /// Until there is a leader.
+    pub(crate) fn give_up_on(&self, node: NodeIndex) {
+        self.state.lock().given_up.insert(node);
+    }
+
+    /// Those that were given up on, have committed entries beyond `own`, and are still waited for.
+    pub(crate) fn unexcused(&self, own: Option<LogId>) -> Nodes {
+        let state = self.state.lock();
+        &state.keepers(own) & &state.given_up
+    }
+
+    pub(crate) fn excuse(&self, nodes: &Nodes) {
+        let mut state = self.state.lock();
+        let still_given_up = nodes & &state.given_up;
+        state.excused.extend(still_given_up);
     }
 
     /// The peer with the longest log, if that is longer than `own`, and has been waited for this long.
@@ -97,12 +134,12 @@ impl Peers {
         }
         self.survey().await;
         let mut state = self.deference.state.lock();
-        if state.logs().all(|(_, log)| log.last <= position) {
+        let lacks_a_commit = !state.keepers(position).is_empty();
+        if !lacks_a_commit && state.logs().all(|(_, log)| log.last <= position) {
             return Ok(());
         }
         let since = *state.deferring_since.get_or_insert_with(Instant::now);
-        if since.elapsed() < DEFERENCE_MAX || state.logs().any(|(_, log)| log.committed > position)
-        {
+        if lacks_a_commit || since.elapsed() < DEFERENCE_MAX {
             return Err(io::Error::other("a peer has a longer log than that candidate"));
         }
         Ok(())

@@ -124,9 +124,11 @@ pub(crate) async fn receive(
         .await?;
     }
     let table = staged.clone();
-    let meta = blocking(move || table.flush().and_then(|()| Saved::read(table))).await?.applied;
+    let Saved { applied: meta, history, .. } =
+        blocking(move || table.flush().and_then(|()| Saved::read(table))).await?;
     let position = meta.last_log_id;
     validator.check(vote, position)?;
+    history.ids().try_for_each(|id| validator.check(vote, Some(id)))?;
     let snapshot = Snapshot { meta, snapshot: Contents::Incoming(staged) };
     let response = raft.install_full_snapshot(vote, snapshot).await.map_err(io::Error::other)?;
     // openraft answers once the table is in place. The log and the marker must show it too.

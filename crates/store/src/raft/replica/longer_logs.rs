@@ -24,7 +24,7 @@ use crate::raft::peer::excerpt::{Delivery, Excerpt};
 use crate::raft::peer::validator::fit_one_log;
 use crate::raft::{Raft, leader_in_touch};
 use crate::shape::NodeIndex;
-use crate::startup::{NOBODY, Startup};
+use crate::startup::{EXCUSAL_TERMS, NOBODY, Startup};
 use crate::storage::Header;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -44,6 +44,32 @@ impl Replica {
             {
                 tracing::debug!(group = %self.group, node, %error, "a longer log was not copied");
                 sleep(ELECTION_WAIT).await;
+            }
+        }
+    }
+
+    /// Ends the wait for committed entries that an operator has given up on. Workers may have seen them.
+    pub(super) async fn give_up_longer_logs(&self, raft: &Raft) -> io::Result<Infallible> {
+        let (context, deference) = (&self.context, &self.peers.deference);
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            let nodes = deference.unexcused(self.log.header().last);
+            if !nodes.is_empty() {
+                tracing::warn!(
+                    group = %self.group,
+                    ?nodes,
+                    "an operator gave up on acknowledged writes, so workers will start afresh"
+                );
+                context.begin_incarnation().await?;
+                context.exchange_placements(&context.other_nodes()).await?;
+                // Or those entries could win later, over all that is written from now on.
+                let term = self.log.header().hard_state().leadership().map_or(0, |it| it.term);
+                let leader_id = Leadership::unelected(term.saturating_add(EXCUSAL_TERMS), NOBODY);
+                let (vote, entries) = (Vote { leader_id, committed: true }, Vec::new());
+                let raise =
+                    AppendEntriesRequest { vote, prev_log_id: None, entries, leader_commit: None };
+                raft.append_entries(raise).await.map(drop).map_err(io::Error::other)?;
+                deference.excuse(&nodes);
             }
         }
     }

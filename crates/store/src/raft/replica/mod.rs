@@ -174,6 +174,7 @@ impl Replica {
             failure = living => failure,
             failure = self.replace_impaired_leaders(raft) => failure,
             failure = self.copy_longer_logs(raft) => failure,
+            failure = self.give_up_longer_logs(raft) => failure,
             failure = self.publish_placement(raft) => failure,
             failure = self.expose_fork(raft) => failure,
             failure = self.leave_fork() => failure,
@@ -277,6 +278,7 @@ impl Replica {
 
     /// Stops waiting for `node`, for this start only, or the next if this one is belied.
     pub(crate) fn go_on_without(&self, node: NodeIndex) {
+        self.peers.deference.give_up_on(node);
         if self.startup() != Startup::Voting && (self.is_awaiting(node) || self.is_member(node)) {
             tracing::warn!(group = %self.group, node, "an operator gave up on a node's data");
             let mut excused = self.excused.lock();
@@ -288,7 +290,9 @@ impl Replica {
     pub(crate) fn status(&self) -> GroupStatus {
         let key_range = self.key_range.borrow();
         let (startup, raft) = (self.startup(), self.raft.get());
-        let mut status = GroupStatus::new(self.group, &self.context, &startup, &key_range, raft);
+        let overdue = self.peers.deference.overdue(self.log.header().last);
+        let mut status =
+            GroupStatus::new(self.group, &self.context, &startup, overdue, &key_range, raft);
         if self.is_too_far.load(Ordering::Relaxed) {
             status.advice = Some(proposer::TOO_FAR.into());
         }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use itertools::Itertools;
 use openraft::async_runtime::WatchReceiver;
 
+use crate::membership::Nodes;
 use crate::raft::context::Context;
 use crate::raft::{Raft, leader_in_touch};
 use crate::rebalance::key_range::KeyRange;
@@ -21,6 +22,7 @@ impl GroupStatus {
         group: Group,
         context: &Context,
         startup: &Startup,
+        overdue: Nodes,
         key_range: &KeyRange,
         raft: Option<&Raft>,
     ) -> Self {
@@ -33,7 +35,8 @@ impl GroupStatus {
             Startup::CatchingUp(_, obstacle) => (Phase::CatchingUp, obstacle.as_ref()),
             Startup::Voting => (Phase::Voting, None),
         };
-        let obstacle = obstacle.filter(|_| leader.is_none());
+        let overdue = (!overdue.is_empty()).then(|| Obstacle::Awaiting(Vec::from_iter(overdue)));
+        let obstacle = obstacle.or(overdue.as_ref()).filter(|_| leader.is_none());
         let membership = directory.membership(group);
         let preferred = directory.placement().preferred_leader(directory.shape, group);
         let replicas =
