@@ -21,6 +21,8 @@ a peer that was heard from late, and one that could not be elected in time.
 - **If that peer is not elected within a second, its entries are [copied](../../crates/store/src/raft/replica/longer_logs.rs).** A longer log is no sign of a fault, and its node may never be able to lead,
   so to wait for it would turn one fault into an outage. But for entries that it knows to be committed, the wait has no limit. That costs nothing under ordinary faults,
   since no candidate that lacks one could win. If a page of its log does not arrive, it is asked for [in pieces](../../crates/store/src/raft/peer/excerpt.rs) of 1 KiB, which pass a wrong MTU.
+- **That wait outlasts the peer's silence, and an operator can end it.** After 15 s, `status` names the peer. After `go-on-without`, workers start afresh and the group skips terms, as at a start.
+- **A snapshot [says which log it was made of](../../crates/store/src/machine/history.rs)**, by the entries on both sides of its last 1,024 changes of leader. Its receiver checks those as it would a leader's entries.
 - **A replica [remembers how far its log is committed](../../crates/store/src/raft/log/commit_index.rs).** That goes to the marker before an entry is applied, and to the disk with the next write,
   or within 200 ms. It used to be only in memory, so after a restart such entries looked like those of a deposed leader, and were dropped in silence.
 - **A leader that resumes is [found out by its followers' entries](../../crates/store/src/raft/peer/fork.rs).** It holds no election, and would log other entries under ids that it had used. So a follower begins each connection with
@@ -40,6 +42,9 @@ In `running_copies.rs`, `a_copy_of_a_running_node_loses_no_write_though_it_canno
 `an_entry_that_is_known_to_be_committed_is_awaited_however_long_it_takes_to_copy` without the commit index. Without that, `a_write_that_a_copy_of_a_running_node_has_lost_makes_workers_start_afresh` and
 `a_lost_write_is_noticed_though_the_node_that_has_it_has_rebooted` saw no new incarnation.
 
+A second review added three. Without its fixes, `a_peer_that_has_shown_a_committed_entry_is_awaited_though_it_falls_silent` lost its write,
+`an_operator_can_end_the_wait_for_a_committed_entry_and_workers_then_start_afresh` served nothing, and `a_lost_write_is_noticed_though_the_others_have_dropped_that_part_of_their_logs` saw no new incarnation.
+
 A review found that the first form of this fix could harm a healthy node in two ways:
 
 - A leader contradicted an entry by its id alone, so a frame of zeros, which names every log's first entry, had the node set its data aside. It now sends the follower's own
@@ -55,23 +60,21 @@ seen just what they would if it had crashed when it was copied. They must serve 
 A peer that is only late is the same case until it is heard, however short the delay: whatever time they wait for it, it may take longer. Here it has 200 ms, or more if it is known to be slow. Once they have
 committed something else, there are two histories with acknowledged writes, and one must go. That is then noticed if the peer knows that one of its entries was committed, knows of a later run, or has entries with the same ids.
 
-Three narrower cases are left. Each has a test in `running_copies.rs` that is expected to fail.
+Two narrower cases are left. Each has a test in `running_copies.rs` that is expected to fail.
 
 - **The peer never saved that any of the lost entries was committed.** It lost power within 200 ms and a sync of the first, or it was a follower and had yet to be told. They then look just like those that a deposed leader
   never got committed, and Raft drops them in silence. For a majority's disks to know, every commit would need a second round and a second sync, and that would save no write here. That was not built.
   See `a_lost_write_is_noticed_though_its_node_lost_power_as_it_was_committed`.
 - **Such an entry also takes over 15 s to copy.** The others then go on. Every node is just as if that peer had logged the entry as leader and never sent it, which is usual on a narrow link. With no limit, that one fault
   would stop the group for as long as the copy took. See `a_write_that_is_slow_to_copy_is_not_lost_though_its_node_lost_power_as_it_was_committed`.
-- **The peer is back only after the others have dropped that part of their logs.** It is sent a snapshot, which does not say which entries it was made of, so the loss is not noticed. A snapshot could carry the first committed entry
-  of each of its last leaders. That has not been tried. See `a_lost_write_is_noticed_though_the_others_have_dropped_that_part_of_their_logs`.
 
-A peer that shows a committed entry, and then falls silent for 5 s, counts as down. To wait longer, `status` would have to name it, and `go-on-without` end the wait. That has not been tried either.
+What a peer has shown is kept in memory. If every replica that it was shown to restarts while it is down, that is the first case again.
 
 ## Cost
 
 A restart takes a second longer while some node is silent, or two if no peer was up at first. An ordinary failover is as it was. An election after a start, or after a second with no leader, takes about half a second longer
-if a replica is silent, and a second or two longer if the longest log cannot win. If that log's node falls silent just then, it is waited for for 5 s. A node that can dial no peer follows no leader.
+if a replica is silent, and a second or two longer if the longest log cannot win. If that log's node falls silent just then, it is waited for for 5 s, unless it has shown a committed entry that the candidate lacks. A node that can dial no peer follows no leader.
 A copy raises its replica's term. So if two of five replicas are cut from the leader but not from the rest, the end of that cut may cost an election.
 Each entry is hashed as it is logged, and a start reads each log's last 16. Each start makes every node save its placement map. That, and Raft's messages, have changed.
-Each commit writes the marker once more, in memory, and a log that falls idle is synced once more. A log's header has a new field, so the store's format is 18.
-A node that was given up on, and comes back with its folder, now sets that aside for a lost write that it had not yet checkpointed, too.
+Each commit writes the marker once more, in memory, and a log that falls idle is synced once more. A log's header has a new field, and a table a new row, so the store's format is 18.
+A node that was given up on, and comes back with its folder, now sets that aside for a lost write that it had not yet checkpointed, too, or when it is sent a snapshot.
