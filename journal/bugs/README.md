@@ -131,7 +131,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [Two `stores` commands with opposed aims undid each other's work, and both succeeded](new-opposed-stores-commands-fight.md)
 - [A `stores` command that was slow to begin refilled nodes that had been removed meanwhile](new-paused-command-refills-removed-nodes.md)
 - [A paused store node was ended by a SIGHUP](new-paused-node-gets-a-sighup.md)
-- [A worker that was paused wrote a batch of an import that had failed, and undid confirmed payments](new-paused-worker-writes-a-late-batch.md)
+- [A worker that was paused wrote a batch of an import that had failed, and undid confirmed payments](new-paused-worker-writes-a-late-batch.md). **Open in part.**
 - [Four planted bugs were missed by their tests](new-planted-bugs-were-missed.md)
 - [The check that a port was free could keep the node from it](new-port-probe-keeps-a-node-out.md)
 - [The Go SDK took a proxy's 404 for a commit](new-proxys-page-passes-for-a-commit.md)
@@ -143,6 +143,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [`verify` once took 105 s to get past killing every store node during a split](new-slow-crash-in-a-spread.md)
 - [A PostgreSQL server that had just started could outlive its kill, and so fail `verify`](new-starting-server-ignores-its-kill.md)
 - [A worker that was stopping dropped answers that it had yet to send](new-stopping-worker-drops-answers.md)
+- [A node that had been suspended trusted a token that was revoked meanwhile](new-suspended-node-trusts-a-revoked-token.md). **Open.**
 - [A timer with more arguments than its workflow takes was set, and never ran](new-timer-over-its-arguments-limit.md)
 - [A power cut while the log compacted its rewritten entries could pass for damage](new-torn-rewrite-is-taken-for-damage.md)
 - [Two live store nodes with one index both acted as it](new-two-live-nodes-with-one-index.md)

@@ -14,6 +14,7 @@ Reading for more of the kind found another. A job that is running is not timed o
 escrows, it had until the next review to gather them and run again. Adds that those escrows had acknowledged since the import ended were lost.
 
 And a suspended machine's clock may stand still. With that emulated, a batch that the network delivered after the worker had woken seemed to be in time, in 3 tries of 3.
+After a suspension of 0.65 s, which costs no tenure, it undid a payment in 5 of 5.
 
 ## Fix
 
@@ -22,17 +23,25 @@ One that comes back unfinished from a run after its deadline times out at once. 
 
 A suspension costs a worker its tenure. So a batch is too late if its connection was opened in another tenure, or if it was read in one.
 
+A short one does not, and no clock shows it. So an import that ends with a batch unanswered begins a new epoch, on a new connection. That needs no clock.
+
 ## Test
 
 `a_batch_whose_time_ran_out_on_its_way_to_the_engine_is_not_written`, in `crates/worker/src/worker.rs`: without the fix it committed.
 `a_batch_whose_time_ran_out_during_its_run_does_not_go_on_to_gather_escrows`, in `crates/engine/src/scripts/counters.rs`: the counter was 7.
 `nor_is_a_batch_that_was_read_in_an_earlier_tenure` is beside the first, and `a_batch_from_before_its_workers_tenure_is_too_late_whatever_its_clock_says` is in
-`crates/cli/tests/end_to_end/transfer.rs`. Both batches committed.
+`crates/cli/tests/end_to_end/transfer.rs`. Both batches committed. So did that of `an_import_that_ends_fences_off_the_batches_that_were_not_answered`, beside the last.
 
 ## Cost
 
 After a worker begins a new tenure, the first batch on each older connection closes it, and is sent again. Other calls on that connection are then `unknown`.
+An import that fails with a batch unanswered makes one more transaction, and may take one more timeout to end. Other imports that are running send a batch again.
 
 ## What is left
 
-A clock that stands still for less than a lease is not noticed. A batch that the network also holds past its timeout could then be that much late. This was not run.
+An import that is killed, or that reaches no worker as it ends, cannot begin an epoch. The second says so. Only clocks then keep its batches out, as they do those of the Rust
+client's `import`. One that the network holds can be late by as long as the worker's clock has stood still since the connection was opened, in the same tenure.
+
+If the whole cluster was suspended, it gets the same bytes at the same readings of its clocks as if they were in time, so it cannot refuse them as late. If only the worker was, the store's
+clock could tell, but would have to be asked while each batch holds its keys. That was not tried.
+The test is `no_batch_of_a_killed_import_is_written_late_though_a_clock_stood_still`, in `crates/cli/tests/end_to_end/transfer.rs`.

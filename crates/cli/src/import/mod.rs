@@ -5,8 +5,9 @@
 //! bad line, every line before it is imported and none after it.
 //!
 //! An import that fails or is interrupted sends no more, and ends only when each batch in flight
-//! has committed or run out of time. So none can land on top of what is written afterwards. One that
-//! is killed cannot wait, so each begins by fencing off what earlier ones have left on the way.
+//! has committed or run out of time. So none can land on top of what is written afterwards. A
+//! worker's clock may stand still, so it then also fences off those that were not answered. One that
+//! is killed can do neither, so each begins by fencing off what earlier ones have left on the way.
 
 mod lines;
 
@@ -19,7 +20,7 @@ use std::{mem, thread};
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
-use leaseflow_client::{Client, Value, new_id};
+use leaseflow_client::{Client, Error, Value, new_id};
 use leaseflow_protocol::Key;
 use leaseflow_protocol::limits::{
     IMPORT_BYTES_MAX, IMPORT_KEYS_MAX, VALUE_BYTES_CEILING, VALUE_BYTES_MAX,
@@ -36,6 +37,8 @@ const PARTITIONS_MAX: usize = 1 << u8::BITS;
 const PARTITION_QUEUED_BATCHES_MAX: usize = 2;
 const READ_BUFFER_BYTES: usize = 256 << 10;
 const INCOMPLETE: &str = "the import is incomplete; run it again from the start";
+const UNFENCED: &str =
+    "a worker that has been suspended may yet write a batch, until an import is run again";
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
@@ -75,12 +78,23 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     };
     let (is_stopping, interrupted) = (watch::Sender::new(false), stop_requested()?);
     let window = Window::new(args.remote.timeout());
+    let is_in_doubt = Cell::new(false);
     let sends = queues.into_iter().zip(0..=u8::MAX).map(|(queue, partition)| {
         let client = client.shifted(partition.into());
-        send(client, (epoch.clone(), partition), queue, &window, &is_stopping, report)
+        send(client, (epoch.clone(), partition), queue, &window, &is_stopping, &is_in_doubt, report)
     });
+    let send_all = async {
+        let sent = join_all(sends).await.into_iter().collect::<Result<()>>();
+        if *is_stopping.borrow()
+            && is_in_doubt.get()
+            && let Err(error) = fence(&args.remote).await
+        {
+            progress.suspend(|| eprintln!("{UNFENCED}: {error:#}"));
+        }
+        sent
+    };
     let sent = tokio::select! {
-        sent = join_all(sends) => sent.into_iter().collect::<Result<()>>(),
+        sent = send_all => sent,
         impatient = stop_when(interrupted, &is_stopping) => impatient,
     };
     progress.finish_and_clear();
@@ -90,6 +104,11 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     dealt.await??;
     eprintln!("imported {} keys in {:.1?}", imported.get(), progress.elapsed());
     Ok(())
+}
+
+/// On new connections, since whatever holds up a batch would hold up what is sent behind it.
+async fn fence(remote: &Remote) -> Result<()> {
+    Ok(remote.connect().await?.fence_imports().await.map(drop)?)
 }
 
 /// The bar follows the bytes that are read, which are never far ahead of those imported.
@@ -128,6 +147,7 @@ async fn send(
     mut queue: mpsc::Receiver<Batch>,
     window: &Window,
     is_stopping: &watch::Sender<bool>,
+    is_in_doubt: &Cell<bool>,
     report: impl Fn(u64),
 ) -> Result<()> {
     let mut watcher = is_stopping.subscribe();
@@ -142,7 +162,9 @@ async fn send(
         let attempt = async || {
             if !*is_stopping.borrow() {
                 let id = id.get_or_insert_with(new_id).clone();
-                client.import_fenced(id, batch.clone(), &mut epoch, partition).await?;
+                let sent = client.import_fenced(id, batch.clone(), &mut epoch, partition).await;
+                is_in_doubt.update(|was| was || matches!(sent, Err(Error::Unknown(_))));
+                sent?;
                 report(batch.len() as u64);
             }
             Ok(())

@@ -180,6 +180,45 @@ async fn a_batch_that_is_delivered_after_its_import_has_ended_undoes_nothing() {
     }
 }
 
+/// Ends an import whose batch is held up, by `signal` or else by its timeout. Gives whether that
+/// batch then undoes a later write, at a worker whose clock stood still, so that it seems in time.
+async fn batch_outlives_its_import(test: &TestCluster, signal: Option<Signal>) -> bool {
+    let (worker, file) = (test.worker(0), test.place.write("lines", &line("wallet", 500)));
+    let connection = Connection::open(&worker.url).await.unwrap();
+    let send_in = |epoch| {
+        let pairs = vec![("wallet".into(), "500".into())];
+        let batch = Operation::FencedImport { id: new_id(), pairs, epoch, copy: 0 };
+        connection.call(batch, Duration::MAX)
+    };
+    let proxy = Proxy::holding(worker, Way::Up, "wallet").await;
+    let import = proxy.api.spawn(&test.place.path(""), &["import", &file, "--timeout-ms=1500"]);
+    proxy.wait_until_holding().await;
+    let Answer::Found(Some(epoch)) = send_in("none".into()).await else { panic!("no epoch") };
+    match signal {
+        Some(signal) => import.end_by(signal).await,
+        None => import.finished().await,
+    };
+    worker.put("wallet", json!(600)).await;
+    send_in(epoch).await;
+    worker.get("wallet").await != Some(json!(600))
+}
+
+#[tokio::test]
+async fn an_import_that_ends_fences_off_the_batches_that_were_not_answered() {
+    let test = TestCluster::start().await;
+    for signal in [None, Some(Signal::INT)] {
+        assert!(!batch_outlives_its_import(&test, signal).await, "{signal:?}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn no_batch_of_a_killed_import_is_written_late_though_a_clock_stood_still() {
+    let is_written =
+        batch_outlives_its_import(&TestCluster::start().await, Some(Signal::KILL)).await;
+    assert!(!is_written, "known issue: only a clock could tell that the batch is late");
+}
+
 #[tokio::test]
 async fn no_stream_is_sent_over_http_1_0_where_a_cut_would_not_show() {
     let test = TestCluster::start().await;

@@ -200,4 +200,26 @@ mod tests {
             never = keyring.follow(&store) => match never {},
         }
     }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue")]
+    async fn a_node_whose_clock_stood_still_does_not_trust_a_token_that_was_revoked_meanwhile() {
+        let store = Reachable(Layout::even(1), Some(MemoryStore::new(Layout::even(1))).into());
+        let keyring = Keyring::default();
+        let script = async {
+            let spec = TokenSpec { name: "root".into(), scopes: vec![Scope::Admin] };
+            let hash = tokens::hash(&tokens::create(&store, spec).await.unwrap().token);
+            sleep(TRUSTED_FOR).await;
+            assert!(keyring.rights(&hash).allow(Need::Read));
+            tokens::revoke(&store, "root").await.unwrap();
+            // This stops the node and its clock together.
+            std::thread::sleep(TRUSTED_FOR);
+            let is_trusted = keyring.rights(&hash).allow(Need::Read);
+            assert!(!is_trusted, "known issue: the copy seems to be fresh");
+        };
+        tokio::select! {
+            () = script => {}
+            never = keyring.follow(&store) => match never {},
+        }
+    }
 }
