@@ -22,11 +22,7 @@ Two others there show that a busy journal and an outage end none. On real proces
 ## Cost
 
 If the journals of most workers are out for over five leases while the membership service is not, those workers lose their caches, as a few always did.
-Their keys wait for the journals either way. No format has changed.
+Their keys wait for the journals either way, and they serve other keys from a journal group that is well. No format has changed.
+On PostgreSQL, a primary that is far behind fails calls too, so a deep overload may end a tenure.
 
-## What is left
-
-If those workers lose large packets to their peers too, they serve again when their trials end, cannot reach a healthy worker, and outvote it. It rejoins at once, but its
-requests in flight are `unknown`. `workers_whose_trials_failed_do_not_vote_a_healthy_one_out_of_reach` is expected to fail.
-
-Having a worker accuse nobody for 20 s after a failed trial was tried and undone. On real processes the vote only came 20 s later, and the keys then waited for five leases and not one.
+The same workers could also [outvote a healthy one](new-bad-links-outvote-a-healthy-worker.md).

@@ -201,7 +201,9 @@ impl Engine {
                 if let Some(current) =
                     self.current.as_mut().filter(|current| current.tenure() == tenure)
                 {
-                    if matches!(purpose, OwnPurpose::Append(_)) && reply.is_err() {
+                    if matches!(purpose, OwnPurpose::Append(_) | OwnPurpose::Trial)
+                        && reply.is_err()
+                    {
                         let since_ms = self.membership.in_touch_since_ms(self.now_ms, &self.config);
                         current.resign_if_unable_to_commit(since_ms);
                     }

@@ -222,6 +222,7 @@ impl Coordinator {
         self.review_admission();
         self.review_placement();
         self.cx.peers.tick(&self.cx.view, self.admission.window.overdue_ms(), now_ms);
+        self.review_check();
         self.scheduler.tick(now_ms);
         self.ticked_ms = now_ms;
     }

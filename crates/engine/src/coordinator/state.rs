@@ -52,6 +52,8 @@ pub(crate) struct Coordinator {
     pub(super) trial: Option<Trial>,
     /// When its trial ran out unanswered.
     pub(super) trial_failed_ms: Option<u64>,
+    /// Whether a trial append has been answered since a peer fell silent.
+    pub(super) may_accuse: bool,
     /// The deployment that was current when the tenure began.
     pub(super) required: DeploymentId,
 }
@@ -100,6 +102,7 @@ impl Coordinator {
             is_sealed: false,
             trial: None,
             trial_failed_ms: None,
+            may_accuse: false,
             required,
         }
     }
@@ -109,7 +112,7 @@ impl Coordinator {
     }
 
     pub(crate) fn is_serving(&self) -> bool {
-        !self.cx.peers.is_on_probation() && self.trial.is_none()
+        !self.cx.peers.is_on_probation() && !self.is_on_trial()
     }
 
     pub(crate) fn renew(&mut self, last: &Quotas) -> Quotas {
@@ -177,12 +180,12 @@ impl Renewing for Coordinator {
     }
 
     fn complaints(&self) -> (Vec<Tenure>, Vec<Tenure>) {
-        self.cx.peers.complaints()
+        let (silent, gone) = self.cx.peers.complaints();
+        (if self.may_accuse { silent } else { Vec::new() }, gone)
     }
 
     fn stall(&self) -> Option<Stall> {
-        let on_trial_since_ms = self.trial.as_ref().map(|trial| trial.began_ms);
-        let since_ms = on_trial_since_ms.or(self.cx.commit.journal.stalled_since_ms())?;
+        let since_ms = self.stalled_since_ms()?;
         let stall = if self.failed_ms > since_ms { Stall::Failing } else { Stall::Waiting };
         (self.cx.now_ms > since_ms + u64::from(self.cx.config.profile.lease_timeout_ms) / 4)
             .then_some(stall)

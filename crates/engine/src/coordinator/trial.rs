@@ -11,6 +11,10 @@
 //! The membership service takes stalls of most workers for an outage, and fences none. But they may
 //! all have that fault. So a worker whose appends keep failing, while the store keeps taking its
 //! renewals, ends its tenure itself. A store that is only busy fails no call.
+//!
+//! Nor may they outvote a healthy worker that their large packets do not reach. So a worker that
+//! finds a peer silent makes the same append as a *check* of its own link, and accuses nobody until
+//! that is answered. It serves meanwhile, and is stalled by it as by any append.
 
 use leaseflow_protocol::store::{JournalRequest, Reply, Request, Sequence, Unavailable};
 use xxhash_rust::xxh3::xxh3_64;
@@ -28,21 +32,49 @@ const TRIAL_PAUSE_MS: u64 = 100;
 const FAILING_LEASES_MAX: u64 = 5;
 
 pub(super) struct Trial {
-    pub began_ms: u64,
+    began_ms: u64,
     ends_ms: u64,
     /// `None` while an append is out.
     next_ms: Option<u64>,
+    is_check: bool,
 }
 
 impl Coordinator {
     pub(crate) fn begin_trial(&mut self, ends_ms: u64) {
         let began_ms = self.cx.now_ms;
-        self.set_trial(Some(Trial { began_ms, ends_ms, next_ms: Some(began_ms) }));
+        self.set_trial(Some(Trial { began_ms, ends_ms, next_ms: Some(began_ms), is_check: false }));
+    }
+
+    pub(super) fn is_on_trial(&self) -> bool {
+        self.trial.as_ref().is_some_and(|trial| !trial.is_check)
+    }
+
+    pub(super) fn review_check(&mut self) {
+        let (now_ms, is_any_silent) = (self.cx.now_ms, !self.cx.peers.complaints().0.is_empty());
+        self.may_accuse &= is_any_silent;
+        if is_any_silent && !self.may_accuse && self.trial.is_none() {
+            let (ends_ms, next_ms) = (u64::MAX, Some(now_ms));
+            self.set_trial(Some(Trial { began_ms: now_ms, ends_ms, next_ms, is_check: true }));
+        }
+        // It may be behind an entry that is slow to cross, which speaks for itself.
+        if self.cx.commit.journal.stalled_since_ms().is_some()
+            && let Some(check) = self.trial.as_mut().filter(|trial| trial.is_check)
+        {
+            check.began_ms = now_ms;
+        }
+    }
+
+    /// Since when an append of any kind has not got on.
+    pub(super) fn stalled_since_ms(&self) -> Option<u64> {
+        let trial_ms = self.trial.as_ref().map(|trial| trial.began_ms);
+        trial_ms.into_iter().chain(self.cx.commit.journal.stalled_since_ms()).min()
     }
 
     /// An append has got no reply. Renewals have had theirs since `in_touch_since_ms`.
     pub(crate) fn resign_if_unable_to_commit(&mut self, in_touch_since_ms: u64) {
-        let Some(stalled_ms) = self.cx.commit.journal.stalled_since_ms() else { return };
+        let Some(stalled_ms) = self.stalled_since_ms().filter(|_| !self.is_on_trial()) else {
+            return;
+        };
         let is_known = self.trial_failed_ms.is_some_and(|it| stalled_ms < it + TRIAL_MS_MAX);
         let leases = if is_known { 1 } else { FAILING_LEASES_MAX };
         let patience_ms = leases * u64::from(self.cx.config.profile.lease_timeout_ms);
@@ -53,8 +85,8 @@ impl Coordinator {
     }
 
     fn set_trial(&mut self, trial: Option<Trial>) {
-        self.cx.placement.loads.is_on_trial = trial.is_some();
         self.trial = trial;
+        self.cx.placement.loads.is_on_trial = self.is_on_trial();
     }
 
     pub(super) fn poll_trial(&mut self) -> Option<Action> {
@@ -76,6 +108,7 @@ impl Coordinator {
     pub(super) fn handle_trial(&mut self, reply: Result<Reply, Unavailable>) {
         if let Ok(Reply::Journal { sealed, .. }) = reply {
             self.is_sealed |= sealed;
+            self.may_accuse = true;
             self.set_trial(None);
         } else if let Some(trial) = &mut self.trial {
             trial.next_ms = Some(self.cx.now_ms + TRIAL_PAUSE_MS);

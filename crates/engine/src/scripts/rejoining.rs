@@ -97,19 +97,56 @@ fn workers_that_renew_but_cannot_commit_give_up_their_keys_though_they_are_most(
     assert_eq!(world.run(C, "add", &["x", "y"]), [3, 3]);
 }
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn workers_whose_trials_failed_do_not_vote_a_healthy_one_out_of_reach() {
+/// A and B have had their trials run out, and serve again. C has their keys.
+fn world_where_most_have_failed_a_trial() -> World {
     let mut world = world_where_most_cannot_commit();
     fail_appends(&mut world, 12);
     world.run(C, "add", &["x", "y"]);
     fail_appends(&mut world, 21);
-    let healthy = world.tenure(C);
+    world
+}
+
+fn cut_off_c(world: &mut World) {
     world.broken_links = vec![(A, C), (B, C)];
     world.start(A, "add", &["x"]);
     world.start(B, "add", &["y"]);
+}
+
+#[test]
+fn workers_whose_trials_failed_do_not_vote_a_healthy_one_out_of_reach() {
+    let mut world = world_where_most_have_failed_a_trial();
+    let healthy = world.tenure(C);
+    cut_off_c(&mut world);
     world.wait(10_000);
-    assert_eq!(world.engine(C).tenure(), Some(healthy), "known issue: it was outvoted");
+    assert_eq!(world.engine(C).tenure(), Some(healthy), "it was outvoted");
+    fail_appends(&mut world, 60);
+    assert_eq!(world.engine(C).tenure(), Some(healthy), "it was outvoted later");
+}
+
+#[test]
+fn nor_do_those_that_have_had_nothing_to_commit_and_they_give_up_their_own_keys() {
+    let mut world = World::new();
+    for (worker, key) in [(A, "a"), (B, "b"), (C, "x"), (C, "y")] {
+        world.place(worker, key);
+    }
+    let healthy = world.tenure(C);
+    [A, B].into_iter().for_each(|worker| world.hold(worker, Kind::Append));
+    cut_off_c(&mut world);
+    fail_appends(&mut world, 15);
+    assert_eq!(world.engine(C).tenure(), Some(healthy), "it was outvoted");
+    assert_eq!(world.run(C, "add", &["a", "b"]), [2, 2]);
+}
+
+#[test]
+fn once_their_links_are_mended_they_vote_again_and_keep_their_tenures() {
+    let mut world = world_where_most_have_failed_a_trial();
+    let before = [A, B, C].map(|worker| world.engine(worker).tenure());
+    [A, B].into_iter().for_each(|worker| world.release(worker, Kind::Append));
+    cut_off_c(&mut world);
+    world.wait(10_000);
+    let after = [A, B, C].map(|worker| world.engine(worker).tenure());
+    assert_eq!(after[..C], before[..C]);
+    assert_ne!(after[C], before[C]);
 }
 
 #[test]
