@@ -22,17 +22,20 @@ RocksDB's pools and raft-engine's threads start only as the node does.
 
 ## Fix
 
-Each runtime keeps one blocking thread awake, and work queues for that. A checkpoint is done in place, at the usual priority. Each log has two readers of its own.
+Each runtime starts one blocking thread at once, none ever ends, and work queues for those that there are. A checkpoint is done in place, at the usual priority. Each log has two readers of its own.
 RocksDB opens a table with one thread. A table's thread for forced merges is started when it can be. A name keeps its last answer.
 
-A node that is started during a shortage still cannot serve until it has its threads. One that is frozen for over 8 s of a shortage may lose its last blocking thread, and crash.
+A node that is started during a shortage still cannot serve until it has its threads. It exits or tries again, and keeps its data.
+
+At first one blocking thread was only kept awake, with a task every 2 s. Three nodes that were frozen for 12 s of a shortage lost it, and all crashed as they woke.
 
 ## Test
 
 `a_store_serves_on_with_the_threads_that_it_has`, in `crates/store/tests/threads.rs`, lost its store. In `crates/store/src/storage/folder/thread_shortage.rs`,
-`a_table_for_a_snapshot_is_made_with_no_new_thread` hung, and the other two failed.
+`a_table_for_a_snapshot_is_made_with_no_new_thread` hung, and two others failed.
+`a_runtime_that_was_frozen_still_has_a_helper` panicked while the thread was only kept awake.
 
 ## Cost
 
-Four more threads for the logs, and at least one for each runtime. A table's files are opened one at a time as a node starts, which was not measured.
+Four more threads for the logs, and each runtime keeps as many blocking threads as it has ever needed at once. A table's files are opened one at a time as a node starts, which was not measured.
 During a shortage, reads may wait behind a checkpoint, and forgotten ids in a new table keep their disk.

@@ -21,8 +21,6 @@ const BACKGROUND_NICENESS: i32 = 10;
 pub(crate) const CLAIM_READERS_MAX: usize = 12;
 /// So that a group's short work does not queue behind another's checkpoint.
 pub(crate) const GROUP_HELPERS_MAX: usize = 512;
-/// Well within the 10 s after which tokio ends a helper that has had no work.
-const HELPER_WAKE_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(crate) fn spawn<T: Send + 'static>(
     name: &str,
@@ -38,19 +36,14 @@ pub(crate) fn runtime_of_one_thread(name: &'static str, helpers_max: usize) -> i
     let runtime = runtime::Builder::new_multi_thread()
         .worker_threads(1)
         .max_blocking_threads(helpers_max)
+        .thread_keep_alive(Duration::MAX)
         .thread_name_fn(move || name().into())
         .enable_all()
         .build()?;
-    runtime.spawn(keep_a_helper());
+    // If tokio can start no helper, it queues work for those that it has, but panics if it has none.
+    // So it gets one now, and none ever ends.
+    runtime.spawn_blocking(|| ());
     Ok(runtime)
-}
-
-/// If tokio can start no helper, it queues work for those that it has, but panics if it has none.
-async fn keep_a_helper() {
-    loop {
-        tokio::task::spawn_blocking(|| ()).await.ok();
-        tokio::time::sleep(HELPER_WAKE_INTERVAL).await;
-    }
 }
 
 /// Does `work` on a thread of its own, since none may raise its priority again. If there is none

@@ -4,14 +4,15 @@
 mod no_threads;
 
 use std::cell::Cell;
-use std::io;
 use std::time::Duration;
+use std::{io, thread};
 
 use super::log_faults::scratch;
 use super::sabotage::folder_in;
 use super::shortages::append;
 use crate::shape::Group;
 use crate::storage::Disk;
+use crate::threads::{blocking, runtime_of_one_thread};
 
 thread_local! {
     static IS_SHORT: Cell<bool> = const { Cell::new(false) };
@@ -24,6 +25,7 @@ fn is_short() -> bool {
 fn without_threads<T>(work: impl FnOnce() -> T) -> T {
     IS_SHORT.set(true);
     let _relief = scopeguard::guard((), |()| IS_SHORT.set(false));
+    assert!(thread::Builder::new().spawn(|| ()).is_err(), "there is no shortage");
     work()
 }
 
@@ -33,6 +35,7 @@ fn old_log_files_are_reclaimed_with_no_new_thread() -> io::Result<()> {
     let first = scratch()?;
     let disk = folder_in(first.path()).open()?;
     let oldest = first.path().join("data/log/journals/0000000000000001.raftlog");
+    assert!(oldest.exists());
     without_threads(|| {
         (0..16).try_for_each(|_| append(&disk, Group::Meta, 20).and(disk.reclaim()))
     })?;
@@ -47,6 +50,19 @@ fn a_table_for_a_snapshot_is_made_with_no_new_thread() -> io::Result<()> {
     // RocksDB starts one thread with a process's first table.
     let _own = disk.open_table(Group::Meta)?;
     without_threads(|| disk.stage_table(Group::Meta)?.flush())
+}
+
+#[test]
+fn a_runtime_that_was_frozen_still_has_a_helper() -> io::Result<()> {
+    let runtime = runtime_of_one_thread("frozen", 1)?;
+    let thawed = runtime.spawn(async {
+        blocking(|| Ok(())).await?;
+        // Longer than tokio usually keeps a thread that has no work.
+        thread::sleep(Duration::from_secs(12));
+        IS_SHORT.set(true);
+        blocking(|| Ok(())).await
+    });
+    runtime.block_on(thawed)?
 }
 
 /// An election needs new connections.
