@@ -42,7 +42,8 @@ Now and then no append moves for a whole lease. The worker is then fenced as sta
 
 In `crates/engine/src/scripts/overload.rs`, these failed without the fix: `a_burst_that_is_too_large_for_the_link_to_the_store_is_refused_and_does_not_time_out`,
 `a_link_of_any_speed_is_kept_busy_by_a_burst_and_what_is_refused_has_no_effects` and `handoffs_share_entries_in_a_congested_journal_however_small_those_are_meant_to_be`.
-The simulator's tests run the two seeds.
+The simulator's tests run the two seeds, but later changes have taken them another way, and they pass without the fix.
+`clusters_with_one_tiny_append_in_flight_make_progress` gives each one's cluster twelve other workloads. Without the journal's window, six of those fail.
 
 For the three later bugs, these failed: `a_stall_that_is_over_is_not_taken_for_a_slow_link`, `a_job_whose_key_was_slow_to_come_waits_for_an_executor_and_is_not_refused` and
 `idle_keys_wait_for_room_in_the_journal_and_do_not_keep_jobs_from_it`. `large_commits_that_run_side_by_side_do_not_time_out_behind_each_other` is expected to fail.

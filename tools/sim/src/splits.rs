@@ -35,6 +35,11 @@ impl Splits {
         Self { dice, stages: (1..=doublings).map(stage).collect(), news_chance, lost: None }
     }
 
+    #[cfg(test)]
+    pub(crate) fn call_off(&mut self) {
+        self.stages.clear();
+    }
+
     pub(crate) fn exist(&self) -> bool {
         !self.stages.is_empty()
     }

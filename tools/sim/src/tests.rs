@@ -147,6 +147,22 @@ fn a_stall_gets_no_more_time_than_the_patience() {
 #[test]
 fn seeds_that_once_failed_on_progress_pass() {
     for seed in [7310049228, 9200005126, 9200014563, 7310048260, 20270125144, 20270102120148] {
-        simulate(seed).unwrap_or_else(|violation| panic!("seed {seed} {violation}"));
+        // They are from before there were splits, which would take them another way.
+        let mut world = World::new(seed);
+        world.splits.call_off();
+        world.run().unwrap_or_else(|violation| panic!("seed {seed} {violation}"));
+    }
+}
+
+/// Almost any change takes a seed another way, but its cluster stays the same.
+#[test]
+fn clusters_with_one_tiny_append_in_flight_make_progress() {
+    for seed in [20270125144, 20270102120148] {
+        for workload in 20..32 {
+            let mut world = World::new(seed);
+            world.splits.call_off();
+            world.dice = Dice::new(workload);
+            world.run().unwrap_or_else(|it| panic!("seed {seed}, with dice {workload}: {it}"));
+        }
     }
 }
