@@ -56,6 +56,14 @@ Each has a test in `moves.rs` that failed before.
 - **A running worker with names of its own was refused after two quick failovers**, if only others had joined between them. Its names now hold until a shard moves.
 - **A user that may not call `pg_control_system()` could not start a worker.** It now does without.
 
+## What a third review found
+
+Three ways that had been left open have a fix. Their tests in `moves.rs` failed before.
+
+- **A live shard that had restarted or failed over was taken for a copy under new names**, if the rest were copies of disks. A server knows its own address, so that now counts too.
+- **A drill's running worker followed a name to a live shard that had restarted**, since only one in its old life had a say against a higher generation. Now any has that is not from a dump.
+- **Without `pg_control_system()`, a dump at a shard's own address passed.** It must now have the same tables, or be on a server that has not restarted.
+
 ## What is left
 
 **A copy of a shard's *disk*, reached at that shard's own address, still passes**, as when a drill's machine has the live cluster's tunnels and only one was pointed elsewhere.
@@ -71,17 +79,19 @@ We tried system identifiers, which catch a dump on other servers, but a disk kee
 That refused this drill, and with it every start after a failover or a restart: `a_failover_needs_no_code_unless_the_url_has_lost_most_of_its_servers` failed. No cluster would come back
 from a power cut by itself, and a code that is asked for so often would be given in the drill too.
 
-Two more need a live shard that has failed over or restarted since a live worker last ran. Each has a test that is expected to fail.
+**So does a live shard that has failed over to a server that no worker has known**, if the rest are copies of disks.
+`a_drill_with_copied_disks_is_refused_a_live_shard_at_a_server_that_no_worker_has_known` is expected to fail. Stop the workers, promote a standby of each shard that was in no URL, and compare:
 
-- **It is given wholly new names, and the rest are copies of disks.** It then has the bytes of a copy of its own disk, at an address that nobody knows, as in a drill on copies of all the disks.
-  To ask for a code there would refuse every such drill. The test is `a_drill_with_copied_disks_is_refused_a_live_shard_that_has_failed_over_and_has_new_names`.
-- **A drill has run on copies, and one of its names is then pointed at that shard.** It looks like the drill's own copy, restored in place from an older disk, which running workers must follow.
-  The test is `a_drills_running_worker_does_not_follow_a_name_to_a_live_shard_that_has_restarted`.
+1. Both were promoted for a drill, and the old primaries run on.
+2. One was promoted because its primary was lost, and is now the live shard.
+
+The drill's worker again has the same arguments and reads the same bytes, so it must serve both or neither. The test takes just those steps, and is either. We tried the servers' own addresses, which
+catch a server that some URL has named, but not this one. A code is no answer: every drill on disks would need one, and an operator who takes the live shard for a copy would give it.
 
 ## Cost
 
 With several shards, each worker updates a row in each once a second, after an empty read, which the first shard used to be spared. If every worker is restarted during a failover,
 they may wait up to five seconds more, or ten if a server's clock was set back. A shard cannot be replaced while its old servers and their workers both run.
 
-PostgreSQL's schema is 12. A restore of some shards to other servers needs an operator's code, and so do [a few changes of address](../../docs/postgresql.md#drills-and-shards-that-move).
+PostgreSQL's schema is 12. A restore of some shards to other servers needs an operator's code, and so do [a few other restores and changes of address](../../docs/postgresql.md#drills-and-shards-that-move).
 With several shards, a worker makes two more connections to each as it joins, one after the other, which adds to every failover.

@@ -117,6 +117,11 @@ impl Binding {
     }
 }
 
+/// The part of a life's name that stands for its server's run.
+pub(crate) fn start_in(life: &str) -> Option<&str> {
+    life.split_once(' ').map(|(started_at, _tables)| started_at)
+}
+
 /// The part of a life's name that stands for its copy of the tables.
 pub(crate) fn tables_in(life: &str) -> Option<&str> {
     life.split_once(' ').map(|(_started_at, tables)| tables)

@@ -22,6 +22,7 @@ mod incarnation;
 mod journals;
 mod lookout;
 mod meta;
+mod place;
 mod pool;
 mod records;
 mod rows;

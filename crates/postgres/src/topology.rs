@@ -6,7 +6,7 @@
 //! So each shard remembers the *topologies* that workers have joined with: every shard's life, and
 //! where it was reached. A shard that is not where it remembers itself is a copy, and has no say. Of
 //! the others, those that remember the latest topology must find every shard where they left it, and
-//! so must any that cannot have forgotten one:
+//! so must any that is not from a dump, unless it is known to have missed one:
 //!
 //! | Since then | Who has a say | Outcome |
 //! |---|---|---|
@@ -26,55 +26,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::Error;
 use crate::database::Database;
 use crate::identity::in_shard;
-use crate::incarnation::{Binding, tables_in};
-
-const SERVER: &str = "select concat_ws(':', inet_server_addr(), inet_server_port()), \
-    has_function_privilege('pg_control_system()', 'execute')";
-const SYSTEM: &str = "select system_identifier::text from pg_control_system()";
-
-/// One shard, as one worker found it.
-struct Place {
-    life: String,
-    /// PostgreSQL's system identifier, which standbys and copies of disks share. Empty if the user may not ask.
-    system: String,
-    /// What the name of the server that answered stood for.
-    primary: String,
-    /// That server's own idea of its address, since one gateway may stand for many servers.
-    backend: String,
-    /// One for each server in the URL.
-    addresses: Vec<String>,
-}
-
-impl Place {
-    fn addresses_in_common(&self, other: &Self) -> usize {
-        self.addresses.iter().filter(|address| other.addresses.contains(address)).count()
-    }
-
-    /// A standby that was split off is a copy, so one address in common is not enough.
-    fn is_at(&self, known: &Self) -> bool {
-        self.life == known.life
-            || self.primary == known.primary && self.backend == known.backend
-            || 2 * known.addresses_in_common(self) > known.addresses.len()
-    }
-
-    /// Errs the other way, since a live shard that is taken for a copy has no protection.
-    fn may_be(&self, known: &Self) -> bool {
-        let is_near = self.is_at(known)
-            || self.addresses_in_common(known) > 0
-            || known.addresses.contains(&self.primary)
-            || self.addresses.contains(&known.primary);
-        is_near && self.has_system_of(known)
-    }
-
-    fn has_system_of(&self, known: &Self) -> bool {
-        self.system == known.system || self.system.is_empty() || known.system.is_empty()
-    }
-
-    /// Failovers and copies of disks keep them, and a dump does not.
-    fn has_tables_of(&self, known: &Self) -> bool {
-        tables_in(&self.life) == tables_in(&known.life)
-    }
-}
+use crate::incarnation::Binding;
+use crate::place::Place;
 
 /// A row of `leaseflow.topologies`.
 struct Topology {
@@ -140,17 +93,7 @@ impl<'a> Survey<'a> {
         let rows = session.call("select * from leaseflow.topologies", &[]).await?;
         let memory = rows.iter().map(|row| Topology::decode(row, self.databases.len()));
         self.memories.push(memory.collect::<Result<_, _>>()?);
-        let (server, mut system) = (session.call_for_row(SERVER, &[]).await?, String::new());
-        if server.try_get(1)? {
-            system = session.call_for_row(SYSTEM, &[]).await?.try_get(0)?;
-        }
-        self.places.push(Place {
-            life: binding.life.name.clone(),
-            system,
-            primary: database.address_at(session.server),
-            backend: server.try_get(0)?,
-            addresses: database.addresses(),
-        });
+        self.places.push(Place::of(database, binding, &mut session).await?);
         Ok(())
     }
 
@@ -167,14 +110,14 @@ impl<'a> Survey<'a> {
     pub(crate) fn check_none_has_moved(&self) -> Result<(), Error> {
         let last = self.originals().map(|shard| self.generation(shard)).max();
         let has_a_say =
-            |shard: &usize| Some(self.generation(*shard)) == last || self.remembers_all(*shard);
+            |shard: &usize| Some(self.generation(*shard)) == last || self.may_be_current(*shard);
         for original in self.originals().filter(has_a_say) {
             let follows_names = self.predecessor.is_some()
-                && (self.served_at(original).is_some() || !self.remembers_all(original));
+                && (self.served_at(original).is_some() || !self.may_be_current(original));
             for (index, place) in self.places.iter().enumerate() {
                 let known: Vec<_> = self.latest(original).map(|all| &all.places[index]).collect();
                 let is_still = |known: &&Place| {
-                    place.is_at(known) && (follows_names || place.has_system_of(known))
+                    place.is_at(known) && (follows_names || !place.may_be_made_anew(known))
                 };
                 if !known.iter().chain(&self.aliases(original, index)).any(is_still) {
                     let (was, advice) = (known[0].addresses.join(", "), self.advice());
@@ -271,12 +214,16 @@ impl<'a> Survey<'a> {
         })
     }
 
-    /// Only a new life forgets, so another shard's generation may be higher and yet of another history.
-    /// But a worker may have died before it told this shard of a topology that it told another.
-    fn remembers_all(&self, shard: usize) -> bool {
-        let has_life = |known: &&Topology| known.places[shard].life == self.places[shard].life;
-        let last = self.memories.iter().flatten().filter(has_life).map(|known| known.generation);
-        self.latest(shard).any(|known| has_life(&known)) && last.max() == self.generation(shard)
+    /// A live shard that has restarted looks like one that was restored from an older disk, so another
+    /// shard's generation may be higher and yet of another history. It is of the same one if it has this
+    /// very life, as when a worker died before it told this shard of a topology that it told another.
+    fn may_be_current(&self, shard: usize) -> bool {
+        let (place, generation) = (&self.places[shard], self.generation(shard));
+        let is_later = |known: &Topology| {
+            known.places[shard].life == place.life && Some(known.generation) > generation
+        };
+        self.latest(shard).any(|known| place.has_tables_of(&known.places[shard]))
+            && !self.memories.iter().flatten().any(is_later)
     }
 
     /// The generation in which `shard` served this worker, if it remembers that.

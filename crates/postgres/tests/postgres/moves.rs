@@ -147,6 +147,12 @@ async fn a_failover_needs_no_code_unless_the_url_has_lost_most_of_its_servers() 
     as_worker(&[&replaced, &second]).await;
 }
 
+async fn hide_system_identifier(url: &str) {
+    let (client, connection) = tokio_postgres::connect(url, NoTls).await.unwrap();
+    tokio::spawn(connection);
+    client.batch_execute("revoke all on function pg_control_system from public").await.unwrap();
+}
+
 #[tokio::test]
 async fn a_user_that_may_not_ask_for_the_system_identifier_is_served_and_refused_like_any() {
     let servers = Servers::start().await;
@@ -156,9 +162,7 @@ async fn a_user_that_may_not_ask_for_the_system_identifier_is_served_and_refused
     for name in ["first", "second", "copy"] {
         let url = servers.database(name).await;
         primary.sql(&format!("alter database {name} owner to plain")).await.unwrap();
-        let (client, connection) = tokio_postgres::connect(&url, NoTls).await.unwrap();
-        tokio::spawn(connection);
-        client.batch_execute("revoke all on function pg_control_system from public").await.unwrap();
+        hide_system_identifier(&url).await;
         urls.push(url.replace("postgres@", "plain@"));
     }
     as_worker(&[&urls[0], &urls[1]]).await;
@@ -206,6 +210,33 @@ async fn only_a_running_worker_follows_a_shards_address_to_a_dump_on_other_serve
     code_for(&worker_config(&[&first, &second])).await;
     open(&Config { predecessor, ..worker_config(&[&first, &second]) }).await.unwrap();
     as_worker(&[&first, &second]).await;
+}
+
+#[tokio::test]
+async fn without_system_identifiers_a_dump_at_a_shards_own_address_is_told_by_its_tables() {
+    let servers = Servers::for_shards(2).await;
+    let (live, spare) = (primary_of(&servers, 0), primary_of(&servers, 1));
+    let url =
+        |user, server: &Node, name| format!("postgres://{user}@{}/{name}", server.peer_address);
+    for server in [live, spare] {
+        server.sql("create user plain in role pg_read_all_stats").await.unwrap();
+        for name in ["first", "second"] {
+            server.sql(&format!("create database {name} owner plain")).await.unwrap();
+            hide_system_identifier(&url("postgres", server, name)).await;
+        }
+    }
+    let (first, switch) = tunnel_to(live.peer_address).await;
+    let first = first.replace("postgres@", "plain@").replace("/postgres", "/first");
+    let (direct, second) = (url("plain", live, "first"), url("plain", live, "second"));
+    as_worker(&[&first, &second]).await;
+    restart(&servers).await;
+    as_worker(&[&first, &second]).await;
+    restore(&direct, &dump(&direct));
+    as_worker(&[&first, &second]).await;
+
+    restore(&url("plain", spare, "first"), &dump(&direct));
+    switch.send_replace(spare.peer_address);
+    code_for(&worker_config(&[&first, &second])).await;
 }
 
 fn primary_of(servers: &Servers, shard: usize) -> &Node {
@@ -294,29 +325,50 @@ async fn workers_that_were_left_with_a_replaced_shard_do_not_follow_another_to_n
     open(&Config { predecessor, ..worker_config(&[&copy, &second]) }).await.unwrap();
 }
 
-/// It sees just what a drill with copies of all the disks does.
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn a_drill_with_copied_disks_is_refused_a_live_shard_that_has_failed_over_and_has_new_names()
 {
     let servers = Servers::for_shards(2).await;
     let shards: Vec<_> = Shard::all(&servers.cluster).collect();
-    as_worker(&[&shards[0].url(), &shards[1].url()]).await;
+    let (first, _switch) = tunnel_to(servers.primary().peer_address).await;
+    as_worker(&[&first, &shards[1].url()]).await;
     let (copy, _switch) = tunnel_to(shards[0].fail_over().await.unwrap().peer_address).await;
     let (live, _switch) = tunnel_to(shards[1].fail_over().await.unwrap().peer_address).await;
-    let drill = open(&worker_config(&[&copy, &live])).await;
-    assert!(drill.is_err(), "known issue: it is taken for a copy");
+    code_for(&worker_config(&[&copy, &live])).await;
 }
 
-/// To it, a live shard that has restarted is its own copy, restored in place.
 #[tokio::test]
-#[should_panic(expected = "known issue")]
+async fn a_drill_with_copied_disks_is_refused_a_live_shard_that_has_restarted_and_has_a_new_tunnel()
+{
+    let servers = Servers::for_shards(2).await;
+    let (first, _switch) = tunnel_to(primary_of(&servers, 1).peer_address).await;
+    let (second, _switch) = tunnel_to(servers.primary().peer_address).await;
+    as_worker(&[&first, &second]).await;
+    restart(&servers).await;
+    let copy = Shard::all(&servers.cluster).nth(1).unwrap().fail_over().await.unwrap();
+    let (live, _switch) = tunnel_to(servers.primary().peer_address).await;
+    code_for(&worker_config(&[&copy.url, &live])).await;
+}
+
+#[tokio::test]
 async fn a_drills_running_worker_does_not_follow_a_name_to_a_live_shard_that_has_restarted() {
     let servers = Servers::for_shards(2).await;
     let (drill, switch) = drill_under_the_live_names(&servers).await;
     restart(&servers).await;
     switch.send_replace(servers.primary().peer_address);
-    assert!(open(&drill).await.is_err(), "known issue: it is taken for a restore");
+    code_for(&drill).await;
+}
+
+/// It sees just what a drill with copies of all the disks does, and that needs no code.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_drill_with_copied_disks_is_refused_a_live_shard_at_a_server_that_no_worker_has_known() {
+    let servers = Servers::for_shards(2).await;
+    let shards: Vec<_> = Shard::all(&servers.cluster).collect();
+    as_worker(&[&primary_of(&servers, 0).url, &primary_of(&servers, 1).url]).await;
+    let (copy, live) = (shards[0].fail_over().await.unwrap(), shards[1].fail_over().await.unwrap());
+    let drill = open(&worker_config(&[&copy.url, &live.url])).await;
+    assert!(drill.is_err(), "known issue: it is taken for a copy");
 }
 
 /// It sees just what a worker does after a failover behind that address.
