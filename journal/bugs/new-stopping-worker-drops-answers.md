@@ -16,11 +16,13 @@ What the socket had taken was not safe either: a call that comes to a closed soc
 After its last outcome, a worker waits until each batched client's machine has acknowledged all that came before that. It resigns first, so nobody else waits.
 Meanwhile it turns new calls away as before. It gives up 3 s after the signal, as it does for requests, so it still stops within four seconds.
 
-HTTP has one answer at a time on a connection, and no call behind it. It lost none in the same trial, and is unchanged.
+HTTP lost none in that trial, but a review found that it cut short any answer that the socket's buffer did not hold: a page of 960 kB ended after 214 kB. A connection now closes after its current
+answer, and the worker waits while its socket has anything to deliver. A `receive` that is only waiting does not hold it up.
 
 ## Test
 
 `a_worker_that_stops_delivers_its_answers_first`, in `crates/worker/tests/worker/batch.rs`. The trial above now loses none.
+`a_worker_that_stops_delivers_an_answer_that_it_has_begun`, in `http.rs` beside it, failed without the second fix.
 
 ## Cost
 

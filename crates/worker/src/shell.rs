@@ -43,7 +43,7 @@ pub(crate) struct Shell {
     pub(crate) refusals: Refusals,
     /// Of the answers that clients have not read.
     pub(crate) backlog: Backlog,
-    /// True once a worker that is stopping has given its last outcome. Each batched connection
+    /// True once a worker that is stopping has given its last outcome. Each client's connection
     /// keeps a receiver until its client has all that came before.
     pub(crate) is_drained: watch::Sender<bool>,
     pub(crate) metrics: Metrics,

@@ -81,18 +81,25 @@ impl Worker {
         let profile = config.profile(http_listener.local_addr()?, peer_listener.local_addr()?)?;
         let (connections, transport) = (Tasks::default(), config.transport.clone());
         let offload = Arc::new(Offload::new(engine.handle(), intake.handle(), connections.clone()));
-        let shell = start_shell(config, store, &offload, &profile, &peer_listener)?;
+        let is_drained = watch::Sender::default();
+        let shell = start_shell(config, store, &offload, &profile, &peer_listener, &is_drained)?;
         let (router, routers) = watch::channel(http::guarded_router(&shell));
-        connections.spawn(http::serve(transport, offload, routers, http_listener));
+        connections.spawn(http::serve(transport, offload, routers, is_drained, http_listener));
         Ok(Self { shell, profile, router, connections, peer_listener, _threads: [engine, intake] })
     }
 
     /// Forgets all that it knew, and joins `store` as a new worker would. Only its ports and its
     /// clients' HTTP connections are kept. Requests in progress are left unknown.
     pub fn start_afresh(&mut self, store: Arc<dyn Store>) -> io::Result<()> {
-        let Shell { config, offload, .. } = &*self.shell;
-        let fresh =
-            start_shell(config.clone(), store, offload, &self.profile, &self.peer_listener)?;
+        let Shell { config, offload, is_drained, .. } = &*self.shell;
+        let fresh = start_shell(
+            config.clone(),
+            store,
+            offload,
+            &self.profile,
+            &self.peer_listener,
+            is_drained,
+        )?;
         drop(self.router.send_replace(http::guarded_router(&fresh)));
         mem::replace(&mut self.shell, fresh).tasks.stop();
         Ok(())
@@ -161,6 +168,7 @@ fn start_shell(
     offload: &Offload,
     profile: &Profile,
     peer_listener: &std::net::TcpListener,
+    is_drained: &watch::Sender<bool>,
 ) -> io::Result<Arc<Shell>> {
     let peer_listener = TcpListener::from_std(peer_listener.try_clone()?)?;
     let (inputs, inbox) = mpsc::unbounded_channel();
@@ -180,7 +188,7 @@ fn start_shell(
         quotas: Default::default(),
         refusals: Default::default(),
         backlog: Backlog::default(),
-        is_drained: watch::Sender::default(),
+        is_drained: is_drained.clone(),
         metrics: Metrics::new(),
         sample: watch::Sender::default(),
         standing: watch::Sender::default(),

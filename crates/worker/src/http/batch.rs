@@ -30,7 +30,7 @@ use tokio::io::AsyncRead;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::sleep;
 
-use super::hangup::Socket;
+use super::hangup::{DELIVERY_POLL_INTERVAL, Socket};
 use super::spelling;
 use crate::intake::Intake;
 use crate::offload::Stage;
@@ -40,7 +40,6 @@ use crate::shell::Shell;
 
 /// Calls that are prepared within this time reach the engine together.
 const GROUP_TIME_MAX: Duration = Duration::from_micros(250);
-const DELIVERY_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 pub(super) async fn upgrade(
     State(shell): State<Arc<Shell>>,

@@ -1,6 +1,6 @@
-//! Noticing that an HTTP client has hung up while its request waits.
+//! Noticing that an HTTP client has hung up while its request waits, or has all that it was sent.
 //!
-//! The HTTP library can do that only by dropping every request whose client has closed its
+//! The HTTP library can do the first only by dropping every request whose client has closed its
 //! sending side, and some clients do so before they read. So only a slow request looks.
 
 use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
@@ -11,9 +11,9 @@ use tokio::net::TcpStream;
 use tokio::time::sleep;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+pub(super) const DELIVERY_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
-/// The socket that a request came by. It must not leave the request's handler, or the task that
-/// has the upgraded connection.
+/// The socket that a request came by. It must not leave the task that has the connection.
 #[derive(Clone, Copy)]
 pub(super) struct Socket(RawFd);
 
@@ -36,6 +36,15 @@ impl Socket {
         // SAFETY: this request writes one `int`. If it fails, it writes nothing.
         unsafe { libc::ioctl(self.0, libc::TIOCOUTQ, &raw mut bytes) };
         bytes.try_into().unwrap_or(0)
+    }
+
+    /// Waits until it has had nothing to deliver twice running, since its writer may lag behind it.
+    pub(super) async fn fallen_silent(self) {
+        let mut silences = 0;
+        while silences < 2 {
+            sleep(DELIVERY_POLL_INTERVAL).await;
+            silences = if self.unacknowledged_bytes() == 0 { silences + 1 } else { 0 };
+        }
     }
 
     pub(super) async fn hung_up(self) {

@@ -16,6 +16,7 @@ mod spelling;
 mod topics;
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 
 use axum::http::{Method, StatusCode, Uri};
@@ -42,16 +43,20 @@ pub(crate) async fn serve(
     transport: Transport,
     offload: Arc<Offload>,
     routers: watch::Receiver<Router>,
+    is_drained: watch::Sender<bool>,
     listener: TcpListener,
 ) {
     let listener = Listener::new(listener, CONNECTIONS_MAX);
     loop {
         let (stream, permit) = listener.accept().await;
-        let (transport, routers) = (transport.clone(), routers.clone());
+        let (transport, routers, is_drained) =
+            (transport.clone(), routers.clone(), is_drained.clone());
         offload.spawn(
             Stage::Intake,
             Box::pin(async move {
-                if let Err(error) = converse(&transport, routers, stream, Arc::new(permit)).await {
+                let permit = Arc::new(permit);
+                if let Err(error) = converse(&transport, routers, &is_drained, stream, permit).await
+                {
                     tracing::debug!("an HTTP connection ended: {error}");
                 }
             }),
@@ -72,6 +77,7 @@ pub(crate) fn guarded_router(shell: &Arc<Shell>) -> Router {
 async fn converse(
     transport: &Transport,
     routers: watch::Receiver<Router>,
+    is_drained: &watch::Sender<bool>,
     stream: TcpStream,
     permit: Arc<OwnedSemaphorePermit>,
 ) -> io::Result<()> {
@@ -89,7 +95,22 @@ async fn converse(
     });
     let mut http = bounded_http();
     http.half_close(true).title_case_headers(true);
-    let connection = http.serve_connection(TokioIo::new(stream), service).with_upgrades();
+    let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service).with_upgrades());
+    // A worker that is stopping stays for the rest of a long answer, but not for a long wait.
+    let mut is_drained = is_drained.subscribe();
+    if !*is_drained.borrow_and_update() {
+        tokio::select! {
+            biased;
+            ended = &mut connection => return ended.map_err(io::Error::other),
+            _ = is_drained.changed() => connection.as_mut().graceful_shutdown(),
+        }
+        tokio::select! {
+            biased;
+            ended = &mut connection => return ended.map_err(io::Error::other),
+            () = socket.fallen_silent() => {}
+        }
+    }
+    drop(is_drained);
     connection.await.map_err(io::Error::other)
 }
 

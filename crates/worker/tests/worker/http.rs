@@ -1,10 +1,10 @@
 //! The HTTP contract, status by status and byte by byte.
 
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::TryStreamExt;
-use leaseflow_client::Download;
+use leaseflow_client::{Download, Value};
 use leaseflow_protocol::IdWindow;
 use leaseflow_protocol::backup::{Reader, Section};
 use leaseflow_protocol::restore::Step;
@@ -12,8 +12,8 @@ use leaseflow_protocol::store::{MetaRequest, Request};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::Method;
 use serde_json::json;
-use tokio::io::AsyncWriteExt;
-use tokio::net::TcpStream;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
 
 use crate::fixture::{Node, TestStore, cluster, config, eventually};
 
@@ -202,4 +202,28 @@ async fn a_worker_that_finds_the_store_again_does_not_give_the_id_window_from_be
     };
     let (view, ()) = tokio::join!(node.client.view(), mending);
     assert_eq!(view.unwrap().id_window.length_ms, window.length_ms);
+}
+
+/// A page of values is far more than the sockets' buffers hold, if segments are small.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_worker_that_stops_delivers_an_answer_that_it_has_begun() {
+    const WORKERS_PATIENCE: Duration = Duration::from_secs(3);
+    let (store, [node]) = cluster().await;
+    let value = Value::from(format!("\"{}\"", "v".repeat(60_000)));
+    node.client.import((0..16).map(|key| (key.to_string(), value.clone()))).await.unwrap();
+    let socket = TcpSocket::new_v4().unwrap();
+    socket2::SockRef::from(&socket).set_tcp_mss(1400).unwrap();
+    let address = node.worker.url()["http://".len()..].parse().unwrap();
+    let mut stream = socket.connect(address).await.unwrap();
+    stream.write_all(b"GET /v1/keys?values=true HTTP/1.1\r\n\r\n").await.unwrap();
+    stream.peek(&mut [0]).await.unwrap();
+
+    let (tenure, began) = (node.tenure().await, Instant::now());
+    let mut shutdown = tokio::spawn(node.worker.shutdown());
+    eventually(async || store.is_retired(tenure) || shutdown.is_finished()).await;
+    drop(tokio::time::timeout(WORKERS_PATIENCE / 10, &mut shutdown).await);
+    let mut answer = String::new();
+    drop(stream.read_to_string(&mut answer).await);
+    let is_whole = answer.ends_with("]}");
+    assert!(is_whole || began.elapsed() >= WORKERS_PATIENCE, "it has {} bytes", answer.len());
 }
