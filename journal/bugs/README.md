@@ -89,6 +89,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 **Seen once, only read, or found while fixing the others**
 
 - [An absurd index in a Raft message crashed the node that heard it](new-absurd-index-crashes-a-node.md)
+- [The Rust client's admin calls had a whole timeout for each worker](new-admin-timeout-was-per-worker.md)
 - [With another cluster at one of its addresses, a starting worker sometimes exited](new-another-cluster-at-one-address.md)
 - [Two refusals of another format did not say so](new-another-format-is-not-named.md)
 - [A long backlog was counted too high](new-backlog-counts-chunks-twice.md)

@@ -1,12 +1,14 @@
 //! The calls that are not transactions, which go over plain HTTP.
 //!
-//! Each tries every worker at most once. A deploy that may have been stored is
+//! Each tries every worker at most once, within one timeout. A deploy that may have been stored is
 //! not tried again, since a repeat could undo somebody else's newer one. So could a request
 //! that a network delivers late. Hence a deploy or an id window says what it replaces, and only a
 //! client that is still there to hear of a newer one can send it again.
 
 use std::fmt::Display;
-use std::time::{Duration, Instant};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use leaseflow_protocol::access::{NewToken, TokenSpec, TokenSpecs};
@@ -19,6 +21,7 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::{Method, RequestBuilder, Response};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout_at};
 
 use crate::body::{self, Download};
 use crate::client::is_passing;
@@ -124,32 +127,34 @@ impl Client {
     pub async fn view(&self) -> Result<View, Error> {
         let deadline = Instant::now() + self.timeout;
         loop {
-            let (mut is_one_joining, mut last) = (false, None);
-            for connection in self.connections() {
-                match self.view_at(connection.endpoint()).await {
-                    Ok(Some(view)) => return Ok(view),
-                    Ok(None) => is_one_joining = true,
-                    Err(error) => last = Some(error),
-                }
-            }
-            if !is_one_joining {
-                return Err(last.expect("a client has a worker"));
-            } else if Instant::now() >= deadline {
-                let message = "no worker has joined the cluster yet; see `leaseflow status`";
-                return Err(Error::Refused(Problem::new(Code::Unavailable, message)));
+            let is_one_joining = AtomicBool::new(false);
+            let view_at = |endpoint| self.view_at(endpoint, deadline, &is_one_joining);
+            let answer = self.at_any_worker(deadline, true, view_at, |_| true).await;
+            if answer.is_ok() || !is_one_joining.into_inner() {
+                return answer;
+            } else if Instant::now() + JOIN_POLL_INTERVAL >= deadline {
+                return Err(none_has_joined());
             }
             tokio::time::sleep(JOIN_POLL_INTERVAL).await;
         }
     }
 
-    async fn view_at(&self, endpoint: &Endpoint) -> Result<Option<View>, Error> {
-        let get = |path| self.attempt(endpoint, endpoint.request(Method::GET, path));
+    async fn view_at(
+        &self,
+        endpoint: &Endpoint,
+        deadline: Instant,
+        is_joining: &AtomicBool,
+    ) -> Result<View, Error> {
+        let get = |path| {
+            self.attempt(endpoint, endpoint.request(Method::GET, path), self.timeout, deadline)
+        };
         let status: Status = self.json(get("/v1/status").await?).await?;
         if status.tenure.is_none() {
-            return Ok(None);
+            is_joining.store(true, Relaxed);
+            return Err(none_has_joined());
         }
         let status: Status = self.json(get("/v1/status?current=true").await?).await?;
-        Ok(Some(status.view))
+        Ok(status.view)
     }
 
     /// Who holds the lease of `key`. Asking moves nothing.
@@ -287,43 +292,45 @@ impl Client {
     }
 
     /// `condition` is a header.
-    async fn request_if(
-        &self,
+    async fn request_if<'a>(
+        &'a self,
         condition: Option<(&str, u64)>,
         method: Method,
         path: &str,
         body: impl Into<Bytes>,
     ) -> Result<Response, Error> {
-        let (body, mut last) = (body.into(), None);
-        for connection in self.connections() {
-            let endpoint = connection.endpoint();
+        let (body, is_read, deadline) =
+            (body.into(), method.is_safe(), Instant::now() + self.timeout);
+        let ask = |endpoint: &'a Endpoint| {
             let mut request = endpoint.request(method.clone(), path).body(body.clone());
             if let Some((header, seen)) = condition {
                 request = request.header(header, seen);
             }
-            match self.attempt(endpoint, request).await {
-                Err(error @ Error::Address(_)) => last = last.or(Some(error)),
-                Err(Error::Refused(problem)) if is_passing(problem.code) => {
-                    last = Some(Error::Refused(problem));
-                }
-                Err(error @ Error::Unknown(_)) if method.is_safe() => last = Some(error),
-                settled => return settled,
-            }
-        }
-        Err(last.expect("a client has a worker"))
+            // A download's timeout also bounds its later waits for the store.
+            let timeout = if is_read { self.timeout } else { deadline - Instant::now() };
+            self.attempt(endpoint, request, timeout, deadline)
+        };
+        let may_go_on = |error: &Error| match error {
+            Error::Refused(problem) => is_passing(problem.code),
+            Error::Unknown(_) => is_read,
+            error => matches!(error, Error::Address(_)),
+        };
+        self.at_any_worker(deadline, is_read, ask, may_go_on).await
     }
 
     async fn attempt(
         &self,
         endpoint: &Endpoint,
         request: RequestBuilder,
+        timeout: Duration,
+        deadline: Instant,
     ) -> Result<Response, Error> {
-        let request = request.header("leaseflow-timeout-ms", self.timeout.as_millis().to_string());
+        let timeout_ms = timeout.as_micros().div_ceil(1000).max(1);
+        let request = request.header("leaseflow-timeout-ms", timeout_ms.to_string());
         let heartbeat_ms = (self.timeout / HEARTBEATS_PER_TIMEOUT).as_millis();
         let request = request.header(HEARTBEAT_HEADER, heartbeat_ms.to_string());
         // The worker gets the time to say what held it up.
-        let patience = self.timeout + self.timeout / 8;
-        let Ok(response) = tokio::time::timeout(patience, request.send()).await else {
+        let Ok(response) = timeout_at(deadline + self.timeout / 8, request.send()).await else {
             let message = format!("{} did not answer in time", endpoint.url());
             return Err(Error::Unknown(Problem::new(Code::Timeout, message)));
         };
@@ -349,6 +356,11 @@ fn encode(text: &str) -> impl Display {
 
 fn query_of(query: impl Serialize) -> String {
     serde_urlencoded::to_string(query).expect("a query is plain data")
+}
+
+fn none_has_joined() -> Error {
+    let message = "no worker has joined the cluster yet; see `leaseflow status`";
+    Error::Refused(Problem::new(Code::Unavailable, message))
 }
 
 fn unreadable(error: impl Display) -> Error {

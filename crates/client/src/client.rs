@@ -8,11 +8,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 
+use crate::endpoint::Endpoint;
 use crate::pace::Pace;
 use crate::table::TIMEOUT_MAX;
 use crate::{
@@ -221,15 +222,49 @@ impl Client {
 
     /// Requests that fail together move the preference only once.
     fn move_on_from(&self, index: usize) {
-        let next = (index + 1) % self.pool.connections().len();
-        let _ = self.preferred.compare_exchange(index, next, Ordering::Relaxed, Ordering::Relaxed);
+        self.move_on(index, (index + 1) % self.pool.connections().len());
     }
 
-    /// Every connection once, the preferred one first.
-    pub(crate) fn connections(&self) -> impl Iterator<Item = &Connection> {
-        let (before, after) =
-            self.pool.connections().split_at(self.preferred.load(Ordering::Relaxed));
-        after.iter().chain(before)
+    fn move_on(&self, from: usize, to: usize) {
+        let _ = self.preferred.compare_exchange(from, to, Ordering::Relaxed, Ordering::Relaxed);
+    }
+
+    /// Asks one worker after another, the preferred one first, until `deadline` or an answer that
+    /// ends the search. A frozen worker would use up all the time, so once one has had its share of
+    /// that, a read asks the next as well.
+    pub(crate) async fn at_any_worker<'a, T, F: Future<Output = Result<T, Error>>>(
+        &'a self,
+        deadline: tokio::time::Instant,
+        is_read: bool,
+        ask: impl Fn(&'a Endpoint) -> F,
+        may_go_on: impl Fn(&Error) -> bool,
+    ) -> Result<T, Error> {
+        let (connections, first) =
+            (self.pool.connections(), self.preferred.load(Ordering::Relaxed));
+        let ask = |index: usize| ask(connections[index].endpoint()).map(move |it| (index, it));
+        let (mut asked, mut last) = (FuturesUnordered::from_iter([ask(first)]), None);
+        let mut others = (first + 1..connections.len()).chain(0..first);
+        loop {
+            let share = tokio::time::sleep(self.timeout / connections.len() as u32);
+            tokio::select! {
+                answer = asked.next() => match answer {
+                    None => return Err(last.expect("a client has a worker")),
+                    Some((index, Ok(answer))) => {
+                        self.move_on(first, index);
+                        return Ok(answer);
+                    }
+                    Some((_, Err(error))) if !may_go_on(&error) => return Err(error),
+                    Some((_, Err(error @ Error::Address(_)))) => last = last.or(Some(error)),
+                    // What a worker has said is of more use than that another was late.
+                    Some((_, Err(Error::Unknown(_)))) if matches!(last, Some(Error::Refused(_))) => {}
+                    Some((_, Err(error))) => last = Some(error),
+                },
+                () = share, if is_read => {}
+            }
+            if tokio::time::Instant::now() < deadline {
+                asked.extend(others.next().map(&ask));
+            }
+        }
     }
 }
 

@@ -295,3 +295,50 @@ async fn a_worker_that_freezes_within_an_answer_is_given_up() {
         assert!(matches!(ended, Ok(Err(Error::Unknown(_) | Error::Address(_)))), "{ended:?}");
     }
 }
+
+#[tokio::test]
+async fn an_admin_call_has_one_timeout_for_all_the_workers() {
+    for is_view in [false, true] {
+        let workers = [Puppet::new().await, Puppet::new().await, Puppet::new().await];
+        let (client, _line) = workers[0].client(&[&workers[1].url, &workers[2].url]).await;
+        let client = client.with_timeout(LONG);
+        let answer = tokio::spawn(async move {
+            if is_view { client.view().await.map(drop) } else { client.tokens().await.map(drop) }
+        });
+        let _frozen = workers[0].respond("").await;
+        tokio::time::pause();
+        let answer = tokio::time::timeout(LONG + LONG / 7, answer).await.expect("it is late");
+        assert!(matches!(answer, Ok(Err(Error::Unknown(_)))), "{answer:?}");
+        tokio::time::resume();
+    }
+}
+
+#[tokio::test]
+async fn a_read_goes_past_a_frozen_worker_in_time_and_later_changes_follow_it() {
+    let (frozen, sound) = (Puppet::new().await, Puppet::new().await);
+    let (client, _line) = frozen.client(&[&sound.url]).await;
+    let client = client.with_timeout(10 * LONG);
+    let calls = tokio::spawn(async move {
+        client.tokens().await.unwrap();
+        client.revoke_token("old").await.unwrap();
+    });
+    let _frozen = frozen.respond("").await;
+    tokio::time::pause();
+    tokio::time::advance(5 * LONG).await;
+    tokio::time::resume();
+    let answering = async {
+        // `connect` may have tried this one too.
+        let mut answered = Vec::new();
+        loop {
+            let head = "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 13";
+            let (mut stream, _) = sound.listener.accept().await.unwrap();
+            drop(stream.read(&mut [0; 4096]).await);
+            drop(stream.write_all(format!("{head}\r\n\r\n{{\"tokens\":[]}}").as_bytes()).await);
+            answered.push(stream);
+        }
+    };
+    tokio::select! {
+        ended = tokio::time::timeout(LONG, calls) => ended.expect("it is still waiting").unwrap(),
+        never = answering => never,
+    }
+}
