@@ -13,6 +13,7 @@ Over plain HTTP, a body passed for a worker's if it could be the answer to any c
 ## Fix
 
 It must be an answer to the call that was made. Any other leaves the copy in doubt, and the call goes on.
+An abort must come with 409, and a refusal with a code. A gateway's 502 with `"status": "aborted"` passed for a final outcome.
 For `get` and `outcome` that 404 is the API's own answer, so a proxy must not make it up.
 
 ## Test

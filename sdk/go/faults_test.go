@@ -151,7 +151,12 @@ func TestTheWayToAWorker(t *testing.T) {
 	})
 
 	t.Run("a proxy's page that only looks like another call's answer settles nothing", func(t *testing.T) {
-		for status, page := range map[int]string{404: `{"code": "not_found"}`, 200: `{"value": "ok"}`} {
+		for status, page := range map[int]string{
+			200: `{"value": "ok"}`,
+			404: `{"code": "not_found"}`,
+			502: `{"status": "aborted", "code": "upstream", "message": ""}`,
+			503: `{"status": "refused"}`,
+		} {
 			status, page := status, page
 			var posts atomic.Int32
 			client := connect(t, at(newProxy(t, c.urls[0], func(w http.ResponseWriter, _ *http.Request) bool {

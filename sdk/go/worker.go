@@ -302,6 +302,8 @@ func isFromWorker(v verb, status int, a *answer) bool {
 		return a.Status == "committed"
 	case a.Status == "":
 		return (v == verbGet || v == verbOutcome) && status == http.StatusNotFound && a.Code == "not_found"
+	case a.Status == "aborted":
+		return status == http.StatusConflict
 	}
-	return a.Status == "aborted" || a.Status == "refused" || a.Status == "unknown"
+	return a.Code != "" && (a.Status == "refused" || a.Status == "unknown")
 }

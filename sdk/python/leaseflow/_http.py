@@ -183,4 +183,6 @@ def _is_from_worker(reads: str | None, status: int, body: Body) -> bool:
         return body.get("status") == "committed" if reads in (None, "outcome") else reads in body
     if "status" not in body:
         return reads in ("value", "outcome") and status == 404 and body.get("code") == "not_found"
+    if body["status"] == "aborted" and status != 409:
+        return False
     return body["status"] in ("aborted", "refused", "unknown") and {"code", "message"} <= set(body)

@@ -179,7 +179,15 @@ def test_a_refusal_that_follows_a_lost_answer_is_unknown(cluster, connect, relay
         client.run("increment", {"keys": ["doubt"]})
 
 
-@pytest.mark.parametrize("page", [(404, b'{"code": "not_found"}'), (200, b'{"value": "ok"}')])
+@pytest.mark.parametrize(
+    "page",
+    [
+        (200, b'{"value": "ok"}'),
+        (404, b'{"code": "not_found"}'),
+        (502, b'{"status": "aborted", "code": "upstream", "message": ""}'),
+        (503, b'{"status": "refused"}'),
+    ],
+)
 def test_a_page_that_only_looks_like_another_calls_answer_settles_nothing(
     cluster, connect, relay, page
 ):

@@ -255,7 +255,8 @@ function isFromWorker(status, body, reads) {
       (reads === "value" || reads === "outcome") && status === 404 && body.code === "not_found"
     );
   }
-  return ["aborted", "refused", "unknown"].includes(body.status);
+  if (typeof body.code !== "string") return false;
+  return body.status === "aborted" ? status === 409 : ["refused", "unknown"].includes(body.status);
 }
 
 module.exports = { Worker };

@@ -32,7 +32,12 @@ test("a proxy that switches protocols unasked does not hold a call", patient, as
   await assert.rejects(client.run("pay", {}, { timeoutMs: 300 }), UnknownError);
 });
 
-for (const [status, page] of Object.entries({ 404: { code: "not_found" }, 200: { value: "ok" } })) {
+for (const [status, page] of Object.entries({
+  200: { value: "ok" },
+  404: { code: "not_found" },
+  502: { status: "aborted", code: "upstream", message: "" },
+  503: { status: "refused" },
+})) {
   test(`a ${status} that only looks like another call's answer settles nothing`, async (t) => {
     let posts = 0;
     const urls = await impostor(t, (_, response) => {
