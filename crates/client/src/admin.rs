@@ -18,6 +18,7 @@ use leaseflow_protocol::membership::{DeploymentId, View};
 use leaseflow_protocol::overview::Overview;
 use leaseflow_protocol::{item_texts, member_text};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder, Response};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
@@ -33,6 +34,7 @@ use crate::{
 
 const HEARTBEATS_PER_TIMEOUT: u32 = 4;
 const JOIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const JSON_LINES: &str = "application/jsonl";
 
 #[derive(Deserialize)]
 #[serde(tag = "status", rename_all = "snake_case")]
@@ -172,9 +174,7 @@ impl Client {
     /// Every user key that begins with `prefix`, as JSON lines of `{"key", "value"}`, at one
     /// consistent snapshot that has every write acknowledged before the call.
     pub async fn export(&self, prefix: &str) -> Result<Download, Error> {
-        self.download("export", &format!("?prefix={}", encode(prefix)))
-            .await
-            .map(body::without_blank_lines)
+        self.lines("export", &format!("?prefix={}", encode(prefix))).await
     }
 
     /// The bytes of a [backup](leaseflow_protocol::backup). It is refused while a restore is open.
@@ -189,7 +189,7 @@ impl Client {
 
     /// JSON lines, each a [`DeadLetter`](leaseflow_protocol::failure::DeadLetter), as an export's.
     pub async fn dead_letters(&self) -> Result<Download, Error> {
-        self.download("dead-letters", "").await.map(body::without_blank_lines)
+        self.lines("dead-letters", "").await
     }
 
     /// Leases a topic's next events for a millisecond, and counts them. That takes none away, but
@@ -207,9 +207,14 @@ impl Client {
 
     /// Removes a topic's events for good.
     pub async fn acknowledge(&self, topic: &str, ids: &[String]) -> Result<(), Error> {
+        #[derive(Deserialize)]
+        #[serde(tag = "status", rename_all = "snake_case")]
+        enum Acknowledged {
+            Committed,
+        }
         let path = format!("/v1/topics/{}/ack", encode(topic));
         let body = serde_json::json!({ "ids": ids }).to_string();
-        self.request(Method::POST, &path, body).await.map(drop)
+        self.call::<Acknowledged>(Method::POST, &path, body).await.map(drop)
     }
 
     /// Runs a workflow with no effects, and gives JSON that says what it would have done.
@@ -247,6 +252,16 @@ impl Client {
         Err(Error::Refused(Problem::new(Code::Unavailable, message)))
     }
 
+    /// Nothing marks their end, so only its type tells a proxy's page from all that there is.
+    async fn lines(&self, what: &'static str, query: &str) -> Result<Download, Error> {
+        let response = self.request(Method::GET, &format!("/v1/{what}{query}"), "").await?;
+        let kind = response.headers().get(CONTENT_TYPE);
+        if !kind.is_some_and(|kind| kind.as_bytes().starts_with(JSON_LINES.as_bytes())) {
+            return Err(unreadable(format!("it is not {JSON_LINES}, so no worker gave it")));
+        }
+        Ok(body::without_blank_lines(body::chunks(response, self.timeout, what)))
+    }
+
     async fn download(&self, what: &'static str, query: &str) -> Result<Download, Error> {
         let response = self.request(Method::GET, &format!("/v1/{what}{query}"), "").await?;
         Ok(body::chunks(response, self.timeout, what))
@@ -266,7 +281,7 @@ impl Client {
     /// Revokes the token called `name`. Nodes normally hear of it within half a second.
     pub async fn revoke_token(&self, name: &str) -> Result<(), Error> {
         let path = format!("/v1/tokens/{}", encode(name));
-        self.request(Method::DELETE, &path, "").await.map(drop)
+        self.call::<TokenSpecs>(Method::DELETE, &path, "").await.map(drop)
     }
 
     async fn call<T: DeserializeOwned>(

@@ -286,7 +286,9 @@ async fn a_worker_that_freezes_within_an_answer_is_given_up() {
                 _ => client.status().await.map(drop),
             }
         };
-        let begun = format!("HTTP/1.1 {status} X\r\nTransfer-Encoding: chunked\r\n\r\n1\r\n{{\r\n");
+        let kind = ["octet-stream", "jsonl", "jsonl", "json", "json"][call];
+        let head = format!("Content-Type: application/{kind}\r\nTransfer-Encoding: chunked");
+        let begun = format!("HTTP/1.1 {status} X\r\n{head}\r\n\r\n1\r\n{{\r\n");
         let mut calling = std::pin::pin!(tokio::time::timeout(LONG, calling));
         let ended = tokio::select! {
             ended = &mut calling => ended,
@@ -341,4 +343,28 @@ async fn a_read_goes_past_a_frozen_worker_in_time_and_later_changes_follow_it() 
         ended = tokio::time::timeout(LONG, calls) => ended.expect("it is still waiting").unwrap(),
         never = answering => never,
     }
+}
+
+#[tokio::test]
+async fn a_proxys_page_does_not_pass_for_a_success() {
+    let worker = Puppet::new().await;
+    let (client, _line) = worker.client(&[]).await;
+    let mut fooled = Vec::new();
+    for call in ["revoke", "acknowledge", "export", "dead letters"] {
+        for page in ["", "<p>Back soon</p>", r#"{"status": "ok"}"#] {
+            let calling = async {
+                match call {
+                    "revoke" => client.revoke_token("leaked").await,
+                    "acknowledge" => client.acknowledge("news", &[]).await,
+                    "export" => client.export("").await.map(drop),
+                    _ => client.dead_letters().await.map(drop),
+                }
+            };
+            let head = format!("Connection: close\r\nContent-Length: {}", page.len());
+            let response = format!("HTTP/1.1 200 OK\r\n{head}\r\n\r\n{page}");
+            let (ended, _open) = tokio::join!(calling, worker.respond(&response));
+            fooled.extend((!matches!(ended, Err(Error::Unknown(_)))).then_some((call, page)));
+        }
+    }
+    assert_eq!(fooled, []);
 }
