@@ -116,6 +116,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [One placement map that added a founding group kept every store node from starting again](new-founding-group-is-added.md)
 - [`cluster up --stores 1` and then `--stores 3` left one replica](new-grown-cluster-keeps-one-replica.md)
 - [A leader that was given time for long messages kept it, though most workers could not reach it](new-held-leader-is-out-of-reach.md)
+- [One store node with a hung disk held up every `stores` command that changed the aim](new-hung-disk-holds-up-stores-commands.md)
 - [An id window never forgot an id that a dead worker had held or shared](new-ids-of-the-dead-are-kept.md)
 - [A leader that workers could not reach stayed while another replica was down](new-impaired-leader-stays-while-a-replica-is-down.md)
 - [`keys --start` missed an acknowledged write](new-keys-from-a-start-misses-a-write.md)
@@ -137,6 +138,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [Four planted bugs were missed by their tests](new-planted-bugs-were-missed.md)
 - [The check that a port was free could keep the node from it](new-port-probe-keeps-a-node-out.md)
 - [The Go SDK took a proxy's 404 for a commit](new-proxys-page-passes-for-a-commit.md)
+- [`tokens revoke` and `export` took a proxy's 200 for a success](new-proxys-page-passes-for-a-success.md)
 - [Repeated requests for read leases kept a slow worker's journal behind for ever](new-read-leases-congest-a-journal.md)
 - [`restore` replaced code that was deployed just as it sent its own](new-restore-replaces-newer-code.md)
 - [The Rust client could call a step that may have run refused, and hung once its runtime had stopped](new-rust-client-disowns-or-hangs.md)

@@ -18,6 +18,7 @@ It may be stopped or refused before that, and leave the stale one. So `spread` l
 ## Test
 
 `a_command_that_was_paused_as_it_began_refills_no_node_that_was_removed_meanwhile`, in `crates/store/src/simulation/operators.rs`. Without the fix, it went on moving replicas to the removed nodes, one of them dead, and never ended.
+`a_spread_keeps_off_removed_nodes_though_a_stopped_command_left_them_in_its_aim` is for the stale aim that is left.
 
 ## Cost
 

@@ -24,6 +24,8 @@ use crate::shape::{Group, NodeIndex};
 use crate::status::Handover;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// How often a node is told an aim before it counts as down.
+const TELLINGS_MAX: usize = 3;
 
 /// How far [`Client::rearrange`] or [`Client::spread`] has got.
 #[derive(Clone, Debug, PartialEq, Eq, derive_more::Display)]
@@ -103,32 +105,48 @@ impl Client {
             let nodes = self.placement().into_values().flatten().chain(added.iter().copied());
             nodes.filter(|node| !removed.contains(node)).collect()
         };
+        let check = |roll: &Roll| match added.iter().find_map(|node| roll.down.get(node)) {
+            Some(refusal) => Err(refusal.clone()),
+            None => roll.moves(self.placement()).map(drop),
+        };
         self.directory.survey().await;
         loop {
             let nodes = wanted();
             let aim = self.directory.placement().aim.followed_by(nodes);
-            let roll = self.call_roll(&aim.nodes).await?;
-            if let Some(refusal) = added.iter().find_map(|node| roll.down.get(node)) {
-                return Err(refusal.clone());
-            }
+            let mut roll = self.call_roll(&aim.nodes).await?;
             // A command that is refused must change nothing.
-            roll.moves(self.placement())?;
+            check(&roll)?;
             roll.down.keys().for_each(|node| report(Progress::Down(*node)));
             self.directory.learn(PlacementMap {
                 aim: aim.clone(),
                 dismissed: removed.iter().copied().collect(),
                 ..PlacementMap::default()
             });
-            let told = self.directory.swap_with_all().await;
+            let untold = self.tell(&aim.nodes - &roll.down.keys().copied().collect()).await;
             if self.directory.placement().aim > aim {
                 return Err(taken_over());
             }
             // Until the nodes were told, another command could empty one and say that it may go.
-            let is_fenced = aim.nodes.difference(&told).all(|node| roll.down.contains_key(node));
-            if is_fenced && wanted() == aim.nodes {
+            if wanted() == aim.nodes {
+                roll.down.extend(untold.iter().map(|node| (*node, saves_nothing(*node))));
+                check(&roll)?;
+                untold.into_iter().for_each(|node| report(Progress::Down(node)));
                 return Ok((aim, roll));
             }
         }
+    }
+
+    /// Makes the aim known, and gives those of `nodes` that did not save it. A node whose disk
+    /// hangs still answers the roll.
+    async fn tell(&self, mut nodes: Nodes) -> Nodes {
+        for _ in 0..TELLINGS_MAX {
+            nodes = &nodes - &self.directory.swap_with_all().await;
+            if nodes.is_empty() {
+                break;
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+        nodes
     }
 
     pub(super) fn placement(&self) -> Placement {
@@ -230,6 +248,10 @@ impl Roll {
             _ => Ok(moves),
         }
     }
+}
+
+fn saves_nothing(node: NodeIndex) -> Unavailable {
+    Unavailable(format!("store node {node} has stopped answering; check its disk, or replace it"))
 }
 
 fn taken_over() -> Unavailable {

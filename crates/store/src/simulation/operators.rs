@@ -17,6 +17,7 @@ use super::moves::{JOINERS, rearrange};
 use super::scripts::SHAPE;
 use super::world::{World, directory};
 use crate::client::{Client, GroupCounts, Progress};
+use crate::rebalance::placement::PlacementMap;
 use crate::shape::NodeIndex;
 
 const NEWCOMERS: &[NodeIndex] = &[3, 4, 5];
@@ -109,6 +110,39 @@ fn a_command_that_was_paused_as_it_began_refills_no_node_that_was_removed_meanwh
         client.spread(MORE_GROUPS, drop).await.ok();
     });
     assert_empty(&world, NEWCOMERS);
+}
+
+#[test]
+fn a_spread_keeps_off_removed_nodes_though_a_stopped_command_left_them_in_its_aim() {
+    let mut world = six_nodes();
+    rearrange(&mut world, NEWCOMERS, &[]);
+    play(&mut world, async |client| {
+        let stopped = directory(SHAPE);
+        stopped.survey().await;
+        let aim = stopped.placement().aim.followed_by((0..5).collect());
+        client.rearrange(&[], NEWCOMERS, drop).await.unwrap();
+        stopped.learn(PlacementMap { aim: aim.clone(), ..PlacementMap::default() });
+        stopped.survey().await;
+        assert_eq!(stopped.placement().aim, aim, "the stale aim must win the tie");
+        client.spread(MORE_GROUPS, drop).await.unwrap();
+    });
+    assert_empty(&world, NEWCOMERS);
+}
+
+#[test]
+fn a_node_whose_disk_hangs_holds_up_no_command() {
+    let mut world = six_nodes();
+    world.run_for(3000);
+    let hang = |node: usize| world.nodes[node].saving_placement.borrow().clone().try_lock_owned();
+    let _hung = [1, 4].map(|node| hang(node).unwrap());
+    play(&mut world, async |client| {
+        let mut reports = Vec::new();
+        client.rearrange(&[3], &[2], |progress| reports.push(progress)).await.unwrap();
+        assert!(reports.contains(&Progress::Down(1)), "{reports:?}");
+        let refusal = client.rearrange(&[4], &[], |_| ()).await.unwrap_err();
+        assert!(refusal.0.contains("node 4"), "{refusal}");
+    });
+    assert!(world.status(2).unwrap().groups.is_empty());
 }
 
 #[test]

@@ -51,6 +51,8 @@ pub(super) struct SimulatedNode {
     pub disk: SimulatedDisk,
     /// Taken on the node itself, since only there does tokio tell the simulated time.
     status: RefCell<Option<NodeStatus>>,
+    /// A disk that hangs holds this.
+    pub saving_placement: RefCell<Arc<tokio::sync::Mutex<()>>>,
     killed: Notify,
     /// Whether its machine runs on without it.
     has_exited: Cell<bool>,
@@ -140,6 +142,7 @@ impl World {
         let node = Rc::new(SimulatedNode {
             disk,
             status: RefCell::default(),
+            saving_placement: RefCell::default(),
             killed: Notify::new(),
             has_exited: Cell::new(false),
             may_restart: Cell::new(false),
@@ -337,6 +340,7 @@ impl SimulatedNode {
         let (runtimes, claim_runtimes) = ([here(), here()], here());
         let started = tokio::time::Instant::now();
         let context = Context { runtimes, claim_runtimes, started, ..context };
+        self.saving_placement.replace(context.saving_placement.clone());
         let Opened { host, committers } = Host::open(context, Some(marker))?;
         let reporting = async {
             loop {
