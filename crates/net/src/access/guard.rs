@@ -20,7 +20,7 @@ use futures::StreamExt;
 use leaseflow_protocol::access::{Bearer, Need, cannot_check};
 use leaseflow_protocol::request::{Code, Problem};
 
-use crate::access::keyring::Basis;
+use crate::access::keyring::{Basis, REFRESH_PATIENCE, TRUSTED_FOR};
 use crate::access::{Failure, Keyring, Rights, tokens};
 use crate::tls::PeerCertificate;
 
@@ -79,6 +79,14 @@ impl Caller {
         }
     }
 
+    /// The same by what the store says now, since this node's clock may have stood still.
+    pub async fn confirm_with_store(&self) -> Result<(), Problem> {
+        if let Some(Credential::Token { keyring, .. }) = &self.0 {
+            keyring.catch_up(TRUSTED_FOR).await?;
+        }
+        self.confirm()
+    }
+
     /// Lets `work` take each of its steps only while [`Caller::confirm`] passes.
     pub async fn while_allowed<T>(
         &self,
@@ -105,7 +113,7 @@ impl Caller {
         let (mut rights, mut bearer) = keyring.admit(hash);
         if matches!(rights.0, Basis::Unknown) {
             // It may have been made a moment ago, through another node.
-            keyring.catch_up().await?;
+            keyring.catch_up(REFRESH_PATIENCE).await?;
             (rights, bearer) = keyring.admit(hash);
         }
         let only_monitors = matches!(need, Need::Token | Need::Monitor);

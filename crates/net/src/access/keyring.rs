@@ -1,8 +1,8 @@
 //! A node's copy of the tokens that are good.
 //!
-//! Checking a token never waits for the store, unless the token is unknown. A copy
-//! that has not been confirmed for [`TRUSTED_FOR`] allows only monitoring, which
-//! matters most while the store is down. So that is the longest that a revoked
+//! Checking a token never waits for the store, unless the token is unknown or its call changes
+//! tokens, code or the id window. A copy that has not been confirmed for [`TRUSTED_FOR`] allows only
+//! monitoring, which matters most while the store is down. So that is the longest that a revoked
 //! token can do anything else, even on a node that was paused or cut off.
 
 use std::collections::HashMap;
@@ -22,9 +22,9 @@ const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 /// However many unknown tokens are tried, the store is asked no more often than this.
 const REFRESH_PAUSE: Duration = Duration::from_millis(50);
 /// How long an unknown token waits for a newer copy.
-const REFRESH_PATIENCE: Duration = Duration::from_secs(1);
+pub(crate) const REFRESH_PATIENCE: Duration = Duration::from_secs(1);
 /// Outlasts an election in the store.
-const TRUSTED_FOR: Duration = Duration::from_secs(5);
+pub(crate) const TRUSTED_FOR: Duration = Duration::from_secs(5);
 /// A request that waits is not checked at every moment, so it is given up this much sooner.
 const RECHECK_MARGIN: Duration = Duration::from_millis(100);
 
@@ -86,11 +86,11 @@ impl Keyring {
         (known.confirmed?.elapsed() + RECHECK_MARGIN < TRUSTED_FOR).then(|| known.good.clone())
     }
 
-    /// Waits a short while for a copy that has every change made before now.
-    pub(crate) async fn catch_up(&self) -> Result<(), Problem> {
+    /// Waits for a copy that has every change made before now.
+    pub(crate) async fn catch_up(&self, patience: Duration) -> Result<(), Problem> {
         let (now, mut known) = (Some(Instant::now()), self.known.subscribe());
         self.wanted.notify_one();
-        let caught_up = timeout(REFRESH_PATIENCE, known.wait_for(|known| known.confirmed >= now));
+        let caught_up = timeout(patience, known.wait_for(|known| known.confirmed >= now));
         caught_up.await.map(drop).map_err(|_| cannot_check())
     }
 
@@ -183,7 +183,7 @@ mod tests {
             let spec = TokenSpec { name: "root".into(), scopes: vec![Scope::Admin] };
             let hash = tokens::hash(&tokens::create(&store, spec).await.unwrap().token);
             let check = |need| keyring.rights(&hash).check(need).map_err(|problem| problem.code);
-            keyring.catch_up().await.unwrap();
+            keyring.catch_up(REFRESH_PATIENCE).await.unwrap();
             sleep(2 * TRUSTED_FOR).await;
             *store.1.lock().unwrap() = None;
             sleep(TRUSTED_FOR / 2).await;
@@ -193,7 +193,7 @@ mod tests {
             assert_eq!(check(Need::Read), Err(Code::Unavailable));
             assert_eq!(check(Need::Monitor), Ok(()));
             assert!(keyring.good_tokens().is_none());
-            assert!(keyring.catch_up().await.is_err());
+            assert!(keyring.catch_up(REFRESH_PATIENCE).await.is_err());
         };
         tokio::select! {
             () = script => {}

@@ -144,6 +144,7 @@ pub(super) async fn tokens(call: Call) -> Reply<TokenSpecs> {
 pub(super) async fn revoke_token(mut call: Call) -> Reply<TokenSpecs> {
     let name = call.subject("")?;
     if call.caller.rights().token_name() == Some(&name) {
+        call.ask(call.caller.confirm_with_store()).await?;
         // Otherwise its own success could cut it short.
         call.caller = Caller::default();
     }

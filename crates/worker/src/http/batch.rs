@@ -6,7 +6,8 @@
 //!
 //! A network or a proxy can deliver a frame minutes late. A batch of an import would then undo
 //! whatever has been written since, so its timeout counts from when it was sent. This machine's
-//! clock may have stood still while it was suspended, so a connection's dates end with its tenure.
+//! clock may have stood still while it was suspended, so a connection's dates end with its tenure,
+//! and are checked against a [`SecondClock`].
 
 use std::convert::Infallible;
 use std::future::pending;
@@ -31,6 +32,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::sleep;
 
 use super::hangup::{DELIVERY_POLL_INTERVAL, Socket};
+use super::second_clock::SecondClock;
 use super::spelling;
 use crate::intake::Intake;
 use crate::offload::Stage;
@@ -64,12 +66,15 @@ pub(super) async fn upgrade(
         Box::pin(async move {
             let Ok(stream) = upgraded.await else { return };
             let (source, sink) = tokio::io::split(TokioIo::new(stream));
-            let calls = Calls { reader: Reader::new(source, FRAME_BYTES_MAX), opened, tenure };
+            let clock = opened.map(|opened| Arc::new(SecondClock::new(shell.clone(), opened)));
+            let reader = Reader::new(source, FRAME_BYTES_MAX);
+            let calls = Calls { reader, opened, tenure, clock: clock.clone() };
             let outbox = Arc::new(Outbox::sharing(shell.backlog.clone()));
             let error = tokio::select! {
                 biased;
                 Err(error) = outbox.write_to(sink) => error,
                 Err(error) = read(&shell, &caller, calls, &outbox) => error,
+                Some(Err(error)) = async { Some(clock?.keep().await) } => error,
                 never = delay_exit(&shell, &outbox, socket) => match never {},
             };
             tracing::debug!("a batched connection ended: {error}");
@@ -101,34 +106,41 @@ struct Calls<R> {
     opened: Option<Instant>,
     /// The worker's, when it was opened.
     tenure: Option<Tenure>,
+    clock: Option<Arc<SecondClock>>,
 }
+
+/// A call and, if it is a dated batch, how long after the opening its time ends, in milliseconds.
+type Arrival = (Call, Option<u64>);
 
 impl<R: AsyncRead + Unpin> Calls<R> {
     /// Also gives when it was received. Its timeout counts from then, as do those of any behind it.
-    async fn next(&mut self) -> io::Result<(Call, Instant)> {
+    async fn next(&mut self) -> io::Result<(Arrival, Instant)> {
         let Some(opened) = self.opened else {
-            return Ok((self.reader.next().await?, Instant::now()));
+            return Ok(((self.reader.next().await?, None), Instant::now()));
         };
         let (dated, received) = (self.reader.next().await?, Instant::now());
         Ok((in_time(dated, received - opened)?, received))
     }
 
-    fn buffered(&mut self, received: Instant) -> io::Result<Option<Call>> {
-        let Some(opened) = self.opened else { return self.reader.buffered() };
+    fn buffered(&mut self, received: Instant) -> io::Result<Option<Arrival>> {
+        let Some(opened) = self.opened else {
+            return Ok(self.reader.buffered()?.map(|call| (call, None)));
+        };
         self.reader.buffered()?.map(|dated| in_time(dated, received - opened)).transpose()
     }
 }
 
 /// A batch that is too late ends the connection. The next one has a new origin, so clocks that
 /// have drifted apart cannot make every batch seem late.
-fn in_time(DatedCall { sent_ms, mut call }: DatedCall, open_for: Duration) -> io::Result<Call> {
-    if call.operation.is_bulk() {
+fn in_time(DatedCall { sent_ms, mut call }: DatedCall, open_for: Duration) -> io::Result<Arrival> {
+    let due_ms = call.operation.is_bulk().then(|| sent_ms.saturating_add(call.timeout_ms.into()));
+    if due_ms.is_some() {
         let delay = open_for.saturating_sub(Duration::from_millis(sent_ms));
         let left = Duration::from_millis(call.timeout_ms.into()).checked_sub(delay);
         let left = left.ok_or_else(|| io::Error::other("a batch came after its timeout"))?;
         call.timeout_ms = left.as_millis() as u32;
     }
-    Ok(call)
+    Ok((call, due_ms))
 }
 
 async fn read(
@@ -152,15 +164,14 @@ fn submit_group(
     shell: &Shell,
     caller: &Caller,
     outbox: &Arc<Outbox>,
-    (mut call, received): (Call, Instant),
+    (mut arrival, received): (Arrival, Instant),
     calls: &mut Calls<impl AsyncRead + Unpin>,
 ) -> io::Result<ControlFlow<()>> {
     let (rights, mut intake) = (caller.rights(), Intake::new(shell));
     let may_read = rights.allow(Need::Read);
     loop {
-        let Call { number, timeout_ms, operation } = call;
-        let is_dated_batch = calls.opened.is_some() && operation.is_bulk();
-        if is_dated_batch && shell.standing.borrow().tenure != calls.tenure {
+        let (Call { number, timeout_ms, operation }, due_ms) = arrival;
+        if due_ms.is_some() && shell.standing.borrow().tenure != calls.tenure {
             return Err(io::Error::other("a batch came after its connection's tenure had ended"));
         }
         let reply_to = ReplyTo::Batch { outbox: outbox.clone(), number };
@@ -170,7 +181,12 @@ fn submit_group(
                 let caller = caller.clone();
                 let responder =
                     Responder { reply_to, received, timeout_ms, reservation, caller, may_read };
-                intake.submit(operation, responder);
+                match (due_ms, &calls.clock) {
+                    (Some(due_ms), Some(clock)) => {
+                        clock.clone().submit(operation, responder, due_ms)
+                    }
+                    _ => intake.submit(operation, responder),
+                }
             }
             Err(problem) if matches!(problem.code, Code::Unauthenticated | Code::Forbidden) => {
                 reply_to.send(Answer::Refused(problem), None, &shell.metrics);
@@ -188,6 +204,6 @@ fn submit_group(
             return Ok(ControlFlow::Break(()));
         }
         let Some(next) = calls.buffered(received)? else { return Ok(ControlFlow::Continue(())) };
-        call = next;
+        arrival = next;
     }
 }

@@ -167,7 +167,7 @@ impl Call {
         if_late: &str,
         work: impl Future<Output = Result<T, Problem>>,
     ) -> Result<T, Failure> {
-        self.caller.confirm()?;
+        self.ask(self.caller.confirm_with_store()).await?;
         self.within(if_late, work).await.map_err(|problem| match problem.code {
             Code::BadRequest => Failure::Refused(problem),
             _ => Failure::Unknown(problem),

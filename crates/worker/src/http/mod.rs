@@ -12,6 +12,7 @@ mod hangup;
 mod needs;
 mod operations;
 mod prometheus;
+mod second_clock;
 mod spelling;
 mod topics;
 

@@ -27,6 +27,29 @@ pub(crate) async fn upgraded(node: &Node) -> TcpStream {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_batch_that_is_late_by_the_stores_clock_alone_is_not_written() {
+    let (store, [node]) = cluster().await;
+    let wallet = |cents: &'static str| vec![("wallet".to_owned(), Value::from(cents))];
+    let connection = Connection::open(node.worker.url()).await.unwrap();
+    let send = |id: &str, cents| {
+        connection.call(Operation::Import { id: id.into(), pairs: wallet(cents) }, PATIENCE)
+    };
+    assert!(matches!(send("first", "1").await, Answer::Decided { .. }));
+    node.client.import(wallet("600")).await.unwrap();
+    // To the worker, it is as if the next had been held up while its own clock stood still.
+    store.ahead_ms.store(10 * PATIENCE.as_millis() as u64, SeqCst);
+    let answer = send("late", "500").await;
+    assert!(matches!(answer, Answer::Unknown(_)), "{answer:?}");
+    assert_eq!(node.value("wallet").await, Some("600".into()));
+
+    // A client that is still there gets past a clock that has only jumped, either way.
+    node.client.import(wallet("700")).await.unwrap();
+    store.ahead_ms.store(0, SeqCst);
+    node.client.import(wallet("800")).await.unwrap();
+    assert_eq!(node.value("wallet").await, Some("800".into()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn each_call_gets_its_own_answer() {
     let (_store, [node]) = cluster().await;
     let echo = async |number: u32| {

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use leaseflow_client::{Client, Outcome};
@@ -38,6 +38,8 @@ export const spin = workflow({ keys() { for (;;); }, run: () => "ran" });
 pub(crate) struct TestStore {
     layout: Layout,
     origin: Instant,
+    /// Time that has passed for the store and not for the workers.
+    pub(crate) ahead_ms: AtomicU64,
     pub(crate) memory: Mutex<MemoryStore>,
     pub(crate) down: AtomicBool,
     /// Appends fail, so that requests stay in flight.
@@ -62,6 +64,7 @@ impl TestStore {
             memory: Mutex::new(MemoryStore::new(layout.clone())),
             layout,
             origin: Instant::now(),
+            ahead_ms: AtomicU64::new(0),
             down: AtomicBool::new(false),
             journals_stuck: AtomicBool::new(false),
             records_stuck: AtomicBool::new(false),
@@ -106,7 +109,8 @@ impl Store for TestStore {
         let reply = if stuck.load(Ordering::SeqCst) || self.down.load(Ordering::SeqCst) {
             Err(Unavailable("the test has cut it off".to_owned()))
         } else {
-            self.memory.lock().apply(request, self.origin.elapsed().as_millis() as u64)
+            let ahead_ms = self.ahead_ms.load(Ordering::SeqCst);
+            self.memory.lock().apply(request, self.origin.elapsed().as_millis() as u64 + ahead_ms)
         };
         Box::pin(async move {
             is_slow.wait_for(|is_slow| !(*is_slow && is_write_back)).await.ok();

@@ -59,6 +59,19 @@ async fn a_body_that_comes_after_the_revocation_is_refused() {
     }
 }
 
+/// A worker whose clock has stood still is in the same state, however long ago that was.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revoked_token_makes_no_other_at_a_worker_that_has_yet_to_hear() {
+    let test = Secured::start().await;
+    for _ in 0..5 {
+        let (thief, _) = steal(&test).await;
+        test.operate(&["tokens", "revoke", "stolen"]).succeeds();
+        let successor = r#"{"name": "successor", "scopes": ["admin"]}"#;
+        let reply = Reply::to(thief.request(Method::POST, "/v1/tokens").body(successor)).await;
+        reply.message(401, "refused", "unauthenticated");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_consumer_that_is_waiting_is_turned_away() {
     let test = Secured::start().await;
