@@ -45,6 +45,9 @@ In `running_copies.rs`, `a_copy_of_a_running_node_loses_no_write_though_it_canno
 A second review added three. Without its fixes, `a_peer_that_has_shown_a_committed_entry_is_awaited_though_it_falls_silent` lost its write,
 `an_operator_can_end_the_wait_for_a_committed_entry_and_workers_then_start_afresh` served nothing, and `a_lost_write_is_noticed_though_the_others_have_dropped_that_part_of_their_logs` saw no new incarnation.
 
+A third found that a leader 100 ms or more from its quorum never counted as having a leader, and so kept the operator's word for as long as it led. After a later, ordinary failover,
+it made workers start afresh and skipped terms. `a_leader_that_is_150_ms_away_forgets_whom_an_operator_gave_up_on`, in `long_links.rs`, failed before that was mended.
+
 A review found that the first form of this fix could harm a healthy node in two ways:
 
 - A leader contradicted an entry by its id alone, so a frame of zeros, which names every log's first entry, had the node set its data aside. It now sends the follower's own
@@ -58,7 +61,7 @@ seen just what they would if it had crashed when it was copied. They must serve 
 `a_copy_of_a_running_node_loses_no_write_though_all_who_know_better_are_down` shows it, and is expected to fail.
 
 A peer that is only late is the same case until it is heard, however short the delay: whatever time they wait for it, it may take longer. Here it has 200 ms, or more if it is known to be slow. Once they have
-committed something else, there are two histories with acknowledged writes, and one must go. That is then noticed if the peer knows that one of its entries was committed, knows of a later run, or has entries with the same ids.
+committed something else, there are two histories with acknowledged writes, and one must go. That is then noticed if the peer knows that one of its entries was committed, knows of a later run, or has entries with the same ids as some that the leader still has.
 
 Two narrower cases are left. Each has a test in `running_copies.rs` that is expected to fail.
 
@@ -67,6 +70,9 @@ Two narrower cases are left. Each has a test in `running_copies.rs` that is expe
   See `a_lost_write_is_noticed_though_its_node_lost_power_as_it_was_committed`.
 - **Such an entry also takes over 15 s to copy.** The others then go on. Every node is just as if that peer had logged the entry as leader and never sent it, which is usual on a narrow link. With no limit, that one fault
   would stop the group for as long as the copy took. See `a_write_that_is_slow_to_copy_is_not_lost_though_its_node_lost_power_as_it_was_committed`.
+
+A snapshot has ids, and no digests. So if the copy was the leader, went on in its term, and has dropped that part of its log by the time that the peer is back, the loss goes unnoticed.
+To compare them, a table would have to keep a digest for every entry that a peer's log may end at. No fix was tried. See `a_lost_write_is_noticed_though_a_resumed_leader_has_dropped_that_part_of_its_log`, which is expected to fail.
 
 What a peer has shown is kept in memory. If every replica that it was shown to restarts while it is down, that is the first case again.
 

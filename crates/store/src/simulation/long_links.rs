@@ -11,6 +11,7 @@ use super::gray_failures::harm_links;
 use super::moves::rearrange;
 use super::scripts::SHAPE;
 use super::world::World;
+use crate::startup::EXCUSAL_TERMS;
 use crate::status::health;
 
 /// With one node to spare.
@@ -82,6 +83,29 @@ fn nodes_that_are_150_ms_apart_elect_commit_and_move() {
     assert!(commits(&mut world));
     rearrange(&mut world, &[3], &[0]);
     assert!(commits(&mut world));
+}
+
+#[test]
+fn a_leader_that_is_150_ms_away_forgets_whom_an_operator_gave_up_on() {
+    let mut world = far_apart(150);
+    assert!(commits(&mut world));
+    let leader = world.status(0).unwrap().groups[1].leader.unwrap();
+    let (given_up, third) = ((leader + 1) % 3, (leader + 2) % 3);
+    world.add_client(async move |client| drop(client.go_on_without(given_up).await));
+    world.run_for(5000);
+
+    // That node is back in use, and commits what the leader lacks.
+    let [leader, given_up, third] = [leader, given_up, third].map(usize::from);
+    for other in [given_up, third] {
+        world.cut(leader, other);
+        world.cut(other, leader);
+    }
+    world.run_for(10_000);
+    world.kill(&[given_up, third]);
+    world.heal();
+    world.start(given_up);
+    assert!(commits(&mut world));
+    assert!(world.status(leader).unwrap().groups[1].term < EXCUSAL_TERMS);
 }
 
 #[test]

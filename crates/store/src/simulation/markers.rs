@@ -333,9 +333,8 @@ fn a_crash_as_an_erased_replica_moves_back_does_not_make_a_disk_look_old() {
 }
 
 /// A simulation cannot put a process back. So node 1 is given what its leader, node 0, would have sent
-/// it after the copy was made: `rewrite` makes that of the one that it lacks. Gives who sets its data aside.
-fn resume_a_leader(rewrite: fn(&mut Vec<Entry>)) -> [bool; 2] {
-    let mut world = settled();
+/// it after the copy was made: `rewrite` makes that of the one that it lacks. Node 1 is left stopped.
+pub(super) fn fork_node_1(mut world: World, rewrite: fn(&mut Vec<Entry>)) -> World {
     world.run_for(1000);
     world.kill(&[1]);
     call(&mut world, &[0], append(1)).unwrap();
@@ -348,7 +347,12 @@ fn resume_a_leader(rewrite: fn(&mut Vec<Entry>)) -> [bool; 2] {
     let header = Header { last, ..disk.header(JOURNALS).unwrap() };
     disk.state().durable.apply([&LogWrite { group: JOURNALS, entries, header, index: None }]);
     disk.state().marks.insert(JOURNALS, header.hard_state());
+    world
+}
 
+/// Gives who sets its data aside.
+fn resume_a_leader(rewrite: fn(&mut Vec<Entry>)) -> [bool; 2] {
+    let mut world = fork_node_1(settled(), rewrite);
     let before = incarnation(&world);
     world.nodes[..2].iter().for_each(|node| node.has_forked.set(true));
     world.start(1);

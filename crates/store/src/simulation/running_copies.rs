@@ -2,12 +2,13 @@
 
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::store::{JournalRequest, Request, Sequence};
+use openraft::EntryPayload;
 
 use super::bad_links::{self, Harm, NARROW_BYTES_PER_SECOND};
 use super::gray_failures::harm_links;
 use super::markers::{
-    JOURNALS, beside_a_peer_that_cannot_lead, forget, forget_a_write, has_the_write, incarnation,
-    with_a_bystander,
+    JOURNALS, beside_a_peer_that_cannot_lead, forget, forget_a_write, fork_node_1, has_the_write,
+    incarnation, with_a_bystander,
 };
 use super::scripts::{append, call, settled};
 use super::world::{World, incompressible};
@@ -209,4 +210,20 @@ fn a_lost_write_is_noticed_though_the_others_have_written_more_since() {
 fn a_lost_write_is_noticed_though_the_others_have_dropped_that_part_of_their_logs() {
     let world = forget(with_a_bystander(1 << 10), [append(1)], IDLE_MS);
     assert!(!is_lost_in_silence(world, 100));
+}
+
+/// Here the copy is node 0, which leads on in its term. So both histories have the same ids.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_lost_write_is_noticed_though_a_resumed_leader_has_dropped_that_part_of_its_log() {
+    let mut world =
+        fork_node_1(with_a_bystander(1 << 10), |it| it[0].payload = EntryPayload::Blank);
+    (2..=100).for_each(|sequence| drop(call(&mut world, &[0], append(sequence)).unwrap()));
+    let header = |node: usize| world.nodes[node].disk.header(JOURNALS).unwrap();
+    assert!(header(0).purged > header(1).last);
+    let before = incarnation(&world);
+    world.nodes[1].has_forked.set(true);
+    world.start(1);
+    world.run_for(5000);
+    assert_ne!(incarnation(&world), before, "known issue: a snapshot has no digests");
 }

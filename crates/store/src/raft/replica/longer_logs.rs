@@ -16,6 +16,7 @@ use openraft::raft::{AppendEntriesRequest, AppendError};
 use tokio::time::sleep;
 
 use super::Replica;
+use super::proposer::QUORUM_SILENCE_MAX;
 use crate::consensus::{Leadership, Vote};
 use crate::membership::Membership;
 use crate::net::Connection;
@@ -36,7 +37,9 @@ impl Replica {
         let deference = &self.peers.deference;
         loop {
             sleep(CHECK_INTERVAL).await;
-            if leader_in_touch(raft, CHECK_INTERVAL).is_some() {
+            // A leader dates each answer from its question, so it is a round trip old when it comes.
+            let silence_max = self.leading().map_or(CHECK_INTERVAL, |_| QUORUM_SILENCE_MAX);
+            if leader_in_touch(raft, silence_max).is_some() {
                 deference.record_leader();
             } else if self.startup() == Startup::Voting
                 && let Some(node) = deference.awaited_for(ELECTION_WAIT, self.log.header().last)

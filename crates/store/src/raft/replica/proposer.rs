@@ -37,7 +37,7 @@ const CLEANUP_INTERVAL: Duration = Duration::from_millis(20);
 /// One this large is from a recovery or an import, whose next is waiting for it.
 const SMALL_CLEANUP_BYTES_MAX: usize = 64 << 10;
 /// Soon after this long without its quorum, Raft turns proposals down though it still leads.
-const QUORUM_SILENCE_MAX: Duration = Duration::from_millis(200);
+pub(super) const QUORUM_SILENCE_MAX: Duration = Duration::from_millis(200);
 /// A quorum that has been silent for longer is lost, and not slow. Its first answers may be late too.
 const SLOW_QUORUM_SILENCE_MAX: Duration = Duration::from_secs(3);
 /// People are told once a quorum has been slow for this long, with no break.
