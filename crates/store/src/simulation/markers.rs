@@ -168,6 +168,7 @@ fn a_store_goes_on_after_a_node_has_both_told_of_a_later_run_and_set_its_data_as
     let mut world = forget_writes(world, 1);
     [1, 2].into_iter().for_each(|node| world.start(node));
     world.run_for(3000);
+    assert_eq!(has_the_write(&mut world), Some(false));
     world.nodes[0].has_forked.set(true);
     world.start(0);
     world.run_until("condemned it", |world| world.nodes[0].disk.state().condemned.is_some());

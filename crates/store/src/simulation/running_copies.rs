@@ -10,7 +10,7 @@ use super::markers::{
     JOURNALS, beside_a_peer_that_cannot_lead, forget, forget_a_write, fork_node_1, has_the_write,
     incarnation, with_a_bystander,
 };
-use super::scripts::{append, call, settled};
+use super::scripts::{append, call, leads_all, settled};
 use super::world::{World, incompressible};
 use crate::startup::EXCUSAL_TERMS;
 use crate::storage::Disk;
@@ -116,11 +116,30 @@ fn going_on_without_a_node_ends_no_wait_once_there_has_been_a_leader() {
     assert_eq!(has_the_write(&mut world), None);
 }
 
+#[test]
+fn a_write_that_is_slow_to_copy_is_not_lost_though_its_node_lost_power_as_it_was_committed() {
+    let mut world = forget_behind(Harm::Narrows, LONG_BYTES, 0);
+    assert_ne!(has_the_write(&mut world), Some(false));
+}
+
+/// Node 0 goes on as a follower.
+fn led_by_node_1(mut world: World) -> World {
+    world.kill(&[2]);
+    world.nodes[0].stopping.notify_one();
+    world.run_until("handed over", |world| leads_all(world, 1));
+    world.start(2);
+    world.run_until("became ready", World::is_ready);
+    world
+}
+
 /// Every node is just as in the next test, where nothing was acknowledged.
 #[test]
 #[should_panic(expected = "known issue")]
-fn a_write_that_is_slow_to_copy_is_not_lost_though_its_node_lost_power_as_it_was_committed() {
-    let mut world = forget_behind(Harm::Narrows, LONG_BYTES, 0);
+fn a_write_that_is_slow_to_copy_is_not_lost_though_its_follower_lost_power_as_it_was_committed() {
+    bad_links::enable(0);
+    let world = forget(led_by_node_1(with_a_bystander(1 << 26)), [write_of(LONG_BYTES)], 0);
+    harm_links(&world, 0, 0..3, Harm::Narrows);
+    let mut world = beside_a_peer_that_cannot_lead(world);
     assert_ne!(has_the_write(&mut world), Some(false), "known issue: the wait has a limit");
 }
 
@@ -194,11 +213,18 @@ fn a_lost_write_is_noticed_though_the_node_that_has_it_has_rebooted() {
     assert!(!is_lost_in_silence(forget_and_reboot(IDLE_MS), 0));
 }
 
+#[test]
+fn a_lost_write_is_noticed_though_its_node_lost_power_as_it_was_committed() {
+    assert!(!is_lost_in_silence(forget_and_reboot(0), 0));
+}
+
 /// Its disk is just as if the entry had never been committed.
 #[test]
 #[should_panic(expected = "known issue")]
-fn a_lost_write_is_noticed_though_its_node_lost_power_as_it_was_committed() {
-    assert!(!is_lost_in_silence(forget_and_reboot(0), 0), "known issue: it is dropped in silence");
+fn a_lost_write_is_noticed_though_its_follower_lost_power_as_it_was_committed() {
+    let world = forget(led_by_node_1(settled()), [append(1)], 0);
+    world.nodes[0].disk.state().marks.clear();
+    assert!(!is_lost_in_silence(world, 0), "known issue: it is dropped in silence");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Remembering how far a log is committed, so that a peer that has forgotten that is found out.
 //!
-//! Raft has no need of it, and is never told it. So no commit waits for a second sync: it goes to the
-//! marker before the entry is applied, and to the disk with the next write, or once the log is idle.
+//! Raft has no need of it, and is never told it. It goes to the marker before the entry is applied, and
+//! to the disk with the next write, or once the log is idle. A leader saves it before it answers.
 
 use std::convert::Infallible;
 use std::io;
@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use super::Log;
 use crate::consensus::{HardState, LogId};
 
-/// A power cut forgets the commits of up to twice this, and a sync.
+/// A follower's power cut forgets the commits of up to twice this, and a sync.
 const IDLE_MAX: Duration = Duration::from_millis(100);
 
 impl Log {
@@ -40,6 +40,19 @@ impl Log {
             && header.hard_state().covers(&mark)
         {
             header.committed = header.committed.max(Some(committed.min(last)));
+        }
+    }
+
+    /// Returns once the disk shows all that is now known to be committed.
+    pub(crate) async fn save_commits(&self) -> io::Result<()> {
+        let is_queued = {
+            let state = self.state.lock();
+            state.saved_commit >= state.header.committed
+        };
+        if is_queued {
+            self.hard_state().await.map(drop)
+        } else {
+            self.change_durably(|_| ()).await
         }
     }
 

@@ -161,13 +161,22 @@ impl Replica {
             if !packed.can_be_sent() {
                 continue;
             }
+            let (log, has_peers) = (self.log.clone(), self.context.identity.shape.replicas > 1);
             let receipt = Receipt::new(move |result: ClientWriteResult<Types>| {
                 drop(turn);
                 let Ok(applied) = result else { return };
                 let mut answers = applied.data.into_iter();
-                for submission in submissions {
-                    let own = answers.by_ref().take(submission.calls.len()).collect();
-                    submission.answers.send(own).ok();
+                let answer = move || {
+                    for submission in submissions {
+                        let own = answers.by_ref().take(submission.calls.len()).collect();
+                        submission.answers.send(own).ok();
+                    }
+                };
+                if has_peers {
+                    // Or after a power cut, it would look like an entry that may be dropped.
+                    tokio::spawn(async move { log.save_commits().await.map(|()| answer()) });
+                } else {
+                    answer();
                 }
             });
             proposed_at = Instant::now();
