@@ -13,7 +13,7 @@ A worker that only forwards appends nothing, so nothing showed that the fault wa
 ## Fix
 
 A worker that finds a peer silent first checks its own link, with the append of a [trial](new-worker-that-cannot-commit-stalls-the-rest.md). It accuses nobody until that is answered.
-It serves meanwhile. A check that is not answered is a stall like any other, so the worker loses its keys and goes on trial.
+It serves meanwhile. A check that is not answered is a stall like any other, so the worker loses its keys and goes on trial, [if the peer stays silent](new-link-check-outlives-its-cause.md).
 
 Having a worker accuse nobody for 20 s after a failed trial was tried first. The vote only came 20 s later.
 

@@ -102,6 +102,7 @@ impl Coordinator {
 
     pub(crate) fn handle_journal_progress(&mut self) {
         self.cx.commit.journal.handle_progress(self.cx.now_ms);
+        self.excuse_check();
     }
 
     pub(crate) fn handle_store(&mut self, purpose: OwnPurpose, reply: Result<Reply, Unavailable>) {

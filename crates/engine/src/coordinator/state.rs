@@ -52,8 +52,9 @@ pub(crate) struct Coordinator {
     pub(super) trial: Option<Trial>,
     /// When its trial ran out unanswered.
     pub(super) trial_failed_ms: Option<u64>,
-    /// Whether a trial append has been answered since a peer fell silent.
-    pub(super) may_accuse: bool,
+    /// The peers that have been silent since before a trial append was answered.
+    pub(super) accused: Vec<Tenure>,
+    pub(super) next_check_ms: u64,
     /// The deployment that was current when the tenure began.
     pub(super) required: DeploymentId,
 }
@@ -102,7 +103,8 @@ impl Coordinator {
             is_sealed: false,
             trial: None,
             trial_failed_ms: None,
-            may_accuse: false,
+            accused: Vec::new(),
+            next_check_ms: 0,
             required,
         }
     }
@@ -180,8 +182,9 @@ impl Renewing for Coordinator {
     }
 
     fn complaints(&self) -> (Vec<Tenure>, Vec<Tenure>) {
-        let (silent, gone) = self.cx.peers.complaints();
-        (if self.may_accuse { silent } else { Vec::new() }, gone)
+        let (mut silent, gone) = self.cx.peers.complaints();
+        silent.retain(|tenure| self.accused.contains(tenure));
+        (silent, gone)
     }
 
     fn stall(&self) -> Option<Stall> {

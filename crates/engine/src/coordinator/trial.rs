@@ -13,8 +13,9 @@
 //! renewals, ends its tenure itself. A store that is only busy fails no call.
 //!
 //! Nor may they outvote a healthy worker that their large packets do not reach. So a worker that
-//! finds a peer silent makes the same append as a *check* of its own link, and accuses nobody until
-//! that is answered. It serves meanwhile, and is stalled by it as by any append.
+//! finds a peer silent makes the same append as a *check* of its own link, and accuses that peer only
+//! once it is answered. It serves meanwhile, and is stalled by it as by any append, for as long as the
+//! peer is silent.
 
 use leaseflow_protocol::store::{JournalRequest, Reply, Request, Sequence, Unavailable};
 use xxhash_rust::xxh3::xxh3_64;
@@ -28,6 +29,10 @@ pub(crate) const TRIAL_MS_MAX: u64 = 20_000;
 /// Fills even a jumbo frame.
 const TRIAL_BYTES: usize = 9000;
 const TRIAL_PAUSE_MS: u64 = 100;
+/// So that checks do not feed congestion, however many peers fall silent.
+const CHECK_PAUSE_MS: u64 = 500;
+/// How long progress excuses a check, which may be behind a long message of a recovery.
+const CHECK_EXCUSED_MS_MAX: u64 = 30_000;
 /// The most that the membership service gives a tenure whose calls fail, grace period included.
 const FAILING_LEASES_MAX: u64 = 5;
 
@@ -37,12 +42,15 @@ pub(super) struct Trial {
     /// `None` while an append is out.
     next_ms: Option<u64>,
     is_check: bool,
+    /// Until then, progress on the way to the journals is an excuse.
+    excused_ms: u64,
 }
 
 impl Coordinator {
     pub(crate) fn begin_trial(&mut self, ends_ms: u64) {
         let began_ms = self.cx.now_ms;
-        self.set_trial(Some(Trial { began_ms, ends_ms, next_ms: Some(began_ms), is_check: false }));
+        let next_ms = Some(began_ms);
+        self.set_trial(Some(Trial { began_ms, ends_ms, next_ms, is_check: false, excused_ms: 0 }));
     }
 
     pub(super) fn is_on_trial(&self) -> bool {
@@ -50,17 +58,30 @@ impl Coordinator {
     }
 
     pub(super) fn review_check(&mut self) {
-        let (now_ms, is_any_silent) = (self.cx.now_ms, !self.cx.peers.complaints().0.is_empty());
-        self.may_accuse &= is_any_silent;
-        if is_any_silent && !self.may_accuse && self.trial.is_none() {
-            let (ends_ms, next_ms) = (u64::MAX, Some(now_ms));
-            self.set_trial(Some(Trial { began_ms: now_ms, ends_ms, next_ms, is_check: true }));
+        let (now_ms, (silent, _)) = (self.cx.now_ms, self.cx.peers.complaints());
+        self.accused.retain(|tenure| silent.contains(tenure));
+        if self.accused.len() == silent.len() {
+            self.trial.take_if(|trial| trial.is_check);
+        } else if self.trial.is_none() && now_ms >= self.next_check_ms {
+            self.set_trial(Some(Trial {
+                began_ms: now_ms,
+                ends_ms: u64::MAX,
+                next_ms: Some(now_ms),
+                is_check: true,
+                excused_ms: now_ms + CHECK_EXCUSED_MS_MAX,
+            }));
         }
         // It may be behind an entry that is slow to cross, which speaks for itself.
         if self.cx.commit.journal.stalled_since_ms().is_some()
             && let Some(check) = self.trial.as_mut().filter(|trial| trial.is_check)
         {
             check.began_ms = now_ms;
+        }
+    }
+
+    pub(super) fn excuse_check(&mut self) {
+        if let Some(check) = self.trial.as_mut().filter(|it| self.cx.now_ms < it.excused_ms) {
+            check.began_ms = self.cx.now_ms;
         }
     }
 
@@ -108,7 +129,8 @@ impl Coordinator {
     pub(super) fn handle_trial(&mut self, reply: Result<Reply, Unavailable>) {
         if let Ok(Reply::Journal { sealed, .. }) = reply {
             self.is_sealed |= sealed;
-            self.may_accuse = true;
+            (self.accused, _) = self.cx.peers.complaints();
+            self.next_check_ms = self.cx.now_ms + CHECK_PAUSE_MS;
             self.set_trial(None);
         } else if let Some(trial) = &mut self.trial {
             trial.next_ms = Some(self.cx.now_ms + TRIAL_PAUSE_MS);

@@ -149,6 +149,72 @@ fn once_their_links_are_mended_they_vote_again_and_keep_their_tenures() {
     assert_ne!(after[C], before[C]);
 }
 
+/// Such as an entry that it reads to recover another tenure.
+#[test]
+fn a_check_behind_a_long_message_is_no_stall_unless_that_only_trickles() {
+    let mut world = World::new();
+    world.place(B, "x");
+    let first = world.tenure(A);
+    world.hold(A, Kind::Append);
+    world.broken_links = vec![(A, B)];
+    let waiting = world.start(A, "add", &["x"]);
+    world.abandon(A, waiting);
+    let has_ended = |_: &usize| {
+        for _ in 0..5 {
+            world.wait(200);
+            world.show_journal_progress(A);
+        }
+        world.engine(A).tenure() != Some(first)
+    };
+    let seconds = (0..120).find(has_ended).expect("it kept its keys");
+    assert!((30..45).contains(&seconds), "{seconds}");
+}
+
+/// If no worker's large packets get through, one that dies must not take the rest with it.
+#[test]
+fn a_check_is_given_up_once_nobody_is_silent() {
+    let mut world = World::new();
+    ["x", "y"].into_iter().for_each(|key| world.place(C, key));
+    let before = [A, B].map(|worker| world.engine(worker).tenure());
+    [A, B].into_iter().for_each(|worker| world.hold(worker, Kind::Append));
+    world.pause(C);
+    let waiting = [world.start(A, "add", &["x"]), world.start(B, "add", &["y"])];
+    world.wait(1000);
+    for (worker, ticket) in [A, B].into_iter().zip(waiting) {
+        assert!(world.is_in_flight(worker, Kind::Append));
+        world.abandon(worker, ticket);
+    }
+    world.resume(C);
+    fail_appends(&mut world, 15);
+    assert_eq!([A, B].map(|worker| world.engine(worker).tenure()), before);
+}
+
+#[test]
+fn a_check_that_was_made_for_one_silent_peer_does_not_stand_for_the_next() {
+    for are_links_sound in [false, true] {
+        let mut world = World::new();
+        for (worker, key) in [(A, "a"), (B, "b"), (C, "x"), (C, "y")] {
+            world.place(worker, key);
+        }
+        world.broken_links = vec![(A, B), (B, A)];
+        world.start(A, "add", &["b"]);
+        world.start(B, "add", &["a"]);
+        world.wait(10_000);
+        let first = world.tenure(C);
+        // Or C would vote A out at the same time. This stall is too short to fence it.
+        world.hold(C, Kind::Append);
+        if !are_links_sound {
+            [A, B].into_iter().for_each(|worker| world.hold(worker, Kind::Append));
+        }
+        world.broken_links.extend([(A, C), (B, C)]);
+        world.start(A, "add", &["x"]);
+        world.start(B, "add", &["y"]);
+        world.wait(3000);
+        let was_outvoted = world.engine(C).tenure() != Some(first);
+        assert_eq!(was_outvoted, are_links_sound);
+    }
+}
+
 #[test]
 fn most_workers_keep_their_tenures_while_their_journal_is_only_busy() {
     let mut world = world_where_most_cannot_commit();
