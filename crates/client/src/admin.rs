@@ -147,9 +147,7 @@ impl Client {
         deadline: Instant,
         is_joining: &AtomicBool,
     ) -> Result<View, Error> {
-        let get = |path| {
-            self.attempt(endpoint, endpoint.request(Method::GET, path), self.timeout, deadline)
-        };
+        let get = |path| self.attempt(endpoint, endpoint.request(Method::GET, path), deadline);
         let status: Status = self.json(get("/v1/status").await?).await?;
         if status.tenure.is_none() {
             is_joining.store(true, Relaxed);
@@ -321,9 +319,7 @@ impl Client {
             if let Some((header, seen)) = condition {
                 request = request.header(header, seen);
             }
-            // A download's timeout also bounds its later waits for the store.
-            let timeout = if is_read { self.timeout } else { deadline - Instant::now() };
-            self.attempt(endpoint, request, timeout, deadline)
+            self.attempt(endpoint, request, deadline)
         };
         let may_go_on = |error: &Error| match error {
             Error::Refused(problem) => is_passing(problem.code),
@@ -337,10 +333,9 @@ impl Client {
         &self,
         endpoint: &Endpoint,
         request: RequestBuilder,
-        timeout: Duration,
         deadline: Instant,
     ) -> Result<Response, Error> {
-        let timeout_ms = timeout.as_micros().div_ceil(1000).max(1);
+        let timeout_ms = (deadline - Instant::now()).as_micros().div_ceil(1000).max(1);
         let request = request.header("leaseflow-timeout-ms", timeout_ms.to_string());
         let heartbeat_ms = (self.timeout / HEARTBEATS_PER_TIMEOUT).as_millis();
         let request = request.header(HEARTBEAT_HEADER, heartbeat_ms.to_string());

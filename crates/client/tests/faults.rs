@@ -368,3 +368,27 @@ async fn a_proxys_page_does_not_pass_for_a_success() {
     }
     assert_eq!(fooled, []);
 }
+
+/// On a slow link a worker begins a backup only at its timeout, which must not be after the client's.
+#[tokio::test]
+async fn a_worker_that_is_asked_second_is_told_only_the_time_that_is_left() {
+    let (frozen, slow) = (Puppet::new().await, Puppet::new().await);
+    let (client, _line) = frozen.client(&[&slow.url]).await;
+    let client = client.with_timeout(10 * LONG);
+    tokio::spawn(async move { client.backup().await.map(drop) });
+    let _frozen = frozen.respond("").await;
+    tokio::time::pause();
+    tokio::time::advance(5 * LONG).await;
+    tokio::time::resume();
+    // `connect` may have tried this one too.
+    let told_ms: u64 = loop {
+        let (mut stream, _) = slow.listener.accept().await.unwrap();
+        let mut head = [0; 4096];
+        let length = stream.read(&mut head).await.unwrap_or(0);
+        let mut lines = str::from_utf8(&head[..length]).unwrap().lines();
+        if let Some(told) = lines.find_map(|line| line.strip_prefix("leaseflow-timeout-ms: ")) {
+            break told.parse().unwrap();
+        }
+    };
+    assert!(Duration::from_millis(told_ms) <= 5 * LONG, "it is told {told_ms} ms");
+}
