@@ -384,3 +384,15 @@ async fn a_drill_is_refused_a_live_shard_though_a_copied_disk_is_at_the_others_o
     let drill = open(&worker_config(&[&first, &second])).await;
     assert!(drill.is_err(), "known issue: it is taken for a failover");
 }
+
+/// So do containers with copies of the disks, which have the same addresses within.
+#[tokio::test]
+async fn shards_that_have_restarted_and_all_have_new_tunnels_need_a_code() {
+    let (servers, first, second) = used_shards().await;
+    restart(&servers).await;
+    let (tunnel, _switch) = tunnel_to(servers.primary().peer_address).await;
+    let through = |url: &str| {
+        format!("{}/{}", tunnel.rsplit_once('/').unwrap().0, url.rsplit_once('/').unwrap().1)
+    };
+    confirmed(&[&through(&first), &through(&second)]).await;
+}
