@@ -126,6 +126,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [Late news of an old disk undid `go-on-without`](new-late-news-undoes-going-on.md)
 - [A leader that was shown a vote for itself, which it had forgotten, never served again](new-leader-adopts-a-forgotten-vote.md)
 - [A caller who had not said who it was could make a node keep a frame of any legal length](new-long-greeting-fills-memory.md)
+- [An SDK call with a very long key ended as `unknown`](new-long-key-ends-as-unknown.md)
 - [While one record group had no majority, every topic and timer waited](new-lost-group-stalls-queues.md)
 - [A record group with no majority held up the other groups of its shard](new-lost-group-holds-up-its-shard.md). **Open in part.**
 - [A node with an old disk and a marker just as old voted at once, and acknowledged writes were lost](new-marker-as-old-as-its-disk.md). **Open in part.**

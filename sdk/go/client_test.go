@@ -42,6 +42,8 @@ func testAnswers(t *testing.T, client *leaseflow.Client) {
 	equal(t, refusal(t, client.Run(ctx, "absent", nil, nil)), "unknown_workflow")
 	equal(t, refusal(t, client.Run(ctx, "put", math.NaN(), nil)), "bad_request")
 	equal(t, refusal(t, client.Run(ctx, "put", strings.Repeat("x", 3<<20), nil)), "too_large")
+	_, err = client.Get(ctx, strings.Repeat("x", 70_000), nil)
+	equal(t, refusal(t, err), "too_large")
 
 	cancelled, cancel := context.WithCancel(ctx)
 	cancel()

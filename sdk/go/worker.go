@@ -35,6 +35,8 @@ const (
 	idleTimeout = time.Minute
 	// bodyBytesMax is more than any answer needs.
 	bodyBytesMax = 8 << 20
+	// pathBytesMax is where a worker begins to answer with a bare 414.
+	pathBytesMax = 65534
 )
 
 var errNotAWorker = errors.New("it is not a Leaseflow worker")
@@ -208,6 +210,9 @@ func (w *worker) send(ctx context.Context, r *request, timeout time.Duration) (a
 	var hasConnected atomic.Bool
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConnected.Store(true) }}
 	method, path, header := toHTTP(r)
+	if len(path) > pathBytesMax {
+		return answer{Status: "refused", Code: "too_large", Message: "a key or a name is far over its limit"}, false, nil
+	}
 	header.Set("Leaseflow-Timeout-Ms", strconv.FormatUint(toldMs(timeout), 10))
 	response, err := w.roundTrip(httptrace.WithClientTrace(ctx, trace), method, path, header, r.body)
 	if err != nil {

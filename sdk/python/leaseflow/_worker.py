@@ -24,6 +24,8 @@ UPGRADE_PAUSE_S = 1.0
 # A worker is asked to give up at this share of our patience, so that we hear why.
 WORKER_SHARE = 0.9
 IDLE_LINKS_MAX = 256
+# A worker answers a longer one with a bare 414.
+PATH_BYTES_MAX = 65534
 
 
 class Address(NamedTuple):
@@ -136,6 +138,9 @@ class Worker:
 
     async def _exchange(self, request: Request, deadline: float) -> Body:
         """One request in plain HTTP."""
+        if len(request.path) > PATH_BYTES_MAX:
+            message = "a key or a name is far over its limit"
+            return {"status": "refused", "code": "too_large", "message": message}
         try:
             link = await self._take_link(deadline)
         except OSError as error:

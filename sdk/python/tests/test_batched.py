@@ -120,6 +120,8 @@ def test_a_call_that_no_frame_can_carry_fails_alone(connect, tunnel):
     client.get("absent")
     with pytest.raises(RefusedError, match="too_large"):
         client.run("put", {"key": "huge", "value": "x" * (3 << 20)})
+    with pytest.raises(RefusedError, match="too_large"):
+        client.get("x" * 70_000)
     with pytest.raises(RefusedError, match="bad_request"):
         client.run("increment", {"keys": []}, first_sent_ms=-1)
     with pytest.raises(UnicodeError):

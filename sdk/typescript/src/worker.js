@@ -22,6 +22,8 @@ const UPGRADE_PAUSE_MS = 1000;
 const WORKER_SHARE = 0.9;
 /** More than any answer needs. */
 const BODY_BYTES_MAX = 8 << 20;
+/** A worker answers a longer one with a bare 414. */
+const PATH_BYTES_MAX = 65534;
 const NOT_A_WORKER = "it is not a Leaseflow worker";
 
 /**
@@ -140,6 +142,10 @@ class Worker {
 
   /** One request in plain HTTP. @param {Request} request @param {number} timeoutMs @returns {Promise<Reply>} */
   async #exchange(request, timeoutMs, isShared = false) {
+    if (request.path.length > PATH_BYTES_MAX) {
+      const message = "a key or a name is far over its limit";
+      return { body: { status: "refused", code: "too_large", message } };
+    }
     const signal = AbortSignal.timeout(Math.ceil(timeoutMs));
     const told = { "leaseflow-timeout-ms": String(Math.ceil(timeoutMs * WORKER_SHARE)) };
     let hangUp = () => {};

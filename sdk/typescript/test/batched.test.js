@@ -104,6 +104,7 @@ test("a call that no frame can carry fails alone", async (t) => {
   await client.run("put", { key: "\ufffd", value: "another key's" });
   const huge = client.run("put", { key: "huge", value: "x".repeat(3 << 20) });
   await assert.rejects(huge, { name: "RefusedError", code: "too_large" });
+  await assert.rejects(client.get("x".repeat(70_000)), { name: "RefusedError", code: "too_large" });
   await assert.rejects(client.run("increment", { keys: [] }, { firstSentMs: -1 }), RefusedError);
   await assert.rejects(client.get("\ud800"), URIError);
   assert.deepEqual([await client.get("huge"), seen.upgrades], [undefined, 1]);
