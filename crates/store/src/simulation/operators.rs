@@ -146,6 +146,17 @@ fn a_node_whose_disk_hangs_holds_up_no_command() {
 }
 
 #[test]
+fn nor_does_a_leader_that_cannot_save_the_aim() {
+    for node in 0..3 {
+        let mut world = six_nodes();
+        world.run_for(3000);
+        let saving = world.nodes[usize::from(node)].saving_placement.borrow().clone();
+        let _hung = saving.try_lock_owned().unwrap();
+        play(&mut world, async move |client| client.rearrange(&[3], &[node], drop).await.unwrap());
+    }
+}
+
+#[test]
 fn two_dead_nodes_of_five_are_replaced_in_turn() {
     let mut run = Run::with_replicas(1, SmallRng::seed_from_u64(1), 5, 2);
     run.world.kill(&[3, 4]);

@@ -27,6 +27,8 @@ use crate::startup::Report;
 const LAG_MAX: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
+/// A leader that takes longer to save a command's aim gives way.
+const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
 const SILENCE_MAX: Duration = Duration::from_millis(500);
 
 impl Replica {
@@ -36,9 +38,14 @@ impl Replica {
             return Err(io::Error::other("this replica does not lead"));
         }
         let stepping = async {
-            self.context
-                .learn(PlacementMap { aim: aim.clone(), ..PlacementMap::default() })
-                .await?;
+            let news = PlacementMap { aim: aim.clone(), ..PlacementMap::default() };
+            let Ok(saved) = timeout(SAVE_TIMEOUT, self.context.learn(news)).await else {
+                // Nothing else would unseat it, unless its log hangs too and is written to.
+                self.step_down(raft).await;
+                let node = self.context.identity.index;
+                return Ok(Err(NoStep::NotYet(format!("the disk of store node {node} is slow"))));
+            };
+            saved?;
             Ok(self.step_towards(&aim, target, raft).await)
         };
         let stepped = caller.while_open(stepping).await?;
