@@ -27,6 +27,7 @@ A short one does not, and no clock shows it. So an import that ends with a batch
 
 One that is killed cannot, nor does the Rust client's `import`. So a worker also reads the store's wall clock when a dated connection opens, and again for each batch. The batch gets
 the shorter of the two times that are left. A store's clock that jumps ahead only closes the connection, and the batch is sent again. One that jumps back leaves the worker's to decide.
+What is left by the store's clock counts from when it was asked. At first it counted from the answer, so a slow answer gave a held batch its time back.
 
 ## Test
 
@@ -34,7 +35,8 @@ the shorter of the two times that are left. A store's clock that jumps ahead onl
 `a_batch_whose_time_ran_out_during_its_run_does_not_go_on_to_gather_escrows`, in `crates/engine/src/scripts/counters.rs`: the counter was 7.
 `nor_is_a_batch_that_was_read_in_an_earlier_tenure` is beside the first, and `a_batch_from_before_its_workers_tenure_is_too_late_whatever_its_clock_says` is in
 `crates/cli/tests/end_to_end/transfer.rs`. Both batches committed. So did that of `an_import_that_ends_fences_off_the_batches_that_were_not_answered`, beside the last,
-and that of `a_batch_that_is_late_by_the_stores_clock_alone_is_not_written`, in `crates/worker/tests/worker/batch.rs`.
+and that of `a_batch_that_is_late_by_the_stores_clock_alone_is_not_written`, in `crates/worker/tests/worker/batch.rs`,
+and that of `a_batch_gains_no_time_while_the_stores_reading_is_on_its_way`, beside it.
 With real processes, a killed import's held batch undid a payment after a suspension of 0.9 s in 5 tries of 5, and in none of 5 with the store's clock.
 
 ## Cost
@@ -42,6 +44,7 @@ With real processes, a killed import's held batch undid a payment after a suspen
 After a worker begins a new tenure, the first batch on each older connection closes it, and is sent again. Other calls on that connection are then `unknown`.
 An import that fails with a batch unanswered makes one more transaction, and may take one more timeout to end. Other imports that are running send a batch again.
 Each batch waits for one more round trip to the meta group, and so for that group if it is out. Each connection of the Rust client costs one more, for which no other call waits.
+A batch can also lose two such round trips from its timeout, or a whole wait for a leader. If it then runs out of time, it is sent again.
 
 ## What is left
 
@@ -51,5 +54,7 @@ client's `import`. A restore's late step is less harm: it overwrites no key. In 
 - The store's clock stood still too, or went back by as much. The cluster then gets the same bytes at the same readings of its clocks as if they were in time, so no fix is possible.
   To ask the client whether it is still there is no help, since its answer can be held up as the batch was.
   The test is `no_batch_of_a_killed_import_is_written_late_though_a_clock_stood_still`, in `crates/cli/tests/end_to_end/transfer.rs`.
-- The worker was suspended between its reading for the batch and getting the batch's keys, or between opening the connection and its first reading. This was not run.
-  To close the first, the engine would have to ask the store while the batch holds its keys, and so keep payments waiting for them. That was not built.
+- The worker was suspended between its reading for the batch and getting the batch's keys, or between opening the connection and its first reading.
+  To close the first, the engine would have to ask the store while the batch holds its keys, and so keep payments waiting for them. To close the second, every connection of the Rust client
+  would have to wait for the meta group before it opens. Neither was built. The tests are `no_batch_is_written_late_though_its_worker_was_suspended_while_it_waited_for_keys`
+  and `no_batch_is_written_late_though_its_worker_was_suspended_as_its_connection_opened`, in `crates/worker/tests/worker/batch.rs`.

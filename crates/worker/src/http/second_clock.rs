@@ -47,9 +47,8 @@ impl SecondClock {
         let checking = async move {
             let Responder { received, timeout_ms, .. } = responder;
             let deadline = received + Duration::from_millis(timeout_ms.into());
-            match timeout_at(deadline.into(), self.left_ms(due_ms)).await {
-                Ok(Some(left_ms)) => {
-                    let allowed_ms = left_ms.saturating_add(received.elapsed().as_millis() as u64);
+            match timeout_at(deadline.into(), self.allowed_ms(received, due_ms)).await {
+                Ok(Some(allowed_ms)) => {
                     responder.timeout_ms = allowed_ms.min(timeout_ms.into()) as u32;
                     return Intake::new(&self.shell).submit(batch, responder);
                 }
@@ -62,9 +61,13 @@ impl SecondClock {
         offload.spawn(Stage::Intake, Box::pin(checking));
     }
 
-    async fn left_ms(&self, due_ms: u64) -> Option<u64> {
+    /// How long a batch has from when it was `received`. The store may have read its clock as soon
+    /// as it was asked, however long its answer takes.
+    async fn allowed_ms(&self, received: Instant, due_ms: u64) -> Option<u64> {
         let opened_ms = self.opened_ms().await;
-        due_ms.checked_sub(self.now_ms().await.saturating_sub(opened_ms))
+        let asked_ms = received.elapsed().as_millis() as u64;
+        let left_ms = due_ms.checked_sub(self.now_ms().await.saturating_sub(opened_ms))?;
+        Some(left_ms.saturating_add(asked_ms))
     }
 
     async fn opened_ms(&self) -> u64 {

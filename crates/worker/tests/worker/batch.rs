@@ -49,6 +49,52 @@ async fn a_batch_that_is_late_by_the_stores_clock_alone_is_not_written() {
     assert_eq!(node.value("wallet").await, Some("800".into()));
 }
 
+fn import_of(key: &str) -> Operation {
+    Operation::Import { id: key.into(), pairs: vec![(key.to_owned(), "500".into())] }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_batch_gains_no_time_while_the_stores_reading_is_on_its_way() {
+    let (store, [node]) = cluster().await;
+    let connection = Connection::open(node.worker.url()).await.unwrap();
+    assert!(matches!(connection.call(import_of("first"), PATIENCE).await, Answer::Decided { .. }));
+    // It has a second left when the store reads its clock, and none when the worker hears.
+    store.ahead_ms.store(PATIENCE.as_millis() as u64 - 1000, SeqCst);
+    store.clock_delay_ms.store(2000, SeqCst);
+    let answer = connection.call(import_of("wallet"), PATIENCE).await;
+    assert!(matches!(answer, Answer::Unknown(_)), "{answer:?}");
+    assert_eq!(node.value("wallet").await, None);
+    // A client that is still there gets through, however.
+    node.client.load(import_of("next")).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue")]
+async fn no_batch_is_written_late_though_its_worker_was_suspended_while_it_waited_for_keys() {
+    let (store, [node]) = cluster().await;
+    let connection = Connection::open(node.worker.url()).await.unwrap();
+    store.claims_stuck.store(true, SeqCst);
+    let answer = connection.call(import_of("wallet"), PATIENCE);
+    eventually(async || node.metric("leaseflow_jobs").await >= 1.0).await;
+    store.ahead_ms.store(2 * PATIENCE.as_millis() as u64, SeqCst);
+    store.claims_stuck.store(false, SeqCst);
+    answer.await;
+    assert_eq!(node.value("wallet").await, None, "known issue: the store is not asked again");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue")]
+async fn no_batch_is_written_late_though_its_worker_was_suspended_as_its_connection_opened() {
+    let (store, [node]) = cluster().await;
+    store.down.store(true, SeqCst);
+    let connection = Connection::open(node.worker.url()).await.unwrap();
+    store.ahead_ms.store(2 * PATIENCE.as_millis() as u64, SeqCst);
+    store.down.store(false, SeqCst);
+    // Its date is from before the suspension, as if it had been held up since.
+    connection.call(import_of("wallet"), PATIENCE).await;
+    assert_eq!(node.value("wallet").await, None, "known issue: the first reading is too late");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn each_call_gets_its_own_answer() {
     let (_store, [node]) = cluster().await;

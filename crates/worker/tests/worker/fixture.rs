@@ -40,6 +40,8 @@ pub(crate) struct TestStore {
     origin: Instant,
     /// Time that has passed for the store and not for the workers.
     pub(crate) ahead_ms: AtomicU64,
+    /// How long a reading of its clock takes to come back.
+    pub(crate) clock_delay_ms: AtomicU64,
     pub(crate) memory: Mutex<MemoryStore>,
     pub(crate) down: AtomicBool,
     /// Appends fail, so that requests stay in flight.
@@ -65,6 +67,7 @@ impl TestStore {
             layout,
             origin: Instant::now(),
             ahead_ms: AtomicU64::new(0),
+            clock_delay_ms: AtomicU64::new(0),
             down: AtomicBool::new(false),
             journals_stuck: AtomicBool::new(false),
             records_stuck: AtomicBool::new(false),
@@ -105,6 +108,8 @@ impl Store for TestStore {
             _ => &self.down,
         };
         let is_write_back = matches!(request, Request::Records(_, RecordRequest::WriteBack(_)));
+        let is_clock = matches!(request, Request::Meta(MetaRequest::Clock));
+        let delay_ms = if is_clock { self.clock_delay_ms.load(Ordering::SeqCst) } else { 0 };
         let mut is_slow = self.records_slow.subscribe();
         let reply = if stuck.load(Ordering::SeqCst) || self.down.load(Ordering::SeqCst) {
             Err(Unavailable("the test has cut it off".to_owned()))
@@ -114,6 +119,9 @@ impl Store for TestStore {
         };
         Box::pin(async move {
             is_slow.wait_for(|is_slow| !(*is_slow && is_write_back)).await.ok();
+            if delay_ms > 0 {
+                tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            }
             reply
         })
     }
