@@ -155,6 +155,16 @@ fn the_others_do_not_stand_in_for_a_log_that_is_longer_than_theirs() {
 
 #[test]
 fn an_old_disk_does_not_revive_a_deposed_leader() {
+    start_an_old_disk_beside_a_deposed_leader(false);
+}
+
+/// No marker is left to show that the disk is old.
+#[test]
+fn an_old_disk_does_not_revive_a_deposed_leader_after_a_reboot() {
+    start_an_old_disk_beside_a_deposed_leader(true);
+}
+
+fn start_an_old_disk_beside_a_deposed_leader(has_rebooted: bool) {
     let mut world = settled();
     let backup = world.nodes[1].disk.state().durable.clone();
     isolate(&mut world, 0);
@@ -162,6 +172,9 @@ fn an_old_disk_does_not_revive_a_deposed_leader() {
 
     world.kill(&[1]);
     world.nodes[1].disk.state().durable = backup;
+    if has_rebooted {
+        world.nodes[1].disk.state().marks.clear();
+    }
     world.heal();
     isolate(&mut world, 2);
     world.start(1);
