@@ -25,7 +25,7 @@ a peer that was heard from late, and one that could not be elected in time.
 - **A snapshot [says which log it was made of](../../crates/store/src/machine/history.rs)**, by the entries on both sides of its last 1,024 changes of leader. Its receiver checks those as it would a leader's entries.
 - **A replica [remembers how far its log is committed](../../crates/store/src/raft/log/commit_index.rs).** That goes to the marker before an entry is applied, and to the disk with the next write,
   or within 200 ms. It used to be only in memory, so after a restart such entries looked like those of a deposed leader, and were dropped in silence.
-- **A leader saves that before it answers.** Or a power cut just after the answer would make it forget.
+- **A leader saves that before it answers.** Or a power cut just after the answer would make it forget. It waits [only 50 ms](new-leaders-disk-stalls-its-group.md) if its followers are a quorum without it.
 - **A leader that resumes is [found out by its followers' entries](../../crates/store/src/raft/peer/fork.rs).** It holds no election, and would log other entries under ids that it had used. So a follower begins each connection with
   digests of its last 16. A leader that has forgotten some of its own sets its data aside, and nothing is lost. If it has committed others already, or has been deposed, the follower's copy is the one that is set aside.
 - **Whenever a log is contradicted, workers start afresh**, unless an operator had given up on that node. It used to be set aside with no word to them.
@@ -82,7 +82,7 @@ What a peer has shown is kept in memory. If every replica that it was shown to r
 
 ## Cost
 
-A restart takes a second longer while some node is silent, or two if no peer was up at first. An ordinary failover is as it was. An election after a start, or after a second with no leader, takes about half a second longer
+A restart takes a second longer while some node is silent, or up to three if no peer was up at first. An ordinary failover is as it was. An election after a start, or after a second with no leader, takes about half a second longer
 if a replica is silent, and a second or two longer if the longest log cannot win. If that log's node falls silent just then, it is waited for for 5 s, unless it has shown a committed entry that the candidate lacks. A node that can dial no peer follows no leader.
 A copy raises its replica's term. So if two of five replicas are cut from the leader but not from the rest, the end of that cut may cost an election.
 Each entry is hashed as it is logged, and a start reads each log's last 16. Each start makes every node save its placement map. That, and Raft's messages, have changed.

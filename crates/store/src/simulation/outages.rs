@@ -6,7 +6,7 @@ use std::rc::Rc;
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::store::{JournalRequest, Request, Sequence, Store};
 
-use super::scripts::{SHAPE, leads_all};
+use super::scripts::{SHAPE, append, call, leads_all, settled};
 use super::world::{World, incompressible};
 
 const CLIENTS: usize = 4;
@@ -81,4 +81,14 @@ fn nor_does_it_take_entries_that_could_only_queue_for_raft() {
     world.run_for(10_000);
     let kib = (world.nodes[1].bytes_read() - early) >> 10;
     assert!(kib < 1024, "it took {kib} KiB, which probes and heartbeats do not explain");
+}
+
+/// It still sends heartbeats, so nobody replaces it.
+#[test]
+fn a_leader_whose_disk_hangs_answers_what_its_followers_have() {
+    let mut world = settled();
+    world.nodes[0].disk.state().entry_ms = 1_000_000;
+    let began = world.sim.elapsed();
+    (1..=10).for_each(|sequence| drop(call(&mut world, &[0], append(sequence)).unwrap()));
+    assert!((world.sim.elapsed() - began).as_millis() < 2000);
 }

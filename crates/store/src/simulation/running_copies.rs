@@ -253,3 +253,15 @@ fn a_lost_write_is_noticed_though_a_resumed_leader_has_dropped_that_part_of_its_
     world.run_for(5000);
     assert_ne!(incarnation(&world), before, "known issue: a snapshot has no digests");
 }
+
+#[test]
+fn a_leader_with_a_slow_disk_saves_a_commit_before_it_answers_if_only_one_follower_has_it() {
+    let mut world = settled();
+    world.kill(&[2]);
+    world.nodes[0].disk.state().sync_ms_max = 600;
+    for sequence in 1..=10 {
+        call(&mut world, &[0], append(sequence)).unwrap();
+        let header = world.nodes[0].disk.header(JOURNALS).unwrap();
+        assert_eq!(header.committed, header.last);
+    }
+}

@@ -1,7 +1,8 @@
 //! Remembering how far a log is committed, so that a peer that has forgotten that is found out.
 //!
 //! Raft has no need of it, and is never told it. It goes to the marker before the entry is applied, and
-//! to the disk with the next write, or once the log is idle. A leader saves it before it answers.
+//! to the disk with the next write, or once the log is idle. A leader saves it before it answers,
+//! unless its disk is slow and the entry is on a quorum without it.
 
 use std::convert::Infallible;
 use std::io;

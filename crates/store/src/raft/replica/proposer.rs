@@ -17,14 +17,20 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 use std::{io, iter};
 
+use futures::TryFutureExt;
 use leaseflow_protocol::Value;
+use openraft::RaftMetrics;
+use openraft::async_runtime::WatchReceiver;
 use openraft::raft::ClientWriteResult;
+use openraft::type_config::alias::WatchReceiverOf;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Replica;
-use crate::consensus::{Proposal, Receipt, Types};
+use crate::consensus::{LogId, Proposal, Receipt, Types};
+use crate::membership::Membership;
 use crate::net::{Call, Priority};
+use crate::raft::log::Log;
 use crate::raft::{Raft, leader_in_touch};
 
 /// In each queue, for all of a group's clients together. Beyond it, their connections are not read.
@@ -45,6 +51,8 @@ const STALL_WARNING: Duration = Duration::from_secs(4);
 const QUORUM_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// How often the queues are rid of abandoned requests, while no entry commits.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
+/// How long an answer waits for the leader's own disk, if it can do without.
+const SAVE_PATIENCE: Duration = Duration::from_millis(50);
 pub(super) const TOO_FAR: &str = "nothing can commit, since most replicas take 200 ms or more to \
                                   answer their leader. Check the network between the store nodes";
 
@@ -162,6 +170,7 @@ impl Replica {
                 continue;
             }
             let (log, has_peers) = (self.log.clone(), self.context.identity.shape.replicas > 1);
+            let metrics = raft.metrics();
             let receipt = Receipt::new(move |result: ClientWriteResult<Types>| {
                 drop(turn);
                 let Ok(applied) = result else { return };
@@ -173,8 +182,8 @@ impl Replica {
                     }
                 };
                 if has_peers {
-                    // Or after a power cut, it would look like an entry that may be dropped.
-                    tokio::spawn(async move { log.save_commits().await.map(|()| answer()) });
+                    let saving = save_commit(applied.log_id, log, metrics);
+                    tokio::spawn(saving.map_ok(|()| answer()));
                 } else {
                     answer();
                 }
@@ -189,6 +198,30 @@ impl Replica {
         if is_too_far && !was_too_far {
             tracing::warn!(group = %self.group, "{TOO_FAR}");
         }
+    }
+}
+
+/// Saves that `entry` is committed, or after a power cut it would look like one that may be dropped.
+/// A slow disk is not waited for if the followers that have the entry are a quorum by themselves.
+async fn save_commit(
+    entry: LogId,
+    log: Log,
+    mut metrics: WatchReceiverOf<Types, RaftMetrics<Types>>,
+) -> io::Result<()> {
+    let is_held_by_others = |metrics: &RaftMetrics<Types>| {
+        let matched = metrics.replication.iter().flatten();
+        let holders = matched.filter(|(node, last)| **node != metrics.id && **last >= Some(entry));
+        let holders = holders.map(|(node, _)| *node).collect();
+        Membership::of(&metrics.membership_config).is_quorum(&holders)
+    };
+    let held_by_others = async {
+        sleep(SAVE_PATIENCE).await;
+        metrics.wait_until(is_held_by_others).await.map(drop).map_err(io::Error::other)
+    };
+    tokio::select! {
+        biased;
+        saved = log.save_commits() => saved,
+        held = held_by_others => held,
     }
 }
 
