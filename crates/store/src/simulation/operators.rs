@@ -157,6 +157,29 @@ fn nor_does_a_leader_that_cannot_save_the_aim() {
 }
 
 #[test]
+fn no_leader_gives_way_to_one_that_cannot_save_either() {
+    let mut world = six_nodes();
+    world.run_for(3000);
+    let (has_begun, is_over) = (Rc::new(Cell::new(false)), Rc::new(Cell::new(false)));
+    let (begun, over) = (has_begun.clone(), is_over.clone());
+    world.add_informed_client(async move |client| {
+        client.rearrange(&[3], &[2], |_| begun.set(true)).await.unwrap();
+        over.set(true);
+    });
+    world.run_until("begun a move", |_| has_begun.get());
+    let savings = world.nodes.iter().map(|node| node.saving_placement.borrow().clone());
+    let hung: Vec<_> = savings.map(|saving| saving.try_lock_owned().unwrap()).collect();
+    let terms = |world: &World| -> Vec<u64> {
+        world.status(1).unwrap().groups.iter().map(|group| group.term).collect()
+    };
+    let before = terms(&world);
+    world.run_for(10_000);
+    assert_eq!(terms(&world), before, "leaders keep changing");
+    drop(hung);
+    world.run_until("ended the command", |_| is_over.get());
+}
+
+#[test]
 fn two_dead_nodes_of_five_are_replaced_in_turn() {
     let mut run = Run::with_replicas(1, SmallRng::seed_from_u64(1), 5, 2);
     run.world.kill(&[3, 4]);

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{EntryPayload, Precondition};
 use tokio::time::{sleep, timeout};
@@ -41,7 +41,7 @@ impl Replica {
             let news = PlacementMap { aim: aim.clone(), ..PlacementMap::default() };
             let Ok(saved) = timeout(SAVE_TIMEOUT, self.context.learn(news)).await else {
                 // Nothing else would unseat it, unless its log hangs too and is written to.
-                self.step_down(raft).await;
+                self.step_down(raft, true).await;
                 let node = self.context.identity.index;
                 return Ok(Err(NoStep::NotYet(format!("the disk of store node {node} is slow"))));
             };
@@ -72,7 +72,7 @@ impl Replica {
         let newcomers = &target - &now.voters;
         let next = if !now.outgoing.is_empty() {
             if !now.voters.contains(&self.context.identity.index) {
-                self.step_down(raft).await;
+                self.step_down(raft, false).await;
                 return Ok(now);
             }
             Membership { outgoing: Nodes::new(), ..now }
@@ -126,13 +126,14 @@ impl Replica {
     }
 
     /// Hands the group to its most advanced voter that can lead. Says whether there was one.
-    pub(super) async fn step_down(&self, raft: &Raft) -> bool {
+    pub(super) async fn step_down(&self, raft: &Raft, must_save: bool) -> bool {
         let mut voters = Membership::of(&raft.metrics().borrow_watched().membership_config).voters;
         voters.remove(&self.context.identity.index);
         // Waiting for the report of one that is cut off would outlast an election.
         let asking = voters.iter().map(async |node| {
-            let can_lead = timeout(TRANSFER_TIMEOUT, self.can_lead_at(*node, false)).await;
-            can_lead.unwrap_or(false).then_some(*node)
+            let can_save = async { !must_save || self.can_save_at(*node).await };
+            let fit = timeout(TRANSFER_TIMEOUT, join(self.can_lead_at(*node, false), can_save));
+            (fit.await == Ok((true, true))).then_some(*node)
         });
         let successors = join_all(asking).await.into_iter().flatten();
         let successor =
@@ -146,7 +147,7 @@ impl Replica {
     pub(crate) async fn hand_over(&self) {
         let Some(raft) = self.raft.get() else { return };
         raft.runtime_config().elect(false);
-        while self.leading().is_some() && self.step_down(raft).await {}
+        while self.leading().is_some() && self.step_down(raft, false).await {}
     }
 
     pub(super) async fn can_lead_at(&self, node: NodeIndex, must_be_warm: bool) -> bool {
@@ -154,6 +155,12 @@ impl Replica {
         reports
             .get(&node)
             .is_some_and(|report| report.open && !report.stopping && (report.warm || !must_be_warm))
+    }
+
+    /// A node answers a swap only once it has saved all that it was told before.
+    async fn can_save_at(&self, node: NodeIndex) -> bool {
+        let directory = &self.context.directory;
+        directory.swap_placements(node, &directory.placement()).await.is_ok()
     }
 
     /// Of those of `nodes` that answer.
