@@ -15,7 +15,7 @@ A node that has not saved the aim after three tries counts as down. It keeps its
 If it was to be added, or a group cannot do without it, the command is refused.
 If such a node led a group, the command still waited for ever, and said that the group had no leader. So a leader that cannot save the aim within 2 s gives way.
 At first it gave way to any voter. When no node could save, leaders changed every 2 s for as long as the command ran, and a client waited about half of the time.
-Now the successor must first answer a swap of placement maps, which shows that it can save.
+Now the successor must first answer a swap of placement maps, which shows that no save of its own is stuck. One that has had nothing to save passes, at the cost of one more handover.
 
 ## Test
 

@@ -11,7 +11,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinHandle;
 
 use crate::check::anomaly::Findings;
@@ -146,6 +146,7 @@ pub struct Episode {
 pub(crate) struct Recorder {
     began: Instant,
     events: mpsc::Sender<Event>,
+    has_committed: watch::Sender<bool>,
 }
 
 impl Recorder {
@@ -165,14 +166,32 @@ impl Recorder {
             }
             Ok(file.flush()?)
         });
-        Ok((Self { began: Instant::now(), events }, writing))
+        Ok((
+            Self { began: Instant::now(), events, has_committed: watch::Sender::new(false) },
+            writing,
+        ))
     }
 
     pub(crate) fn now_us(&self) -> u64 {
         self.began.elapsed().as_micros() as u64
     }
 
+    /// Returns once a job of the load has committed.
+    pub(crate) async fn first_commit(&self) {
+        self.has_committed.subscribe().wait_for(|it| *it).await.ok();
+    }
+
     pub(crate) async fn record(&self, event: Event) {
+        if let Event::Call(Call {
+            purpose: Purpose::Shared | Purpose::Private,
+            request: Request::Run { .. },
+            reply,
+            ..
+        }) = &event
+            && matches!(reply, Reply::Decided { outcome: Outcome::Committed { .. }, .. })
+        {
+            self.has_committed.send_if_modified(|it| !std::mem::replace(it, true));
+        }
         // If the writer has failed, its task has the error.
         self.events.send(event).await.ok();
     }

@@ -223,6 +223,10 @@ impl Running {
         self.finished().await
     }
 
+    pub(crate) async fn exited(&mut self) {
+        self.0.wait().await.unwrap();
+    }
+
     pub(crate) async fn finished(self) -> Finished {
         let output = tokio::time::timeout(PATIENCE, self.0.wait_with_output()).await;
         output.expect("the command never ended").unwrap().into()

@@ -11,7 +11,7 @@ use reqwest::Method;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Api, TestCluster, eventually};
+use crate::harness::{Api, Running, TestCluster, eventually};
 use crate::proxy::{Proxy, Way};
 
 fn line(key: &str, value: impl Into<Value>) -> String {
@@ -161,14 +161,28 @@ async fn a_batch_from_before_its_workers_tenure_is_too_late_whatever_its_clock_s
     assert_eq!(other.get("wallet").await, Some(json!(600)));
 }
 
+/// An import with a short timeout, whose batch a proxy holds. On a slow machine one may run out
+/// of time before it has sent any, and then another is begun.
+async fn held_import(test: &TestCluster, file: &str) -> (Proxy, Running) {
+    for _ in 0..10 {
+        let proxy = Proxy::holding(test.worker(0), Way::Up, "wallet").await;
+        let mut import =
+            proxy.api.spawn(&test.place.path(""), &["import", file, "--timeout-ms=1500"]);
+        tokio::select! {
+            biased;
+            () = proxy.wait_until_holding() => return (proxy, import),
+            () = import.exited() => import.finished().await.fails_saying("nothing was imported"),
+        };
+    }
+    panic!("no import sent a batch");
+}
+
 #[tokio::test]
 async fn a_batch_that_is_delivered_after_its_import_has_ended_undoes_nothing() {
     let test = TestCluster::start().await;
     let (worker, file) = (test.worker(0), test.place.write("lines", &line("wallet", 500)));
     for signal in [None, Some(Signal::INT)] {
-        let proxy = Proxy::holding(worker, Way::Up, "wallet").await;
-        let import = proxy.api.spawn(&test.place.path(""), &["import", &file, "--timeout-ms=1500"]);
-        proxy.wait_until_holding().await;
+        let (proxy, import) = held_import(&test, &file).await;
         let ended = match signal {
             Some(signal) => import.end_by(signal).await,
             None => import.finished().await,
@@ -190,9 +204,7 @@ async fn batch_outlives_its_import(test: &TestCluster, signal: Option<Signal>) -
         let batch = Operation::FencedImport { id: new_id(), pairs, epoch, copy: 0 };
         connection.call(batch, Duration::MAX)
     };
-    let proxy = Proxy::holding(worker, Way::Up, "wallet").await;
-    let import = proxy.api.spawn(&test.place.path(""), &["import", &file, "--timeout-ms=1500"]);
-    proxy.wait_until_holding().await;
+    let (_proxy, import) = held_import(test, &file).await;
     let Answer::Found(Some(epoch)) = send_in("none".into()).await else { panic!("no epoch") };
     match signal {
         Some(signal) => import.end_by(signal).await,

@@ -25,7 +25,7 @@ use leaseflow_harness::Shard;
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 pub use self::catalogue::Fault;
 pub(crate) use self::testbed::Testbed;
@@ -76,6 +76,9 @@ impl Nemesis<'_> {
         let mut is_first_round = true;
         let is_each_due = self.args.seconds.is_none() || self.args.faults.is_some();
         sleep(CALM).await;
+        // A fault that came before any commit would have nothing to lose.
+        let has_committed = timeout(RECOVERY_TIMEOUT, self.recorder.first_commit()).await.is_ok();
+        ensure!(has_committed, "no job committed in {RECOVERY_TIMEOUT:?}, with no fault");
         while !faults.is_empty() {
             faults.shuffle(&mut self.random);
             for (place, &fault) in faults.iter().enumerate() {
