@@ -14,7 +14,7 @@ Over plain HTTP, a body passed for a worker's if it could be the answer to any c
 
 It must be an answer to the call that was made. Any other leaves the copy in doubt, and the call goes on.
 An abort must come with 409, and a refusal with a code. A gateway's 502 with `"status": "aborted"` passed for a final outcome.
-For `get` and `outcome` that 404 is the API's own answer, so a proxy must not make it up.
+For `get` and `outcome` that 404 is much like the API's own answer, which was [a bug of its own](new-another-apis-404-reads-as-absent.md).
 
 ## Test
 

@@ -174,6 +174,27 @@ func TestTheWayToAWorker(t *testing.T) {
 		}
 	})
 
+	t.Run("another API's 404 does not pass for an absent key or outcome", func(t *testing.T) {
+		var reads atomic.Int32
+		gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case !strings.HasSuffix(r.URL.Path, "/paid"):
+				http.Error(w, `{"status": "refused", "code": "not_found"}`, http.StatusNotFound)
+			case reads.Add(1)%2 == 1:
+				http.Error(w, `{"code": "not_found", "message": "endpoint not found"}`, http.StatusNotFound)
+			default:
+				_, _ = io.WriteString(w, `{"status": "committed", "result": 1, "value": 1}`)
+			}
+		}))
+		t.Cleanup(gateway.Close)
+		client := connect(t, at(gateway.URL))
+		found, err := client.Get(ctx, "paid", new(int))
+		ok(t, err)
+		outcome, err := client.Outcome(ctx, leaseflow.ID{Name: "paid"})
+		ok(t, err)
+		equal(t, []bool{found, outcome != nil}, []bool{true, true})
+	})
+
 	t.Run("a token is never sent in the clear", func(t *testing.T) {
 		t.Setenv("LEASEFLOW_TOKEN", "secret")
 		seen := make(chan string, 100)

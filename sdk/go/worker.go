@@ -306,7 +306,10 @@ func isFromWorker(v verb, status int, a *answer) bool {
 	case status == http.StatusOK:
 		return a.Status == "committed"
 	case a.Status == "":
-		return (v == verbGet || v == verbOutcome) && status == http.StatusNotFound && a.Code == "not_found"
+		// Many other APIs have the same code.
+		isAbsent := v == verbGet && strings.HasSuffix(a.Message, " has no value") ||
+			v == verbOutcome && strings.HasSuffix(a.Message, " has no outcome yet")
+		return isAbsent && status == http.StatusNotFound && a.Code == "not_found"
 	case a.Status == "aborted":
 		return status == http.StatusConflict
 	}

@@ -20,6 +20,8 @@ from ._frames import UPGRADE, Body, Operation
 BODY_BYTES_MAX = 8 << 20
 # Shorter than a worker keeps an idle connection, so that it never closes one under us.
 IDLE_TIMEOUT_S = 60
+# How a worker's message ends if what is read is absent. Many other APIs have the same code.
+ABSENT_ENDINGS = {"value": " has no value", "outcome": " has no outcome yet"}
 
 
 class Request(NamedTuple):
@@ -182,7 +184,9 @@ def _is_from_worker(reads: str | None, status: int, body: Body) -> bool:
     if status == 200:
         return body.get("status") == "committed" if reads in (None, "outcome") else reads in body
     if "status" not in body:
-        return reads in ("value", "outcome") and status == 404 and body.get("code") == "not_found"
+        ending = ABSENT_ENDINGS.get(reads or "")
+        is_absent = ending is not None and str(body.get("message")).endswith(ending)
+        return is_absent and status == 404 and body.get("code") == "not_found"
     if body["status"] == "aborted" and status != 409:
         return False
     return body["status"] in ("aborted", "refused", "unknown") and {"code", "message"} <= set(body)

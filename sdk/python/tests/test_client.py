@@ -19,10 +19,10 @@ from leaseflow import Aborted, AbortedError, AddressError, Committed, RefusedErr
 
 @pytest.fixture
 def relay():
-    """Passes requests on to a worker. `meddle` may replace or drop the answer to a run."""
+    """Passes requests on to a worker. `meddle` may replace or drop answers to runs and `reads`."""
     servers = []
 
-    def relay(url, meddle=lambda headers, answer: answer, tls=None):
+    def relay(url, meddle=lambda headers, answer: answer, tls=None, reads=None):
         class Handler(BaseHTTPRequestHandler):
             def do_GET(self):
                 body = self.rfile.read(int(self.headers["content-length"]))
@@ -30,7 +30,8 @@ def relay():
                     onward.request(self.command, self.path, body, dict(self.headers))
                     response = onward.getresponse()
                     answer = response.status, response.read()
-                if answer := meddle(self.headers, answer) if self.command == "POST" else answer:
+                is_meddled = self.command == "POST" or self.path.split("/")[-1] == reads
+                if answer := meddle(self.headers, answer) if is_meddled else answer:
                     self.send_response(answer[0])
                     self.end_headers()
                     self.wfile.write(answer[1])
@@ -194,6 +195,20 @@ def test_a_page_that_only_looks_like_another_calls_answer_settles_nothing(
     pages = [page]
     client = connect(relay(cluster.urls[0], lambda _, answer: pages.pop() if pages else answer))
     assert client.run("increment", {"keys": [f"paged:{page[0]}"]}) == [1]
+
+
+def test_another_apis_404_does_not_pass_for_an_absent_key_or_outcome(cluster, connect, relay, kind):
+    name, page = f"routed-{kind}", (404, b'{"code": "not_found", "message": "endpoint not found"}')
+    connect(cluster.urls[0]).run("increment", {"keys": [name]}, id=name)
+    pages = []
+    url = relay(cluster.urls[0], lambda _, answer: pages.pop() if pages else answer, reads=name)
+    client = connect(url)
+    pages.append(page)
+    assert client.get(name) == 1
+    pages.append(page)
+    assert client.outcome(name) is not None
+    assert not pages
+    assert (client.get("unrouted"), client.outcome("unrouted")) == (None, None)
 
 
 def test_an_exception_while_the_first_answer_is_read_is_a_lost_answer(

@@ -20,6 +20,11 @@ const GREETING_TIMEOUT_MS = 2000;
 const UPGRADE_PAUSE_MS = 1000;
 /** A worker is asked to give up at this share of our patience, so that we hear why. */
 const WORKER_SHARE = 0.9;
+/** How a worker's message ends if what is read is absent. Many other APIs have the same code. */
+const ABSENT_ENDINGS = new Map([
+  ["value", " has no value"],
+  ["outcome", " has no outcome yet"],
+]);
 /** More than any answer needs. */
 const BODY_BYTES_MAX = 8 << 20;
 /** A worker answers a longer one with a bare 414. */
@@ -257,9 +262,9 @@ function isFromWorker(status, body, reads) {
     return reads === undefined || reads === "outcome" ? body.status === "committed" : reads in body;
   }
   if (body.status === undefined) {
-    return (
-      (reads === "value" || reads === "outcome") && status === 404 && body.code === "not_found"
-    );
+    const ending = ABSENT_ENDINGS.get(reads ?? "");
+    const isAbsent = ending && typeof body.message === "string" && body.message.endsWith(ending);
+    return status === 404 && body.code === "not_found" && Boolean(isAbsent);
   }
   if (typeof body.code !== "string") return false;
   return body.status === "aborted" ? status === 409 : ["refused", "unknown"].includes(body.status);

@@ -10,12 +10,13 @@ import { PATIENCE_MS } from "./cluster.js";
 const patient = { timeout: PATIENCE_MS };
 
 /**
- * Passes for a worker, and leaves each POST to `answer`.
+ * Passes for a worker, and leaves each POST, and each read of `wallet` or `paid`, to `answer`.
  * @param {import("node:test").TestContext} t @param {http.RequestListener} answer
  */
 async function impostor(t, answer) {
   const server = http.createServer((request, response) => {
-    if (request.method === "POST") return answer(request, response);
+    const isRead = /\/(wallet|paid)$/.test(request.url ?? "");
+    if (request.method === "POST" || isRead) return answer(request, response);
     response.writeHead(404).end('{"status": "refused", "code": "not_found", "message": ""}');
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
@@ -49,6 +50,17 @@ for (const [status, page] of Object.entries({
     assert.deepEqual(await client.cancel("paid"), { status: "committed", result: 1 });
   });
 }
+
+test("another API's 404 does not pass for an absent key or outcome", async (t) => {
+  let reads = 0;
+  const urls = await impostor(t, (_, response) => {
+    if (++reads % 2 === 0) return response.end('{"status": "committed", "result": 1, "value": 1}');
+    response.writeHead(404).end('{"code": "not_found", "message": "endpoint not found"}');
+  });
+  const client = new Client({ urls, timeoutMs: PATIENCE_MS, batching: false });
+  assert.equal(await client.get("wallet"), 1);
+  assert.equal((await client.outcome("paid"))?.status, "committed");
+});
 
 // The client's own timeout is longer than the test's, so only the signal can end these.
 for (const stuck of ["receive", "ack"]) {
