@@ -13,12 +13,17 @@ A new cluster was started in place of a lost one. Before the restore began, `lea
 A backup with no key, id, event or timer does not replace one that has any, or that has code which it lacks, or that is damaged or in another format. The command fails, and leaves the file alone.
 It is still saved under a new name, over one that is as empty, and to a pipe, so a job can be set up before the cluster is used.
 
-A cluster that a client has written to is in use, and its backup replaces any. So does a shell's `>`, before the command has begun.
+At first one id or key made a cluster count as in use. But clients that come too soon leave both: a cancel or an abort records an id. So a backup also does not replace one with
+over ten times its keys. One that has no keys is judged by its ids, unless the cluster has an id window. One with no key does not replace one that cannot be read, or that has code which it lacks.
+
+Nothing in a backup says which cluster it is of, and a new cluster may have the old one's id. So a cluster that clients have filled to a tenth is in use, and its backup replaces any.
+Events and timers are not counted, since they drain. A shell's `>` replaces the file before the command has begun.
 
 ## Test
 
 `a_backup_of_a_cluster_that_awaits_its_restore_replaces_none_that_has_more`, in `crates/cli/tests/end_to_end/restore.rs`. Without the fix the backup succeeded.
+So it did in `nor_does_it_once_a_few_clients_have_come_too_soon`, with the first fix alone.
 
 ## Cost
 
-If a cluster has really been emptied, of ids too, its last backup must be moved away once.
+If a cluster has really lost nine tenths of its keys since its last backup, that must be moved away once. A backup that replaces another reads that one too, so it must be readable. With a million keys, that was lost in the noise: 1.1 to 1.3 s, as before.

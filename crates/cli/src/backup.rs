@@ -4,8 +4,8 @@
 //! failed backup never takes the place of a good one. One that goes to a pipe or a device is
 //! checked as it passes, and only the exit status says that it was whole.
 //!
-//! Nor does a backup with no data take the place of one with more. Its cluster may be a new one,
-//! which is waiting for that very file to be restored.
+//! Nor does a backup take the place of one with far more data. Its cluster may be a new one, which
+//! is waiting for that very file to be restored, and which a few clients have come to too soon.
 
 use std::fs::File;
 use std::io::{self, ErrorKind, IsTerminal, PipeReader, Write};
@@ -27,8 +27,8 @@ const UNFIT: &str = "the backup cannot be restored";
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
-    /// Where to save it. A file that is there, or behind a link, is replaced, but a backup with data
-    /// never by one with none. `-` is standard output.
+    /// Where to save it. A file that is there, or behind a link, is replaced, but a backup never
+    /// by one with under a tenth of its keys. `-` is standard output.
     file: PathBuf,
     #[command(flatten)]
     remote: Remote,
@@ -65,7 +65,7 @@ async fn save(path: &Path, remote: Remote) -> Result<()> {
         !contents
             .would_wipe_out(path)
             .with_context(|| format!("cannot read {}", path.display()))?,
-        "this cluster has no data, and {} is a backup that may have more; restore it, move it \
+        "this cluster has no data, or far less than the backup {} may have; restore that, move it \
          away, or choose another name",
         path.display()
     );

@@ -15,6 +15,9 @@ use leaseflow_protocol::restore::{Batch, Kind};
 
 use crate::terminal::time;
 
+/// A cluster with this many times fewer keys or ids than a backup may be a new one that awaits it.
+const SHRINKAGE_MAX: usize = 10;
+
 /// In the order of the file, which has keys and ids before the rest.
 pub(super) struct Batches<R> {
     reader: Reader<BufReader<R>>,
@@ -75,11 +78,8 @@ impl Contents {
         Ok(Self { keys, ids, kinds, ending: batches.into_ending() })
     }
 
-    /// Whether this has no data, and `path` is a backup that has some, or has code that this lacks.
+    /// Whether `path` is a backup that may have far more than this.
     pub(crate) fn would_wipe_out(&self, path: &Path) -> io::Result<bool> {
-        if !self.kinds.is_empty() {
-            return Ok(false);
-        }
         let file = match File::open(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
             opened => opened?,
@@ -88,13 +88,29 @@ impl Contents {
             Ok(reader) => reader,
             Err(backup::Error::NotABackup | backup::Error::Incomplete) => return Ok(false),
             Err(backup::Error::OtherFormat | backup::Error::Damaged | backup::Error::Several) => {
-                return Ok(true);
+                return Ok(self.keys == 0);
             }
             Err(backup::Error::Io(error)) => return Err(error),
         };
         let mut old = Batches { reader, ready: VecDeque::new(), ending: None };
-        let is_empty = matches!(old.next(), Ok(None));
-        Ok(!is_empty || old.into_ending().code.is_some() && self.ending.code.is_none())
+        let (mut keys, mut ids) = (0, 0);
+        loop {
+            let Ok(batch) = old.next() else { return Ok(self.keys == 0) };
+            let Some(batch) = batch else { break };
+            match batch.kind {
+                Kind::Keys => keys += batch.pairs.len(),
+                Kind::Ids => ids += batch.pairs.len(),
+                Kind::Markers | Kind::Chunks => {}
+            }
+            if self.kinds.is_empty() || keys > SHRINKAGE_MAX * self.keys {
+                return Ok(true);
+            }
+        }
+        // One with no keys is judged by its ids, unless a window may have taken those.
+        let lacks_ids =
+            keys == 0 && !self.ending.id_window.is_in_force() && ids > SHRINKAGE_MAX * self.ids;
+        let lacks_code = self.ending.code.is_none() && old.into_ending().code.is_some();
+        Ok(lacks_ids || self.keys == 0 && lacks_code)
     }
 }
 

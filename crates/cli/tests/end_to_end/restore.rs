@@ -196,6 +196,42 @@ async fn a_backup_of_a_cluster_that_awaits_its_restore_replaces_none_that_has_mo
 }
 
 #[tokio::test]
+async fn nor_does_it_once_a_few_clients_have_come_too_soon() {
+    let place = Place::new().await;
+    let old = Small::new(&place).await;
+    old.deploy().await;
+    for number in 0..21 {
+        old.api.call(Method::POST, &format!("/v1/outcomes/{number}/cancel")).await;
+    }
+    old.run(&["backup", "ids"]).await.succeeds();
+    drop(old);
+    let old = Small::new(&place).await;
+    old.deploy().await;
+    for number in 0..11 {
+        old.api.put(&number.to_string(), json!(100)).await;
+    }
+    old.run(&["backup", "keys"]).await.succeeds();
+    drop(old);
+    let new = Small::new(&place).await;
+    let assert_replaces_neither = async || {
+        for name in ["keys", "ids"] {
+            let whole = fs::read(place.path(name)).unwrap();
+            new.run(&["backup", name]).await.fails_saying("or far less");
+            assert_eq!(fs::read(place.path(name)).unwrap(), whole);
+        }
+        new.run(&["backup", "new"]).await.succeeds();
+    };
+    new.deploy().await;
+    new.api.call(Method::POST, "/v1/outcomes/early/cancel").await;
+    assert_replaces_neither().await;
+    new.api.put("wallet", json!(0)).await;
+    assert_replaces_neither().await;
+    // One that has only shrunk is in use.
+    new.api.put("purse", json!(0)).await;
+    new.run(&["backup", "keys"]).await.succeeds();
+}
+
+#[tokio::test]
 async fn a_restore_that_wakes_in_a_cluster_in_use_overwrites_nothing() {
     let place = Place::new().await;
     drop(Small::backed_up(&place).await);
