@@ -156,6 +156,17 @@ fn nor_does_a_leader_that_cannot_save_the_aim() {
     }
 }
 
+/// It saves the aim, and its followers commit without it. Node 0 leads the membership service.
+#[test]
+fn nor_does_a_leader_whose_log_hangs() {
+    for (node, removed) in [(0, &[0][..]), (0, &[1]), (1, &[0]), (1, &[])] {
+        let mut world = six_nodes();
+        world.run_for(3000);
+        world.nodes[node].disk.state().entry_ms = 1_000_000;
+        rearrange(&mut world, &[3], removed);
+    }
+}
+
 #[test]
 fn no_leader_gives_way_to_one_that_cannot_save_either() {
     let mut world = six_nodes();

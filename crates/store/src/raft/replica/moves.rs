@@ -27,7 +27,7 @@ use crate::startup::Report;
 const LAG_MAX: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
-/// A leader that takes longer to save a command's aim gives way.
+/// A leader that takes longer to save a command's aim, or its own log, gives way.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
 const SILENCE_MAX: Duration = Duration::from_millis(500);
 
@@ -39,13 +39,20 @@ impl Replica {
         }
         let stepping = async {
             let news = PlacementMap { aim: aim.clone(), ..PlacementMap::default() };
+            let node = self.context.identity.index;
+            let slow = Err(NoStep::NotYet(format!("the disk of store node {node} is slow")));
             let Ok(saved) = timeout(SAVE_TIMEOUT, self.context.learn(news)).await else {
-                // Nothing else would unseat it, unless its log hangs too and is written to.
+                // Nothing else would unseat it, since its followers can commit without it.
                 self.step_down(raft, true).await;
-                let node = self.context.identity.index;
-                return Ok(Err(NoStep::NotYet(format!("the disk of store node {node} is slow"))));
+                return Ok(slow);
             };
             saved?;
+            // A move needs the leader's report, which waits for its log. A successor has just given one.
+            if timeout(SAVE_TIMEOUT, self.log.hard_state()).await.is_err()
+                && self.step_down(raft, true).await
+            {
+                return Ok(slow);
+            }
             Ok(self.step_towards(&aim, target, raft).await)
         };
         let stepped = caller.while_open(stepping).await?;
