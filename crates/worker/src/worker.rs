@@ -118,7 +118,12 @@ impl Worker {
     /// Hands its hot keys to other workers, finishes the requests that it has, and ends
     /// its own tenure, so that nobody waits for its lease. Takes a few seconds at most.
     pub async fn shutdown(self) {
-        let (shell, deadline) = (self.shell.clone(), Instant::now() + DRAIN_TIMEOUT);
+        self.shutdown_within(DRAIN_TIMEOUT).await;
+    }
+
+    /// Like [`Worker::shutdown`], but gives requests and their answers this long.
+    pub async fn shutdown_within(self, drain_timeout: Duration) {
+        let (shell, deadline) = (self.shell.clone(), Instant::now() + drain_timeout);
         shell.tell_engine(Input::Leave);
         let (drained, _) = tokio::join!(
             timeout_at(deadline, shell.memory.drain()),

@@ -10,7 +10,7 @@ use leaseflow_protocol::batch::{Call, FRAME_BYTES_MAX, Return, UPGRADE};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::fixture::{Node, PATIENCE, cluster, eventually};
+use crate::fixture::{Node, PATIENCE, begin_to_stop, cluster, eventually};
 
 /// A connection that has been upgraded, with no client library in the way.
 pub(crate) async fn upgraded(node: &Node) -> TcpStream {
@@ -253,7 +253,6 @@ async fn a_call_that_has_not_run_is_dropped_when_its_client_hangs_up() {
 /// The first few answers fit in the socket's buffer, which a call to a closed socket discards.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_worker_that_stops_delivers_its_answers_first() {
-    const WORKERS_PATIENCE: Duration = Duration::from_secs(3);
     let get = |number| {
         let operation = Operation::Get { key: "large".to_owned() };
         Call { number, timeout_ms: 60_000, operation }
@@ -273,16 +272,13 @@ async fn a_worker_that_stops_delivers_its_answers_first() {
         let refused = async || node.metric("leaseflow_overloaded_total").await as u64;
         eventually(async || finished().await + refused().await > calls).await;
 
-        let (tenure, began) = (node.tenure().await, Instant::now());
-        let mut shutdown = tokio::spawn(node.worker.shutdown());
-        eventually(async || store.is_retired(tenure) || shutdown.is_finished()).await;
-        drop(tokio::time::timeout(WORKERS_PATIENCE / 10, &mut shutdown).await);
+        begin_to_stop(node, &store).await;
         writer.push(&get(calls));
         drop(writer.flush().await);
         let (mut reader, mut answered) = (Reader::new(source, FRAME_BYTES_MAX), 0);
         while let Ok(Return { number, .. }) = reader.next().await {
             answered += u64::from(number < calls);
         }
-        assert!(answered == calls || began.elapsed() >= WORKERS_PATIENCE, "{answered} of {calls}");
+        assert_eq!(answered, calls);
     }
 }

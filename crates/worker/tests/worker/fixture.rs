@@ -140,6 +140,15 @@ pub(crate) fn bundle(source: &str) -> Vec<u8> {
     leaseflow_runtime::compile(&path).unwrap().encode().to_vec()
 }
 
+/// Begins a shutdown that waits for its clients however slow the machine is. Returns once a worker
+/// that did not wait would have closed its connections.
+pub(crate) async fn begin_to_stop(node: Node, store: &TestStore) {
+    let tenure = node.tenure().await;
+    let mut shutdown = tokio::spawn(node.worker.shutdown_within(Duration::from_secs(600)));
+    eventually(async || store.is_retired(tenure) || shutdown.is_finished()).await;
+    drop(tokio::time::timeout(Duration::from_millis(300), &mut shutdown).await);
+}
+
 /// A worker, and the ways to talk to it.
 pub(crate) struct Node {
     pub(crate) worker: Worker,

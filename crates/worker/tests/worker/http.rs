@@ -1,7 +1,7 @@
 //! The HTTP contract, status by status and byte by byte.
 
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::TryStreamExt;
 use leaseflow_client::{Download, Value};
@@ -15,7 +15,7 @@ use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 
-use crate::fixture::{Node, TestStore, cluster, config, eventually};
+use crate::fixture::{Node, TestStore, begin_to_stop, cluster, config, eventually};
 
 const ECHO: &str = "/v1/workflows/echo";
 
@@ -207,7 +207,6 @@ async fn a_worker_that_finds_the_store_again_does_not_give_the_id_window_from_be
 /// A page of values is far more than the sockets' buffers hold, if segments are small.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_worker_that_stops_delivers_an_answer_that_it_has_begun() {
-    const WORKERS_PATIENCE: Duration = Duration::from_secs(3);
     let (store, [node]) = cluster().await;
     let value = Value::from(format!("\"{}\"", "v".repeat(60_000)));
     node.client.import((0..16).map(|key| (key.to_string(), value.clone()))).await.unwrap();
@@ -218,12 +217,8 @@ async fn a_worker_that_stops_delivers_an_answer_that_it_has_begun() {
     stream.write_all(b"GET /v1/keys?values=true HTTP/1.1\r\n\r\n").await.unwrap();
     stream.peek(&mut [0]).await.unwrap();
 
-    let (tenure, began) = (node.tenure().await, Instant::now());
-    let mut shutdown = tokio::spawn(node.worker.shutdown());
-    eventually(async || store.is_retired(tenure) || shutdown.is_finished()).await;
-    drop(tokio::time::timeout(WORKERS_PATIENCE / 10, &mut shutdown).await);
+    begin_to_stop(node, &store).await;
     let mut answer = String::new();
     drop(stream.read_to_string(&mut answer).await);
-    let is_whole = answer.ends_with("]}");
-    assert!(is_whole || began.elapsed() >= WORKERS_PATIENCE, "it has {} bytes", answer.len());
+    assert!(answer.ends_with("]}"), "it has {} bytes", answer.len());
 }
