@@ -94,20 +94,28 @@ fn a_link_that_is_busy_with_a_long_message_is_not_broken_until_that_stops() {
     assert_eq!(world.result(waiting), [2]);
 }
 
+/// Has A's journal show progress, and no more, until `has_ended`.
+pub(super) fn seconds_of_trickle(
+    world: &mut World,
+    has_ended: impl Fn(&mut World) -> bool,
+) -> usize {
+    let is_last = |_: &usize| {
+        for _ in 0..5 {
+            world.wait(200);
+            world.show_journal_progress(A);
+        }
+        has_ended(world)
+    };
+    (0..120).find(is_last).expect("it kept its keys")
+}
+
 /// How many seconds A keeps its tenure, while an append gets on and never arrives.
 fn seconds_excused(workflow: &str, keys: &[&str]) -> usize {
     let mut world = World::new();
     keys.iter().for_each(|key| world.place(A, key));
     world.hold(A, Kind::Append);
     world.start(A, workflow, keys);
-    let has_ended = |_: &usize| {
-        for _ in 0..5 {
-            world.wait(200);
-            world.show_journal_progress(A);
-        }
-        world.count(Counter::TenuresEnded) > 0
-    };
-    (0..120).find(has_ended).expect("it kept its keys")
+    seconds_of_trickle(&mut world, |world| world.count(Counter::TenuresEnded) > 0)
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use leaseflow_protocol::request::Answer;
 use leaseflow_protocol::{Key, Stamp};
 
+use super::links::seconds_of_trickle;
 use super::packet::Kind;
 use super::world::World;
 use super::{A, B, C, FAILOVER_MS};
@@ -159,14 +160,7 @@ fn a_check_behind_a_long_message_is_no_stall_unless_that_only_trickles() {
     world.broken_links = vec![(A, B)];
     let waiting = world.start(A, "add", &["x"]);
     world.abandon(A, waiting);
-    let has_ended = |_: &usize| {
-        for _ in 0..5 {
-            world.wait(200);
-            world.show_journal_progress(A);
-        }
-        world.engine(A).tenure() != Some(first)
-    };
-    let seconds = (0..120).find(has_ended).expect("it kept its keys");
+    let seconds = seconds_of_trickle(&mut world, |world| world.engine(A).tenure() != Some(first));
     assert!((30..45).contains(&seconds), "{seconds}");
 }
 

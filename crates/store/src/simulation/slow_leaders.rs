@@ -13,10 +13,16 @@ use super::gray_failures::{CLIENTS, harm_links, under_load};
 use super::narrow_links::insist;
 use super::scripts::leads_all;
 use super::world::{World, incompressible};
+use crate::shape::NodeIndex;
 
 const STEP_MS: u64 = 100;
 /// Each long message has its own.
 const SENDERS: Range<usize> = CLIENTS.end..CLIENTS.end + 3;
+
+/// That of the journals.
+fn leader(world: &World) -> Option<NodeIndex> {
+    world.status(1).unwrap().groups[1].leader
+}
 
 /// Slows each leader of the journals once it has led for `sound_ms`, until `is_over`. Gives how
 /// long each led, or `None` if that took over `limit_ms`.
@@ -36,7 +42,7 @@ fn harm_each_leader(
 ) -> Option<Vec<u64>> {
     let (mut led, mut reigns_ms) = (None, Vec::new());
     while !is_over(&reigns_ms) {
-        let leader = world.status(1).unwrap().groups[1].leader;
+        let leader = leader(world);
         if leader.is_some() && leader != led {
             bad_links::heal();
             for (sender, node) in iproduct!(SENDERS, &world.names[..CLIENTS.start]) {
@@ -98,11 +104,15 @@ fn the_preferred_leader_gives_way_at_once_each_time_that_it_is_back() {
     }
 }
 
+fn assert_crosses(seconds: usize, limit_ms: u64) {
+    let (mut world, _) = under_load(0);
+    let is_done = send_long_message(&mut world, seconds);
+    slow_each_leader(&mut world, (0, limit_ms), is_done).expect("it never crossed");
+}
+
 #[test]
 fn a_longer_one_is_given_longer_at_each_leader() {
-    let (mut world, _) = under_load(0);
-    let is_done = send_long_message(&mut world, 30);
-    slow_each_leader(&mut world, (0, 60_000), is_done).expect("it never crossed");
+    assert_crosses(30, 60_000);
 }
 
 /// The next may have a fault of its own.
@@ -122,18 +132,21 @@ fn holds_that_were_long_enough_do_not_lengthen_the_next() {
 
 #[test]
 fn a_leader_that_is_held_does_not_hand_its_group_back() {
-    let (mut world, _) = under_load(0);
-    let is_done = send_long_message(&mut world, 70);
-    slow_each_leader(&mut world, (0, 150_000), is_done).expect("it never crossed");
+    assert_crosses(70, 150_000);
 }
 
-#[test]
-fn a_leader_that_stops_taking_a_long_message_is_given_no_more_time() {
+/// The second leader is being given time for a long message.
+fn world_with_a_held_leader() -> World {
     let (mut world, _) = under_load(0);
     let _ = send_long_message(&mut world, 60);
     let is_held = |reigns_ms: &[u64]| matches!(reigns_ms, [_, 3000]);
     slow_each_leader(&mut world, (0, 10_000), is_held).expect("the second was given no time");
-    let leader = |world: &World| world.status(1).unwrap().groups[1].leader;
+    world
+}
+
+#[test]
+fn a_leader_that_stops_taking_a_long_message_is_given_no_more_time() {
+    let mut world = world_with_a_held_leader();
     let held = leader(&world);
     harm_links(&world, held.unwrap().into(), CLIENTS.chain([SENDERS.start]), Harm::Silent);
     world.run_for(6000);
@@ -143,11 +156,7 @@ fn a_leader_that_stops_taking_a_long_message_is_given_no_more_time() {
 #[test]
 fn a_held_leader_that_most_clients_cannot_reach_gives_way_though_a_long_message_still_crosses() {
     for harm in [Harm::Silent, Harm::LosesLargePackets] {
-        let (mut world, _) = under_load(0);
-        let _ = send_long_message(&mut world, 60);
-        let is_held = |reigns_ms: &[u64]| matches!(reigns_ms, [_, 3000]);
-        slow_each_leader(&mut world, (0, 10_000), is_held).expect("the second was given no time");
-        let leader = |world: &World| world.status(1).unwrap().groups[1].leader;
+        let mut world = world_with_a_held_leader();
         let held = leader(&world);
         harm_links(&world, held.unwrap().into(), CLIENTS, harm);
         world.run_for(7000);

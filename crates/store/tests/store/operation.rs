@@ -142,20 +142,10 @@ async fn a_second_node_with_a_live_ones_index_casts_no_doubt_on_its_marker() {
         founder.peers.truncate(3);
         Node::create(founder).unwrap();
     }
-    cluster.start(0..3).await;
-    cluster.ready().await;
-    cluster.stop([2]);
-    cluster.start([2]).await;
-    cluster.ready().await;
-    let before = faults(&cluster, 2).await;
+    start_and_restart_node_2(&mut cluster).await;
 
     let peers = [&spare.peers[..2], &[spare.peer_listen.to_string()]].concat();
-    let config = NodeConfig { index: 2, peers, marker_directory: None, ..spare };
-    let twin = Node::start(config).await.unwrap();
-    cluster.until(|| twin.status().fault.is_some_and(|it| it.contains("already running"))).await;
-    // Two rounds of gossip.
-    tokio::time::sleep(Duration::from_secs(2)).await;
-    assert_eq!(faults(&cluster, 2).await, before);
+    assert_twin_of_node_2_is_harmless(&cluster, NodeConfig { peers, ..spare }).await;
 }
 
 /// Its disk knows of the live node's run, as that of a clone does. It reaches its peers sooner than that node.
@@ -168,12 +158,7 @@ async fn nor_does_one_with_a_copy_of_its_folder() {
         founder.peers.splice(2.., [distant.to_string()]);
         Node::create(founder).unwrap();
     }
-    cluster.start(0..3).await;
-    cluster.ready().await;
-    cluster.stop([2]);
-    cluster.start([2]).await;
-    cluster.ready().await;
-    let before = faults(&cluster, 2).await;
+    start_and_restart_node_2(&mut cluster).await;
 
     let (data, copy) = (cluster.directory(2).join("data"), spare.directory.join("data"));
     std::fs::create_dir_all(&copy).unwrap();
@@ -181,12 +166,24 @@ async fn nor_does_one_with_a_copy_of_its_folder() {
         std::fs::copy(data.join(name), copy.join(name)).unwrap();
     }
     let peers = cluster.configs[2].peers.clone();
-    let config = NodeConfig { index: 2, peers, marker_directory: None, ..spare };
-    let twin = Node::start(config).await.unwrap();
+    assert_twin_of_node_2_is_harmless(&cluster, NodeConfig { peers, ..spare }).await;
+}
+
+async fn start_and_restart_node_2(cluster: &mut Cluster) {
+    cluster.start(0..3).await;
+    cluster.ready().await;
+    cluster.stop([2]);
+    cluster.start([2]).await;
+    cluster.ready().await;
+}
+
+async fn assert_twin_of_node_2_is_harmless(cluster: &Cluster, spare: NodeConfig) {
+    let before = faults(cluster, 2).await;
+    let twin = Node::start(NodeConfig { index: 2, marker_directory: None, ..spare }).await.unwrap();
     cluster.until(|| twin.status().fault.is_some_and(|it| it.contains("already running"))).await;
     // Two rounds of gossip.
     tokio::time::sleep(Duration::from_secs(2)).await;
-    assert_eq!(faults(&cluster, 2).await, before);
+    assert_eq!(faults(cluster, 2).await, before);
 }
 
 async fn faults(cluster: &Cluster, node: usize) -> String {
