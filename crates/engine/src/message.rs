@@ -29,7 +29,7 @@ pub struct Envelope {
 impl Envelope {
     /// Whether one of the two workers has waited a while for the other, so the path may be dead.
     pub fn shows_doubt(&self) -> bool {
-        matches!(self.message, Message::Ping | Message::Pong)
+        matches!(self.message, Message::Ping(_) | Message::Pong(_))
     }
 }
 
@@ -57,8 +57,9 @@ pub(crate) enum Message {
         /// Encoded, since to decode a type that holds itself takes a stack as deep as its sender likes.
         message: Value,
     },
-    Ping,
-    Pong,
+    /// With the sender's time, which the pong gives back.
+    Ping(u64),
+    Pong(u64),
     /// My claims of these keys go unanswered. Can you read them?
     Probe(RecordGroup, Vec<Key>),
     /// I could. If not, nothing is said.
@@ -76,13 +77,13 @@ impl Message {
     pub(crate) fn is_question(&self) -> bool {
         matches!(
             self,
-            Self::LeaseRequest(..) | Self::Revoke(..) | Self::Forward { .. } | Self::Ping
+            Self::LeaseRequest(..) | Self::Revoke(..) | Self::Forward { .. } | Self::Ping(_)
         )
     }
 
     /// Whether it shows that messages get through both ways.
     pub(crate) fn is_response(&self) -> bool {
-        matches!(self, Self::Reply(..) | Self::Released(..) | Self::Answer(..) | Self::Pong)
+        matches!(self, Self::Reply(..) | Self::Released(..) | Self::Answer(..) | Self::Pong(_))
     }
 }
 

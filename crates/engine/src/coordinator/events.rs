@@ -46,7 +46,7 @@ impl Coordinator {
         if view.is_snapshot_open && view.snapshot > cx.snapshots.entered() {
             for other in view.live().filter(|member| member.tenure != cx.tenure).collect::<Vec<_>>()
             {
-                cx.send(other.tenure, Message::Ping);
+                cx.send(other.tenure, Message::Ping(cx.now_ms));
             }
         }
         cx.snapshots.enter(view.snapshot, &mut cx.commit);
@@ -88,7 +88,7 @@ impl Coordinator {
             Message::Placement(notice) => cx.placement.handle_notice(from, notice, cx.now_ms),
             Message::Probe(group, keys) => self.handle_probe(from, group, keys),
             Message::Reached(group) => cx.placement.loads.handle_reached(from, group, cx.now_ms),
-            Message::Relayed { .. } | Message::Ping | Message::Pong => {}
+            Message::Relayed { .. } | Message::Ping(_) | Message::Pong(_) => {}
         }
     }
 
@@ -235,7 +235,9 @@ impl Coordinator {
             .into_iter()
             .for_each(|(worker, notice)| cx.send(worker, Message::Placement(notice)));
         if cx.placement.loads.seeks_relief() {
-            self.some_others().into_iter().for_each(|other| self.cx.send(other, Message::Ping));
+            for other in self.some_others() {
+                self.cx.send(other, Message::Ping(self.cx.now_ms));
+            }
         }
         if self.cx.placement.seeks_successors() {
             self.ask_for_probes(&self.some_others());

@@ -2,7 +2,9 @@
 //!
 //! A worker that ignores a ping is also pinged through a third, as in SWIM. If it answers that
 //! way, then only the link is broken, and all messages take the detour until a direct ping is
-//! answered again. A worker that is merely slow answers neither, and so gets no more traffic.
+//! answered again. A worker that is merely slow answers neither, and so gets no more traffic. One on a
+//! slow link answers both late, and either may come first. So the direct link is given several times
+//! as long as the way through the third took.
 //!
 //! A detour doubles its messages, and congestion makes links look broken. So, as with a retry
 //! budget, only a small share of a worker's links may have one.
@@ -141,13 +143,15 @@ impl Peers {
         let had_detour = self.reach.relay_to(from).is_some();
         match (relay, &message) {
             _ if from == self.tenure => return None,
-            (Some(_), Message::Pong) if !had_detour && !self.may_add_detour(view) => {}
-            (Some(relay), Message::Pong) => self.reach.handle_relayed_pong(from, relay),
+            (Some(_), Message::Pong(_)) if !had_detour && !self.may_add_detour(view) => {}
+            (Some(relay), Message::Pong(sent_ms)) => {
+                self.reach.handle_relayed_pong(from, relay, *sent_ms, now_ms)
+            }
             // It cannot reach us, so perhaps we cannot reach it.
             (Some(_), _) if !view.has_ended(from) => self.reach.expect(from, now_ms),
             // With a detour, a response may be to a question that took it.
             (None, _)
-                if message.is_response() && !had_detour || matches!(message, Message::Pong) =>
+                if message.is_response() && !had_detour || matches!(message, Message::Pong(_)) =>
             {
                 self.reach.handle_response(from);
                 // Any response ends the pings, so a pong may never come.
@@ -166,8 +170,8 @@ impl Peers {
             _ => {}
         }
         match message {
-            Message::Ping => self.send_by(relay, from, Message::Pong, view),
-            Message::Pong => {}
+            Message::Ping(sent_ms) => self.send_by(relay, from, Message::Pong(sent_ms), view),
+            Message::Pong(_) => {}
             message => return Some((from, message)),
         }
         None
@@ -195,7 +199,7 @@ impl Peers {
         if self.on_probation {
             for prober in view.probers(self.tenure) {
                 if !self.reach.has_tried(prober) {
-                    self.send(prober, Message::Ping, view, now_ms);
+                    self.send(prober, Message::Ping(now_ms), view, now_ms);
                 }
             }
         }
@@ -215,12 +219,12 @@ impl Peers {
             self.reach.expect(*suspect, now_ms);
         }
         let Some((to, pings_ignored)) = self.reach.poll_ping(overdue_ms, now_ms) else { return };
-        self.send_by(None, to, Message::Ping, view);
+        self.send_by(None, to, Message::Ping(now_ms), view);
         if pings_ignored > 0
             && let Some(relay) =
                 self.reach.relay_to(to).or_else(|| self.try_relay(to, pings_ignored, view))
         {
-            self.send_by(Some(relay), to, Message::Ping, view);
+            self.send_by(Some(relay), to, Message::Ping(now_ms), view);
         }
     }
 
@@ -271,12 +275,12 @@ mod tests {
     #[test]
     fn few_links_take_detours_however_many_seem_broken() {
         let (view, mut peers) = (view(), Peers::new(Tenure(1), false));
-        (2..200).for_each(|other| peers.send(Tenure(other), Message::Ping, &view, 0));
+        (2..200).for_each(|other| peers.send(Tenure(other), Message::Ping(0), &view, 0));
         for now_ms in (0..20_000).step_by(10) {
             peers.tick(&view, 0, now_ms);
             for (relay, message) in Vec::from_iter(peers.drain()) {
                 if let Message::Relayed { from, to, .. } = message {
-                    peers.receive(relay, Message::Pong.relayed(to, from), &view, now_ms);
+                    peers.receive(relay, Message::Pong(now_ms).relayed(to, from), &view, now_ms);
                 }
             }
         }

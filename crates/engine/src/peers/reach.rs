@@ -16,6 +16,9 @@ const PING_INTERVAL_MS_MIN: u64 = 100;
 /// A worker that has ignored this many pings is reported as silent.
 const PINGS_IGNORED_MAX: u32 = 5;
 
+/// A link is broken once it has been silent for this many of a relay's round trips. On a slow link
+/// TCP may hold a message back for one more, or for two if it has lost a packet.
+const RELAYED_TRIPS_MIN: u64 = 3;
 /// A relay that has brought no answer to this many pings is given up.
 const RELAYED_PINGS_IGNORED_MAX: u32 = 5;
 /// How long bytes that move may stand in for a response. A link that only trickles is broken.
@@ -67,8 +70,17 @@ impl Reach {
         }
     }
 
-    pub(super) fn handle_relayed_pong(&mut self, tenure: Tenure, relay: Tenure) {
-        if let Some(probe) = self.probes.get_mut(&tenure).filter(|probe| probe.pings > 1) {
+    pub(super) fn handle_relayed_pong(
+        &mut self,
+        tenure: Tenure,
+        relay: Tenure,
+        sent_ms: u64,
+        now_ms: u64,
+    ) {
+        let patience_ms = RELAYED_TRIPS_MIN * now_ms.saturating_sub(sent_ms);
+        if let Some(probe) = self.probes.get_mut(&tenure).filter(|probe| probe.pings > 1)
+            && (probe.relay.is_some() || now_ms >= probe.owed_since_ms + patience_ms)
+        {
             probe.relay = Some((relay, probe.pings));
         }
     }

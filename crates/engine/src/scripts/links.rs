@@ -6,6 +6,7 @@ use super::packet::Kind;
 use super::workflows::Workflows;
 use super::world::World;
 use super::{A, B, C, FAILOVER_MS};
+use crate::config::TICK_MS;
 use crate::ids::JobId;
 use crate::message::{Message, Task};
 use crate::{Counter, Submission};
@@ -62,6 +63,32 @@ fn a_forward_that_is_lost_in_a_broken_link_does_not_wait_out_its_time() {
         assert!(matches!(world.answer(without_id), Some(Answer::Unknown(_))));
         assert_eq!(world.result(with_id), [count]);
     }
+}
+
+/// All that comes to A is 600 ms late. Its direct pongs to B are later still, so the relayed ones win.
+#[test]
+fn a_link_that_is_only_slow_is_not_taken_for_broken() {
+    let mut world = World::with(|config| config.rebalances = false);
+    (0..199).for_each(|_| drop(world.run(A, "add", &["hot"])));
+    world.run(B, "add", &["hot"]);
+    let delays = [
+        (A, Kind::Forward, 600),
+        (A, Kind::AppendReply, 600),
+        (A, Kind::Other, 600),
+        (B, Kind::Pong, 400),
+    ];
+    delays.into_iter().for_each(|(worker, kind, _)| world.hold(worker, kind));
+    let (ticket, mut late) = (world.start(B, "add", &["hot"]), Vec::new());
+    for _ in 0..2000 / TICK_MS {
+        for (worker, kind, delay_ms) in delays {
+            let due_ms = world.now_ms + delay_ms;
+            late.extend(world.intercept_all(worker, kind).into_iter().map(|it| (due_ms, it)));
+        }
+        world.wait(TICK_MS);
+        let now_ms = world.now_ms;
+        late.extract_if(.., |(due_ms, _)| *due_ms <= now_ms).for_each(|(_, it)| world.inject(it));
+    }
+    assert_eq!(world.result(ticket), [201]);
 }
 
 #[test]

@@ -93,7 +93,7 @@ pub(super) fn message_kind(envelope: &Envelope) -> Kind {
         Message::Forward { .. } => Kind::Forward,
         Message::Revoke(..) => Kind::Revoke,
         Message::Released(..) => Kind::Released,
-        Message::Pong => Kind::Pong,
+        Message::Pong(_) => Kind::Pong,
         _ => Kind::Other,
     }
 }

@@ -6,7 +6,7 @@ use leaseflow_engine::Envelope;
 use serde::{Deserialize, Serialize};
 
 /// Rises with any change to the frames here, or to the engine's messages.
-pub(super) const FORMAT_VERSION: u32 = 12;
+pub(super) const FORMAT_VERSION: u32 = 13;
 pub(super) const FRAME_BYTES_MAX: usize = 256 << 20;
 pub(super) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A sender hangs up after one or two of these with nothing to say.
