@@ -27,6 +27,5 @@ On real processes, the fourth worker was no longer fenced.
 
 An accusation takes one more round trip, and an append of 9,000 bytes that no journal keeps. A worker whose journal is out or far behind accuses nobody.
 A silent peer stalls a worker that loses large packets, though its own commits were small. No format has changed.
-While half of its probers or more lose large packets, a worker that none of them can reach keeps its tenure and its keys, as long as it renews. They cannot tell it from the healthy one above.
-They keep losing their own tenures instead, until either fault is mended.
+At first such workers [could not vote out one that was really out of reach](new-bad-links-save-an-unreachable-worker.md) either.
 If the packets are lost only on the way to one worker, most cannot reach it, and it is rightly voted out.

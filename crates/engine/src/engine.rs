@@ -121,6 +121,13 @@ impl Engine {
         }
     }
 
+    /// No connection to `tenure`'s address could be made, so not even small packets get there.
+    pub fn handle_peer_unreachable(&mut self, now_ms: u64, tenure: Tenure) {
+        if let Some(current) = self.current_at(now_ms) {
+            current.accuse_if_silent(tenure);
+        }
+    }
+
     /// More of a long message to or from `tenure` has crossed, so it is not out of reach.
     pub fn handle_peer_progress(&mut self, now_ms: u64, tenure: Tenure) {
         if let Some(current) = self.current_at(now_ms) {

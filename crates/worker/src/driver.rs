@@ -207,6 +207,7 @@ impl Driver {
                 self.update_standing();
             }
             Input::PeerProgress(tenure) => engine.handle_peer_progress(now_ms, tenure),
+            Input::PeerUnreachable(tenure) => engine.handle_peer_unreachable(now_ms, tenure),
             Input::PeerGone(tenure) => engine.handle_peer_gone(now_ms, tenure),
             Input::Executed(executor, executed) => {
                 self.executors.handle_finished(executor);

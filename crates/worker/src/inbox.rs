@@ -23,6 +23,7 @@ pub(crate) enum Input {
     /// The permit holds the connection back until these are handled.
     Envelopes(Vec<Envelope>, OwnedSemaphorePermit),
     PeerGone(Tenure),
+    PeerUnreachable(Tenure),
     /// More of a long message to or from it has crossed.
     PeerProgress(Tenure),
     /// From the store, each with the engine's reason for asking. It bounds its calls in flight.

@@ -52,7 +52,7 @@ pub(crate) struct Coordinator {
     pub(super) trial: Option<Trial>,
     /// When its trial ran out unanswered.
     pub(super) trial_failed_ms: Option<u64>,
-    /// The peers that have been silent since before a trial append was answered.
+    /// The peers that have been silent since before a trial append was answered, or a dial failed.
     pub(super) accused: Vec<Tenure>,
     pub(super) next_check_ms: u64,
     /// The deployment that was current when the tenure began.

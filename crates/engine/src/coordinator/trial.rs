@@ -15,8 +15,9 @@
 //! Nor may they outvote a healthy worker that their large packets do not reach. So a worker that
 //! finds a peer silent makes the same append as a *check* of its own link, and accuses that peer only
 //! once it is answered. It serves meanwhile, and is stalled by it as by any append, for as long as the
-//! peer is silent.
+//! peer is silent. A silent peer that cannot even be dialled needs no check: that takes no large packet.
 
+use leaseflow_protocol::Tenure;
 use leaseflow_protocol::store::{JournalRequest, Reply, Request, Sequence, Unavailable};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -76,6 +77,13 @@ impl Coordinator {
             && let Some(check) = self.trial.as_mut().filter(|trial| trial.is_check)
         {
             check.began_ms = now_ms;
+        }
+    }
+
+    pub(crate) fn accuse_if_silent(&mut self, tenure: Tenure) {
+        let (silent, _) = self.cx.peers.complaints();
+        if silent.contains(&tenure) && !self.accused.contains(&tenure) {
+            self.accused.push(tenure);
         }
     }
 

@@ -138,6 +138,27 @@ fn nor_do_those_that_have_had_nothing_to_commit_and_they_give_up_their_own_keys(
     assert_eq!(world.run(C, "add", &["a", "b"]), [2, 2]);
 }
 
+fn fail_dials_to_c(world: &mut World) {
+    let (now_ms, tenure) = (world.now_ms, world.tenure(C));
+    for worker in [A, B] {
+        world.engine(worker).handle_peer_unreachable(now_ms, tenure);
+    }
+}
+
+#[test]
+fn they_do_vote_out_one_that_they_cannot_even_dial() {
+    let mut world = world_where_most_have_failed_a_trial();
+    let first = world.tenure(C);
+    // It was not silent then, so this says nothing of what comes later.
+    fail_dials_to_c(&mut world);
+    cut_off_c(&mut world);
+    world.wait(5000);
+    assert_eq!(world.engine(C).tenure(), Some(first));
+    fail_dials_to_c(&mut world);
+    world.wait(1000);
+    assert_ne!(world.engine(C).tenure(), Some(first), "it kept its keys");
+}
+
 #[test]
 fn once_their_links_are_mended_they_vote_again_and_keep_their_tenures() {
     let mut world = world_where_most_have_failed_a_trial();

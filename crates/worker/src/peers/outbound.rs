@@ -93,7 +93,9 @@ impl Link {
         let Self { shell, tenure, address, .. } = &*self;
         let (mut pause, mut redial_permit) = (REDIAL_PAUSE_FIRST, None);
         loop {
-            let dialed = timeout(GREETING_PATIENCE, dial(shell, address, REPLY_BYTES_MAX)).await;
+            let if_unreachable = || shell.tell_engine(Input::PeerUnreachable(*tenure));
+            let dialing = dial(shell, address, REPLY_BYTES_MAX, if_unreachable);
+            let dialed = timeout(GREETING_PATIENCE, dialing).await;
             drop(redial_permit.take());
             let error = match dialed.unwrap_or_else(|elapsed| Err(elapsed.into())) {
                 Ok(dialed) => {
@@ -169,13 +171,21 @@ impl Link {
 /// A connection on which this worker has been welcomed.
 pub(super) type Dialed = (Reader<ReadHalf<Stream>>, WriteHalf<Stream>);
 
+/// A greeting that fails does not make the peer unreachable, since it may take large packets.
 pub(super) async fn dial(
     shell: &Shell,
     address: &str,
     reply_bytes_max: usize,
+    if_unreachable: impl FnOnce(),
 ) -> io::Result<Dialed> {
     let _permit = shell.limits.dials.acquire().await;
-    let stream = timeout(PATIENCE, names::dial(address)).await??;
+    let connected = timeout(PATIENCE, names::dial(address)).await;
+    let stream = connected.unwrap_or_else(|elapsed| Err(elapsed.into())).inspect_err(|error| {
+        use io::ErrorKind::{HostUnreachable, NetworkUnreachable, TimedOut};
+        if matches!(error.kind(), TimedOut | HostUnreachable | NetworkUnreachable) {
+            if_unreachable();
+        }
+    })?;
     stream.set_nodelay(true)?;
     let (source, mut sink) = tokio::io::split(shell.config.transport.connect(stream).await?);
     let mut writer = Writer::new(&mut sink);

@@ -31,7 +31,7 @@ impl SampleClient {
             {
                 return Ok(answered);
             }
-            exchange(dial(shell, address, SAMPLE_BYTES_MAX).await?).await
+            exchange(dial(shell, address, SAMPLE_BYTES_MAX, || {}).await?).await
         };
         let (dialed, sample) = timeout(SAMPLE_TIMEOUT, asking).await.ok()?.ok()?;
         self.0 = Some(dialed);

@@ -1,0 +1,25 @@
+# Workers that lost their large packets never voted out one that nobody could reach
+
+## How it showed
+
+Three of four workers lost their own packets of over 1,500 bytes. The fourth had a hot key, and renewed, but none of them could reach it. In 40 s it was not fenced.
+The three committed nothing, though their commits were small, and were fenced twice each.
+
+## Cause
+
+A worker accuses a silent peer only once [a check of its own link](new-bad-links-outvote-a-healthy-worker.md) is answered, since its pings may only be behind a message that cannot cross. Theirs never were.
+
+## Fix
+
+A connection whose probe is not echoed is dialled again, and that takes no large packet. So if a silent peer's machine does not take a connection within 2 s, or there is no route to it,
+it is accused with no check. A greeting that fails does not count, since certificates may fill a packet.
+
+## Test
+
+`they_do_vote_out_one_that_they_cannot_even_dial`, in `crates/engine/src/scripts/rejoining.rs`. Without the fix, the tenure stayed. That script tells the engine of the dial itself.
+On real processes, the fourth worker was fenced after 6 s, and the three went on with its key, and were never fenced.
+
+## Cost
+
+Such a vote takes about 5 s longer than any other. A worker whose journal is out or far behind may now accuse a peer that it cannot dial.
+A peer that takes connections and then says nothing is still not accused by these workers. No format has changed.
