@@ -64,6 +64,10 @@ pub(crate) enum Message {
     Probe(RecordGroup, Vec<Key>),
     /// I could. If not, nothing is said.
     Reached(RecordGroup),
+    /// My commits are slow. How long does one of yours take?
+    Time,
+    /// So many milliseconds.
+    Timed(u64),
 }
 
 impl Message {

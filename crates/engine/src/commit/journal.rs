@@ -37,6 +37,8 @@ const WINDOW_BYTES_MIN: usize = 1 << 20;
 const WINDOW_MS: f32 = 1000.0;
 /// Letting a key go closes no entry that is smaller than this, and in a congested journal nothing does.
 const RELEASE_BYTES_MIN: usize = 16 << 10;
+/// With more than this on its way, an entry may be slow only because of that.
+const LIGHT_BYTES_MAX: usize = 256 << 10;
 /// How long progress excuses any append, since it may be behind another worker's long one.
 const EXCUSED_MS_MIN: u64 = 30_000;
 /// Its own bytes earn it more, at 2 Mbit/s. On a slower link its keys are better off elsewhere.
@@ -73,6 +75,12 @@ pub(crate) fn image_bytes(image: &AfterImage) -> usize {
 pub(crate) enum Waiter {
     Answer(JobId),
     Send(Tenure, Box<Message>),
+    /// A worker that asked how long a commit takes here, and how many have been made for it with this.
+    Timing {
+        asker: Tenure,
+        asked_ms: u64,
+        commits: u64,
+    },
     /// A key to reconcile again, which is how a grant comes to be sent.
     Key(Slot),
     Snapshot(SnapshotEpoch),
@@ -102,6 +110,8 @@ struct Closed {
     encoded: Value,
     /// When it was first sent, put off by any stall since.
     sent_ms: Option<u64>,
+    /// The same, stalls or not.
+    first_sent_ms: Option<u64>,
 }
 
 #[derive(Default)]
@@ -130,6 +140,8 @@ pub(crate) struct Journal {
     waiting_since_ms: Option<u64>,
     /// When they were last seen to get on, within the time that this excuses.
     progressed_ms: u64,
+    /// How long the last durable entry took, if the load was light.
+    latency_ms: Option<u64>,
 }
 
 impl Journal {
@@ -165,6 +177,10 @@ impl Journal {
     /// How long the oldest entry has been on its way, stalls aside.
     pub(crate) fn lag_ms(&self, now_ms: u64) -> u64 {
         self.closed.front().and_then(|entry| entry.sent_ms).map_or(0, |sent_ms| now_ms - sent_ms)
+    }
+
+    pub(crate) fn latency_ms(&self) -> Option<u64> {
+        self.latency_ms
     }
 
     pub(crate) fn tick(&mut self, now_ms: u64, elapsed_ms: u64, is_stalled: bool) {
@@ -261,7 +277,13 @@ impl Journal {
         self.closed_bytes += batch.bytes;
         let next = Vec::with_capacity(self.waiters.len());
         let waiters = mem::replace(&mut self.waiters, next);
-        self.closed.push_back(Closed { batch, waiters, encoded, sent_ms: None });
+        self.closed.push_back(Closed {
+            batch,
+            waiters,
+            encoded,
+            sent_ms: None,
+            first_sent_ms: None,
+        });
     }
 
     fn encode(&mut self, entry: &Entry) -> Value {
@@ -288,7 +310,13 @@ impl Journal {
             let batch = Batch { bytes, ..Batch::default() };
             let encoded = self.encode(&Entry::Carried(carried));
             self.closed_bytes += bytes;
-            self.closed.push_back(Closed { batch, waiters: Vec::new(), encoded, sent_ms: None });
+            self.closed.push_back(Closed {
+                batch,
+                waiters: Vec::new(),
+                encoded,
+                sent_ms: None,
+                first_sent_ms: None,
+            });
         }
         first..=Sequence(self.open_sequence().0 - 1)
     }
@@ -309,6 +337,7 @@ impl Journal {
         }
         let closed = self.closed.get_mut(self.sent)?;
         closed.sent_ms.get_or_insert(now_ms);
+        closed.first_sent_ms.get_or_insert(now_ms);
         let entry = closed.encoded.clone();
         self.backoff.take_turn(now_ms);
         self.sent += 1;
@@ -346,7 +375,9 @@ impl Journal {
         if self.durable >= self.appended {
             return None;
         }
-        let Closed { batch, waiters, .. } = self.closed.pop_front()?;
+        let Closed { batch, waiters, first_sent_ms, .. } = self.closed.pop_front()?;
+        let is_light = self.closed_bytes <= LIGHT_BYTES_MAX;
+        self.latency_ms = first_sent_ms.filter(|_| is_light).map(|sent_ms| now_ms - sent_ms);
         self.durable = self.durable.next();
         self.closed_bytes -= batch.bytes;
         self.recent_bytes += batch.bytes as f32;

@@ -88,6 +88,10 @@ impl Coordinator {
             Message::Placement(notice) => cx.placement.handle_notice(from, notice, cx.now_ms),
             Message::Probe(group, keys) => self.handle_probe(from, group, keys),
             Message::Reached(group) => cx.placement.loads.handle_reached(from, group, cx.now_ms),
+            Message::Time => self.begin_timing(from),
+            Message::Timed(took_ms) => {
+                cx.placement.loads.slowness.handle_timed(from, took_ms, cx.now_ms)
+            }
             Message::Relayed { .. } | Message::Ping(_) | Message::Pong(_) => {}
         }
     }
@@ -137,10 +141,15 @@ impl Coordinator {
             self.cx.stats.count(Counter::AppendsRewound);
         }
         while let Some(waiters) = self.cx.commit.pop_durable(self.cx.now_ms) {
+            let took_ms = self.cx.commit.journal.latency_ms();
+            self.cx.placement.loads.slowness.record_commit(took_ms, self.cx.now_ms);
             for waiter in waiters {
                 match waiter {
                     Waiter::Answer(job) => self.answer_committed(job),
                     Waiter::Send(to, message) => self.cx.send(to, *message),
+                    Waiter::Timing { asker, asked_ms, commits } => {
+                        self.go_on_timing(asker, asked_ms, commits)
+                    }
                     Waiter::Key(slot) => self.leases.wake(slot),
                     Waiter::Snapshot(snapshot) => self.cx.snapshots.durable = snapshot,
                     Waiter::Deployment(deployment) => self.cx.deployments.durable = deployment,
@@ -241,6 +250,9 @@ impl Coordinator {
         }
         if self.cx.placement.seeks_successors() {
             self.ask_for_probes(&self.some_others());
+        }
+        if self.cx.config.rebalances && self.cx.placement.seeks_timings() {
+            self.ask_for_timings(&self.some_others());
         }
     }
 

@@ -225,7 +225,10 @@ impl Placement {
         to: Option<Tenure>,
         now_ms: u64,
     ) -> Option<(Usage, Reason)> {
-        let Resident { usage, invited, is_shed, .. } = self.residents.remove(key)?;
+        let Resident { mut usage, invited, is_shed, .. } = self.residents.remove(key)?;
+        if is_shed && self.loads.slowness.is_outpaced() {
+            usage.record_slow_move();
+        }
         self.handle_hint(key.clone(), to?, usage.weight(), now_ms);
         let reason = match (invited == to, is_shed) {
             (true, true) => Reason::Shed,

@@ -7,6 +7,8 @@ use leaseflow_protocol::Tenure;
 use leaseflow_protocol::store::RecordGroup;
 use serde::{Deserialize, Serialize};
 
+use super::slowness::Slowness;
+
 /// A worker whose workflows wait this long for an executor, on average, is busy.
 const BUSY_WAIT_MS: f32 = 1.0;
 /// One that is busy at this many reviews in a row looks for a worker to shed keys to.
@@ -23,7 +25,7 @@ pub(crate) struct Load {
     runs_per_second: u32,
     /// It has no room for more hot keys.
     is_busy: bool,
-    /// It lacks the code or a part of the store, however idle it looks.
+    /// It lacks the code or a part of the store, or is slow to commit, however idle it looks.
     is_unfit: bool,
 }
 
@@ -43,6 +45,7 @@ pub(crate) struct Loads {
     pub(crate) cut_off_from: Vec<RecordGroup>,
     /// When another worker last said that it could reach one of those.
     reached_ms: BTreeMap<(Tenure, RecordGroup), u64>,
+    pub(crate) slowness: Slowness,
     others: BTreeMap<Tenure, (Load, u64)>,
 }
 
@@ -53,7 +56,10 @@ impl Loads {
         Load {
             runs_per_second: runs as u32,
             is_busy,
-            is_unfit: self.lacks_code || self.is_on_trial || self.is_cut_off(),
+            is_unfit: self.lacks_code
+                || self.is_on_trial
+                || self.is_cut_off()
+                || self.slowness.is_outpaced(),
         }
     }
 

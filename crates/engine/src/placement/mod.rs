@@ -13,6 +13,7 @@ mod load;
 mod report;
 mod retention;
 mod review;
+mod slowness;
 mod splitting;
 mod usage;
 

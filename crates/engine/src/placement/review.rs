@@ -4,10 +4,11 @@
 
 use std::collections::BTreeMap;
 
-use leaseflow_protocol::Tenure;
 use leaseflow_protocol::membership::View;
+use leaseflow_protocol::{Key, Tenure};
 
 use super::directory::{Notice, Placement, Resident};
+use super::slowness::SPELL_MS_MIN;
 use super::usage::{Reason, Weight};
 use crate::config::Config;
 
@@ -16,6 +17,17 @@ const REVIEW_INTERVAL_MS: u64 = 500;
 const HINT_LIFETIME_MS: u64 = 10_000;
 /// A worker that shed keys counts as busy for this long, or they would come straight back.
 const SHED_MEMORY_MS: u64 = 30_000;
+
+impl Resident {
+    /// Keeps to the worker that it has invited, whose request may be on its way.
+    fn shed(&mut self, key: &Key, successors: &[Tenure]) {
+        let stranger =
+            successors.get(key.stable_hash() as usize % successors.len().max(1)).copied();
+        let invited = self.invited.filter(|successor| successors.contains(successor));
+        self.invited = invited.or(self.usage.busiest_of(successors)).or(stranger);
+        self.is_shed = self.invited.is_some();
+    }
+}
 
 impl Placement {
     /// Now and then, ages the statistics and chooses the keys that should move.
@@ -35,6 +47,7 @@ impl Placement {
         self.forget_idle_escrows(now_ms);
         self.residents.retain(|_, resident| resident.usage.decay(elapsed_ms));
         self.loads.review(elapsed_ms, |tenure| view.has_ended(tenure));
+        self.loads.slowness.review(now_ms);
         if self.loads.is_leaving || self.loads.is_cut_off() {
             self.shed_all(view);
         } else if config.rebalances {
@@ -55,6 +68,13 @@ impl Placement {
         self.loads.is_cut_off() && !self.residents.is_empty()
     }
 
+    /// Whether it has hot keys that it would shed to a faster worker, or must keep them from coming back.
+    pub(crate) fn seeks_timings(&self) -> bool {
+        let slowness = &self.loads.slowness;
+        slowness.spell_ms() >= SPELL_MS_MIN
+            && (!self.residents.is_empty() || slowness.is_outpaced())
+    }
+
     fn shed_all(&mut self, view: &View) {
         let others = view
             .live()
@@ -65,18 +85,27 @@ impl Placement {
             });
         let (busy, roomy): (Vec<_>, Vec<_>) = others.partition(|other| self.loads.is_busy(*other));
         let successors = if roomy.is_empty() { busy } else { roomy };
-        for (key, resident) in &mut self.residents {
-            let stranger =
-                successors.get(key.stable_hash() as usize % successors.len().max(1)).copied();
-            let invited = resident.invited.filter(|successor| successors.contains(successor));
-            resident.invited = invited.or(resident.usage.busiest_of(&successors)).or(stranger);
-            resident.is_shed = resident.invited.is_some();
-        }
+        self.residents.iter_mut().for_each(|(key, resident)| resident.shed(key, &successors));
+    }
+
+    /// One for all keys. Work that needs two would otherwise go to and fro over the slow link while
+    /// they move, and end by fetching them back.
+    fn faster_successor(&self, now_ms: u64, view: &View) -> Option<Tenure> {
+        let is_fit = |it: &Tenure| !view.has_ended(*it) && self.loads.can_run(*it, now_ms);
+        let is_invited =
+            |other| self.residents.values().any(|it| it.is_shed && it.invited == Some(other));
+        let faster = self.loads.slowness.faster().filter(is_fit);
+        faster.min_by_key(|other| (!is_invited(*other), self.loads.is_busy(*other)))
     }
 
     fn invite(&mut self, now_ms: u64, config: &Config, view: &View) {
         let mut hottest_keys = Vec::new();
+        let faster = self.faster_successor(now_ms, view);
         for (key, resident) in &mut self.residents {
+            if faster.is_some() && self.loads.slowness.spell_ms() >= resident.usage.patience_ms() {
+                resident.shed(key, faster.as_slice());
+                continue;
+            }
             (resident.invited, resident.is_shed) = (None, false);
             if resident.usage.is_hottest() {
                 hottest_keys.push((resident.usage.uses_per_second(), key, resident));

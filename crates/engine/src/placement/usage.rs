@@ -3,6 +3,7 @@
 use leaseflow_protocol::Tenure;
 use serde::{Deserialize, Serialize};
 
+use super::slowness::SPELL_MS_MIN;
 use crate::heat::{HOT_USES, decay_factor, per_second};
 use crate::ids::Priority;
 
@@ -12,6 +13,8 @@ const COOLED_USES: f32 = 2.0;
 const FORGOTTEN_USES: f32 = 0.05;
 /// From this count, a key that all workers use alike still has a home worth keeping.
 const SETTLED_USES: f32 = 128.0;
+/// One move from a slow holder is forgotten in this time.
+const SLOW_MOVE_MEMORY_MS: f32 = 600_000.0;
 /// No key weighs as much as an escalated job.
 const KEY_STRENGTH_MAX: u64 = u64::MAX / 2;
 
@@ -98,6 +101,8 @@ pub(crate) struct Usage {
     /// How many uses it takes to make up for its writes, if it is to be shared.
     write_cost: f32,
     loans: f32,
+    /// How often it has lately left a holder for a faster one.
+    slow_moves: f32,
     /// Stands in for its weight until the counts have caught up: what that was at a holder that
     /// failed, or what it will be once those who wait have used it.
     expected: f32,
@@ -118,6 +123,7 @@ impl Usage {
             as_hottest: 0.0,
             write_cost: 0.0,
             loans: 0.0,
+            slow_moves: 0.0,
             expected: 0.0,
             is_counter: false,
             is_split: false,
@@ -180,6 +186,15 @@ impl Usage {
         self.loans += 1.0;
     }
 
+    pub(super) fn record_slow_move(&mut self) {
+        self.slow_moves += 1.0;
+    }
+
+    /// For how long its holder must have been slow, before it leaves.
+    pub(super) fn patience_ms(&self) -> u64 {
+        (SPELL_MS_MIN as f32 * self.slow_moves.exp2()) as u64
+    }
+
     /// Ages the counts, and says whether the key is still hot.
     pub(super) fn decay(&mut self, elapsed_ms: u64) -> bool {
         let factor = decay_factor(elapsed_ms);
@@ -194,6 +209,7 @@ impl Usage {
         {
             *count *= factor;
         }
+        self.slow_moves = (self.slow_moves - elapsed_ms as f32 / SLOW_MOVE_MEMORY_MS).max(0.0);
         self.uses >= COOLED_USES
     }
 

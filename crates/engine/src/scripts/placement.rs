@@ -1,5 +1,7 @@
 //! Cold keys follow the work, hot keys stay, and idle keys go to nobody.
 
+use std::collections::VecDeque;
+
 use leaseflow_protocol::request::Answer;
 use leaseflow_protocol::store::Shard;
 
@@ -218,7 +220,6 @@ fn a_worker_whose_claims_go_unanswered_gives_up_its_hot_keys_until_they_are() {
 
 /// Its commits take up to 1.2 s, which is too little for it to be fenced. B and C use the key as much.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_worker_on_a_slow_link_gives_up_its_hot_keys() {
     let mut world = World::new();
     drive(&mut world, 3, &[(A, &["hot"])]);
@@ -237,7 +238,85 @@ fn a_worker_on_a_slow_link_gives_up_its_hot_keys() {
     }
     let ticket = world.start(B, "add", &["hot"]);
     let is_decided = matches!(world.answer(ticket), Some(Answer::Decided { .. }));
-    assert!(is_decided, "known issue: after 30 s the others still wait for its link");
+    assert!(is_decided, "after 30 s the others still wait for its link");
+}
+
+fn start_most_at_a(world: &mut World) {
+    for worker in [A, A, A, A, A, A, B, C] {
+        world.start(worker, "add", &["hot"]);
+    }
+}
+
+/// Those that `is_slow` picks get their appends' replies 400 ms late.
+fn drive_slowly(world: &mut World, seconds: u64, is_slow: impl Fn(&World, usize) -> bool) {
+    let mut late = VecDeque::new();
+    for _ in 0..seconds * 10 {
+        start_most_at_a(world);
+        world.wait(100);
+        for worker in [A, B, C] {
+            if is_slow(world, worker) {
+                world.hold(worker, Kind::AppendReply);
+                let replies = world.intercept_all(worker, Kind::AppendReply);
+                late.extend(replies.into_iter().map(|reply| (world.now_ms + 400, reply)));
+            } else {
+                world.release(worker, Kind::AppendReply);
+            }
+        }
+        while let Some((_, reply)) = late.pop_front_if(|(due_ms, _)| *due_ms <= world.now_ms) {
+            world.inject(reply);
+        }
+    }
+    late.into_iter().for_each(|(_, reply)| world.inject(reply));
+}
+
+#[test]
+fn a_slow_worker_gets_its_key_back_only_once_it_is_fast_again() {
+    let mut world = World::new();
+    drive(&mut world, 3, &[(A, &["hot"])]);
+    drive_slowly(&mut world, 60, |_, worker| worker == A);
+    assert_eq!((world.count(Counter::Sheds), world.count(Counter::Handoffs)), (1, 1));
+    drive_slowly(&mut world, 10, |_, _| false);
+    assert_eq!((world.holder("hot"), world.count(Counter::TenuresEnded)), (Some(A), 0));
+}
+
+#[test]
+fn a_slow_workers_keys_all_go_to_one_other() {
+    let (mut world, keys) = (World::new(), ["a", "b", "c", "d", "e", "f", "g", "h"]);
+    drive(&mut world, 1, &[(A, &keys)]);
+    world.hold(A, Kind::AppendReply);
+    for _ in 0..20 {
+        (0..10).for_each(|_| _ = world.start(A, "add", &keys));
+        world.wait(500);
+        world.let_through(A, Kind::AppendReply);
+    }
+    assert_eq!((world.count(Counter::Sheds), world.count(Counter::Handoffs)), (8, 8));
+}
+
+#[test]
+fn a_store_that_is_slow_for_all_moves_no_key() {
+    let mut world = World::new();
+    drive(&mut world, 3, &[(A, &["hot"])]);
+    drive_slowly(&mut world, 60, |_, _| true);
+    // In fits and starts, so that some commits are lucky.
+    for _ in 0..150 {
+        (0..3).for_each(|_| start_most_at_a(&mut world));
+        world.wait(400);
+        [A, B, C].into_iter().for_each(|worker| world.let_through(worker, Kind::AppendReply));
+    }
+    assert_eq!((world.count(Counter::Handoffs), world.count(Counter::TenuresEnded)), (0, 0));
+}
+
+#[test]
+fn a_key_that_slows_whoever_holds_it_moves_ever_less_often() {
+    let mut world = World::new();
+    drive(&mut world, 3, &[(A, &["hot"])]);
+    let is_holder = |world: &World, worker| !world.hot_keys_reported_by(worker, 1).is_empty();
+    drive_slowly(&mut world, 200, is_holder);
+    let sheds = world.count(Counter::Sheds);
+    assert!((2..=7).contains(&sheds), "{sheds}");
+    drive_slowly(&mut world, 200, is_holder);
+    assert!(world.count(Counter::Sheds) <= sheds + 2);
+    assert!(world.count(Counter::Handoffs) <= 2 * world.count(Counter::Sheds));
 }
 
 /// One of the two shards has the key's own record, which whoever took the key would have to claim.
