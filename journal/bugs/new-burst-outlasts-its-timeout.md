@@ -30,12 +30,13 @@ That brought three bugs of its own, each a needless `overloaded`:
 - A job whose key had been slow to come was refused while it waited for an executor, though the journal had room. It now runs, as it used to.
 - Idle keys were let go until the journal was congested, and their values kept the window full. They now wait for room too.
 
+Each executor also ran a job when there was any room, and what that writes is not known until it has run. With 16 threads and links of 100 Mbit/s, 3 to 9 of 40 commits of 3.6 MB timed out behind each other.
+Now a large part that comes back to a full journal is parked. Those commit in turn as room is made, before any more jobs run. One whose jobs have become too late is thrown away, and they are refused.
+No job that has its answer is run again for this, and one that took a quarter of its time to run is never parked, so none starves. None of the 40 now times out.
+
 ## What is left
 
-Each executor runs a job when there is any room, and what that writes is not known until it has run. With 16 threads and links of 100 Mbit/s, 9 of 40 commits of 3.6 MB timed out behind each other, and 5 did before the fix.
-To prevent that, runs that do not fit would have to be thrown away, with some rule so that slow ones do not starve. That has not been tried.
-
-The window also goes by the past. With 20 Mbit/s for all store nodes together, write-backs take much of the link, and the store replaces leaders that seem slow. In half of such bursts, 11 to 29 of the 1,000 still timed out.
+The window goes by the past, and what is in the journal cannot be refused when the link then slows. No fix for that has been tried: a smaller window would only make it rarer. With 20 Mbit/s for all store nodes together, write-backs take much of the link, and the store replaces leaders that seem slow. In half of such bursts, 11 to 29 of the 1,000 still timed out.
 Now and then no append moves for a whole lease. The worker is then fenced as stalled, and answers `unavailable`, as `unknown` if the request had run.
 
 ## Test
@@ -46,9 +47,12 @@ The simulator's tests run the two seeds, but later changes have taken them anoth
 `clusters_with_one_tiny_append_in_flight_make_progress` gives each one's cluster twelve other workloads. Without the journal's window, six of those fail.
 
 For the three later bugs, these failed: `a_stall_that_is_over_is_not_taken_for_a_slow_link`, `a_job_whose_key_was_slow_to_come_waits_for_an_executor_and_is_not_refused` and
-`idle_keys_wait_for_room_in_the_journal_and_do_not_keep_jobs_from_it`. `large_commits_that_run_side_by_side_do_not_time_out_behind_each_other` is expected to fail.
+`idle_keys_wait_for_room_in_the_journal_and_do_not_keep_jobs_from_it`.
+
+`large_commits_that_run_side_by_side_do_not_time_out_behind_each_other` failed without parking. `a_burst_does_not_time_out_when_its_link_slows_down` is expected to fail.
 
 ## Cost
 
 A burst of large writes takes a few round trips to reach its full pace, and the last of its time is not used. On that real link 184 committed within their 10 s, where 593 had before.
 Behind a full journal a job that is ready, and not only one that is queued, may be refused when it is late.
+With parking, 12 or 13 of those 40 commit in time, where 18 had. On a fast link all do, and no later than before.

@@ -11,7 +11,7 @@
 //! - A waiter is released only by an append that was first sent after it was held (rule 2). So even
 //!   a read proves that the tenure was not yet fenced, as Raft's ReadIndex does of a leader.
 //!
-//! A job that has run cannot be refused, since it may commit. So the journal has a congestion window
+//! A job that is in the journal cannot be refused: it may commit. So the journal has a congestion window
 //! in bytes, which bounds it in time: about what became durable in the last second. No job runs while
 //! that is full.
 

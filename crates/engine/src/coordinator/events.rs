@@ -169,6 +169,7 @@ impl Coordinator {
         if self.cx.now_ms / TICK_MS > self.ticked_ms / TICK_MS {
             self.tick();
         }
+        self.review_parked();
         self.leases.evict_while_full(&mut self.cx);
         loop {
             self.start_queued();

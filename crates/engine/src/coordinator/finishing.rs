@@ -22,14 +22,14 @@ use crate::submission::Submission;
 /// A forwarded job is routed again after this many peer timeouts without an answer.
 const FORWARD_TIMEOUTS: u64 = 4;
 /// A job that still waits for its turn when only this part of its time is left is refused.
-const LAST_SHARE: u32 = 4;
+pub(super) const LAST_SHARE: u32 = 4;
 /// Behind a full journal, so is one that has less than this many times that journal's lag.
 const LAGS_MIN: u64 = 2;
 /// How often deadlines are looked at.
 const REVIEW_INTERVAL_MS: u64 = 40;
 
 impl Coordinator {
-    pub(crate) fn handle_executed(&mut self, part: Part) {
+    pub(super) fn take_back(&mut self, part: Part) {
         let (executor, mut part) = (part.executor, Some(part));
         while let Some((part, run_ms)) =
             self.scheduler.take_back(&mut self.cx, executor, part.take())
@@ -192,7 +192,7 @@ impl Coordinator {
 
     /// Whether a job that has not run has too little time left for the work ahead of it. A stall is
     /// waited out, and so is a key that is slow to come.
-    fn is_too_late(&self, job: &Job) -> bool {
+    pub(super) fn is_too_late(&self, job: &Job) -> bool {
         let (journal, now_ms) = (&self.cx.commit.journal, self.cx.now_ms);
         let left_ms = job.deadline_ms - now_ms;
         let is_late = left_ms < u64::from(job.task.submission.timeout_ms / LAST_SHARE);

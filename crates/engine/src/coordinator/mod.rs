@@ -15,6 +15,7 @@ mod deploying;
 mod events;
 mod finishing;
 mod outages;
+mod parking;
 mod probing;
 mod routing;
 mod state;

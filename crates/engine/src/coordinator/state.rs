@@ -1,6 +1,6 @@
 //! A tenure's parts, and what can be asked of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use leaseflow_protocol::admin::HotKey;
@@ -9,6 +9,7 @@ use leaseflow_protocol::store::{Groups, Layout, RecordGroup};
 use leaseflow_protocol::{Key, Record, SnapshotEpoch, Tenure};
 
 use super::outages::Suspect;
+use super::parking::Parked;
 use super::trial::Trial;
 use crate::action::Action;
 use crate::admission::{Admission, Quotas};
@@ -33,6 +34,8 @@ pub(crate) struct Coordinator {
     pub(super) admission: Admission,
     pub(super) leases: Leases,
     pub(super) scheduler: Scheduler,
+    /// Oldest first, and at most one for each executor.
+    pub(super) parked: VecDeque<Parked>,
     pub(super) jobs: Jobs,
     pub(super) by_ticket: Map<Ticket, JobId>,
     /// The forwarded jobs that we have yet to answer. Their senders repeat them
@@ -92,6 +95,7 @@ impl Coordinator {
                 layout,
                 groups,
             },
+            parked: VecDeque::new(),
             jobs: Jobs::with_key(),
             by_ticket: Map::default(),
             forwards_open: Set::default(),

@@ -56,6 +56,8 @@ pub struct Part {
     pub(crate) cells: Vec<Cell>,
     /// Indexes into `cells`. Each run owns a range of them.
     pub(crate) cell_indexes: Vec<usize>,
+    /// What may have to be journaled, once it has run.
+    pub(crate) journaled_bytes: usize,
     /// No run starts once this much may have to be journaled.
     pub(crate) journaled_bytes_max: usize,
 }
@@ -126,6 +128,14 @@ impl Part {
             {
                 prefetch(&result[..]);
             }
+        }
+    }
+
+    /// Makes it as if none of its workflows had run. No later part may have taken its writes.
+    pub(crate) fn undo(&mut self) {
+        self.runs.iter_mut().for_each(|run| run.end = RunEnd::NotStarted);
+        for cell in self.cells.iter_mut().filter(|cell| cell.writes > 0) {
+            (cell.value, cell.writes) = (cell.original.take(), 0);
         }
     }
 
@@ -209,6 +219,7 @@ impl Part {
         }
         carry.take_from(self.number, &self.cells);
         drop(carry);
+        self.journaled_bytes = journaled_bytes;
         Executed(self)
     }
 }

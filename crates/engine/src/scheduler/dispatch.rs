@@ -125,6 +125,11 @@ impl Scheduler {
         Some((part, run_ms))
     }
 
+    /// Whether its executor has no other part, before it or after it.
+    pub(crate) fn is_alone(&self, part: &Part) -> bool {
+        self.executors[part.executor].parts() == 1
+    }
+
     fn idle(&self) -> impl Iterator<Item = usize> {
         (0..self.executors.len()).filter(|index| self.executors[*index].parts() == 0)
     }
@@ -288,6 +293,7 @@ impl Scheduler {
             runs,
             cells,
             cell_indexes,
+            journaled_bytes: 0,
             journaled_bytes_max: share_bytes.min(cx.config.entry_bytes_max),
         });
         if has_suspects {

@@ -519,19 +519,59 @@ fn idle_keys_wait_for_room_in_the_journal_and_do_not_keep_jobs_from_it() {
     jobs.into_iter().for_each(|ticket| drop(world.result(ticket)));
 }
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn large_commits_that_run_side_by_side_do_not_time_out_behind_each_other() {
+/// Each of sixteen executors has run a job that writes 2 MiB, and the results come back `after_ms` later.
+fn large_commits_side_by_side(after_ms: u64) -> (World, Vec<(Ticket, Vec<String>)>) {
     let mut world = World::with(|config| config.executors = 16);
     world.hold(A, Kind::Results);
     let keys: Vec<_> = (0..16 * 32).map(|index| index.to_string()).collect();
+    let mut jobs = Vec::new();
     for keys in keys.chunks(32) {
-        world.start(A, "bloat", &Vec::from_iter(keys.iter().map(String::as_str)));
+        let ticket = world.start(A, "bloat", &Vec::from_iter(keys.iter().map(String::as_str)));
+        jobs.push((ticket, keys.to_vec()));
         world.wait(TICK_MS);
     }
+    world.wait(after_ms);
     world.hold(A, Kind::Append);
     world.release(A, Kind::Results);
+    (world, jobs)
+}
+
+#[test]
+fn large_commits_that_run_side_by_side_do_not_time_out_behind_each_other() {
+    let (mut world, jobs) = large_commits_side_by_side(0);
     // Each would cross in under a second.
     append_over_a_link(&mut world, 2500, 15_000);
-    assert_eq!(world.count(Counter::TimedOut), 0, "known issue: each executor passes the window");
+    assert_eq!(world.count(Counter::TimedOut), 0, "each executor passes the window");
+    world.release(A, Kind::Append);
+    let mut served = 0;
+    for (ticket, keys) in jobs {
+        let count = u64::from(!world.answer(ticket).unwrap().is_overloaded());
+        let keys: Vec<_> = keys.iter().map(String::as_str).collect();
+        assert_eq!(world.run(A, "read", &keys), [count; 32]);
+        assert_eq!(world.run(B, "add", &keys), [count + 1; 32]);
+        served += count;
+    }
+    assert!((8..16).contains(&served), "{served} were served");
+}
+
+#[test]
+fn none_of_them_is_refused_on_a_fast_link_however_slow_they_were_to_run() {
+    for after_ms in [0, 2000, 8000] {
+        let (mut world, jobs) = large_commits_side_by_side(after_ms);
+        append_over_a_link(&mut world, 100_000, 1000);
+        jobs.into_iter().for_each(|(ticket, _)| assert_eq!(world.result(ticket), [1; 32]));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_burst_does_not_time_out_when_its_link_slows_down() {
+    let (mut world, mut link) = (World::new(), Link::default());
+    world.hold(A, Kind::Append);
+    for index in 0..1000 {
+        world.submit(A, "bloat", &[&index.to_string()], None);
+    }
+    link.carry(&mut world, 10_000, 2000);
+    link.carry(&mut world, 500, 8100);
+    assert_eq!(world.count(Counter::TimedOut), 0, "known issue: the window goes by the past");
 }
