@@ -21,4 +21,4 @@ No user can read the flag, and only `pg_read_all_stats` shows the standbys' posi
 
 ## Cost
 
-The user needs one more right, which also shows it other users' queries. Each call's last statement does a little more. While the flag is down most calls fail and are retried, even if the standbys are there.
+The user needs one more right, which also shows it other users' queries. Each call's last statement does a little more. While the flag is down a call [looks again](new-copy-counts-as-a-standby.md) until the standbys have its commit.

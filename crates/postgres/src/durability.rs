@@ -5,16 +5,22 @@ use tokio_postgres::types::PgLsn;
 
 use crate::Error;
 
-/// Gives the row for [`Durability::check`].
-/// A server that allows no standbys waits for none, whichever it names. The function is the one
-/// behind `pg_stat_replication`, which would also copy the state of every session.
+/// Gives the row for [`Durability::has_reached`].
+/// A server that allows no standbys waits for none, whichever it names.
+///
+/// A copy of a server has its name, and PostgreSQL counts both, though no failover asks the copy.
+/// So a name counts once, for the least that any standby of that name has, and the primary's never.
 pub(crate) const STANDING: &str = "select current_setting('fsync')::boolean as fsync, \
     case when current_setting('max_wal_senders') = '0' then '' \
     else current_setting('synchronous_standby_names') end as standbys, \
     current_setting('cluster_name') as own_name, \
     pg_has_role('pg_read_all_stats', 'usage') as sees_standbys, \
-    array(select flush_lsn from pg_stat_get_wal_senders() \
-        where sync_priority > 0 and flush_lsn is not null) as flushed";
+    array(select min(flush_lsn) \
+        from pg_stat_get_wal_senders() sender, pg_stat_get_activity(sender.pid), \
+            lower(application_name collate \"C\") name \
+        where sync_priority > 0 and flush_lsn is not null \
+            and name <> lower(current_setting('cluster_name') collate \"C\") \
+        group by name) as flushed";
 
 /// What the database must promise of a commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,13 +32,14 @@ pub enum Durability {
 }
 
 impl Durability {
-    /// Fails unless the log is durable up to `barrier`, by what [`STANDING`] gave after it.
+    /// Whether the log is durable up to `barrier`, by what [`STANDING`] gave after it.
+    /// Fails if the settings are too weak.
     ///
     /// That the barrier returned proves nothing. Commits wait only while a flag is up, which the
     /// checkpointer raises when it gets round to a reload, however long sessions have had the setting.
-    pub(crate) fn check(self, barrier: PgLsn, standing: &Row) -> Result<(), Error> {
+    pub(crate) fn has_reached(self, barrier: PgLsn, standing: &Row) -> Result<bool, Error> {
         if self == Self::AsConfigured {
-            return Ok(());
+            return Ok(true);
         }
         let (standbys, own_name) = (standing.try_get("standbys")?, standing.try_get("own_name")?);
         let awaited = awaited_standbys(standing.try_get("fsync")?, standbys, own_name)?;
@@ -42,12 +49,7 @@ impl Durability {
             ));
         }
         let flushed: Vec<PgLsn> = standing.try_get("flushed")?;
-        if flushed.into_iter().filter(|flushed| *flushed >= barrier).count() < awaited {
-            let reason = "a commit ended before enough standbys had it; check the standbys, \
-                          and let a checkpoint that is under way finish";
-            return Err(Error::Unavailable(reason.to_owned()));
-        }
-        Ok(())
+        Ok(flushed.into_iter().filter(|flushed| *flushed >= barrier).count() >= awaited)
     }
 }
 

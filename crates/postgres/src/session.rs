@@ -9,6 +9,7 @@
 //!    order, so they then have all that the statement wrote or saw (rule 11).
 //! 2. A look at the settings and at how far the standbys have flushed, since a commit
 //!    silently skips its wait while replication is off, and for a while after.
+//!    A copy of a server can also end that wait, so the look is repeated until they have.
 //!
 //! A cancelled wait reports success, with only a warning, so any warning fails the
 //! call. The statements' own commits wait for nothing, which keeps locks brief.
@@ -16,15 +17,16 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt, TryFutureExt, stream};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_postgres::error::Severity;
-use tokio_postgres::types::{ToSql, Type};
+use tokio_postgres::types::{PgLsn, ToSql, Type};
 use tokio_postgres::{AsyncMessage, Client, Connection, Row, Statement};
 
 use crate::incarnation::{Binding, LIFE};
@@ -52,6 +54,10 @@ const END_ABANDONED_WAITS: &str = "select pg_terminate_backend(pid) from pg_stat
 /// A commit waits only if its transaction has logged something. A message takes no lock.
 const BARRIER: &str = "select set_config('synchronous_commit', 'on', true), \
     pg_logical_emit_message(true, 'leaseflow', '') as position";
+
+/// Between looks at standbys that lack a barrier. It doubles, so they have about two seconds.
+const LOOK_PAUSE_MIN: Duration = Duration::from_millis(1);
+const LOOK_PAUSE_MAX: Duration = Duration::from_millis(1024);
 
 /// After an error it may be in any state, and should be dropped.
 pub(crate) struct Session {
@@ -149,11 +155,27 @@ impl Session {
         if let Some(warning) = self.warning.lock().take() {
             return Err(Error::Unavailable(format!("{warning}; check the standbys")));
         }
-        self.durability.check(barrier.try_get("position")?, &standing)?;
+        self.wait_for_standbys(barrier.try_get("position")?, standing).await?;
         if let Some((binding, life)) = self.binding.as_ref().zip(life) {
             binding.check(&life)?;
         }
         Ok(rows)
+    }
+
+    async fn wait_for_standbys(&mut self, barrier: PgLsn, mut standing: Row) -> Result<(), Error> {
+        let mut pause = LOOK_PAUSE_MIN;
+        while !self.durability.has_reached(barrier, &standing)? {
+            if pause > LOOK_PAUSE_MAX {
+                let reason = "a commit ended before enough standbys had it; check that they follow, \
+                              each under a name of its own, and let a checkpoint that is under way finish";
+                return Err(Error::Unavailable(reason.to_owned()));
+            }
+            sleep(pause).await;
+            pause *= 2;
+            let look = self.prepare(durability::STANDING).await?;
+            standing = in_time(self.client.query_one(&look, &[]).err_into()).await?;
+        }
+        Ok(())
     }
 
     /// Like [`Session::call`], for a statement that returns one row.

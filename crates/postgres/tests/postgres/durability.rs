@@ -122,6 +122,51 @@ async fn turning_replication_back_on_confirms_nothing_until_the_standbys_have_it
     assert!(replies.iter().all(Result::is_err), "{replies:?}");
 }
 
+/// Has `standby`, which is detached, follow the primary again under `name`.
+async fn attach_as(servers: &Servers, standby: &Node, name: &str) {
+    let primary = servers.primary();
+    let source = format!("{}?application_name={name}", primary.url);
+    standby.sql(&format!("alter system set primary_conninfo = '{source}'")).await.unwrap();
+    standby.sql("select pg_reload_conf()").await.unwrap();
+    until(standby, "select 1 from pg_stat_wal_receiver where status = 'streaming'").await;
+}
+
+/// A copy made by `pg_basebackup` has its source's `cluster_name`, and no failover asks it.
+#[tokio::test]
+async fn a_copy_that_follows_under_the_primarys_own_name_confirms_nothing() {
+    let servers = Servers::start().await;
+    let (store, shard) = (servers.connected(&append(1)).await, servers.shard());
+    let standbys: Vec<_> = shard.standbys().collect();
+    shard.detach_standbys().await.unwrap();
+    attach_as(&servers, standbys[0], &servers.primary().name.to_uppercase()).await;
+    assert!(store.call(append(2)).await.is_err());
+
+    // The copy is often first to end a commit's wait, and the call must then wait on by itself.
+    attach_as(&servers, standbys[1], &standbys[1].name).await;
+    insist(&store, append(2)).await;
+    let mut failures = 0;
+    for sequence in 3..53 {
+        while store.call(append(sequence)).await.is_err() {
+            failures += 1;
+            assert!(failures < 5);
+        }
+    }
+}
+
+#[tokio::test]
+async fn standbys_that_share_a_name_count_as_one() {
+    let servers = Servers::start().await;
+    let (store, shard) = (servers.connected(&append(1)).await, servers.shard());
+    shard.detach_standbys().await.unwrap();
+    servers.set("synchronous_standby_names", "ANY 2 (a, b, c, d)").await;
+    for standby in shard.standbys() {
+        attach_as(&servers, standby, "a").await;
+    }
+    // The first is made on a session from before the change, and the second on a new one.
+    let replies = [store.call(append(2)).await, store.call(append(2)).await];
+    assert!(replies.iter().all(Result::is_err), "{replies:?}");
+}
+
 #[tokio::test]
 async fn a_commit_outlives_its_primary_though_one_standby_missed_it() {
     let servers = Servers::start().await;
