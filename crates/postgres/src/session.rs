@@ -37,7 +37,7 @@ use crate::{Durability, Error, durability};
 /// planner's settings keep every plan on an index, and so its locks in key order.
 const SET_UP: &str = "
     set synchronous_commit = off;
-    set client_min_messages = warning;
+    set client_min_messages = warning; set standard_conforming_strings = on;
     set default_transaction_isolation = 'read committed';
     set tcp_keepalives_idle = 10; set tcp_keepalives_interval = 5; set tcp_user_timeout = '30s';
     set enable_seqscan = off; set enable_bitmapscan = off;

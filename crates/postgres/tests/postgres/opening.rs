@@ -70,6 +70,15 @@ async fn a_standby_is_known_for_one_whatever_the_default_isolation() {
     );
 }
 
+#[tokio::test]
+async fn tables_are_made_however_the_database_reads_backslashes() {
+    let servers = Servers::start().await;
+    let config = Config::new(vec![servers.database("legacy").await]);
+    let legacy = "alter database legacy set standard_conforming_strings = off";
+    servers.primary().sql(legacy).await.unwrap();
+    insist(&open(&config).await.unwrap(), append(1)).await;
+}
+
 /// That is how `cluster up` finds out whether it is ready.
 #[tokio::test]
 async fn a_local_clusters_standby_can_be_asked_whatever_the_default_isolation() {
