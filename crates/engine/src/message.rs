@@ -60,7 +60,7 @@ pub(crate) enum Message {
     /// With the sender's time, which the pong gives back.
     Ping(u64),
     Pong(u64),
-    /// My claims of these keys go unanswered. Can you read them?
+    /// My claims or write-backs of these keys go unanswered. Can you read them?
     Probe(RecordGroup, Vec<Key>),
     /// I could. If not, nothing is said.
     Reached(RecordGroup),

@@ -140,7 +140,7 @@ impl WriteBack {
     }
 
     /// Every durable after-image that `group` has yet to acknowledge.
-    pub(super) fn lacked_by(&self, group: RecordGroup) -> impl Iterator<Item = AfterImage> {
+    pub(crate) fn lacked_by(&self, group: RecordGroup) -> impl Iterator<Item = AfterImage> {
         let Outbox { images, rewrites, .. } = &self.outboxes[usize::from(group.0)];
         let called = self.calls.requests(Some(group)).flat_map(|request| match request {
             Request::Records(_, RecordRequest::WriteBack(images)) => images.as_slice(),

@@ -1,6 +1,7 @@
 //! Telling a cut between this worker and a group from a group that is down for all.
 //!
 //! A worker whose claims go unanswered has others read the same keys, as in SWIM's indirect probes.
+//! So does one that turns work away because its write-backs do.
 //! It sheds its hot keys only to one that could. In an outage nobody else would do better, and a key
 //! whose own record is there would serve nobody for as long as it was on offer.
 //!
@@ -21,7 +22,11 @@ const TIMED_COMMITS: u64 = 3;
 impl Coordinator {
     pub(super) fn ask_for_probes(&mut self, others: &[Tenure]) {
         for group in self.cx.placement.loads.cut_off_from.clone() {
-            let keys = self.leases.unanswered_keys(group);
+            let mut keys = self.leases.unanswered_keys(group);
+            if keys.is_empty() {
+                let lacked = self.cx.commit.write_back.lacked_by(group).next();
+                keys.extend(lacked.map(|image| image.key));
+            }
             for other in others.iter().filter(|_| !keys.is_empty()) {
                 self.cx.send(*other, Message::Probe(group, keys.clone()));
             }

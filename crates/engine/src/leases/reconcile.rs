@@ -49,7 +49,14 @@ impl Leases {
             self.wake(slot);
         }
         self.claims.tick(cx.now_ms);
-        cx.placement.loads.cut_off_from = self.claims.cut_off_from(cx.now_ms);
+        let mut cut_off_from = self.claims.cut_off_from(cx.now_ms);
+        // Work that is turned away for a stuck group makes no claim that could go unanswered.
+        if cx.commit.is_full_for_stuck_shards(cx.view.members.len()) {
+            cut_off_from.extend(cx.groups.all().filter(|it| cx.commit.write_back.is_stuck(*it)));
+            cut_off_from.sort_unstable();
+            cut_off_from.dedup();
+        }
+        cx.placement.loads.cut_off_from = cut_off_from;
         // These can wait, and would keep new work from starting.
         if !cx.commit.journal.is_full() {
             self.evict_idle(cx, elapsed_ms);

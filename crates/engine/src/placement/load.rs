@@ -41,7 +41,8 @@ pub(crate) struct Loads {
     pub(crate) lacks_code: bool,
     /// It has yet to show that it can commit.
     pub(crate) is_on_trial: bool,
-    /// It can commit, but cannot claim these groups' keys. Work on a hot key needs new ids at least.
+    /// It can commit, but cannot claim these groups' keys, or write any more of them back.
+    /// Work on a hot key needs new ids at least.
     pub(crate) cut_off_from: Vec<RecordGroup>,
     /// When another worker last said that it could reach one of those.
     reached_ms: BTreeMap<(Tenure, RecordGroup), u64>,

@@ -218,6 +218,49 @@ fn a_worker_whose_claims_go_unanswered_gives_up_its_hot_keys_until_they_are() {
     assert_eq!((world.holder("hot"), world.tenure(A)), (Some(A), tenure));
 }
 
+/// Each run also rewrites a large value that is cached, so nothing is ever claimed.
+/// Says whether all of B's and C's in the last second were decided.
+fn drive_with_large_values(world: &mut World, seconds: u64) -> bool {
+    let mut tickets = Vec::new();
+    for _ in 0..seconds * 10 {
+        for worker in [A, A, A, A, A, B, C] {
+            let large = format!("large-{}", tickets.len() % 8);
+            tickets.push((worker, world.start(worker, "bloat", &["hot", &large])));
+            world.wait(14);
+        }
+    }
+    let is_decided = |ticket| matches!(world.answer(ticket), Some(Answer::Decided { .. }));
+    let latest = tickets.iter().rev().take(7 * 10);
+    latest.filter(|(worker, _)| *worker != A).all(|(_, ticket)| is_decided(*ticket))
+}
+
+#[test]
+fn a_worker_that_turns_work_away_for_its_write_backs_gives_up_its_hot_keys() {
+    let mut world = World::with(|config| config.journal_bytes_max = 4 << 20);
+    assert!(drive_with_large_values(&mut world, 3));
+    assert_eq!(world.holder("hot"), Some(A));
+
+    world.hold(A, Kind::WriteBack);
+    assert!(drive_with_large_values(&mut world, 8), "the others' requests are still turned away");
+    for _ in 0..10 {
+        assert!(drive_with_large_values(&mut world, 1), "the key has gone back to its main user");
+    }
+    world.release(A, Kind::WriteBack);
+    drive(&mut world, 10, &[(A, &["hot"])]);
+    assert_eq!(world.holder("hot"), Some(A));
+}
+
+#[test]
+fn write_backs_that_are_stuck_for_all_move_no_hot_key() {
+    for shard in [0, 1] {
+        let mut world = World::with(|config| config.journal_bytes_max = 4 << 20);
+        assert!(drive_with_large_values(&mut world, 3));
+        world.lost_shard = Some(Shard(shard));
+        assert!(!drive_with_large_values(&mut world, 10));
+        assert_eq!(world.count(Counter::Sheds), 0);
+    }
+}
+
 /// Its commits take up to 1.2 s, which is too little for it to be fenced. B and C use the key as much.
 #[test]
 fn a_worker_on_a_slow_link_gives_up_its_hot_keys() {
