@@ -28,6 +28,15 @@ pub(crate) const LIFE: &str = "select concat_ws(' ', extract(epoch from pg_postm
 const IS_WHOLE: &str = "select bool_and(to_regclass('leaseflow.' || name || '_pkey') is not null) \
     from unnest(array['meta_log', 'code', 'journals', 'entries', 'records', 'retired']) name";
 
+/// If the tables were made first, only the load itself shows. The largest tables are begun first.
+/// A pooler may add its client's address to a worker's name.
+const IS_LOADED: &str = "select exists (select from leaseflow.token_floor, leaseflow.meta_checkpoint) \
+    and not exists (select from pg_locks join pg_stat_activity using (pid) \
+        where database = datid and datname = current_database() and mode = 'RowExclusiveLock' \
+        and split_part(application_name, ' ', 1) <> 'leaseflow' \
+        and relation in (select oid from pg_class \
+            where relnamespace = 'leaseflow'::regnamespace and relkind = 'r'))";
+
 /// A shard's life, and how far the last succession has got there.
 #[derive(Clone, PartialEq, Eq)]
 pub(crate) struct Life {
@@ -133,6 +142,10 @@ async fn life_of(database: &Database) -> Result<Life, Error> {
     let life = Life::decode(&session.call_for_row(LIFE, &[]).await?)?;
     if !session.call_for_row(IS_WHOLE, &[]).await?.try_get(0)? {
         let reason = "its tables lack their primary keys; let its restore finish";
+        return Err(Error::Unavailable(reason.to_owned()));
+    }
+    if !session.call_for_row(IS_LOADED, &[]).await?.try_get(0)? {
+        let reason = "its tables are being loaded by another program; let its restore finish";
         return Err(Error::Unavailable(reason.to_owned()));
     }
     Ok(life)

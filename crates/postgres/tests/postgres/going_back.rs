@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use leaseflow_cluster::postgres::find_program;
 use leaseflow_contract::insist;
-use leaseflow_postgres::{Config, PostgresStore};
+use leaseflow_postgres::{Config, Error, PostgresStore};
 use leaseflow_protocol::store::{
     JournalRequest, MetaRequest, RecordRequest, Request, Sequence, Store,
 };
@@ -87,6 +87,27 @@ async fn a_worker_that_wakes_after_a_restore_changes_nothing_in_it() {
     }
     let after = dump(url);
     assert!(after == backup, "{:?}", after.lines().zip(backup.lines()).find(|(a, b)| a != b));
+}
+
+/// The primary keys are there from the start, and a parallel restore loads the small tables while it loads the large.
+#[tokio::test]
+async fn no_worker_joins_while_data_is_restored_into_tables_that_were_made_first() {
+    let servers = Servers::start().await;
+    let (primary, config) = (servers.primary(), worker_config(&[&servers.primary().url]));
+    servers.open().await;
+    let assert_waits = async || {
+        let error = PostgresStore::connect(&config).await.err().expect("it should have waited");
+        assert!(matches!(error, Error::Unavailable(_)), "{error}");
+    };
+    primary.sql("delete from leaseflow.token_floor").await.unwrap();
+    assert_waits().await;
+    primary.sql("insert into leaseflow.token_floor values (0)").await.unwrap();
+
+    let load = "insert into leaseflow.records (token, version, key) values (1, 1, 'uann')";
+    let loader = servers.in_transaction(load).await;
+    assert_waits().await;
+    loader.batch_execute("commit").await.unwrap();
+    open(&config).await.unwrap();
 }
 
 /// Their journals may be on a shard that was not restored, and have taken commits since this was.
