@@ -107,6 +107,14 @@ may give a value that was lost. `a_worker_that_is_cut_off_from_a_shard_answers_n
 would let any shard stop every key, which is [bug 38](38-one-record-group-stops-every-key.md): promise 5 lets only workflows that need unreachable keys wait.
 Stopping only that shard's keys would not do, since it also has journals, whose writes are to any key, and the first has the deployments, on which every workflow rests.
 
+Both were built as prototypes, and run on real processes with two shards. Neither was kept.
+
+- **No append while a shard is passed over.** The lost value was no longer given, and that test passed. `a_shard_that_is_silent_stops_no_append` failed, and with one shard
+  out of reach, all four requests for a key of the other shard failed too.
+- **No answer from a workflow that used a key of such a shard.** That key's lost value was no longer given, and the other shard's keys were served. But with the first shard
+  restored, the worker still committed with a deployment that the restore had lost, so the issue and its test would stay. It also made a new outage, with no restore at all:
+  when only a hot key's holder was cut off, 217 of 217 requests for that key failed at another worker, where none of 251 had. Shedding the key should mend that, and was not built.
+
 **No client can tell this from a restore that came a little later.** Let the restore end at *r*, and let *s* be when a succession has first sealed every shard.
 
 1. Nobody is given the restored state before *s*. No old worker believes a reply from that shard after *r*, and a new one answers only after its succession.
