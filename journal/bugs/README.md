@@ -126,6 +126,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [An id window never forgot an id that a dead worker had held or shared](new-ids-of-the-dead-are-kept.md)
 - [A leader that workers could not reach stayed while another replica was down](new-impaired-leader-stays-while-a-replica-is-down.md)
 - [`keys --start` missed an acknowledged write](new-keys-from-a-start-misses-a-write.md)
+- [A quiet worker's claim of large values was made again and again on a slow link](new-large-claim-outlasts-its-registration.md)
 - [A `verify --postgres` that was killed left shared memory behind](new-killed-verify-leaks-shared-memory.md)
 - [A deploy, a rollback or an id window that was delivered late undid a newer one](new-late-deploy-undoes-a-newer-one.md)
 - [Late news of an old disk undid `go-on-without`](new-late-news-undoes-going-on.md)

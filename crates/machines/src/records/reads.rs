@@ -16,7 +16,11 @@ impl Records {
     pub fn answer<T: Table>(&self, table: &T, request: &RecordRequest) -> Result<Reply, T::Error> {
         Ok(match request {
             RecordRequest::Claim { keys, .. } => {
-                Reply::Claimed(self.read(table, keys)?.into_iter().map(Claimed::Record).collect())
+                // A free key's value comes with its grant. If it came here too, the taker might be
+                // idle for so long that it was unregistered before it could ask for that.
+                let shown = |it: Record| if it.holder.is_some() { it } else { Record::default() };
+                let records = self.read(table, keys)?.into_iter().map(shown);
+                Reply::Claimed(records.map(Claimed::Record).collect())
             }
             RecordRequest::Read(keys) => Reply::Records(self.read(table, keys)?),
             RecordRequest::Scan { space, prefix, cursor } => {

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use itertools::iproduct;
 use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::store::{
-    JournalRequest, MetaRequest, RecordRequest, Reply, Request, Sequence, Shard, Store,
+    Claimed, JournalRequest, MetaRequest, RecordRequest, Reply, Request, Sequence, Shard, Store,
 };
 use leaseflow_protocol::{AfterImage, Key, Record, Tenure};
 
@@ -113,6 +113,32 @@ fn so_do_a_large_claim_and_its_answer() {
         insist(&client, claim(1, "small", Vec::new())).await;
         insist(&client, claim(1, "large", Vec::new())).await;
     });
+}
+
+/// Its logged claim registers it, and it is unregistered again if the next one comes too late.
+#[test]
+fn a_tenure_that_is_not_registered_is_granted_a_large_value() {
+    let mut world = settled(64 << 20);
+    narrow(&["store-0"], &["client-3"]);
+    finishes(&mut world, async |client| {
+        let write_back = RecordRequest::WriteBack(vec![large_image()]);
+        insist(&client, Request::Records(Shard(0), write_back)).await;
+        insist(&client, claim(1, "large", Vec::new())).await;
+    });
+}
+
+#[test]
+fn a_tenure_that_is_not_registered_is_granted_a_large_value_that_it_passes_on() {
+    let mut world = settled(64 << 20);
+    narrow(&["client-3"], &["store-0"]);
+    let mut image = large_image();
+    image.record.value = Some(incompressible(LARGE_BYTES / 4));
+    let value = image.record.value.clone();
+    let claim = claim(1, "large", vec![image]);
+    let reply = finishes(&mut world, async |client| insist(&client, claim).await);
+    let Reply::Claimed(claimed) = reply else { panic!("it is not a claim's reply") };
+    let is_granted = |it: &Record| it.holder == Some(Tenure(1)) && it.value == value;
+    assert!(matches!(&claimed[..], [Claimed::Record(record)] if is_granted(record)));
 }
 
 #[test]

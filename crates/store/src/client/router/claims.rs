@@ -65,7 +65,7 @@ impl Router {
             };
             let mut claimed: Vec<_> = answers.into_iter().map(settled).collect();
             if claimed.contains(&None) {
-                router.claim_by_log((shard, group), &claim, &mut claimed, detours).await?;
+                router.claim_by_log((shard, group), claim, &mut claimed, detours).await?;
             }
             Ok(Reply::Claimed(claimed.into_iter().flatten().collect()))
         })
@@ -76,22 +76,24 @@ impl Router {
     async fn claim_by_log(
         self: &Arc<Self>,
         (shard, group): (Shard, Group),
-        claim: &Claim,
+        mut claim: Claim,
         claimed: &mut [Option<Claimed>],
         detours: u64,
     ) -> Result<(), Unavailable> {
-        let command = Command::Serve(Request::Records(shard, rest_of(claim, claimed)));
+        let command = Command::Serve(Request::Records(shard, rest_of(&claim, claimed)));
         if let Outcome::Reply(Reply::Claimed(logged)) = self.ask(group, &command).await? {
             let is_held =
                 |one: &Claimed| !matches!(one, Claimed::Record(Record { holder: None, .. }));
             fill(claimed, logged.into_iter().map(|one| Some(one).filter(is_held)));
+            // These are written now. To send them again might take longer than it stays registered.
+            claim.known.clear();
         }
         if claimed.contains(&None) && detours < DETOURS_MAX {
             // Being sent to the log twice is a sign of a leader that has been deposed.
             if detours > 0 {
                 sleep(PAUSE_MAX).await;
             }
-            let request = Request::Records(shard, rest_of(claim, claimed));
+            let request = Request::Records(shard, rest_of(&claim, claimed));
             if let Reply::Claimed(granted) = self.send(request, detours + 1).await? {
                 fill(claimed, granted.into_iter().map(Some));
             }
