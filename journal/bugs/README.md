@@ -153,6 +153,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [`restore` replaced code that was deployed just as it sent its own](new-restore-replaces-newer-code.md)
 - [The Rust client could call a step that may have run refused, and hung once its runtime had stopped](new-rust-client-disowns-or-hangs.md)
 - [A backup that was added to a file was never read, and the oldest was restored in its place](new-second-backup-hides-behind-the-first.md)
+- [On a slow link, the SDKs hung up on events that were arriving, lease after lease](new-sdks-hang-up-on-arriving-events.md)
 - [A short call could make a store node allocate without bound](new-short-read-fills-memory.md)
 - [`verify` once took 105 s to get past killing every store node during a split](new-slow-crash-in-a-spread.md)
 - [A PostgreSQL server that had just started could outlive its kill, and so fail `verify`](new-starting-server-ignores-its-kill.md)

@@ -106,6 +106,27 @@ func TestTheWayToAWorker(t *testing.T) {
 		as[*leaseflow.UnknownError](t, err)
 	})
 
+	t.Run("events that are still arriving are waited for, but only until the deadline", func(t *testing.T) {
+		client := connect(t, at(newProxy(t, c.urls[0], func(w http.ResponseWriter, r *http.Request) bool {
+			told, _ := time.ParseDuration(r.Header.Get("Leaseflow-Timeout-Ms") + "ms")
+			end, isEndless := time.Now().Add(told*3/2), strings.Contains(r.URL.Path, "endless")
+			for r.Context().Err() == nil && (isEndless || time.Now().Before(end)) {
+				_, _ = io.WriteString(w, " ")
+				w.(http.Flusher).Flush()
+				time.Sleep(20 * time.Millisecond)
+			}
+			_, _ = io.WriteString(w, `{"events": [{"id": "a", "value": 1}]}`)
+			return true
+		})))
+		events, err := client.Receive(ctx, "slow", leaseflow.ReceiveOptions{})
+		ok(t, err)
+		equal(t, len(events), 1)
+		expiring, stop := context.WithTimeout(ctx, 1500*time.Millisecond)
+		defer stop()
+		_, err = client.Receive(expiring, "endless", leaseflow.ReceiveOptions{})
+		equal(t, errors.Is(err, context.DeadlineExceeded), true)
+	})
+
 	t.Run("advice about a URL that was not given is ignored", func(t *testing.T) {
 		stranger := newTunnel(t, c.urls[1], nil)
 		seen := newTunnel(t, c.urls[0], func(_ int32, sent []byte, client net.Conn) {

@@ -98,7 +98,7 @@ func (w *worker) attempt(ctx context.Context, r *request, patience time.Duration
 	}
 	timeout := lesser(patience, time.Until(deadline))
 	if !fitsFrame(r) {
-		return w.exchange(ctx, r, timeout)
+		return w.exchange(ctx, r, timeout, time.Until(deadline))
 	}
 	open, upgrading := w.connect()
 	if upgrading != nil {
@@ -109,7 +109,7 @@ func (w *worker) attempt(ctx context.Context, r *request, patience time.Duration
 		timeout -= time.Since(start)
 	}
 	if open == nil || ctx.Err() != nil {
-		return w.exchange(ctx, r, timeout)
+		return w.exchange(ctx, r, timeout, timeout)
 	}
 	a, err := open.call(ctx, r, timeout)
 	if err != nil {
@@ -130,7 +130,7 @@ func (w *worker) greet() *greeting {
 	w.greeting = g
 	go func() {
 		defer close(g.done)
-		a, _, err := w.send(w.life, &request{verb: verbGreet}, greetingTimeout)
+		a, _, err := w.send(w.life, &request{verb: verbGreet}, greetingTimeout, greetingTimeout)
 		if err == nil && a.Status == "refused" {
 			w.hasAnswered.Store(true)
 		} else if err == nil {
@@ -195,19 +195,29 @@ func (w *worker) upgrade() *connection {
 	return newConnection(w.life, stream)
 }
 
-// exchange makes one request in plain HTTP.
-func (w *worker) exchange(ctx context.Context, r *request, timeout time.Duration) answer {
-	a, mayHaveArrived, err := w.send(ctx, r, timeout)
+// exchange makes one request in plain HTTP. Within longest, each piece of the answer renews the
+// timeout, since events that were given up on stay leased.
+func (w *worker) exchange(ctx context.Context, r *request, timeout, longest time.Duration) answer {
+	a, mayHaveArrived, err := w.send(ctx, r, timeout, longest)
 	if err != nil {
 		return w.silence(err, mayHaveArrived)
 	}
 	return a
 }
 
-func (w *worker) send(ctx context.Context, r *request, timeout time.Duration) (a answer, mayHaveArrived bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+func (w *worker) send(ctx context.Context, r *request, timeout, longest time.Duration) (a answer, mayHaveArrived bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, longest)
 	defer cancel()
-	var hasConnected atomic.Bool
+	var hasConnected, isLate atomic.Bool
+	timer := time.AfterFunc(timeout, func() {
+		isLate.Store(true)
+		cancel()
+	})
+	defer func() {
+		if timer.Stop(); err != nil && isLate.Load() {
+			err = context.DeadlineExceeded
+		}
+	}()
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConnected.Store(true) }}
 	method, path, header := toHTTP(r)
 	if len(path) > pathBytesMax {
@@ -223,11 +233,26 @@ func (w *worker) send(ctx context.Context, r *request, timeout time.Duration) (a
 		// Its body is the bare connection, whose reads no context ends.
 		return a, true, fmt.Errorf("%w (it answered %d)", errNotAWorker, response.StatusCode)
 	}
-	body, err := io.ReadAll(io.LimitReader(response.Body, bodyBytesMax))
+	body, err := io.ReadAll(&renewing{io.LimitReader(response.Body, bodyBytesMax), timer, timeout})
 	if err == nil && (json.Unmarshal(body, &a) != nil || !isFromWorker(r.verb, response.StatusCode, &a)) {
 		err = fmt.Errorf("%w (it answered %d)", errNotAWorker, response.StatusCode)
 	}
 	return a, true, err
+}
+
+// renewing starts its timer again whenever it has read something.
+type renewing struct {
+	source  io.Reader
+	timer   *time.Timer
+	timeout time.Duration
+}
+
+func (r *renewing) Read(buffer []byte) (int, error) {
+	count, err := r.source.Read(buffer)
+	if count > 0 {
+		r.timer.Reset(r.timeout)
+	}
+	return count, err
 }
 
 func (w *worker) roundTrip(ctx context.Context, method, path string, header http.Header, body []byte) (*http.Response, error) {

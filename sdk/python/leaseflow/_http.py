@@ -8,7 +8,9 @@ import asyncio
 import json
 import socket
 import ssl
+from collections.abc import Callable
 from contextlib import suppress
+from time import monotonic
 from typing import NamedTuple, cast
 from urllib.parse import quote
 
@@ -80,14 +82,25 @@ class Link(asyncio.Protocol):
     def connection_lost(self, error: Exception | None) -> None:
         self.data_received(b"")
 
-    async def exchange(self, request: Request, timeout_s: float) -> Body:
-        """The answer's body, which is empty after an upgrade. Whatever goes wrong is an `OSError`."""
+    async def exchange(self, request: Request, timeout_s: float, latest: float) -> Body:
+        """The answer's body, which is empty after an upgrade. Whatever goes wrong is an `OSError`.
+
+        Until `latest`, each piece of it renews the timeout, since events that were given up on
+        stay leased.
+        """
         if timeout_s <= 0:
             raise TimeoutError
-        self._is_late = False
-        timer = asyncio.get_running_loop().call_later(timeout_s, self._expire)
+        self._is_late, loop = False, asyncio.get_running_loop()
+        timer = loop.call_later(timeout_s, self._expire)
+
+        def renew() -> None:
+            nonlocal timer
+            if (left_s := latest - monotonic()) > 0:
+                timer.cancel()
+                self._is_late, timer = False, loop.call_later(min(timeout_s, left_s), self._expire)
+
         try:
-            return await self._exchange(request)
+            return await self._exchange(request, renew)
         finally:
             timer.cancel()
 
@@ -95,7 +108,7 @@ class Link(asyncio.Protocol):
         self._is_late = True
         self._arrived.set()
 
-    async def _exchange(self, request: Request) -> Body:
+    async def _exchange(self, request: Request, on_data: Callable[[], None]) -> Body:
         headers = [*request.headers.items(), ("content-length", str(len(request.body)))]
         head = h11.Request(method=request.method, target=request.path, headers=headers)
         sending = (head, h11.Data(request.body), h11.EndOfMessage())
@@ -109,6 +122,7 @@ class Link(asyncio.Protocol):
                 status = event.status_code
             elif isinstance(event, h11.Data):
                 received += event.data
+                on_data()
             elif isinstance(event, h11.InformationalResponse) and event.status_code == 101:
                 if (b"upgrade", UPGRADE.encode()) not in event.headers or any(
                     self._http.trailing_data

@@ -73,9 +73,9 @@ class Worker:
         """Gives the answer's body, or one that stands for there being none."""
         if not self.has_answered and (failure := await self._greet(deadline - monotonic())):
             return failure
-        deadline = min(deadline, monotonic() + patience_s)
+        latest, deadline = deadline, min(deadline, monotonic() + patience_s)
         if isinstance(request, Request):
-            return await self._exchange(request, deadline)
+            return await self._exchange(request, deadline, latest)
         if not fits_frame(request):
             return await self._exchange(to_http(request), deadline)
         if not self.is_connected() and self._upgrading and self._retry_at is None:
@@ -136,8 +136,8 @@ class Worker:
                 link.close()
         self._retry_at = monotonic() + UPGRADE_PAUSE_S
 
-    async def _exchange(self, request: Request, deadline: float) -> Body:
-        """One request in plain HTTP."""
+    async def _exchange(self, request: Request, deadline: float, latest: float = 0) -> Body:
+        """One request in plain HTTP. An answer that keeps arriving has until `latest`."""
         if len(request.path) > PATH_BYTES_MAX:
             message = "a key or a name is far over its limit"
             return {"status": "refused", "code": "too_large", "message": message}
@@ -146,7 +146,7 @@ class Worker:
         except OSError as error:
             return self._silence("refused", error)
         try:
-            return await self._send(link, request, deadline)
+            return await self._send(link, request, deadline, latest)
         except Exception as error:  # noqa: BLE001 - whatever it is, the request may have arrived
             # If the worker has restarted unseen, each of the others would waste an attempt.
             self._close_idle()
@@ -167,11 +167,11 @@ class Worker:
         address = self._address
         return await Link.open(address.host, address.port, self._tls, deadline - monotonic())
 
-    async def _send(self, link: Link, request: Request, deadline: float) -> Body:
+    async def _send(self, link: Link, request: Request, deadline: float, latest: float = 0) -> Body:
         timeout_s = deadline - monotonic()
         told = {"leaseflow-timeout-ms": str(_told_ms(timeout_s))}
         path, headers = self._address.root + request.path, self._headers | request.headers | told
-        return await link.exchange(request._replace(path=path, headers=headers), timeout_s)
+        return await link.exchange(request._replace(path=path, headers=headers), timeout_s, latest)
 
     def _close_idle(self) -> None:
         while self._idle:

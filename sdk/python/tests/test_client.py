@@ -6,8 +6,9 @@ import signal
 import ssl
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -19,7 +20,7 @@ from leaseflow import Aborted, AbortedError, AddressError, Committed, RefusedErr
 
 @pytest.fixture
 def relay():
-    """Passes requests on to a worker. `meddle` may replace or drop answers to runs and `reads`."""
+    """Passes requests to a worker. `meddle` may change, stream or drop answers to runs and `reads`."""
     servers = []
 
     def relay(url, meddle=lambda headers, answer: answer, tls=None, reads=None):
@@ -34,7 +35,9 @@ def relay():
                 if answer := meddle(self.headers, answer) if is_meddled else answer:
                     self.send_response(answer[0])
                     self.end_headers()
-                    self.wfile.write(answer[1])
+                    pieces = [answer[1]] if isinstance(answer[1], bytes) else answer[1]
+                    with suppress(ConnectionError):
+                        self.wfile.writelines(pieces)
 
             do_POST = do_GET
 
@@ -60,6 +63,22 @@ def test_a_loop_acknowledges_only_the_events_that_it_went_past(client):
     assert left == [second]
     client.ack("news", [second.id])
     assert client.receive("news") == []
+
+
+def test_events_that_are_still_arriving_are_waited_for_until_the_deadline(cluster, connect, relay):
+    def trickle(headers):
+        end = time.monotonic() + slowness * int(headers["leaseflow-timeout-ms"]) / 1000
+        while time.monotonic() < end:
+            yield b" "
+            time.sleep(0.02)
+        yield b'{"events": [{"id": "a", "value": 1}]}'
+
+    slowness = 1.5
+    client = connect(relay(cluster.urls[0], lambda headers, _: (200, trickle(headers))))
+    assert [event.value for event in client.receive("slow")] == [1]
+    slowness = float("inf")
+    with pytest.raises(UnknownError):
+        client.receive("slow", timeout_s=1.5)
 
 
 def test_a_result_an_abort_and_a_refusal_are_told_apart(client):

@@ -82,7 +82,7 @@ class Worker {
       return greeting.then((failure) => failure ?? this.attempt(request, patienceMs, deadline));
     }
     const timeoutMs = Math.min(patienceMs, msUntil(deadline));
-    if ("path" in request) return this.#exchange(request, timeoutMs);
+    if ("path" in request) return this.#exchange(request, timeoutMs, { deadline });
     if (!fitsFrame(request)) return this.#exchange(toHttp(request), timeoutMs);
     if (this.isConnected() || !this.#upgrading || this.#retryAt !== undefined) {
       return this.#perform(request, timeoutMs);
@@ -118,9 +118,11 @@ class Worker {
    */
   async #greet(timeoutMs) {
     const greeting = { method: "GET", path: "/v1/" };
-    this.#greeting ??= this.#exchange(greeting, GREETING_TIMEOUT_MS, true).finally(() => {
-      this.#greeting = undefined;
-    });
+    this.#greeting ??= this.#exchange(greeting, GREETING_TIMEOUT_MS, { isShared: true }).finally(
+      () => {
+        this.#greeting = undefined;
+      },
+    );
     const reply = await within(Math.min(timeoutMs, GREETING_TIMEOUT_MS), this.#greeting);
     if (!reply) return silence("refused", this.url);
     if (reply.isSilence) return { body: { ...reply.body, status: "refused" } };
@@ -145,13 +147,27 @@ class Worker {
     });
   }
 
-  /** One request in plain HTTP. @param {Request} request @param {number} timeoutMs @returns {Promise<Reply>} */
-  async #exchange(request, timeoutMs, isShared = false) {
+  /**
+   * One request in plain HTTP. Until any `deadline`, each piece of the answer renews the timeout,
+   * since events that were given up on stay leased.
+   * @param {Request} request @param {number} timeoutMs
+   * @param {{ deadline?: number, isShared?: boolean }} options @returns {Promise<Reply>}
+   */
+  async #exchange(request, timeoutMs, { deadline, isShared = false } = {}) {
     if (request.path.length > PATH_BYTES_MAX) {
       const message = "a key or a name is far over its limit";
       return { body: { status: "refused", code: "too_large", message } };
     }
-    const signal = AbortSignal.timeout(Math.ceil(timeoutMs));
+    const late = new AbortController();
+    const { signal } = late;
+    const allow = (/** @type {number} */ ms) =>
+      setTimeout(() => late.abort(), Math.ceil(ms)).unref();
+    let timer = allow(timeoutMs);
+    const renew = () => {
+      if (deadline === undefined) return;
+      clearTimeout(timer);
+      timer = allow(Math.min(timeoutMs, msUntil(deadline)));
+    };
     const told = { "leaseflow-timeout-ms": String(Math.ceil(timeoutMs * WORKER_SHARE)) };
     let hangUp = () => {};
     try {
@@ -171,12 +187,13 @@ class Worker {
         });
         sending.on("response", resolve).on("error", reject).end(request.body);
       });
-      return { body: await read(response, request.reads) };
+      return { body: await read(response, request.reads, renew) };
     } catch (error) {
       const { code, message } = /** @type {NodeJS.ErrnoException} */ (error);
       const reason = signal.aborted ? undefined : message.trim() || `${code}`;
       return silence(code === "ECONNREFUSED" ? "refused" : "unknown", this.url, reason);
     } finally {
+      clearTimeout(timer);
       request.signal?.removeEventListener("abort", hangUp);
     }
   }
@@ -228,11 +245,15 @@ function toHttp({ verb, subject, args, id, firstSentMs, traceparent }) {
   return { method: "POST", path: `/v1/workflows/${name}`, headers, body: args };
 }
 
-/** @param {import("node:http").IncomingMessage} response @param {string} [reads] */
-async function read(response, reads) {
+/**
+ * @param {import("node:http").IncomingMessage} response @param {string | undefined} reads
+ * @param {() => void} onChunk
+ */
+async function read(response, reads, onChunk) {
   const chunks = [];
   let bytes = 0;
   for await (const chunk of response) {
+    onChunk();
     chunks.push(chunk);
     bytes += chunk.length;
     if (bytes > BODY_BYTES_MAX) break;

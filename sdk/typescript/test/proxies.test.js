@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import http from "node:http";
 import test from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Client, UnknownError } from "leaseflow/client";
 import { PATIENCE_MS } from "./cluster.js";
 
@@ -60,6 +61,19 @@ test("another API's 404 does not pass for an absent key or outcome", async (t) =
   const client = new Client({ urls, timeoutMs: PATIENCE_MS, batching: false });
   assert.equal(await client.get("wallet"), 1);
   assert.equal((await client.outcome("paid"))?.status, "committed");
+});
+
+test("events that are still arriving are waited for, but only until the deadline", async (t) => {
+  let slowness = 1.5;
+  const urls = await impostor(t, async ({ headers }, response) => {
+    const end = performance.now() + slowness * Number(headers["leaseflow-timeout-ms"]);
+    for (; performance.now() < end && !response.destroyed; await sleep(20)) response.write(" ");
+    response.end('{"events":[{"id":"a","value":1}]}');
+  });
+  const client = new Client({ urls, timeoutMs: PATIENCE_MS });
+  assert.deepEqual(await client.receive("news"), [{ id: "a", value: 1 }]);
+  slowness = Infinity;
+  await assert.rejects(client.receive("news", { timeoutMs: 1500 }), { code: "timeout" });
 });
 
 // The client's own timeout is longer than the test's, so only the signal can end these.
