@@ -110,6 +110,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [A cluster that starts cold near its peak was thought to stay behind](new-cold-start-near-the-peak.md). Not a bug.
 - [With a worker of another cluster among its URLs, a command did half of its work there](new-commands-span-two-clusters.md)
 - [A copy of a PostgreSQL server confirmed commits under its source's name, and a failover lost them](new-copy-counts-as-a-standby.md)
+- [With `--log-console`, a deployment that was accepted might never load](new-console-keeps-accepted-code-from-loading.md)
 - [A damaged manifest made RocksDB delete a table's later files](new-damaged-manifest-deletes-runs.md)
 - [`run --dry-run` failed on a value with one particular member name](new-dry-run-with-a-reserved-name.md)
 - [After an id window was enlarged, ids were kept twice as long as documented](new-enlarged-window-keeps-ids-twice.md)

@@ -76,11 +76,29 @@ impl Sandbox {
         Self::load_with_console(bundle, limits, None)
     }
 
-    /// Like [`load`](Self::load), and sends console output to `console`.
+    /// Like [`load`](Self::load), and sends console output to `console`. Showing a value can pass
+    /// a limit that dropping it does not. The rest of the top-level code's output is then dropped.
     pub fn load_with_console(
         bundle: &Bundle,
         limits: Limits,
         mut console: Option<Console>,
+    ) -> Result<Self, LoadError> {
+        let mut sandbox = match (Self::boot(bundle, limits, console.as_mut()), &mut console) {
+            (Err(LoadError::Failed(why)), Some(console)) => {
+                let sandbox = Self::boot(bundle, limits, None)?;
+                console(&format!("the rest of the top level's output cannot be shown: {why}"));
+                sandbox
+            }
+            (booted, _) => booted?,
+        };
+        sandbox.guest.console = console;
+        Ok(sandbox)
+    }
+
+    fn boot(
+        bundle: &Bundle,
+        limits: Limits,
+        console: Option<&mut Console>,
     ) -> Result<Self, LoadError> {
         let mut machine = Machine::new(&limits)?;
         let mut buffers = Buffers::default();
@@ -91,7 +109,7 @@ impl Sandbox {
             limits: &limits,
             program: None,
             transaction: RefCell::new(None),
-            console: RefCell::new(console.as_mut()),
+            console: RefCell::new(console),
             buffers: RefCell::new(&mut buffers),
             now_unix_ms: 0,
             seed: 0,
@@ -113,7 +131,7 @@ impl Sandbox {
         }
         Ok(Self {
             workflows,
-            guest: Guest { machine, program, bundle: bundle.clone(), console, buffers },
+            guest: Guest { machine, program, bundle: bundle.clone(), console: None, buffers },
         })
     }
 

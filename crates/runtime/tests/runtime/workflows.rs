@@ -258,3 +258,23 @@ fn console_output_reaches_the_host_and_is_bounded() {
     assert_eq!(lines[..3], ["loading", r#"n 1 {"a":[]}"#, "0"]);
     assert_eq!(lines.len(), 101);
 }
+
+#[test]
+fn a_module_that_loads_with_no_console_loads_with_one() {
+    let deep = "let list = {}; for (let n = 0; n < 100_000; n++) list = { list };";
+    let large = "const list = Array(2000).fill(Array(2000).fill('x'.repeat(100)));";
+    for list in [deep, large] {
+        let bundle = bundle(&format!("{list} console.log(list); {}", main_with("console.log(1)")));
+        Sandbox::load(&bundle, Limits::default()).unwrap();
+        let (sender, lines) = mpsc::channel();
+        let console = Box::new(move |line: &str| sender.send(line.to_owned()).unwrap());
+        let limits = Limits::default().once_accepted();
+        let mut sandbox = Sandbox::load_with_console(&bundle, limits, Some(console)).unwrap();
+        assert_eq!(run(&mut sandbox, "main"), committed("null"));
+        let lines: Vec<String> = lines.try_iter().collect();
+        assert!(
+            matches!(&lines[..], [why, run] if why.contains("limit") && run == "1"),
+            "{lines:?}"
+        );
+    }
+}
