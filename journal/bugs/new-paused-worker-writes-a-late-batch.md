@@ -25,9 +25,13 @@ A suspension costs a worker its tenure. So a batch is too late if its connection
 
 A short one does not, and no clock shows it. So an import that ends with a batch unanswered begins a new epoch, on a new connection. That needs no clock.
 
-One that is killed cannot, nor does the Rust client's `import`. So a worker also reads the store's wall clock when a dated connection opens, and again for each batch. The batch gets
-the shorter of the two times that are left. A store's clock that jumps ahead only closes the connection, and the batch is sent again. One that jumps back leaves the worker's to decide.
-What is left by the store's clock counts from when it was asked. At first it counted from the answer, so a slow answer gave a held batch its time back.
+One that is killed cannot, nor does the Rust client's `import`. So a batch also has a deadline by the store's wall clock. A store's clock that jumps ahead only closes the connection,
+and the batch is sent again. One that jumps back leaves the worker's to decide. At first both readings came too far from the moments that they stood for, and a suspension could fall between:
+
+- **The origin.** A worker reads the store's clock every 2 s, and dates a connection from what it knew *before* it answered the upgrade. A suspension can only make that too early.
+  Later readings move it back, and never forward. If it is so early that a batch loses half of its time, the connection is closed, and the next has a new origin.
+- **The verdict.** A batch is judged by a reading that is asked for once its executor has been given its keys. Nothing can read or write them from then until it has run, however long that takes.
+  With no reading it is not written. It asks once before it takes any keys too, so that it takes none while the meta group is out.
 
 ## Test
 
@@ -37,24 +41,24 @@ What is left by the store's clock counts from when it was asked. At first it cou
 `crates/cli/tests/end_to_end/transfer.rs`. Both batches committed. So did that of `an_import_that_ends_fences_off_the_batches_that_were_not_answered`, beside the last,
 and that of `a_batch_that_is_late_by_the_stores_clock_alone_is_not_written`, in `crates/worker/tests/worker/batch.rs`,
 and that of `a_batch_gains_no_time_while_the_stores_reading_is_on_its_way`, beside it.
+There too are `no_batch_is_written_late_though_its_worker_was_suspended_while_it_waited_for_keys`, `no_batch_is_written_late_though_its_worker_was_suspended_as_its_connection_opened`
+and `a_batch_that_has_its_keys_lets_them_go_unwritten_if_the_stores_clock_cannot_be_read`, whose batches all committed, and `an_origin_that_is_far_out_does_not_shorten_every_later_batch`.
 With real processes, a killed import's held batch undid a payment after a suspension of 0.9 s in 5 tries of 5, and in none of 5 with the store's clock.
 
 ## Cost
 
 After a worker begins a new tenure, the first batch on each older connection closes it, and is sent again. Other calls on that connection are then `unknown`.
 An import that fails with a batch unanswered makes one more transaction, and may take one more timeout to end. Other imports that are running send a batch again.
-Each batch waits for one more round trip to the meta group, and so for that group if it is out. Each connection of the Rust client costs one more, for which no other call waits.
-A batch can also lose two such round trips from its timeout, or a whole wait for a leader. If it then runs out of time, it is sent again.
+Each batch waits for two more round trips to the meta group, and so for that group if it is out. It can lose both from its timeout, and is sent again if it runs out of time.
+During the second it holds its keys and an executor, so other work at that worker may wait too. If the meta group fails just then, each batch that was gathering holds them for half a second and two round trips.
+On one crowded machine, with a token, an import of a million keys took 7.6 s in place of 4.1 s, and a run beside it 27 ms in place of 15. Those are medians of three, and include the check of the token.
+Each worker makes one more call to the meta group every 2 s, and one for each connection of the Rust client, for which no other call waits.
 
 ## What is left
 
 An import that is killed, or that reaches no worker as it ends, cannot begin an epoch. The second says so. Only clocks then keep its batches out, as they do those of the Rust
-client's `import`. A restore's late step is less harm: it overwrites no key. In the same tenure, a batch can still be late in two ways:
+client's `import`. A restore's late step is less harm: it overwrites no key.
 
-- The store's clock stood still too, or went back by as much. The cluster then gets the same bytes at the same readings of its clocks as if they were in time, so no fix is possible.
-  To ask the client whether it is still there is no help, since its answer can be held up as the batch was.
-  The test is `no_batch_of_a_killed_import_is_written_late_though_a_clock_stood_still`, in `crates/cli/tests/end_to_end/transfer.rs`.
-- The worker was suspended between its reading for the batch and getting the batch's keys, or between opening the connection and its first reading.
-  To close the first, the engine would have to ask the store while the batch holds its keys, and so keep payments waiting for them. To close the second, every connection of the Rust client
-  would have to wait for the meta group before it opens. Neither was built. The tests are `no_batch_is_written_late_though_its_worker_was_suspended_while_it_waited_for_keys`
-  and `no_batch_is_written_late_though_its_worker_was_suspended_as_its_connection_opened`, in `crates/worker/tests/worker/batch.rs`.
+In the same tenure, a batch can still be late if the store's clock stood still too, or went back by as much. The cluster then gets the same bytes at the same readings of its clocks as if they were in time, so no fix is possible.
+To ask the client whether it is still there is no help, since its answer can be held up as the batch was.
+The test is `no_batch_of_a_killed_import_is_written_late_though_a_clock_stood_still`, in `crates/cli/tests/end_to_end/transfer.rs`.

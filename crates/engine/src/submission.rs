@@ -28,6 +28,15 @@ const MEMBERS_MAX: usize = 16;
 const JOB_OVERHEAD_BYTES: usize = 512;
 const KEY_OVERHEAD_BYTES: usize = 192;
 
+/// When a batch's time ends by the store's clock, which goes on while this machine is suspended.
+#[derive(Clone, Copy, Debug)]
+pub struct StoreDeadline {
+    /// The batch runs only if that clock reads no more, once the batch has its keys.
+    pub unix_ms: u64,
+    /// How long it may keep those keys, and an executor, waiting for the reading.
+    pub patience: Duration,
+}
+
 /// An [`Operation`] that is within the limits, with the keys that it is expected to touch.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Submission {
@@ -41,6 +50,9 @@ pub struct Submission {
     pub(crate) priority: Priority,
     pub(crate) timeout_ms: u32,
     pub(crate) bearer: Option<Bearer>,
+    /// Only a batch has one, and a batch is never forwarded.
+    #[serde(skip)]
+    pub(crate) store_deadline: Option<Box<StoreDeadline>>,
     /// See [`workflow_hash`].
     pub(crate) workflow: u64,
     /// See [`shape_hash`].
@@ -117,6 +129,7 @@ impl Submission {
             priority,
             timeout_ms,
             bearer: None,
+            store_deadline: None,
             workflow,
             shape,
             bytes,
@@ -126,6 +139,12 @@ impl Submission {
     /// Lets it begin only while `bearer`'s credential is good, at whichever worker it has come to.
     pub fn on_behalf_of(self, bearer: Option<Bearer>) -> Self {
         Self { bearer, ..self }
+    }
+
+    /// Lets a batch run only if [`Part::set_store_time`](crate::Part::set_store_time) shows that
+    /// it is in time.
+    pub fn due_by(self, deadline: Option<StoreDeadline>) -> Self {
+        Self { store_deadline: deadline.map(Box::new), ..self }
     }
 
     /// Takes what a batch has waited, on its way to the engine, off its timeout. If none is left, its

@@ -42,6 +42,7 @@ mod sample;
 mod sandboxes;
 mod shell;
 mod snapshot;
+mod store_clock;
 mod succession;
 mod tally;
 mod tasks;

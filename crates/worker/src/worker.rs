@@ -187,6 +187,7 @@ fn start_shell(
         keyring: config.transport.is_secured().then(Arc::default),
         config,
         store: gate.clone(),
+        store_clock: Default::default(),
         tasks,
         memory: MemoryBudget::new(),
         limits: ConcurrencyLimits::new(),
@@ -203,6 +204,8 @@ fn start_shell(
     let (network, outgoing) = mpsc::unbounded_channel();
     let driver = Driver::new(shell.clone(), profile.clone(), network)?;
     shell.offload.spawn(Stage::Engine, Box::pin(driver.run(inbox)));
+    let it = shell.clone();
+    shell.tasks.spawn(async move { match it.store_clock.follow(it.store.as_ref()).await {} });
     shell.tasks.spawn(gate.keep(shell.clone()));
     shell.tasks.spawn(unconstrained(network::carry(shell.clone(), outgoing)));
     shell.tasks.spawn(deployments::follow(shell.clone()));

@@ -6,6 +6,7 @@
 
 use std::borrow::Cow;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use leaseflow_protocol::limits::{
     ENTRY_BYTES_MAX, SMALL_ARGUMENTS_BYTES_MAX, VALUE_BYTES_MAX, WORKFLOW_KEYS_CEILING,
@@ -60,6 +61,8 @@ pub struct Part {
     pub(crate) journaled_bytes: usize,
     /// No run starts once this much may have to be journaled.
     pub(crate) journaled_bytes_max: usize,
+    /// What the store's clock read after it was given out.
+    pub(crate) store_ms: Option<u64>,
 }
 
 /// What one executor's latest part wrote. Only that executor's parts touch it.
@@ -112,6 +115,20 @@ impl Part {
         })
     }
 
+    /// If it has a batch that needs a reading of the store's clock, how long to wait for one.
+    pub fn store_time_patience(&self) -> Option<Duration> {
+        self.runs
+            .iter()
+            .filter_map(|run| Some(run.submission.store_deadline.as_ref()?.patience))
+            .max()
+    }
+
+    /// The reading must have been asked for after the part was given out. Nothing can come between
+    /// a part and its keys from then on, so no later suspension can make a batch undo a write.
+    pub fn set_store_time(&mut self, unix_ms: Option<u64>) {
+        self.store_ms = unix_ms;
+    }
+
     /// Fetches it from whichever core had it last.
     pub(crate) fn prefetch(&self) {
         prefetch(&self.runs[..]);
@@ -159,13 +176,10 @@ impl Part {
         for run in &mut self.runs {
             let indexes = &self.cell_indexes[run.cells.clone()];
             let record_bytes = indexes.iter().map(|index| self.cells[*index].record_bytes as usize);
-            if self.keeps_before_images
-                && is_import(&run.submission.operation)
-                && record_bytes.sum::<usize>() > IMPORT_RECORD_BYTES_MAX
-            {
-                let reason = "this batch replaces too much to run during a backup or an export; \
-                              try again when that has ended";
-                run.end = RunEnd::Answered(run.submission.not_run(Code::Overloaded, reason));
+            let before_image_bytes =
+                || if self.keeps_before_images { record_bytes.sum() } else { 0 };
+            if let Some(answer) = refuse_batch(&run.submission, self.store_ms, before_image_bytes) {
+                run.end = RunEnd::Answered(answer);
                 continue;
             }
             if !chain.is_empty() && sequence_among(&self.cells, indexes).is_some() {
@@ -222,6 +236,23 @@ impl Part {
         self.journaled_bytes = journaled_bytes;
         Executed(self)
     }
+}
+
+/// The answer for a batch that is too late, or would keep too much of what it replaces.
+fn refuse_batch(
+    submission: &Submission,
+    store_ms: Option<u64>,
+    before_image_bytes: impl FnOnce() -> usize,
+) -> Option<Answer> {
+    if let Some(deadline) = &submission.store_deadline
+        && store_ms.is_none_or(|store_ms| store_ms > deadline.unix_ms)
+    {
+        return Some(submission.not_run(Code::Timeout, "there was no outcome in the time allowed"));
+    }
+    let reason = "this batch replaces too much to run during a backup or an export; \
+                  try again when that has ended";
+    (is_import(&submission.operation) && before_image_bytes() > IMPORT_RECORD_BYTES_MAX)
+        .then(|| submission.not_run(Code::Overloaded, reason))
 }
 
 /// The limits keep workflows and imports within [`RUN_BYTES_MAX`]. This is for whatever they miss.

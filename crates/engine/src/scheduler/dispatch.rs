@@ -295,6 +295,7 @@ impl Scheduler {
             cell_indexes,
             journaled_bytes: 0,
             journaled_bytes_max: share_bytes.min(cx.config.entry_bytes_max),
+            store_ms: None,
         });
         if has_suspects {
             self.runaways.is_running = true;

@@ -57,8 +57,13 @@ pub(super) async fn upgrade(
     }
     // The connection keeps its permit from the listener.
     let permit = request.extensions().get::<Arc<OwnedSemaphorePermit>>().cloned();
-    let opened = request.headers().contains_key(DATED).then(Instant::now);
-    let tenure = shell.standing.borrow().tenure;
+    let (is_dated, tenure) =
+        (request.headers().contains_key(DATED), shell.standing.borrow().tenure);
+    if is_dated && tenure.is_some() {
+        shell.store_clock.wait_for_estimate().await;
+    }
+    let opened = is_dated.then(Instant::now);
+    let clock = opened.map(|opened| Arc::new(SecondClock::new(shell.clone(), opened)));
     let cluster = [(CLUSTER, shell.config.cluster_id.clone())];
     let upgraded = hyper::upgrade::on(request);
     shell.offload.clone().spawn(
@@ -66,7 +71,6 @@ pub(super) async fn upgrade(
         Box::pin(async move {
             let Ok(stream) = upgraded.await else { return };
             let (source, sink) = tokio::io::split(TokioIo::new(stream));
-            let clock = opened.map(|opened| Arc::new(SecondClock::new(shell.clone(), opened)));
             let reader = Reader::new(source, FRAME_BYTES_MAX);
             let calls = Calls { reader, opened, tenure, clock: clock.clone() };
             let outbox = Arc::new(Outbox::sharing(shell.backlog.clone()));

@@ -2,16 +2,20 @@
 //!
 //! This one's may have stood still in a suspension that was too short to end a tenure. The store's
 //! can only shorten a batch's time, so it costs at most a retry if it is wrong.
+//!
+//! The reading that decides is taken once the batch has its keys, in [`crate::executors`]. The one
+//! here keeps a batch from taking any keys while the store's clock cannot be read.
 
 use std::convert::Infallible;
-use std::future::pending;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use leaseflow_engine::StoreDeadline;
 use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
-use leaseflow_protocol::store::{MetaRequest, Reply, Request};
-use tokio::sync::{Notify, OnceCell};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::timeout_at;
 
 use crate::intake::Intake;
@@ -19,40 +23,46 @@ use crate::offload::Stage;
 use crate::responder::Responder;
 use crate::shell::Shell;
 
+/// A batch that has its keys waits this long for a reading, beyond twice what its first one took.
+const PATIENCE_MIN: Duration = Duration::from_millis(500);
+
 /// Of one connection whose calls are dated.
 pub(super) struct SecondClock {
     shell: Arc<Shell>,
     opened: Instant,
-    /// The same moment, by the store's clock.
-    opened_ms: OnceCell<u64>,
-    one_is_late: Notify,
+    /// The same moment by the store's clock, or an earlier one.
+    opened_ms: Mutex<Option<u64>>,
+    needs_new_origin: Notify,
 }
 
 impl SecondClock {
+    /// Must be made before the client hears that it is connected, since a suspension may follow.
     pub(super) fn new(shell: Arc<Shell>, opened: Instant) -> Self {
-        Self { shell, opened, opened_ms: OnceCell::new(), one_is_late: Notify::new() }
+        let opened_ms = Mutex::new(shell.store_clock.estimate_ms());
+        Self { shell, opened, opened_ms, needs_new_origin: Notify::new() }
     }
 
-    /// Takes the first reading. Fails once a batch is too late, so that its connection ends and
-    /// the next has a new origin.
+    /// Fails once the connection must end, so that the next has a new origin.
     pub(super) async fn keep(&self) -> io::Result<Infallible> {
-        self.opened_ms().await;
-        self.one_is_late.notified().await;
-        Err(io::Error::other("a batch came after its timeout, by the store's clock"))
+        let mut needs_new_origin = pin!(self.needs_new_origin.notified());
+        tokio::select! {
+            _ = self.read() => needs_new_origin.await,
+            () = &mut needs_new_origin => {}
+        }
+        Err(io::Error::other("a batch had too little time left, by the store's clock"))
     }
 
     /// Submits a batch whose time ends `due_ms` after the opening. Other calls do not wait for it.
-    pub(super) fn submit(self: Arc<Self>, batch: Operation, mut responder: Responder, due_ms: u64) {
+    pub(super) fn submit(self: Arc<Self>, batch: Operation, responder: Responder, due_ms: u64) {
         let offload = self.shell.offload.clone();
         let checking = async move {
             let Responder { received, timeout_ms, .. } = responder;
             let deadline = received + Duration::from_millis(timeout_ms.into());
-            match timeout_at(deadline.into(), self.allowed_ms(received, due_ms)).await {
-                Ok(Some(allowed_ms)) => {
-                    responder.timeout_ms = allowed_ms.min(timeout_ms.into()) as u32;
-                    return Intake::new(&self.shell).submit(batch, responder);
+            match timeout_at(deadline.into(), self.store_deadline(due_ms, timeout_ms)).await {
+                Ok(Some(deadline)) => {
+                    return Intake::new(&self.shell).submit_by(batch, responder, Some(deadline));
                 }
-                Ok(None) => self.one_is_late.notify_one(),
+                Ok(None) => self.needs_new_origin.notify_one(),
                 Err(_) => {}
             }
             let problem = Problem::new(Code::Timeout, "there was no outcome in the time allowed");
@@ -61,25 +71,25 @@ impl SecondClock {
         offload.spawn(Stage::Intake, Box::pin(checking));
     }
 
-    /// How long a batch has from when it was `received`. The store may have read its clock as soon
-    /// as it was asked, however long its answer takes.
-    async fn allowed_ms(&self, received: Instant, due_ms: u64) -> Option<u64> {
-        let opened_ms = self.opened_ms().await;
-        let asked_ms = received.elapsed().as_millis() as u64;
-        let left_ms = due_ms.checked_sub(self.now_ms().await.saturating_sub(opened_ms))?;
-        Some(left_ms.saturating_add(asked_ms))
+    /// `None` if it has passed, or if the origin is so far out that it costs half of the time.
+    async fn store_deadline(&self, due_ms: u64, timeout_ms: u32) -> Option<StoreDeadline> {
+        let asked = Instant::now();
+        let now_ms = self.read().await;
+        let opened_ms = (*self.opened_ms.lock())?;
+        let open_for_ms = self.shell.store_clock.estimate_ms()?.saturating_sub(opened_ms);
+        let lost_ms = open_for_ms.saturating_sub(self.opened.elapsed().as_millis() as u64);
+        let unix_ms = opened_ms.saturating_add(due_ms);
+        (now_ms <= unix_ms && lost_ms <= u64::from(timeout_ms / 2))
+            .then(|| StoreDeadline { unix_ms, patience: PATIENCE_MIN + 2 * asked.elapsed() })
     }
 
-    async fn opened_ms(&self) -> u64 {
-        let reading =
-            async || self.now_ms().await.saturating_sub(self.opened.elapsed().as_millis() as u64);
-        *self.opened_ms.get_or_init(reading).await
-    }
-
-    async fn now_ms(&self) -> u64 {
-        match self.shell.ask_store(Request::Meta(MetaRequest::Clock)).await {
-            Reply::Clock { unix_ms, .. } => unix_ms,
-            _ => pending().await,
+    /// Also moves the origin back if it is too late, as it is if this machine's clock runs fast.
+    async fn read(&self) -> u64 {
+        let open_for_ms = self.opened.elapsed().as_millis() as u64;
+        let now_ms = self.shell.store_clock.read(self.shell.store.as_ref()).await;
+        if let Some(opened_ms) = &mut *self.opened_ms.lock() {
+            *opened_ms = now_ms.saturating_sub(open_for_ms).min(*opened_ms);
         }
+        now_ms
     }
 }

@@ -69,7 +69,6 @@ async fn a_batch_gains_no_time_while_the_stores_reading_is_on_its_way() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue")]
 async fn no_batch_is_written_late_though_its_worker_was_suspended_while_it_waited_for_keys() {
     let (store, [node]) = cluster().await;
     let connection = Connection::open(node.worker.url()).await.unwrap();
@@ -79,11 +78,10 @@ async fn no_batch_is_written_late_though_its_worker_was_suspended_while_it_waite
     store.ahead_ms.store(2 * PATIENCE.as_millis() as u64, SeqCst);
     store.claims_stuck.store(false, SeqCst);
     answer.await;
-    assert_eq!(node.value("wallet").await, None, "known issue: the store is not asked again");
+    assert_eq!(node.value("wallet").await, None);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue")]
 async fn no_batch_is_written_late_though_its_worker_was_suspended_as_its_connection_opened() {
     let (store, [node]) = cluster().await;
     store.down.store(true, SeqCst);
@@ -92,7 +90,40 @@ async fn no_batch_is_written_late_though_its_worker_was_suspended_as_its_connect
     store.down.store(false, SeqCst);
     // Its date is from before the suspension, as if it had been held up since.
     connection.call(import_of("wallet"), PATIENCE).await;
-    assert_eq!(node.value("wallet").await, None, "known issue: the first reading is too late");
+    assert_eq!(node.value("wallet").await, None);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_batch_that_has_its_keys_lets_them_go_unwritten_if_the_stores_clock_cannot_be_read() {
+    let (store, [node]) = cluster().await;
+    let connection = Connection::open(node.worker.url()).await.unwrap();
+    store.claims_stuck.store(true, SeqCst);
+    let answer = connection.call(import_of("wallet"), 10 * PATIENCE);
+    eventually(async || node.metric("leaseflow_jobs").await >= 1.0).await;
+    store.clock_delay_ms.store(10 * PATIENCE.as_millis() as u64, SeqCst);
+    store.claims_stuck.store(false, SeqCst);
+    let answer = tokio::time::timeout(PATIENCE, answer).await.expect("it keeps its keys");
+    assert!(matches!(answer, Answer::Unknown(_)), "{answer:?}");
+    assert_eq!(node.add(&["wallet"]).await, [1]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_origin_that_is_far_out_does_not_shorten_every_later_batch() {
+    let (store, [node]) = cluster().await;
+    let connection = Connection::open(node.worker.url()).await.unwrap();
+    let (timeout, quarter_ms) = (4 * PATIENCE, PATIENCE.as_millis() as u64);
+    // As if the reading that the connection is dated from had been this slow.
+    store.ahead_ms.store(3 * quarter_ms, SeqCst);
+    connection.call(import_of("first"), timeout).await;
+    let lost = async || connection.call(Operation::Get { key: "first".into() }, timeout).await;
+    eventually(async || matches!(lost().await, Answer::Found(_))).await;
+
+    store.claims_stuck.store(true, SeqCst);
+    let answer = connection.call(import_of("wallet"), timeout);
+    eventually(async || node.metric("leaseflow_jobs").await >= 1.0).await;
+    store.ahead_ms.store(5 * quarter_ms, SeqCst);
+    store.claims_stuck.store(false, SeqCst);
+    assert!(matches!(answer.await, Answer::Decided { .. }));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
