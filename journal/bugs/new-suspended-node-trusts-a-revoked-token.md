@@ -13,23 +13,34 @@ A node trusts its copy of the tokens for 5 s by its own clock, and asks for a ne
 
 ## Fix
 
-A call that makes or revokes a token, deploys, rolls back or sets the id window waits for a copy that was asked for after the call was read. That needs no clock.
-So a revoked token cannot leave a successor, or code of its own.
+A call with a token waits for a copy that was asked for after the call was read. That needs no clock. One question is out at a time, with no pause, and serves every call that came before it.
+A batched connection asks once for all the frames that have arrived. A call asks again after a wait: for its body, for events, for a snapshot, or for the store to list something.
+
+If the store leaves a question unanswered for half a second, calls go by the copy until it answers, for the same 5 s as before. So an election in the meta group refuses no call.
+One that makes or revokes a token, deploys, rolls back or sets the id window does not go by the copy, but waits. So a revoked token can never leave a successor, or code of its own.
 
 ## Test
 
-`a_revoked_token_makes_no_other_at_a_worker_that_has_yet_to_hear`, in `crates/cli/tests/end_to_end/security/held.rs`: without the fix the token was made.
+`a_node_whose_clock_stood_still_does_not_trust_a_token_that_was_revoked_meanwhile` and `calls_share_a_question_and_wait_for_a_silent_store_only_once` are in `crates/net/src/access/keyring.rs`.
+`a_revoked_token_makes_no_other_at_a_worker_that_has_yet_to_hear` and `nor_does_it_read_or_run_anything_there` are in `crates/cli/tests/end_to_end/security/held.rs`. Without the fix the token was made, and the key read.
+With real processes and a suspension of 6 s, the token listed the tokens in 3 tries of 3 before, and in none of 3 now. A batched call was refused too.
 
 ## Cost
 
-Those calls take up to 50 ms and a round trip longer when they come with a token. They are refused as `unavailable` if the store does not answer within 5 s.
+Each call with a token takes one or two round trips to the meta group longer, and a listing twice that. Calls with a certificate, and open clusters, pay nothing.
+On one crowded machine the median read over HTTP went from 4.0 ms to 6.1, and a run from 4.0 to 6.0. One batched connection, with 500 reads at a time, carried 46,000 to 61,000 a second, against 47,000 to 95,000.
+An earlier try paused for 50 ms between questions, and a read then took 61 ms.
+When the meta group stops answering, those calls wait for half a second, once. If it is always slower than that, they always do. The wait may come on top of a call's timeout.
+
+Calls that change tokens, code or the id window take up to 50 ms and a few round trips longer. They are refused as `unavailable` if the store does not answer within 5 s.
 
 ## What is left
 
-Every other call still trusts the copy: runs, reads, imports, events, and listing the tokens. A node that has just woken has heard nothing, and its clock reads as it did. So it cannot tell such a
-call from one that came a moment after its last copy, and must either let both in or ask the store about both.
+- A node that wakes and gets no answer from the store within half a second trusts its copy, for what is left of 5 s by its clock. It has heard the same, at the same readings of that clock, as a node
+  that was never suspended and whose meta group is electing a leader. So it must let both calls in or refuse both, and to refuse would make every such election an outage of all keys.
+  The test is `nor_does_one_that_wakes_to_find_the_store_out_of_reach`.
+- A run or a read that was let in while its token was good, and is waiting for its keys, is checked only against the copy. A suspension that outlasts the lease timeout, 2 s by default, ends that call with the tenure.
+  With a lease timeout of over 4 s, it can begin in the half second after the node wakes, though the token was revoked 5 s before. To ask the store as each workflow begins was not built: an executor
+  would hold hot keys for a round trip each time, and a suspension could still follow the answer. The test is `nor_does_it_for_a_request_that_was_already_waiting_for_keys`.
 
-Asking for every HTTP call was built, with the same wait. It took the median read of a key from 8 ms to 61 ms, one at a time on one busy machine. Most of that is the pause between
-two questions, but without it each call would still pay a round trip to the meta group, and fail with it. So it was undone.
-
-`a_node_whose_clock_stood_still_does_not_trust_a_token_that_was_revoked_meanwhile`, in `crates/net/src/access/keyring.rs`, is expected to fail.
+Both tests are in `crates/net/src/access/keyring.rs`, and are expected to fail.

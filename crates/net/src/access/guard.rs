@@ -79,7 +79,20 @@ impl Caller {
         }
     }
 
-    /// The same by what the store says now, since this node's clock may have stood still.
+    /// Whether it showed a token. Otherwise [`Caller::refresh`] does nothing.
+    pub fn has_token(&self) -> bool {
+        matches!(self.0, Some(Credential::Token { .. }))
+    }
+
+    /// Brings what is known of its token up to date, since this node's clock may have stood still.
+    /// It does not wait long for a store that is silent.
+    pub async fn refresh(&self) {
+        if let Some(Credential::Token { keyring, bearer, .. }) = &self.0 {
+            keyring.refresh_for(&bearer.hash).await;
+        }
+    }
+
+    /// [`Caller::confirm`] by what the store says now. It fails if the store is silent.
     pub async fn confirm_with_store(&self) -> Result<(), Problem> {
         if let Some(Credential::Token { keyring, .. }) = &self.0 {
             keyring.catch_up(TRUSTED_FOR).await?;
@@ -110,12 +123,14 @@ impl Caller {
                 .map(|shown| Self(Some(shown)))
                 .ok_or_else(|| Problem::new(Code::Unauthenticated, message));
         };
-        let (mut rights, mut bearer) = keyring.admit(hash);
-        if matches!(rights.0, Basis::Unknown) {
+        if matches!(keyring.rights(&hash).0, Basis::Unknown) {
             // It may have been made a moment ago, through another node.
             keyring.catch_up(REFRESH_PATIENCE).await?;
-            (rights, bearer) = keyring.admit(hash);
+        } else if !matches!(need, Need::Run(_)) {
+            // A run does nothing until it has its body, and is refreshed then.
+            keyring.refresh_for(&hash).await;
         }
+        let (rights, bearer) = keyring.admit(hash);
         let only_monitors = matches!(need, Need::Token | Need::Monitor);
         rights
             .check(need)

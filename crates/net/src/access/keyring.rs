@@ -1,13 +1,18 @@
 //! A node's copy of the tokens that are good.
 //!
-//! Checking a token never waits for the store, unless the token is unknown or its call changes
-//! tokens, code or the id window. A copy that has not been confirmed for [`TRUSTED_FOR`] allows only
-//! monitoring, which matters most while the store is down. So that is the longest that a revoked
-//! token can do anything else, even on a node that was paused or cut off.
+//! This node's clock may have stood still, so a call waits for a copy that was asked for after it
+//! came. One question is out at a time, and serves all the calls that came before it.
+//!
+//! While the store is silent, calls go by the copy that there is. One that has not been confirmed
+//! for [`TRUSTED_FOR`] allows only monitoring, which matters most while the store is down. So that is
+//! the longest that a revoked token can do anything else, even on a node that was paused or cut off.
 
 use std::collections::HashMap;
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use leaseflow_protocol::access::{
@@ -23,6 +28,8 @@ const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 const REFRESH_PAUSE: Duration = Duration::from_millis(50);
 /// How long an unknown token waits for a newer copy.
 pub(crate) const REFRESH_PATIENCE: Duration = Duration::from_secs(1);
+/// Once the store has left a question unanswered for this long, no good token waits for it.
+const SILENCE_MAX: Duration = Duration::from_millis(500);
 /// Outlasts an election in the store.
 pub(crate) const TRUSTED_FOR: Duration = Duration::from_secs(5);
 /// A request that waits is not checked at every moment, so it is given up this much sooner.
@@ -32,7 +39,12 @@ const RECHECK_MARGIN: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub struct Keyring {
     known: watch::Sender<Known>,
+    /// How many questions have been sent. No clock is trusted to order them.
+    asked: AtomicU64,
+    /// Asks for another after [`REFRESH_PAUSE`].
     wanted: Notify,
+    /// Asks for another at once.
+    needed: Notify,
 }
 
 #[derive(Default)]
@@ -41,6 +53,10 @@ struct Known {
     specs: HashMap<TokenHash, Arc<TokenSpec>>,
     /// When the last question that the store answered was sent.
     confirmed: Option<Instant>,
+    /// Which that was.
+    answered: u64,
+    /// Those since have gone unanswered for [`SILENCE_MAX`].
+    is_store_silent: bool,
 }
 
 /// What a caller may do at one moment.
@@ -57,20 +73,38 @@ impl Keyring {
     /// Keeps the copy up to date.
     pub async fn follow(&self, store: &dyn Store) -> Infallible {
         loop {
-            let (asked, known) = (Instant::now(), Some(self.known.borrow().good.revision));
-            match store.call(Request::Meta(MetaRequest::Tokens { known })).await {
-                Ok(Reply::Tokens(list)) => self.confirm(asked, Some(list)),
-                Ok(Reply::Done) => self.confirm(asked, None),
-                _ => self.wanted.notify_one(),
+            let mut asking = pin!(self.ask(store));
+            if timeout(SILENCE_MAX, &mut asking).await.is_err() {
+                self.known.send_modify(|known| known.is_store_silent = true);
+                asking.await;
             }
-            sleep(REFRESH_PAUSE).await;
-            _ = timeout(REFRESH_INTERVAL - REFRESH_PAUSE, self.wanted.notified()).await;
+            let resting = async {
+                sleep(REFRESH_PAUSE).await;
+                _ = timeout(REFRESH_INTERVAL - REFRESH_PAUSE, self.wanted.notified()).await;
+            };
+            tokio::select! {
+                () = self.needed.notified() => {}
+                () = resting => {}
+            }
         }
     }
 
-    fn confirm(&self, asked: Instant, changed: Option<TokenList>) {
+    /// Goes on until the store answers.
+    async fn ask(&self, store: &dyn Store) {
+        loop {
+            let question = (self.asked.fetch_add(1, SeqCst) + 1, Instant::now());
+            let known = Some(self.known.borrow().good.revision);
+            match store.call(Request::Meta(MetaRequest::Tokens { known })).await {
+                Ok(Reply::Tokens(list)) => return self.confirm(question, Some(list)),
+                Ok(Reply::Done) => return self.confirm(question, None),
+                _ => sleep(REFRESH_PAUSE).await,
+            }
+        }
+    }
+
+    fn confirm(&self, (number, asked): (u64, Instant), changed: Option<TokenList>) {
         self.known.send_modify(|known| {
-            known.confirmed = Some(asked);
+            (known.answered, known.confirmed, known.is_store_silent) = (number, Some(asked), false);
             if let Some(TokenList { revision, tokens }) = changed {
                 let hashes = tokens.iter().map(|(hash, _)| *hash).collect();
                 let specs = tokens.into_iter().map(|(hash, spec)| (hash, Arc::new(spec)));
@@ -88,10 +122,21 @@ impl Keyring {
 
     /// Waits for a copy that has every change made before now.
     pub(crate) async fn catch_up(&self, patience: Duration) -> Result<(), Problem> {
-        let (now, mut known) = (Some(Instant::now()), self.known.subscribe());
+        let (asked, mut known) = (self.asked.load(SeqCst), self.known.subscribe());
         self.wanted.notify_one();
-        let caught_up = timeout(patience, known.wait_for(|known| known.confirmed >= now));
+        let caught_up = timeout(patience, known.wait_for(|known| known.answered > asked));
         caught_up.await.map(drop).map_err(|_| cannot_check())
+    }
+
+    /// The same with no pause, for a token that may be good, unless the store is silent.
+    pub(crate) async fn refresh_for(&self, hash: &TokenHash) {
+        let (asked, mut known) = (self.asked.load(SeqCst), self.known.subscribe());
+        if known.borrow().specs.contains_key(hash) {
+            self.needed.notify_one();
+            let refreshed = known.wait_for(|known| known.answered > asked || known.is_store_silent);
+            // A worker that has started afresh no longer follows this copy.
+            drop(timeout(2 * SILENCE_MAX, refreshed).await);
+        }
     }
 
     /// A token's rights, with the revision of the very copy that gave them.
@@ -154,6 +199,8 @@ impl Rights {
 mod tests {
     use std::sync::Mutex;
 
+    use futures::FutureExt;
+    use futures::future::join_all;
     use leaseflow_machines::MemoryStore;
     use leaseflow_protocol::access::Scope;
     use leaseflow_protocol::store::{Layout, PendingReply, Unavailable};
@@ -201,25 +248,100 @@ mod tests {
         }
     }
 
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known issue")]
-    async fn a_node_whose_clock_stood_still_does_not_trust_a_token_that_was_revoked_meanwhile() {
+    /// Takes [`ROUND_TRIP`] to answer, with what it had when it was asked.
+    struct Distant(Reachable);
+
+    const ROUND_TRIP: Duration = Duration::from_millis(10);
+
+    impl Store for Distant {
+        fn layout(&self) -> &Layout {
+            self.0.layout()
+        }
+
+        fn call(&self, request: Request) -> PendingReply {
+            let reply = self.0.call(request);
+            Box::pin(sleep(ROUND_TRIP).then(|()| reply))
+        }
+    }
+
+    /// Gives `script` a store that answers it at once, and a node that knows the token `root`.
+    async fn with_root(script: impl AsyncFnOnce(&Reachable, &Keyring, TokenHash)) {
         let store = Reachable(Layout::even(1), Some(MemoryStore::new(Layout::even(1))).into());
-        let keyring = Keyring::default();
+        let (store, keyring) = (Distant(store), Keyring::default());
         let script = async {
             let spec = TokenSpec { name: "root".into(), scopes: vec![Scope::Admin] };
             let hash = tokens::hash(&tokens::create(&store, spec).await.unwrap().token);
             sleep(TRUSTED_FOR).await;
-            assert!(keyring.rights(&hash).allow(Need::Read));
-            tokens::revoke(&store, "root").await.unwrap();
-            // This stops the node and its clock together.
-            std::thread::sleep(TRUSTED_FOR);
-            let is_trusted = keyring.rights(&hash).allow(Need::Read);
-            assert!(!is_trusted, "known issue: the copy seems to be fresh");
+            assert!(may_read(&keyring, hash).await);
+            script(&store.0, &keyring, hash).await;
         };
         tokio::select! {
             () = script => {}
             never = keyring.follow(&store) => match never {},
         }
+    }
+
+    async fn may_read(keyring: &Keyring, hash: TokenHash) -> bool {
+        keyring.refresh_for(&hash).await;
+        keyring.rights(&hash).allow(Need::Read)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_whose_clock_stood_still_does_not_trust_a_token_that_was_revoked_meanwhile() {
+        with_root(async |store, keyring, hash| {
+            // The answer to this question is on its way all the while.
+            keyring.needed.notify_one();
+            tokio::task::yield_now().await;
+            tokens::revoke(store, "root").await.unwrap();
+            // This stops the node and its clock together.
+            std::thread::sleep(TRUSTED_FOR);
+            assert!(!may_read(keyring, hash).await);
+        })
+        .await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue")]
+    async fn nor_does_one_that_wakes_to_find_the_store_out_of_reach() {
+        with_root(async |store, keyring, hash| {
+            tokens::revoke(store, "root").await.unwrap();
+            *store.1.lock().unwrap() = None;
+            std::thread::sleep(TRUSTED_FOR);
+            assert!(!may_read(keyring, hash).await, "known issue: the outage seems to be short");
+        })
+        .await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue")]
+    async fn nor_does_it_for_a_request_that_was_already_waiting_for_keys() {
+        with_root(async |store, keyring, hash| {
+            tokens::revoke(store, "root").await.unwrap();
+            std::thread::sleep(TRUSTED_FOR);
+            let is_trusted = keyring.good_tokens().is_some_and(|good| good.hashes.contains(&hash));
+            assert!(!is_trusted, "known issue: the store is not asked again");
+        })
+        .await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn calls_share_a_question_and_wait_for_a_silent_store_only_once() {
+        with_root(async |store, keyring, hash| {
+            let (began, asked) = (Instant::now(), keyring.asked.load(SeqCst));
+            join_all((0..100).map(|_| may_read(keyring, hash))).await;
+            assert!(began.elapsed() <= 2 * ROUND_TRIP && keyring.asked.load(SeqCst) <= asked + 2);
+
+            let (began, memory) = (Instant::now(), store.1.lock().unwrap().take());
+            for _ in 0..100 {
+                assert!(may_read(keyring, hash).await);
+            }
+            assert!(began.elapsed() <= SILENCE_MAX + ROUND_TRIP);
+
+            *store.1.lock().unwrap() = memory;
+            sleep(2 * REFRESH_PAUSE).await;
+            tokens::revoke(store, "root").await.unwrap();
+            assert!(!may_read(keyring, hash).await);
+        })
+        .await;
     }
 }

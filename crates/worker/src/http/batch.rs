@@ -2,7 +2,8 @@
 //!
 //! Every call that is read gets one return. A frame that cannot be read ends
 //! the connection, since nothing after it can be trusted. The token that opened
-//! the connection is checked again for each operation, so revoking it reaches here.
+//! the connection is checked again for each operation, so revoking it reaches here. The frames that
+//! arrive together wait together for the store's word on it.
 //!
 //! A network or a proxy can deliver a frame minutes late. A batch of an import would then undo
 //! whatever has been written since, so its timeout counts from when it was sent. This machine's
@@ -42,6 +43,8 @@ use crate::shell::Shell;
 
 /// Calls that are prepared within this time reach the engine together.
 const GROUP_TIME_MAX: Duration = Duration::from_micros(250);
+/// The calls in this much of a connection can share one check of their token with the store.
+const READ_AHEAD_BYTES_MAX: usize = 256 << 10;
 
 pub(super) async fn upgrade(
     State(shell): State<Arc<Shell>>,
@@ -154,8 +157,17 @@ async fn read(
     outbox: &Arc<Outbox>,
 ) -> io::Result<Infallible> {
     loop {
+        let was_full = outbox.is_full();
         outbox.wait_for_room().await;
-        let first = calls.next().await?;
+        let now = Instant::now();
+        let (first, is_new) = match calls.buffered(now)? {
+            Some(left_over) => ((left_over, now), false),
+            None => (calls.next().await?, true),
+        };
+        if (is_new || was_full) && caller.has_token() {
+            calls.reader.read_ahead(READ_AHEAD_BYTES_MAX).await;
+            caller.refresh().await;
+        }
         // Otherwise a client that never pauses would keep its own answers from being written.
         if submit_group(shell, caller, outbox, first, &mut calls)?.is_break() {
             tokio::task::yield_now().await;
@@ -172,7 +184,7 @@ fn submit_group(
     calls: &mut Calls<impl AsyncRead + Unpin>,
 ) -> io::Result<ControlFlow<()>> {
     let (rights, mut intake) = (caller.rights(), Intake::new(shell));
-    let may_read = rights.allow(Need::Read);
+    let (may_read, began) = (rights.allow(Need::Read), Instant::now());
     loop {
         let (Call { number, timeout_ms, operation }, due_ms) = arrival;
         if due_ms.is_some() && shell.standing.borrow().tenure != calls.tenure {
@@ -204,7 +216,7 @@ fn submit_group(
                 }
             }
         }
-        if received.elapsed() >= GROUP_TIME_MAX {
+        if began.elapsed() >= GROUP_TIME_MAX {
             return Ok(ControlFlow::Break(()));
         }
         let Some(next) = calls.buffered(received)? else { return Ok(ControlFlow::Continue(())) };

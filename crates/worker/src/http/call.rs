@@ -126,7 +126,13 @@ impl Call {
         };
         let late = |_| Err(malformed(format!("the body did not arrive within {BODY_TIMEOUT:?}")));
         let read = timeout(BODY_TIMEOUT, reading).await.unwrap_or_else(late)?;
-        self.caller.confirm().map(|()| read)
+        self.confirm_afresh().await.map(|()| read)
+    }
+
+    /// For after a wait, which may have been far longer than this machine's clock shows.
+    pub(super) async fn confirm_afresh(&self) -> Result<(), Problem> {
+        self.caller.refresh().await;
+        self.caller.confirm()
     }
 
     /// An empty body stands for `{}`.
@@ -158,7 +164,8 @@ impl Call {
         &self,
         work: impl Future<Output = Result<T, Problem>>,
     ) -> Result<T, Problem> {
-        self.within("the store did not answer in time; check its status", work).await
+        let found = self.within("the store did not answer in time; check its status", work).await?;
+        self.confirm_afresh().await.map(|()| found)
     }
 
     /// The same for work that has effects. Unless it is found malformed, it may have had them.

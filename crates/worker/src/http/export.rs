@@ -165,6 +165,7 @@ async fn snapshot(call: &Call) -> Result<Arc<Snapshot>, Problem> {
     let late = "no snapshot was taken in time; another backup or export may be running, \
                 or the store may be down; if it is only slow or busy, allow a longer timeout";
     let snapshot = call.within(late, Snapshot::take(call.shell.clone(), permit)).await?;
+    call.confirm_afresh().await?;
     // On a slow link this takes as long as the latest commits did. The stream then waits for it,
     // where heartbeats keep the client waiting too.
     let outage_max = Duration::from_millis(call.timeout_ms()?.into()) / 2;

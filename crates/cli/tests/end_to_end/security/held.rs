@@ -73,6 +73,32 @@ async fn a_revoked_token_makes_no_other_at_a_worker_that_has_yet_to_hear() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn nor_does_it_read_or_run_anything_there() {
+    /// A store that is silent for this long is not waited for.
+    const SILENCE: Duration = Duration::from_millis(500);
+    let test = Secured::start().await;
+    let operator = test.api("worker-0", Some(&test.token("operator", "admin")));
+    for way in [0, 1, 2].repeat(3) {
+        let (thief, token) = steal(&test).await;
+        let client = test.client(&token).await.unwrap();
+        let began = Instant::now();
+        assert_eq!(thief.call(Method::GET, "/v1/status").await.status, 200);
+        assert_eq!(operator.call(Method::DELETE, "/v1/tokens/stolen").await.status, 200);
+        let put =
+            thief.request(Method::POST, "/v1/workflows/put").body(r#"{"key": "a", "value": 1}"#);
+        let is_refused = match way {
+            0 => thief.call(Method::GET, "/v1/keys/a").await.status == 401,
+            1 => Reply::to(put).await.status == 401,
+            _ => matches!(
+                client.submit(Operation::Get { key: "a".into() }).await,
+                Answer::Refused(problem) if problem.code == Code::Unauthenticated
+            ),
+        };
+        assert!(is_refused || began.elapsed() >= SILENCE, "it was let in, in way {way}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_consumer_that_is_waiting_is_turned_away() {
     let test = Secured::start().await;
     let (thief, _) = steal(&test).await;
