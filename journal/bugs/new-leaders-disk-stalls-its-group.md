@@ -11,14 +11,13 @@ Two followers can commit an entry without their leader's disk, but each answer n
 
 ## Fix
 
-After 50 ms, an answer [waits no longer](../../crates/store/src/raft/replica/proposer.rs) if the followers that have the entry are a quorum by themselves. If the commit needed the leader's disk, it waits as before.
+An answer waits for [any quorum's disks](new-follower-forgets-a-commit.md), which need not include the leader's. At first it waited 50 ms for the leader's, and then did without if its followers had the entry.
 
 ## Test
 
 `a_leader_whose_disk_hangs_answers_what_its_followers_have`, in `crates/store/src/simulation/outages.rs`, had no answer without the fix.
-`a_leader_with_a_slow_disk_saves_a_commit_before_it_answers_if_only_one_follower_has_it`, in `running_copies.rs`, fails if the wait simply ends after 50 ms.
+`a_leader_with_a_slow_disk_saves_a_commit_before_it_answers_if_only_one_follower_has_it`, in `running_copies.rs`, fails if the leader's disk is never waited for.
 
 ## Cost
 
-Each commit at such a leader takes 50 ms longer than it did with no second sync. If that leader then loses power, and a follower is put back with its memory, only the other followers
-may know better. That is [the known issue](new-marker-as-old-as-its-disk.md#what-is-left) of a follower that has not saved a commit.
+None of its own.

@@ -25,7 +25,7 @@ a peer that was heard from late, and one that could not be elected in time.
 - **A snapshot [says which log it was made of](../../crates/store/src/machine/history.rs)**, by the entries on both sides of its last 1,024 changes of leader. Its receiver checks those as it would a leader's entries.
 - **A replica [remembers how far its log is committed](../../crates/store/src/raft/log/commit_index.rs).** That goes to the marker before an entry is applied, and to the disk with the next write,
   or within 200 ms. It used to be only in memory, so after a restart such entries looked like those of a deposed leader, and were dropped in silence.
-- **A leader saves that before it answers.** Or a power cut just after the answer would make it forget. It waits [only 50 ms](new-leaders-disk-stalls-its-group.md) if its followers are a quorum without it.
+- **A quorum [saves that before any answer](new-follower-forgets-a-commit.md).** Or a power cut just after the answer would make the only node that knows better forget.
 - **A leader that resumes is [found out by its followers' entries](../../crates/store/src/raft/peer/fork.rs).** It holds no election, and would log other entries under ids that it had used. So a follower begins each connection with
   digests of its last 16. A leader that has forgotten some of its own sets its data aside, and nothing is lost. If it has committed others already, or has been deposed, the follower's copy is the one that is set aside.
 - **Whenever a log is contradicted, workers start afresh**, unless an operator had given up on that node. It used to be set aside with no word to them.
@@ -46,7 +46,7 @@ In `running_copies.rs`, `a_copy_of_a_running_node_loses_no_write_though_it_canno
 A second review added three. Without its fixes, `a_peer_that_has_shown_a_committed_entry_is_awaited_though_it_falls_silent` lost its write,
 `an_operator_can_end_the_wait_for_a_committed_entry_and_workers_then_start_afresh` served nothing, and `a_lost_write_is_noticed_though_the_others_have_dropped_that_part_of_their_logs` saw no new incarnation.
 
-Without that second sync, `a_write_that_is_slow_to_copy_is_not_lost_though_its_node_lost_power_as_it_was_committed` lost its write, and
+Without a second sync, `a_write_that_is_slow_to_copy_is_not_lost_though_its_node_lost_power_as_it_was_committed` lost its write, and
 `a_lost_write_is_noticed_though_its_node_lost_power_as_it_was_committed` saw no new incarnation.
 
 A third review found that a leader 100 ms or more from its quorum never counted as having a leader, and so kept the operator's word for as long as it led. After a later, ordinary failover,
@@ -67,14 +67,6 @@ seen just what they would if it had crashed when it was copied. They must serve 
 A peer that is only late is the same case until it is heard, however short the delay: whatever time they wait for it, it may take longer. Here it has 200 ms, or more if it is known to be slow. Once they have
 committed something else, there are two histories with acknowledged writes, and one must go. That is then noticed if the peer knows that one of its entries was committed, knows of a later run, or has entries with the same ids as some that the leader still has.
 
-Two narrower cases are left. Each has a test in `running_copies.rs` that is expected to fail.
-
-- **The peer never saved that any of the lost entries was committed.** It was a follower, and had yet to be told, or lost power within 200 ms and a sync of that. They then look just like those that a deposed leader
-  never got committed, and Raft drops them in silence. The leader's own second sync does not help, since the leader is the copy. For a majority's disks to know, every commit would need a second round too. That should end this case and the next, and has not been tried.
-  See `a_lost_write_is_noticed_though_its_follower_lost_power_as_it_was_committed`.
-- **Such an entry also takes over 15 s to copy.** The others then go on. Every node is just as if that peer had logged the entry as leader and never sent it, which is usual on a narrow link. With no limit, that one fault
-  would stop the group for as long as the copy took. See `a_write_that_is_slow_to_copy_is_not_lost_though_its_follower_lost_power_as_it_was_committed`.
-
 A snapshot has ids, and no digests. So if the copy was the leader, went on in its term, and has dropped that part of its log by the time that the peer is back, the loss goes unnoticed.
 To compare them, a table would have to keep a digest for every entry that a peer's log may end at. No fix was tried. See `a_lost_write_is_noticed_though_a_resumed_leader_has_dropped_that_part_of_its_log`, which is expected to fail.
 
@@ -86,6 +78,6 @@ A restart takes a second longer while some node is silent, or up to three if no 
 if a replica is silent, and a second or two longer if the longest log cannot win. If that log's node falls silent just then, it is waited for for 5 s, unless it has shown a committed entry that the candidate lacks. A node that can dial no peer follows no leader.
 A copy raises its replica's term. So if two of five replicas are cut from the leader but not from the rest, the end of that cut may cost an election.
 Each entry is hashed as it is logged, and a start reads each log's last 16. Each start makes every node save its placement map. That, and Raft's messages, have changed.
-With more than one replica, each answer waits for a second sync of the leader's log, which it shares with the next write if that is already queued. Commits [take about a quarter longer](../../docs/results.md#what-the-fixes-cost).
-Each commit writes the marker once more, in memory, and a log that falls idle is synced once more. A log's header has a new field, and a table a new row, so the store's format is 18.
+With more than one replica, each answer waits for a second sync. When that was the leader's alone, commits [took about a quarter longer](../../docs/results.md#what-the-fixes-cost). It is now [a quorum's](new-follower-forgets-a-commit.md#cost).
+Each commit writes the marker once more, in memory, and a log that falls idle is synced once more. A log's header has a new field, and a table a new row, which made the store's format 18.
 A node that was given up on, and comes back with its folder, now sets that aside for a lost write that it had not yet checkpointed, too, or when it is sent a snapshot.

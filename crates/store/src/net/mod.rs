@@ -120,6 +120,8 @@ pub(crate) enum Service {
     Excerpt,
     /// A leader sends the fingerprint of an entry that the replica should not have, and the replica sends `()`.
     Contradict,
+    /// The caller names entries that are committed, and the replica each again once it has saved that.
+    SaveCommits,
 }
 
 /// What a client sends to a leader, to be logged.

@@ -47,6 +47,7 @@ const SERVICES: &[Service] = &[
     Service::Extent,
     Service::Excerpt,
     Service::Contradict,
+    Service::SaveCommits,
 ];
 
 /// Mostly small bytes, which get further into a decoder than uniform ones.

@@ -183,7 +183,7 @@ fn nodes_that_went_on_by_themselves_serve_nothing_once_they_hear_of_the_move() {
     let (mut run, replies) = boot_from_old_images();
     (3..6).for_each(|node| run.world.start(node));
     run.world.run_until("heard of the move", |world| {
-        (0..3).all(|node| world.status(node).unwrap().groups.is_empty())
+        (0..3).all(|node| world.status(node).is_some_and(|status| status.groups.is_empty()))
     });
     run.world.run_for(200);
     let before = replies.get();

@@ -10,8 +10,9 @@ use super::markers::{
     JOURNALS, beside_a_peer_that_cannot_lead, forget, forget_a_write, fork_node_1, has_the_write,
     incarnation, with_a_bystander,
 };
-use super::scripts::{append, call, leads_all, settled};
+use super::scripts::{SHAPE, append, call, leads_all, settled};
 use super::world::{World, incompressible};
+use crate::shape::Shape;
 use crate::startup::EXCUSAL_TERMS;
 use crate::storage::Disk;
 
@@ -31,6 +32,7 @@ fn write_of(bytes: usize) -> Request {
 fn a_copy_of_a_running_node_loses_no_write_though_all_who_know_better_are_down() {
     let mut world = forget_a_write(false);
     [1, 2].into_iter().for_each(|node| world.start(node));
+    world.run_for(5000);
     assert_ne!(has_the_write(&mut world), Some(false), "known issue: its marker is believed");
 }
 
@@ -132,15 +134,13 @@ fn led_by_node_1(mut world: World) -> World {
     world
 }
 
-/// Every node is just as in the next test, where nothing was acknowledged.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_write_that_is_slow_to_copy_is_not_lost_though_its_follower_lost_power_as_it_was_committed() {
     bad_links::enable(0);
     let world = forget(led_by_node_1(with_a_bystander(1 << 26)), [write_of(LONG_BYTES)], 0);
     harm_links(&world, 0, 0..3, Harm::Narrows);
     let mut world = beside_a_peer_that_cannot_lead(world);
-    assert_ne!(has_the_write(&mut world), Some(false), "known issue: the wait has a limit");
+    assert_ne!(has_the_write(&mut world), Some(false));
 }
 
 /// Node 0 logs a long entry that it never sends, reboots, and is back behind a bad link.
@@ -218,13 +218,11 @@ fn a_lost_write_is_noticed_though_its_node_lost_power_as_it_was_committed() {
     assert!(!is_lost_in_silence(forget_and_reboot(0), 0));
 }
 
-/// Its disk is just as if the entry had never been committed.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_lost_write_is_noticed_though_its_follower_lost_power_as_it_was_committed() {
     let world = forget(led_by_node_1(settled()), [append(1)], 0);
     world.nodes[0].disk.state().marks.clear();
-    assert!(!is_lost_in_silence(world, 0), "known issue: it is dropped in silence");
+    assert!(!is_lost_in_silence(world, 0));
 }
 
 #[test]
@@ -252,6 +250,25 @@ fn a_lost_write_is_noticed_though_a_resumed_leader_has_dropped_that_part_of_its_
     world.start(1);
     world.run_for(5000);
     assert_ne!(incarnation(&world), before, "known issue: a snapshot has no digests");
+}
+
+/// Whichever of them are then put back, or lose power, a minority leaves one that knows.
+#[test]
+fn a_quorum_saves_a_commit_before_it_is_answered() {
+    for (replicas, slow_nodes) in [(3, 0..0), (3, 0..1), (3, 1..3), (5, 0..2), (5, 1..5)] {
+        let mut world = World::new(1, Shape { nodes: replicas, replicas, ..SHAPE }, 1 << 20);
+        world.run_until("settled", |world| world.is_ready() && leads_all(world, 0));
+        world.run_for(1000);
+        let header = |world: &World, node: usize| world.nodes[node].disk.header(JOURNALS).unwrap();
+        slow_nodes.for_each(|node| world.nodes[node].disk.state().sync_ms_max = 40);
+        for sequence in 1..=10 {
+            call(&mut world, &[0], append(sequence)).unwrap();
+            let nodes = || 0..world.nodes.len();
+            let last = nodes().map(|node| header(&world, node).last).max().unwrap();
+            let savers = nodes().filter(|node| header(&world, *node).committed == last);
+            assert!(savers.count() > world.nodes.len() / 2);
+        }
+    }
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! Remembering how far a log is committed, so that a peer that has forgotten that is found out.
 //!
 //! Raft has no need of it, and is never told it. It goes to the marker before the entry is applied, and
-//! to the disk with the next write, or once the log is idle. A leader saves it before it answers,
-//! unless its disk is slow and the entry is on a quorum without it.
+//! to the disk with the next write, or once the log is idle. A quorum saves it
+//! [before any answer](crate::raft::peer::second_round).
 
 use std::convert::Infallible;
 use std::io;
@@ -12,8 +12,9 @@ use tokio::time::sleep;
 
 use super::Log;
 use crate::consensus::{HardState, LogId};
+use crate::storage::Header;
 
-/// A follower's power cut forgets the commits of up to twice this, and a sync.
+/// A power cut forgets the commits of up to twice this, and a sync, unless they were asked to be saved.
 const IDLE_MAX: Duration = Duration::from_millis(100);
 
 impl Log {
@@ -26,6 +27,7 @@ impl Log {
             }
             state.header.committed = committed;
         }
+        self.advanced.notify_waiters();
         let Some(marking) = &self.marking else { return Ok(()) };
         let (marker, marks) = &mut *marking.lock();
         let Some(mark) = marks.get_mut(&self.group) else { return Ok(()) };
@@ -44,17 +46,29 @@ impl Log {
         }
     }
 
-    /// Returns once the disk shows all that is now known to be committed.
-    pub(crate) async fn save_commits(&self) -> io::Result<()> {
-        let is_queued = {
-            let state = self.state.lock();
-            state.saved_commit >= state.header.committed
-        };
+    /// Returns once the disk has `entry`, and shows that it is committed, as the caller knows it to be.
+    pub(crate) async fn save_commit(&self, entry: LogId) -> io::Result<()> {
+        loop {
+            let advanced = self.advanced.notified();
+            if self.is_known_to_have(entry) {
+                break;
+            }
+            advanced.await;
+        }
+        self.record_commit(Some(entry))?;
+        let is_queued = self.state.lock().saved_commit >= Some(entry);
         if is_queued {
             self.hard_state().await.map(drop)
         } else {
             self.change_durably(|_| ()).await
         }
+    }
+
+    /// For an entry that is committed. One leader has one log.
+    fn is_known_to_have(&self, entry: LogId) -> bool {
+        let Header { last, committed, .. } = self.header();
+        last >= Some(entry)
+            && (committed >= Some(entry) || last.is_some_and(|it| it.leader_id == entry.leader_id))
     }
 
     pub(crate) async fn save_commits_when_idle(&self) -> io::Result<Infallible> {

@@ -21,7 +21,7 @@ use futures::{Stream, TryStreamExt, stream};
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
 use self::commit::{Change, Job, Marking, Queue, Waiter};
@@ -48,6 +48,8 @@ pub(crate) struct Log {
     queue: Queue,
     marking: Option<Marking>,
     state: Arc<Mutex<State>>,
+    /// Told when the log has more entries, or more that are committed.
+    advanced: Arc<Notify>,
 }
 
 #[derive(Default)]
@@ -110,7 +112,8 @@ impl Log {
     ) -> io::Result<Self> {
         let (header, index) = (disk.header(group)?, disk.log_index(group)?);
         let state = State { header, index, saved_commit: header.committed, ..State::default() };
-        Ok(Self { group, disk, queue, marking, state: Arc::new(Mutex::new(state)) })
+        let (state, advanced) = (Arc::new(Mutex::new(state)), Arc::default());
+        Ok(Self { group, disk, queue, marking, state, advanced })
     }
 
     /// The log as it is in memory. Some of it may not be durable yet.
@@ -184,6 +187,7 @@ impl Log {
         let durable_end = state.durable_end.clone();
         let change = Some(Change { write, trusted: state.trusted, durable_end });
         room.send(Job { change, waiter });
+        self.advanced.notify_waiters();
         Ok(())
     }
 

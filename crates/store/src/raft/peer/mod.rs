@@ -7,6 +7,7 @@ pub(crate) mod append;
 pub(crate) mod deference;
 pub(crate) mod excerpt;
 pub(crate) mod fork;
+pub(crate) mod second_round;
 pub(crate) mod snapshot;
 pub(crate) mod validator;
 pub(crate) mod vote;
@@ -32,6 +33,7 @@ use openraft::{EmptyNode, LogIdOptionExt, RaftMetrics, RaftNetworkFactory, RaftN
 use self::append::{Pipeline, Watch};
 use self::deference::Deference;
 use self::fork::Fork;
+use self::second_round::SecondRound;
 use self::snapshot::Transfers;
 use self::vote::Ballots;
 use crate::consensus::{Leadership, LogId, Types, Vote};
@@ -60,6 +62,7 @@ pub(crate) struct Peers {
     pub ballots: Arc<Ballots>,
     pub deference: Arc<Deference>,
     pub fork: Arc<Fork>,
+    pub second_round: Arc<SecondRound>,
     pub transfers: Arc<Transfers>,
     /// Set once Raft has started, which is before it may campaign.
     pub metrics: Arc<OnceLock<WatchReceiverOf<Types, RaftMetrics<Types>>>>,

@@ -124,6 +124,7 @@ impl Replica {
                 directory: context.directory.clone(),
                 group,
                 fork: Arc::new(Fork::new(context.disk.clone())),
+                second_round: Arc::default(),
                 transfers: Arc::default(),
                 me: context.identity.index,
                 ballots: Arc::default(),
@@ -170,6 +171,7 @@ impl Replica {
         tokio::select! {
             biased;
             failure = self.propose(raft) => failure,
+            failure = self.peers.hold_second_rounds(raft), if has_peers => failure,
             failure = self.lead(raft, led_before.unwrap_or_default()) => failure,
             failure = living => failure,
             failure = self.replace_impaired_leaders(raft) => failure,
@@ -216,6 +218,7 @@ impl Replica {
             (Service::StepAside, Some(raft)) => self.serve_step_aside(caller, raft).await,
             (Service::Move, Some(raft)) => self.serve_move(caller, raft).await,
             (Service::Contradict, Some(_)) => self.serve_contradiction(caller).await,
+            (Service::SaveCommits, Some(_)) => self.peers.serve_second_rounds(caller).await,
             (Service::Append, Some(raft)) => {
                 caller.send(&self.log.last_fingerprints()).await?;
                 let served =

@@ -17,20 +17,14 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 use std::{io, iter};
 
-use futures::TryFutureExt;
 use leaseflow_protocol::Value;
-use openraft::RaftMetrics;
-use openraft::async_runtime::WatchReceiver;
 use openraft::raft::ClientWriteResult;
-use openraft::type_config::alias::WatchReceiverOf;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Replica;
-use crate::consensus::{LogId, Proposal, Receipt, Types};
-use crate::membership::Membership;
+use crate::consensus::{Proposal, Receipt, Types};
 use crate::net::{Call, Priority};
-use crate::raft::log::Log;
 use crate::raft::{Raft, leader_in_touch};
 
 /// In each queue, for all of a group's clients together. Beyond it, their connections are not read.
@@ -51,8 +45,6 @@ const STALL_WARNING: Duration = Duration::from_secs(4);
 const QUORUM_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// How often the queues are rid of abandoned requests, while no entry commits.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
-/// How long an answer waits for the leader's own disk, if it can do without.
-const SAVE_PATIENCE: Duration = Duration::from_millis(50);
 pub(super) const TOO_FAR: &str = "nothing can commit, since most replicas take 200 ms or more to \
                                   answer their leader. Check the network between the store nodes";
 
@@ -169,23 +161,16 @@ impl Replica {
             if !packed.can_be_sent() {
                 continue;
             }
-            let (log, has_peers) = (self.log.clone(), self.context.identity.shape.replicas > 1);
-            let metrics = raft.metrics();
+            let has_peers = self.context.identity.shape.replicas > 1;
+            let second_round = self.peers.second_round.clone();
             let receipt = Receipt::new(move |result: ClientWriteResult<Types>| {
                 drop(turn);
                 let Ok(applied) = result else { return };
-                let mut answers = applied.data.into_iter();
-                let answer = move || {
-                    for submission in submissions {
-                        let own = answers.by_ref().take(submission.calls.len()).collect();
-                        submission.answers.send(own).ok();
-                    }
-                };
                 if has_peers {
-                    let saving = save_commit(applied.log_id, log, metrics);
-                    tokio::spawn(saving.map_ok(|()| answer()));
+                    let saving = async move { second_round.hold(applied.log_id).await };
+                    tokio::spawn(answer_once(saving, submissions, applied.data));
                 } else {
-                    answer();
+                    answer(submissions, applied.data);
                 }
             });
             proposed_at = Instant::now();
@@ -201,27 +186,32 @@ impl Replica {
     }
 }
 
-/// Saves that `entry` is committed, or after a power cut it would look like one that may be dropped.
-/// A slow disk is not waited for if the followers that have the entry are a quorum by themselves.
-async fn save_commit(
-    entry: LogId,
-    log: Log,
-    mut metrics: WatchReceiverOf<Types, RaftMetrics<Types>>,
-) -> io::Result<()> {
-    let is_held_by_others = |metrics: &RaftMetrics<Types>| {
-        let matched = metrics.replication.iter().flatten();
-        let holders = matched.filter(|(node, last)| **node != metrics.id && **last >= Some(entry));
-        let holders = holders.map(|(node, _)| *node).collect();
-        Membership::of(&metrics.membership_config).is_quorum(&holders)
+/// Gives up once no client waits, since `saving` may never end.
+async fn answer_once(
+    saving: impl Future<Output = ()>,
+    mut submissions: Vec<Submission>,
+    answers: Vec<Value>,
+) {
+    let abandoned = async {
+        for submission in &mut submissions {
+            submission.answers.closed().await;
+        }
     };
-    let held_by_others = async {
-        sleep(SAVE_PATIENCE).await;
-        metrics.wait_until(is_held_by_others).await.map(drop).map_err(io::Error::other)
-    };
-    tokio::select! {
+    let is_saved = tokio::select! {
         biased;
-        saved = log.save_commits() => saved,
-        held = held_by_others => held,
+        () = saving => true,
+        () = abandoned => false,
+    };
+    if is_saved {
+        answer(submissions, answers);
+    }
+}
+
+fn answer(submissions: Vec<Submission>, answers: Vec<Value>) {
+    let mut answers = answers.into_iter();
+    for submission in submissions {
+        let own = answers.by_ref().take(submission.calls.len()).collect();
+        submission.answers.send(own).ok();
     }
 }
 

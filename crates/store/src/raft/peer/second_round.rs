@@ -1,0 +1,234 @@
+//! Answering a request only once a quorum's disks show that its entry is committed.
+//!
+//! Raft needs only the entry there. But the leader may be put back with its memory, and its follower
+//! lose power. The entry would then look like a deposed leader's, and be dropped in silence.
+//!
+//! That an entry is committed stays true, so this needs no vote, and goes on after a change of leader.
+//! A connection carries the latest such entry one way, and the latest that is saved the other. The
+//! caller also keeps sending `None`, which is echoed, so that a slow disk does not pass for a dead link.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use openraft::ServerState;
+use openraft::async_runtime::WatchReceiver;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{MissedTickBehavior, interval, sleep};
+
+use super::{DISK_TIMEOUT, Peers};
+use crate::consensus::LogId;
+use crate::membership::{Membership, Nodes};
+use crate::net::{Connection, Purpose, Service, within};
+use crate::raft::Raft;
+use crate::shape::NodeIndex;
+
+const PING_INTERVAL: Duration = Duration::from_millis(250);
+const REDIAL_INTERVAL: Duration = Duration::from_millis(50);
+/// How often a deposed leader looks whether any answer still waits.
+const LINGER_INTERVAL: Duration = Duration::from_millis(100);
+
+/// An entry that only gets later. A watch channel would wake its receivers in a random order.
+#[derive(Default)]
+struct Latest {
+    entry: Mutex<Option<LogId>>,
+    raised: Notify,
+}
+
+impl Latest {
+    fn get(&self) -> Option<LogId> {
+        *self.entry.lock()
+    }
+
+    fn raise(&self, entry: LogId) {
+        let mut latest = self.entry.lock();
+        if Some(entry) > *latest {
+            *latest = Some(entry);
+            drop(latest);
+            self.raised.notify_waiters();
+        }
+    }
+
+    /// Waits until it is later than `seen`, and moves that up.
+    async fn next(&self, seen: &mut Option<LogId>) -> LogId {
+        loop {
+            let raised = self.raised.notified();
+            if let Some(entry) = self.get().filter(|entry| Some(*entry) > *seen) {
+                return *seen.insert(entry);
+            }
+            raised.await;
+        }
+    }
+}
+
+/// Both are entries that are committed.
+#[derive(Default)]
+pub(crate) struct SecondRound {
+    /// The last that an answer has waited for.
+    wanted: Latest,
+    /// The last that a quorum has saved as such.
+    saved: Latest,
+    /// Each answer that waits holds a clone.
+    waiting: Arc<()>,
+}
+
+impl SecondRound {
+    /// For an entry that is committed. Returns once a quorum has saved that.
+    pub(crate) async fn hold(&self, entry: LogId) {
+        let (_waiting, mut saved) = (self.waiting.clone(), None);
+        self.wanted.raise(entry);
+        while self.saved.next(&mut saved).await < entry {}
+    }
+
+    fn is_awaited(&self) -> bool {
+        Arc::strong_count(&self.waiting) > 1
+    }
+}
+
+impl Peers {
+    /// Keeps in touch with the voters, for as long as this replica leads or has an answer waiting.
+    pub(crate) async fn hold_second_rounds(&self, raft: &Raft) -> io::Result<Infallible> {
+        let (round, mut server) = (&self.second_round, raft.server_metrics());
+        let now = || {
+            let server = raft.server_metrics();
+            let server = server.borrow_watched();
+            let is_due = server.state == ServerState::Leader || round.is_awaited();
+            is_due.then(|| Membership::of(&server.membership_config))
+        };
+        loop {
+            let mut wanted = round.wanted.get();
+            let membership = now();
+            let outdated = async {
+                while now() == membership {
+                    tokio::select! {
+                        biased;
+                        changed = server.changed() => changed.map_err(io::Error::other)?,
+                        _ = round.wanted.next(&mut wanted), if membership.is_none() => {}
+                        () = sleep(LINGER_INTERVAL), if membership.is_some() => {}
+                    }
+                }
+                io::Result::Ok(())
+            };
+            match &membership {
+                None => outdated.await?,
+                Some(membership) => tokio::select! {
+                    biased;
+                    outdated = outdated => outdated?,
+                    failure = self.ask_voters(membership) => return failure,
+                },
+            }
+        }
+    }
+
+    async fn ask_voters(&self, membership: &Membership) -> io::Result<Infallible> {
+        let saved = Mutex::new(BTreeMap::new());
+        let record = |node: NodeIndex, entry: LogId| {
+            let mut saved = saved.lock();
+            saved.insert(node, entry);
+            let has_quorum = |entry: &LogId| {
+                let savers = saved.iter().filter(|(_, last)| *last >= entry);
+                membership.is_quorum(&savers.map(|(node, _)| *node).collect::<Nodes>())
+            };
+            if let Some(entry) = saved.values().copied().filter(has_quorum).max() {
+                self.second_round.saved.raise(entry);
+            }
+        };
+        let voters = &membership.voters | &membership.outgoing;
+        let asking = voters.into_iter().map(async |node| -> io::Result<Infallible> {
+            loop {
+                let record = |entry| record(node, entry);
+                if node == self.me {
+                    return self.save_each(&self.second_round.wanted, record).await;
+                }
+                let Err(error) = self.ask_voter(node, record).await;
+                tracing::trace!(group = %self.group, node, %error, "a voter saves no commits");
+                sleep(REDIAL_INTERVAL).await;
+            }
+        });
+        try_join_all(asking).await?;
+        std::future::pending().await
+    }
+
+    async fn ask_voter(&self, node: NodeIndex, record: impl Fn(LogId)) -> io::Result<Infallible> {
+        self.fork.check()?;
+        let purpose = Purpose::Replica(self.group, Service::SaveCommits);
+        let Connection { mut reader, mut writer, .. } = self.directory.dial(node, purpose).await?;
+        let sending = async {
+            let (mut pings, mut sent) = (interval(PING_INTERVAL), self.second_round.saved.get());
+            pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
+            loop {
+                writer.push(&tokio::select! {
+                    biased;
+                    _ = pings.tick() => None,
+                    entry = self.second_round.wanted.next(&mut sent) => Some(entry),
+                });
+                writer.flush().await?;
+            }
+        };
+        let listening = async {
+            loop {
+                let silence_max = self.directory.patience(node, DISK_TIMEOUT);
+                match within(silence_max, reader.next::<Option<LogId>>()).await? {
+                    Some(entry) if Some(entry) > self.second_round.wanted.get() => {
+                        return Err(io::Error::other("a peer answered what was never asked"));
+                    }
+                    Some(entry) => record(entry),
+                    None => {}
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            failure = sending => failure,
+            failure = listening => failure,
+        }
+    }
+
+    /// The voter's end.
+    pub(crate) async fn serve_second_rounds(&self, caller: Connection) -> io::Result<()> {
+        let Connection { mut reader, mut writer, .. } = caller;
+        let (wanted, saved) = (Latest::default(), Latest::default());
+        let (mut told, pings) = (None, Notify::new());
+        let saving = self.save_each(&wanted, |entry| saved.raise(entry));
+        let listening = async {
+            loop {
+                match reader.next::<Option<LogId>>().await? {
+                    Some(entry) => wanted.raise(entry),
+                    None => pings.notify_one(),
+                }
+            }
+        };
+        let answering = async {
+            loop {
+                writer.push(&tokio::select! {
+                    biased;
+                    entry = saved.next(&mut told) => Some(entry),
+                    () = pings.notified() => None,
+                });
+                writer.flush().await?;
+            }
+        };
+        tokio::select! {
+            biased;
+            failure = listening => failure,
+            failure = saving => failure.map(drop),
+            failure = answering => failure,
+        }
+    }
+
+    async fn save_each(&self, wanted: &Latest, tell: impl Fn(LogId)) -> io::Result<Infallible> {
+        let mut seen = None;
+        loop {
+            let entry = wanted.next(&mut seen).await;
+            self.log.save_commit(entry).await?;
+            // A log that is not its group's counts for nothing.
+            if self.fork.check().is_ok() {
+                tell(entry);
+            }
+        }
+    }
+}
