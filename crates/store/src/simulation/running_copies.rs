@@ -2,7 +2,7 @@
 
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::store::{JournalRequest, Request, Sequence};
-use openraft::EntryPayload;
+use openraft::{EntryPayload, LogIdOptionExt};
 
 use super::bad_links::{self, Harm, NARROW_BYTES_PER_SECOND};
 use super::gray_failures::harm_links;
@@ -12,9 +12,10 @@ use super::markers::{
 };
 use super::scripts::{SHAPE, append, call, leads_all, settled};
 use super::world::{World, incompressible};
+use crate::consensus::{Entry, Leadership, LogId, Vote};
 use crate::shape::Shape;
-use crate::startup::EXCUSAL_TERMS;
-use crate::storage::Disk;
+use crate::startup::{EXCUSAL_TERMS, NOBODY};
+use crate::storage::{Disk, Header, LogWrite};
 
 /// Long enough for a node to have saved how far its log is committed.
 const IDLE_MS: u64 = 300;
@@ -236,20 +237,95 @@ fn a_lost_write_is_noticed_though_the_others_have_dropped_that_part_of_their_log
     assert!(!is_lost_in_silence(world, 100));
 }
 
-/// Here the copy is node 0, which leads on in its term. So both histories have the same ids.
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_lost_write_is_noticed_though_a_resumed_leader_has_dropped_that_part_of_its_log() {
-    let mut world =
-        fork_node_1(with_a_bystander(1 << 10), |it| it[0].payload = EntryPayload::Blank);
-    (2..=100).for_each(|sequence| drop(call(&mut world, &[0], append(sequence)).unwrap()));
+/// Node 0 takes writes until it has dropped all that node 1 has.
+fn leave_node_1_behind(world: &mut World) {
+    (2..=100).for_each(|sequence| drop(call(world, &[0], append(sequence)).unwrap()));
     let header = |node: usize| world.nodes[node].disk.header(JOURNALS).unwrap();
     assert!(header(0).purged > header(1).last);
-    let before = incarnation(&world);
+}
+
+/// Here the copy is node 0, which leads on in its term. So both histories have the same ids.
+fn fork_and_drop(rewrite: fn(&mut Vec<Entry>)) -> World {
+    let mut world = fork_node_1(with_a_bystander(1 << 10), rewrite);
+    leave_node_1_behind(&mut world);
     world.nodes[1].has_forked.set(true);
+    world
+}
+
+fn is_news_to_workers(mut world: World) -> bool {
+    let before = incarnation(&world);
     world.start(1);
     world.run_for(5000);
-    assert_ne!(incarnation(&world), before, "known issue: a snapshot has no digests");
+    incarnation(&world) != before
+}
+
+#[test]
+fn a_lost_write_is_noticed_though_a_resumed_leader_has_dropped_that_part_of_its_log() {
+    assert!(is_news_to_workers(fork_and_drop(|it| it[0].payload = EntryPayload::Blank)));
+}
+
+#[test]
+fn a_follower_with_more_than_it_was_sent_is_noticed_though_its_leader_has_dropped_that() {
+    let add_many = |entries: &mut Vec<Entry>| {
+        for _ in 0..50 {
+            let mut next = entries.last().unwrap().clone();
+            next.log_id.index += 1;
+            entries.push(next);
+        }
+    };
+    assert!(is_news_to_workers(fork_and_drop(add_many)));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_lost_write_is_noticed_though_a_resumed_leader_has_dropped_it_and_been_replaced() {
+    let mut world = fork_and_drop(|it| it[0].payload = EntryPayload::Blank);
+    world.kill(&[0]);
+    world.start(0);
+    world.run_for(5000);
+    assert!(is_news_to_workers(world), "known issue: a snapshot has no digests");
+}
+
+/// The entry is on its disk, but its answer is lost.
+#[test]
+fn a_follower_that_never_answered_for_its_last_entry_is_sent_a_snapshot_as_usual() {
+    let mut world = with_a_bystander(1 << 10);
+    world.run_for(1000);
+    world.cut(1, 0);
+    call(&mut world, &[0], append(1)).unwrap();
+    world.run_for(50);
+    world.kill(&[1]);
+    world.heal();
+    assert_eq!(last_of(&world, 1), last_of(&world, 0));
+    leave_node_1_behind(&mut world);
+    assert!(!is_news_to_workers(world));
+}
+
+fn last_of(world: &World, node: usize) -> Option<LogId> {
+    world.nodes[node].disk.header(JOURNALS).unwrap().last
+}
+
+/// As if it had copied them from node 2, while it was cut off from its leader.
+#[test]
+fn a_follower_that_has_its_leaders_entries_from_a_peer_is_sent_a_snapshot_as_usual() {
+    let mut world = with_a_bystander(1 << 10);
+    world.run_for(1000);
+    world.kill(&[1]);
+    // The first may yet be written to the old connection.
+    for _ in 0..2 {
+        call(&mut world, &[0], append(1)).unwrap();
+        world.run_for(5000);
+    }
+    let (disk, last) = (world.nodes[1].disk.clone(), last_of(&world, 0));
+    let lacked = last_of(&world, 1).next_index()..last.next_index();
+    let entries = world.nodes[2].disk.entries(JOURNALS, lacked, usize::MAX).unwrap();
+    let mut header = Header { last, ..disk.header(JOURNALS).unwrap() };
+    let leader_id = Leadership::unelected(header.vote.unwrap().leader_id.term + 1, NOBODY);
+    header.vote = Some(Vote { leader_id, committed: true });
+    let write = LogWrite { group: JOURNALS, entries, header, index: None };
+    disk.state().durable.apply([&write]);
+    leave_node_1_behind(&mut world);
+    assert!(!is_news_to_workers(world));
 }
 
 /// Whichever of them are then put back, or lose power, a minority leaves one that knows.

@@ -7,6 +7,8 @@
 //!   their place, it sets its data aside. Nothing is lost.
 //! - Otherwise the follower does. It is a former leader that was put back, or was heard too late.
 //!
+//! Entries that the leader has dropped are compared with [what it has sent](super::sent).
+//!
 //! Either way workers start afresh: see `replica::forks`.
 
 use std::io;
@@ -22,6 +24,7 @@ use crate::consensus::LogId;
 use crate::net::{Purpose, Service};
 use crate::raft::log::fingerprints::Fingerprint;
 use crate::shape::NodeIndex;
+use crate::startup::Report;
 use crate::storage::Disk;
 
 /// Whether one replica's log has been found not to be its group's. It then takes no further part.
@@ -90,9 +93,14 @@ impl Peers {
                 && header.hard_state().leadership() == Some(id.leader_id)
         };
         let forgotten = Some(last).filter(|last| is_own(last.id) && Some(last.id) > header.last);
-        let Some(wrong) = clash.or(forgotten) else { return Ok(()) };
+        let is_dropped = Some(last.id) <= header.purged;
+        let wrong = match clash.or(forgotten) {
+            Some(wrong) => wrong,
+            None if is_dropped && is_own(last.id) && self.never_sent(follower, last).await? => last,
+            None => return Ok(()),
+        };
 
-        if is_own(wrong.id) && !self.has_committed_against(follower).await? {
+        if is_own(wrong.id) && !is_dropped && !self.has_committed_against(follower).await? {
             let group = self.group;
             return Err(self.fork.found(format!(
                 "this node has forgotten entries of {group} that it sent to store node {follower}, \
@@ -102,6 +110,17 @@ impl Peers {
         let purpose = Purpose::Replica(self.group, Service::Contradict);
         self.directory.converse::<()>(follower, purpose, wrong).await?;
         Err(io::Error::other("that replica has other entries than this one"))
+    }
+
+    /// Whether `follower` can only have got this leader's `entry` from it, and yet did not.
+    async fn never_sent(&self, follower: NodeIndex, entry: &Fingerprint) -> io::Result<bool> {
+        if !self.sent.excludes(follower, entry) {
+            return Ok(false);
+        }
+        // It takes a later vote before it gets entries from any other replica.
+        let purpose = Purpose::Replica(self.group, Service::Report);
+        let report: Report = self.directory.ask(follower, purpose).await?;
+        Ok(report.hard_state.leadership() == Some(entry.id.leader_id))
     }
 
     /// Whether `follower` is seen to have another entry in place of the last that was committed here.

@@ -8,6 +8,7 @@ pub(crate) mod deference;
 pub(crate) mod excerpt;
 pub(crate) mod fork;
 pub(crate) mod second_round;
+pub(crate) mod sent;
 pub(crate) mod snapshot;
 pub(crate) mod validator;
 pub(crate) mod vote;
@@ -34,6 +35,7 @@ use self::append::{Pipeline, Watch};
 use self::deference::Deference;
 use self::fork::Fork;
 use self::second_round::SecondRound;
+use self::sent::Sent;
 use self::snapshot::Transfers;
 use self::vote::Ballots;
 use crate::consensus::{Leadership, LogId, Types, Vote};
@@ -63,6 +65,7 @@ pub(crate) struct Peers {
     pub deference: Arc<Deference>,
     pub fork: Arc<Fork>,
     pub second_round: Arc<SecondRound>,
+    pub sent: Arc<Sent>,
     pub transfers: Arc<Transfers>,
     /// Set once Raft has started, which is before it may campaign.
     pub metrics: Arc<OnceLock<WatchReceiverOf<Types, RaftMetrics<Types>>>>,
@@ -184,11 +187,16 @@ impl RaftNetworkV2<Types> for Peer {
                 follower: self.target,
                 crossings: &peers.directory.detector.crossings,
             };
+            let follower = self.target;
+            let requests = requests.inspect(move |it| peers.sent.record(follower, &it.entries));
             let results = self.pipeline.insert(pipeline).send(requests, watch, committed);
             let check = move |mut result: io::Result<AppendResult<Types>>| {
                 peers.fork.check().map_err(unreachable)?;
                 let checked = match &mut result {
-                    Ok(Ok(matched)) => peers.check_pace(*matched, &mut least_lag),
+                    Ok(Ok(matched)) => {
+                        peers.sent.record_answer(follower, *matched);
+                        peers.check_pace(*matched, &mut least_lag)
+                    }
                     Ok(Err(AppendError::HigherVote(vote))) => {
                         *vote = peers.disown(*vote);
                         peers.check_term(*vote)
@@ -241,6 +249,8 @@ impl RaftNetworkV2<Types> for Peer {
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         let sending = async {
+            // A snapshot would wipe out what shows a fork.
+            self.open_pipeline().await?;
             let connection = self.dial(Service::Snapshot).await?;
             let _keeping_log = self.peers.transfers.begin(&snapshot);
             snapshot::send(connection, vote, snapshot).await

@@ -125,6 +125,7 @@ impl Replica {
                 group,
                 fork: Arc::new(Fork::new(context.disk.clone())),
                 second_round: Arc::default(),
+                sent: Arc::default(),
                 transfers: Arc::default(),
                 me: context.identity.index,
                 ballots: Arc::default(),
