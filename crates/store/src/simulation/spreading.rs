@@ -4,6 +4,7 @@
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -245,12 +246,10 @@ fn a_late_copy_of_a_page_brings_back_no_deleted_value() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_new_client_reaches_a_child_while_its_parent_is_out() {
     let shape = Shape { nodes: 2, replicas: 1, journal_groups: 1, record_groups: 1 };
     let mut world = World::new(0, shape, 1 << 10);
-    let mut keys = (0..).map(|number: u32| Key::user(&number.to_string()));
-    let key = keys.find(|key| shape.slots_of(CHILD).contains(&(key.slot() as u16))).unwrap();
+    let key = key_in(shape.slots_of(CHILD));
     let read = Request::Records(Shard(0), RecordRequest::Read(vec![key.clone()]));
     let (again, answers) = (read.clone(), Rc::new(Cell::new([false; 2])));
     let (of_old, of_new) = (answers.clone(), answers.clone());
@@ -277,5 +276,32 @@ fn a_new_client_reaches_a_child_while_its_parent_is_out() {
     world.run_for(10_000);
     let [old, new] = answers.get();
     assert!(old, "a client that has been sent to the child goes there");
-    assert!(new, "known issue: only the parent says which keys its child has");
+    assert!(new, "one that has not asks the child which keys it has");
+}
+
+#[test]
+fn a_new_client_claims_from_a_grandchild_while_both_its_ancestors_are_out() {
+    const GRANDCHILD: Group = Group::Records(Shard(3));
+    let shape = Shape { nodes: 2, replicas: 1, journal_groups: 1, record_groups: 1 };
+    let mut world = World::new(0, shape, 1 << 10);
+    let key = key_in(shape.slots_of(GRANDCHILD));
+    for (parent, child, node) in [(PARENT, CHILD, 0), (CHILD, GRANDCHILD, 1)] {
+        world.add_client(async move |client| {
+            client.status().await;
+            client.take(parent, Step::CreateChild(child, [node].into())).await.unwrap();
+        });
+        world.run_for(5000);
+    }
+    world.kill(&[0]);
+    let claimer = world.add_client(async move |client| {
+        client.status().await;
+        let claim = RecordRequest::claim(Tenure(1), vec![key], Vec::new());
+        insist(&client, Request::Records(Shard(0), claim)).await;
+    });
+    await_end(&mut world, claimer);
+}
+
+fn key_in(slots: Range<u16>) -> Key {
+    let mut keys = (0..).map(|number: u32| Key::user(&number.to_string()));
+    keys.find(|key| slots.contains(&(key.slot() as u16))).unwrap()
 }

@@ -57,6 +57,7 @@ impl Router {
                 }
                 if *deadline.get_or_insert_with(|| Instant::now() + CALL_TIMEOUT) <= Instant::now()
                 {
+                    router.ask_descendants(group);
                     return Err(Unavailable(format!("no leader of {group} granted in time")));
                 }
                 timeout(pause, router.links.news.notified()).await.ok();

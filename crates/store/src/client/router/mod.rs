@@ -3,11 +3,15 @@
 //! A request goes where the client last knew its keys to be, in parts if need be. A group
 //! that no longer has them does nothing but show its key range, and the request is sent on
 //! from here. So a worker sees the same shards for ever, and never hears of a handover.
+//!
+//! If a group does not answer, those that were split from it are asked what they have. Routing
+//! plays no part in what is correct: a group serves only the keys in its own range.
 
 mod claims;
 mod links;
 
 use std::collections::BTreeMap;
+use std::iter::successors;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, OnceLock, RwLock};
 use std::time::Duration;
@@ -26,7 +30,7 @@ use tokio::time::sleep;
 use self::links::Links;
 use super::search::Search;
 use super::session::{Pending, Session};
-use crate::command::{Command, Outcome, is_for_whole_shard};
+use crate::command::{Command, Outcome, Step, is_for_whole_shard};
 use crate::net::directory::Directory;
 use crate::rebalance::key_range::{KeyRange, Place, Spot, spot_of};
 use crate::rebalance::placement::PlacementMap;
@@ -115,7 +119,7 @@ impl Router {
 
     pub(super) fn send(self: &Arc<Self>, request: Request, detours: u64) -> PendingReply {
         let (shape, root) = (self.directory.shape, self.directory.shape.group_of(&request));
-        let known = self.key_ranges.lock().expect("nothing panics while it is held").clone();
+        let known = self.known();
         let group = match &request {
             Request::Records(_, whole) if is_for_whole_shard(whole) => {
                 return self.send_to_all(root, request);
@@ -123,7 +127,7 @@ impl Router {
             Request::Journal(_, JournalRequest::SealThrough) => {
                 return self.send_to_all_journals(request);
             }
-            _ if !known.contains_key(&root) => root,
+            _ if known.is_empty() => root,
             Request::Meta(_) => root,
             Request::Journal(tenure, _) => {
                 descend(&known, root, |key_range| key_range.child_with_tenure(shape, *tenure))
@@ -154,7 +158,7 @@ impl Router {
         let (router, command) = (self.clone(), Command::Serve(request));
         let sent = self.ask(group, &command);
         Box::pin(async move {
-            match (sent.await?, command) {
+            match (sent.await.inspect_err(|_| router.ask_descendants(group))?, command) {
                 (Outcome::Reply(reply), _) => Ok(reply),
                 (Outcome::KeyRange(key_range), Command::Serve(request)) => {
                     router.redirect(group, &key_range, request, detours).await
@@ -162,6 +166,34 @@ impl Router {
                 _ => Err(misfit(group)),
             }
         })
+    }
+
+    /// Finds out, for the next call, which records have left a group that is not there to say.
+    fn ask_descendants(self: &Arc<Self>, silent: Group) {
+        let (shape, known) = (self.directory.shape, self.known());
+        let is_in_doubt = |group: &Group| {
+            let mut ancestors = successors(shape.parent_of(*group), |it| shape.parent_of(*it));
+            matches!(group, Group::Records(_))
+                && ancestors.contains(&silent)
+                && known.get(group).is_none_or(|known| !known.is_filled(shape, *group))
+        };
+        for group in self.directory.groups().into_iter().filter(is_in_doubt) {
+            let router = self.clone();
+            self.runtime.spawn(async move { router.show(group).await });
+        }
+    }
+
+    async fn show(&self, group: Group) -> Result<KeyRange, Unavailable> {
+        let Outcome::KeyRange(key_range) = self.ask(group, &Command::Step(Step::Show)).await?
+        else {
+            return Err(misfit(group));
+        };
+        self.learn(group, &key_range);
+        Ok(*key_range)
+    }
+
+    fn known(&self) -> Arc<KeyRanges> {
+        self.key_ranges.lock().expect("nothing panics while it is held").clone()
     }
 
     /// Sends on a request that `group` has turned down by showing its key range.
@@ -263,8 +295,16 @@ impl Router {
     }
 }
 
+/// A group that has adopted `spot` was released it, whatever is known of its ancestors.
 fn owner_of(known: &KeyRanges, shape: Shape, root: Group, spot: Spot<'_>) -> Group {
-    descend(known, root, |key_range| key_range.child_with(shape, spot))
+    let last_known = known.last_key_value().map_or(root, |(group, _)| *group);
+    let heirs = successors(Some(root), |parent| {
+        let mut children = shape.children_of(*parent).take_while(|child| *child <= last_known);
+        children.find(|child| shape.slots_of(*child).contains(&spot.0))
+    });
+    let has_adopted = |heir: &Group| known.get(heir).is_some_and(|it| spot < it.places.end.spot());
+    let last_adopter = heirs.filter(has_adopted).last().unwrap_or(root);
+    descend(known, last_adopter, |key_range| key_range.child_with(shape, spot))
 }
 
 fn descend(
