@@ -20,14 +20,7 @@ That is only a hint: calls still name shards, and the store still decides who ha
 - A queue's key always has four spares. With fewer than four shards, each is in a quarter of the slots, so that a split parts them.
 
 The groups that were split from the lost one were [out of a new worker's reach](new-lost-parent-hides-its-children.md).
-
-## What is left
-
-These wait though they do not need the group. Nothing is lost. No fix has been tried.
-
-- Keys that a worker held when it died or restarted, in the other groups of that shard. Recovery retires a tenure at a whole shard, once all of that has its write-backs.
-  To do it by group, the store would have to retire some slots only, even as those move. Until the tenure is retired, queues avoid the whole shard if there is another, since any of their keys there may be such.
-  `a_dead_workers_keys_do_not_wait_for_another_group_of_their_shard` shows it.
+A dead worker's keys [were freed a shard at a time](new-dead-workers-keys-wait-for-their-shard.md), which is fixed in part.
 
 ## Test
 

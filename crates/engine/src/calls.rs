@@ -149,11 +149,22 @@ impl RetriedCalls {
     }
 
     pub(crate) fn push_for(&mut self, group: Option<RecordGroup>, request: Request) -> CallId {
-        self.pushed += 1;
-        let id = CallId { number: self.pushed, group };
+        let id = self.new_id(group);
         let call = Pending { id, request, is_in_flight: false };
         self.queues.entry(group).or_default().calls.push_back(call);
         id
+    }
+
+    /// One that is never pushed is never in flight, so its reply counts for nothing.
+    pub(crate) fn new_id(&mut self, group: Option<RecordGroup>) -> CallId {
+        self.pushed += 1;
+        CallId { number: self.pushed, group }
+    }
+
+    /// Takes back every call that has yet to succeed. No reply to those will count.
+    pub(crate) fn take_all(&mut self) -> impl Iterator<Item = Request> + use<> {
+        let queues = std::mem::take(&mut self.queues).into_values();
+        queues.flat_map(|queue| queue.calls).map(|it| it.request)
     }
 
     pub(crate) fn poll(&mut self, now_ms: u64) -> Option<(CallId, Request)> {

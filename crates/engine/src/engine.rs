@@ -292,7 +292,9 @@ impl Engine {
             };
             call(purpose, Request::Meta(request));
         }
-        while let Some((tenure, id, request)) = self.recoveries.poll(self.now_ms, &self.layout) {
+        while let Some((tenure, id, request)) =
+            self.recoveries.poll(self.now_ms, &self.layout, &self.groups)
+        {
             call(Purpose::Recover(tenure, id), request);
         }
         while let Some((id, request)) = self.forgetting.poll(self.now_ms) {

@@ -81,6 +81,13 @@ impl MemoryStore {
 /// As a leader would that logs all that it can at once, over a table that drops all that it may.
 fn serve(records: &mut Records, table: &mut MemoryTable, request: &RecordRequest) -> Reply {
     records.apply(table, request);
+    // As if each slot had a group of its own.
+    if let RecordRequest::RetireSlots { tenure, slots } = request {
+        for (_, record) in table.iter_mut().filter(|(key, _)| slots.contains(&(key.slot() as u16)))
+        {
+            record.holder.take_if(|holder| holder == tenure);
+        }
+    }
     let limits = GrantLimits { floor_interval_ms: 0, ..GrantLimits::default() };
     if let RecordRequest::Claim { tenure, keys, .. } = request {
         let mut grants = Grants::new(records, limits);

@@ -27,6 +27,8 @@ pub(crate) async fn call(session: &mut Session, request: RecordRequest) -> Resul
             session.call("call leaseflow.retire($1)", &[&i64::from(tenure.0)]).await?;
             Ok(Reply::Done)
         }
+        // A shard is never split, so it is out as a whole or not at all.
+        RecordRequest::RetireSlots { .. } => Ok(Reply::Done),
         RecordRequest::RetireThrough(tenure) => {
             let sql = "call leaseflow.retire_through($1, null, null)";
             let row = session.call_for_row(sql, &[&i64::from(tenure.0)]).await?;

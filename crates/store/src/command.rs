@@ -95,6 +95,7 @@ pub(crate) fn is_for_whole_shard(request: &RecordRequest) -> bool {
     match request {
         RecordRequest::Retire(_)
         | RecordRequest::RetireThrough(_)
+        | RecordRequest::RetireSlots { .. }
         | RecordRequest::List(_)
         | RecordRequest::ListReverse(_)
         | RecordRequest::ForgetIds { .. } => true,

@@ -17,7 +17,7 @@ use leaseflow_protocol::request::Outcome;
 use leaseflow_protocol::store::{
     Claimed, JournalRequest, Layout, RecordRequest, Reply, Request, Sequence, Shard,
 };
-use leaseflow_protocol::{AfterImage, Key, Record, Space, Tenure};
+use leaseflow_protocol::{AfterImage, Key, Record, Space, Stamp, Tenure};
 
 use crate::Tally;
 use crate::group::Group;
@@ -36,6 +36,8 @@ pub(crate) struct Ledger {
     ends: BTreeMap<Tenure, Sequence>,
     sealed: BTreeSet<Tenure>,
     retired: BTreeSet<(Tenure, Shard)>,
+    /// Each tenure's last after-image of each key, until its group is offered that or a later one.
+    unwritten: BTreeMap<Key, BTreeMap<Tenure, Stamp>>,
     ids_forgotten_before_ms: u64,
 }
 
@@ -50,6 +52,7 @@ impl Ledger {
             ends,
             sealed,
             retired,
+            unwritten: BTreeMap::new(),
             ids_forgotten_before_ms: 0,
         }
     }
@@ -99,6 +102,9 @@ impl Ledger {
         if self.latest(&key) == Some(&record) {
             self.unlogged.remove(&key);
         }
+        if let Some(stamps) = self.unwritten.get_mut(&key) {
+            stamps.retain(|_, stamp| *stamp > record.stamp());
+        }
         Ok(())
     }
 
@@ -128,6 +134,8 @@ impl Ledger {
                     }
                     for image in entry.into_images() {
                         self.check_revoked(&image, workers)?;
+                        let stamps = self.unwritten.entry(image.key.clone()).or_default();
+                        stamps.insert(*tenure, image.record.stamp());
                         self.journaled(*tenure, image)?;
                     }
                 }
@@ -147,6 +155,14 @@ impl Ledger {
                     self.states.get_mut(&key).and_then(Vec::pop);
                     tally.add("grants_void", 1);
                 }
+            }
+            // One log serves a whole shard here, and frees nothing for this. But a store may.
+            (Request::Records(_, RecordRequest::RetireSlots { tenure, slots }), _) => {
+                require!(self.sealed.contains(tenure), Fencing, "{tenure} was retired unsealed");
+                let mut unwritten = self.unwritten.iter().filter(|(_, it)| it.contains_key(tenure));
+                let early = unwritten.find(|(key, _)| slots.contains(&(key.slot() as u16)));
+                require!(early.is_none(), Fencing, "{tenure} was retired before {early:?}");
+                tally.add("retirements_by_slot", 1);
             }
             (Request::Records(_, RecordRequest::ForgetIds { before_ms, .. }), _) => {
                 self.ids_forgotten_before_ms = self.ids_forgotten_before_ms.max(*before_ms);

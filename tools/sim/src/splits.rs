@@ -3,7 +3,7 @@
 //! Each worker hears of each split at a time of its own. One log still serves a whole shard, so a
 //! group is lost by dropping the calls that need it.
 
-use leaseflow_protocol::store::{Groups, Layout, RecordGroup, Request, Shard};
+use leaseflow_protocol::store::{Groups, Layout, RecordGroup, RecordRequest, Request, Shard};
 use leaseflow_protocol::{Key, SLOT_COUNT};
 
 use crate::dice::Dice;
@@ -60,11 +60,12 @@ impl Splits {
         Some(group)
     }
 
-    /// One that names no key is for all of its shard's groups.
+    /// One that names no key is for all of its shard's groups, unless it makes do with any.
     pub(crate) fn drops(&self, order: &Order, now_us: u64) -> bool {
         let lost = self.lost.filter(|(_, until_us)| now_us < *until_us);
         let Some(((lost, _), groups)) = lost.zip(self.stages.last()) else { return false };
         let (shard, keys): (_, Vec<_>) = match order {
+            Order::Serve(Request::Records(_, RecordRequest::RetireSlots { .. })) => return false,
             Order::Serve(Request::Records(shard, request)) => (shard, request.keys().collect()),
             Order::Claim(shard, claim) => (shard, claim.keys.iter().collect()),
             Order::Serve(_) | Order::Replay(..) => return false,

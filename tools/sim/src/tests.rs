@@ -17,7 +17,7 @@ const SEEDS: u64 = 400;
 const THREADS: u64 = 4;
 
 /// What the simulator counts for itself, besides faults and answers.
-const RARE_EVENTS: [&str; 29] = [
+const RARE_EVENTS: [&str; 30] = [
     "ambushes",
     "appends_after_seal",
     "claims_after_removal",
@@ -41,6 +41,7 @@ const RARE_EVENTS: [&str; 29] = [
     "pasts_read",
     "queue_pages",
     "replies_of_earlier_epochs",
+    "retirements_by_slot",
     "spare_chunks",
     "spare_lists",
     "split_groups_lost",

@@ -106,13 +106,9 @@ impl Coordinator {
                 || self.suspects.get(group).is_some_and(|suspect| suspect.lost_ms.is_none())
         };
         let lost: Vec<_> = cx.groups.all().filter(is_lost).collect();
-        // A dead worker's keys are freed a shard at a time, and a step must not wait for those.
-        let is_held_up = |it: &_| cx.groups.siblings(*it).any(|other| lost.contains(&other));
-        let held_up = (!lost.is_empty() && is_recovering(&cx.view))
-            .then(|| cx.groups.all().filter(is_held_up).collect());
         // With every group lost there is nowhere better to go.
-        let spares_some = |it: &Vec<_>| cx.groups.owners().iter().any(|group| !it.contains(group));
-        let groups = held_up.into_iter().chain([lost]).find(spares_some).unwrap_or_default();
+        let spares_some = cx.groups.owners().iter().any(|group| !lost.contains(group));
+        let groups = if spares_some { lost } else { Vec::new() };
         if groups == cx.outage.lost() {
             return;
         } else if groups.is_empty() {

@@ -9,17 +9,26 @@
 //! may do this, at the same time as anyone else. The cost follows the tail, never the number of
 //! keys held. A shard frees the keys only after it has their last after-images (rule 4). A backup
 //! does step 2 alone, on live journals.
+//!
+//! A shard that has been split may have one group out. So while it is slow, it is told now and then
+//! which slots are written back, and its other groups free their keys. No step waits for that.
 
-use leaseflow_protocol::{AfterImage, Key, Record, Tenure};
+use std::collections::BTreeSet;
 use std::mem;
 
 use leaseflow_protocol::store::{
-    JournalRequest, Layout, MetaRequest, RecordRequest, Reply, Request, Sequence, Unavailable,
+    Groups, JournalRequest, Layout, MetaRequest, RecordGroup, RecordRequest, Reply, Request,
+    Sequence, Shard, Unavailable,
 };
+use leaseflow_protocol::{AfterImage, Key, Record, Tenure};
 
 use crate::calls::{CallId, RetriedCalls};
 use crate::commit::{CALL_BYTES_MAX, CALL_KEYS_MAX, Scan, image_bytes};
 use crate::ids::Map;
+
+/// Before a slow shard is first told which slots are written back. It doubles each time.
+const REPORT_PAUSE_MIN_MS: u64 = 250;
+const REPORT_PAUSE_MAX_MS: u64 = 2000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Step {
@@ -39,12 +48,19 @@ enum Step {
 pub struct Redo {
     tenure: Tenure,
     layout: Layout,
+    groups: Groups,
     retires: bool,
     step: Step,
     scan: Scan,
     /// The newest after-image about each key, of those read so far.
     images: Map<Key, Record>,
     calls: RetriedCalls,
+    /// Shards whose retirement awaits their write-backs.
+    unretired: BTreeSet<Shard>,
+    /// Shards that are to be told now which slots are written back.
+    unreported: Vec<Shard>,
+    report_at_ms: Option<u64>,
+    report_pause_ms: u64,
 }
 
 impl Redo {
@@ -60,12 +76,39 @@ impl Redo {
     }
 
     fn starting_with(first: JournalRequest, step: Step, tenure: Tenure, layout: Layout) -> Self {
-        // One call at a time to each shard, so that it has its after-images before it is told to
-        // retire the tenure. Shards do not wait for each other.
+        // One call at a time to each group. Groups do not wait for each other.
         let mut calls = RetriedCalls::new(1);
         calls.push(Request::Journal(tenure, first));
-        let retires = step == Step::Sealing;
-        Self { tenure, layout, retires, step, scan: Scan::default(), images: Map::default(), calls }
+        Self {
+            tenure,
+            groups: Groups::unsplit(&layout),
+            layout,
+            retires: step == Step::Sealing,
+            step,
+            scan: Scan::default(),
+            images: Map::default(),
+            calls,
+            unretired: BTreeSet::new(),
+            unreported: Vec::new(),
+            report_at_ms: None,
+            report_pause_ms: REPORT_PAUSE_MIN_MS,
+        }
+    }
+
+    /// Keeps the write-backs of these groups apart, if there are more than it knew of.
+    pub(crate) fn regroup(&mut self, groups: &Groups) {
+        if groups.all().len() <= self.groups.all().len() {
+            return;
+        }
+        self.groups = groups.clone();
+        if matches!(self.step, Step::WritingBack { .. }) {
+            for request in self.calls.take_all() {
+                if let Request::Records(_, RecordRequest::WriteBack(images)) = request {
+                    self.images.extend(images.into_iter().map(|it| (it.key, it.record)));
+                }
+            }
+            self.write_back();
+        }
     }
 
     /// Whether there is nothing left to do.
@@ -75,7 +118,39 @@ impl Redo {
 
     /// The next call to make, if one is due.
     pub fn poll(&mut self, now_ms: u64) -> Option<(CallId, Request)> {
-        self.calls.poll(now_ms)
+        self.calls.poll(now_ms).or_else(|| self.poll_report(now_ms))
+    }
+
+    fn poll_report(&mut self, now_ms: u64) -> Option<(CallId, Request)> {
+        if !self.retires || !matches!(self.step, Step::WritingBack { .. }) {
+            return None;
+        }
+        if now_ms >= *self.report_at_ms.get_or_insert(now_ms + self.report_pause_ms) {
+            self.report_pause_ms = REPORT_PAUSE_MAX_MS.min(2 * self.report_pause_ms);
+            self.report_at_ms = Some(now_ms + self.report_pause_ms);
+            let is_split = |shard: &Shard| self.groups.siblings(RecordGroup(shard.0)).count() > 1;
+            let is_slow = |shard: &Shard| self.pending(*shard).next().is_some();
+            self.unreported = self.layout.shards().filter(is_split).filter(is_slow).collect();
+        }
+        let shard = self.unreported.pop()?;
+        let unwritten: BTreeSet<_> =
+            self.pending(shard).flat_map(RecordRequest::keys).map(Key::slot).collect();
+        let owners = self.groups.owners().iter().enumerate();
+        let slots = owners
+            .filter(|(slot, group)| {
+                self.groups.shard_of(**group) == shard && !unwritten.contains(slot)
+            })
+            .map(|(slot, _)| slot as u16);
+        let report = RecordRequest::RetireSlots { tenure: self.tenure, slots: slots.collect() };
+        Some((self.calls.new_id(None), Request::Records(shard, report)))
+    }
+
+    /// The calls to `shard` that have yet to succeed.
+    fn pending(&self, shard: Shard) -> impl Iterator<Item = &RecordRequest> {
+        let groups = self.groups.siblings(RecordGroup(shard.0));
+        groups.flat_map(|group| self.calls.requests(Some(group))).filter_map(|request| {
+            if let Request::Records(_, request) = request { Some(request) } else { None }
+        })
     }
 
     /// Takes the result of a call. One that failed will be made again.
@@ -85,6 +160,9 @@ impl Redo {
         }
         let succeeded = reply.ok().and_then(|reply| self.advance(reply)).is_some();
         self.calls.finish(call, succeeded, now_ms);
+        if let Some(group) = call.group {
+            self.retire_if_written_back(self.groups.shard_of(group));
+        }
         if let Step::WritingBack { end } = self.step
             && self.calls.is_empty()
             && self.retires
@@ -123,34 +201,40 @@ impl Redo {
         }
         self.step = Step::WritingBack { end: self.scan.position() };
         self.write_back();
-        if self.retires {
-            assert!(self.images.is_empty(), "rule 4: write-backs are queued ahead of retirements");
-            for shard in self.layout.shards() {
-                self.calls.push(Request::Records(shard, RecordRequest::Retire(self.tenure)));
-            }
-        }
     }
 
     fn write_back(&mut self) {
-        let mut batches = vec![(Vec::new(), 0); self.layout.shards().len()];
-        let mut send = |shard, images| {
-            self.calls.push(Request::Records(shard, RecordRequest::WriteBack(images)))
+        let mut batches = vec![(Vec::new(), 0); self.groups.all().len()];
+        let mut send = |group, images| {
+            let request = RecordRequest::WriteBack(images);
+            self.calls.push_for(Some(group), Request::Records(self.groups.shard_of(group), request))
         };
         for (key, record) in mem::take(&mut self.images) {
-            let shard = self.layout.shard_of(&key);
-            let (batch, bytes) = &mut batches[usize::from(shard.0)];
+            let group = self.groups.group_of(&key);
+            let (batch, bytes) = &mut batches[usize::from(group.0)];
             let image = AfterImage { key, record };
             *bytes += image_bytes(&image);
             batch.push(image);
             if batch.len() >= CALL_KEYS_MAX || *bytes >= CALL_BYTES_MAX {
-                send(shard, mem::take(batch));
+                send(group, mem::take(batch));
                 *bytes = 0;
             }
         }
-        for (shard, (batch, _)) in self.layout.shards().zip(batches) {
+        for (group, (batch, _)) in self.groups.all().zip(batches) {
             if !batch.is_empty() {
-                send(shard, batch);
+                send(group, batch);
             }
+        }
+        if self.retires {
+            self.unretired = self.layout.shards().collect();
+            self.unretired.clone().into_iter().for_each(|shard| self.retire_if_written_back(shard));
+        }
+    }
+
+    fn retire_if_written_back(&mut self, shard: Shard) {
+        if self.pending(shard).next().is_none() && self.unretired.remove(&shard) {
+            assert!(self.images.is_empty(), "rule 4: write-backs come before retirements");
+            self.calls.push(Request::Records(shard, RecordRequest::Retire(self.tenure)));
         }
     }
 }

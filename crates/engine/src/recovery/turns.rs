@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::membership::{View, rendezvous_hash};
-use leaseflow_protocol::store::{Layout, Reply, Request, Unavailable};
+use leaseflow_protocol::store::{Groups, Layout, Reply, Request, Unavailable};
 
 use super::redo::Redo;
 use crate::calls::CallId;
@@ -75,11 +75,13 @@ impl Recoveries {
         &mut self,
         now_ms: u64,
         layout: &Layout,
+        groups: &Groups,
     ) -> Option<(Tenure, CallId, Request)> {
         while let Some(tenure) = self.take_turn(now_ms) {
             self.running.insert(tenure, Redo::recovery(tenure, layout.clone()));
         }
         self.running.iter_mut().find_map(|(tenure, redo)| {
+            redo.regroup(groups);
             redo.poll(now_ms).map(|(call, request)| (*tenure, call, request))
         })
     }
@@ -126,11 +128,12 @@ mod tests {
     /// The tenures that every worker has begun to recover by `now_ms`, after a full restart.
     fn begun_by(now_ms: u64) -> Vec<Tenure> {
         let (view, layout) = (view_of(WORKERS, WORKERS), Layout::even(1));
+        let groups = Groups::unsplit(&layout);
         let begun_at = |own: &Member| {
             let mut recoveries = Recoveries::default();
             recoveries.handle_view(0, &view, Some(own.tenure));
             for now_ms in (0..=now_ms).step_by(50.max(now_ms as usize / 1000)) {
-                while recoveries.poll(now_ms, &layout).is_some() {}
+                while recoveries.poll(now_ms, &layout, &groups).is_some() {}
             }
             recoveries.running.into_keys()
         };
@@ -149,10 +152,11 @@ mod tests {
     fn in_the_end_every_worker_steps_in_for_one_tenure() {
         const LIVE: u32 = 8;
         let (view, layout) = (view_of(1, LIVE), Layout::even(1));
+        let groups = Groups::unsplit(&layout);
         for own in view.live() {
             let mut recoveries = Recoveries::default();
             recoveries.handle_view(0, &view, Some(own.tenure));
-            assert!(recoveries.poll(RECOVERY_STAGGER_MS << (LIVE - 1), &layout).is_some());
+            assert!(recoveries.poll(RECOVERY_STAGGER_MS << (LIVE - 1), &layout, &groups).is_some());
         }
     }
 

@@ -314,6 +314,26 @@ fn a_topic_goes_on_whichever_other_group_of_a_split_store_is_lost() {
     }
 }
 
+#[test]
+fn a_topic_whose_index_a_dead_worker_held_does_not_wait_for_another_group_of_its_shard() {
+    let (world, lost) = (RefCell::new(World::new()), RecordGroup(2));
+    world.borrow_mut().split(|slot| slot < SLOT_COUNT / 2);
+    let groups = world.borrow().groups.clone();
+    let mut topics = (0..).map(|number| format!("topic-{number}"));
+    let topic = topics.find(|topic| groups.group_of(&index_of(topic)).0 == 0).unwrap();
+    let key = names_in(SHARDS[0]).find(|key| groups.group_of(&Key::user(key)) == lost).unwrap();
+    let [a, b, _] = workers(&world);
+    a.emit_to(&topic, 1);
+    assert_eq!(a.drain(&topic), 1);
+    (world.borrow_mut().lost_group, world.borrow_mut().lost_until_ms) = (Some(lost), OUTAGE_MS_MAX);
+    world.borrow_mut().pause(A);
+    world.borrow_mut().start(B, "read", &[&key]);
+    b.pass(FAILOVER_MS + 3000);
+    b.emit_to(&topic, 10);
+    assert_eq!(b.drain(&topic), 10);
+    assert!(world.borrow().lost_group.is_some(), "something waited for the group");
+}
+
 /// Has A hold the topic's index, and then find that its shard is lost.
 fn lose_an_index_that_is_held<'a>(world: &'a RefCell<World>, topic: &str) -> [Worker<'a>; 3] {
     let [a, b, c] = workers(world);

@@ -249,7 +249,6 @@ fn a_key_is_not_forgotten_while_its_old_group_has_its_write_back() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_dead_workers_keys_do_not_wait_for_another_group_of_their_shard() {
     let mut world = World::new();
     let [sound, lost] = split(&mut world);
@@ -260,6 +259,50 @@ fn a_dead_workers_keys_do_not_wait_for_another_group_of_their_shard() {
     world.wait(FAILOVER_MS);
     let read = world.start(B, "read", &[&sound[0]]);
     world.wait(3000);
-    assert!(world.answer(read).is_some(), "known issue: keys are freed a shard at a time");
+    assert!(world.answer(read).is_some(), "keys are freed a group at a time");
     assert_eq!(world.result(read), [2]);
+}
+
+/// Has A write a key of each group, and stop before it writes them back.
+fn die_with_writes_in_both_groups(world: &mut World, keys: [&str; 2]) {
+    keys.into_iter().for_each(|key| world.place(A, key));
+    world.hold(A, Kind::WriteBack);
+    keys.into_iter().for_each(|key| assert_eq!(world.run(A, "add", &[key]), [2]));
+    world.lost_group = Some(RecordGroup(2));
+    world.pause(A);
+}
+
+#[test]
+fn no_group_frees_a_dead_workers_keys_before_it_has_their_writes() {
+    let mut world = World::new();
+    let [sound, lost] = split(&mut world);
+    die_with_writes_in_both_groups(&mut world, [&sound[0], &lost[0]]);
+    [B, C].into_iter().for_each(|worker| world.hold(worker, Kind::WriteBack));
+    world.wait(FAILOVER_MS);
+    let reads = [&sound[0], &lost[0]].map(|key| world.start(B, "read", &[key]));
+    world.wait(2000);
+    assert!(reads.iter().all(|read| world.answer(*read).is_none()));
+    [B, C].into_iter().for_each(|worker| world.release(worker, Kind::WriteBack));
+    world.wait(3000);
+    assert_eq!((world.result(reads[0]), world.answer(reads[1])), (vec![2], None));
+    world.lost_group = None;
+    world.wait(1000);
+    assert_eq!(world.result(reads[1]), [2]);
+}
+
+#[test]
+fn a_recovery_that_hears_of_a_split_late_still_frees_the_other_group() {
+    let mut told = World::new();
+    let [sound, lost] = split(&mut told);
+    let mut world = World::new();
+    world.groups = told.groups.clone();
+    die_with_writes_in_both_groups(&mut world, [&sound[0], &lost[0]]);
+    world.wait(FAILOVER_MS);
+    split(&mut world);
+    let read = world.start(B, "read", &[&sound[0]]);
+    world.wait(3000);
+    assert_eq!(world.result(read), [2]);
+    world.lost_group = None;
+    world.wait(1000);
+    assert_eq!(world.run(B, "read", &[&lost[0]]), [2]);
 }

@@ -107,7 +107,9 @@ impl Records {
             RecordRequest::ForgetIds { before_ms, .. } => {
                 self.ids_forgotten_before_ms = self.ids_forgotten_before_ms.max(*before_ms);
             }
-            RecordRequest::Read(_)
+            // Only a store knows which slots a group has. It sends `Retire` to those that may.
+            RecordRequest::RetireSlots { .. }
+            | RecordRequest::Read(_)
             | RecordRequest::Scan { .. }
             | RecordRequest::List(_)
             | RecordRequest::ListReverse(_) => {}

@@ -30,7 +30,9 @@ impl Records {
             RecordRequest::ListReverse(listing) => {
                 list(listing, table.reversed_from(&listing.last()))?
             }
-            RecordRequest::WriteBack(_) | RecordRequest::Retire(_) => Reply::Done,
+            RecordRequest::WriteBack(_)
+            | RecordRequest::Retire(_)
+            | RecordRequest::RetireSlots { .. } => Reply::Done,
             RecordRequest::RetireThrough(_) => Reply::Traces(self.traces()),
             RecordRequest::ForgetIds { .. } => Reply::Page { images: Vec::new(), cursor: None },
         })

@@ -205,6 +205,15 @@ pub enum RecordRequest {
     ListReverse(Listing),
     /// As [`Self::Retire`], for this tenure and all before it. → [`Reply::Traces`]
     RetireThrough(Tenure),
+    /// Says that a tenure's journal is sealed, and written back as far as some slots go. Any group
+    /// of the shard that has no others may then retire it, whichever of the rest are out. Nothing
+    /// may depend on that: [`Self::Retire`] must still follow. → [`Reply::Done`]
+    RetireSlots {
+        /// Whose keys.
+        tenure: Tenure,
+        /// In rising order.
+        slots: Vec<u16>,
+    },
 }
 
 impl RecordRequest {
@@ -221,6 +230,7 @@ impl RecordRequest {
             Self::Read(keys) => (keys, &[]),
             Self::Retire(_)
             | Self::RetireThrough(_)
+            | Self::RetireSlots { .. }
             | Self::Scan { .. }
             | Self::List(_)
             | Self::ListReverse(_)

@@ -186,6 +186,15 @@ impl KeyRange {
         safe.map_or(0, |child| shape.slots_of(child.group).end)
     }
 
+    /// The slots for which it would count if `group`, whose range this is, retired a tenure: those that
+    /// it has or is due, and those of any child that may yet be sent a page, and inherit that. They
+    /// only ever get fewer.
+    pub(crate) fn slots_at_stake(&self, shape: Shape, group: Group) -> impl Iterator<Item = u16> {
+        let Range { start, end } = shape.slots_of(group);
+        let slots = start.max(self.first_slot_kept(shape))..end;
+        slots.filter(move |slot| shape.group_of_slot(*slot) == shape.root_of(group))
+    }
+
     pub(crate) fn take_aim(&mut self, aim: &Aim) {
         if self.aim < *aim {
             self.aim = aim.clone();

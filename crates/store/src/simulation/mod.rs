@@ -44,6 +44,7 @@ use std::thread;
 const SEEDS: Range<u64> = 0..48;
 const MOVING_SEEDS: Range<u64> = 0..16;
 const SPREADING_SEEDS: Range<u64> = 0..12;
+const RETIRING_SEEDS: Range<u64> = 0..12;
 const SOFT_CLAIM_SEEDS: Range<u64> = 0..12;
 const CROWDED_SEEDS: Range<u64> = 0..8;
 const BAD_LINK_SEEDS: Range<u64> = 0..12;
@@ -73,6 +74,11 @@ fn seeded_moves_of_a_single_replica_never_cost_a_right_answer() {
 #[test]
 fn seeded_spreading_never_costs_a_right_answer() {
     run_seeds(seeds(SPREADING_SEEDS), spreading::run, SPREADING_SEEDS, 7);
+}
+
+#[test]
+fn seeded_spreading_never_frees_a_slot_that_was_not_retired() {
+    run_seeds(seeds(RETIRING_SEEDS), spreading::run_retiring, RETIRING_SEEDS, 7);
 }
 
 #[test]

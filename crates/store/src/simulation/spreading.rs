@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use leaseflow_contract::records::{put, scan_all};
-use leaseflow_protocol::store::{Listing, RecordRequest, Reply, Request, Shard, Store};
-use leaseflow_protocol::{AfterImage, FencingToken, Key, Record, Space, Tenure, Value};
+use leaseflow_protocol::store::{Claimed, Listing, RecordRequest, Reply, Request, Shard, Store};
+use leaseflow_protocol::{AfterImage, FencingToken, Key, Record, SLOT_COUNT, Space, Tenure, Value};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::{sleep, timeout};
@@ -28,6 +28,14 @@ use crate::shape::{Group, Shape};
 const FINALLY: GroupCounts = GroupCounts { journals: 4, records: 9 };
 
 pub(super) fn run(seed: u64) -> Story {
+    run_with(seed, false)
+}
+
+pub(super) fn run_retiring(seed: u64) -> Story {
+    run_with(seed, true)
+}
+
+fn run_with(seed: u64, retires_slots: bool) -> Story {
     let (mut run, is_over) = (Run::start(seed, 1), Rc::new(Cell::new(false)));
     let mut clients = Vec::new();
     for number in 0..BOOKKEEPERS {
@@ -37,6 +45,10 @@ pub(super) fn run(seed: u64) -> Story {
             run.world
                 .add_client(move |client| Bookkeeper::run(client, disks, number, seed, is_over)),
         );
+    }
+    if retires_slots {
+        let is_over = is_over.clone();
+        clients.push(run.world.add_client(move |client| retire_all_but_one_slot(client, is_over)));
     }
     run.world.run_for(2000);
     let (node_count, is_healed) = (run.world.nodes.len(), Rc::new(Cell::new(false)));
@@ -60,12 +72,52 @@ pub(super) fn run(seed: u64) -> Story {
     }
     is_healed.set(true);
     run.mend(&everyone);
-    let wait = if super::SPREADING_SEEDS.contains(&seed) { await_end } else { await_handovers };
+    let is_usual = !retires_slots && super::SPREADING_SEEDS.contains(&seed);
+    let wait = if is_usual { await_end } else { await_handovers };
     wait(&mut run.world, operator);
     is_over.set(true);
     clients.into_iter().for_each(|client| await_end(&mut run.world, client));
     run.audit(seed);
     run.into_story()
+}
+
+/// Keeps giving a key to a new tenure, and retiring that in every other slot. No handover may free it.
+async fn retire_all_but_one_slot(client: Client, is_over: Rc<Cell<bool>>) {
+    let mut held = Vec::new();
+    while !is_over.get() {
+        let tenure = Tenure(1_000_000 + held.len() as u32);
+        let key = Key::user(&format!("held/{tenure}"));
+        let shard = client.layout().shard_of(&key);
+        hold(&client, &key, tenure).await;
+        client.call(retire_all_but(shard, tenure, &key)).await.ok();
+        held.push((key, tenure));
+        sleep(Duration::from_millis(100)).await;
+    }
+    let checks = held.iter().map(async |(key, tenure)| {
+        assert_eq!(holder_of(&client, key).await, Some(*tenure), "{key:?} was freed");
+    });
+    join_all(checks).await;
+}
+
+/// Under a token that is above any floor.
+async fn hold(client: &Client, key: &Key, tenure: Tenure) {
+    let token = FencingToken(1 << 40);
+    let record =
+        Record { holder: Some(tenure), token, value: Some("held".into()), ..Record::default() };
+    let write_back = RecordRequest::WriteBack(vec![AfterImage { key: key.clone(), record }]);
+    insist(client, Request::Records(client.layout().shard_of(key), write_back)).await;
+}
+
+fn retire_all_but(shard: Shard, tenure: Tenure, key: &Key) -> Request {
+    let slots = (0..SLOT_COUNT).filter(|slot| *slot != key.slot()).map(|slot| slot as u16);
+    Request::Records(shard, RecordRequest::RetireSlots { tenure, slots: slots.collect() })
+}
+
+async fn holder_of(client: &Client, key: &Key) -> Option<Tenure> {
+    let read =
+        Request::Records(client.layout().shard_of(key), RecordRequest::Read(vec![key.clone()]));
+    let Reply::Records(records) = insist(client, read).await else { panic!() };
+    records[0].holder
 }
 
 pub(super) async fn operate(
@@ -128,6 +180,7 @@ fn await_end_counting(world: &mut World, client: usize, counts_progress: bool) {
 
 const PARENT: Group = Group::Records(Shard(0));
 const CHILD: Group = Group::Records(Shard(1));
+const DEAD: Tenure = Tenure(9);
 
 /// Cuts the parent off from its child amid a handover. Then releases all that is left, and
 /// plays `script` with the first page of that.
@@ -191,7 +244,6 @@ fn a_parents_floor_stands_still_until_its_child_has_every_page() {
 /// The parent awaits a dead tenure, whose retirement needs every page to have arrived.
 #[test]
 fn a_grace_period_strands_no_page_that_is_on_its_way() {
-    const DEAD: Tenure = Tenure(9);
     let mut world = with_a_page_on_its_way(async |client, _| {
         let kept = client.show_after(PARENT, Step::Show).await.unwrap();
         let mut keys = (0..).map(|number| Key::user(&format!("claimed/{number}")));
@@ -299,6 +351,82 @@ fn a_new_client_claims_from_a_grandchild_while_both_its_ancestors_are_out() {
         insist(&client, Request::Records(Shard(0), claim)).await;
     });
     await_end(&mut world, claimer);
+}
+
+/// The group that is left has just restarted, and grants nothing while it awaits the dead tenure.
+#[test]
+fn either_group_frees_a_dead_tenures_keys_while_the_other_is_out() {
+    let shape = Shape { nodes: 3, replicas: 1, journal_groups: 1, record_groups: 2 };
+    let (parent, child) = (Group::Records(Shard(1)), Group::Records(Shard(3)));
+    let half = SLOT_COUNT as u16 / 2;
+    let [of_child, of_parent] = [0..half, half..2 * half].map(|slots| {
+        let mut keys = (0..).map(|number: u32| Key::user(&number.to_string()));
+        keys.find(|key| key.slot() % 2 == 1 && slots.contains(&(key.slot() as u16))).unwrap()
+    });
+    for (left, out, key, unwritten) in
+        [(1, 2, &of_parent, &of_child), (2, 1, &of_child, &of_parent)]
+    {
+        let (mut world, unwritten) = (World::new(0, shape, 1 << 10), unwritten.clone());
+        let claim = |tenure| {
+            Request::Records(Shard(1), RecordRequest::claim(tenure, vec![key.clone()], Vec::new()))
+        };
+        let (first, second) = (claim(DEAD), claim(Tenure(10)));
+        world.add_client(async move |client| {
+            client.take(parent, Step::CreateChild(child, [2].into())).await.unwrap();
+        });
+        world.run_for(10_000);
+        let dead = world.add_client(async move |client| drop(insist(&client, first).await));
+        await_end(&mut world, dead);
+        world.kill(&[left]);
+        world.start(left);
+        world.run_for(5000);
+        world.kill(&[out]);
+        let heir = world.add_client(async move |client| {
+            client.status().await;
+            client.call(retire_all_but(Shard(1), DEAD, &unwritten)).await.ok();
+            let Reply::Claimed(claimed) = insist(&client, second).await else { panic!() };
+            assert!(matches!(&claimed[0], Claimed::Record(it) if it.holder == Some(Tenure(10))));
+        });
+        await_end(&mut world, heir);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_parent_frees_a_dead_tenures_keys_while_a_child_that_it_is_filling_is_out() {
+    let shape = Shape { nodes: 2, replicas: 1, journal_groups: 1, record_groups: 1 };
+    let mut world = World::new(0, shape, 1 << 10);
+    world.add_client(async |client| {
+        let keys: Vec<_> = (0..100).map(|number| Key::user(&number.to_string())).collect();
+        join_all(keys.iter().map(|key| put(&client, key, "old".into()))).await;
+        client.take(PARENT, Step::CreateChild(CHILD, [1].into())).await.unwrap();
+    });
+    world.run_until("began a handover", is_amid_a_handover);
+    world.kill(&[1]);
+    let is_freed = Rc::new(Cell::new(false));
+    let freed = is_freed.clone();
+    let recovery = world.add_client(async move |client| {
+        let (moved, kept) = (key_in(0..1), key_in(shape.slots_of(CHILD).end..SLOT_COUNT as u16));
+        hold(&client, &kept, DEAD).await;
+        client.call(retire_all_but(Shard(0), DEAD, &moved)).await.ok();
+        freed.set(holder_of(&client, &kept).await.is_none());
+    });
+    await_end(&mut world, recovery);
+    assert!(is_freed.get(), "known issue: its child would inherit the retirement");
+}
+
+/// A page takes its parent's retirements along.
+#[test]
+fn a_page_that_is_sent_again_frees_no_slot_that_was_not_retired() {
+    with_a_page_on_its_way(async |client, chunk| {
+        let moved = &chunk.images[0].key;
+        client.call(retire_all_but(Shard(0), DEAD, moved)).await.unwrap();
+        let again = client.take(PARENT, Step::Release(chunk.places.clone())).await;
+        let Ok(Outcome::Chunk(again)) = again else { panic!() };
+        client.take(CHILD, Step::Adopt(again)).await.unwrap();
+        hold(&client, moved, DEAD).await;
+        assert_eq!(holder_of(&client, moved).await, Some(DEAD));
+    });
 }
 
 fn key_in(slots: Range<u16>) -> Key {

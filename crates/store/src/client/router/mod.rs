@@ -11,15 +11,17 @@ mod claims;
 mod links;
 
 use std::collections::BTreeMap;
+use std::convert::identity;
 use std::iter::successors;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, OnceLock, RwLock};
 use std::time::Duration;
 
-use futures::future::{self, try_join_all};
+use futures::future::{self, join_all, try_join_all};
 use futures::{FutureExt, TryFutureExt};
 use itertools::Itertools;
 use leaseflow_machines::Claim;
+use leaseflow_protocol::Tenure;
 use leaseflow_protocol::admin::KeyPage;
 use leaseflow_protocol::store::{
     JournalRequest, MetaRequest, PendingReply, RecordRequest, Reply, Request, Shard, Unavailable,
@@ -121,6 +123,9 @@ impl Router {
         let (shape, root) = (self.directory.shape, self.directory.shape.group_of(&request));
         let known = self.known();
         let group = match &request {
+            Request::Records(shard, RecordRequest::RetireSlots { tenure, slots }) => {
+                return self.retire_slots(*shard, *tenure, slots.as_slice().into());
+            }
             Request::Records(_, whole) if is_for_whole_shard(whole) => {
                 return self.send_to_all(root, request);
             }
@@ -240,6 +245,37 @@ impl Router {
             .map(|group| self.send_to(group, request.clone(), 0));
         let merge = |replies| Reply::merge_traces(replies).ok_or(misfit(Group::Journals(0)));
         try_join_all(sent).map(move |replies| merge(replies?)).boxed()
+    }
+
+    /// Retires `tenure` at each group that has nothing at stake but `slots` (rule 4). An old key range
+    /// will do to decide that, and no group waits for another.
+    fn retire_slots(
+        self: &Arc<Self>,
+        shard: Shard,
+        tenure: Tenure,
+        slots: Arc<[u16]>,
+    ) -> PendingReply {
+        let shape = self.directory.shape;
+        let retire_at = |group| {
+            let (router, slots) = (self.clone(), slots.clone());
+            async move {
+                let may_retire = |key_range: &KeyRange| {
+                    key_range
+                        .slots_at_stake(shape, group)
+                        .all(|it| slots.binary_search(&it).is_ok())
+                };
+                let is_known_to = router.known().get(&group).is_some_and(may_retire);
+                if is_known_to || may_retire(&router.show(group).await?) {
+                    let retire = Request::Records(shard, RecordRequest::Retire(tenure));
+                    router.ask(group, &Command::Serve(retire)).await?;
+                }
+                Ok(())
+            }
+        };
+        let groups = self.directory.groups().into_iter();
+        let groups = groups.filter(|group| shape.root_of(*group) == Group::Records(shard));
+        let outcomes = join_all(groups.map(retire_at));
+        outcomes.map(|all| all.into_iter().try_for_each(identity).map(|()| Reply::Done)).boxed()
     }
 
     fn send_to_all(self: &Arc<Self>, root: Group, request: Request) -> PendingReply {
