@@ -138,6 +138,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [A record group with no majority held up the other groups of its shard](new-lost-group-holds-up-its-shard.md).
 - [A dead worker's keys waited for every group of their shard](new-dead-workers-keys-wait-for-their-shard.md). **Open in part.**
 - [A group with no majority hid the groups that were split from it](new-lost-parent-hides-its-children.md).
+- [A dead sharer held up writes while any record group was out](new-dead-sharer-holds-up-writes.md).
 - [A node with an old disk and a marker just as old voted at once, and acknowledged writes were lost](new-marker-as-old-as-its-disk.md). **Open in part.**
 - [A follower that lost power forgot that a write was committed, and it was lost in silence](new-follower-forgets-a-commit.md)
 - [A leader that was put back sent a snapshot over the writes that it had lost](new-fork-in-a-dropped-log.md). **Open in part.**

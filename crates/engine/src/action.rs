@@ -54,4 +54,6 @@ pub(crate) enum OwnPurpose {
     Probe(Tenure, RecordGroup),
     /// To see whether a shard that is late with a claim answers.
     Recheck(RecordGroup),
+    /// Of an ended sharer's journal.
+    Seal(Tenure),
 }

@@ -12,6 +12,7 @@ use crate::barrier::Barrier;
 use crate::calls::Pace;
 use crate::commit::Commit;
 use crate::config::Config;
+use crate::leases::Seals;
 use crate::message::Message;
 use crate::outage::Outage;
 use crate::peers::Peers;
@@ -38,6 +39,7 @@ pub(crate) struct Context {
     pub snapshots: Snapshots,
     pub deployments: Barrier<DeploymentId>,
     pub peers: Peers,
+    pub seals: Seals,
     pub placement: Placement,
 }
 

@@ -51,6 +51,7 @@ impl Coordinator {
         }
         cx.snapshots.enter(view.snapshot, &mut cx.commit);
         cx.peers.handle_view(&view, cx.now_ms);
+        cx.seals.handle_view(&view);
         self.admission.window.share_among(view.live().count());
         self.leases.handle_view();
     }
@@ -120,6 +121,7 @@ impl Coordinator {
             OwnPurpose::Claim(call) => self.leases.handle_claimed(cx, call, reply),
             OwnPurpose::Probe(asker, group) => self.handle_probed(asker, group, reply.is_ok()),
             OwnPurpose::Recheck(group) => self.handle_rechecked(group, reply.is_ok()),
+            OwnPurpose::Seal(sharer) => cx.seals.handle_reply(sharer, reply),
             OwnPurpose::WriteBack(call) => {
                 cx.commit.write_back.handle_reply(call, reply == Ok(Reply::Done), cx.now_ms)
             }
@@ -181,6 +183,10 @@ impl Coordinator {
         }
         actions.extend(self.scheduler.drain_parts().map(Action::Execute));
         actions.extend(self.poll_trial());
+        while let Some(sharer) = self.cx.seals.poll() {
+            let call = Call(Purpose::Own(self.cx.tenure, OwnPurpose::Seal(sharer)));
+            actions.push(Action::Store(call, Request::Journal(sharer, JournalRequest::Seal)));
+        }
 
         let cx = &mut self.cx;
         let (tenure, now_ms, earlier) = (cx.tenure, cx.now_ms, actions.len());

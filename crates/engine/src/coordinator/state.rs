@@ -20,7 +20,7 @@ use crate::config::Config;
 use crate::context::Context;
 use crate::ids::{JobId, Map, Set, Ticket};
 use crate::job::Jobs;
-use crate::leases::Leases;
+use crate::leases::{Leases, Seals};
 use crate::membership::Renewing;
 use crate::outage::Outage;
 use crate::peers::Peers;
@@ -78,6 +78,7 @@ impl Coordinator {
             leases: Leases::new(tenure, &groups),
             scheduler: Scheduler::new(&config),
             cx: Context {
+                seals: Seals::default(),
                 tenure,
                 view: Arc::default(),
                 access_tokens: None,

@@ -41,8 +41,10 @@ mod outboxes;
 mod pages;
 mod read_lease;
 mod reconcile;
+mod seals;
 mod table;
 
 pub(crate) use self::claims::ClaimCall;
 pub(crate) use self::gather::GatherRequest;
+pub(crate) use self::seals::Seals;
 pub(crate) use self::table::{Event, Leases, Stage};

@@ -4,9 +4,9 @@
 //! - A *sharer* is named in the key's record, durably, before its read lease leaves. So every later
 //!   holder knows of it.
 //! - While a record names any, nobody writes the key. A holder that wants to write revokes them,
-//!   and waits until each has let go or is retired.
+//!   and waits until each has let go or is known to be [sealed](super::seals).
 //!
-//! No clock is involved. A paused sharer may go on reading an old value after it is retired, but
+//! No clock is involved. A paused sharer may go on reading an old value after that, but
 //! what it reads counts only once its own journal takes an append (rule 2), and that is sealed.
 
 use leaseflow_protocol::{Key, Record, Stamp, Tenure};
@@ -122,7 +122,8 @@ impl Leases {
         let Some(mut revocation) = self.cache[slot].contention_mut().revocation.take() else {
             return;
         };
-        revocation.pending.retain(|sharer| *sharer != cx.tenure && !cx.view.is_retired(*sharer));
+        let is_fenced = |sharer| cx.view.is_retired(sharer) || cx.seals.is_confirmed(sharer);
+        revocation.pending.retain(|sharer| *sharer != cx.tenure && !is_fenced(*sharer));
         if revocation.pending.is_empty() {
             self.set_sharers(cx, slot, Box::default());
             cx.commit.journal.boundary();
@@ -132,6 +133,9 @@ impl Leases {
             revocation.send_at_ms = cx.now_ms + cx.config.peer_timeout_ms;
             let (key, stamp) = (self.cache[slot].key.clone(), self.cache[slot].record.stamp());
             for sharer in &revocation.pending {
+                if cx.view.has_ended(*sharer) {
+                    cx.seals.want(*sharer);
+                }
                 // Ahead of its read lease it would void that, and a stream of writers starve a
                 // reader.
                 self.send_once_durable(cx, slot, *sharer, Message::Revoke(key.clone(), stamp));

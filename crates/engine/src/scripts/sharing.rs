@@ -133,6 +133,24 @@ fn an_expiry_on_a_sharer_is_not_enough_until_its_journal_is_sealed() {
 }
 
 #[test]
+fn a_dead_sharer_does_not_make_a_write_wait_for_another_shard() {
+    let mut world = with_a_read_mostly_key();
+    world.run(B, "read", &["tariff"]);
+    let own = world.layout().shard_of(&Key::user("tariff"));
+    let other = world.layout().shards().find(|shard| *shard != own);
+    world.lost_shard = other;
+    world.pause(B);
+    world.wait(FAILOVER_MS);
+    let write = world.start(A, "add", &["tariff"]);
+    world.wait(2000);
+    assert_eq!(world.result(write), [2]);
+    let stale = world.submit(B, "read", &["tariff"], None);
+    world.resume(B);
+    world.settle();
+    assert!(matches!(world.answer(stale), Some(Answer::Unknown(_))));
+}
+
+#[test]
 fn a_late_answer_to_one_revocation_does_not_end_the_next() {
     let mut world = with_a_read_mostly_key();
     world.run(B, "read", &["tariff"]);
