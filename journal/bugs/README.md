@@ -139,6 +139,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [A dead worker's keys waited for every group of their shard](new-dead-workers-keys-wait-for-their-shard.md). **Open in part.**
 - [A group with no majority hid the groups that were split from it](new-lost-parent-hides-its-children.md).
 - [A dead sharer held up writes while any record group was out](new-dead-sharer-holds-up-writes.md).
+- [A spread was refused for good after a replacement was stopped](new-spread-refused-after-a-stopped-replace.md).
 - [A node with an old disk and a marker just as old voted at once, and acknowledged writes were lost](new-marker-as-old-as-its-disk.md). **Open in part.**
 - [A follower that lost power forgot that a write was committed, and it was lost in silence](new-follower-forgets-a-commit.md)
 - [A leader that was put back sent a snapshot over the writes that it had lost](new-fork-in-a-dropped-log.md). **Open in part.**

@@ -95,7 +95,7 @@ impl Client {
     }
 
     /// Fences off earlier commands, with an aim that allows for all that they have done.
-    async fn take_aim(
+    pub(super) async fn take_aim(
         &self,
         added: &[NodeIndex],
         removed: &[NodeIndex],

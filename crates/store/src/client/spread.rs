@@ -15,6 +15,7 @@ use super::rearrange::Roll;
 use super::router::misfit;
 use super::{Client, Progress, plan};
 use crate::command::{Command, Outcome, Step};
+use crate::membership::Nodes;
 use crate::rebalance::key_range::{KeyRange, Place};
 use crate::rebalance::lineage::SPREAD_GROUPS_MAX;
 use crate::rebalance::placement::Aim;
@@ -48,6 +49,7 @@ impl Client {
 
     /// Adds groups, on the nodes that have fewest, until there are as many as `wanted`. Every
     /// node that has a replica must be running. None goes to a node that is being removed.
+    /// If that leaves too few, it takes over from the command that is removing it.
     ///
     /// If this is stopped, the store still finishes the groups that it has begun.
     pub async fn spread(
@@ -68,17 +70,27 @@ impl Client {
         loop {
             self.directory.survey().await;
             let mut aim = self.directory.placement().aim.clone();
+            let in_use = || -> Nodes { self.placement().into_values().flatten().collect() };
             if aim.revision == 0 {
-                aim.nodes = self.placement().into_values().flatten().collect();
+                aim.nodes = in_use();
             }
             // A command that was stopped as it began may have left an aim from before a removal.
             let has_left = |node| self.directory.placement().has_left(self.shape(), node);
-            let nodes = aim.nodes.iter().copied().filter(|node| !has_left(*node)).collect();
+            let nodes: Nodes = aim.nodes.iter().copied().filter(|node| !has_left(*node)).collect();
+            // Or one that was to bring a removed node back. If too few are left, this takes over.
+            let is_too_narrow = nodes.len() < self.shape().replicas.into();
+            let nodes = if is_too_narrow { &in_use() | &aim.nodes } else { nodes };
             let Roll { zones, down } = self.call_roll(&nodes).await?;
+            if is_too_narrow && let Some(node) = down.keys().find(|node| has_left(**node)) {
+                let why = format!("an unfinished command wants store node {node}, which is down");
+                return Err(Unavailable(format!("{why}; run `stores balance` first")));
+            }
             if let Some(refusal) = down.into_values().next() {
                 return Err(refusal);
             }
-            if self.add_groups(wanted, &aim, &zones, &report).await.is_ok() {
+            if is_too_narrow {
+                self.take_aim(&[], &[], &mut &report).await?;
+            } else if self.add_groups(wanted, &aim, &zones, &report).await.is_ok() {
                 return Ok(());
             }
         }

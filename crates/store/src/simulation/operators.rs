@@ -130,6 +130,22 @@ fn a_spread_keeps_off_removed_nodes_though_a_stopped_command_left_them_in_its_ai
 }
 
 #[test]
+fn a_spread_goes_on_after_a_command_that_was_to_bring_a_removed_node_back_is_stopped() {
+    let mut world = six_nodes();
+    rearrange(&mut world, NEWCOMERS, &[]);
+    rearrange(&mut world, &[], NEWCOMERS);
+    play(&mut world, async |client| {
+        let stopped = directory(SHAPE);
+        stopped.survey().await;
+        let aim = stopped.placement().aim.followed_by([1, 2, 3].into());
+        stopped.learn(PlacementMap { aim, dismissed: [0].into(), ..PlacementMap::default() });
+        stopped.survey().await;
+        client.spread(MORE_GROUPS, drop).await.unwrap();
+    });
+    assert_empty(&world, NEWCOMERS);
+}
+
+#[test]
 fn a_node_whose_disk_hangs_holds_up_no_command() {
     let mut world = six_nodes();
     world.run_for(3000);
