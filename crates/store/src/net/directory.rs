@@ -19,6 +19,7 @@ use crate::membership::{Membership, Nodes};
 use crate::net::detector::Detector;
 use crate::net::timeouts::Pace;
 use crate::net::{Callee, Connection, DIAL_TIMEOUT, Network, Purpose, Service, within};
+use crate::rebalance::creation::Creation;
 use crate::rebalance::placement::PlacementMap;
 use crate::shape::{ClusterId, Group, Identity, NodeIndex, Shape};
 use crate::startup::{self, Report, Reports};
@@ -71,6 +72,19 @@ impl Directory {
         self.placement.send_if_modified(|placement| Arc::make_mut(placement).merge(news));
     }
 
+    /// A founder that has been created again, while the others have not, gives way to them. It does
+    /// not give way to a node that was added, which may be all that is left of an earlier store.
+    pub(crate) fn adopt_creation(&self, node: NodeIndex, theirs: &Creation) -> bool {
+        self.placement.send_if_modified(|own| {
+            let gives_way =
+                node < self.shape.nodes && own.creation.id().is_none() && theirs.id().is_some();
+            if gives_way {
+                Arc::make_mut(own).creation = theirs.clone();
+            }
+            gives_way
+        })
+    }
+
     /// Ends once the placement map names any other.
     pub(crate) async fn outlive(&self, incarnation: Incarnation) {
         let mut placement = self.placement.subscribe();
@@ -114,7 +128,8 @@ impl Directory {
         let address = self.address(index);
         let address = address.ok_or_else(|| io::Error::other(format!("no store node {index}")))?;
         let identity = Identity { cluster: self.cluster, shape: self.shape, index };
-        let to = Callee { identity, incarnation: self.bound_to };
+        let creation = self.placement().creation.id();
+        let to = Callee { identity, incarnation: self.bound_to, creation };
         let pace = self.pace(index);
         let dialing = Connection::dial(self.network.as_ref(), &address, Some(to), purpose);
         let dialed = pace.time(pace.patience(DIAL_TIMEOUT), dialing).await;
@@ -207,7 +222,9 @@ impl Directory {
     /// A survey that gives the nodes which answered.
     pub(crate) async fn swap_with_all(&self) -> Nodes {
         let asking = self.nodes().into_iter().map(async |node| {
-            self.learn(self.swap_placements(node, &self.placement()).await.ok()?);
+            let theirs = self.swap_placements(node, &self.placement()).await.ok()?;
+            self.adopt_creation(node, &theirs.creation);
+            self.learn(theirs);
             Some(node)
         });
         futures::future::join_all(asking).await.into_iter().flatten().collect()

@@ -29,6 +29,7 @@ use tokio_util::either::Either;
 
 use crate::codec::{FORMAT, FRAME_BYTES_MAX};
 use crate::command::ClaimOutcome;
+use crate::rebalance::creation;
 use crate::rebalance::placement::PlacementMap;
 use crate::shape::{Group, Identity, NodeIndex};
 
@@ -195,6 +196,8 @@ pub(crate) struct Callee {
     pub identity: Identity,
     /// Given by workers. Nodes and operators take the store as they find it.
     pub incarnation: Option<Incarnation>,
+    /// The id of the store's [`creation`], if the caller knows it.
+    pub creation: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -267,11 +270,12 @@ impl Connection {
         Ok(connection)
     }
 
-    /// Reads a greeting, and turns it away unless it is meant for `me`, in an incarnation that
-    /// `is_current`. Also gives that, if the caller named one.
+    /// Reads a greeting, and turns it away unless it is meant for `me`, of this `creation`, in an
+    /// incarnation that `is_current`. Also gives that, if the caller named one.
     pub(crate) async fn accept(
         &mut self,
         me: Identity,
+        creation: impl FnOnce() -> Option<u64>,
         is_current: impl FnOnce(Incarnation) -> bool,
     ) -> io::Result<(Purpose, Option<Incarnation>)> {
         let greeting = within(PATIENCE_MAX, async {
@@ -282,9 +286,11 @@ impl Connection {
             }
             Ok(match self.reader.greeting().await? {
                 Hello { to: None, purpose: purpose @ Purpose::Introduction } => Ok((purpose, None)),
-                Hello { to: Some(Callee { identity, incarnation }), purpose } if identity == me => {
-                    if incarnation.is_none_or(is_current) {
-                        Ok((purpose, incarnation))
+                Hello { to: Some(to), purpose } if to.identity == me => {
+                    if to.creation.zip(creation()).is_some_and(|(named, own)| named != own) {
+                        Err(creation::REFUSAL.to_owned())
+                    } else if to.incarnation.is_none_or(is_current) {
+                        Ok((purpose, to.incarnation))
                     } else {
                         Err("it is of another incarnation of the store".to_owned())
                     }

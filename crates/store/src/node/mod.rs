@@ -177,7 +177,8 @@ impl Supervisor {
     /// Tells whoever asks why the node has stopped, and hangs up on every other caller.
     fn explain_for(&self, pause: Duration) -> io::Result<()> {
         let explain = async |mut caller: Connection| {
-            if let Ok((Purpose::Status, _)) = caller.accept(self.config.identity(), |_| true).await
+            if let Ok((Purpose::Status, _)) =
+                caller.accept(self.config.identity(), || None, |_| true).await
             {
                 caller.send(&self.watch.status()).await.ok();
             }

@@ -14,6 +14,7 @@ use tokio::time::sleep;
 use crate::membership::Nodes;
 use crate::net::Connection;
 use crate::raft::context::Context;
+use crate::rebalance::creation;
 use crate::rebalance::placement::{Address, PlacementMap, Run};
 use crate::shape::NodeIndex;
 use crate::threads::blocking;
@@ -45,7 +46,7 @@ impl Context {
     /// Returns those that did not answer.
     pub(crate) async fn exchange_placements(&self, nodes: &Nodes) -> io::Result<Nodes> {
         let exchanges = nodes.iter().map(async |&node| {
-            let swapped = self.directory.swap_placements(node, &self.directory.placement()).await;
+            let swapped = self.swap_placements(node).await;
             let Ok(theirs) = swapped.inspect_err(|error| self.log_refusal(node, error)) else {
                 return Ok(Some(node));
             };
@@ -56,6 +57,20 @@ impl Context {
             io::Result::Ok(None)
         });
         Ok(try_join_all(exchanges).await?.into_iter().flatten().collect())
+    }
+
+    /// Fails if the two maps are of different creations, since neither node then learns anything.
+    pub(crate) async fn swap_placements(&self, node: NodeIndex) -> io::Result<PlacementMap> {
+        let ours = self.directory.placement();
+        let theirs = self.directory.swap_placements(node, &ours).await?;
+        if !ours.creation.conflicts_with(&theirs.creation) {
+            return Ok(theirs);
+        }
+        let _saving = self.saving_placement.lock().await;
+        if self.directory.adopt_creation(node, &theirs.creation) {
+            return Err(io::ErrorKind::Interrupted.into());
+        }
+        Err(io::Error::other(format!("store node {node}: {}", creation::REFUSAL)))
     }
 
     /// A node of another version or cluster would otherwise only seem to be down.
@@ -89,6 +104,9 @@ impl Context {
     }
 
     pub(crate) async fn learn(&self, mut news: PlacementMap) -> io::Result<()> {
+        if self.directory.placement().creation.conflicts_with(&news.creation) {
+            return Ok(());
+        }
         // No node adds a founding group. One that believed this would open it twice at every start.
         news.added.retain(|group, _| self.identity.shape.parent_of(*group).is_some());
         // An old disk must not come to look as if it had been there for a later run.

@@ -4,6 +4,7 @@
 //! the [`lineage`] that says what a new group takes. Replicas take the steps, and an operator's
 //! client asks for them.
 
+pub(crate) mod creation;
 pub(crate) mod key_range;
 pub(crate) mod lineage;
 pub(crate) mod placement;

@@ -5,7 +5,8 @@
 //! by keeping the later of each entry. It finds peers and leaders, and tells a node
 //! which replicas to run. It never counts a vote or an acknowledgement.
 //!
-//! It also carries the store's [incarnation](crate::raft::incarnation) to every node.
+//! It also carries the store's [incarnation](crate::raft::incarnation) and its
+//! [creation](super::creation) to every node.
 
 use std::collections::BTreeMap;
 
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::consensus::LogId;
 use crate::membership::{FIRST_LOG_ID, Membership, Nodes};
+use crate::rebalance::creation::Creation;
 use crate::rebalance::key_range::{Copies, KeyRange, Stage};
 use crate::shape::{Group, NodeIndex, Shape};
 
@@ -91,6 +93,8 @@ pub(crate) struct PlacementMap {
     pub dismissed: Nodes,
     /// The latest that has been drawn. Zero where none is known.
     pub incarnation: Incarnation,
+    /// Which store all of this is about.
+    pub creation: Creation,
 }
 
 impl PlacementMap {
@@ -111,8 +115,12 @@ impl PlacementMap {
 
     /// Says whether there was any news in `other`.
     pub(crate) fn merge(&mut self, other: Self) -> bool {
+        if self.creation.conflicts_with(&other.creation) {
+            return false;
+        }
         let incarnation = self.incarnation_with(&other);
         let mut is_news = std::mem::replace(&mut self.incarnation, incarnation) != incarnation;
+        is_news |= self.creation.merge(other.creation);
         is_news |= !other.dismissed.is_subset(&self.dismissed);
         self.dismissed.extend(other.dismissed);
         if self.aim < other.aim {

@@ -15,8 +15,9 @@ use rand::{Rng, SeedableRng};
 
 use crate::consensus::{Entry, Leadership};
 use crate::raft::log::index::Index;
+use crate::rebalance::creation::Creation;
 use crate::rebalance::placement::PlacementMap;
-use crate::shape::Group;
+use crate::shape::{Group, Identity};
 use crate::storage::rows::is_obsolete_row;
 use crate::storage::{Cursor, Disk, Header, LogWrite, Marker, Marks, Sorted, Table, Visit};
 
@@ -32,6 +33,16 @@ pub(super) struct Durable {
 }
 
 impl Durable {
+    /// A founder's disk as it is created. Any other node's is empty.
+    pub(super) fn created(node: Identity, nonce: u64) -> Self {
+        let mut disk = Self::default();
+        if node.index < node.shape.nodes {
+            disk.placement.creation = Creation::of_founder(node, nonce);
+        }
+        disk.apply(&LogWrite::founding(node));
+        disk
+    }
+
     pub(super) fn has_a_log(&self) -> bool {
         !self.logs.is_empty()
     }

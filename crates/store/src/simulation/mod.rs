@@ -9,6 +9,7 @@
 
 mod bad_links;
 mod bookkeeper;
+mod creations;
 mod disk;
 mod epochs;
 mod faults;

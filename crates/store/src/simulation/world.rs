@@ -19,7 +19,7 @@ use turmoil::Sim;
 use turmoil::net::TcpListener;
 
 use super::bad_links::{self, PORT};
-use super::disk::SimulatedDisk;
+use super::disk::{Durable, SimulatedDisk};
 use super::runtime::NEXT_SEED;
 use crate::client::Client;
 use crate::machine::CacheBudget;
@@ -31,10 +31,9 @@ use crate::raft::context::{Context, OwnRun};
 use crate::raft::log::commit::Committer;
 use crate::shape::{ClusterId, Identity, NodeIndex, Shape};
 use crate::status::NodeStatus;
-use crate::storage::LogWrite;
 use futures::future::try_join_all;
 
-const CLUSTER: ClusterId = ClusterId(1);
+pub(super) const CLUSTER: ClusterId = ClusterId(1);
 
 pub(super) struct World {
     pub sim: Sim<'static>,
@@ -138,7 +137,7 @@ impl World {
     fn add_node(&mut self, index: NodeIndex, seed: u64, log_retained_bytes: u64) {
         let identity = Identity { cluster: CLUSTER, shape: self.shape, index };
         let disk = SimulatedDisk::new(seed << 8 | u64::from(index));
-        disk.state().durable.apply(&LogWrite::founding(identity));
+        disk.state().durable = Durable::created(identity, index.into());
         let node = Rc::new(SimulatedNode {
             disk,
             status: RefCell::default(),

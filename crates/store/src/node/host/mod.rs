@@ -222,7 +222,8 @@ impl Host {
     async fn serve(self: Arc<Self>, mut caller: Connection) -> io::Result<()> {
         let directory = &self.context.directory;
         let is_current = |named| named == directory.placement().incarnation;
-        let (purpose, named) = caller.accept(self.context.identity, is_current).await?;
+        let creation = || directory.placement().creation.id();
+        let (purpose, named) = caller.accept(self.context.identity, creation, is_current).await?;
         let superseded = OptionFuture::from(named.map(|named| directory.outlive(named)));
         tokio::select! {
             biased;

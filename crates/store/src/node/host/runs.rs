@@ -81,7 +81,7 @@ impl Host {
         loop {
             let (known, mut peers) = (directory.placement(), self.context.other_nodes());
             peers.retain(|node| !known.has_left(identity.shape, *node));
-            let asking = peers.iter().map(|node| directory.swap_placements(*node, &known));
+            let asking = peers.iter().map(|node| self.context.swap_placements(*node));
             let answers: Vec<_> = join_all(asking).await.into_iter().flatten().collect();
             if !answers.is_empty() || identity.shape.replicas == 1 {
                 return answers;

@@ -68,6 +68,7 @@ use self::log::Logs;
 use self::marker::MarkerFile;
 use self::open::OpenFolder;
 use crate::config::{Error, NodeConfig, is_in_memory};
+use crate::rebalance::creation::Creation;
 use crate::rebalance::placement::PlacementMap;
 use crate::shape::{ClusterId, Tier};
 use crate::storage::{Disk, LogEnds, LogWrite, Marker};
@@ -155,6 +156,8 @@ impl Folder {
                 fs::remove_dir_all(&draft)?;
             }
             identity::write(&draft, self.config.identity())?;
+            let creation = Creation::of_founder(self.config.identity(), rand::random());
+            placement::write(&draft, &PlacementMap { creation, ..PlacementMap::default() })?;
             let founding = LogWrite::founding(self.config.identity());
             for tier in Tier::ALL {
                 let writes = Vec::from_iter(founding.iter().filter(|it| it.group.tier() == tier));

@@ -1,0 +1,77 @@
+//! Scripts in which founders are created again under their old cluster id.
+
+use super::disk::Durable;
+use super::moves::rearrange;
+use super::scripts::SHAPE;
+use super::world::{CLUSTER, World};
+use crate::shape::Identity;
+use crate::status::NodeStatus;
+
+const FOUNDERS: [usize; 3] = [0, 1, 2];
+
+/// Node 3 has taken the place of node 2.
+fn moved_store() -> World {
+    let mut world = World::with_joiners(0, SHAPE, 1 << 20, 1);
+    world.run_until("became ready", World::is_ready);
+    rearrange(&mut world, &[3], &[2]);
+    world
+}
+
+fn create_again(world: &mut World, nodes: &[usize], nonce: u64) {
+    world.kill(nodes);
+    for &node in nodes {
+        let identity = Identity { cluster: CLUSTER, shape: SHAPE, index: node as u16 };
+        let mut disk = world.nodes[node].disk.state();
+        disk.durable = Durable::created(identity, nonce << node);
+        disk.marks.clear();
+    }
+    world.run_for(100);
+    nodes.iter().for_each(|node| world.start(*node));
+}
+
+fn founders_serve(world: &World) -> bool {
+    let has_all = |node: NodeStatus| node.is_ready() && node.groups.len() == SHAPE.groups().count();
+    FOUNDERS.into_iter().all(|node| world.status(node).is_some_and(has_all))
+}
+
+fn assert_keeps_serving(world: &mut World) {
+    world.run_for(5000);
+    assert!(founders_serve(world), "{:#?}", Vec::from_iter(world.statuses()));
+}
+
+#[test]
+fn a_node_that_is_left_from_an_earlier_store_does_the_new_one_no_harm() {
+    let mut world = moved_store();
+    world.kill(&[3]);
+    create_again(&mut world, &FOUNDERS, 100);
+    world.run_until("made a new store", founders_serve);
+    world.start(3);
+    assert_keeps_serving(&mut world);
+}
+
+#[test]
+fn nor_does_one_that_runs_while_the_new_store_is_created() {
+    let mut world = moved_store();
+    create_again(&mut world, &FOUNDERS, 100);
+    assert_keeps_serving(&mut world);
+}
+
+#[test]
+fn a_founder_that_alone_is_created_again_rejoins_the_others() {
+    let mut world = moved_store();
+    create_again(&mut world, &[0], 100);
+    world.run_until("became ready", World::is_ready);
+    let creation = |node: usize| world.nodes[node].disk.state().durable.placement.creation.id();
+    assert!(creation(0).is_some() && creation(0) == creation(3));
+}
+
+#[test]
+fn a_founder_may_be_created_again_before_the_last_has_started() {
+    let mut world = World::new(0, SHAPE, 1 << 20);
+    world.kill(&[2]);
+    world.run_for(1000);
+    create_again(&mut world, &[0], 100);
+    world.run_for(1000);
+    world.start(2);
+    world.run_until("became ready", World::is_ready);
+}
