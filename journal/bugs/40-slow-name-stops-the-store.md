@@ -12,7 +12,7 @@ A gateway's dials so filled the 12 threads that read rows for claims. A worker's
 ## Fix
 
 All three dial through `leaseflow_net::names`. A name has one lookup at a time, on a thread of its own, which its callers share. An answer is kept for a
-second, and a failure not at all.
+second, and a failure not at all. It is [used for longer](new-name-server-stops-the-store.md) only while lookups fail or are slow.
 
 ## Test
 

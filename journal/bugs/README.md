@@ -143,6 +143,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [A node with an old disk and a marker just as old voted at once, and acknowledged writes were lost](new-marker-as-old-as-its-disk.md). **Open in part.**
 - [A follower that lost power forgot that a write was committed, and it was lost in silence](new-follower-forgets-a-commit.md)
 - [A leader that was put back sent a snapshot over the writes that it had lost](new-fork-in-a-dropped-log.md). **Open in part.**
+- [While the name server was down, a store whose nodes have names could not serve](new-name-server-stops-the-store.md)
 - [One node that was left from an earlier store made the new one erase its data](new-node-of-an-earlier-store.md)
 - [An older log file that was cut between two batches looked whole](new-older-log-file-is-cut.md)
 - [One frame with an absurd term stopped every store node, for good](new-one-frame-uses-up-the-terms.md)

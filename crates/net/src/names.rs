@@ -3,6 +3,9 @@
 //! A lookup blocks its thread and cannot be cancelled. A dead node's name is often slow to look up,
 //! just when all are dialling it, so the lookups that they abandon would fill any pool of threads.
 //! Instead each name has one lookup at a time, on a thread of its own, and its callers share it.
+//!
+//! The name server may also have died with that node, and the others need new connections to elect a
+//! leader. So a node whose name cannot be looked up just now is dialled where it last was.
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
@@ -13,9 +16,12 @@ use std::{io, thread};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 /// Enough for the next dial, if the last gave up on a slow lookup. A node may come back elsewhere.
 const ANSWER_LIFETIME: Duration = Duration::from_secs(1);
+/// How long a lookup may take before an earlier answer will do. It leaves most of a dial's time.
+const LOOKUP_PATIENCE: Duration = Duration::from_millis(100);
 
 static LOOKUPS: Lookups = Lookups::by(ask_the_system);
 
@@ -23,7 +29,8 @@ type Found = io::Result<Vec<SocketAddr>>;
 /// What a lookup found and when, once it has ended.
 type Lookup = watch::Receiver<Option<(Arc<Found>, Instant)>>;
 
-/// Connects to `address`, which is `HOST:PORT`. Cancelling it leaves nothing to pile up.
+/// Connects to a node at `address`, which is `HOST:PORT`. Cancelling it leaves nothing to pile up.
+/// The name may have moved since, so the caller must check who answers.
 pub async fn dial(address: &str) -> io::Result<TcpStream> {
     if let Ok(address) = address.parse::<SocketAddr>() {
         return TcpStream::connect(address).await;
@@ -31,15 +38,18 @@ pub async fn dial(address: &str) -> io::Result<TcpStream> {
     let parts = address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
     let malformed = || io::Error::new(io::ErrorKind::InvalidInput, "an address must be HOST:PORT");
     let (host, port) = parts.ok_or_else(malformed)?;
-    dial_host(host, port).await
+    connect(LOOKUPS.find_or_recall(host).await?, port).await
 }
 
-/// Like [`dial`], for a host and a port that are already apart.
+/// Like [`dial`], but never by an old answer: a database may fail over by moving its name.
 pub async fn dial_host(host: &str, port: u16) -> io::Result<TcpStream> {
     if let Ok(ip) = host.parse::<IpAddr>() {
         return TcpStream::connect((ip, port)).await;
     }
-    let mut addresses = LOOKUPS.find(host).await?;
+    connect(LOOKUPS.find(host).await?, port).await
+}
+
+async fn connect(mut addresses: Vec<SocketAddr>, port: u16) -> io::Result<TcpStream> {
     addresses.iter_mut().for_each(|address| address.set_port(port));
     TcpStream::connect(addresses.as_slice()).await
 }
@@ -48,9 +58,43 @@ fn ask_the_system(host: &str) -> Found {
     (host, 0).to_socket_addrs().map(Vec::from_iter)
 }
 
+/// A name's latest lookup.
+#[derive(Clone)]
+struct Latest {
+    lookup: Lookup,
+    began: Instant,
+    /// The last answer that any lookup before it had.
+    earlier: Option<Vec<SocketAddr>>,
+}
+
+impl Latest {
+    async fn found(mut self) -> Found {
+        let ended = self.lookup.wait_for(Option::is_some).await.map_err(io::Error::other)?;
+        match ended.as_ref().expect("it has ended").0.as_ref() {
+            Ok(addresses) => Ok(addresses.clone()),
+            Err(error) => Err(io::Error::new(error.kind(), error.to_string())),
+        }
+    }
+
+    fn last_answer(&self) -> Option<Vec<SocketAddr>> {
+        let ended = self.lookup.borrow();
+        let own = ended.as_ref().and_then(|(found, _)| found.as_ref().as_ref().ok());
+        own.or(self.earlier.as_ref()).cloned()
+    }
+
+    fn can_be_shared(&self) -> bool {
+        let ended = self.lookup.borrow();
+        ended.as_ref().is_none_or(|(found, at)| found.is_ok() && at.elapsed() < ANSWER_LIFETIME)
+    }
+
+    fn has_failed(&self) -> bool {
+        self.lookup.borrow().as_ref().is_some_and(|(found, _)| found.is_err())
+    }
+}
+
 struct Lookups {
     ask: fn(&str) -> Found,
-    latest: Mutex<BTreeMap<String, Lookup>>,
+    latest: Mutex<BTreeMap<String, Latest>>,
 }
 
 impl Lookups {
@@ -59,23 +103,23 @@ impl Lookups {
     }
 
     async fn find(&self, host: &str) -> Found {
-        let mut lookup = self.join_or_begin(host)?;
-        let ended = lookup.wait_for(Option::is_some).await.map_err(io::Error::other)?;
-        match ended.as_ref().expect("it has ended").0.as_ref() {
-            Ok(addresses) => Ok(addresses.clone()),
-            Err(error) => Err(io::Error::new(error.kind(), error.to_string())),
-        }
+        self.join_or_begin(host)?.found().await
     }
 
-    fn join_or_begin(&self, host: &str) -> io::Result<Lookup> {
-        let mut latest = self.latest.lock();
-        latest.retain(|_, lookup| lookup.borrow().as_ref().is_none_or(|(found, _)| found.is_ok()));
-        let last = latest.get(host).cloned();
-        let is_fresh = |lookup: &&Lookup| {
-            lookup.borrow().as_ref().is_none_or(|(_, at)| at.elapsed() < ANSWER_LIFETIME)
-        };
-        if let Some(lookup) = last.as_ref().filter(is_fresh) {
-            return Ok(lookup.clone());
+    async fn find_or_recall(&self, host: &str) -> Found {
+        let latest = self.join_or_begin(host)?;
+        let Some(earlier) = latest.earlier.clone() else { return latest.found().await };
+        let patience = LOOKUP_PATIENCE.saturating_sub(latest.began.elapsed());
+        let found = timeout(patience, latest.found()).await;
+        Ok(found.ok().and_then(Result::ok).unwrap_or(earlier))
+    }
+
+    fn join_or_begin(&self, host: &str) -> io::Result<Latest> {
+        let mut names = self.latest.lock();
+        names.retain(|_, latest| latest.earlier.is_some() || !latest.has_failed());
+        let last = names.get(host).cloned();
+        if let Some(latest) = last.as_ref().filter(|last| last.can_be_shared()) {
+            return Ok(latest.clone());
         }
         let ((answer, lookup), ask, name) = (watch::channel(None), self.ask, host.to_owned());
         let asking = move || drop(answer.send(Some((Arc::new(ask(&name)), Instant::now()))));
@@ -83,13 +127,16 @@ impl Lookups {
             // An old answer is better than none.
             return last.ok_or(error);
         }
-        latest.insert(host.to_owned(), lookup.clone());
-        Ok(lookup)
+        let earlier = last.and_then(|last| last.last_answer());
+        let latest = Latest { lookup, began: Instant::now(), earlier };
+        names.insert(host.to_owned(), latest.clone());
+        Ok(latest)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::OnceLock;
     use std::sync::atomic::{AtomicU16, Ordering};
 
     use futures::FutureExt;
@@ -136,6 +183,33 @@ mod tests {
         assert_eq!(lookups.find("moved").await.unwrap()[0].port(), 1);
         tokio::time::sleep(ANSWER_LIFETIME).await;
         assert_eq!(lookups.find("moved").await.unwrap()[0].port(), 2);
+    }
+
+    #[tokio::test]
+    async fn a_node_is_dialled_where_it_last_was_while_the_name_server_is_down() {
+        static BEGUN: AtomicU16 = AtomicU16::new(0);
+        static HAS_TIMED_OUT: OnceLock<()> = OnceLock::new();
+        let lookups = Lookups::by(|_| match counting(&BEGUN)? {
+            found if [1, 4].contains(&found[0].port()) => Ok(found),
+            _ => {
+                HAS_TIMED_OUT.wait();
+                Err(io::ErrorKind::TimedOut.into())
+            }
+        });
+        let port = async || {
+            let found = timeout(Duration::from_secs(30), lookups.find_or_recall("node")).await;
+            found.expect("it waited for the name server").unwrap()[0].port()
+        };
+        assert_eq!(port().await, 1);
+        tokio::time::sleep(ANSWER_LIFETIME).await;
+        assert_eq!(port().await, 1);
+
+        let mut strict = Box::pin(lookups.find("node"));
+        assert!(futures::poll!(&mut strict).is_pending());
+        HAS_TIMED_OUT.set(()).unwrap();
+        assert!(strict.await.is_err());
+        assert_eq!(port().await, 1, "a failure made it forget");
+        while port().await != 4 {}
     }
 
     #[tokio::test]
