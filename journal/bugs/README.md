@@ -160,6 +160,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [`tokens revoke` and `export` took a proxy's 200 for a success](new-proxys-page-passes-for-a-success.md)
 - [Repeated requests for read leases kept a slow worker's journal behind for ever](new-read-leases-congest-a-journal.md)
 - [`restore` replaced code that was deployed just as it sent its own](new-restore-replaces-newer-code.md)
+- [RocksDB's own log grew for as long as a node ran](new-rocksdbs-own-log-grows.md)
 - [The Rust client could call a step that may have run refused, and hung once its runtime had stopped](new-rust-client-disowns-or-hangs.md)
 - [A backup that was added to a file was never read, and the oldest was restored in its place](new-second-backup-hides-behind-the-first.md)
 - [On a slow link, the SDKs hung up on events that were arriving, lease after lease](new-sdks-hang-up-on-arriving-events.md)

@@ -114,3 +114,16 @@ fn rows_read_together_are_right_though_they_lie_in_many_runs_and_none_is_cached(
         assert_eq!(rows, Vec::from_iter(keys.iter().map(row_of)));
     }
 }
+
+#[test]
+fn rocksdbs_own_log_does_not_grow_with_use() {
+    let scratch = tempfile::tempdir().unwrap();
+    let log = scratch.path().join(format!("tables/{GROUP}/0/LOG"));
+    let table = open(scratch.path()).current(GROUP, Default::default()).unwrap();
+    for _ in 0..8 {
+        table.write(&mut [(&b"key"[..], Change::Put(b"row"))].into_iter()).unwrap();
+        table.flush().unwrap();
+    }
+    drop(table);
+    assert!(!std::fs::read_to_string(log).unwrap().contains("flush_finished"));
+}

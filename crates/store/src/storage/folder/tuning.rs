@@ -5,7 +5,7 @@
 
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, Cache, DBCompactionStyle,
-    DBCompressionType, Env, MergeOperands, Options, WriteBufferManager,
+    DBCompressionType, Env, LogLevel, MergeOperands, Options, WriteBufferManager,
 };
 
 use crate::config::NodeConfig;
@@ -46,6 +46,8 @@ impl Tuning {
         table.set_merge_operator("offers", merge_operands, combine_operands);
         table.set_compression_type(DBCompressionType::Lz4);
         table.set_keep_log_file_num(4);
+        // Its own log is begun again only at an opening, and would grow with every flush and merge.
+        table.set_log_level(LogLevel::Warn);
         // If RocksDB cannot start more, opening a table hangs for good.
         table.set_max_file_opening_threads(1);
         bound_memtables(&mut table, node, &cache);
