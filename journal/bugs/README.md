@@ -152,6 +152,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [A `stores` command that was slow to begin refilled nodes that had been removed meanwhile](new-paused-command-refills-removed-nodes.md)
 - [A paused store node was ended by a SIGHUP](new-paused-node-gets-a-sighup.md)
 - [A worker that was paused wrote a batch of an import that had failed, and undid confirmed payments](new-paused-worker-writes-a-late-batch.md). **Open in part.**
+- [The simulator's store client replayed thousands of grants, one in each call](new-simulator-replays-one-grant-a-call.md)
 - [Four planted bugs were missed by their tests](new-planted-bugs-were-missed.md)
 - [The check that a port was free could keep the node from it](new-port-probe-keeps-a-node-out.md)
 - [With `standard_conforming_strings` off, a worker never made its tables](new-postgres-backslashes.md)

@@ -16,6 +16,10 @@ use crate::network::Node;
 /// The calls that one claim may make before the engine is told that it failed.
 const TRIES_MAX: u32 = 8;
 const RETRY_PAUSE_US: u64 = 16 * MS;
+/// What the real client puts in each call of a replay, so that a full table takes it about 64.
+pub(crate) const REPLAY_BYTES_MAX: usize = 1 << 20;
+/// Smaller calls let faults strike between them. After this many, the rest are of the real size.
+const SMALL_REPLAY_CALLS_MAX: u32 = 512;
 
 /// What a client sends to a shard.
 #[derive(Clone, Debug)]
@@ -56,6 +60,8 @@ pub(crate) struct StoreClient {
     pub(crate) replay_bytes_max: usize,
     keepers: BTreeMap<Shard, ReplayQueue>,
     replaying: BTreeSet<Shard>,
+    /// How many calls of each unfinished replay have been applied.
+    replay_calls: BTreeMap<Shard, u32>,
     /// By the calls' numbers.
     pub(crate) awaited: BTreeMap<u64, Purpose>,
     pub(crate) outgoing: Vec<Outgoing>,
@@ -100,6 +106,8 @@ impl StoreClient {
             (Purpose::Replay(shard, replay), response) => {
                 if response.is_ok() {
                     self.keepers.entry(shard).or_default().handle_replayed(&replay);
+                    let calls = self.replay_calls.entry(shard).or_default();
+                    *calls = if replay.concluded.is_empty() { *calls + 1 } else { 0 };
                 }
                 self.replaying.remove(&shard);
                 self.replay(shard, if response.is_ok() { 0 } else { RETRY_PAUSE_US });
@@ -171,7 +179,9 @@ impl StoreClient {
     }
 
     fn replay(&mut self, shard: Shard, pause_us: u64) {
-        if let Some(replay) = self.keepers[&shard].poll_replay(self.replay_bytes_max)
+        let is_long = self.replay_calls.get(&shard).is_some_and(|it| *it >= SMALL_REPLAY_CALLS_MAX);
+        let bytes_max = if is_long { REPLAY_BYTES_MAX } else { self.replay_bytes_max };
+        if let Some(replay) = self.keepers[&shard].poll_replay(bytes_max)
             && self.replaying.insert(shard)
         {
             let order = Order::Replay(shard, replay.clone());
@@ -192,5 +202,35 @@ impl Claiming {
     fn fill(&mut self, answers: impl Iterator<Item = Option<Claimed>>) {
         let gaps = self.claimed.iter_mut().filter(|claimed| claimed.is_none());
         gaps.zip(answers).for_each(|(gap, answer)| *gap = answer);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use leaseflow_protocol::{Key, Tenure};
+
+    use super::*;
+
+    #[test]
+    fn a_long_replay_ends_with_calls_of_the_real_size_and_the_next_begins_small() {
+        let (mut client, shard) = (StoreClient::default(), Shard(0));
+        let keys: Vec<_> = (0..7000).map(|index| Key::user(&index.to_string())).collect();
+        for epoch in 1..=2 {
+            let answers = vec![SoftAnswer::Granted(Record::default()); keys.len()];
+            let keeper = client.keepers.entry(shard).or_default();
+            keeper.handle_reply(
+                &keys,
+                SoftReply { epoch: Epoch(epoch), answers, oldest: 0, next: 1 },
+            );
+            keeper.handle_claim(Tenure(1));
+            client.handle_epoch(shard, Epoch(epoch + 1));
+            let mut sizes = Vec::new();
+            while let Some((purpose, Order::Replay(_, replay), _)) = client.outgoing.pop() {
+                sizes.push(replay.grants.len());
+                client.awaited.insert(0, purpose);
+                client.handle_response(0, Ok(Response::Logged(Reply::Done)));
+            }
+            assert_eq!((sizes.len(), sizes.iter().sum()), (513, keys.len()));
+        }
     }
 }

@@ -162,6 +162,11 @@ fn seeds_that_once_failed_on_progress_pass() {
     }
 }
 
+#[test]
+fn a_seed_whose_leader_dies_with_thousands_of_grants_passes() {
+    simulate(202701021600286).unwrap_or_else(|violation| panic!("{violation}"));
+}
+
 /// Almost any change takes a seed another way, but its cluster stays the same.
 #[test]
 fn clusters_with_one_tiny_append_in_flight_make_progress() {

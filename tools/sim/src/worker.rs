@@ -16,7 +16,7 @@ use crate::agenda::MS;
 use crate::dice::Dice;
 use crate::network::Node;
 use crate::queues::{self, Tasks};
-use crate::store_client::{Response, StoreClient};
+use crate::store_client::{REPLAY_BYTES_MAX, Response, StoreClient};
 use crate::violation::Checked;
 use crate::workflows::passed_a_limit;
 use crate::world::{EPOCH_UNIX_MS, Event, World};
@@ -147,7 +147,7 @@ impl World {
             let (config, layout) = (worker.config.clone(), self.store.layout().clone());
             let engine = Engine::new(config, layout, self.dice.seed());
             let (inbox, mut store) = <(_, StoreClient)>::default();
-            store.replay_bytes_max = self.dice.pick(&[0, 200, 1 << 20]);
+            store.replay_bytes_max = self.dice.pick(&[0, 200, REPLAY_BYTES_MAX]);
             worker.process = Some(Process { engine, inbox, store, tasks: None, poll_us: u64::MAX });
             worker.paused_until_us = 0;
             self.poll_by(index, now_us);
