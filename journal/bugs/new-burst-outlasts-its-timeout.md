@@ -51,6 +51,9 @@ For the three later bugs, these failed: `a_stall_that_is_over_is_not_taken_for_a
 
 `large_commits_that_run_side_by_side_do_not_time_out_behind_each_other` failed without parking. `a_burst_does_not_time_out_when_its_link_slows_down` is expected to fail.
 
+The simulator's 400 usual seeds park about 1,000 parts and throw about 30 away, but they all passed when those kept their writes. So `crates/engine/src/scripts/parking.rs` guards that,
+and two bugs are planted there. A scratch build that parked and threw away parts at random passed 1,200 seeds, and failed at once with either bug.
+
 ## Cost
 
 A burst of large writes takes a few round trips to reach its full pace, and the last of its time is not used. On that real link 184 committed within their 10 s, where 593 had before.

@@ -21,6 +21,7 @@ mod lost_queues;
 mod lost_shard;
 mod overload;
 mod packet;
+mod parking;
 mod pipeline;
 mod placement;
 mod rejoining;
