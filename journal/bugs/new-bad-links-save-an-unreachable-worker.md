@@ -17,7 +17,7 @@ it is accused with no check. A greeting that fails does not count, since certifi
 ## Test
 
 `they_do_vote_out_one_that_they_cannot_even_dial`, in `crates/engine/src/scripts/rejoining.rs`. Without the fix, the tenure stayed. That script tells the engine of the dial itself.
-On real processes, the fourth worker was fenced after 6 s, and the three went on with its key, and were never fenced.
+On real processes, the fourth worker was fenced after 6 s, and the three went on with its key, and were never fenced. `a_worker_that_can_dial_nobody_votes_nobody_out` guards it.
 
 ## Cost
 

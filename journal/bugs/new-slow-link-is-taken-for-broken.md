@@ -17,6 +17,7 @@ A pong gives back its ping's time. A link is broken only once it has been silent
 ## Test
 
 `a_link_that_is_only_slow_is_not_taken_for_broken`, in `crates/engine/src/scripts/links.rs`. Without the fix, the request ended as `unknown`.
+`a_broken_link_is_got_round_though_the_way_through_the_third_is_slow` guards it.
 
 ## Cost
 

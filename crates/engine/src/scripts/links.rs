@@ -92,6 +92,30 @@ fn a_link_that_is_only_slow_is_not_taken_for_broken() {
 }
 
 #[test]
+fn a_broken_link_is_got_round_though_the_way_through_the_third_is_slow() {
+    // From about 600 ms, C takes B for silent too, and B is voted out.
+    for delay_ms in [100, 300, 450] {
+        let mut world = World::with(|config| config.rebalances = false);
+        world.place(A, "x");
+        world.broken_links = vec![(A, B), (B, A)];
+        world.hold(B, Kind::Other);
+        let (ticket, mut late) = (world.start(B, "add", &["x"]), Vec::new());
+        for _ in 0..(500 + 3 * delay_ms) / TICK_MS {
+            let due_ms = world.now_ms + delay_ms;
+            late.extend(world.intercept_all(B, Kind::Other).into_iter().map(|it| (due_ms, it)));
+            world.wait(TICK_MS);
+            let now_ms = world.now_ms;
+            late.extract_if(.., |(due_ms, _)| *due_ms <= now_ms)
+                .for_each(|(_, it)| world.inject(it));
+        }
+        assert_eq!(world.links_reported_by(B), [A.to_string()], "at {delay_ms} ms");
+        world.release(B, Kind::Other);
+        world.wait(1000);
+        assert_eq!((world.result(ticket), world.count(Counter::TenuresEnded)), (vec![2], 0));
+    }
+}
+
+#[test]
 fn an_append_that_is_slow_to_cross_is_no_stall_until_it_stops() {
     let mut world = World::new();
     world.place(A, "x");

@@ -160,6 +160,21 @@ fn they_do_vote_out_one_that_they_cannot_even_dial() {
 }
 
 #[test]
+fn a_worker_that_can_dial_nobody_votes_nobody_out() {
+    let mut world = World::new();
+    [(A, "x"), (B, "y")].into_iter().for_each(|(worker, key)| world.place(worker, key));
+    let healthy = [A, B].map(|worker| world.tenure(worker));
+    world.broken_links = vec![(C, A), (C, B)];
+    world.start(C, "add", &["x", "y"]);
+    for _ in 0..20 {
+        world.wait(500);
+        let now_ms = world.now_ms;
+        healthy.into_iter().for_each(|it| world.engine(C).handle_peer_unreachable(now_ms, it));
+    }
+    assert_eq!([A, B].map(|worker| world.tenure(worker)), healthy);
+}
+
+#[test]
 fn once_their_links_are_mended_they_vote_again_and_keep_their_tenures() {
     let mut world = world_where_most_have_failed_a_trial();
     let before = [A, B, C].map(|worker| world.engine(worker).tenure());
