@@ -29,7 +29,8 @@ One more listing of one key as a named job begins, and one more round trip as an
 A named job that is resumed when its last key is done or gone has no witness. It may have been finished before, or killed just as it ended. It still does every key, but exits with 0
 only from a run that lasts long enough to list the earlier names. `each_ends_a_repeated_job_though_no_run_lasts_as_long_as_a_listing` is expected to fail.
 
-Going on with that listing where it stopped would give a wrong answer, and so was not built. Compare:
+Going on with that listing where it stopped was built, and dropped. A job of 5,500 keys that was killed after every two pages then ended on its third run, where it had not in six.
+But in the second case below it exited with 0 and skipped the new key. Compare:
 
 1. The job was killed as it listed, and is run again.
 2. It was killed at the same point, and finished from another folder. A key was then made before that point, and the job is run again to do it.
