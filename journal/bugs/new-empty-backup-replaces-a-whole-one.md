@@ -26,4 +26,4 @@ So it did in `nor_does_it_once_a_few_clients_have_come_too_soon`, with the first
 
 ## Cost
 
-If a cluster has really lost nine tenths of its keys since its last backup, that must be moved away once. A backup that replaces another reads that one too, so it must be readable. With a million keys, that was lost in the noise: 1.1 to 1.3 s, as before.
+If a cluster has really lost nine tenths of its keys since its last backup, that must be moved away once. That holds for a tiny one too, as when its only key was deleted. A backup that replaces another reads that one too, so it must be readable. With a million keys, that was lost in the noise: 1.1 to 1.3 s, as before.
