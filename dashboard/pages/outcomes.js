@@ -30,7 +30,8 @@ function describe(answer) {
   if (answer.status === 200 || answer.status === 409) return outcome(answer);
   const undecided =
     "No outcome is kept for this id. A request that is still under way may yet commit.";
-  return padded(
-    answer.status === 404 ? notice("plain", undecided) : notice("bad", answer.body.message),
-  );
+  // A gateway's 404 says nothing about the id.
+  const message = String(answer.body.message ?? answer.text);
+  const isUndecided = answer.status === 404 && message.endsWith(" has no outcome yet");
+  return padded(isUndecided ? notice("plain", undecided) : notice("bad", message));
 }

@@ -144,6 +144,14 @@ pageTest(
   },
 );
 
+pageTest("another API's 404 does not pass for an absent outcome", "outcomes", async (page) => {
+  const json = { code: "not_found", message: "endpoint not found" };
+  await page.route("**/v1/outcomes/*", (route) => route.fulfill({ status: 404, json }));
+  await page.getByLabel("Id").fill("paid");
+  await press(page, "Look up");
+  await see(page, "Outcome", "endpoint not found");
+});
+
 pageTest("a deployment can be rolled back to", "", async (page) => {
   await leaseflow("deploy", WORKFLOWS, "-m", "once more", "--url", home);
   await go(page, "Deployments");
