@@ -12,7 +12,10 @@ its startup check, and a leader that is to stay a voter asks for its own. It gav
 
 ## Fix
 
-Before each step of a move, a leader waits up to 2 s for its log. If that is not enough, it gives way to a voter that has just reported, and whose log is therefore not stuck. With no such voter it goes on as before.
+Before each step of a move, a leader waits half a second for its log. If that is not enough, it looks for a voter that reports, and whose log is therefore not stuck. It gives way if its own has
+still not synced 2 s later. With no such voter it goes on as before.
+
+At first the 2 s counted from the start of the step. With every disk at 2.5 s an entry, a follower had always just finished, and each new leader gave way in turn: 45 elections in 150 s, and no end.
 
 A newcomer whose own log hangs is still waited for, and the command names it.
 
@@ -21,7 +24,8 @@ The successor is not sent the aim that its leader could not save. It need not be
 ## Test
 
 `nor_does_a_leader_whose_log_hangs`, in `crates/store/src/simulation/operators.rs`. Without the fix, the first move of that leader's group never ended.
+`no_leader_gives_way_to_one_whose_log_is_as_slow` failed with the first fix. Its command now takes 61 s, and took 66 s with neither.
 
 ## Cost
 
-Each step waits for what the leader has yet to sync. A leader whose log is 2 s behind is replaced during a command.
+Each step waits for what the leader has yet to sync. A leader whose log is 2 s behind a follower's is replaced during a command.

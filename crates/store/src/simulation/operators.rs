@@ -183,6 +183,31 @@ fn nor_does_a_leader_whose_log_hangs() {
     }
 }
 
+/// Gives whether `command` succeeds within that many seconds.
+fn ends_within(
+    world: &mut World,
+    seconds: usize,
+    command: impl AsyncFnOnce(Client) -> Result<(), Unavailable> + 'static,
+) -> bool {
+    let is_over = Rc::new(Cell::new(false));
+    let over = is_over.clone();
+    world.add_informed_client(async move |client| over.set(command(client).await.is_ok()));
+    (0..seconds).any(|_| {
+        world.run_for(1000);
+        is_over.get()
+    })
+}
+
+#[test]
+fn no_leader_gives_way_to_one_whose_log_is_as_slow() {
+    let mut world = six_nodes();
+    world.run_for(3000);
+    world.nodes.iter().for_each(|node| node.disk.state().entry_ms = 2500);
+    world.run_for(1000);
+    let replace = async |client: Client| client.rearrange(&[3], &[0], drop).await;
+    assert!(ends_within(&mut world, 150, replace), "leaders keep changing");
+}
+
 #[test]
 fn no_leader_gives_way_to_one_that_cannot_save_either() {
     let mut world = six_nodes();

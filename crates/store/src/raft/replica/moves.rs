@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
@@ -47,16 +48,23 @@ impl Replica {
                 return Ok(slow);
             };
             saved?;
-            // A move needs the leader's report, which waits for its log. A successor has just given one.
-            if timeout(SAVE_TIMEOUT, self.log.hard_state()).await.is_err()
-                && self.step_down(raft, true).await
-            {
+            // A move needs the leader's report, which waits for its log.
+            if self.is_log_behind_a_successors(raft).await && self.step_down(raft, true).await {
                 return Ok(slow);
             }
             Ok(self.step_towards(&aim, target, raft).await)
         };
         let stepped = caller.while_open(stepping).await?;
         caller.send(&stepped).await
+    }
+
+    /// The time counts from a successor's report. If every disk is slow, a handover only adds to
+    /// the logs, and the next leader would give way too.
+    async fn is_log_behind_a_successors(&self, raft: &Raft) -> bool {
+        let mut syncing = pin!(self.log.hard_state());
+        timeout(LAG_MAX, &mut syncing).await.is_err()
+            && self.successor(raft, true).await.is_some()
+            && timeout(SAVE_TIMEOUT, syncing).await.is_err()
     }
 
     fn check_aim(&self, aim: &Aim) -> Result<(), NoStep> {
@@ -134,6 +142,12 @@ impl Replica {
 
     /// Hands the group to its most advanced voter that can lead. Says whether there was one.
     pub(super) async fn step_down(&self, raft: &Raft, must_save: bool) -> bool {
+        let Some(successor) = self.successor(raft, must_save).await else { return false };
+        self.transfer_to(successor, raft).await;
+        true
+    }
+
+    async fn successor(&self, raft: &Raft, must_save: bool) -> Option<NodeIndex> {
         let mut voters = Membership::of(&raft.metrics().borrow_watched().membership_config).voters;
         voters.remove(&self.context.identity.index);
         // Waiting for the report of one that is cut off would outlast an election.
@@ -143,11 +157,7 @@ impl Replica {
             (fit.await == Ok((true, true))).then_some(*node)
         });
         let successors = join_all(asking).await.into_iter().flatten();
-        let successor =
-            successors.max_by_key(|node| (!self.is_impaired(*node), matched(raft, *node)));
-        let Some(successor) = successor else { return false };
-        self.transfer_to(successor, raft).await;
-        true
+        successors.max_by_key(|node| (!self.is_impaired(*node), matched(raft, *node)))
     }
 
     /// For a node that is about to stop. Returns once this replica does not lead, or must.
