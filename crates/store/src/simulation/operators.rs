@@ -209,6 +209,16 @@ fn no_leader_gives_way_to_one_whose_log_is_as_slow() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn a_node_whose_log_hangs_holds_up_no_spread() {
+    let mut world = six_nodes();
+    world.run_for(3000);
+    world.nodes[2].disk.state().entry_ms = 1_000_000;
+    let spread = async |client: Client| client.spread(MORE_GROUPS, drop).await;
+    assert!(ends_within(&mut world, 60, spread), "known issue: a new group waits for that node");
+}
+
+#[test]
 fn no_leader_gives_way_to_one_that_cannot_save_either() {
     let mut world = six_nodes();
     world.run_for(3000);
