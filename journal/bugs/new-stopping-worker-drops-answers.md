@@ -24,6 +24,7 @@ answer, and the worker waits while its socket has anything to deliver. A `receiv
 `a_worker_that_stops_delivers_its_answers_first`, in `crates/worker/tests/worker/batch.rs`. The trial above now loses none.
 `a_worker_that_stops_delivers_an_answer_that_it_has_begun`, in `http.rs` beside it, failed without the second fix.
 At first both passed, whatever was lost, if they took longer than the worker's 3 s. They now give it ten minutes, and must have every answer. Both fail if it does not wait.
+That left the 3 s itself untested, so `a_worker_that_stops_waits_three_seconds_for_a_client_that_does_not_read` was added. It fails if they are cut to none.
 
 ## Cost
 

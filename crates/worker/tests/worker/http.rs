@@ -1,7 +1,7 @@
 //! The HTTP contract, status by status and byte by byte.
 
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::TryStreamExt;
 use leaseflow_client::{Download, Value};
@@ -205,9 +205,7 @@ async fn a_worker_that_finds_the_store_again_does_not_give_the_id_window_from_be
 }
 
 /// A page of values is far more than the sockets' buffers hold, if segments are small.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_worker_that_stops_delivers_an_answer_that_it_has_begun() {
-    let (store, [node]) = cluster().await;
+async fn begin_long_answer(node: &Node) -> TcpStream {
     let value = Value::from(format!("\"{}\"", "v".repeat(60_000)));
     node.client.import((0..16).map(|key| (key.to_string(), value.clone()))).await.unwrap();
     let socket = TcpSocket::new_v4().unwrap();
@@ -216,7 +214,21 @@ async fn a_worker_that_stops_delivers_an_answer_that_it_has_begun() {
     let mut stream = socket.connect(address).await.unwrap();
     stream.write_all(b"GET /v1/keys?values=true HTTP/1.1\r\n\r\n").await.unwrap();
     stream.peek(&mut [0]).await.unwrap();
+    stream
+}
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_worker_that_stops_waits_three_seconds_for_a_client_that_does_not_read() {
+    let (_store, [node]) = cluster().await;
+    let (_unread, began) = (begin_long_answer(&node).await, Instant::now());
+    node.worker.shutdown().await;
+    assert!(began.elapsed() >= Duration::from_secs(3), "it waited {:?}", began.elapsed());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_worker_that_stops_delivers_an_answer_that_it_has_begun() {
+    let (store, [node]) = cluster().await;
+    let mut stream = begin_long_answer(&node).await;
     begin_to_stop(node, &store).await;
     let mut answer = String::new();
     drop(stream.read_to_string(&mut answer).await);
