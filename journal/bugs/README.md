@@ -112,6 +112,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [A copy of a PostgreSQL server confirmed commits under its source's name, and a failover lost them](new-copy-counts-as-a-standby.md)
 - [With `--log-console`, a deployment that was accepted might never load](new-console-keeps-accepted-code-from-loading.md)
 - [A damaged manifest made RocksDB delete a table's later files](new-damaged-manifest-deletes-runs.md)
+- [A deploy at a worker that lacked the current code said that the store did not answer](new-deploy-blames-the-store.md)
 - [`run --dry-run` failed on a value with one particular member name](new-dry-run-with-a-reserved-name.md)
 - [After an id window was enlarged, ids were kept twice as long as documented](new-enlarged-window-keeps-ids-twice.md)
 - [Five minutes of failed reads set data aside, even on every node at once](new-failed-reads-set-data-aside.md)

@@ -77,13 +77,14 @@ pub(crate) async fn try_out(
     .await
 }
 
-/// Names the current deployment, unless that has a workflow which is not among these.
+/// Waits until this worker serves `current` or something newer. Names that deployment, unless it
+/// has a workflow which is not among these.
 pub(crate) async fn check_none_is_removed(
     shell: &Shell,
+    current: DeploymentId,
     workflows: &[String],
 ) -> Result<DeploymentId, Problem> {
-    let (current, mut served) =
-        (shell.current_view().await?.deployment, shell.deployment.subscribe());
+    let mut served = shell.deployment.subscribe();
     let served = served.wait_for(|it| it.id >= current).await.expect("the shell has the sender");
     let removed: Vec<&str> = served
         .workflows

@@ -35,6 +35,9 @@ const NOTE_BYTES_MAX: usize = 256;
 const SETTING_BYTES_MAX: usize = 4 << 10;
 const TOKENS_ARE_LATE: &str =
     "the store did not answer in time; list the tokens to see what it did";
+const CODE_IS_LATE: &str = "this worker has not loaded the current deployment, so it cannot tell \
+                            what would be removed, and nothing was deployed; see its log, and ask \
+                            another worker or pass --allow-removing";
 
 type Reply<T> = Result<Json<T>, Failure>;
 
@@ -73,8 +76,13 @@ async fn switch_to(
     let note = Note { author, message, token: call.caller.rights().token_name().map(String::from) };
     let late = "the deployment has not reached every worker yet; see the status for who is behind";
     loop {
-        let check = || call.ask(deployments::check_none_is_removed(&call.shell, &workflows));
-        let replaces = if options.allow_removing { seen } else { Some(check().await?) };
+        let replaces = if options.allow_removing {
+            seen
+        } else {
+            let current = call.ask(call.shell.current_view()).await?.deployment;
+            let check = deployments::check_none_is_removed(&call.shell, current, &workflows);
+            Some(call.within(CODE_IS_LATE, check).await?)
+        };
         if seen.is_some() && replaces != seen {
             break;
         }

@@ -173,6 +173,20 @@ async fn a_new_worker_serves_nothing_until_it_has_the_code() {
     assert_eq!(late.run("echo", "a", "1").await.summary(), "200 committed");
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_deploy_at_a_worker_with_no_code_does_not_blame_the_store() {
+    let (store, [_first]) = cluster().await;
+    store.code_stuck.store(true, SeqCst);
+    let late = Node::start(config("late"), store.clone()).await;
+    eventually(async || late.client.status().await.unwrap().tenure.is_some()).await;
+    let code =
+        bundle("import { workflow } from 'leaseflow'; export const a = workflow({ run() {} })");
+    let headers = [("Leaseflow-Timeout-Ms", "1")];
+    let refusal = late.call(reqwest::Method::POST, "/v1/deployments", &headers, code).await;
+    assert_eq!(refusal.json()["status"], "refused");
+    assert!(refusal.text.contains("has not loaded the current deployment"), "{}", refusal.text);
+}
+
 /// A worker's way to the store, on which its own write-backs are lost.
 struct Forgetful(Arc<TestStore>);
 
