@@ -147,6 +147,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [A leader that was put back sent a snapshot over the writes that it had lost](new-fork-in-a-dropped-log.md). **Open in part.**
 - [While the name server was down, a store whose nodes have names could not serve](new-name-server-stops-the-store.md)
 - [One node that was left from an earlier store made the new one erase its data](new-node-of-an-earlier-store.md)
+- [A new cluster's workers warned that the store may have gone back](new-new-store-is-said-to-go-back.md)
 - [An older log file that was cut between two batches looked whole](new-older-log-file-is-cut.md)
 - [One frame with an absurd term stopped every store node, for good](new-one-frame-uses-up-the-terms.md)
 - [One log gave the entry that another had in the same place](new-one-log-gives-anothers-entry.md)

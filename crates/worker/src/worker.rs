@@ -110,6 +110,11 @@ impl Worker {
         &self.profile.url
     }
 
+    /// Whether its present store has ever shown it the cluster.
+    pub fn has_had_a_view(&self) -> bool {
+        self.shell.standing.borrow().view.revision > 0
+    }
+
     /// Waits until it has a tenure and serves the current deployment.
     pub async fn ready(&self) {
         drop(self.shell.standing.subscribe().wait_for(|standing| standing.ready).await);

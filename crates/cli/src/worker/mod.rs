@@ -34,7 +34,7 @@ pub(crate) async fn run(Args { mut config, store, node }: Args) -> Result<()> {
     tracing::info!("{name} is listening at {}", worker.url());
     loop {
         opened = tokio::select! {
-            successor = waiting::reconnect(&opened) => successor,
+            successor = waiting::reconnect(&opened, &worker) => successor,
             () = &mut stop => break,
         };
         worker.start_afresh(opened.store())?;

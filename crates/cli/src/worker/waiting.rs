@@ -12,7 +12,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use leaseflow_net::access::serve;
 use leaseflow_net::tls::Transport;
-use leaseflow_worker::Config;
+use leaseflow_worker::{Config, Worker};
 use serde_json::json;
 use tokio::net::TcpListener;
 
@@ -55,9 +55,14 @@ async fn keep_trying(store: &Args, transport: &Transport) -> Result<Opened> {
 
 /// Waits until the store is another incarnation, and connects to that. It never gives up, since
 /// whatever is wrong may be a restore that is still going on.
-pub(super) async fn reconnect(opened: &Opened) -> Opened {
+pub(super) async fn reconnect(opened: &Opened, worker: &Worker) -> Opened {
     opened.store().superseded().await;
-    tracing::warn!("the store is a new incarnation, and may have gone back; starting afresh");
+    if worker.has_had_a_view() {
+        tracing::warn!("the store is a new incarnation, and may have gone back; starting afresh");
+    } else {
+        // As in a new store, whose founders each draw one.
+        tracing::info!("the store was still starting when this worker met it; starting afresh");
+    }
     let mut reported = None;
     loop {
         match opened.successor().await {

@@ -37,6 +37,16 @@ async fn assert_one_count(test: &TestCluster, frozen: &Node, start: u64) {
     }
 }
 
+fn create_again(store: &Node) {
+    fs::remove_dir_all(store.dir.join("data")).unwrap();
+    store.forget_marker().unwrap();
+    leaseflow(&store.dir, &[&store.command[1..], &["--create".to_owned()]].concat()).succeeds();
+}
+
+fn log_of(node: &Node) -> String {
+    fs::read_to_string(&node.log).unwrap()
+}
+
 #[tokio::test]
 async fn workers_start_afresh_on_a_store_that_is_created_again_under_the_same_id() {
     let test = TestCluster::start().await;
@@ -44,9 +54,7 @@ async fn workers_start_afresh_on_a_store_that_is_created_again_under_the_same_id
     let stores: Vec<_> = test.cluster.with_role(Role::Store).collect();
     stores.iter().for_each(|store| store.kill().unwrap());
     for store in stores {
-        fs::remove_dir_all(store.dir.join("data")).unwrap();
-        store.forget_marker().unwrap();
-        leaseflow(&store.dir, &[&store.command[1..], &["--create".to_owned()]].concat()).succeeds();
+        create_again(store);
         store.start().await.unwrap();
     }
     let worker = test.worker(1);
@@ -57,6 +65,28 @@ async fn workers_start_afresh_on_a_store_that_is_created_again_under_the_same_id
     .await;
     worker.command(&["deploy", WORKFLOWS]).succeeds();
     assert_one_count(&test, frozen, 0).await;
+    assert!(log_of(frozen).contains("may have gone back"));
+}
+
+/// Each founder draws an incarnation, and the latest wins.
+#[tokio::test]
+async fn a_worker_that_met_the_first_founder_does_not_warn_that_a_new_store_went_back() {
+    let test = TestCluster::start().await;
+    test.cluster.nodes().iter().for_each(|node| node.kill().unwrap());
+    let stores: Vec<_> = test.cluster.with_role(Role::Store).collect();
+    stores.iter().copied().for_each(create_again);
+    let worker = test.cluster.node("worker-0").unwrap();
+    let until = async |words| eventually(words, async || log_of(worker).find(words)).await;
+    fs::write(&worker.log, "").unwrap();
+    stores[0].start().await.unwrap();
+    worker.start().await.unwrap();
+    until("is listening").await;
+    stores[0].kill().unwrap();
+    for store in &stores[1..] {
+        store.start().await.unwrap();
+    }
+    until("starting afresh").await;
+    assert!(!log_of(worker).contains("may have gone back"), "{}", log_of(worker));
 }
 
 /// PostgreSQL does not run as root, so its folder must be where anyone can reach it.
