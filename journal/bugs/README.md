@@ -162,6 +162,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [The Go SDK took a proxy's 404 for a commit](new-proxys-page-passes-for-a-commit.md)
 - [The SDKs took another API's 404 for a key with no value](new-another-apis-404-reads-as-absent.md)
 - [`tokens revoke` and `export` took a proxy's 200 for a success](new-proxys-page-passes-for-a-success.md)
+- [A quick timer waited behind CPU-heavy ones](new-quick-timer-waits-behind-heavy-ones.md). Not a bug.
 - [Repeated requests for read leases kept a slow worker's journal behind for ever](new-read-leases-congest-a-journal.md)
 - [`restore` replaced code that was deployed just as it sent its own](new-restore-replaces-newer-code.md)
 - [RocksDB's own log grew for as long as a node ran](new-rocksdbs-own-log-grows.md)

@@ -11,7 +11,7 @@ with one second. So they got through only after eight deliveries, when each is o
 
 ## Fix
 
-In all three SDKs, each piece of an answer to `receive`, `ack` or a listing renews that attempt's timeout, until the call's deadline.
+In all three SDKs, each piece of an answer to `receive`, `ack` or a listing renews that attempt's timeout, until the call's deadline. In Go, so does that of a call that is too large for a frame.
 
 ## Test
 
