@@ -159,6 +159,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [Four planted bugs were missed by their tests](new-planted-bugs-were-missed.md)
 - [The check that a port was free could keep the node from it](new-port-probe-keeps-a-node-out.md)
 - [With `standard_conforming_strings` off, a worker never made its tables](new-postgres-backslashes.md)
+- [A PostgreSQL publication for all tables stopped every commit](new-publication-stops-every-commit.md)
 - [The Go SDK took a proxy's 404 for a commit](new-proxys-page-passes-for-a-commit.md)
 - [The SDKs took another API's 404 for a key with no value](new-another-apis-404-reads-as-absent.md)
 - [`tokens revoke` and `export` took a proxy's 200 for a success](new-proxys-page-passes-for-a-success.md)

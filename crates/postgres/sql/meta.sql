@@ -2,6 +2,7 @@
 
 -- One row, whose lock orders the log.
 create table leaseflow.meta_end (last bigint not null) with (fillfactor = 10);
+alter table leaseflow.meta_end replica identity full;
 insert into leaseflow.meta_end values (0);
 
 create table leaseflow.meta_log (
@@ -13,6 +14,7 @@ create table leaseflow.meta_log (
 -- One row: the state after request `number`. The log goes back to the checkpoint
 -- before it, so that workers that keep up never need to read this.
 create table leaseflow.meta_checkpoint (number bigint not null, trimmed bigint not null, state bytea);
+alter table leaseflow.meta_checkpoint replica identity full;
 insert into leaseflow.meta_checkpoint values (0, 0, null);
 
 -- Deployed code, which the log only refers to. It is not compressed, so a slice is read alone.

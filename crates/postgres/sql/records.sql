@@ -20,6 +20,7 @@ create table leaseflow.retired (tenure bigint primary key);
 
 -- One row: the highest token of any record that was removed.
 create table leaseflow.token_floor (token bigint not null);
+alter table leaseflow.token_floor replica identity full;
 insert into leaseflow.token_floor values (0);
 
 -- The records as a read gives them: a holder that is retired shows as none.

@@ -2,6 +2,8 @@
 --
 -- Every procedure in these files that takes a lock ends with COMMIT. So its locks
 -- are gone before its reply is sent, and none ever waits on a worker.
+--
+-- A table with no primary key has a replica identity, or a publication that took it in would stop its updates.
 
 create schema leaseflow;
 
@@ -13,6 +15,7 @@ create table leaseflow.shard (
     shard_index integer not null,
     shard_count integer not null
 );
+alter table leaseflow.shard replica identity full;
 
 -- One row. Every tenure up to these is of an earlier incarnation, and is sealed or retired
 -- though it may have no row that says so. The incarnation is the last to have begun sealing, and
@@ -24,6 +27,7 @@ create table leaseflow.succession (
     life text,
     ids_forgotten_before bytea not null
 );
+alter table leaseflow.succession replica identity full;
 insert into leaseflow.succession values (0, 0, null, null, '');
 
 -- Names this copy of the tables, since a restore makes the row again.
@@ -40,6 +44,7 @@ end $$;
 
 -- One row: the last incarnation whose worker had an answer from all its shards, and when.
 create table leaseflow.heartbeat (incarnation text, life text, beat_at timestamptz) with (fillfactor = 10);
+alter table leaseflow.heartbeat replica identity full;
 insert into leaseflow.heartbeat values (null, null, null);
 
 create procedure leaseflow.beat() language plpgsql as $$
@@ -62,6 +67,7 @@ create table leaseflow.topologies (
     backends text[] not null,
     addresses text[] not null
 );
+alter table leaseflow.topologies replica identity full;
 
 -- A generation is of one incarnation, so of two workers that read the same rows, only one gets past here.
 create procedure leaseflow.join_with(

@@ -12,7 +12,7 @@ use crate::error::unsigned;
 use crate::session::Session;
 
 /// Rises with any change to `sql/`, or to how the meta log is encoded or replayed.
-const SCHEMA_VERSION: i32 = 12;
+const SCHEMA_VERSION: i32 = 13;
 const SCHEMA: &str = concat!(
     include_str!("../../sql/shard.sql"),
     include_str!("../../sql/meta.sql"),

@@ -79,6 +79,21 @@ async fn tables_are_made_however_the_database_reads_backslashes() {
     insist(&open(&config).await.unwrap(), append(1)).await;
 }
 
+#[tokio::test]
+async fn a_publication_for_all_tables_stops_no_call() {
+    let servers = Servers::start().await;
+    servers.primary().sql("create publication everything for all tables").await.unwrap();
+    let store = servers.open().await;
+    // Each table is tried, since some are written only now and then.
+    let changes = "do $$ declare name text; begin \
+        for name in select tablename from pg_tables where schemaname = 'leaseflow' loop \
+            execute format('delete from leaseflow.%I where false', name); \
+        end loop; end $$";
+    servers.primary().sql(changes).await.unwrap();
+    insist(&store, Request::Meta(MetaRequest::Resign(Tenure(2)))).await;
+    insist(&store, append(1)).await;
+}
+
 /// That is how `cluster up` finds out whether it is ready.
 #[tokio::test]
 async fn a_local_clusters_standby_can_be_asked_whatever_the_default_isolation() {
