@@ -246,6 +246,8 @@ fn a_worker_that_turns_work_away_for_its_write_backs_gives_up_its_hot_keys() {
         assert!(drive_with_large_values(&mut world, 1), "the key has gone back to its main user");
     }
     world.release(A, Kind::WriteBack);
+    assert!(drive_with_large_values(&mut world, 10));
+    // The large values are hot too, and keep that work where they are, cut or no cut.
     drive(&mut world, 10, &[(A, &["hot"])]);
     assert_eq!(world.holder("hot"), Some(A));
 }
