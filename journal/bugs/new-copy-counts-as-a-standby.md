@@ -18,14 +18,29 @@ A name counts once, for the least that any standby of that name has flushed. The
 
 PostgreSQL still ends a commit's wait as soon as the copy has it. So a call looks again, for up to two seconds, until the real standbys do.
 
-A copy of a standby that is down has that standby's name and bytes, so it *is* that standby to any worker. The docs say to rename copies.
+Some lists could then never be met: one with only the name that Debian gives every server, or `ANY 2 (walreceiver)`. Workers tried those for ever. Now they refuse them, and say why.
 
 ## Test
 
 `a_copy_that_follows_under_the_primarys_own_name_confirms_nothing` and `standbys_that_share_a_name_count_as_one`, in
-`crates/postgres/tests/postgres/durability.rs`. Without the fix the appends were confirmed.
+`crates/postgres/tests/postgres/durability.rs`. Without the fix the appends were confirmed. `a_list_with_too_few_names_of_other_servers_is_refused` is beside them.
 
 ## Cost
 
 To name the standbys, the server copies the state of every session. On a crowded machine the last statement of each call took 0.22 ms in place of 0.12, and 0.51 ms
 with 300 connections. A standby that has connected again does not count until its old connection has gone, which can take `wal_sender_timeout`.
+Commits wait for that if the other standby is down. Two servers that shared one name, and worked, must be given two.
+
+## What is left
+
+A copy of a *standby* has that standby's name. While both follow, the name has what both have. While the standby is away, the copy confirms commits alone, and a failover
+that asks only the first two standbys loses them. `a_copy_that_follows_under_the_name_of_a_standby_that_is_away_confirms_nothing` shows it, and is expected to fail.
+
+No fix was built, since nothing that a worker can see tells these apart:
+
+1. Standby B is lost. A copy of it takes its place on another machine, and the failover tool is told. Then C fails.
+2. The same, but the copy is for reports, and the tool is not told. B may come back.
+
+Every server and worker has the same state and the same messages. Only the tool's own list differs. In the first, two of three servers are up, and commits must go on. In the second they must not.
+A replication slot does not help, since the copy has its source's `primary_slot_name`. Nor does a worker's URL say whom the tool will ask: it need only reach the primary, and may name a proxy.
+So this is akin to [X5](exclusions.md#x5-on-postgresql-a-careless-failover-is-the-operators-to-prevent). The commit is on two servers, and a tool that asks all that have followed keeps it.

@@ -1,5 +1,7 @@
 //! Whether a primary's settings and standbys let a commit mean what Leaseflow promises.
 
+use std::collections::BTreeSet;
+
 use tokio_postgres::Row;
 use tokio_postgres::types::PgLsn;
 
@@ -60,8 +62,9 @@ fn awaited_standbys(fsync: bool, standbys: &str, own_name: &str) -> Result<usize
     }
     awaited_majority(standbys, own_name).ok_or_else(|| {
         too_weak(&format!(
-            "a commit waits for the standbys '{standbys}', which may be no majority; name \
-             each in synchronous_standby_names, as in 'ANY 1 (first, second)'"
+            "a commit waits for the standbys '{standbys}', which may be no majority; give each \
+             server a name of its own, and list them in synchronous_standby_names, as in \
+             'ANY 1 (first, second)'"
         ))
     })
 }
@@ -75,6 +78,7 @@ fn too_weak(fault: &str) -> Error {
 /// The setting is `ANY n (names)`, `FIRST n (names)`, `n (names)`, or just names.
 /// Servers often share one list, so the primary's own name does not count.
 /// A `*` may stand for any number, even of standbys that are not connected now.
+/// A name counts once, so a commit that awaits more standbys than are named would wait for ever.
 fn awaited_majority(standbys: &str, own_name: &str) -> Option<usize> {
     let (awaited, names) = match standbys.split_once('(') {
         Some((method, names)) => {
@@ -85,8 +89,10 @@ fn awaited_majority(standbys: &str, own_name: &str) -> Option<usize> {
     };
     let names = names.split(',').map(|name| name.trim().trim_matches('"'));
     let has_wildcard = names.clone().any(|name| name == "*");
-    let named = names.filter(|name| !name.eq_ignore_ascii_case(own_name)).count();
-    (!has_wildcard && awaited > 0 && awaited >= named.div_ceil(2)).then_some(awaited)
+    let others = names.filter(|name| !name.eq_ignore_ascii_case(own_name));
+    let distinct: BTreeSet<_> = others.clone().map(str::to_ascii_lowercase).collect();
+    let enough = others.count().div_ceil(2).max(1)..=distinct.len();
+    (!has_wildcard && enough.contains(&awaited)).then_some(awaited)
 }
 
 #[cfg(test)]
@@ -112,6 +118,13 @@ mod tests {
     #[test]
     fn a_wildcard_may_stand_for_any_number_of_standbys() {
         for standbys in ["*", "ANY 1 (*)", "ANY 2 (a, \"*\")"] {
+            assert!(!awaits_majority(standbys, "me"), "{standbys}");
+        }
+    }
+
+    #[test]
+    fn a_commit_cannot_await_more_standbys_than_have_names() {
+        for standbys in ["me", "ANY 2 (me, a)", "ANY 2 (a, A)", "FIRST 3 (a, b)"] {
             assert!(!awaits_majority(standbys, "me"), "{standbys}");
         }
     }

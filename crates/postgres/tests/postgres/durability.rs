@@ -13,7 +13,7 @@ use leaseflow_protocol::store::{
 use leaseflow_protocol::{Key, Space, Tenure};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::servers::{Servers, WAITING, append, claim, records, until};
+use crate::servers::{Servers, WAITING, append, claim, open, records, until};
 
 fn ends_at(end: u64) -> Reply {
     Reply::Journal { end: Sequence(end), sealed: false }
@@ -165,6 +165,37 @@ async fn standbys_that_share_a_name_count_as_one() {
     // The first is made on a session from before the change, and the second on a new one.
     let replies = [store.call(append(2)).await, store.call(append(2)).await];
     assert!(replies.iter().all(Result::is_err), "{replies:?}");
+}
+
+/// It sees just what a worker does once that standby has been replaced by the copy.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_copy_that_follows_under_the_name_of_a_standby_that_is_away_confirms_nothing() {
+    let servers = Servers::start().await;
+    let (store, shard) = (servers.connected(&append(1)).await, servers.shard());
+    let standbys: Vec<_> = shard.standbys().collect();
+    shard.detach_standbys().await.unwrap();
+    attach_as(&servers, standbys[0], &standbys[1].name).await;
+    for _ in 0..10 {
+        assert!(store.call(append(2)).await.is_err(), "known issue: it is taken for that standby");
+    }
+}
+
+/// Debian names every server alike, and that name is then each standby's too.
+#[tokio::test]
+async fn a_list_with_too_few_names_of_other_servers_is_refused() {
+    let servers = Servers::start().await;
+    let (primary, shard) = (servers.primary(), servers.shard());
+    shard.detach_standbys().await.unwrap();
+    for (name, list) in [(primary.name.as_str(), "1"), ("walreceiver", "ANY 2")] {
+        servers.set("synchronous_standby_names", &format!("{list} (\"{name}\")")).await;
+        for standby in shard.standbys() {
+            attach_as(&servers, standby, name).await;
+        }
+        let refusal = open(&servers.config()).await.err().expect("it should have been refused");
+        assert!(refusal.contains("a name of its own"), "{refusal}");
+        shard.detach_standbys().await.unwrap();
+    }
 }
 
 #[tokio::test]
