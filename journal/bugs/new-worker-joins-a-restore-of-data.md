@@ -16,7 +16,7 @@ A worker took the primary keys as the sign that a restore had ended. Here they c
 A worker also waits while any other program is writing to the schema's tables, or a table of one row has none. A parallel restore begins its largest tables first, and a plain one
 comes to `shard` after the records and journals. So when a worker can tell which shard it is, those are loaded or locked.
 
-A table whose load has *failed* is still like one that was empty in the backup, as in any restore that goes on after an error. Such a restore says so, and must be run again.
+A table whose load has *failed* is [another bug](new-worker-joins-a-failed-restore.md).
 
 ## Test
 

@@ -7,6 +7,7 @@ create table leaseflow.journals (
     trimmed bigint not null default 0,
     sealed boolean not null default false
 ) with (fillfactor = 10);
+insert into leaseflow.journals values (-1, 0, 0, true); -- The sentinel.
 
 -- An entry lives for a fraction of a second, so this is vacuumed eagerly. It is
 -- never truncated, which would lock out every append. Compressing it shortens the log.
@@ -22,6 +23,7 @@ create table leaseflow.entries (
     toast.vacuum_truncate = false
 );
 alter table leaseflow.entries alter entry set storage main;
+insert into leaseflow.entries values (-1, 0, ''); -- The sentinel.
 
 -- The entries are numbered from `first`. Those that the journal has already are skipped.
 create procedure leaseflow.append(

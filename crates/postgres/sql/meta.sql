@@ -5,6 +5,7 @@ create table leaseflow.meta_end (last bigint not null) with (fillfactor = 10);
 alter table leaseflow.meta_end replica identity full;
 insert into leaseflow.meta_end values (0);
 
+-- It needs no sentinel, since its last request is never trimmed.
 create table leaseflow.meta_log (
     number bigint primary key,
     wall_ms bigint not null,
@@ -20,6 +21,7 @@ insert into leaseflow.meta_checkpoint values (0, 0, null);
 -- Deployed code, which the log only refers to. It is not compressed, so a slice is read alone.
 create table leaseflow.code (key bigint primary key, logged_at bigint not null, bytes bytea not null);
 alter table leaseflow.code alter bytes set storage external;
+insert into leaseflow.code values (0, 9223372036854775807, ''); -- The sentinel.
 
 -- Logs `requests`, with the code that they refer to. Gives all that follows `applied`, which ends with
 -- them, or else the checkpoint and all that follows that.

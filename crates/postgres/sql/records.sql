@@ -15,8 +15,11 @@ create table leaseflow.records (
     past_cut bigint,
     past_value bytea
 ) with (fillfactor = 50, vacuum_truncate = false);
+-- The sentinel. Every real key begins with its space.
+insert into leaseflow.records (token, version, key) values (0, 0, '');
 
 create table leaseflow.retired (tenure bigint primary key);
+insert into leaseflow.retired values (-1); -- The sentinel.
 
 -- One row: the highest token of any record that was removed.
 create table leaseflow.token_floor (token bigint not null);

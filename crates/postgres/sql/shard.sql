@@ -4,6 +4,9 @@
 -- are gone before its reply is sent, and none ever waits on a worker.
 --
 -- A table with no primary key has a replica identity, or a publication that took it in would stop its updates.
+--
+-- A table that could be empty has a *sentinel*: a row that stands for nothing, and is never deleted.
+-- A restore loads a table in one transaction, so one that lacks it has not been loaded.
 
 create schema leaseflow;
 
@@ -68,6 +71,7 @@ create table leaseflow.topologies (
     addresses text[] not null
 );
 alter table leaseflow.topologies replica identity full;
+insert into leaseflow.topologies values (-1, '', 0, '{}', '{}', '{}', '{}', '{}'); -- The sentinel.
 
 -- A generation is of one incarnation, so of two workers that read the same rows, only one gets past here.
 create procedure leaseflow.join_with(
@@ -86,6 +90,6 @@ begin
     insert into leaseflow.topologies
     select own_generation, own, found_retired, own_lives, own_systems, own_primaries, own_backends, own_addresses
     except select * from leaseflow.topologies;
-    delete from leaseflow.topologies where generation <= own_generation - generations_kept;
+    delete from leaseflow.topologies where generation between 0 and own_generation - generations_kept;
     commit;
 end $$;

@@ -28,10 +28,20 @@ pub(crate) const LIFE: &str = "select concat_ws(' ', extract(epoch from pg_postm
 const IS_WHOLE: &str = "select bool_and(to_regclass('leaseflow.' || name || '_pkey') is not null) \
     from unnest(array['meta_log', 'code', 'journals', 'entries', 'records', 'retired']) name";
 
-/// If the tables were made first, only the load itself shows. The largest tables are begun first.
+/// The keys say nothing if the tables were made first, or a load has failed. So each table has a
+/// row that is never deleted, as `sql/shard.sql` says. [`LIFE`] has read those of two.
+const IS_LOADED: &str = "select exists (select from leaseflow.token_floor, leaseflow.meta_checkpoint, leaseflow.heartbeat) \
+    and exists (select from leaseflow.meta_end \
+        where last = 0 or exists (select from leaseflow.meta_log where number = last)) \
+    and exists (select from leaseflow.topologies where generation = -1) \
+    and exists (select from leaseflow.code where key = 0) \
+    and exists (select from leaseflow.journals where tenure = -1) \
+    and exists (select from leaseflow.entries where tenure = -1) \
+    and exists (select from leaseflow.records where key = '') \
+    and exists (select from leaseflow.retired where tenure = -1)";
+
 /// A pooler may add its client's address to a worker's name.
-const IS_LOADED: &str = "select exists (select from leaseflow.token_floor, leaseflow.meta_checkpoint) \
-    and not exists (select from pg_locks join pg_stat_activity using (pid) \
+const IS_BEING_LOADED: &str = "select exists (select from pg_locks join pg_stat_activity using (pid) \
         where database = datid and datname = current_database() and mode = 'RowExclusiveLock' \
         and split_part(application_name, ' ', 1) <> 'leaseflow' \
         and relation in (select oid from pg_class \
@@ -145,6 +155,11 @@ async fn life_of(database: &Database) -> Result<Life, Error> {
         return Err(Error::Unavailable(reason.to_owned()));
     }
     if !session.call_for_row(IS_LOADED, &[]).await?.try_get(0)? {
+        let reason =
+            "a table has not been loaded; let its restore finish, or run that again if it failed";
+        return Err(Error::Unavailable(reason.to_owned()));
+    }
+    if session.call_for_row(IS_BEING_LOADED, &[]).await?.try_get(0)? {
         let reason = "its tables are being loaded by another program; let its restore finish";
         return Err(Error::Unavailable(reason.to_owned()));
     }

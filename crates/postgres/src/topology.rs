@@ -90,7 +90,8 @@ impl<'a> Survey<'a> {
 
     async fn add(&mut self, database: &Database, binding: &Binding) -> Result<(), Error> {
         let mut session = binding.connect(database).await?;
-        let rows = session.call("select * from leaseflow.topologies", &[]).await?;
+        let sql = "select * from leaseflow.topologies where generation >= 0";
+        let rows = session.call(sql, &[]).await?;
         let memory = rows.iter().map(|row| Topology::decode(row, self.databases.len()));
         self.memories.push(memory.collect::<Result<_, _>>()?);
         self.places.push(Place::of(database, binding, &mut session).await?);

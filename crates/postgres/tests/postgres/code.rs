@@ -75,7 +75,7 @@ async fn code_is_deleted_once_no_deployment_has_it() {
     }
     assert_eq!(deploy(&store, 11, Some(DeploymentId(1))).await, Reply::Done);
 
-    let kept = servers.primary().sql("select count(*) from leaseflow.code").await;
+    let kept = servers.primary().sql("select count(*) from leaseflow.code where key <> 0").await;
     assert_eq!(kept.unwrap().unwrap(), "8");
     let code_of = |number| insist(&store, Request::Meta(MetaRequest::Code(DeploymentId(number))));
     assert_eq!(code_of(2).await, Reply::Code(None));

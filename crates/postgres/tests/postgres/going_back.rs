@@ -110,6 +110,38 @@ async fn no_worker_joins_while_data_is_restored_into_tables_that_were_made_first
     open(&config).await.unwrap();
 }
 
+/// A load that fails leaves its table empty, and a restore goes on to the next unless told to stop.
+#[tokio::test]
+async fn no_worker_joins_a_restore_in_which_a_tables_load_has_failed() {
+    let servers = Servers::start().await;
+    let (url, store) = (&servers.primary().url, servers.open().await);
+    for request in [append(1), claim(1, &keys(1)), Request::Meta(MetaRequest::Resign(Tenure(2)))] {
+        insist(&store, request).await;
+    }
+    let backup = dump(url);
+    for (start, _) in backup.match_indices("\nCOPY ") {
+        let (load, rest) = backup[start..].split_once("\n\\.\n").unwrap();
+        restore(url, &format!("{}\n{rest}", &backup[..start]));
+        let joined = PostgresStore::connect(&worker_config(&[url])).await;
+        assert!(joined.is_err(), "it joined without {load}");
+    }
+    restore(url, &backup);
+    as_worker(&[url]).await;
+}
+
+/// It sees just what a worker does after a restore of a dump that never had that row.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn no_worker_joins_a_restore_row_by_row_that_has_left_a_row_out() {
+    let servers = Servers::start().await;
+    let url = &servers.primary().url;
+    insist(&servers.open().await, claim(1, &keys(2))).await;
+    let mut backup = run("pg_dump", &["--schema=leaseflow", "--inserts", url]);
+    backup.insert_str(backup.rfind("INSERT INTO leaseflow.records").unwrap(), "-- ");
+    restore(url, &backup);
+    assert!(open(&worker_config(&[url])).await.is_err(), "known issue: nothing counts the rows");
+}
+
 /// Their journals may be on a shard that was not restored, and have taken commits since this was.
 #[tokio::test]
 async fn a_succession_writes_back_keys_that_a_restored_shard_never_had_and_none_that_were_deleted()

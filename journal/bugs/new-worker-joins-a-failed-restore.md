@@ -1,0 +1,34 @@
+# Workers served a PostgreSQL restore in which a table's load had failed
+
+A sibling of [the restore of data alone](new-worker-joins-a-restore-of-data.md).
+
+## How it showed
+
+A dump was restored beneath running workers, and the load of `records` failed. `pg_restore` and `psql` go on after an error. The workers joined before
+anybody could read it, and said that keys had no value.
+
+## Cause
+
+A table whose load has failed is empty, like one that was empty in the backup.
+
+## Fix
+
+No table is ever empty now. Six have a sentinel, a row that stands for nothing, and the meta log always has its last request. A table is loaded in one transaction, so a worker
+waits until it sees all of those.
+
+## Test
+
+`no_worker_joins_a_restore_in_which_a_tables_load_has_failed`, in `crates/postgres/tests/postgres/going_back.rs`, leaves out each table's rows in turn. Without the fix the worker joined.
+`code_is_deleted_once_no_deployment_has_it` now leaves the sentinel out of its count.
+
+## Cost
+
+PostgreSQL's schema is 13. One more call to each shard as a worker joins.
+
+## What is left
+
+A dump that was made with `--inserts` is loaded a row at a time, and the sentinel usually comes first. So workers do not see that a later row has failed. With `--data-only --jobs` they can also join
+between two rows. `no_worker_joins_a_restore_row_by_row_that_has_left_a_row_out` shows the first, and is expected to fail.
+
+With these tables no fix is possible: what such a restore leaves is just what a whole restore would, of a dump from before that key was claimed. Each table would need a count of its rows, changed in
+every transaction that adds or removes one. That was not built or tried.
