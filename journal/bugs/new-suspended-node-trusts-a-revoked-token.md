@@ -24,13 +24,14 @@ One that makes or revokes a token, deploys, rolls back or sets the id window doe
 `a_node_whose_clock_stood_still_does_not_trust_a_token_that_was_revoked_meanwhile` and `calls_share_a_question_and_wait_for_a_silent_store_only_once` are in `crates/net/src/access/keyring.rs`.
 `a_revoked_token_makes_no_other_at_a_worker_that_has_yet_to_hear` and `nor_does_it_read_or_run_anything_there` are in `crates/cli/tests/end_to_end/security/held.rs`. Without the fix the token was made, and the key read.
 With real processes and a suspension of 6 s, the token listed the tokens in 3 tries of 3 before, and in none of 3 now. A batched call was refused too.
+At first the wait came on top of `Leaseflow-Timeout-Ms`: with the store 450 ms away, a call that allowed 100 ms took 560. `the_check_of_a_token_counts_against_the_calls_timeout`, in `held.rs`, shows that.
 
 ## Cost
 
 Each call with a token takes one or two round trips to the meta group longer, and a listing twice that. Calls with a certificate, and open clusters, pay nothing.
 On one crowded machine the median read over HTTP went from 4.0 ms to 6.1, and a run from 4.0 to 6.0. One batched connection, with 500 reads at a time, carried 46,000 to 61,000 a second, against 47,000 to 95,000.
 An earlier try paused for 50 ms between questions, and a read then took 61 ms.
-When the meta group stops answering, those calls wait for half a second, once. If it is always slower than that, they always do. The wait may come on top of a call's timeout.
+When the meta group stops answering, those calls wait for half a second, once. If it is always slower than that, they always do. Over HTTP that counts against a call's timeout, and a call whose time runs out is answered `timeout`.
 
 Calls that change tokens, code or the id window take up to 50 ms and a few round trips longer. They are refused as `unavailable` if the store does not answer within 5 s.
 

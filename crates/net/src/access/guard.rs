@@ -18,7 +18,9 @@ use axum::middleware::{Next, from_fn};
 use axum::response::IntoResponse;
 use futures::StreamExt;
 use leaseflow_protocol::access::{Bearer, Need, cannot_check};
+use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 use leaseflow_protocol::request::{Code, Problem};
+use tokio::time::{Instant, timeout};
 
 use crate::access::keyring::{Basis, REFRESH_PATIENCE, TRUSTED_FOR};
 use crate::access::{Failure, Keyring, Rights, tokens};
@@ -30,6 +32,10 @@ const DISCARD_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// No token has this hash, so its bearer has no rights.
 const NOBODY: Bearer = Bearer { hash: [0; 32], revision: 0 };
+
+/// How long a [`guard`] kept a call waiting, which counts against its timeout.
+#[derive(Clone, Copy, Default)]
+pub struct GuardWait(pub Duration);
 
 /// Whoever made a call. A handler takes it as an argument. The default may do anything.
 #[derive(Clone, Default)]
@@ -92,6 +98,11 @@ impl Caller {
         }
     }
 
+    /// The same within a call's timeout. If it went on when that ran out, a thief would set none.
+    pub async fn refresh_within(&self, time_left: Duration) -> Result<(), Problem> {
+        timeout(time_left, self.refresh()).await.map_err(|_| unchecked_in_time())
+    }
+
     /// [`Caller::confirm`] by what the store says now. It fails if the store is silent.
     pub async fn confirm_with_store(&self) -> Result<(), Problem> {
         if let Some(Credential::Token { keyring, .. }) = &self.0 {
@@ -128,7 +139,8 @@ impl Caller {
             keyring.catch_up(REFRESH_PATIENCE).await?;
         } else if !matches!(need, Need::Run(_)) {
             // A run does nothing until it has its body, and is refreshed then.
-            keyring.refresh_for(&hash).await;
+            let refreshed = timeout(timeout_in(head), keyring.refresh_for(&hash));
+            refreshed.await.map_err(|_| unchecked_in_time())?;
         }
         let (rights, bearer) = keyring.admit(hash);
         let only_monitors = matches!(need, Need::Token | Need::Monitor);
@@ -164,17 +176,21 @@ pub fn guard(
                 head.extensions.insert(Caller(Some(nobody)));
                 return next.run(Request::from_parts(head, body)).await;
             };
+            let began = Instant::now();
             match Caller::of(&head, keyring, need).await {
                 Ok(caller) => {
+                    head.extensions.insert(GuardWait(began.elapsed()));
                     head.extensions.insert(caller);
                     next.run(Request::from_parts(head, body)).await
                 }
                 Err(problem) => {
                     let discarding = body.into_data_stream().all(|chunk| ready(chunk.is_ok()));
-                    _ = tokio::time::timeout(DISCARD_TIMEOUT, discarding).await;
+                    _ = timeout(DISCARD_TIMEOUT, discarding).await;
                     let has_id = head.headers.contains_key("idempotency-key");
                     // Another copy of it may have got past a node that could check.
-                    if problem.code == Code::Unavailable && (has_id || need == Need::Cancel) {
+                    if matches!(problem.code, Code::Unavailable | Code::Timeout)
+                        && (has_id || need == Need::Cancel)
+                    {
                         return Failure::Unknown(problem).into_response();
                     }
                     Failure::Refused(problem).into_response()
@@ -182,6 +198,17 @@ pub fn guard(
             }
         }
     }))
+}
+
+fn unchecked_in_time() -> Problem {
+    Problem::new(Code::Timeout, "the store did not answer in time to check the token")
+}
+
+/// It is for the handler to refuse one that is malformed.
+fn timeout_in(head: &Parts) -> Duration {
+    let given =
+        head.headers.get("leaseflow-timeout-ms").and_then(|it| it.to_str().ok()?.parse().ok());
+    Duration::from_millis(given.unwrap_or(TIMEOUT_MS_DEFAULT).into())
 }
 
 fn token_in(head: &Parts) -> Option<&str> {

@@ -10,10 +10,11 @@ use axum::extract::{FromRequestParts, Query};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Uri, Version};
 use futures::StreamExt;
-use leaseflow_net::access::Caller;
+use leaseflow_net::access::{Caller, GuardWait};
 use leaseflow_protocol::Id;
 use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 use leaseflow_protocol::request::{Code, Problem};
+use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
 use serde::de::DeserializeOwned;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -37,6 +38,8 @@ pub(super) struct Call {
     uri: Uri,
     headers: HeaderMap,
     received: Instant,
+    /// How long it has waited for its token to be checked with the store.
+    token_wait: Mutex<Duration>,
 }
 
 impl FromRequestParts<Arc<Shell>> for Call {
@@ -46,8 +49,10 @@ impl FromRequestParts<Arc<Shell>> for Call {
         let caller = Caller::from_request_parts(head, shell).await?;
         let socket = *head.extensions.get().expect("its connection has added it");
         let (uri, headers) = (mem::take(&mut head.uri), mem::take(&mut head.headers));
-        let (version, received) = (head.version, Instant::now());
-        Ok(Self { shell: shell.clone(), caller, socket, version, uri, headers, received })
+        let GuardWait(waited) = head.extensions.get().copied().unwrap_or_default();
+        let (received, token_wait) = (Instant::now() - waited, Mutex::new(waited));
+        let (shell, version) = (shell.clone(), head.version);
+        Ok(Self { shell, caller, socket, version, uri, headers, received, token_wait })
     }
 }
 
@@ -93,6 +98,11 @@ impl Call {
         Ok(given.map_or(TIMEOUT_MS_DEFAULT, |timeout_ms| timeout_ms.try_into().unwrap_or(u32::MAX)))
     }
 
+    /// Its timeout, less what the check of its token has taken.
+    pub(super) fn left_ms(&self) -> Result<u32, Problem> {
+        Ok(self.timeout_ms()?.saturating_sub(self.token_wait.lock().as_millis() as u32))
+    }
+
     /// Reads a body of at most `bytes_max`. Only bytes that have arrived are
     /// charged to the worker's memory, so announcing a large body reserves nothing.
     /// Its sender may have held it back until its token was revoked.
@@ -126,12 +136,16 @@ impl Call {
         };
         let late = |_| Err(malformed(format!("the body did not arrive within {BODY_TIMEOUT:?}")));
         let read = timeout(BODY_TIMEOUT, reading).await.unwrap_or_else(late)?;
-        self.confirm_afresh().await.map(|()| read)
+        let (left_ms, began) = (self.left_ms().unwrap_or(TIMEOUT_MS_DEFAULT), Instant::now());
+        self.caller.refresh_within(Duration::from_millis(left_ms.into())).await?;
+        *self.token_wait.lock() += began.elapsed();
+        self.caller.confirm().map(|()| read)
     }
 
     /// For after a wait, which may have been far longer than this machine's clock shows.
     pub(super) async fn confirm_afresh(&self) -> Result<(), Problem> {
-        self.caller.refresh().await;
+        let timeout = Duration::from_millis(self.timeout_ms()?.into());
+        self.caller.refresh_within(timeout.saturating_sub(self.received.elapsed())).await?;
         self.caller.confirm()
     }
 

@@ -85,7 +85,7 @@ async fn perform(
     operation: Operation,
     reservation: Reservation,
 ) -> Result<Answer, Problem> {
-    let (timeout_ms, may_read) = (call.timeout_ms()?, call.caller.rights().allow(Need::Read));
+    let (timeout_ms, may_read) = (call.left_ms()?, call.caller.rights().allow(Need::Read));
     let (sender, receiver) = oneshot::channel();
     let (reply_to, received) = (ReplyTo::Http(sender), Instant::now());
     let caller = call.caller.clone();

@@ -99,6 +99,33 @@ async fn nor_does_it_read_or_run_anything_there() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_check_of_a_token_counts_against_the_calls_timeout() {
+    /// Less than a silent store is waited for. A slow machine only needs more tries.
+    const SLACK: Duration = Duration::from_millis(400);
+    let test = Secured::start().await;
+    let api = test.api("worker-0", Some(&test.token("app", "admin")));
+    let stores = || test.cluster.nodes().iter().filter(|node| node.role == Role::Store);
+    let calls = [(Method::GET, "/v1/keys/a"), (Method::POST, "/v1/workflows/put")];
+    for (timeout_ms, (method, path)) in
+        [20, 600].iter().flat_map(|ms| calls.iter().map(move |call| (*ms, call)))
+    {
+        eventually("an answer in time", async || {
+            // The store has then answered the worker's last question about the tokens.
+            (api.call(Method::GET, "/v1/tokens").await.status == 200).then_some(())?;
+            stores().for_each(|node| node.pause().unwrap());
+            let request =
+                api.request(method.clone(), path).header("leaseflow-timeout-ms", timeout_ms);
+            let began = Instant::now();
+            let reply = Reply::to(request.body(r#"{"key": "a", "value": 1}"#)).await;
+            let is_in_time = began.elapsed() < Duration::from_millis(timeout_ms) + SLACK;
+            stores().for_each(|node| node.resume().unwrap());
+            (is_in_time && reply.body["code"] == "timeout").then_some(())
+        })
+        .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_consumer_that_is_waiting_is_turned_away() {
     let test = Secured::start().await;
     let (thief, _) = steal(&test).await;
