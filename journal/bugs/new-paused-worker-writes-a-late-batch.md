@@ -32,6 +32,7 @@ and the batch is sent again. One that jumps back leaves the worker's to decide. 
   Later readings move it back, and never forward. If it is so early that a batch loses half of its time, the connection is closed, and the next has a new origin.
 - **The verdict.** A batch is judged by a reading that is asked for once its executor has been given its keys. Nothing can read or write them from then until it has run, however long that takes.
   With no reading it is not written. It asks once before it takes any keys too, so that it takes none while the meta group is out.
+  It waits for the verdict for twice as long as that took, and half a second. So a first reading that was slow is taken again. Otherwise a second outage held its keys and an executor for twice the length of the first.
 
 ## Test
 
@@ -42,7 +43,8 @@ and the batch is sent again. One that jumps back leaves the worker's to decide. 
 and that of `a_batch_that_is_late_by_the_stores_clock_alone_is_not_written`, in `crates/worker/tests/worker/batch.rs`,
 and that of `a_batch_gains_no_time_while_the_stores_reading_is_on_its_way`, beside it.
 There too are `no_batch_is_written_late_though_its_worker_was_suspended_while_it_waited_for_keys`, `no_batch_is_written_late_though_its_worker_was_suspended_as_its_connection_opened`
-and `a_batch_that_has_its_keys_lets_them_go_unwritten_if_the_stores_clock_cannot_be_read`, whose batches all committed, and `an_origin_that_is_far_out_does_not_shorten_every_later_batch`.
+and `a_batch_that_has_its_keys_lets_them_go_unwritten_if_the_stores_clock_cannot_be_read`, whose batches all committed, and `an_origin_that_is_far_out_does_not_shorten_every_later_batch`
+and `it_keeps_them_no_longer_for_having_waited_through_an_outage`.
 With real processes, a killed import's held batch undid a payment after a suspension of 0.9 s in 5 tries of 5, and in none of 5 with the store's clock.
 
 ## Cost
@@ -52,6 +54,7 @@ An import that fails with a batch unanswered makes one more transaction, and may
 Each batch waits for two more round trips to the meta group, and so for that group if it is out. It can lose both from its timeout, and is sent again if it runs out of time.
 During the second it holds its keys and an executor, so other work at that worker may wait too. If the meta group fails just then, each batch that was gathering holds them for half a second and two round trips.
 On one crowded machine, with a token, an import of a million keys took 7.6 s in place of 4.1 s, and a run beside it 27 ms in place of 15. Those are medians of three, and include the check of the token.
+With one thread and the store 450 ms away, 40,000 keys took 21 s before, and were not done after 40 s. Then 16,000 took 30 s. A batch waits for a third reading if a round trip takes over half a second.
 Each worker makes one more call to the meta group every 2 s, and one for each connection of the Rust client, for which no other call waits.
 
 ## What is left

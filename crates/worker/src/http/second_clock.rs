@@ -23,7 +23,7 @@ use crate::offload::Stage;
 use crate::responder::Responder;
 use crate::shell::Shell;
 
-/// A batch that has its keys waits this long for a reading, beyond twice what its first one took.
+/// A batch that has its keys waits this long for a reading, beyond twice what its last one took.
 const PATIENCE_MIN: Duration = Duration::from_millis(500);
 
 /// Of one connection whose calls are dated.
@@ -73,8 +73,13 @@ impl SecondClock {
 
     /// `None` if it has passed, or if the origin is so far out that it costs half of the time.
     async fn store_deadline(&self, due_ms: u64, timeout_ms: u32) -> Option<StoreDeadline> {
-        let asked = Instant::now();
-        let now_ms = self.read().await;
+        let mut asked = Instant::now();
+        let mut now_ms = self.read().await;
+        // That may have been an outage, which says nothing of how long a round trip takes.
+        if asked.elapsed() > PATIENCE_MIN {
+            asked = Instant::now();
+            now_ms = self.read().await;
+        }
         let opened_ms = (*self.opened_ms.lock())?;
         let open_for_ms = self.shell.store_clock.estimate_ms()?.saturating_sub(opened_ms);
         let lost_ms = open_for_ms.saturating_sub(self.opened.elapsed().as_millis() as u64);

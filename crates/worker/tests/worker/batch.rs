@@ -108,6 +108,23 @@ async fn a_batch_that_has_its_keys_lets_them_go_unwritten_if_the_stores_clock_ca
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn it_keeps_them_no_longer_for_having_waited_through_an_outage() {
+    const OUTAGE: Duration = Duration::from_secs(6);
+    let (store, [node]) = cluster().await;
+    let connection = Connection::open(node.worker.url()).await.unwrap();
+    store.claims_stuck.store(true, SeqCst);
+    store.clock_delay_ms.store(OUTAGE.as_millis() as u64, SeqCst);
+    let answer = connection.call(import_of("wallet"), 10 * PATIENCE);
+    tokio::time::sleep(OUTAGE / 2).await;
+    store.clock_delay_ms.store(0, SeqCst);
+    eventually(async || node.metric("leaseflow_jobs").await >= 1.0).await;
+    store.clock_delay_ms.store(10 * PATIENCE.as_millis() as u64, SeqCst);
+    store.claims_stuck.store(false, SeqCst);
+    let answer = tokio::time::timeout(2 * OUTAGE, answer).await.expect("it keeps its keys");
+    assert!(matches!(answer, Answer::Unknown(_)), "{answer:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_origin_that_is_far_out_does_not_shorten_every_later_batch() {
     let (store, [node]) = cluster().await;
     let connection = Connection::open(node.worker.url()).await.unwrap();
