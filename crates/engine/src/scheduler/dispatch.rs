@@ -109,7 +109,7 @@ impl Scheduler {
         if part.has_suspects {
             self.runaways.is_running = false;
         } else {
-            self.pace.record(&part, took_ms, cx.now_ms);
+            self.pace.record(&part, took_ms.saturating_sub(part.waited_ms), cx.now_ms);
         }
         for run in part.runs.iter().filter(|_| took_ms >= RUNAWAY_MS_MIN) {
             if run.has_passed_a_limit {
@@ -296,6 +296,8 @@ impl Scheduler {
             journaled_bytes: 0,
             journaled_bytes_max: share_bytes.min(cx.config.entry_bytes_max),
             store_ms: None,
+            tokens: None,
+            waited_ms: 0,
         });
         if has_suspects {
             self.runaways.is_running = true;

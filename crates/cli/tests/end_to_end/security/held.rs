@@ -16,6 +16,9 @@ use tokio::sync::oneshot;
 use super::Secured;
 use crate::harness::{Api, BINARY, Place, Reply, eventually};
 
+/// A store that is silent for this long is not waited for.
+const SILENCE: Duration = Duration::from_millis(500);
+
 /// A token that its worker already knows, so that a request is let in as soon as it arrives.
 async fn steal(test: &Secured) -> (Api, String) {
     let token = test.token("stolen", "admin");
@@ -74,8 +77,6 @@ async fn a_revoked_token_makes_no_other_at_a_worker_that_has_yet_to_hear() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn nor_does_it_read_or_run_anything_there() {
-    /// A store that is silent for this long is not waited for.
-    const SILENCE: Duration = Duration::from_millis(500);
     let test = Secured::start().await;
     let operator = test.api("worker-0", Some(&test.token("operator", "admin")));
     for way in [0, 1, 2].repeat(3) {
@@ -95,6 +96,31 @@ async fn nor_does_it_read_or_run_anything_there() {
             ),
         };
         assert!(is_refused || began.elapsed() >= SILENCE, "it was let in, in way {way}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_a_run_begin_that_was_already_waiting_for_its_keys() {
+    let test = Secured::start().await;
+    let operator = test.api("worker-1", Some(&test.token("operator", "admin")));
+    let holder = test.cluster.node("worker-0").unwrap();
+    for key in 0..9 {
+        let (thief, token) = steal(&test).await;
+        let body = json!({ "key": key.to_string(), "value": 1 }).to_string();
+        let put = |api: &Api| {
+            Reply::to(api.request(Method::POST, "/v1/workflows/put").body(body.clone()))
+        };
+        let (began, at_holder) = (Instant::now(), test.api("worker-0", Some(&token)));
+        put(&at_holder).await;
+        put(&at_holder).await;
+        holder.pause().unwrap();
+        let held = tokio::spawn(put(&thief));
+        let lease = thief.call(Method::GET, &format!("/v1/leases/{key}")).await;
+        assert_eq!(operator.call(Method::DELETE, "/v1/tokens/stolen").await.status, 200);
+        let was_waiting = lease.body["holder"] == "worker-0" && !held.is_finished();
+        holder.resume().unwrap();
+        let has_run = held.await.unwrap().status == 200;
+        assert!(!(was_waiting && has_run) || began.elapsed() >= SILENCE, "it ran");
     }
 }
 
