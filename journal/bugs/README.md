@@ -144,6 +144,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [A spread was refused for good after a replacement was stopped](new-spread-refused-after-a-stopped-replace.md).
 - [A node with an old disk and a marker just as old voted at once, and acknowledged writes were lost](new-marker-as-old-as-its-disk.md). **Open in part.**
 - [A follower that lost power forgot that a write was committed, and it was lost in silence](new-follower-forgets-a-commit.md)
+- [The second round made a healthy node set its data aside](new-second-round-makes-a-fork.md)
 - [A leader that was put back sent a snapshot over the writes that it had lost](new-fork-in-a-dropped-log.md). **Open in part.**
 - [While the name server was down, a store whose nodes have names could not serve](new-name-server-stops-the-store.md)
 - [One node that was left from an earlier store made the new one erase its data](new-node-of-an-earlier-store.md)

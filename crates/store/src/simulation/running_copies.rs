@@ -1,8 +1,11 @@
 //! Scripts in which node 1 is put back as it was while it ran, so that only node 0's log shows what it has lost.
 
+use std::time::Duration;
+
 use leaseflow_protocol::Tenure;
-use leaseflow_protocol::store::{JournalRequest, Request, Sequence};
+use leaseflow_protocol::store::{JournalRequest, Request, Sequence, Store};
 use openraft::{EntryPayload, LogIdOptionExt};
+use tokio::time::sleep;
 
 use super::bad_links::{self, Harm, NARROW_BYTES_PER_SECOND};
 use super::gray_failures::harm_links;
@@ -356,5 +359,72 @@ fn a_leader_with_a_slow_disk_saves_a_commit_before_it_answers_if_only_one_follow
         call(&mut world, &[0], append(sequence)).unwrap();
         let header = world.nodes[0].disk.header(JOURNALS).unwrap();
         assert_eq!(header.committed, header.last);
+    }
+}
+
+fn header_of(world: &World, node: usize) -> Header {
+    world.nodes[node].disk.header(JOURNALS).unwrap()
+}
+
+/// Only nodes of the same part hear each other. One that is in two parts hears both.
+fn split(world: &mut World, parts: &[&[usize]]) {
+    world.heal();
+    for (from, to) in itertools::iproduct!(0..world.nodes.len(), 0..world.nodes.len()) {
+        if from != to && !parts.iter().any(|part| part.contains(&from) && part.contains(&to)) {
+            world.cut(from, to);
+        }
+    }
+}
+
+/// Stops in the very millisecond in which `holds` comes true.
+fn step_until(world: &mut World, holds: impl Fn(&World) -> bool) {
+    assert!((0..20_000).any(|_| {
+        world.run_for(1);
+        holds(world)
+    }));
+}
+
+/// Figure 8 of Raft's paper. Node 1 must not hear of the commit while it would still follow the rival,
+/// who has another entry in that place, or it would take that for a fork.
+#[test]
+fn an_entry_that_is_committed_in_a_later_term_makes_no_fork_of_a_term_between() {
+    for seed in 0..6 {
+        let mut world = World::new(seed, Shape { nodes: 5, replicas: 5, ..SHAPE }, 1 << 20);
+        world.run_until("settled", |world| world.is_ready() && leads_all(world, 0));
+        world.add_client(async |client| {
+            client.call(append(1)).await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+            client.call(append(2)).await.ok();
+        });
+        let founded = header_of(&world, 0).last;
+        step_until(&mut world, |world| header_of(world, 0).last > founded);
+        world.run_for(950);
+        let (before, old) = (incarnation(&world), header_of(&world, 0));
+        split(&mut world, &[&[0, 1], &[2, 3, 4]]);
+
+        let has_won = |world: &World, node: usize| {
+            let vote = header_of(world, node).vote;
+            vote > old.vote && vote.is_some_and(|it| it.committed)
+        };
+        step_until(&mut world, |world| (2..5).any(|node| has_won(world, node)));
+        let rival = (2..5).find(|node| has_won(&world, *node)).unwrap();
+        let most = Vec::from_iter([0, 2, 3, 4].into_iter().filter(|node| *node != rival));
+        let entry = header_of(&world, 1).last;
+        assert!(entry > old.last);
+        split(&mut world, &[&most]);
+
+        step_until(&mut world, |world| has_won(world, 0));
+        most.iter().for_each(|node| world.nodes[*node].disk.state().sync_ms_max = 100);
+        let knows = |world: &World, node: usize| {
+            world.nodes[node].disk.state().marks[&JOURNALS].committed >= entry
+        };
+        step_until(&mut world, |world| knows(world, 0));
+        split(&mut world, &[&most, &[0, 1]]);
+        step_until(&mut world, |world| knows(world, 1));
+        split(&mut world, &[&most, &[1, rival]]);
+        world.run_for(2000);
+        world.heal();
+        world.run_for(5000);
+        assert_eq!(incarnation(&world), before);
     }
 }

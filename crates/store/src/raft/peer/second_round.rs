@@ -3,7 +3,10 @@
 //! Raft needs only the entry there. But the leader may be put back with its memory, and its follower
 //! lose power. The entry would then look like a deposed leader's, and be dropped in silence.
 //!
-//! That an entry is committed stays true, so this needs no vote, and goes on after a change of leader.
+//! It is only for an entry that was committed in its own term, which every later leader has. So it needs no
+//! vote, and goes on after a change of leader. Of any other entry, a voter must hear from Raft, which first
+//! has it refuse the leaders between. It would take their logs for a [fork](super::validator).
+//!
 //! A connection carries the latest such entry one way, and the latest that is saved the other. The
 //! caller also keeps sending `None`, which is echoed, so that a slow disk does not pass for a dead link.
 
@@ -77,7 +80,7 @@ pub(crate) struct SecondRound {
 }
 
 impl SecondRound {
-    /// For an entry that is committed. Returns once a quorum has saved that.
+    /// For an entry that was committed in its own term. Returns once a quorum has saved that.
     pub(crate) async fn hold(&self, entry: LogId) {
         let (_waiting, mut saved) = (self.waiting.clone(), None);
         self.wanted.raise(entry);

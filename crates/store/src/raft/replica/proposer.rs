@@ -162,15 +162,16 @@ impl Replica {
                 continue;
             }
             let has_peers = self.context.identity.shape.replicas > 1;
-            let second_round = self.peers.second_round.clone();
+            let (log, second_round) = (self.log.clone(), self.peers.second_round.clone());
             let receipt = Receipt::new(move |result: ClientWriteResult<Types>| {
                 drop(turn);
                 let Ok(applied) = result else { return };
-                if has_peers {
+                // After a later vote it may have no second round, so its clients send it again.
+                if !has_peers {
+                    answer(submissions, applied.data);
+                } else if log.header().hard_state().leadership() == Some(applied.log_id.leader_id) {
                     let saving = async move { second_round.hold(applied.log_id).await };
                     tokio::spawn(answer_once(saving, submissions, applied.data));
-                } else {
-                    answer(submissions, applied.data);
                 }
             });
             proposed_at = Instant::now();
