@@ -428,3 +428,18 @@ fn an_entry_that_is_committed_in_a_later_term_makes_no_fork_of_a_term_between() 
         assert_eq!(incarnation(&world), before);
     }
 }
+
+/// A snapshot takes fewer round trips than a heartbeat that finds the fork.
+#[test]
+fn no_snapshot_is_sent_over_a_fork() {
+    for wait_ms in [0, 30, 60, 90] {
+        bad_links::enable(0);
+        let mut world = fork_and_drop(|it| it[0].payload = EntryPayload::Blank);
+        let (before, last) = (incarnation(&world), last_of(&world, 1));
+        harm_links(&world, 1, 0..1, Harm::Takes(30));
+        world.run_for(wait_ms);
+        world.start(1);
+        world.run_until("drew an incarnation", |world| incarnation(world) != before);
+        assert_eq!(last_of(&world, 1), last);
+    }
+}
