@@ -31,4 +31,7 @@ Each answer waits for one more round trip between store nodes, and for a followe
 Between distant nodes a commit takes twice as long, and so does each page of a spread.
 A real cluster was measured only on a crowded machine, with its data in memory, in three alternate runs at 2,000 settles a second. Its p50 was 2.3 to 4.9 ms, against 2.5 to 3.4 ms.
 The store took 681 to 759 µs a settle, against 573 to 675. On real disks the noise hid any difference.
+On real processes with round trips of about 150 ms, reading a new key took about 1.4 s, against 0.5 to 1.1 s. No worker was fenced, under load or with a store node killed, since renewals do not wait for each other.
+But timers and events there more often went round record groups that seemed not to answer, and a backlog of them took about 90 s longer to end. `faults:far-apart` with `--delay-ms 68` now gives up at its start, since
+it allows a read 3.5 s. Given longer, it held. It holds as it stands, at 50 ms.
 Followers sync up to twice as often. A leader has one more connection to each voter. The store's format is 19, for the new message.
