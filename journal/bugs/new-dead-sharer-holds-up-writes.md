@@ -16,7 +16,7 @@ The seal is all that the wait was for: what a sharer reads counts only once its 
 ## Test
 
 `a_dead_sharer_does_not_make_a_write_wait_for_another_shard`. `an_expiry_on_a_sharer_is_not_enough_until_its_journal_is_sealed` still holds, and the simulator checks at each write that
-any worker with an older read lease is sealed. The model still waits for a retirement at some record.
+any worker with an older read lease is sealed. [The model](../../tools/model/src/leases/sharing.rs) too waits only for the seal, and holds.
 
 ## Cost
 

@@ -72,7 +72,7 @@ pub enum Rule {
     NoReadLeaseDuringRevocation,
     /// A sharer's release counts only for the very stamp revoked.
     ReleaseMatchesStamp,
-    /// A holder waits for a silent sharer until that is retired.
+    /// A holder waits for a silent sharer until its journal is sealed.
     SilentSharerIsAwaited,
     /// A sharer stops reading before it answers a revocation.
     RevocationEndsReadLease,

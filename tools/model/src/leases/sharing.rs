@@ -100,8 +100,8 @@ impl World {
     /// Journals nothing: the holder's next after-image about the key carries the change.
     pub(crate) fn clear_sharers(&mut self, holder: Tenure, key: Key) -> Option<()> {
         let Revoking { awaited, .. } = self.leases[holder][key].revoking?;
-        let are_retired = awaited.iter().all(|sharer| self.is_retired_somewhere(sharer));
-        require(are_retired || self.lacks(Rule::SilentSharerIsAwaited))?;
+        let are_sealed = awaited.iter().all(|sharer| self.journals[sharer].sealed);
+        require(are_sealed || self.lacks(Rule::SilentSharerIsAwaited))?;
         let lease = &mut self.leases[holder][key];
         lease.record.sharers = Tenures::NONE;
         lease.revoking = None;

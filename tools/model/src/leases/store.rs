@@ -131,8 +131,4 @@ impl World {
         tell!(self, "Recovery retires {tenure} at the shard of {key}.");
         Some(())
     }
-
-    pub(crate) fn is_retired_somewhere(&self, tenure: Tenure) -> bool {
-        self.shards.iter().any(|shard| shard.retired.contains(tenure))
-    }
 }
