@@ -70,11 +70,14 @@ fn a_few_hundred_seeds_keep_the_promises_and_reach_every_rare_branch() {
         total.merge(&world.run().unwrap_or_else(|it| panic!("seed {seed}, with losses: {it}")).1);
     }
     // Few seeds fill a page of an index, and any change to the engine's timing picks others.
+    // These count for nothing else, so every other branch must be reached by the seeds above.
     for seed in SEEDS..5 * SEEDS {
         if total.0.get("queue_pages").is_some_and(|count| *count > 0) {
             break;
         }
-        total.merge(&simulate(seed).unwrap_or_else(|broken| panic!("seed {seed}: {broken}")));
+        let mut tally = simulate(seed).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+        tally.0.retain(|name, _| *name == "queue_pages");
+        total.merge(&tally);
     }
     for name in Counter::ALL.iter().map(|counter| counter.name()).chain(RARE_EVENTS) {
         assert!(total.0.get(name).is_some_and(|count| *count > 0), "no seed reached {name}");
