@@ -36,6 +36,9 @@ A parent would need a second set of retired tenures, which no child inherits. Th
 The simulator checks that each `RetireSlots` is true, though its store frees nothing for one. Safety is also guarded by `no_group_frees_a_dead_workers_keys_before_it_has_their_writes`,
 `a_page_that_is_sent_again_frees_no_slot_that_was_not_retired` and `seeded_spreading_never_frees_a_slot_that_was_not_retired`.
 
+On seven store processes, `outside-check` and `leaseflow verify` found nothing in 36 outages of some record groups, half of them amid a spread. In each a worker was killed or paused, and often a second.
+With a router that retires at every group, whatever is at stake, `outside-check` found two writes over one version within six.
+
 ## Cost
 
 While a recovery waits for a split shard, each of that shard's groups logs an entry or two for it every two seconds, and more often at first.
