@@ -16,9 +16,11 @@ A table whose load has failed is empty, like one that was empty in the backup.
 No table is ever empty now. Six have a sentinel, a row that stands for nothing, and the meta log always has its last request. A table is loaded in one transaction, so a worker
 waits until it sees all of those.
 
+At first a starting worker exited if `shard`, `succession` or `meta_end` was empty, as in the middle of any restore, and blamed its version. Now it waits for those too.
+
 ## Test
 
-`no_worker_joins_a_restore_in_which_a_tables_load_has_failed`, in `crates/postgres/tests/postgres/going_back.rs`, leaves out each table's rows in turn. Without the fix the worker joined.
+`no_worker_joins_a_restore_in_which_a_tables_load_has_failed`, in `crates/postgres/tests/postgres/going_back.rs`, leaves out each table's rows in turn. Without the fix the worker joined, or was refused.
 `code_is_deleted_once_no_deployment_has_it` now leaves the sentinel out of its count.
 
 ## Cost

@@ -25,6 +25,12 @@ impl Error {
         }
     }
 
+    pub(crate) fn not_loaded() -> Self {
+        let reason =
+            "a table has not been loaded; let its restore finish, or run that again if it failed";
+        Self::Unavailable(reason.to_owned())
+    }
+
     pub(crate) fn malformed(what: &str) -> Self {
         Self::Refused(format!("{what} is malformed; run one version of Leaseflow on every worker"))
     }

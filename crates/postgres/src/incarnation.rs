@@ -149,15 +149,13 @@ pub(crate) fn tables_in(life: &str) -> Option<&str> {
 async fn life_of(database: &Database) -> Result<Life, Error> {
     let mut session = database.connect().await?;
     // First, so that the tables of this very life are known to be whole.
-    let life = Life::decode(&session.call_for_row(LIFE, &[]).await?)?;
+    let life = Life::decode(&session.call(LIFE, &[]).await?.pop().ok_or_else(Error::not_loaded)?)?;
     if !session.call_for_row(IS_WHOLE, &[]).await?.try_get(0)? {
         let reason = "its tables lack their primary keys; let its restore finish";
         return Err(Error::Unavailable(reason.to_owned()));
     }
     if !session.call_for_row(IS_LOADED, &[]).await?.try_get(0)? {
-        let reason =
-            "a table has not been loaded; let its restore finish, or run that again if it failed";
-        return Err(Error::Unavailable(reason.to_owned()));
+        return Err(Error::not_loaded());
     }
     if session.call_for_row(IS_BEING_LOADED, &[]).await?.try_get(0)? {
         let reason = "its tables are being loaded by another program; let its restore finish";

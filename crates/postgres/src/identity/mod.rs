@@ -80,8 +80,8 @@ pub(crate) async fn establish(databases: &[Database], expected: Option<u64>) -> 
     let proposed = Identity { cluster_id: rand::random(), index: 0, count };
     let first = read_or_create(&mut sessions[0], is_new.then_some(proposed));
     let cluster_id = expected.unwrap_or(first.await.map_err(in_shard(0))?.cluster_id);
-    let is_unused = sessions[0].call_for_row("select last = 0 from leaseflow.meta_end", &[]);
-    let is_unused: bool = is_unused.await?.try_get(0)?;
+    let end = sessions[0].call("select last = 0 from leaseflow.meta_end", &[]).await?.pop();
+    let is_unused: bool = end.ok_or_else(Error::not_loaded).map_err(in_shard(0))?.try_get(0)?;
     for (index, session) in (0..).zip(&mut sessions) {
         let identity = Identity { cluster_id, index, count };
         read_or_create(session, is_unused.then_some(identity)).await.map_err(in_shard(index))?;
@@ -106,7 +106,7 @@ async fn read(session: &mut Session) -> Result<Option<Identity>, Error> {
         return Ok(None);
     }
     let sql = "select schema_version, cluster_id, shard_index, shard_count from leaseflow.shard";
-    let row = session.call_for_row(sql, &[]).await?;
+    let row = session.call(sql, &[]).await?.pop().ok_or_else(Error::not_loaded)?;
     let version: i32 = row.try_get(0)?;
     if version != SCHEMA_VERSION {
         return Err(Error::Refused(format!(

@@ -122,8 +122,8 @@ async fn no_worker_joins_a_restore_in_which_a_tables_load_has_failed() {
     for (start, _) in backup.match_indices("\nCOPY ") {
         let (load, rest) = backup[start..].split_once("\n\\.\n").unwrap();
         restore(url, &format!("{}\n{rest}", &backup[..start]));
-        let joined = PostgresStore::connect(&worker_config(&[url])).await;
-        assert!(joined.is_err(), "it joined without {load}");
+        let error = PostgresStore::connect(&worker_config(&[url])).await.err();
+        assert!(matches!(error, Some(Error::Unavailable(_))), "{error:?} without {load}");
     }
     restore(url, &backup);
     as_worker(&[url]).await;
