@@ -19,4 +19,5 @@ They have `replica identity full`, which a dump keeps.
 
 ## Cost
 
-PostgreSQL's schema is 13. With `wal_level = logical`, an update of one of those rows also logs the old row.
+PostgreSQL's schema is 13. With `wal_level = logical`, an update of one of those rows also logs the old row: 88 bytes in place of 74 for the meta log's end,
+and twice as much for its checkpoint, once in 1,024 requests. No key's value, journal entry or code is in those tables.
