@@ -183,7 +183,8 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [Two live store nodes with one index both acted as it](new-two-live-nodes-with-one-index.md)
 - [New. The TypeScript and Go SDKs hung when a proxy answered an ordinary request with 101](new-unasked-upgrade-hangs-sdks.md)
 - [A worker that had yet to join was believed about the id window](new-unjoined-worker-is-believed.md)
-- [Workers served a PostgreSQL restore in which a table's load had failed](new-worker-joins-a-failed-restore.md). **Open in part.**
+- [Workers served a PostgreSQL restore in which a table's load had failed](new-worker-joins-a-failed-restore.md)
+- [Workers served a PostgreSQL restore that had left single rows out](new-worker-joins-a-restore-row-by-row.md)
 - [Workers served an empty store while PostgreSQL's data was restored into tables that were made first](new-worker-joins-a-restore-of-data.md)
 - [Two guards of soft claims had no test that could fail](new-untested-guards-of-soft-claims.md)
 - [A worker's clients could take the descriptors that it needed to reach the store](new-worker-keeps-no-descriptors.md)

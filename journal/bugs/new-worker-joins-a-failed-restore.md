@@ -14,7 +14,7 @@ A table whose load has failed is empty, like one that was empty in the backup.
 ## Fix
 
 No table is ever empty now. Six have a sentinel, a row that stands for nothing, and the meta log always has its last request. A table is loaded in one transaction, so a worker
-waits until it sees all of those.
+waits until it sees all of those. A dump that is loaded a row at a time was [another bug](new-worker-joins-a-restore-row-by-row.md).
 
 At first a starting worker exited if `shard`, `succession` or `meta_end` was empty, as in the middle of any restore, and blamed its version. Now it waits for those too.
 
@@ -26,11 +26,3 @@ At first a starting worker exited if `shard`, `succession` or `meta_end` was emp
 ## Cost
 
 PostgreSQL's schema is 13. One more call to each shard as a worker joins.
-
-## What is left
-
-A dump that was made with `--inserts` is loaded a row at a time, and the sentinel usually comes first. So workers do not see that a later row has failed. With `--data-only --jobs` they can also join
-between two rows. `no_worker_joins_a_restore_row_by_row_that_has_left_a_row_out` shows the first, and is expected to fail.
-
-With these tables no fix is possible: what such a restore leaves is just what a whole restore would, of a dump from before that key was claimed. Each table would need a count of its rows, changed in
-every transaction that adds or removes one. That was not built or tried.

@@ -10,13 +10,27 @@
 
 create schema leaseflow;
 
+-- A dump made with `--inserts` is loaded a row at a time, and nothing would show that one had failed. So
+-- `shard` takes its row from an INSERT only in the very transaction that loaded `code`, the first table.
+create function leaseflow.check_load() returns boolean language plpgsql as $$
+begin
+    if current_query() ~* 'insert' then
+        perform from leaseflow.code where key = 0 and xmin = pg_current_xact_id_if_assigned()::xid;
+        if not found then
+            raise 'a restore row by row could leave rows out; run it again with --single-transaction';
+        end if;
+    end if;
+    return true;
+end $$;
+
 -- One row. Every later version must keep these columns, so that any worker can
 -- tell that the tables are not for it.
 create table leaseflow.shard (
     schema_version integer not null,
     cluster_id bigint not null,
     shard_index integer not null,
-    shard_count integer not null
+    shard_count integer not null,
+    constraint is_loaded_whole check (leaseflow.check_load())
 );
 alter table leaseflow.shard replica identity full;
 

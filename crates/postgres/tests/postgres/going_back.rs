@@ -129,17 +129,35 @@ async fn no_worker_joins_a_restore_in_which_a_tables_load_has_failed() {
     as_worker(&[url]).await;
 }
 
-/// It sees just what a worker does after a restore of a dump that never had that row.
+/// Like [`restore`], but it goes on after an error, as `psql` does by default. Gives the errors.
+fn restore_with(flags: &[&str], url: &str, dump: &str) -> String {
+    let mut file = NamedTempFile::new().unwrap();
+    file.write_all(dump.as_bytes()).unwrap();
+    restore(url, "");
+    let mut psql = Command::new(find_program("psql").unwrap());
+    let output = psql.args(flags).args(["-Xq", "--file"]).arg(file.path()).arg(url).output();
+    String::from_utf8(output.unwrap().stderr).unwrap()
+}
+
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn no_worker_joins_a_restore_row_by_row_that_has_left_a_row_out() {
     let servers = Servers::start().await;
-    let url = &servers.primary().url;
-    insist(&servers.open().await, claim(1, &keys(2))).await;
-    let mut backup = run("pg_dump", &["--schema=leaseflow", "--inserts", url]);
-    backup.insert_str(backup.rfind("INSERT INTO leaseflow.records").unwrap(), "-- ");
-    restore(url, &backup);
-    assert!(open(&worker_config(&[url])).await.is_err(), "known issue: nothing counts the rows");
+    let (url, keys) = (&servers.primary().url, keys(2));
+    let claimed = in_reply(insist(&servers.open().await, claim(1, &keys)).await);
+    for form in ["--inserts", "--column-inserts", "--rows-per-insert=2"] {
+        let backup = run("pg_dump", &["--schema=leaseflow", form, url]);
+        let (before, after) = backup.rsplit_once("INSERT INTO leaseflow.records").unwrap();
+        let failing = format!("{before}INSERT INTO nowhere{after}");
+        for flags in [&[][..], &["--single-transaction", "--set=ON_ERROR_ROLLBACK=on"]] {
+            let errors = restore_with(flags, url, &failing);
+            let error = PostgresStore::connect(&worker_config(&[url])).await.err();
+            assert!(matches!(error, Some(Error::Unavailable(_))), "{form} {flags:?}: {error:?}");
+            assert!(errors.contains("with --single-transaction"), "{errors}");
+        }
+        assert_eq!(restore_with(&["--single-transaction"], url, &backup), "");
+        let read = records(RecordRequest::Read(keys.clone()));
+        assert_eq!(in_reply(insist(&as_worker(&[url]).await, read).await), claimed);
+    }
 }
 
 /// Their journals may be on a shard that was not restored, and have taken commits since this was.
