@@ -19,6 +19,8 @@ A name counts once, for the least that any standby of that name has flushed. The
 PostgreSQL still ends a commit's wait as soon as the copy has it. So a call looks again, for up to two seconds, until the real standbys do.
 
 Some lists could then never be met: one with only the name that Debian gives every server, or `ANY 2 (walreceiver)`. Workers tried those for ever. Now they refuse them, and say why.
+The list is read after a commit. If PostgreSQL itself never ends that, as with `ANY 3` and two standbys, a worker waits as it does for standbys that are away, and goes on once the list is mended.
+To read it first would make a starting worker exit for a list that a failover tool has yet to rewrite.
 
 ## Test
 
