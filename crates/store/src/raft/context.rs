@@ -53,6 +53,8 @@ pub(crate) struct Context {
 pub(crate) struct OwnRun {
     /// Set once its own address has been dialled, and no other node has answered there.
     pub is_alone: SetOnce<()>,
+    /// Set once every other founder has been asked for its placement map, whether or not it answered.
+    pub has_asked_founders: SetOnce<()>,
     /// Whether its disk is old, by its own marker or a later run that a peer knows of. Set once one has answered.
     pub is_marker_stale: SetOnce<bool>,
     /// As its peers are told it.

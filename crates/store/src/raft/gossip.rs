@@ -8,7 +8,7 @@ use std::io;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use tokio::time::sleep;
 
 use crate::membership::Nodes;
@@ -29,7 +29,14 @@ impl Context {
         loop {
             self.announce().await?;
             let was_in_touch = self.is_in_touch();
-            self.exchange_placements(&self.other_nodes()).await?;
+            let (founders, added): (Nodes, Nodes) =
+                self.other_nodes().into_iter().partition(|node| *node < self.identity.shape.nodes);
+            let asking_founders = async {
+                self.exchange_placements(&founders).await?;
+                self.run.has_asked_founders.set(()).ok();
+                Ok(())
+            };
+            try_join(asking_founders, self.exchange_placements(&added)).await?;
             sleep(if was_in_touch { GOSSIP_INTERVAL } else { FIRST_GOSSIP_INTERVAL }).await;
         }
     }
@@ -61,6 +68,9 @@ impl Context {
 
     /// Fails if the two maps are of different creations, since neither node then learns anything.
     pub(crate) async fn swap_placements(&self, node: NodeIndex) -> io::Result<PlacementMap> {
+        if node >= self.identity.shape.nodes {
+            self.hear_founders_first().await;
+        }
         let ours = self.directory.placement();
         let theirs = self.directory.swap_placements(node, &ours).await?;
         if !ours.creation.conflicts_with(&theirs.creation) {
@@ -71,6 +81,14 @@ impl Context {
             return Err(io::ErrorKind::Interrupted.into());
         }
         Err(io::Error::other(format!("store node {node}: {}", creation::REFUSAL)))
+    }
+
+    /// An empty disk keeps the first creation that it hears of, and any other node or caller may be
+    /// left from an earlier store.
+    async fn hear_founders_first(&self) {
+        if self.directory.placement().creation.id().is_none() {
+            self.run.has_asked_founders.wait().await;
+        }
     }
 
     /// A node of another version or cluster would otherwise only seem to be down.
@@ -98,8 +116,15 @@ impl Context {
     }
 
     pub(crate) async fn serve_placement(&self, mut caller: Connection) -> io::Result<()> {
-        let news = caller.receive().await?;
-        caller.while_open(self.learn(news)).await?;
+        let news: PlacementMap = caller.receive().await?;
+        let learning = async {
+            // Founders that are new wait for each other's answers.
+            if news.creation.id().is_some() {
+                self.hear_founders_first().await;
+            }
+            self.learn(news).await
+        };
+        caller.while_open(learning).await?;
         caller.send(self.directory.placement().as_ref()).await
     }
 

@@ -1,5 +1,6 @@
 //! Scripts in which founders are created again under their old cluster id.
 
+use super::bad_links::{self, Harm};
 use super::disk::Durable;
 use super::moves::rearrange;
 use super::scripts::SHAPE;
@@ -54,6 +55,29 @@ fn nor_does_one_that_runs_while_the_new_store_is_created() {
     let mut world = moved_store();
     create_again(&mut world, &FOUNDERS, 100);
     assert_keeps_serving(&mut world);
+}
+
+#[test]
+fn an_empty_disk_joins_the_founders_though_the_earlier_store_is_heard_first() {
+    // It may have that node's address too.
+    for addresses_given in [3, 4] {
+        bad_links::enable(0);
+        let mut world = moved_store();
+        world.kill(&[3]);
+        create_again(&mut world, &FOUNDERS, 100);
+        world.run_until("made a new store", founders_serve);
+        world.kill(&[0]);
+        world.nodes[0].disk.state().durable = Durable::default();
+        world.nodes[0].addresses_given.set(addresses_given);
+        for founder in [1, 2] {
+            bad_links::harm(&world.names[founder], &world.names[0], Harm::Takes(100));
+        }
+        world.start(0);
+        world.start(3);
+        world.run_for(1000);
+        bad_links::heal();
+        world.run_until("took it back", founders_serve);
+    }
 }
 
 #[test]

@@ -165,8 +165,11 @@ fn leave_uncommitted_behind(harm: Harm) -> World {
 fn an_uncommitted_entry_that_is_slow_to_copy_neither_stops_a_group_nor_deposes_its_next_leader() {
     let mut world = leave_uncommitted_behind(Harm::Narrows);
     assert_eq!(has_the_write(&mut world), Some(false));
+    // The next leader hands the group back at about this time, long before the copy would end.
+    world.run_until("handed back", |world| leads_all(world, 0));
     let terms = |world: &World| [1, 2].map(|node| world.status(node).unwrap().groups[1].term);
     let before = terms(&world);
+    assert_eq!(before, [3, 3], "one election and one handover");
     world.run_for(50_000);
     assert_eq!(terms(&world), before);
 }
