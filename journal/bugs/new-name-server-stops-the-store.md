@@ -13,10 +13,13 @@ Every new connection waited for a lookup, and an answer was forgotten after a se
 
 A name's last answer is kept. If a lookup fails, or has taken 100 ms, a store node or a worker is dialled there. A store node's greeting names its index, and each message to a worker its tenure.
 PostgreSQL is never dialled by an old answer, since a failover may move its name. A process that has just started has no answers, and still waits.
+Nor does a worker first look for its store by an old answer, since it believes whoever is there. One with no `--cluster-id` did, when its store's names were gone,
+and joined the cluster that had been given their addresses.
 
 ## Test
 
 `a_node_is_dialled_where_it_last_was_while_the_name_server_is_down`, in `crates/net/src/names.rs`, failed with "it waited for the name server".
+So did `a_store_is_not_looked_for_where_its_names_used_to_lead`, in `crates/store/src/client/introduction.rs`, with "it dialled an old address".
 On real processes with no name server, commits went on 0.2 s after a store node was killed. Before, they had not after 40 s.
 
 ## Cost

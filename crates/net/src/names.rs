@@ -35,13 +35,25 @@ pub async fn dial(address: &str) -> io::Result<TcpStream> {
     if let Ok(address) = address.parse::<SocketAddr>() {
         return TcpStream::connect(address).await;
     }
-    let parts = address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
-    let malformed = || io::Error::new(io::ErrorKind::InvalidInput, "an address must be HOST:PORT");
-    let (host, port) = parts.ok_or_else(malformed)?;
+    let (host, port) = split(address)?;
     connect(LOOKUPS.find_or_recall(host).await?, port).await
 }
 
-/// Like [`dial`], but never by an old answer: a database may fail over by moving its name.
+/// Like [`dial`], but never by an old answer, for a caller that cannot check who answers.
+pub async fn dial_afresh(address: &str) -> io::Result<TcpStream> {
+    if let Ok(address) = address.parse::<SocketAddr>() {
+        return TcpStream::connect(address).await;
+    }
+    let (host, port) = split(address)?;
+    dial_host(host, port).await
+}
+
+fn split(address: &str) -> io::Result<(&str, u16)> {
+    let parts = address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
+    parts.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidInput, "an address must be HOST:PORT"))
+}
+
+/// Like [`dial_afresh`], for a host and a port that are apart. A database may fail over by moving its name.
 pub async fn dial_host(host: &str, port: u16) -> io::Result<TcpStream> {
     if let Ok(ip) = host.parse::<IpAddr>() {
         return TcpStream::connect((ip, port)).await;

@@ -23,8 +23,10 @@ pub(super) async fn meet(
     addresses: &[String],
     expected: Option<ClusterId>,
 ) -> Result<Met, Unavailable> {
-    let attempt =
-        |(place, address)| introduce(network, address).map(move |met| (place, address, met));
+    let attempt = |(place, address)| {
+        // Whoever answers is believed, and an address may have passed to another cluster.
+        ask_over(network.connect_afresh(address)).map(move |met| (place, address, met))
+    };
     let mut attempts: FuturesUnordered<_> =
         (0..).zip(addresses.iter().map(String::as_str)).map(attempt).collect();
     let (mut answers, mut reasons) = (Vec::<Met>::new(), Vec::new());
@@ -59,10 +61,40 @@ pub(super) async fn meet(
 }
 
 pub(super) async fn introduce(network: &dyn Network, address: &str) -> io::Result<Introduction> {
+    ask_over(network.connect(address)).await
+}
+
+async fn ask_over(
+    connecting: impl Future<Output = io::Result<Connection>>,
+) -> io::Result<Introduction> {
     let introduction: Introduction = within(INTRODUCTION_TIMEOUT, async {
-        Connection::dial(network, address, None, Purpose::Introduction).await?.receive().await
+        connecting.await?.greet(None, Purpose::Introduction).await?.receive().await
     })
     .await?;
     introduction.identity.shape.check().map_err(io::Error::other)?;
     Ok(introduction)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::{BoxFuture, ready};
+
+    use super::*;
+
+    struct NameIsGone;
+
+    impl Network for NameIsGone {
+        fn connect<'a>(&'a self, _: &'a str) -> BoxFuture<'a, io::Result<Connection>> {
+            panic!("it dialled an old address, which may be another cluster's")
+        }
+
+        fn connect_afresh<'a>(&'a self, _: &'a str) -> BoxFuture<'a, io::Result<Connection>> {
+            ready(Err(io::ErrorKind::NotFound.into())).boxed()
+        }
+    }
+
+    #[tokio::test]
+    async fn a_store_is_not_looked_for_where_its_names_used_to_lead() {
+        assert!(meet(&NameIsGone, &["store-0:7501".to_owned()], None).await.is_err());
+    }
 }

@@ -54,16 +54,25 @@ impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Pipe for T {}
 /// Opens connections: over TCP, within a process, or in a simulation.
 pub(crate) trait Network: Send + Sync + 'static {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Connection>>;
+
+    /// The same, but never to where a name only used to lead.
+    fn connect_afresh<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Connection>> {
+        self.connect(address)
+    }
 }
 
 impl Network for Transport {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Connection>> {
-        async move {
-            let stream = tuned(names::dial(address).await?)?;
-            Transport::connect(self, stream).await.map(Connection::over_tcp)
-        }
-        .boxed()
+        async move { secure(self, names::dial(address).await?).await }.boxed()
     }
+
+    fn connect_afresh<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Connection>> {
+        async move { secure(self, names::dial_afresh(address).await?).await }.boxed()
+    }
+}
+
+async fn secure(transport: &Transport, stream: TcpStream) -> io::Result<Connection> {
+    transport.connect(tuned(stream)?).await.map(Connection::over_tcp)
 }
 
 pub(crate) fn tuned(stream: TcpStream) -> io::Result<TcpStream> {
@@ -263,11 +272,14 @@ impl Connection {
         to: Option<Callee>,
         purpose: Purpose,
     ) -> io::Result<Self> {
-        let mut connection = network.connect(address).await?;
-        connection.writer.push(&Preamble { magic: MAGIC, format: FORMAT });
-        connection.send(&Hello { to, purpose }).await?;
-        connection.receive::<Welcome>().await?.map_err(io::Error::other)?;
-        Ok(connection)
+        network.connect(address).await?.greet(to, purpose).await
+    }
+
+    pub(crate) async fn greet(mut self, to: Option<Callee>, purpose: Purpose) -> io::Result<Self> {
+        self.writer.push(&Preamble { magic: MAGIC, format: FORMAT });
+        self.send(&Hello { to, purpose }).await?;
+        self.receive::<Welcome>().await?.map_err(io::Error::other)?;
+        Ok(self)
     }
 
     /// Reads a greeting, and turns it away unless it is meant for `me`, of this `creation`, in an
