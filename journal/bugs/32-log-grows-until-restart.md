@@ -23,8 +23,4 @@ failed without the fix.
 
 A new node now copies its live rewritten entries now and then, as a restarted one did. A start may copy them once.
 
-## Seen since
-
-While a follower was paused, and then killed again and again during imports, one node's logs reached 1,043 MiB, where 768 is documented for three groups.
-They still had 831 five seconds after the load. In a second run they stayed within the bound, and ended at 411. A leader keeps its entries while a snapshot is
-on its way, which may explain the peak. A test in which a long log was then dropped got its disk back, so the rest is not explained.
+A log that was [kept for a snapshot](new-log-kept-for-a-snapshot.md) passed its bound too.

@@ -1,10 +1,14 @@
 //! A replica that cannot keep up must not fill its leader's disk, and one that can must get to.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::store::{JournalRequest, Request, Sequence, Store};
 use openraft::LogIdOptionExt;
 
-use super::scripts::{SHAPE, leads_all};
+use super::bad_links::{self, Harm, NARROW_BYTES_PER_SECOND};
+use super::scripts::{SHAPE, call, leads_all};
 use super::world::{World, incompressible};
 use crate::shape::Group;
 use crate::storage::{Disk, Header};
@@ -71,4 +75,58 @@ fn nor_for_one_that_answers_in_time_but_keeps_losing_ground() {
             header(world, LAGGARD).last.next_index() + 4 > header(world, 0).last.next_index()
         });
     }
+}
+
+/// The laggard has just started, and its snapshot will take ten seconds. The load lasts until
+/// what this returns is cleared.
+fn during_a_slow_snapshot() -> (World, Rc<Cell<bool>>) {
+    let append = |sequence, bytes| {
+        let (sequence, entry) = (Sequence(sequence), incompressible(bytes));
+        Request::Journal(Tenure(1), JournalRequest::Append { sequence, entry })
+    };
+    bad_links::enable(0);
+    let mut world = World::new(0, SHAPE, RETAINED_ENTRIES << 10);
+    world.run_until("settled", |world| world.is_ready() && leads_all(world, 0));
+    world.kill(&[LAGGARD]);
+    call(&mut world, &[0, 1], append(1, 10 * NARROW_BYTES_PER_SECOND)).unwrap();
+    let is_loaded = Rc::new(Cell::new(true));
+    let goes_on = is_loaded.clone();
+    world.add_client(async move |client| {
+        while goes_on.get() {
+            client.call(append(3, 1 << 10)).await.ok();
+        }
+    });
+    world.run_for(3000);
+    assert!(is_left_behind(&world));
+    bad_links::harm(&world.names[0], &world.names[LAGGARD], Harm::Narrows);
+    world.start(LAGGARD);
+    (world, is_loaded)
+}
+
+fn leaders_entries(world: &World) -> u64 {
+    let Header { purged, last, .. } = header(world, 0);
+    last.next_index() - purged.next_index()
+}
+
+#[test]
+fn the_log_that_was_kept_for_a_snapshot_goes_though_no_more_is_written() {
+    for does_receiver_die in [false, true] {
+        let (mut world, is_loaded) = during_a_slow_snapshot();
+        world.run_until("kept its log", |world| leaders_entries(world) > 5 * RETAINED_ENTRIES);
+        is_loaded.set(false);
+        bad_links::heal();
+        if does_receiver_die {
+            world.kill(&[LAGGARD]);
+        }
+        world.run_until("dropped it", |world| leaders_entries(world) < 3 * RETAINED_ENTRIES);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_leader_keeps_its_log_short_while_a_snapshot_is_on_its_way() {
+    let (mut world, _) = during_a_slow_snapshot();
+    world.run_for(8000);
+    let entries = leaders_entries(&world);
+    assert!(entries < 4 * RETAINED_ENTRIES, "known issue: the leader has {entries} entries");
 }

@@ -26,6 +26,12 @@ impl Index {
         &self.0
     }
 
+    /// The log's length, but for what is before the first landmark or after the last.
+    pub(crate) fn span_bytes(&self) -> u64 {
+        let ends = self.0.first().zip(self.0.last());
+        ends.map_or(0, |(first, last)| last.offset.saturating_sub(first.offset))
+    }
+
     /// The last entry of each leader, in a log that ends with `last`.
     pub(crate) fn leaders_ends(&self, last: LogId) -> Vec<LogId> {
         let ids: Vec<_> = self.0.iter().map(|landmark| landmark.id).chain([last]).collect();
@@ -33,7 +39,7 @@ impl Index {
         leaders.filter_map(|ids| ids.last().copied()).collect()
     }
 
-    pub(super) fn push(&mut self, landmark: Landmark) {
+    pub(crate) fn push(&mut self, landmark: Landmark) {
         let last = self.0.last().map(|last| last.id);
         assert!(last <= Some(landmark.id), "a landmark is at the end of the log");
         if last < Some(landmark.id) {
@@ -42,7 +48,7 @@ impl Index {
     }
 
     /// Keeps those that are after `purged`, and not after `last`.
-    pub(super) fn trim(&mut self, purged: Option<LogId>, last: Option<LogId>) {
+    pub(crate) fn trim(&mut self, purged: Option<LogId>, last: Option<LogId>) {
         self.0.retain(|landmark| purged < Some(landmark.id) && Some(landmark.id) <= last);
     }
 }

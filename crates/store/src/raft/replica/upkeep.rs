@@ -8,8 +8,9 @@ use std::io;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Replica;
 use crate::consensus::LogId;
@@ -23,6 +24,8 @@ const LOG_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const CHECKPOINT_BYTES_MAX: u64 = 128 << 20;
 /// The log keeps a note in memory of where each entry is, however small that is.
 const RETAINED_ENTRIES_MAX: u64 = 1 << 18;
+/// By this long after a snapshot has ended, Raft knows whether its receiver has it.
+const SNAPSHOT_GRACE: Duration = Duration::from_secs(5);
 
 /// A node's replicas checkpoint one at a time, since together they would take the cores that claims
 /// need. One waits for its turn only until it is this much fuller, so that no entry has to wait.
@@ -49,7 +52,7 @@ impl Replica {
         let mut checkpoint: Option<(u64, LogId)> = None;
         let mut turn = None;
         // The first entry that a snapshot's receiver needs, and where the log ended when it had it.
-        let mut needed = (u64::MAX, 0);
+        let (mut needed, mut last_sending) = ((u64::MAX, 0), Instant::now());
         loop {
             sleep(LOG_CHECK_INTERVAL).await;
             let metrics = raft.metrics().borrow_watched().clone();
@@ -85,7 +88,14 @@ impl Replica {
             }
             // A snapshot's receiver will need the log after it, and time to fetch that. The
             // rest must still go, or a receiver that always fails would fill this disk.
-            needed = self.peers.transfers.first_needed().map_or(needed, |first| (first, end));
+            if let Some(first) = self.peers.transfers.first_needed() {
+                (needed, last_sending) = ((first, end), Instant::now());
+            } else if last_sending.elapsed() >= SNAPSHOT_GRACE {
+                // Or it would stay for as long as little more is written.
+                let matched = metrics.replication.iter().flat_map(|matched| matched.values());
+                let next = matched.map(LogIdOptionExt::next_index).filter(|next| *next >= needed.0);
+                needed.0 = next.min().unwrap_or(u64::MAX);
+            }
             let old = self.log.last_landmark(|landmark| {
                 let needed_until = if landmark.id.index >= needed.0 { needed.1 } else { 0 };
                 end >= position(*landmark).max(needed_until) + retained_bytes

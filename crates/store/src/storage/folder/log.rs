@@ -40,6 +40,9 @@ pub(super) struct Logs {
     guard: Guard,
     /// The fewest files that the rewrite queue has had since it was last compacted here.
     compacted_files: AtomicU64,
+    /// The most that the logs have held since then.
+    peak_bytes: AtomicU64,
+    retained_bytes: u64,
 }
 
 /// An entry as raft-engine wants it: a protobuf, whose first eight bytes here are its number.
@@ -83,7 +86,8 @@ impl Logs {
         };
         let files = guard.files.clone().into();
         let engine = guard.run(|| Engine::open_with_file_system(config, files))?;
-        let logs = Self { engine, guard, compacted_files: 1.into() };
+        let (compacted_files, peak_bytes) = (1.into(), 0.into());
+        let logs = Self { engine, guard, compacted_files, peak_bytes, retained_bytes };
         // A killed process may have left writes that can be read and are not durable.
         // `Engine::sync` does nothing, so this writes something.
         logs.write(|batch| batch.put(SYNC_REGION, HEADER_KEY.into(), Vec::new()))?;
@@ -95,7 +99,7 @@ impl Logs {
     }
 
     pub(super) fn index(&self, group: Group) -> io::Result<Index> {
-        self.engine.get(region(group), INDEX_KEY).map_or(Ok(Index::default()), |it| decode(&it))
+        self.index_of(region(group))
     }
 
     pub(super) fn entries(
@@ -117,6 +121,10 @@ impl Logs {
             }
         }
         Ok(())
+    }
+
+    fn index_of(&self, region: u64) -> io::Result<Index> {
+        self.engine.get(region, INDEX_KEY).map_or(Ok(Index::default()), |it| decode(&it))
     }
 
     fn header_of(&self, region: u64) -> io::Result<Header> {
@@ -184,19 +192,26 @@ impl Logs {
     }
 
     /// raft-engine compacts this queue by its share of dead entries, but counts only those of the
-    /// groups that had some there at the opening. So it is also compacted whenever it has doubled.
+    /// groups that had some there at the opening. So it is also compacted whenever it has doubled,
+    /// and when the logs have become much shorter, since it may then never double.
     fn bound_rewrite_queue(&self) -> io::Result<()> {
         let count_files = || {
             let (first, last) = self.engine.file_span(LogQueue::Rewrite);
             last - first + 1
         };
         let files = count_files();
-        if files > 2 * self.compacted_files.fetch_min(files, Ordering::Relaxed) {
+        let has_doubled = files > 2 * self.compacted_files.fetch_min(files, Ordering::Relaxed);
+        let indexes = self.engine.raft_groups().into_iter().map(|region| self.index_of(region));
+        let bytes: u64 = indexes.map(|index| Ok(index?.span_bytes())).sum::<io::Result<_>>()?;
+        let peak_bytes = self.peak_bytes.fetch_max(bytes, Ordering::Relaxed);
+        let has_shrunk = peak_bytes > bytes + self.retained_bytes.max(bytes / 2);
+        if has_doubled || has_shrunk {
             self.guard.read_elsewhere(|| {
                 self.engine.purge_manager().must_rewrite_rewrite_queue();
                 Ok(())
             })?;
             self.compacted_files.store(count_files(), Ordering::Relaxed);
+            self.peak_bytes.store(bytes, Ordering::Relaxed);
         }
         Ok(())
     }

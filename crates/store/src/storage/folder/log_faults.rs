@@ -11,6 +11,7 @@ use super::log_format::SECTOR_BYTES;
 use super::sabotage::{copy, entry, files, folder_in};
 use super::shortages::append;
 use super::*;
+use crate::raft::log::index::{Index, Landmark};
 use crate::shape::Group;
 use crate::storage::Header;
 
@@ -294,5 +295,43 @@ fn a_new_node_frees_its_rewritten_entries_with_no_restart() -> io::Result<()> {
     let count = log_files(first.path(), "rewrite").len();
     assert!(count <= 8, "{count} files hold some fifty entries");
     assert_eq!(reopen(image_of(first.path())?.path())?, headers(disk.logs_of(BUSY))?);
+    Ok(())
+}
+
+/// As a leader's is, once a snapshot has arrived.
+#[test]
+fn a_long_log_that_is_dropped_gives_back_its_rewritten_files() -> io::Result<()> {
+    // It may be dropped at any point between two compactions.
+    for rounds in (100..200).step_by(25) {
+        let first = scratch()?;
+        let mut folder = folder_in(first.path());
+        folder.create().map_err(io::Error::other)?;
+        let disk = folder.open()?;
+        let (mut header, mut index) = (disk.header(SLOW)?, Index::default());
+        let commit = |entries, header, index: &Index| {
+            let write = LogWrite { group: SLOW, entries, header, index: Some(index.clone()) };
+            disk.logs_of(SLOW).commit(&[&write]).and_then(|()| disk.reclaim())
+        };
+        for _ in 0..rounds {
+            let start = header.last.next_index();
+            let entries: Vec<_> = (start..start + 20).map(|number| entry(1, number)).collect();
+            let id = entries[19].log_id;
+            header.last = Some(id);
+            index.push(Landmark { id, offset: id.index * 200 });
+            commit(entries, header, &index)?;
+        }
+        let rewritten_bytes = || -> io::Result<u64> {
+            let files = log_files(first.path(), "rewrite").into_iter();
+            files.map(|file| Ok(fs::metadata(first.path().join(file))?.len())).sum()
+        };
+        let before = rewritten_bytes()?;
+        assert!(before > 200 << 10, "it was meant to be rewritten, and {before} bytes were");
+        header.purged = Some(entry(1, header.last.next_index() - 30).log_id);
+        index.trim(header.purged, header.last);
+        commit(Vec::new(), header, &index)?;
+        let after = rewritten_bytes()?;
+        assert!(after < before / 4, "thirty entries take {after} bytes of {before}");
+        assert_eq!(reopen(image_of(first.path())?.path())?, headers(disk.logs_of(BUSY))?);
+    }
     Ok(())
 }
