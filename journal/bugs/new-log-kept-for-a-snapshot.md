@@ -22,6 +22,12 @@ The rewrite queue is also compacted when the logs have lost a third of their pea
 `the_log_that_was_kept_for_a_snapshot_goes_though_no_more_is_written`, in `crates/store/src/simulation/laggards.rs`, failed with "never dropped it".
 `a_long_log_that_is_dropped_gives_back_its_rewritten_files` is in `crates/store/src/storage/folder/log_faults.rs`. It fails if the log's length is not seen to fall.
 
+## A sibling
+
+A checkpoint covers only what has been applied. If the log had run far ahead of that, as in catching up, and no more was written, no other was due and the log stayed.
+One is now also due when it would let entries go. `a_log_that_ran_far_ahead_of_its_table_goes_though_no_more_is_written` failed with "it keeps 206694 bytes".
+A replica that is far behind in applying may make up to twice as many checkpoints.
+
 ## Cost
 
 The live entries of the rewrite queue are copied once more after each peak.

@@ -2,10 +2,13 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
+use futures::future::join_all;
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::store::{JournalRequest, Request, Sequence, Store};
 use openraft::LogIdOptionExt;
+use tokio::time::sleep;
 
 use super::bad_links::{self, Harm, NARROW_BYTES_PER_SECOND};
 use super::scripts::{SHAPE, call, leads_all};
@@ -120,6 +123,28 @@ fn the_log_that_was_kept_for_a_snapshot_goes_though_no_more_is_written() {
         }
         world.run_until("dropped it", |world| leaders_entries(world) < 3 * RETAINED_ENTRIES);
     }
+}
+
+#[test]
+fn a_log_that_ran_far_ahead_of_its_table_goes_though_no_more_is_written() {
+    let mut world = World::new(0, SHAPE, RETAINED_ENTRIES << 10);
+    world.run_until("settled", |world| world.is_ready() && leads_all(world, 0));
+    // The leader's log takes each entry long before it is committed.
+    world.nodes[1..].iter().for_each(|node| node.disk.state().entry_ms = 100);
+    let entry = incompressible(40 << 10);
+    let append = JournalRequest::Append { sequence: Sequence(2), entry };
+    world.add_client(async move |client| {
+        let calls = (0..20).map(async |turn| {
+            sleep(Duration::from_millis(50 * turn)).await;
+            client.call(Request::Journal(Tenure(1), append.clone())).await.ok();
+        });
+        join_all(calls).await;
+    });
+    let bytes =
+        |world: &World| world.nodes[0].disk.log_index(Group::Journals(0)).unwrap().span_bytes();
+    world.run_until("ran ahead", |world| bytes(world) > (3 * RETAINED_ENTRIES) << 10);
+    world.run_for(10_000);
+    assert!(bytes(&world) < (2 * RETAINED_ENTRIES) << 10, "it keeps {} bytes", bytes(&world));
 }
 
 #[test]

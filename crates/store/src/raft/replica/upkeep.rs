@@ -70,7 +70,13 @@ impl Replica {
                     .is_some_and(|start| metrics.snapshot < Some(start.id) && applied >= start.id);
             turn.take_if(|_| checkpoint.map(|(_, applied)| applied) <= metrics.snapshot);
             let next_turn = self.context.checkpoint_turn.try_acquire().ok();
-            let is_due = fill >= 1.0 || has_ids_to_drop || has_just_replayed;
+            // A checkpoint covers only what was applied, which may have been far behind the log's end.
+            let droppable = self.log.last_landmark(|landmark| {
+                end >= position(*landmark) + retained_bytes && landmark.id <= applied
+            });
+            let is_behind = droppable.map(|landmark| landmark.id)
+                > metrics.snapshot.max(checkpoint.map(|(_, applied)| applied));
+            let is_due = fill >= 1.0 || has_ids_to_drop || is_behind || has_just_replayed;
             let begins = is_due && next_turn.is_some() || fill >= 1.0 + TURN_LEEWAY;
             if begins {
                 turn = next_turn.or(turn);
