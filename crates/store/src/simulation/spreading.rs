@@ -182,9 +182,8 @@ const PARENT: Group = Group::Records(Shard(0));
 const CHILD: Group = Group::Records(Shard(1));
 const DEAD: Tenure = Tenure(9);
 
-/// Cuts the parent off from its child amid a handover. Then releases all that is left, and
-/// plays `script` with the first page of that.
-fn with_a_page_on_its_way(script: impl AsyncFnOnce(Client, Box<Chunk>) + 'static) -> World {
+/// A parent on node 0 that has begun to fill its child on node 1.
+fn amid_a_handover() -> World {
     let shape = Shape { nodes: 2, replicas: 1, journal_groups: 1, record_groups: 1 };
     let mut world = World::new(0, shape, 1 << 10);
     world.add_client(async |client| {
@@ -193,6 +192,13 @@ fn with_a_page_on_its_way(script: impl AsyncFnOnce(Client, Box<Chunk>) + 'static
         client.take(PARENT, Step::CreateChild(CHILD, [1].into())).await.unwrap();
     });
     world.run_until("began a handover", is_amid_a_handover);
+    world
+}
+
+/// Cuts the parent off from its child amid a handover. Then releases all that is left, and
+/// plays `script` with the first page of that.
+fn with_a_page_on_its_way(script: impl AsyncFnOnce(Client, Box<Chunk>) + 'static) -> World {
+    let mut world = amid_a_handover();
     world.cut(0, 1);
     world.cut(1, 0);
     world.run_for(100);
@@ -394,14 +400,7 @@ fn either_group_frees_a_dead_tenures_keys_while_the_other_is_out() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn a_parent_frees_a_dead_tenures_keys_while_a_child_that_it_is_filling_is_out() {
-    let shape = Shape { nodes: 2, replicas: 1, journal_groups: 1, record_groups: 1 };
-    let mut world = World::new(0, shape, 1 << 10);
-    world.add_client(async |client| {
-        let keys: Vec<_> = (0..100).map(|number| Key::user(&number.to_string())).collect();
-        join_all(keys.iter().map(|key| put(&client, key, "old".into()))).await;
-        client.take(PARENT, Step::CreateChild(CHILD, [1].into())).await.unwrap();
-    });
-    world.run_until("began a handover", is_amid_a_handover);
+    let mut world = amid_a_handover();
     world.kill(&[1]);
     let is_freed = Rc::new(Cell::new(false));
     let freed = is_freed.clone();
