@@ -125,7 +125,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [A leader that was given time for long messages kept it, though most workers could not reach it](new-held-leader-is-out-of-reach.md)
 - [One store node with a hung disk held up every `stores` command that changed the aim](new-hung-disk-holds-up-stores-commands.md)
 - [A leader whose log hung held up every move of its group](new-leaders-log-holds-up-a-move.md)
-- [`stores spread` waits for a node whose log hangs](new-hung-log-holds-up-a-spread.md). **Open.**
+- [`stores spread` waited for a node whose log hung, and did not name it](new-hung-log-holds-up-a-spread.md)
 - [An id window never forgot an id that a dead worker had held or shared](new-ids-of-the-dead-are-kept.md)
 - [A leader that workers could not reach stayed while another replica was down](new-impaired-leader-stays-while-a-replica-is-down.md)
 - [`keys --start` missed an acknowledged write](new-keys-from-a-start-misses-a-write.md)

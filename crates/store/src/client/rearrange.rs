@@ -250,7 +250,7 @@ impl Roll {
     }
 }
 
-fn saves_nothing(node: NodeIndex) -> Unavailable {
+pub(super) fn saves_nothing(node: NodeIndex) -> Unavailable {
     Unavailable(format!("store node {node} has stopped answering; check its disk, or replace it"))
 }
 

@@ -4,25 +4,32 @@
 //! the rest, so no page is left on its way because a command was stopped. Nothing is
 //! remembered here: each step follows from what the two groups say.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 use leaseflow_protocol::store::{Shard, Unavailable};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::plan::Zones;
-use super::rearrange::Roll;
+use super::rearrange::{Roll, saves_nothing};
 use super::router::misfit;
 use super::{Client, Progress, plan};
 use crate::command::{Command, Outcome, Step};
 use crate::membership::Nodes;
+use crate::net::{Purpose, Service};
 use crate::rebalance::key_range::{KeyRange, Place};
 use crate::rebalance::lineage::SPREAD_GROUPS_MAX;
 use crate::rebalance::placement::Aim;
-use crate::shape::Group;
+use crate::shape::{Group, NodeIndex};
+use crate::startup::Report;
 use crate::status::Handover;
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// A node that takes longer over a report is named.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How many groups a store has, or is to have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,12 +95,42 @@ impl Client {
             if let Some(refusal) = down.into_values().next() {
                 return Err(refusal);
             }
+            if let Some(node) = self.find_hung_log(&nodes).await {
+                return Err(saves_nothing(node));
+            }
             if is_too_narrow {
                 self.take_aim(&[], &[], &mut &report).await?;
             } else if self.add_groups(wanted, &aim, &zones, &report).await.is_ok() {
                 return Ok(());
             }
         }
+    }
+
+    /// Such a node answers the roll, but no new group on it could start. A replica's report waits
+    /// for the log that its tier shares.
+    async fn find_hung_log(&self, nodes: &Nodes) -> Option<NodeIndex> {
+        let replicas = self.placement().into_iter().flat_map(|(group, voters)| {
+            (&voters & nodes).into_iter().map(move |node| ((node, group.tier()), group))
+        });
+        let one_of_each_log: BTreeMap<_, _> = replicas.collect();
+        let asking = one_of_each_log.into_iter().map(async |((node, _), group)| {
+            let purpose = Purpose::Replica(group, Service::Report);
+            let mut connection = self.directory.dial(node, purpose).await.ok()?;
+            timeout(REPORT_TIMEOUT, connection.receive::<Report>()).await.is_err().then_some(node)
+        });
+        join_all(asking).await.into_iter().flatten().next()
+    }
+
+    /// A new group needs a report from each of its replicas. Says which give none.
+    async fn name_silent(&self, child: Group) -> Option<Progress> {
+        self.directory.survey().await;
+        let asking = self.directory.membership(child).voters.into_iter().map(async |node| {
+            let purpose = Purpose::Replica(child, Service::Report);
+            self.directory.ask::<Report>(node, purpose).await.err().map(|_| format!("node {node}"))
+        });
+        let names = join_all(asking).await.into_iter().flatten().join(" and ");
+        let why = format!("{child}: no report from store {names}; start it, or check its disk");
+        (!names.is_empty()).then_some(Progress::Waiting(why))
     }
 
     async fn add_groups(
@@ -134,7 +171,7 @@ impl Client {
     ) -> Result<(), NodesChanged> {
         let shape = self.shape();
         let parent = shape.parent_of(child).expect("it is not a founding group");
-        let mut reported = None;
+        let (mut reported, mut awaited, mut asked_at) = (None, None, Instant::now());
         loop {
             let progress = match self.show_after(parent, create_child.clone()).await {
                 Ok(key_range) => match key_range.children.iter().find(|had| had.group == child) {
@@ -152,6 +189,14 @@ impl Client {
             if progress != reported {
                 progress.iter().cloned().for_each(report);
                 reported = progress;
+            }
+            if let Some(Progress::Spreading(Handover { to, percent: None, .. })) = &reported
+                && *to == child.to_string()
+                && asked_at.elapsed() > REPORT_TIMEOUT
+            {
+                let now = self.name_silent(child).await;
+                now.iter().filter(|_| now != awaited).cloned().for_each(report);
+                (awaited, asked_at) = (now, Instant::now());
             }
             sleep(WATCH_INTERVAL).await;
         }

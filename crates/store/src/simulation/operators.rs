@@ -13,7 +13,7 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use super::faults::Run;
-use super::moves::{JOINERS, rearrange};
+use super::moves::{JOINERS, THREE_REPLICAS, rearrange};
 use super::scripts::SHAPE;
 use super::world::{World, directory};
 use crate::client::{Client, GroupCounts, Progress};
@@ -209,13 +209,38 @@ fn no_leader_gives_way_to_one_whose_log_is_as_slow() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_node_whose_log_hangs_holds_up_no_spread() {
+fn a_spread_refuses_a_node_whose_log_hangs() {
+    let mut run = Run::start(THREE_REPLICAS, JOINERS);
+    run.world.nodes[2].disk.state().entry_ms = 1_000_000;
+    run.world.run_for(3000);
+    play(&mut run.world, async |client| {
+        let refusal = client.spread(MORE_GROUPS, |_| panic!("it began")).await.unwrap_err();
+        assert!(refusal.0.contains("node 2"), "{refusal}");
+        client.rearrange(&[3], &[2], drop).await.unwrap();
+        client.spread(MORE_GROUPS, drop).await.unwrap();
+    });
+}
+
+/// Nothing is written until the spread begins, so the node passes for sound.
+#[test]
+fn a_spread_names_a_node_whose_log_hangs_once_it_has_begun() {
     let mut world = six_nodes();
     world.run_for(3000);
     world.nodes[2].disk.state().entry_ms = 1_000_000;
-    let spread = async |client: Client| client.spread(MORE_GROUPS, drop).await;
-    assert!(ends_within(&mut world, 60, spread), "known issue: a new group waits for that node");
+    let (is_named, is_over) = (Rc::new(Cell::new(false)), Rc::new(Cell::new(false)));
+    let (named, over) = (is_named.clone(), is_over.clone());
+    world.add_informed_client(async move |client| {
+        let report = |progress: Progress| {
+            named.set(named.get() || progress.to_string().contains("from store node 2;"));
+        };
+        client.spread(MORE_GROUPS, report).await.unwrap();
+        over.set(true);
+    });
+    world.run_until("named the node", |_| is_named.get());
+    world.kill(&[2]);
+    world.nodes[2].disk.state().entry_ms = 0;
+    world.start(2);
+    world.run_until("ended the command", |_| is_over.get());
 }
 
 #[test]
