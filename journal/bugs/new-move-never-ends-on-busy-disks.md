@@ -1,0 +1,26 @@
+# A move never ends while the load keeps every disk busy
+
+## How it showed
+
+In a simulation under load, with every disk at 700 ms an entry, a replacement of three replicas had moved one after 1,500 s. It said that the newcomer had not reported.
+At 100 ms an entry it had not ended after 400 s either. The groups served throughout.
+
+## Cause
+
+A newcomer gets a vote only if it reports within a second, and is less than half a second behind. Both wait for its log.
+The clients write as fast as the voters' disks allow. A newcomer with the same disk must write all of that and what it missed too, so it gains no ground, except by luck.
+
+With the voters at 700 ms, the command took 55 s if the newcomer's disk was quick, and 293 s if it took 350 ms. When every disk was made quick, a command that had waited 150 s ended 7 s later.
+
+## What was tried
+
+The limits for a report, for the lag and for a step were made four times as long. At 300, 700 and 1,500 ms an entry, the command still had not ended after 400 s. That was taken out.
+
+## What is left
+
+It is open. A leader would have to slow its clients for a newcomer, or give a vote to one that is far behind. Either lets one bad disk hold up a group that was serving, and neither was built.
+Nothing is lost, and the group keeps its old voters.
+
+## Test
+
+`a_move_ends_though_the_load_keeps_every_disk_busy`, in `crates/store/src/simulation/operators.rs`, is expected to fail.
