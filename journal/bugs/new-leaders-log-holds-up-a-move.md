@@ -26,6 +26,9 @@ The successor is not sent the aim that its leader could not save. It need not be
 `nor_does_a_leader_whose_log_hangs`, in `crates/store/src/simulation/operators.rs`. Without the fix, the first move of that leader's group never ended.
 `no_leader_gives_way_to_one_whose_log_is_as_slow` failed with the first fix. Its command now takes 61 s, and took 66 s with neither.
 
+Of 44 more runs with disks of uneven speed, some under load, 40 ended. With no load, a group went through up to 13 terms.
+In the other four, one log hung and [another could not keep up](new-move-never-ends-on-busy-disks.md#with-one-log-hung). They did not end with leaders that never give way either.
+
 ## Cost
 
 Each step waits for what the leader has yet to sync. A leader whose log is 2 s behind a follower's is replaced during a command.

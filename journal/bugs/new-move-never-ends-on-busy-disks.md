@@ -12,9 +12,16 @@ The clients write as fast as the voters' disks allow. A newcomer with the same d
 
 With the voters at 700 ms, the command took 55 s if the newcomer's disk was quick, and 293 s if it took 350 ms. When every disk was made quick, a command that had waited 150 s ended 7 s later.
 
+## With one log hung
+
+A node whose log has hung is replaced under load, and a second node takes 150 ms an entry. Once the journals have moved, they commit without the second node, and send it more than it can write.
+The membership service shares that log, and still needs that node. So it commits nothing, and its own move never ends. In one trial, the command ended 33 s after the second disk was made quick.
+
 ## What was tried
 
 The limits for a report, for the lag and for a step were made four times as long. At 300, 700 and 1,500 ms an entry, the command still had not ended after 400 s. That was taken out.
+
+With one log hung, a leader was made to give way only if a majority reported without it. The membership service kept its leader, but committed no more than before. That was taken out too.
 
 ## What is left
 
@@ -23,4 +30,4 @@ Nothing is lost, and the group keeps its old voters.
 
 ## Test
 
-`a_move_ends_though_the_load_keeps_every_disk_busy`, in `crates/store/src/simulation/operators.rs`, is expected to fail.
+`a_move_ends_though_the_load_keeps_every_disk_busy` and `a_hung_node_is_replaced_though_another_cannot_keep_up`, in `crates/store/src/simulation/operators.rs`, are expected to fail.

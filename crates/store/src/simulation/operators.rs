@@ -219,6 +219,18 @@ fn a_move_ends_though_the_load_keeps_every_disk_busy() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn a_hung_node_is_replaced_though_another_cannot_keep_up() {
+    let mut run = Run::start(THREE_REPLICAS, JOINERS);
+    run.world.run_for(3000);
+    run.world.nodes[1].disk.state().entry_ms = 150;
+    run.world.nodes[2].disk.state().entry_ms = 1_000_000;
+    run.world.run_for(1000);
+    let replace = async |client: Client| client.rearrange(&[3], &[2], drop).await;
+    assert!(ends_within(&mut run.world, 120, replace), "known issue: journals swamp the slow log");
+}
+
+#[test]
 fn a_spread_refuses_a_node_whose_log_hangs() {
     let mut run = Run::start(THREE_REPLICAS, JOINERS);
     run.world.nodes[2].disk.state().entry_ms = 1_000_000;
