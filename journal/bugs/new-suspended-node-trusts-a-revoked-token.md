@@ -14,7 +14,7 @@ A node trusts its copy of the tokens for 5 s by its own clock, and asks for a ne
 ## Fix
 
 A call with a token waits for a copy that was asked for after the call was read. That needs no clock. One question is out at a time, with no pause, and serves every call that came before it.
-A batched connection asks once for all the frames that have arrived. A call asks again after a wait: for its body, for events, for a snapshot, or for the store to list something.
+A batched connection asks once for all the frames that have arrived, and meanwhile reads those for the next question, up to 1 MiB of calls. A call asks again after a wait: for its body, for events, for a snapshot, or for the store to list something.
 
 A run or a read may also be suspended while it waits for its keys. That ends it with the tenure only if it outlasts the lease and any grace period, which is up to 10 s by default.
 So an executor that is given such calls waits for one more copy before it runs them. That wait does not count as their workflows' time. When it did, parts shrank to 16 calls,
@@ -31,6 +31,7 @@ With real processes and a suspension of 6 s, the token listed the tokens in 3 tr
 `nor_does_a_run_begin_that_was_already_waiting_for_its_keys`, in `held.rs`, ran without the executor's copy. So did a run after a suspension of 6 s, in 3 tries of 3, with a lease of 20 s or with the default and a grace period.
 Now none does.
 At first the wait came on top of `Leaseflow-Timeout-Ms`: with the store 450 ms away, a call that allowed 100 ms took 560. `the_check_of_a_token_counts_against_the_calls_timeout`, in `held.rs`, shows that.
+It also came on top of a batched call's timeout, and the connection was not read meanwhile. `the_check_of_a_token_counts_against_a_batched_calls_timeout` shows both.
 
 ## Cost
 
@@ -39,7 +40,7 @@ On one crowded machine the median read over HTTP went from 4.0 ms to 6.1, and a 
 The executor's copy adds one or two more round trips to a run or a read, during which it holds its keys and the executor. With one thread, batched reads of one key went from 70,000 a second to 55,000.
 With the store 20 ms away they went from 22,000 to 7,700, and a run from 54 ms to 80. At 100 ms they went from 6,600 to 1,800, and a run from 215 ms to 322.
 An earlier try paused for 50 ms between questions, and a read then took 61 ms.
-When the meta group stops answering, those calls wait for half a second, once. If it is always slower than that, they always do. Over HTTP that counts against a call's timeout, and a call whose time runs out is answered `timeout`.
+When the meta group stops answering, those calls wait for half a second, once. If it is always slower than that, they always do. That counts against a call's timeout, and a call whose time runs out is answered `timeout`.
 
 Calls that change tokens, code or the id window take up to 50 ms and a few round trips longer. They are refused as `unavailable` if the store does not answer within 5 s.
 

@@ -5,12 +5,15 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use futures::{FutureExt, stream};
-use leaseflow_client::{Answer, Code, Operation};
+use leaseflow_client::{Answer, Code, Operation, Problem};
 use leaseflow_cluster::{Role, Spec};
+use leaseflow_net::wire::{self, Reader};
+use leaseflow_protocol::batch::{Call, FRAME_BYTES_MAX, Return, UPGRADE};
 use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 use reqwest::{Body, Method};
 use serde_json::json;
 use tempfile::TempDir;
+use tokio::io::AsyncWriteExt;
 use tokio::sync::oneshot;
 
 use super::Secured;
@@ -149,6 +152,52 @@ async fn the_check_of_a_token_counts_against_the_calls_timeout() {
         })
         .await;
     }
+}
+
+/// A client would give up by itself, so this one sends its own frames.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_check_of_a_token_counts_against_a_batched_calls_timeout() {
+    /// Less than a silent store is waited for. A slow machine only needs more tries.
+    const SLACK: Duration = Duration::from_millis(300);
+    /// The last comes while the others are being checked.
+    const TIMEOUTS_MS: [u32; 3] = [20, 600, 20];
+    let test = Secured::start().await;
+    let api = test.api("worker-0", Some(&test.token("app", "admin")));
+    let stores = || test.cluster.nodes().iter().filter(|node| node.role == Role::Store);
+    let request = api.request(Method::GET, "/v1/batch").header("connection", "upgrade");
+    let response = request.header("upgrade", UPGRADE).send().await.unwrap();
+    let (source, mut sink) = tokio::io::split(response.upgrade().await.unwrap());
+    let mut returns = Reader::new(source, FRAME_BYTES_MAX);
+    eventually("answers in time", async || {
+        // The store has then answered the worker's last question about the tokens.
+        (api.call(Method::GET, "/v1/tokens").await.status == 200).then_some(())?;
+        stores().for_each(|node| node.pause().unwrap());
+        let (began, mut frames) = (Instant::now(), Vec::new());
+        for (number, timeout_ms) in (0..).zip(TIMEOUTS_MS) {
+            let operation = Operation::Get { key: "a".into() };
+            wire::encode(&Call { number, timeout_ms, operation }, &mut frames);
+            if number > 0 {
+                sink.write_all(&std::mem::take(&mut frames)).await.unwrap();
+                sink.flush().await.unwrap();
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        }
+        let mut are_in_time = true;
+        for _ in TIMEOUTS_MS {
+            let Return { number, answer, .. } = returns.next().await.unwrap();
+            let timeout = Duration::from_millis(TIMEOUTS_MS[number as usize].into());
+            // A try proves nothing if the store was known to be silent, so that no call waited.
+            let is_right = |it: &Problem| {
+                it.code == Code::Timeout
+                    && (timeout > SILENCE || it.message.contains("check the token"))
+            };
+            are_in_time &= began.elapsed() < timeout + SLACK
+                && matches!(answer, Answer::Refused(it) | Answer::Unknown(it) if is_right(&it));
+        }
+        stores().for_each(|node| node.resume().unwrap());
+        are_in_time.then_some(())
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
