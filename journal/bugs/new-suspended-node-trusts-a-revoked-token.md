@@ -32,13 +32,17 @@ With real processes and a suspension of 6 s, the token listed the tokens in 3 tr
 Now none does.
 At first the wait came on top of `Leaseflow-Timeout-Ms`: with the store 450 ms away, a call that allowed 100 ms took 560. `the_check_of_a_token_counts_against_the_calls_timeout`, in `held.rs`, shows that.
 It also came on top of a batched call's timeout, and the connection was not read meanwhile. `the_check_of_a_token_counts_against_a_batched_calls_timeout` shows both.
+So did the executor's wait, since a job that an executor had was never timed out: with the store stopped for 450 ms at a time, a call that allowed 500 ms took up to 1.9 s.
+Its client is now answered `unknown` in time, and the job goes on. The test is `a_call_whose_executor_is_kept_waiting_is_answered_in_its_time`, in `crates/engine/src/scripts/revoking.rs`.
 
 ## Cost
 
-Each call with a token takes one or two round trips to the meta group longer, and a listing twice that. Calls with a certificate, and open clusters, pay nothing.
+Each call with a token takes one or two round trips to the meta group longer, and a listing twice that. Calls with a certificate ask nothing, and open clusters pay nothing.
 On one crowded machine the median read over HTTP went from 4.0 ms to 6.1, and a run from 4.0 to 6.0. One batched connection, with 500 reads at a time, carried 46,000 to 61,000 a second, against 47,000 to 95,000.
 The executor's copy adds one or two more round trips to a run or a read, during which it holds its keys and the executor. With one thread, batched reads of one key went from 70,000 a second to 55,000.
 With the store 20 ms away they went from 22,000 to 7,700, and a run from 54 ms to 80. At 100 ms they went from 6,600 to 1,800, and a run from 215 ms to 322.
+With the store stopped for 100 ms at a time and 200 callers, two workers with one thread each ran under half as many calls as with no checks, and turned away 6% as `overloaded`, against none.
+Calls with a certificate, and timers, then wait for the same executors.
 An earlier try paused for 50 ms between questions, and a read then took 61 ms.
 When the meta group stops answering, those calls wait for half a second, once. If it is always slower than that, they always do. That counts against a call's timeout, and a call whose time runs out is answered `timeout`.
 

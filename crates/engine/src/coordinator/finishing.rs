@@ -164,6 +164,7 @@ impl Coordinator {
             }
             let job = &self.jobs[id];
             match (&job.phase, stage) {
+                (_, Some(Stage::Running)) if now_ms >= job.deadline_ms => self.answer_early(id),
                 (_, Some(Stage::Running)) => {}
                 _ if now_ms >= job.deadline_ms => self.time_out(id),
                 // A burst is admitted before its pace is known, and may have been too long.
@@ -224,6 +225,18 @@ impl Coordinator {
         }
     }
 
+    /// Where calls show credentials, an executor may be waiting for the store's word on a token.
+    /// The job cannot be taken from it, but its client need not wait. A batch has its own limit.
+    fn answer_early(&mut self, id: JobId) {
+        let Job { origin, task, .. } = &mut self.jobs[id];
+        let Submission { bearer, operation, .. } = &*task.submission;
+        if matches!(origin, Origin::Client(_)) && bearer.is_some() && !operation.is_bulk() {
+            let client = mem::replace(origin, Origin::Nobody);
+            let problem = Problem::new(Code::Timeout, "there was no outcome in the time allowed");
+            self.reply(client, Answer::Unknown(problem));
+        }
+    }
+
     fn time_out(&mut self, id: JobId) {
         self.cx.stats.count(Counter::TimedOut);
         self.give_up(id, Code::Timeout, "there was no outcome in the time allowed");
@@ -258,6 +271,7 @@ impl Coordinator {
                 self.forwards_open.remove(&(tenure, job));
                 self.cx.send(tenure, Message::Answer(job, answer));
             }
+            Origin::Nobody => {}
         }
     }
 }

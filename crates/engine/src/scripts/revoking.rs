@@ -1,7 +1,7 @@
 //! A request that has not begun is given up once its credential is revoked, wherever it is waiting.
 
 use leaseflow_protocol::access::{Bearer, GoodTokens};
-use leaseflow_protocol::request::{Answer, Code};
+use leaseflow_protocol::request::{Answer, Code, Operation};
 
 use super::packet::Kind;
 use super::world::World;
@@ -96,4 +96,25 @@ fn a_request_that_has_run_is_not_said_to_be_refused() {
         world.release(A, held);
         assert_eq!(world.result(ticket)[1], 1);
     }
+}
+
+/// Its executor may be waiting for a new copy of the tokens.
+#[test]
+fn a_call_whose_executor_is_kept_waiting_is_answered_in_its_time() {
+    let mut world = World::new();
+    world.place(A, "a");
+    world.tell_tokens(A, list(5, true));
+    world.hold(A, Kind::Results);
+    world.bearer = Some(BEARER);
+    let arguments = br#"["a"]"#.to_vec().into();
+    let run = Operation::Run { workflow: "add".into(), arguments, id: None };
+    let ticket = world.submit_at(A, run, world.now_ms, 100);
+    world.wait(50);
+    assert_eq!(world.answer(ticket), None);
+    world.wait(100);
+    let is_unknown = |world: &World| matches!(world.answer(ticket), Some(Answer::Unknown(it)) if it.code == Code::Timeout);
+    assert!(is_unknown(&world), "{:?}", world.answer(ticket));
+    world.release(A, Kind::Results);
+    assert_eq!(world.run(A, "read", &["a"]), [2]);
+    assert!(is_unknown(&world), "it was answered twice");
 }
