@@ -29,7 +29,8 @@ One that makes or revokes a token, deploys, rolls back or sets the id window doe
 `a_revoked_token_makes_no_other_at_a_worker_that_has_yet_to_hear` and `nor_does_it_read_or_run_anything_there` are in `crates/cli/tests/end_to_end/security/held.rs`. Without the fix the token was made, and the key read.
 With real processes and a suspension of 6 s, the token listed the tokens in 3 tries of 3 before, and in none of 3 now. A batched call was refused too.
 `nor_does_a_run_begin_that_was_already_waiting_for_its_keys`, in `held.rs`, ran without the executor's copy. So did a run after a suspension of 6 s, in 3 tries of 3, with a lease of 20 s or with the default and a grace period.
-Now none does.
+Now none does. `nor_does_it_for_a_request_that_was_already_waiting_for_keys`, in `keyring.rs`, asks for the copy itself, so only the test in `held.rs` shows that an executor does.
+At first an executor that was left with a copy that was out of date, as after a pause, ran its calls unchecked. It now turns them away: `an_executor_whose_copy_is_out_of_date_runs_nothing_for_a_token`, in `revoking.rs`.
 At first the wait came on top of `Leaseflow-Timeout-Ms`: with the store 450 ms away, a call that allowed 100 ms took 560. `the_check_of_a_token_counts_against_the_calls_timeout`, in `held.rs`, shows that.
 It also came on top of a batched call's timeout, and the connection was not read meanwhile. `the_check_of_a_token_counts_against_a_batched_calls_timeout` shows both.
 So did the executor's wait, since a job that an executor had was never timed out: with the store stopped for 450 ms at a time, a call that allowed 500 ms took up to 1.9 s.

@@ -50,7 +50,9 @@ impl Executors {
             spawn_thread("executor", move || {
                 for (mut part, reading, tokens) in parts {
                     let began = Instant::now();
-                    part.set_good_tokens(tokens.and_then(|it| it.blocking_recv().ok()));
+                    if let Some(tokens) = tokens {
+                        part.set_good_tokens(tokens.blocking_recv().ok());
+                    }
                     part.set_store_time(reading.and_then(|it| it.blocking_recv().ok()));
                     part.set_wait(began.elapsed());
                     let executed =

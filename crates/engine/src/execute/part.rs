@@ -64,8 +64,8 @@ pub struct Part {
     pub(crate) journaled_bytes_max: usize,
     /// What the store's clock read after it was given out.
     pub(crate) store_ms: Option<u64>,
-    /// The tokens that were good after it was given out, if the store was asked.
-    pub(crate) tokens: Option<Arc<GoodTokens>>,
+    /// If the store was asked after it was given out, the good tokens, unless they are out of date.
+    pub(crate) tokens: Option<Option<Arc<GoodTokens>>>,
     /// How long its executor waited for those two.
     pub(crate) waited_ms: u64,
 }
@@ -145,9 +145,9 @@ impl Part {
         self.waited_ms = waited.as_millis() as u64;
     }
 
-    /// Turns away the requests whose tokens are not among these.
+    /// Turns away the requests whose tokens are not among these. `None` is a copy that is out of date.
     pub fn set_good_tokens(&mut self, tokens: Option<Arc<GoodTokens>>) {
-        self.tokens = tokens;
+        self.tokens = Some(tokens);
     }
 
     /// Fetches it from whichever core had it last.
@@ -199,7 +199,7 @@ impl Part {
             let record_bytes = indexes.iter().map(|index| self.cells[*index].record_bytes as usize);
             let before_image_bytes =
                 || if self.keeps_before_images { record_bytes.sum() } else { 0 };
-            if let Some(answer) = refuse_bearer(&run.submission, self.tokens.as_deref())
+            if let Some(answer) = refuse_bearer(&run.submission, self.tokens.as_ref())
                 .or_else(|| refuse_batch(&run.submission, self.store_ms, before_image_bytes))
             {
                 run.end = RunEnd::Answered(answer);
@@ -261,10 +261,12 @@ impl Part {
     }
 }
 
-/// The answer for a request whose token has been revoked. The engine has checked certificates.
-fn refuse_bearer(submission: &Submission, tokens: Option<&GoodTokens>) -> Option<Answer> {
-    let (tokens, bearer) = (tokens?, submission.bearer?);
-    let problem = bearer.check(Some(tokens), &RevokedKeys::new()).err()?;
+/// The answer for a request whose token is or may be revoked. The engine has checked certificates.
+fn refuse_bearer(
+    submission: &Submission,
+    tokens: Option<&Option<Arc<GoodTokens>>>,
+) -> Option<Answer> {
+    let problem = submission.bearer?.check(tokens?.as_deref(), &RevokedKeys::new()).err()?;
     Some(submission.not_run(problem.code, &problem.message))
 }
 

@@ -118,3 +118,22 @@ fn a_call_whose_executor_is_kept_waiting_is_answered_in_its_time() {
     assert_eq!(world.run(A, "read", &["a"]), [2]);
     assert!(is_unknown(&world), "it was answered twice");
 }
+
+/// As when its worker was paused while the executor waited.
+#[test]
+fn an_executor_whose_copy_is_out_of_date_runs_nothing_for_a_token() {
+    let mut world = World::new();
+    world.place(A, "a");
+    world.tell_tokens(A, list(5, true));
+    (world.executors_lack_tokens, world.bearer) = (true, Some(BEARER));
+    let ticket = world.start(A, "add", &["a"]);
+    let answer = world.answer(ticket);
+    assert!(
+        matches!(answer, Some(Answer::Refused(it)) if it.code == Code::Unavailable),
+        "{answer:?}"
+    );
+    for bearer in [None, Some(Bearer::of_certificate([2; 32]))] {
+        world.bearer = bearer;
+        assert_eq!(world.run(A, "read", &["a"]), [1]);
+    }
+}
