@@ -42,7 +42,7 @@ Each call with a token takes one or two round trips to the meta group longer, an
 On one crowded machine the median read over HTTP went from 4.0 ms to 6.1, and a run from 4.0 to 6.0. One batched connection, with 500 reads at a time, carried 46,000 to 61,000 a second, against 47,000 to 95,000.
 The executor's copy adds one or two more round trips to a run or a read, during which it holds its keys and the executor. With one thread, batched reads of one key went from 70,000 a second to 55,000.
 With the store 20 ms away they went from 22,000 to 7,700, and a run from 54 ms to 80. At 100 ms they went from 6,600 to 1,800, and a run from 215 ms to 322.
-With the store stopped for 100 ms at a time and 200 callers, two workers with one thread each ran under half as many calls as with no checks, and turned away 6% as `overloaded`, against none.
+With the store stopped for 100 ms at a time and 200 callers, two workers with one thread each ran 45% to 65% as many calls as with no checks, and turned away up to 6% as `overloaded`, against none.
 Calls with a certificate, and timers, then wait for the same executors.
 An earlier try paused for 50 ms between questions, and a read then took 61 ms.
 When the meta group stops answering, those calls wait for half a second, once. If it is always slower than that, they always do. That counts against a call's timeout, and a call whose time runs out is answered `timeout`.
