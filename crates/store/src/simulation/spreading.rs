@@ -181,11 +181,11 @@ fn await_end_counting(world: &mut World, client: usize, counts_progress: bool) {
 const PARENT: Group = Group::Records(Shard(0));
 const CHILD: Group = Group::Records(Shard(1));
 const DEAD: Tenure = Tenure(9);
+const HANDOVER: Shape = Shape { nodes: 2, replicas: 1, journal_groups: 1, record_groups: 1 };
 
 /// A parent on node 0 that has begun to fill its child on node 1.
 fn amid_a_handover() -> World {
-    let shape = Shape { nodes: 2, replicas: 1, journal_groups: 1, record_groups: 1 };
-    let mut world = World::new(0, shape, 1 << 10);
+    let mut world = World::new(0, HANDOVER, 1 << 10);
     world.add_client(async |client| {
         let keys: Vec<_> = (0..100).map(|number| Key::user(&number.to_string())).collect();
         join_all(keys.iter().map(|key| put(&client, key, "old".into()))).await;
@@ -205,7 +205,7 @@ fn with_a_page_on_its_way(script: impl AsyncFnOnce(Client, Box<Chunk>) + 'static
     let player = world.add_client(async move |client| {
         client.show_after(PARENT, Step::Show).await.unwrap();
         let held = client.show_after(CHILD, Step::Show).await.unwrap().places.end;
-        let release = Step::Release(held..Place::of_slot(shape.slots_of(CHILD).end));
+        let release = Step::Release(held..Place::of_slot(HANDOVER.slots_of(CHILD).end));
         let Ok(Outcome::Chunk(chunk)) = client.take(PARENT, release).await else { panic!() };
         script(client, chunk).await;
     });
@@ -405,7 +405,7 @@ fn a_parent_frees_a_dead_tenures_keys_while_a_child_that_it_is_filling_is_out() 
     let is_freed = Rc::new(Cell::new(false));
     let freed = is_freed.clone();
     let recovery = world.add_client(async move |client| {
-        let (moved, kept) = (key_in(0..1), key_in(shape.slots_of(CHILD).end..SLOT_COUNT as u16));
+        let (moved, kept) = (key_in(0..1), key_in(HANDOVER.slots_of(CHILD).end..SLOT_COUNT as u16));
         hold(&client, &kept, DEAD).await;
         client.call(retire_all_but(Shard(0), DEAD, &moved)).await.ok();
         freed.set(holder_of(&client, &kept).await.is_none());
