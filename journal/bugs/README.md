@@ -149,7 +149,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [A log that was kept for a snapshot passed its bound, and stayed so](new-log-kept-for-a-snapshot.md). **Open in part.**
 - [A move never ends while the load keeps every disk busy](new-move-never-ends-on-busy-disks.md). **Open.**
 - [While the name server was down, a store whose nodes have names could not serve](new-name-server-stops-the-store.md)
-- [One node that was left from an earlier store made the new one erase its data](new-node-of-an-earlier-store.md)
+- [One node that was left from an earlier store made the new one erase its data](new-node-of-an-earlier-store.md). **Open in part.**
 - [A new cluster's workers warned that the store may have gone back](new-new-store-is-said-to-go-back.md)
 - [An older log file that was cut between two batches looked whole](new-older-log-file-is-cut.md)
 - [One frame with an absurd term stopped every store node, for good](new-one-frame-uses-up-the-terms.md)

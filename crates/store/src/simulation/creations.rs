@@ -99,3 +99,25 @@ fn a_founder_may_be_created_again_before_the_last_has_started() {
     world.start(2);
     world.run_until("became ready", World::is_ready);
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_founder_may_be_created_again_while_the_founders_run_two_at_a_time() {
+    let mut world = World::new(0, SHAPE, 1 << 20);
+    world.kill(&[0]);
+    world.run_for(3000);
+    world.kill(&[2]);
+    world.start(0);
+    world.run_for(3000);
+    // Node 1 has settled on node 0's first nonce, and node 2 will on its second.
+    world.kill(&[1]);
+    create_again(&mut world, &[0], 100);
+    world.start(2);
+    world.run_for(3000);
+    world.start(1);
+    world.run_for(20_000);
+    let creation = |node: usize| world.nodes[node].disk.state().durable.placement.creation.id();
+    let creations = FOUNDERS.map(creation);
+    assert!(creations.iter().all(Option::is_some));
+    assert!(founders_serve(&world), "known issue: they have settled on {creations:?}");
+}
