@@ -8,6 +8,7 @@ use openraft::LogIdOptionExt;
 use tempfile::TempDir;
 
 use super::log_format::SECTOR_BYTES;
+use super::lost_extents::crashes;
 use super::sabotage::{copy, entry, files, folder_in};
 use super::shortages::append;
 use super::*;
@@ -298,7 +299,23 @@ fn a_new_node_frees_its_rewritten_entries_with_no_restart() -> io::Result<()> {
     Ok(())
 }
 
-/// As a leader's is, once a snapshot has arrived.
+/// Fills a log, as a leader's is once a snapshot has arrived. Gives the write that drops all but `kept` entries.
+fn write_long_log(disk: &OpenFolder, rounds: usize, kept: u64) -> io::Result<LogWrite> {
+    let (mut header, mut index) = (disk.header(SLOW)?, Index::default());
+    for _ in 0..rounds {
+        let start = header.last.next_index();
+        let entries: Vec<_> = (start..start + 20).map(|number| entry(1, number)).collect();
+        let id = entries[19].log_id;
+        header.last = Some(id);
+        index.push(Landmark { id, offset: id.index * 200 });
+        let write = LogWrite { group: SLOW, entries, header, index: Some(index.clone()) };
+        disk.logs_of(SLOW).commit(&[&write]).and_then(|()| disk.reclaim())?;
+    }
+    header.purged = Some(entry(1, header.last.next_index() - kept).log_id);
+    index.trim(header.purged, header.last);
+    Ok(LogWrite { group: SLOW, entries: Vec::new(), header, index: Some(index) })
+}
+
 #[test]
 fn a_long_log_that_is_dropped_gives_back_its_rewritten_files() -> io::Result<()> {
     // It may be dropped at any point between two compactions.
@@ -307,31 +324,41 @@ fn a_long_log_that_is_dropped_gives_back_its_rewritten_files() -> io::Result<()>
         let mut folder = folder_in(first.path());
         folder.create().map_err(io::Error::other)?;
         let disk = folder.open()?;
-        let (mut header, mut index) = (disk.header(SLOW)?, Index::default());
-        let commit = |entries, header, index: &Index| {
-            let write = LogWrite { group: SLOW, entries, header, index: Some(index.clone()) };
-            disk.logs_of(SLOW).commit(&[&write]).and_then(|()| disk.reclaim())
-        };
-        for _ in 0..rounds {
-            let start = header.last.next_index();
-            let entries: Vec<_> = (start..start + 20).map(|number| entry(1, number)).collect();
-            let id = entries[19].log_id;
-            header.last = Some(id);
-            index.push(Landmark { id, offset: id.index * 200 });
-            commit(entries, header, &index)?;
-        }
+        let dropping = write_long_log(&disk, rounds, 30)?;
         let rewritten_bytes = || -> io::Result<u64> {
             let files = log_files(first.path(), "rewrite").into_iter();
             files.map(|file| Ok(fs::metadata(first.path().join(file))?.len())).sum()
         };
         let before = rewritten_bytes()?;
         assert!(before > 200 << 10, "it was meant to be rewritten, and {before} bytes were");
-        header.purged = Some(entry(1, header.last.next_index() - 30).log_id);
-        index.trim(header.purged, header.last);
-        commit(Vec::new(), header, &index)?;
+        disk.logs_of(SLOW).commit(&[&dropping]).and_then(|()| disk.reclaim())?;
         let after = rewritten_bytes()?;
         assert!(after < before / 4, "thirty entries take {after} bytes of {before}");
         assert_eq!(reopen(image_of(first.path())?.path())?, headers(disk.logs_of(BUSY))?);
     }
+    Ok(())
+}
+
+#[test]
+fn no_crash_while_they_are_given_back_loses_an_entry_and_that_is_done_once() -> io::Result<()> {
+    let first = scratch()?;
+    let mut folder = folder_in(first.path());
+    folder.create().map_err(io::Error::other)?;
+    let disk = folder.open()?;
+    // So many that raft-engine copies them in several batches.
+    disk.logs_of(SLOW).commit(&[&write_long_log(&disk, 175, 1500)?])?;
+    let (expected, old) = (headers(disk.logs_of(BUSY))?, log_files(first.path(), "rewrite"));
+    let images = crashes(first.path(), || disk.reclaim())?;
+    let new = log_files(first.path(), "rewrite");
+    assert!(new.first() > old.last(), "it was meant to be compacted");
+    for image in images {
+        let disk = folder_in(image.path()).open()?;
+        assert_eq!(headers(disk.logs_of(BUSY))?, expected);
+        disk.reclaim()?;
+        drop(disk);
+        assert_eq!(reopen(image.path())?, expected);
+    }
+    (0..5).try_for_each(|_| disk.reclaim())?;
+    assert_eq!(log_files(first.path(), "rewrite"), new);
     Ok(())
 }

@@ -128,7 +128,10 @@ fn the_extents_keep_their_length() -> io::Result<()> {
 
 /// The folder before each change that `work` makes to its journals' log, with the extents as they
 /// were last synced.
-fn crashes(root: &Path, work: impl FnOnce() -> io::Result<()>) -> io::Result<Vec<TempDir>> {
+pub(super) fn crashes(
+    root: &Path,
+    work: impl FnOnce() -> io::Result<()>,
+) -> io::Result<Vec<TempDir>> {
     let synced = Mutex::new(fs::read(root.join(EXTENTS)).unwrap_or_default());
     let (source, images) = (root.to_owned(), Arc::new(Mutex::new(Vec::new())));
     let taken = images.clone();
