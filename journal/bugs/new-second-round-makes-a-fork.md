@@ -19,6 +19,9 @@ Any other gets no answer. Its clients send the same again, as after any change o
 
 `an_entry_that_is_committed_in_a_later_term_makes_no_fork_of_a_term_between`, in `crates/store/src/simulation/running_copies.rs`. Without the fix, node 1 set its data aside.
 
+`seeded_ordinary_faults_never_pass_for_a_fork` looks for others like it, with three and five replicas: cuts just as elections are won, crashes, power cuts, slow disks, handovers and moves.
+Each millisecond, it checks that no disk shows a commit that a leader it would follow contradicts. Without the fix, about one seed in five fails.
+
 ## Cost
 
 A request that a deposed leader applies only after its next vote is sent again, where it used to be answered.

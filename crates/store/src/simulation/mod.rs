@@ -12,6 +12,7 @@ mod bookkeeper;
 mod creations;
 mod disk;
 mod epochs;
+mod false_alarms;
 mod faults;
 mod forgotten_elections;
 mod forgotten_handovers;
@@ -49,6 +50,7 @@ const RETIRING_SEEDS: Range<u64> = 0..12;
 const SOFT_CLAIM_SEEDS: Range<u64> = 0..12;
 const CROWDED_SEEDS: Range<u64> = 0..8;
 const BAD_LINK_SEEDS: Range<u64> = 0..12;
+const FALSE_ALARM_SEEDS: Range<u64> = 0..10;
 const UNREPLICATED_SEEDS: Range<u64> = 0..8;
 
 fn seeds(usual: Range<u64>) -> Range<u64> {
@@ -85,6 +87,11 @@ fn seeded_spreading_never_frees_a_slot_that_was_not_retired() {
 #[test]
 fn seeded_bad_links_never_cost_a_right_answer() {
     run_seeds(seeds(BAD_LINK_SEEDS), gray_failures::run, BAD_LINK_SEEDS, 0);
+}
+
+#[test]
+fn seeded_ordinary_faults_never_pass_for_a_fork() {
+    run_seeds(seeds(FALSE_ALARM_SEEDS), false_alarms::run, FALSE_ALARM_SEEDS, 0);
 }
 
 #[test]
@@ -129,5 +136,9 @@ fn a_seed_replays_exactly() {
     for seed in 0..2 {
         assert!(faults::run(seed) == faults::run(seed), "seed {seed} ran in two ways");
     }
+    assert!(
+        false_alarms::run(1) == false_alarms::run(1),
+        "a seed with quick faults ran in two ways"
+    );
     assert!(moves::run(0) == moves::run(0), "a seed with moves ran in two ways");
 }
