@@ -1,6 +1,6 @@
 //! The worker's side of the batched protocol.
 //!
-//! Every call that is read gets one return. A frame that cannot be read ends
+//! While a connection lasts, every call that is read gets one return. A frame that cannot be read ends
 //! the connection, since nothing after it can be trusted. The token that opened
 //! the connection is checked again for each operation, so revoking it reaches here. The frames that
 //! arrive together wait together for the store's word on it, each for no longer than its timeout.
