@@ -137,11 +137,11 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [A caller who had not said who it was could make a node keep a frame of any legal length](new-long-greeting-fills-memory.md)
 - [An SDK call with a very long key ended as `unknown`](new-long-key-ends-as-unknown.md)
 - [While one record group had no majority, every topic and timer waited](new-lost-group-stalls-queues.md)
-- [A record group with no majority held up the other groups of its shard](new-lost-group-holds-up-its-shard.md).
+- [A record group with no majority held up the other groups of its shard](new-lost-group-holds-up-its-shard.md)
 - [A dead worker's keys waited for every group of their shard](new-dead-workers-keys-wait-for-their-shard.md). **Open in part.**
-- [A group with no majority hid the groups that were split from it](new-lost-parent-hides-its-children.md).
-- [A dead sharer held up writes while any record group was out](new-dead-sharer-holds-up-writes.md).
-- [A spread was refused for good after a replacement was stopped](new-spread-refused-after-a-stopped-replace.md).
+- [A group with no majority hid the groups that were split from it](new-lost-parent-hides-its-children.md)
+- [A dead sharer held up writes while any record group was out](new-dead-sharer-holds-up-writes.md)
+- [A spread was refused for good after a replacement was stopped](new-spread-refused-after-a-stopped-replace.md)
 - [A node with an old disk and a marker just as old voted at once, and acknowledged writes were lost](new-marker-as-old-as-its-disk.md). **Open in part.**
 - [A follower that lost power forgot that a write was committed, and it was lost in silence](new-follower-forgets-a-commit.md)
 - [The second round made a healthy node set its data aside](new-second-round-makes-a-fork.md)

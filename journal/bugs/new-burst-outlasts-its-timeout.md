@@ -11,7 +11,7 @@ Each has a worker with one append in flight, and entries of under 30 bytes. No f
 ## Cause
 
 A burst starts before its pace is known, and [only a job that was still queued](t07-a-long-burst-times-out-with-no-fault.md) was refused for being late. None started while the journal was behind, but that was
-measured in entries and bytes, and those that had started still ran. So 41 MB waited for a link that carries 25 MB in a request's time. A job that has run cannot be refused, since it may commit.
+measured in entries and bytes, and those that had started still ran. So 41 MB waited for a link that carries 25 MB in a request's time. A job that is in the journal cannot be refused, since it may commit.
 
 With tiny entries, each handoff also took an entry and a round trip of its own, however many were waiting.
 

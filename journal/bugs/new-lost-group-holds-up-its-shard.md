@@ -31,4 +31,4 @@ It failed without the fix, as did `a_topic_goes_on_whichever_other_group_of_a_sp
 ## Cost
 
 Calls to a split shard are batched by group, where the client used to cut them up. With fewer than four shards, acknowledging a chunk that is gone takes four more claims, as it does with more,
-and the oldest worker reads as many records as it does with more. Store format 18, schema 12 and peer protocol 12.
+and the oldest worker reads as many records as it does with more. This came with store format 18, schema 12 and peer protocol 12.

@@ -54,7 +54,7 @@ An import that fails with a batch unanswered makes one more transaction, and may
 Each batch waits for two more round trips to the meta group, and so for that group if it is out. It can lose both from its timeout, and is sent again if it runs out of time.
 During the second it holds its keys and an executor, so other work at that worker may wait too. If the meta group fails just then, each batch that was gathering holds them for half a second and two round trips.
 On one crowded machine, with a token, an import of a million keys took 7.6 s in place of 4.1 s, and a run beside it 27 ms in place of 15. Those are medians of three, and include the check of the token.
-With one thread and the store 450 ms away, 40,000 keys took 21 s before, and were not done after 40 s. Then 16,000 took 30 s. A batch waits for a third reading if a round trip takes over half a second.
+With one thread and the store 450 ms away, 40,000 keys took 21 s before, and were not done after 40 s. There, 16,000 took 30 s. A batch waits for a third reading if a round trip takes over half a second.
 Each worker makes one more call to the meta group every 2 s, and one for each connection of the Rust client, for which no other call waits.
 
 ## What is left

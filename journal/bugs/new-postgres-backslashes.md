@@ -20,4 +20,4 @@ Each session turns the setting on.
 
 ## Cost
 
-None
+None.

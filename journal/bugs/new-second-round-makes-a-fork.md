@@ -21,6 +21,7 @@ Any other gets no answer. Its clients send the same again, as after any change o
 
 `seeded_ordinary_faults_never_pass_for_a_fork` looks for others like it, with three and five replicas: cuts just as elections are won, crashes, power cuts, slow disks, handovers and moves.
 Each millisecond, it checks that no disk shows a commit that a leader it would follow contradicts. Without the fix, about one seed in five fails.
+It also checks that workers never start afresh, but only in the seeds that move no replica. In the others they may, though nothing is lost.
 
 ## Cost
 

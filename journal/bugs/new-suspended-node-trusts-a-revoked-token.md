@@ -1,7 +1,5 @@
 # A node that had been suspended trusted a token that was revoked meanwhile
 
-**Open in part.**
-
 ## How it showed
 
 A worker and its clocks were stopped for 7 s, as in a suspended virtual machine, and an `admin` token was revoked at the start of that. When the worker went on, the token read a key
