@@ -100,7 +100,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [If most workers could not commit, none was fenced](new-most-workers-cannot-commit.md)
 - [Workers that lost their large packets voted a healthy one out of reach](new-bad-links-outvote-a-healthy-worker.md)
 - [A leader with a slow or hung disk stalled its group, though its followers were well](new-leaders-disk-stalls-its-group.md)
-- [Workers that lost their large packets never voted out one that nobody could reach](new-bad-links-save-an-unreachable-worker.md)
+- [Workers that lost their large packets never voted out one that nobody could reach](new-bad-links-save-an-unreachable-worker.md). **Open in part.**
 - [A check of a worker's own link outlived its cause, and was not excused by a long message](new-link-check-outlives-its-cause.md)
 - [`backup`, `export` and `import` ran out of time on a slow link, though they were making progress](new-bulk-commands-on-a-slow-link.md)
 - [Requests that had started timed out behind a saturated journal](new-burst-outlasts-its-timeout.md). **Open in part.**
@@ -118,7 +118,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [Five minutes of failed reads set data aside, even on every node at once](new-failed-reads-set-data-aside.md)
 - [Store nodes that are 200 ms apart commit nothing](new-far-store-nodes-commit-nothing.md). **Open.**
 - [A link that was only slow was taken for broken](new-slow-link-is-taken-for-broken.md)
-- [A worker on a slow link kept its hot keys](new-slow-worker-keeps-hot-keys.md)
+- [A worker on a slow link kept its hot keys](new-slow-worker-keeps-hot-keys.md). **Open in part.**
 - [A forwarded request that was malformed crashed the worker that ran it](new-forward-is-not-checked.md)
 - [One placement map that added a founding group kept every store node from starting again](new-founding-group-is-added.md)
 - [`cluster up --stores 1` and then `--stores 3` left one replica](new-grown-cluster-keeps-one-replica.md)

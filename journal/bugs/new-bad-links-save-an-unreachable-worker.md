@@ -22,4 +22,12 @@ On real processes, the fourth worker was fenced after 6 s, and the three went on
 ## Cost
 
 Such a vote takes about 5 s longer than any other. A worker whose journal is out or far behind may now accuse a peer that it cannot dial.
-A peer that takes connections and then says nothing is still not accused by these workers. No format has changed.
+No format has changed.
+
+## What is left
+
+A peer that renews and takes connections, and then says nothing, is still not accused by these workers. No dial fails, and their checks are never answered. It keeps its keys, and their work on those waits. Nothing is lost.
+
+No fix was tried. To their engines it looks like a healthy peer whose pings are behind a large message, and that one must not be voted out. A fix needs a further sign from the connection.
+
+`they_vote_out_one_that_takes_connections_and_says_nothing` is expected to fail: after 60 s the tenure is still there. It would have to be given that sign too.

@@ -46,4 +46,11 @@ In `crates/engine/src/scripts/placement.rs`, `a_worker_on_a_slow_link_gives_up_i
 ## Cost
 
 Two more kinds of message between workers. While a holder's commits are slow, it and two others make up to 14 more empty appends a second between them. While the keys moved, one wait reached 3.3 s, where 1.8 s was usual.
-A slow worker with more than 256 KiB on its way keeps its keys, and so does one with a round trip of under 200 ms.
+A worker with a round trip of under 200 ms keeps its keys.
+
+## What is left
+
+A slow worker that always has more than 256 KiB on its way keeps its hot keys, even if those bytes are for other keys. None of its commits is timed, so it never asks the others.
+Their work on those keys waits for its link. Nothing is lost. No fix was tried: timing such commits would also move keys off a sound worker that is only busy.
+
+`a_slow_worker_gives_up_its_hot_keys_though_it_has_much_on_its_way` is expected to fail. With one value of 64 KiB in each round trip the key leaves, and with five it stays.

@@ -263,9 +263,9 @@ fn write_backs_that_are_stuck_for_all_move_no_hot_key() {
     }
 }
 
-/// Its commits take up to 1.2 s, which is too little for it to be fenced. B and C use the key as much.
-#[test]
-fn a_worker_on_a_slow_link_gives_up_its_hot_keys() {
+/// A's commits take up to 1.2 s, which is too little for it to be fenced. B and C use its key as much.
+/// It does `other_work` as often as its replies come. Says whether the others are rid of it in 30 s.
+fn others_escape_a_slow_link(other_work: impl Fn(&mut World)) -> bool {
     let mut world = World::new();
     drive(&mut world, 3, &[(A, &["hot"])]);
     drive(&mut world, 3, &[(A, &["hot"]), (B, &["hot"]), (C, &["hot"])]);
@@ -279,11 +279,25 @@ fn a_worker_on_a_slow_link_gives_up_its_hot_keys() {
             }
             world.wait(100);
         }
+        other_work(&mut world);
         world.let_through(A, Kind::AppendReply);
     }
     let ticket = world.start(B, "add", &["hot"]);
-    let is_decided = matches!(world.answer(ticket), Some(Answer::Decided { .. }));
-    assert!(is_decided, "after 30 s the others still wait for its link");
+    matches!(world.answer(ticket), Some(Answer::Decided { .. }))
+}
+
+#[test]
+fn a_worker_on_a_slow_link_gives_up_its_hot_keys() {
+    assert!(others_escape_a_slow_link(|_| {}), "after 30 s the others still wait for its link");
+}
+
+/// The large values, of 64 KiB each, have nothing to do with the hot key.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_slow_worker_gives_up_its_hot_keys_though_it_has_much_on_its_way() {
+    let escape = |keys: &[&str]| others_escape_a_slow_link(|it| _ = it.start(A, "bloat", keys));
+    assert!(escape(&["a"]), "even one large value keeps the key there");
+    assert!(escape(&["a", "b", "c", "d", "e"]), "known issue: none of its commits is timed");
 }
 
 fn start_most_at_a(world: &mut World) {

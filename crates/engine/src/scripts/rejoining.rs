@@ -159,6 +159,20 @@ fn they_do_vote_out_one_that_they_cannot_even_dial() {
     assert_ne!(world.engine(C).tenure(), Some(first), "it kept its keys");
 }
 
+/// No dial fails, since its machine takes connections.
+#[test]
+#[should_panic(expected = "known issue")]
+fn they_vote_out_one_that_takes_connections_and_says_nothing() {
+    let mut world = world_where_most_have_failed_a_trial();
+    let first = world.tenure(C);
+    for _ in 0..60 {
+        cut_off_c(&mut world);
+        world.broken_links.extend([(C, A), (C, B)]);
+        fail_appends(&mut world, 1);
+    }
+    assert_ne!(world.engine(C).tenure(), Some(first), "known issue: nobody accuses it");
+}
+
 #[test]
 fn a_worker_that_can_dial_nobody_votes_nobody_out() {
     let mut world = World::new();
