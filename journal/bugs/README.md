@@ -147,6 +147,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [The second round made a healthy node set its data aside](new-second-round-makes-a-fork.md)
 - [A leader that was put back sent a snapshot over the writes that it had lost](new-fork-in-a-dropped-log.md). **Open in part.**
 - [A log that was kept for a snapshot passed its bound, and stayed so](new-log-kept-for-a-snapshot.md). **Open in part.**
+- [The last tombstones of a table that had shrunk were never merged away](new-last-tombstones-stay.md)
 - [A move never ends while the load keeps every disk busy](new-move-never-ends-on-busy-disks.md). **Open.**
 - [While the name server was down, a store whose nodes have names could not serve](new-name-server-stops-the-store.md)
 - [One node that was left from an earlier store made the new one erase its data](new-node-of-an-earlier-store.md). **Open in part.**

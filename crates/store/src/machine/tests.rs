@@ -2,6 +2,7 @@
 //! writes its buffer, restarts, or drops its obsolete rows.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use leaseflow_machines::{Claim, Directive, GrantLimits, Grants, MemoryTable, Records, SoftAnswer};
 use leaseflow_protocol::id::encode_date;
@@ -258,4 +259,32 @@ async fn forgotten_ids_are_merged_away_once_the_floor_has_passed_them() {
     assert!(machine.reasons_to_checkpoint().1, "nothing asks for the merge that can drop it");
     machine.build_snapshot().await.unwrap();
     assert!(!machine.reasons_to_checkpoint().1);
+}
+
+#[tokio::test]
+async fn tombstones_are_weighed_against_what_the_last_merge_left() {
+    let (mut replicas, epoch) = (Replicas::new(), epoch_of(LEADERSHIP));
+    let keys: Vec<_> = (0..3300).map(|number| Key::user(&number.to_string())).collect();
+    let (early, late) = keys.split_at(3200);
+    let delete = async |replicas: &mut Replicas, keys, token| {
+        let tombstone = Record { token: FencingToken(token), ..Record::default() };
+        replicas.call(images(keys, |_| Some(tombstone.clone()))).await;
+        let raise = Directive { epoch, floor: FencingToken(token + 1), ..Default::default() };
+        replicas.log(Some(raise), RecordRequest::WriteBack(Vec::new())).await;
+    };
+    let kept = Record { value: Some("1".into()), token: FencingToken(1), ..Record::default() };
+    replicas.call(images(late, |_| Some(kept.clone()))).await;
+    delete(&mut replicas, early, 1).await;
+    let mut machine = replicas.machines[0].clone();
+    machine.build_snapshot().await.unwrap();
+    let table = machine.applier.lock().cache.table.clone();
+    let merged = async {
+        while table.row_count_estimate() > 2 * late.len() as u64 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), merged).await.unwrap();
+
+    delete(&mut replicas, late, 2).await;
+    assert!(machine.reasons_to_checkpoint().1, "every row is a tombstone, and none is to go");
 }

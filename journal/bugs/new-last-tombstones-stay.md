@@ -1,0 +1,23 @@
+# The last tombstones of a table that had shrunk were never merged away
+
+## How it showed
+
+`reads_of_absent_keys_and_deletions_leave_nothing_behind` failed once in a full run, and in none of 144 runs alone. Two replicas of three still had 11 KB of deleted keys after 30 s.
+That run's state was not kept, so the cause was found by reading, and then shown by the test below.
+
+## Cause
+
+A table is merged for its tombstones once one row in 16 is one. Its rows were counted at each checkpoint, *before* the merge that the checkpoint asks for. If that merge dropped nearly
+everything, the last few deletions were weighed against rows that were gone, and on a quiet store nothing counted them again.
+
+## Fix
+
+Each look at whether to checkpoint also [lowers that count](../../crates/store/src/machine/mod.rs) to what the table has now.
+
+## Test
+
+`tombstones_are_weighed_against_what_the_last_merge_left`, in `crates/store/src/machine/tests.rs`. Without the fix, every row was a tombstone and no merge was asked for.
+
+## Cost
+
+Each replica asks RocksDB for its estimate 20 times a second.
