@@ -12,7 +12,8 @@ everything, the last few deletions were weighed against rows that were gone, and
 
 ## Fix
 
-Each look at whether to checkpoint also [lowers that count](../../crates/store/src/machine/mod.rs) to what the table has now.
+The thread that merges counts the rows again, and each look at whether to checkpoint [takes the lower count](../../crates/store/src/machine/mod.rs).
+At first that look asked RocksDB itself. A review found that this takes a lock which a slow disk can hold up, on a thread of Raft's.
 
 ## Test
 
@@ -20,4 +21,4 @@ Each look at whether to checkpoint also [lowers that count](../../crates/store/s
 
 ## Cost
 
-Each replica asks RocksDB for its estimate 20 times a second.
+None.

@@ -34,7 +34,7 @@ pub(super) struct Applier {
     pub group: Group,
     pub shape: Shape,
     page_bytes: usize,
-    /// About how many the table had at the last checkpoint, or has now if that is fewer.
+    /// About how many the table had at the last checkpoint, or after the merge that followed.
     pub table_rows: u64,
     /// What it last had the table give back the room of.
     reclaimed: Obsolete,

@@ -102,11 +102,11 @@ impl Machine {
     /// How full the buffer is, where at 1 a checkpoint should begin so that entries need not
     /// wait for one. And whether a checkpoint would let obsolete rows be dropped.
     pub(crate) fn reasons_to_checkpoint(&self) -> (f64, bool) {
-        let table = self.applier.lock().cache.table.clone();
-        let rows = table.row_count_estimate();
         let mut applier = self.applier.lock();
         // The merge that a checkpoint asks for ends after it, and may leave far fewer.
-        applier.table_rows = applier.table_rows.min(rows);
+        if let Some(rows) = applier.cache.table.rows_left_by_merge() {
+            applier.table_rows = applier.table_rows.min(rows);
+        }
         let fill = applier.cache.buffer.fresh_bytes() as f64 / self.buffer_bytes_max as f64;
         (fill / CHECKPOINT_FILL, applier.has_room_to_give_back())
     }

@@ -279,7 +279,7 @@ async fn tombstones_are_weighed_against_what_the_last_merge_left() {
     machine.build_snapshot().await.unwrap();
     let table = machine.applier.lock().cache.table.clone();
     let merged = async {
-        while table.row_count_estimate() > 2 * late.len() as u64 {
+        while table.rows_left_by_merge().is_none() {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     };

@@ -163,6 +163,11 @@ pub(crate) trait Table: Send + Sync + 'static {
 
     fn row_count_estimate(&self) -> u64;
 
+    /// That estimate as of the last merge, if one has ended since the last checkpoint. It never waits.
+    fn rows_left_by_merge(&self) -> Option<u64> {
+        None
+    }
+
     /// Drops every row in `ranges`, and gives their space back sooner or later. It costs
     /// little if they are gone already.
     fn drop_ranges(&self, ranges: &[Range<Vec<u8>>]) -> io::Result<()>;

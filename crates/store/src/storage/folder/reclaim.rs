@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use leaseflow_machines::Records;
 use parking_lot::Mutex;
-use rocksdb::properties::LIVE_SST_FILES_SIZE;
+use rocksdb::properties::{ESTIMATE_NUM_KEYS, LIVE_SST_FILES_SIZE};
 use rocksdb::{CompactOptions, DB};
 
 use super::merge::Merges;
@@ -31,6 +31,8 @@ pub(super) struct Reclaimer {
     /// Holds one request, since a merge meets all that were made before it began.
     requests: SyncSender<()>,
     requested: Arc<Mutex<Receiver<()>>>,
+    /// About how many the last merge left. `None` after each checkpoint, which adds rows.
+    rows_left: Arc<Mutex<Option<u64>>>,
     /// `None` until one could be started.
     thread: Mutex<Option<JoinHandle<()>>>,
 }
@@ -40,8 +42,9 @@ impl Reclaimer {
     pub(super) fn start(database: Arc<DB>, merges: Merges) -> Self {
         let (requests, requested) = sync_channel(1);
         let (requested, thread) = (Arc::new(requested.into()), None.into());
+        let (merges_asked, rows_left) = (0.into(), Arc::default());
         let reclaimer =
-            Self { database, merges, merges_asked: 0.into(), requests, requested, thread };
+            Self { database, merges, merges_asked, requests, requested, rows_left, thread };
         reclaimer.start_thread();
         reclaimer
     }
@@ -51,8 +54,8 @@ impl Reclaimer {
         let mut thread = self.thread.lock();
         if thread.is_none() {
             let (database, merges) = (self.database.clone(), self.merges.clone());
-            let requested = self.requested.clone();
-            let work = move || merge_when_asked(&database, &requested.lock(), &merges);
+            let (requested, rows_left) = (self.requested.clone(), self.rows_left.clone());
+            let work = move || merge_when_asked(&database, &requested.lock(), &merges, &rows_left);
             *thread = thread::Builder::new().name("reclaim".into()).spawn(work).ok();
         }
     }
@@ -60,9 +63,14 @@ impl Reclaimer {
     pub(super) fn drop_obsolete(&self, records: Records, merges: u64) {
         self.start_thread();
         self.merges.handle_saved(records);
+        *self.rows_left.lock() = None;
         if self.merges_asked.fetch_max(merges, Ordering::Relaxed) < merges {
             self.request_merge();
         }
+    }
+
+    pub(super) fn rows_left(&self) -> Option<u64> {
+        *self.rows_left.lock()
     }
 
     pub(super) fn request_merge(&self) {
@@ -70,7 +78,12 @@ impl Reclaimer {
     }
 }
 
-fn merge_when_asked(database: &DB, requested: &Receiver<()>, merges: &Merges) {
+fn merge_when_asked(
+    database: &DB,
+    requested: &Receiver<()>,
+    merges: &Merges,
+    rows_left: &Mutex<Option<u64>>,
+) {
     let mut options = CompactOptions::default();
     options.set_exclusive_manual_compaction(false);
     let mut next_at = Instant::now();
@@ -83,6 +96,8 @@ fn merge_when_asked(database: &DB, requested: &Receiver<()>, merges: &Merges) {
         }
         // The first settles every operand, and only the second can drop what that leaves.
         (0..2).for_each(|_| database.compact_range_opt(None::<&[u8]>, None::<&[u8]>, &options));
+        let rows = database.property_int_value(ESTIMATE_NUM_KEYS).ok().flatten();
+        *rows_left.lock() = rows;
         let bytes = database.property_int_value(LIVE_SST_FILES_SIZE).ok().flatten().unwrap_or(0);
         let rest_seconds = bytes.saturating_sub(FREE_BYTES) / BYTES_PER_SECOND_OF_REST;
         next_at = Instant::now() + Duration::from_secs(rest_seconds);

@@ -216,6 +216,10 @@ impl Table for RocksTable {
         self.database.property_int_value(ESTIMATE_NUM_KEYS).ok().flatten().unwrap_or(0)
     }
 
+    fn rows_left_by_merge(&self) -> Option<u64> {
+        self.reclaimer.rows_left()
+    }
+
     fn drop_ranges(&self, ranges: &[Range<Vec<u8>>]) -> io::Result<()> {
         let (mut rows, mut deletions) = (self.database.raw_iterator(), WriteBatch::default());
         for keys in ranges {
