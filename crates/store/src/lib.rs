@@ -22,6 +22,7 @@
 mod client;
 mod codec;
 mod command;
+mod compat;
 mod config;
 mod consensus;
 mod leadership;

@@ -4,6 +4,7 @@
 //! breaks the contract. [`tests!`] makes a test of every one. They inject no
 //! faults, since those differ from store to store.
 
+pub mod golden;
 pub mod journals;
 pub mod meta;
 pub mod records;

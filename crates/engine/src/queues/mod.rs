@@ -50,6 +50,8 @@ mod consumer;
 mod delivery;
 mod emptying;
 mod format;
+#[cfg(test)]
+mod golden;
 mod index;
 mod lists;
 mod posting;

@@ -34,6 +34,8 @@ pub(crate) use self::cache::CacheBudget;
 use self::lock::Spinning;
 pub(crate) use self::saved::{Applied, Saved};
 use self::state::Effect;
+#[cfg(test)]
+pub(crate) use self::{history::History, state::State};
 use crate::codec::MESSAGE_BYTES_MAX;
 use crate::codec::{decode, encode};
 use crate::command::{Answer, Command};

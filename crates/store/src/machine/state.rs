@@ -23,13 +23,13 @@ use crate::shape::{Group, Shape};
 const RECORD_OVERHEAD_BYTES: usize = 256;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct State {
+pub(crate) struct State {
     pub key_range: KeyRange,
     pub shard: Shard,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum Shard {
+pub(crate) enum Shard {
     Meta(Meta),
     Journals(Journals),
     Records(Records),

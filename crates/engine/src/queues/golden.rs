@@ -1,0 +1,28 @@
+//! What a worker stores: in journals, in the values of its own keys, and in backups.
+
+use leaseflow_contract::golden;
+use leaseflow_protocol::backup::Section;
+use leaseflow_protocol::restore::Mark;
+
+use super::format::{Links, Message, Post, Timer};
+use super::index::{Index, Pointer};
+use crate::decision::Decision;
+use crate::{Entry, Split};
+
+#[test]
+fn what_a_worker_stores_keeps_its_bytes() {
+    golden::check(include_str!("golden.txt"), |sample| match sample.type_name {
+        "Entries" => sample.encoded::<Vec<Entry>>(),
+        "Decisions" => sample.encoded::<Vec<Decision>>(),
+        "Split" => sample.encoded::<Split>(),
+        "Posts" => sample.encoded::<Vec<Post<'_>>>(),
+        "Links" => sample.encoded::<Links>(),
+        "Messages" => sample.encoded::<Vec<Message>>(),
+        "Timers" => sample.encoded::<Vec<Timer>>(),
+        "Index" => sample.encoded::<Index>(),
+        "Pointers" => sample.encoded::<Vec<Pointer>>(),
+        "Marks" => sample.encoded::<Vec<Mark>>(),
+        "Sections" => sample.encoded::<Vec<Section>>(),
+        other => panic!("{other} is not a stored type"),
+    });
+}
