@@ -6,6 +6,7 @@ use leaseflow_protocol::Value;
 use leaseflow_protocol::access::TokenList;
 use leaseflow_protocol::membership::{self, DeploymentId, ExpiryReason, Note, View};
 use leaseflow_protocol::store::{MetaRequest, Reply};
+use leaseflow_protocol::version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -17,13 +18,16 @@ const CODES_MAX: usize = 8;
 const DEPLOYMENTS_MAX: usize = 1024;
 
 /// The whole state of the meta shard.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Meta {
     membership: Membership,
     /// The newest first.
     deployments: VecDeque<Deployment>,
     tokens: TokenList,
 }
+
+leaseflow_protocol::self_describing!(Meta);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Deployment {
@@ -35,7 +39,32 @@ struct Deployment {
     code: Option<Value>,
 }
 
+impl Default for Meta {
+    /// That of a new cluster.
+    fn default() -> Self {
+        let mut meta = Self::before_any_entry();
+        meta.membership.version = ClusterVersion::NEWEST;
+        meta
+    }
+}
+
 impl Meta {
+    /// For replaying a log, which may be of any version.
+    pub fn before_any_entry() -> Self {
+        let (membership, deployments, tokens) = Default::default();
+        Self { membership, deployments, tokens }
+    }
+
+    /// Call it before each entry of the log, with the version that this names.
+    pub fn enter(&mut self, version: ClusterVersion) {
+        self.membership.enter(version);
+    }
+
+    /// The latest that any entry has named. The rules go by this.
+    pub fn version(&self) -> ClusterVersion {
+        self.membership.version
+    }
+
     /// Carries out a request. Every replica must be given the same `wall_ms`
     /// for it, but that clock may jump either way.
     pub fn apply(&mut self, request: MetaRequest, wall_ms: u64) -> Reply {

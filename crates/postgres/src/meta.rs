@@ -6,7 +6,9 @@
 
 use leaseflow_machines::Meta;
 use leaseflow_protocol::Value;
+use leaseflow_protocol::compat::{decode_stamped, stamped, v19};
 use leaseflow_protocol::store::{MetaRequest, Reply};
+use leaseflow_protocol::version::ClusterVersion;
 
 use crate::Error;
 use crate::code::{self, Reference};
@@ -18,11 +20,16 @@ const CHECKPOINT_INTERVAL: i64 = 1024;
 
 /// One connection's copy of the state, with a [`Reference`] in place of each deployment's code.
 /// After an error it must be dropped.
-#[derive(Default)]
 pub(crate) struct Replay {
     meta: Meta,
     /// The number of the last request in `meta`.
     applied: i64,
+}
+
+impl Default for Replay {
+    fn default() -> Self {
+        Self { meta: Meta::before_any_entry(), applied: 0 }
+    }
 }
 
 impl Replay {
@@ -40,12 +47,16 @@ impl Replay {
             }
         }
         let changes = requests.iter().filter(|request| self.meta.query(request).is_none());
-        let encode = |request| postcard::to_stdvec(request).expect("a request can be encoded");
+        let version = self.meta.version().max(ClusterVersion::BASE);
+        let encode = |request| {
+            postcard::to_stdvec(&stamped(version, request)).expect("a request can be encoded")
+        };
         let changes: Vec<_> = changes.map(encode).collect();
         let mut replies = self.log(session, &changes, &codes).await?.into_iter();
 
         if self.applied % CHECKPOINT_INTERVAL < changes.len() as i64 {
-            let state = postcard::to_stdvec(&self.meta).expect("the state can be encoded");
+            let state = postcard::to_stdvec(&stamped(self.meta.version(), &self.meta))
+                .expect("the state can be encoded");
             session.call("call leaseflow.save_meta($1, $2)", &[&self.applied, &state]).await?;
         }
         if !codes.is_empty() {
@@ -75,14 +86,18 @@ impl Replay {
             codes.iter().map(|(key, code)| (*key, &**code)).unzip();
         let row = session.call_for_row(sql, &[&changes, &keys, &codes, &self.applied]).await?;
         if let Some(state) = row.try_get("checkpoint")? {
-            self.meta = postcard::from_bytes(state).map_err(|_| malformed())?;
+            (_, self.meta) = decode_stamped::<v19::Meta, _>(state, ClusterVersion::NEWEST)
+                .map_err(|_| malformed())?;
         }
         let times_ms: Vec<i64> = row.try_get("times_ms")?;
         let logged: Vec<&[u8]> = row.try_get("logged")?;
         let others = logged.len().checked_sub(changes.len()).ok_or_else(malformed)?;
         let mut replies = Vec::new();
         for (index, (request, wall_ms)) in logged.into_iter().zip(times_ms).enumerate() {
-            let request = postcard::from_bytes(request).map_err(|_| malformed())?;
+            let (version, request) =
+                decode_stamped::<v19::MetaRequest, _>(request, ClusterVersion::NEWEST)
+                    .map_err(|_| malformed())?;
+            self.meta.enter(version);
             let reply = self.meta.apply_with(request, unsigned(wall_ms)?, code::digest);
             replies.extend((index >= others).then_some(reply));
         }

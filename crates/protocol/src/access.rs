@@ -172,12 +172,15 @@ pub type TokenHash = [u8; 32];
 
 /// Every token that is good, as the meta shard keeps them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct TokenList {
     /// Rises by one with each change.
     pub revision: u64,
     /// The oldest first.
     pub tokens: Vec<(TokenHash, TokenSpec)>,
 }
+
+crate::self_describing!(TokenList);
 
 /// The token or certificate that a request was let in with. It goes wherever the request does,
 /// since the worker that let it in may be cut off or dead by the time that this is revoked.

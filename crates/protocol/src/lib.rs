@@ -10,6 +10,7 @@ pub mod advice;
 pub mod backup;
 pub mod batch;
 mod bytes;
+pub mod compat;
 pub mod failure;
 pub mod id;
 mod index;
@@ -23,8 +24,10 @@ mod prefetch;
 mod record;
 pub mod request;
 pub mod restore;
+pub mod self_describing;
 pub mod store;
 mod value;
+pub mod version;
 pub mod workflow;
 
 pub use id::{Id, IdWindow};

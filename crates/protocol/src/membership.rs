@@ -15,6 +15,7 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::version::ClusterVersion;
 use crate::{IdWindow, SnapshotEpoch, Tenure};
 
 /// How many workers are asked whether one can be reached, however many there are.
@@ -28,6 +29,7 @@ pub struct DeploymentId(pub u64);
 
 /// What is remembered of a deployment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Deployment {
     /// Its number.
     pub id: DeploymentId,
@@ -41,8 +43,11 @@ pub struct Deployment {
     pub note: Note,
 }
 
+crate::self_describing!(Deployment);
+
 /// What is said of a deployment. The worker that takes it keeps each part short.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Note {
     /// Whoever the caller says that it is.
     pub author: String,
@@ -52,8 +57,11 @@ pub struct Note {
     pub message: String,
 }
 
+crate::self_describing!(Note);
+
 /// How a worker introduces itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Profile {
     /// For people, such as `worker-0`.
     pub name: String,
@@ -64,6 +72,8 @@ pub struct Profile {
     /// How long it may go without renewing.
     pub lease_timeout_ms: u32,
 }
+
+crate::self_describing!(Profile);
 
 /// Why a tenure was expired.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,6 +98,7 @@ pub enum ExpiryReason {
 
 /// A tenure that is not yet retired.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Member {
     /// Its id.
     pub tenure: Tenure,
@@ -100,8 +111,11 @@ pub struct Member {
     pub serving: DeploymentId,
 }
 
+crate::self_describing!(Member);
+
 /// The cluster's membership at one moment.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct View {
     /// Rises whenever anything else here changes.
     pub revision: u64,
@@ -126,7 +140,12 @@ pub struct View {
     pub id_date_ms: u64,
     /// A horizon that every member has heard of. Ids dated before it may be forgotten.
     pub forget_ids_before_ms: u64,
+    /// What every worker may store and send.
+    #[serde(default)]
+    pub version: ClusterVersion,
 }
+
+crate::self_describing!(View);
 
 impl View {
     /// Whether some member may still run the code of an earlier deployment.
@@ -224,6 +243,7 @@ pub enum SnapshotStatus {
 
 /// A worker's heartbeat, with what it has seen of the others.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Renewal {
     /// Who is renewing.
     pub tenure: Tenure,
@@ -240,3 +260,5 @@ pub struct Renewal {
     /// Set if its journal has stopped taking appends.
     pub stall: Option<Stall>,
 }
+
+crate::self_describing!(Renewal);

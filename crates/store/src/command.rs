@@ -4,9 +4,13 @@ use std::ops::Range;
 
 use leaseflow_machines::{Records, Replay, SoftReply};
 use leaseflow_protocol::AfterImage;
+use leaseflow_protocol::compat::decode_as;
 use leaseflow_protocol::store::{RecordRequest, Reply, Request};
+use leaseflow_protocol::version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
+use crate::codec::decode;
+use crate::compat::v19;
 use crate::consensus::LogId;
 use crate::membership::Membership;
 use crate::membership::Nodes;
@@ -23,6 +27,14 @@ pub(crate) enum Command {
 }
 
 impl Command {
+    /// From an entry of `version`.
+    pub(crate) fn decode(bytes: &[u8], version: ClusterVersion) -> Option<Self> {
+        match version {
+            ClusterVersion::UNVERSIONED => decode_as::<v19::Command, _>(bytes),
+            _ => decode(bytes).ok(),
+        }
+    }
+
     pub(crate) fn about_records(&self) -> Option<&RecordRequest> {
         if let Self::Serve(Request::Records(_, request)) = self { Some(request) } else { None }
     }

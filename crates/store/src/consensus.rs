@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use leaseflow_machines::{Directive, Epoch};
 use leaseflow_protocol::Value;
+use leaseflow_protocol::version::ClusterVersion;
 use openraft::raft::responder::Responder;
 use openraft::type_config::alias;
 use openraft::{EmptyNode, EntryPayload, SnapshotPolicy};
@@ -50,7 +51,15 @@ pub(crate) struct Proposal {
 
 /// A [`Proposal`] as it is sent and logged.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Packed {
+#[serde(from = "Stored", into = "Stored")]
+pub(crate) struct Packed {
+    /// The cluster version that every replica decodes and applies it under.
+    pub version: ClusterVersion,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
     /// In the journals' tier, whose thread every commit waits for. Clients compress those entries.
     Plain(Arc<Proposal>),
     /// By the leader, once. From then until it is applied it costs only a copy.
@@ -63,14 +72,50 @@ pub(crate) enum Packed {
     },
 }
 
+/// The first two are unversioned.
+#[derive(Serialize, Deserialize)]
+enum Stored {
+    Plain(Arc<Proposal>),
+    Compressed { unpacked_bytes: usize, bytes: Value },
+    Versioned(ClusterVersion, Body),
+}
+
+impl From<Stored> for Packed {
+    fn from(stored: Stored) -> Self {
+        let body = match stored {
+            Stored::Versioned(version, body) => return Self { version, body },
+            Stored::Plain(proposal) => Body::Plain(proposal),
+            Stored::Compressed { unpacked_bytes, bytes } => {
+                Body::Compressed { unpacked_bytes, bytes, original: None }
+            }
+        };
+        Self { version: ClusterVersion::UNVERSIONED, body }
+    }
+}
+
+impl From<Packed> for Stored {
+    fn from(Packed { version, body }: Packed) -> Self {
+        match body {
+            _ if version != ClusterVersion::UNVERSIONED => Self::Versioned(version, body),
+            Body::Plain(proposal) => Self::Plain(proposal),
+            Body::Compressed { unpacked_bytes, bytes, .. } => {
+                Self::Compressed { unpacked_bytes, bytes }
+            }
+        }
+    }
+}
+
 impl Proposal {
-    pub(crate) fn pack(self, tier: Tier) -> Packed {
+    pub(crate) fn pack(self, tier: Tier, version: ClusterVersion) -> Packed {
         if tier == Tier::Journals {
-            return Packed::Plain(self.into());
+            return Packed { version, body: Body::Plain(self.into()) };
         }
         let encoded = encode_after(Vec::with_capacity(OVERHEAD_BYTES + self.size_bytes()), &self);
-        let bytes = lz4_flex::block::compress(&encoded).into();
-        Packed::Compressed { unpacked_bytes: encoded.len(), bytes, original: Some(self.into()) }
+        let (bytes, original) = (lz4_flex::block::compress(&encoded).into(), Some(self.into()));
+        Packed {
+            version,
+            body: Body::Compressed { unpacked_bytes: encoded.len(), bytes, original },
+        }
     }
 
     fn size_bytes(&self) -> usize {
@@ -81,9 +126,9 @@ impl Proposal {
 impl Packed {
     /// Packed or unpacked, whichever is more, so that it bounds both space and work.
     fn size_bytes(&self) -> usize {
-        match self {
-            Self::Plain(proposal) => proposal.size_bytes(),
-            Self::Compressed { unpacked_bytes, bytes, .. } => {
+        match &self.body {
+            Body::Plain(proposal) => proposal.size_bytes(),
+            Body::Compressed { unpacked_bytes, bytes, .. } => {
                 bytes.len().max(FRAME_BYTES_MAX.min(*unpacked_bytes))
             }
         }
@@ -96,9 +141,9 @@ impl Packed {
 
     /// One that was forged has no requests.
     pub(crate) fn unpack(self) -> Arc<Proposal> {
-        match self {
-            Self::Plain(proposal) | Self::Compressed { original: Some(proposal), .. } => proposal,
-            Self::Compressed { unpacked_bytes, bytes, original: None } => {
+        match self.body {
+            Body::Plain(proposal) | Body::Compressed { original: Some(proposal), .. } => proposal,
+            Body::Compressed { unpacked_bytes, bytes, original: None } => {
                 let encoded = decompress(&bytes, unpacked_bytes);
                 encoded.and_then(|encoded| decode(&encoded).ok()).unwrap_or_default()
             }

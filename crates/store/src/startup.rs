@@ -30,6 +30,7 @@ pub(crate) const NOBODY: NodeIndex = NodeIndex::MAX;
 
 /// What a replica says of itself. It counts only if it was asked for since this start.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub(crate) struct Report {
     /// Durable, and includes every entry that the replica has sent to anyone.
     pub hard_state: HardState,
@@ -54,6 +55,8 @@ pub(crate) struct Report {
     /// An entry that it has applied and made durable, by which it had all of its share of the keys.
     pub filled_by: Option<LogId>,
 }
+
+leaseflow_protocol::self_describing!(Report);
 
 pub(crate) type Reports = BTreeMap<NodeIndex, Report>;
 

@@ -14,6 +14,7 @@ use crate::shape::{ClusterId, Group, Identity, NodeIndex, Shape};
 
 /// One store node, as it sees itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct NodeStatus {
     /// For people, such as `store-0`.
     pub name: String,
@@ -34,6 +35,8 @@ pub struct NodeStatus {
     /// The other nodes that are slow or out of reach, for it or for any of its clients.
     pub suspicions: Vec<Suspicion>,
 }
+
+leaseflow_protocol::self_describing!(NodeStatus);
 
 /// One replica of one group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -20,6 +20,7 @@ use leaseflow_protocol::membership::{
     Changes, DeploymentId, ExpiryReason, Member, Profile, Renewal, SnapshotStatus, Stall, View,
 };
 use leaseflow_protocol::store::Succession;
+use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{IdWindow, SnapshotEpoch, Tenure};
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +46,8 @@ pub(crate) struct Membership {
     snapshots: Snapshots,
     horizon: Horizon,
     succession: Option<Succession>,
+    #[serde(default)]
+    pub(crate) version: ClusterVersion,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,6 +116,15 @@ impl Membership {
             id_window: self.horizon.window,
             id_date_ms: self.horizon.id_date_ms(),
             forget_ids_before_ms: self.horizon.forget_before_ms,
+            version: self.version,
+        }
+    }
+
+    pub(crate) fn enter(&mut self, version: ClusterVersion) {
+        if version > self.version {
+            self.version = version;
+            // Revision 0 says that no worker has ever been here.
+            self.revision += u64::from(self.revision > 0);
         }
     }
 

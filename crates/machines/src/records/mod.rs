@@ -64,6 +64,7 @@ pub struct Replay {
 
 /// All that a group replicates but its [table](crate::Table). Small, and saved atomically with it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Records {
     retired: RoaringBitmap,
     epoch: Epoch,
@@ -77,6 +78,8 @@ pub struct Records {
     valueless_images: [u64; 3],
     ids_forgotten_before_ms: u64,
 }
+
+leaseflow_protocol::self_describing!(Records);
 
 impl Records {
     /// Call it before each entry, with the epoch of the leader that logged that. A new epoch

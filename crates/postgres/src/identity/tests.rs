@@ -4,7 +4,9 @@
 
 use leaseflow_machines::Meta;
 use leaseflow_protocol::access::TokenList;
+use leaseflow_protocol::compat::v19;
 use leaseflow_protocol::membership::{DeploymentId, Note, Profile, Renewal, Stall};
+use leaseflow_protocol::self_describing::convert;
 use leaseflow_protocol::store::MetaRequest;
 use leaseflow_protocol::{IdWindow, Tenure};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
@@ -61,12 +63,13 @@ fn the_version_rises_whenever_the_tables_or_the_meta_shards_rules_change() {
         draws += 1;
         xxh3_64(&draws.to_le_bytes()) % bound
     };
-    let (mut meta, mut wall_ms) = (Meta::default(), 0);
+    let (mut meta, mut wall_ms) = (Meta::before_any_entry(), 0);
     for _ in 0..20_000 {
         wall_ms += if draw(20) == 0 { draw(1000) } else { draw(50) };
         let request = any_request(&meta, &mut draw);
         meta.apply(request.clone(), wall_ms);
-        digest.update(&postcard::to_stdvec(&(request, &meta)).unwrap());
+        let as_of_old: (v19::MetaRequest, v19::Meta) = convert(&(request, &meta)).unwrap();
+        digest.update(&postcard::to_stdvec(&as_of_old).unwrap());
     }
     assert_eq!(
         (SCHEMA_VERSION, format!("{:016x}", digest.digest()).as_str()),

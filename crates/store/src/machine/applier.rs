@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use leaseflow_machines::{Directive, Epoch, Grants, Records};
 use leaseflow_protocol::FencingToken;
+use leaseflow_protocol::version::ClusterVersion;
 
 use super::cache::{Cache, CacheBudget};
 use super::history::History;
 use super::records::Rows;
 use super::saved::{self, Applied, Saved};
 use super::state::{Effect, Query, Setting, Shard, State};
-use crate::codec::decode;
 use crate::command::{Command, Outcome};
 use crate::rebalance::key_range::KeyRange;
 use crate::shape::{Group, Shape};
@@ -98,7 +98,12 @@ impl Applier {
         budget: Arc<CacheBudget>,
     ) -> io::Result<Self> {
         let Saved { applied, history, state } = Saved::read(table.clone())?;
-        let state = if state.is_empty() { State::first(shape, group) } else { decode(&state)? };
+        let state = if state.is_empty() {
+            State::first(shape, group)
+        } else {
+            State::decode(&state, ClusterVersion::NEWEST)
+                .map_err(|why| io::Error::other(format!("the saved state of {group} {why}")))?
+        };
         let root = shape.root_of(group);
         let slots = shape.slots_of(group).filter(|slot| shape.group_of_slot(*slot) == root);
         Ok(Self {
@@ -158,7 +163,7 @@ impl Applier {
 
     /// Says whether it was of this epoch, and so whether this leader prepared the entry's commands.
     pub(super) fn apply_directive(&mut self, mut directive: Directive) -> bool {
-        let State { key_range, shard: Shard::Records(records) } = &mut self.state else {
+        let State { key_range, shard: Shard::Records(records), .. } = &mut self.state else {
             return false;
         };
         if key_range.eldest_with_copies().is_some() {

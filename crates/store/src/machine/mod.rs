@@ -24,6 +24,7 @@ use std::sync::atomic::AtomicU64;
 
 use futures::{Stream, TryStreamExt};
 use leaseflow_protocol::Value;
+use leaseflow_protocol::version::ClusterVersion;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias;
 use openraft::{EntryPayload, RaftSnapshotBuilder};
@@ -36,8 +37,7 @@ pub(crate) use self::saved::{Applied, Saved};
 use self::state::Effect;
 #[cfg(test)]
 pub(crate) use self::{history::History, state::State};
-use crate::codec::MESSAGE_BYTES_MAX;
-use crate::codec::{decode, encode};
+use crate::codec::{MESSAGE_BYTES_MAX, encode};
 use crate::command::{Answer, Command};
 use crate::consensus::{Entry, LogId, Proposal, Types, epoch_of};
 use crate::rebalance::key_range::KeyRange;
@@ -131,13 +131,14 @@ impl Machine {
         let mut answers = Vec::new();
         match entry.payload {
             EntryPayload::Normal(packed) => {
-                let proposal = packed.unpack();
+                let (version, proposal) = (packed.version, packed.unpack());
+                self.applier.lock().state.enter(version);
                 let Proposal { wall_ms, ref directive, ref commands } = *proposal;
                 let is_prepared = directive
                     .clone()
                     .is_some_and(|directive| self.applier.lock().apply_directive(directive));
                 for command in commands {
-                    let effect = self.apply_command(command, wall_ms, is_prepared);
+                    let effect = self.apply_command(command, version, wall_ms, is_prepared);
                     if is_awaited {
                         answers.push(self.answer(effect).await);
                     }
@@ -163,12 +164,17 @@ impl Machine {
         answers.into_iter().collect()
     }
 
-    fn apply_command(&self, command: &[u8], wall_ms: u64, is_prepared: bool) -> Effect {
+    fn apply_command(
+        &self,
+        command: &[u8],
+        version: ClusterVersion,
+        wall_ms: u64,
+        is_prepared: bool,
+    ) -> Effect {
         let effect = match self.write_back_prefix.as_deref().and_then(|it| command.strip_prefix(it))
         {
             Some(images) => self.apply_write_back(images).map(Effect::Answer),
-            None => decode::<Command>(command)
-                .ok()
+            None => Command::decode(command, version)
                 .map(|command| self.applier.lock().apply(&command, wall_ms, is_prepared)),
         };
         effect.unwrap_or_else(|| Effect::Answer(Err("this is not a request".into())))

@@ -4,6 +4,7 @@
 use std::io;
 use std::sync::Arc;
 
+use leaseflow_protocol::compat::stamped;
 use openraft::type_config::alias;
 
 use super::history::History;
@@ -60,7 +61,8 @@ pub(super) fn rows(
 ) -> io::Result<Vec<(Vec<u8>, Vec<u8>)>> {
     let mut rows =
         vec![(APPLIED_KEY.to_vec(), encode(applied)), (HISTORY_KEY.to_vec(), encode(history))];
-    let Parts(parts) = postcard::to_io(state, Parts::default()).map_err(io::Error::other)?;
+    let state = stamped(state.version, state);
+    let Parts(parts) = postcard::to_io(&state, Parts::default()).map_err(io::Error::other)?;
     let mut parts = parts.into_iter();
     for key in (0..).map(part_key) {
         let part = parts.next();

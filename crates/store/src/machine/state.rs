@@ -10,12 +10,15 @@ use std::io;
 use std::ops::Range;
 
 use leaseflow_machines::{Journals, Meta, Records, Replay, Sink};
+use leaseflow_protocol::compat::{Unreadable, decode_stamped};
 use leaseflow_protocol::store::{JournalRequest, RecordRequest, Reply, Request};
+use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{AfterImage, Key, Space, Value};
 use serde::{Deserialize, Serialize};
 
 use super::records::Rows;
 use crate::command::{Answer, Chunk, Command, Outcome, Step, is_for_whole_shard};
+use crate::compat::v19;
 use crate::rebalance::key_range::{KeyRange, Place, spot_of};
 use crate::shape::{Group, Shape};
 
@@ -26,11 +29,14 @@ const RECORD_OVERHEAD_BYTES: usize = 256;
 pub(crate) struct State {
     pub key_range: KeyRange,
     pub shard: Shard,
+    /// The latest that any entry has named. It is saved as the stamp.
+    #[serde(skip)]
+    pub version: ClusterVersion,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Shard {
-    Meta(Meta),
+    Meta(Box<Meta>),
     Journals(Journals),
     Records(Records),
 }
@@ -63,11 +69,29 @@ pub(super) enum Query {
 impl State {
     pub(super) fn first(shape: Shape, group: Group) -> Self {
         let shard = match group {
-            Group::Meta => Shard::Meta(Meta::default()),
+            Group::Meta => Shard::Meta(Meta::before_any_entry().into()),
             Group::Journals(_) => Shard::Journals(Journals::default()),
             Group::Records(_) => Shard::Records(Records::default()),
         };
-        Self { key_range: KeyRange::first(shape, group), shard }
+        Self {
+            key_range: KeyRange::first(shape, group),
+            shard,
+            version: ClusterVersion::UNVERSIONED,
+        }
+    }
+
+    /// As it was saved, by any release up to the one whose `newest` version this is.
+    pub(super) fn decode(saved: &[u8], newest: ClusterVersion) -> Result<Self, Unreadable> {
+        let (version, state) = decode_stamped::<v19::State, Self>(saved, newest)?;
+        Ok(Self { version, ..state })
+    }
+
+    /// Begins an entry that names `version`. A new leader may not have heard of the latest.
+    pub(super) fn enter(&mut self, version: ClusterVersion) {
+        self.version = self.version.max(version);
+        if let Shard::Meta(meta) = &mut self.shard {
+            meta.enter(version);
+        }
     }
 
     pub(super) fn apply(

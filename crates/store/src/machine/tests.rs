@@ -62,7 +62,9 @@ impl Replicas {
         for machine in &self.machines {
             let entry = Entry {
                 log_id,
-                payload: EntryPayload::Normal(proposal.clone().pack(GROUP.tier())),
+                payload: EntryPayload::Normal(
+                    proposal.clone().pack(GROUP.tier(), ClusterVersion::NEWEST),
+                ),
             };
             let answer = machine.apply_entry(entry, true).await.unwrap().remove(0);
             let Ok(Outcome::Reply(reply) | Outcome::Partial(reply, _)) = answer else {

@@ -120,7 +120,7 @@ impl Slice {
 impl Applier {
     /// Applies all of it, or none and says why.
     fn apply_slice(&mut self, Slice { images, bytes }: &mut Slice) -> Option<Answer> {
-        let State { key_range, shard: Shard::Records(records) } = &mut self.state else {
+        let State { key_range, shard: Shard::Records(records), .. } = &mut self.state else {
             unreachable!("only a record group takes write-backs");
         };
         let root = self.shape.root_of(self.group);

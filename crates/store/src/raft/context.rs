@@ -5,6 +5,7 @@ use std::io;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
+use leaseflow_protocol::version::ClusterVersion;
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, SetOnce};
 use tokio::time::Instant;
@@ -85,6 +86,11 @@ impl OwnRun {
 }
 
 impl Context {
+    /// What its leaders' entries name.
+    pub(crate) fn version(&self) -> ClusterVersion {
+        ClusterVersion::BASE
+    }
+
     /// By a clock that never goes back.
     pub(crate) fn now_ms(&self) -> u64 {
         self.started.elapsed().as_millis() as u64

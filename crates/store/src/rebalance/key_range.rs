@@ -67,6 +67,7 @@ impl Place {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub(crate) struct KeyRange {
     /// Rises with every change.
     pub revision: u64,
@@ -77,6 +78,8 @@ pub(crate) struct KeyRange {
     /// The latest in this group's log. No child is created on other nodes.
     pub aim: Aim,
 }
+
+leaseflow_protocol::self_describing!(KeyRange);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Child {

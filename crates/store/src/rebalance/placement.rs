@@ -80,6 +80,7 @@ impl Aim {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub(crate) struct PlacementMap {
     pub aim: Aim,
     pub addresses: BTreeMap<NodeIndex, Address>,
@@ -96,6 +97,8 @@ pub(crate) struct PlacementMap {
     /// Which store all of this is about.
     pub creation: Creation,
 }
+
+leaseflow_protocol::self_describing!(PlacementMap);
 
 impl PlacementMap {
     pub(crate) fn of_group(group: Group, membership: Membership) -> Self {

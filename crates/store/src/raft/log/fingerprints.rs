@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Log, PAGE_BYTES};
 use crate::codec::encode;
-use crate::consensus::{Entry, LogId, Packed};
+use crate::consensus::{Body, Entry, LogId};
 
 /// More than a leader logs without a quorum.
 const KEPT_MAX: usize = 16;
@@ -25,9 +25,11 @@ impl Fingerprint {
         let digest = match &entry.payload {
             EntryPayload::Blank => 0,
             EntryPayload::Membership(membership) => xxh3_64_with_seed(&encode(membership), 0),
-            EntryPayload::Normal(Packed::Compressed { bytes, .. }) => xxh3_64_with_seed(bytes, 0),
-            EntryPayload::Normal(Packed::Plain(proposal)) => (proposal.commands.iter())
-                .fold(proposal.wall_ms, |digest, command| xxh3_64_with_seed(command, digest)),
+            EntryPayload::Normal(packed) => match &packed.body {
+                Body::Compressed { bytes, .. } => xxh3_64_with_seed(bytes, 0),
+                Body::Plain(proposal) => (proposal.commands.iter())
+                    .fold(proposal.wall_ms, |digest, command| xxh3_64_with_seed(command, digest)),
+            },
         };
         Self { id: entry.log_id, digest }
     }

@@ -100,7 +100,7 @@ impl Replica {
     ) -> bool {
         let commands = command.iter().map(|command| encode(command).into()).collect();
         let proposal = Proposal { wall_ms: (self.context.wall_ms)(), directive, commands };
-        raft.client_write(proposal.pack(self.group.tier())).await.is_ok()
+        raft.client_write(proposal.pack(self.group.tier(), self.context.version())).await.is_ok()
     }
 
     /// Has the membership service give up on the tenures that do not replay, so that they are

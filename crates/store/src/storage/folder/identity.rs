@@ -7,6 +7,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
+use leaseflow_protocol::version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -47,9 +48,15 @@ pub(super) fn read(data: &Path) -> io::Result<Found> {
 
 pub(super) fn write(data: &Path, identity: Identity) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(OWNER_ONLY).create(data)?;
-    let mut file = File::create(data.join(NAME))?;
-    file.write_all(&seal(FORMAT, identity))?;
+    let sealed = seal(FORMAT, identity);
+    if fs::read(data.join(NAME)).is_ok_and(|found| found == sealed) {
+        return Ok(());
+    }
+    let draft = data.join(NAME).with_extension("draft");
+    let mut file = File::create(&draft)?;
+    file.write_all(&sealed)?;
     file.sync_all()?;
+    fs::rename(&draft, data.join(NAME))?;
     sync_directory(data)
 }
 
@@ -63,7 +70,7 @@ fn parse(bytes: &[u8]) -> Option<Found> {
     let envelope: Envelope = serde_json::from_slice(bytes).ok()?;
     if envelope.checksum != checksum(envelope.format, &envelope.node) {
         None
-    } else if envelope.format != FORMAT {
+    } else if !(ClusterVersion::UNVERSIONED.0..=FORMAT).contains(&envelope.format) {
         Some(Found::Format(envelope.format))
     } else {
         serde_json::from_str(envelope.node.get()).ok().map(Found::Node)

@@ -236,12 +236,11 @@ impl Folder {
             let reason = fs::read_to_string(self.data.join(CONDEMNED));
             return Err(Fault::Corrupt(reason.unwrap_or_else(|_| CONDEMNED.into())).into());
         }
-        if is_anonymous {
-            if self.data.join(log::DIRECTORY).try_exists()? {
-                return Err(Fault::Corrupt("its identity file is missing or wrong".into()).into());
-            }
-            identity::write(&self.data, self.config.identity())?;
+        if is_anonymous && self.data.join(log::DIRECTORY).try_exists()? {
+            return Err(Fault::Corrupt("its identity file is missing or wrong".into()).into());
         }
+        // First, so that an earlier program refuses the folder before it has anything new.
+        identity::write(&self.data, self.config.identity())?;
         let disk = OpenFolder::open(&self.data, &self.config, &self.suspects)?;
         sync_directory(&self.data)?;
         sync_directory(&self.config.directory)?;

@@ -9,6 +9,7 @@ use std::os::unix::fs::{FileExt, symlink};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{panic, thread};
 
+use leaseflow_protocol::version::ClusterVersion;
 use openraft::{EntryPayload, LogIdOptionExt};
 use raft_engine::env::{FileSystem, Permission};
 use rand::rngs::StdRng;
@@ -109,7 +110,10 @@ pub(super) fn entry(term: u64, index: u64) -> Entry {
     let noise: [u8; 200] = StdRng::seed_from_u64(index).random();
     let proposal = Proposal { commands: vec![noise.to_vec().into()], ..Proposal::default() };
     let log_id = LogId::new(Leadership::unelected(term, 0), index);
-    Entry { log_id, payload: EntryPayload::Normal(proposal.pack(Tier::Records)) }
+    Entry {
+        log_id,
+        payload: EntryPayload::Normal(proposal.pack(Tier::Records, ClusterVersion::NEWEST)),
+    }
 }
 
 fn read(disk: &OpenFolder, table: Arc<dyn Table>) -> io::Result<Contents> {
