@@ -700,6 +700,7 @@ components:
         id_window: { $ref: "#/components/schemas/IdWindow" }
         id_date_ms: { type: integer }
         forget_ids_before_ms: { type: integer }
+        tokens_revision: { type: integer }
     IdWindow:
       type: object
       required: [length_ms, horizon_ms]

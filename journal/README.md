@@ -64,6 +64,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Packages, schemas and limits](packages-and-schemas.md): npm, refusing bad arguments, and why zod was slow
 - [Numbers that a double cannot hold](large-numbers.md)
 - [TLS, tokens and settings](security.md)
+- [Revoking a token, at no cost to a commit](revocation.md)
 - [The dashboard](dashboard.md)
 - [Finding failures](failures.md), and redoing them from dead letters
 - [Packages and containers](packaging.md), and who may say that a cluster is new

@@ -1,5 +1,7 @@
 # A node that had been suspended trusted a token that was revoked meanwhile
 
+The fix below was incomplete and slow, and [another design](../revocation.md) has replaced it, which leaves nothing open.
+
 ## How it showed
 
 A worker and its clocks were stopped for 7 s, as in a suspended virtual machine, and an `admin` token was revoked at the start of that. When the worker went on, the token read a key

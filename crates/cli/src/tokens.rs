@@ -22,7 +22,7 @@ pub(crate) enum Command {
     },
     /// List the names and scopes of the tokens that are good.
     List(Remote),
-    /// End a token, on connections that are open too.
+    /// End a token, on connections that are open too. Returns once no worker can act on it.
     Revoke {
         /// The name that it was made with.
         name: String,
@@ -46,9 +46,7 @@ pub(crate) async fn run(command: Command) -> Result<()> {
         }
         Command::Revoke { name, remote } => {
             remote.connect().await?.revoke_token(&name).await?;
-            eprintln!(
-                "revoked {name}; every node that reaches the store will know within a second"
-            );
+            eprintln!("revoked {name}; it can do nothing more");
         }
     }
     Ok(())

@@ -3,11 +3,10 @@
 use std::sync::Arc;
 
 use leaseflow_protocol::Tenure;
-use leaseflow_protocol::access::{GoodTokens, RevokedKeys};
 use leaseflow_protocol::membership::{DeploymentId, View};
-use leaseflow_protocol::request::Problem;
 use leaseflow_protocol::store::{Groups, Layout};
 
+use crate::access::Access;
 use crate::barrier::Barrier;
 use crate::calls::Pace;
 use crate::commit::Commit;
@@ -19,7 +18,6 @@ use crate::peers::Peers;
 use crate::placement::Placement;
 use crate::snapshots::Snapshots;
 use crate::stats::Stats;
-use crate::submission::Submission;
 
 /// One tenure's surroundings, and its lower parts, none of which knows of the others' users.
 pub(crate) struct Context {
@@ -29,9 +27,7 @@ pub(crate) struct Context {
     pub groups: Groups,
     pub outage: Arc<Outage>,
     pub view: Arc<View>,
-    /// `None` while the shell's list of them is out of date.
-    pub access_tokens: Option<Arc<GoodTokens>>,
-    pub revoked_keys: Arc<RevokedKeys>,
+    pub access: Access,
     pub now_ms: u64,
     pub pace: Pace,
     pub stats: Stats,
@@ -44,12 +40,6 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    /// Fails if it was sent with a credential that has been revoked since, or may have been.
-    pub(crate) fn check_access(&self, submission: &Submission) -> Result<(), Problem> {
-        let Some(bearer) = &submission.bearer else { return Ok(()) };
-        bearer.check(self.access_tokens.as_deref(), &self.revoked_keys)
-    }
-
     pub(crate) fn send(&mut self, to: Tenure, message: Message) {
         self.peers.send(to, message, &self.view, self.now_ms);
     }

@@ -15,8 +15,6 @@ pub(crate) type Jobs = DenseSlotMap<JobId, Job>;
 pub(crate) enum Origin {
     Client(Ticket),
     Peer(Tenure, JobId),
-    /// Its client's time ran out while an executor had it.
-    Nobody,
 }
 
 #[derive(Debug)]

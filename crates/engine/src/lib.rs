@@ -19,6 +19,7 @@
 //! | `scheduler` | Which of the ready ones run next, and on which executor |
 //! | `leases` | The cache and the lock table, and getting and giving keys |
 //! | `commit` | Group commit to the journal, and write-back |
+//! | `access` | Whose credentials are honoured, and when a revocation is in force |
 //! | `peers` | Messages to other workers, and who can be reached |
 //! | `placement` | Advice on where keys and work should meet |
 //! | `execute` | Running workflows on copies of their keys, on any thread |
@@ -27,6 +28,7 @@
 //!
 //! Comments cite the safety rules by their numbers in `docs/architecture.md`.
 
+mod access;
 mod action;
 mod admission;
 mod barrier;

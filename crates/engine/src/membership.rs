@@ -22,6 +22,8 @@ pub(crate) trait Renewing {
     fn durable_snapshot(&self) -> SnapshotEpoch;
     /// The latest deployment with all that ran on older code durable.
     fn serving(&self) -> DeploymentId;
+    /// The revision of the latest list of tokens that it has enforced.
+    fn enforced_tokens(&self) -> u64;
     /// Whether news from the membership service is expected.
     fn awaits_view(&self) -> bool;
     /// The tenures that are silent, and those that are gone.
@@ -37,6 +39,8 @@ pub(crate) struct Membership {
     wants_whole_view: bool,
     /// The deployment that was last reported.
     serving: DeploymentId,
+    /// The revision of the latest view whose tokens have been enforced, and that of those tokens.
+    heeded: (u64, u64),
     /// Names the tenure being begun, however often that has to be asked.
     pub nonce: u64,
     called_ms: Option<u64>,
@@ -56,6 +60,7 @@ impl Membership {
             is_view_amiss: false,
             wants_whole_view: false,
             serving: DeploymentId::default(),
+            heeded: (0, 0),
             nonce: seed,
             called_ms: None,
             is_hurried: false,
@@ -120,6 +125,11 @@ impl Membership {
         self.is_hurried |= mem::replace(&mut self.snapshot, snapshot) < snapshot;
         let serving = current.map_or(self.serving, Renewing::serving);
         self.is_hurried |= mem::replace(&mut self.serving, serving) < serving;
+        let View { revision, tokens_revision, .. } = *self.view;
+        if current.is_some_and(|current| current.enforced_tokens() >= tokens_revision) {
+            self.is_hurried |= self.heeded.1 < tokens_revision;
+            self.heeded = (revision, tokens_revision);
+        }
         let (usual_ms, workers) = (config.renew_interval_ms(), self.view.members.len() as u64);
         let interval_ms = match self.is_answered {
             true if self.is_hurried => 0,
@@ -137,7 +147,7 @@ impl Membership {
             return Some(MetaRequest::Begin { profile, nonce });
         };
         let (silent, gone) = current.complaints();
-        let revision = if self.wants_whole_view { 0 } else { self.view.revision };
+        let revision = if self.wants_whole_view { 0 } else { self.heeded.0 };
         let (tenure, stall) = (current.tenure(), current.stall());
         Some(MetaRequest::Renew(Renewal {
             tenure,

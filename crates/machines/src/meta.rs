@@ -104,9 +104,9 @@ impl Meta {
             MetaRequest::Renew(renewal) if renewal.revision == self.membership.revision() => {
                 Reply::Done
             }
-            MetaRequest::Renew(renewal) => {
-                Reply::Changes(self.membership.changes_since(renewal.revision))
-            }
+            MetaRequest::Renew(renewal) => Reply::Changes(
+                self.membership.changes_since(renewal.revision, self.tokens.revision),
+            ),
             MetaRequest::View => Reply::View(self.view()),
             MetaRequest::Clock => {
                 Reply::Clock { unix_ms: wall_ms, uptime_ms: self.membership.clock_ms() }
@@ -145,14 +145,9 @@ impl Meta {
             }
             MetaRequest::Code(id) => self.code(id),
             MetaRequest::Deployments => self.deployments(),
-            MetaRequest::Heard(revision) => Reply::Heard(self.membership.is_heard(revision)),
+            MetaRequest::Heard(revision) => Reply::Behind(self.membership.behind(revision)),
             MetaRequest::Tokens { known } => self.tokens_unless(known),
-            MetaRequest::ReplaceTokens(list) => {
-                if list.revision == self.tokens.revision {
-                    self.tokens = TokenList { revision: list.revision + 1, ..list };
-                }
-                self.tokens_unless(None)
-            }
+            MetaRequest::ReplaceTokens(list) => self.replace_tokens(list),
             MetaRequest::HoldSnapshot { nonce, is_stalled } => {
                 Reply::Snapshot(self.membership.hold_snapshot(nonce, is_stalled))
             }
@@ -173,7 +168,7 @@ impl Meta {
             MetaRequest::View => Some(Reply::View(self.view())),
             MetaRequest::Code(id) => Some(self.code(*id)),
             MetaRequest::Deployments => Some(self.deployments()),
-            MetaRequest::Heard(revision) => Some(Reply::Heard(self.membership.is_heard(*revision))),
+            MetaRequest::Heard(revision) => Some(Reply::Behind(self.membership.behind(*revision))),
             MetaRequest::Tokens { known } => Some(self.tokens_unless(*known)),
             MetaRequest::Succession => Some(Reply::Succession(self.membership.succession())),
             _ => None,
@@ -182,7 +177,7 @@ impl Meta {
 
     /// The latest view.
     pub fn view(&self) -> View {
-        self.membership.view()
+        self.membership.view_since(0, self.tokens.revision)
     }
 
     /// The code of each deployment that still has it.
@@ -223,6 +218,16 @@ impl Meta {
             note: deployment.note.clone(),
         };
         Reply::Deployments(self.deployments.iter().map(describe).collect())
+    }
+
+    fn replace_tokens(&mut self, list: TokenList) -> Reply {
+        if list.revision == self.tokens.revision {
+            self.tokens = TokenList { revision: list.revision + 1, ..list };
+            if self.version() >= ClusterVersion::BASE {
+                self.membership.announce();
+            }
+        }
+        self.tokens_unless(None)
     }
 
     fn tokens_unless(&self, known: Option<u64>) -> Reply {

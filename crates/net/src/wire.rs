@@ -102,14 +102,6 @@ impl<R: AsyncRead + Unpin> Reader<R> {
         std::future::pending().await
     }
 
-    /// Buffers what has already arrived, up to about `bytes_max`. TLS gives only a little for each
-    /// read. The end of the stream is left for the next read to find.
-    pub async fn read_ahead(&mut self, bytes_max: usize) {
-        while self.buffer.len() < bytes_max
-            && let Some(Ok(())) = futures::future::poll_immediate(self.read()).await
-        {}
-    }
-
     async fn read(&mut self) -> io::Result<()> {
         // Memory follows the bytes that arrive, not the length announced.
         self.buffer.reserve(READ_BYTES);

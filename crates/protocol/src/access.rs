@@ -182,6 +182,13 @@ pub struct TokenList {
 
 crate::self_describing!(TokenList);
 
+impl TokenList {
+    /// Whether the token with this hash is good.
+    pub fn has(&self, hash: &TokenHash) -> bool {
+        self.tokens.iter().any(|(other, _)| other == hash)
+    }
+}
+
 /// The token or certificate that a request was let in with. It goes wherever the request does,
 /// since the worker that let it in may be cut off or dead by the time that this is revoked.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -10,7 +10,7 @@
 //!
 //! Expiry is only a failure detector's guess, and changes nothing by itself. Sealing the journal is
 //! what makes it safe. A view also carries what every tenure must acknowledge before something may
-//! happen: a new snapshot epoch, and the horizon of the id window.
+//! happen: a new snapshot epoch, the horizon of the id window, and a change of the access tokens.
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -143,6 +143,9 @@ pub struct View {
     /// What every worker may store and send.
     #[serde(default)]
     pub version: ClusterVersion,
+    /// That of the list of access tokens.
+    #[serde(default)]
+    pub tokens_revision: u64,
 }
 
 crate::self_describing!(View);
@@ -247,7 +250,7 @@ pub enum SnapshotStatus {
 pub struct Renewal {
     /// Who is renewing.
     pub tenure: Tenure,
-    /// The revision of the view that it already has.
+    /// The revision of a view that it already has, and whose list of tokens it has enforced.
     pub revision: u64,
     /// The deployment that it serves.
     pub serving: DeploymentId,

@@ -18,10 +18,10 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::inbox::{Deployment, Input};
+use crate::rollout::ROLLOUT_POLL_INTERVAL;
 use crate::shell::{Shell, ask, misfit};
 
 const RELOAD_PAUSE: Duration = Duration::from_secs(1);
-pub(crate) const ROLLOUT_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 /// Loads each deployment that a view names.
 pub(crate) async fn follow(shell: Arc<Shell>) {

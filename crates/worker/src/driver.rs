@@ -249,6 +249,7 @@ impl Driver {
         if !Arc::ptr_eq(&self.view, self.engine.view()) {
             self.view = self.engine.view().clone();
             outgoing.view = Some(self.view.clone());
+            shell.keyring.iter().for_each(|keyring| keyring.hear_of(self.view.tokens_revision));
         }
         if !outgoing.is_empty() {
             // This fails only once the worker has stopped.

@@ -6,15 +6,12 @@
 //!
 //! Nor does one with a batch of an import. Its thread first waits for a reading of the store's
 //! clock, since this machine may have been suspended at any time until the batch had its keys.
-//! For the same reason, one with a call that came with a token waits for a new copy of the tokens.
 
 use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
 use leaseflow_engine::{Executed, Part};
-use leaseflow_net::access::Keyring;
-use leaseflow_protocol::access::GoodTokens;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
@@ -32,27 +29,22 @@ pub(crate) struct Executors {
 
 struct Executor {
     /// The thread ends when this is dropped.
-    queue: mpsc::Sender<(Part, Option<Reading>, Option<Tokens>)>,
+    queue: mpsc::Sender<(Part, Option<Reading>)>,
     unfinished_parts: usize,
 }
 
 /// Of the store's clock. It fails if the store does not answer in time.
 type Reading = oneshot::Receiver<u64>;
-/// It fails if the copy is out of date.
-type Tokens = oneshot::Receiver<Arc<GoodTokens>>;
 
 impl Executors {
     pub(crate) fn start(shell: &Arc<Shell>) -> io::Result<Self> {
         let start = |index| {
             let (sandboxes, inputs) = (shell.sandboxes.clone(), shell.inputs.clone());
             let offload = shell.offload.clone();
-            let (queue, parts) = mpsc::channel::<(Part, Option<Reading>, Option<Tokens>)>();
+            let (queue, parts) = mpsc::channel::<(Part, Option<Reading>)>();
             spawn_thread("executor", move || {
-                for (mut part, reading, tokens) in parts {
+                for (mut part, reading) in parts {
                     let began = Instant::now();
-                    if let Some(tokens) = tokens {
-                        part.set_good_tokens(tokens.blocking_recv().ok());
-                    }
                     part.set_store_time(reading.and_then(|it| it.blocking_recv().ok()));
                     part.set_wait(began.elapsed());
                     let executed =
@@ -76,18 +68,15 @@ impl Executors {
         for (index, thread) in self.threads.iter_mut().enumerate() {
             let is_slow = |part: &Part| {
                 part.executor() == index
-                    && (part.is_large()
-                        || part.store_time_patience().is_some()
-                        || keyring_to_refresh(&self.shell, part).is_some())
+                    && (part.is_large() || part.store_time_patience().is_some())
             };
             if is_offloaded || thread.unfinished_parts > 0 || self.waiting.iter().any(is_slow) {
                 for part in self.waiting.extract_if(.., |part| part.executor() == index) {
                     thread.unfinished_parts += 1;
                     let reading = read_store_clock(&self.shell, &part);
-                    let tokens = read_tokens(&self.shell, &part);
                     thread
                         .queue
-                        .send((part, reading, tokens))
+                        .send((part, reading))
                         .expect("a thread that panics stops the process");
                 }
             }
@@ -124,22 +113,4 @@ fn read_store_clock(shell: &Arc<Shell>, part: &Part) -> Option<Reading> {
     };
     shell.offload.spawn(Stage::Intake, Box::pin(asking));
     Some(reading)
-}
-
-fn keyring_to_refresh<'a>(shell: &'a Shell, part: &Part) -> Option<&'a Arc<Keyring>> {
-    shell.keyring.as_ref().filter(|_| part.has_tokens())
-}
-
-/// `None` if `part` needs no new copy.
-fn read_tokens(shell: &Shell, part: &Part) -> Option<Tokens> {
-    let keyring = keyring_to_refresh(shell, part)?.clone();
-    let (sender, tokens) = oneshot::channel();
-    let asking = async move {
-        keyring.refresh().await;
-        if let Some(good) = keyring.good_tokens() {
-            _ = sender.send(good);
-        }
-    };
-    shell.offload.spawn(Stage::Intake, Box::pin(asking));
-    Some(tokens)
 }

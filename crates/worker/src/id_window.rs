@@ -3,9 +3,8 @@
 use leaseflow_protocol::IdWindow;
 use leaseflow_protocol::request::Problem;
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
-use tokio::time::sleep;
 
-use crate::deployments::ROLLOUT_POLL_INTERVAL;
+use crate::rollout;
 use crate::shell::{Shell, misfit};
 
 /// Waits until every worker enforces the window, and gives it as it then stands,
@@ -18,11 +17,5 @@ pub(crate) async fn set(
     let revision = shell.current_view().await?.revision.min(seen.unwrap_or(u64::MAX));
     let request = Request::Meta(MetaRequest::SetIdWindow { window, revision });
     let Reply::View(view) = shell.ask_store(request).await else { return Err(misfit()) };
-    loop {
-        match shell.ask_store(Request::Meta(MetaRequest::Heard(view.revision))).await {
-            Reply::Heard(true) => return Ok(view.id_window),
-            Reply::Heard(false) => sleep(ROLLOUT_POLL_INTERVAL).await,
-            _ => return Err(misfit()),
-        }
-    }
+    rollout::complete(shell).await.map(|()| view.id_window)
 }

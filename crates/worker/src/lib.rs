@@ -38,6 +38,7 @@ mod queues;
 mod records;
 mod refusals;
 mod responder;
+mod rollout;
 mod sample;
 mod sandboxes;
 mod shell;

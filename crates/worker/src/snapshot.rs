@@ -29,7 +29,7 @@ const HOLD_INTERVAL: Duration = Duration::from_millis(500);
 const IDLE_STALLED: Duration = Duration::from_secs(5);
 /// And after this long even if none does.
 const IDLE_MAX: Duration = Duration::from_secs(600);
-const OUTAGE_MAX: Duration = Duration::from_secs(30);
+pub(crate) const OUTAGE_MAX: Duration = Duration::from_secs(30);
 /// Each has one page on its way, of about a mebibyte at most.
 const SHARDS_AT_ONCE_MAX: usize = 16;
 

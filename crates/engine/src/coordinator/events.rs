@@ -52,6 +52,7 @@ impl Coordinator {
         cx.snapshots.enter(view.snapshot, &mut cx.commit);
         cx.peers.handle_view(&view, cx.now_ms);
         cx.seals.handle_view(&view);
+        cx.access.handle_view(view.tokens_revision);
         self.admission.window.share_among(view.live().count());
         self.leases.handle_view();
     }
@@ -61,7 +62,7 @@ impl Coordinator {
         tokens: Option<Arc<GoodTokens>>,
         keys: Arc<RevokedKeys>,
     ) {
-        (self.cx.access_tokens, self.cx.revoked_keys) = (tokens, keys);
+        self.cx.access.handle_lists(tokens, keys);
     }
 
     pub(crate) fn handle_peer(&mut self, envelope: Envelope) {

@@ -83,7 +83,9 @@ impl Coordinator {
 
     /// The job is gone if its time ran out.
     pub(super) fn answer_committed(&mut self, id: JobId) {
-        let Some(mut job) = self.remove(id) else { return };
+        let Some(mut job) = self.remove(id) else {
+            return self.cx.access.handle_overdue_commit(id);
+        };
         let Phase::Committing(mut answer) = mem::replace(&mut job.phase, Phase::Queued) else {
             unreachable!("a job that waits for the journal has run");
         };
@@ -155,7 +157,9 @@ impl Coordinator {
                 matches!(job.phase, Phase::Started).then(|| self.leases.stage(id)).flatten();
             let has_begun =
                 stage == Some(Stage::Running) || matches!(job.phase, Phase::Committing(_));
-            if !has_begun && let Err(problem) = self.cx.check_access(&job.task.submission) {
+            if !has_begun
+                && let Err(problem) = self.cx.access.check(job.task.submission.bearer.as_ref())
+            {
                 self.give_up(id, problem.code, &problem.message);
                 continue;
             }
@@ -164,7 +168,6 @@ impl Coordinator {
             }
             let job = &self.jobs[id];
             match (&job.phase, stage) {
-                (_, Some(Stage::Running)) if now_ms >= job.deadline_ms => self.answer_early(id),
                 (_, Some(Stage::Running)) => {}
                 _ if now_ms >= job.deadline_ms => self.time_out(id),
                 // A burst is admitted before its pace is known, and may have been too long.
@@ -189,6 +192,8 @@ impl Coordinator {
                 _ => {}
             }
         }
+        let bearers = self.jobs.values().filter_map(|job| job.task.submission.bearer.as_ref());
+        self.cx.access.review(bearers);
     }
 
     /// Whether a job that has not run has too little time left for the work ahead of it. A stall is
@@ -225,18 +230,6 @@ impl Coordinator {
         }
     }
 
-    /// Where calls show credentials, an executor may be waiting for the store's word on a token.
-    /// The job cannot be taken from it, but its client need not wait. A batch has its own limit.
-    fn answer_early(&mut self, id: JobId) {
-        let Job { origin, task, .. } = &mut self.jobs[id];
-        let Submission { bearer, operation, .. } = &*task.submission;
-        if matches!(origin, Origin::Client(_)) && bearer.is_some() && !operation.is_bulk() {
-            let client = mem::replace(origin, Origin::Nobody);
-            let problem = Problem::new(Code::Timeout, "there was no outcome in the time allowed");
-            self.reply(client, Answer::Unknown(problem));
-        }
-    }
-
     fn time_out(&mut self, id: JobId) {
         self.cx.stats.count(Counter::TimedOut);
         self.give_up(id, Code::Timeout, "there was no outcome in the time allowed");
@@ -244,6 +237,9 @@ impl Coordinator {
 
     pub(super) fn give_up(&mut self, id: JobId, code: Code, message: &str) {
         let job = self.remove(id).expect("a job is answered once");
+        if matches!(job.phase, Phase::Committing(_)) {
+            self.cx.access.handle_overdue(id, job.task.submission.bearer);
+        }
         let answer = if job.is_in_doubt() {
             Answer::Unknown(Problem::new(code, message))
         } else {
@@ -271,7 +267,6 @@ impl Coordinator {
                 self.forwards_open.remove(&(tenure, job));
                 self.cx.send(tenure, Message::Answer(job, answer));
             }
-            Origin::Nobody => {}
         }
     }
 }

@@ -61,7 +61,7 @@ impl Coordinator {
     }
 
     fn admit(&mut self, origin: Origin, timeout_ms: u32, task: Task) {
-        if let Err(problem) = self.cx.check_access(&task.submission) {
+        if let Err(problem) = self.cx.access.check(task.submission.bearer.as_ref()) {
             return self.reply(origin, task.submission.not_run(problem.code, &problem.message));
         }
         let hottest = self.hottest_key_of(&task);

@@ -11,6 +11,7 @@ use leaseflow_protocol::{Key, Record, SnapshotEpoch, Tenure};
 use super::outages::Suspect;
 use super::parking::Parked;
 use super::trial::Trial;
+use crate::access::Access;
 use crate::action::Action;
 use crate::admission::{Admission, Quotas};
 use crate::barrier::Barrier;
@@ -81,8 +82,7 @@ impl Coordinator {
                 seals: Seals::default(),
                 tenure,
                 view: Arc::default(),
-                access_tokens: None,
-                revoked_keys: Arc::default(),
+                access: Access::default(),
                 now_ms,
                 pace: Pace::default(),
                 stats: Stats::default(),
@@ -180,6 +180,10 @@ impl Renewing for Coordinator {
 
     fn serving(&self) -> DeploymentId {
         self.cx.deployments.durable
+    }
+
+    fn enforced_tokens(&self) -> u64 {
+        self.cx.access.enforced()
     }
 
     fn awaits_view(&self) -> bool {

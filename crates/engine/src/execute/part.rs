@@ -8,7 +8,6 @@ use std::borrow::Cow;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use leaseflow_protocol::access::{GoodTokens, RevokedKeys};
 use leaseflow_protocol::limits::{
     ENTRY_BYTES_MAX, SMALL_ARGUMENTS_BYTES_MAX, VALUE_BYTES_MAX, WORKFLOW_KEYS_CEILING,
     WORKFLOW_KEYS_MAX,
@@ -64,9 +63,7 @@ pub struct Part {
     pub(crate) journaled_bytes_max: usize,
     /// What the store's clock read after it was given out.
     pub(crate) store_ms: Option<u64>,
-    /// If the store was asked after it was given out, the good tokens, unless they are out of date.
-    pub(crate) tokens: Option<Option<Arc<GoodTokens>>>,
-    /// How long its executor waited for those two.
+    /// How long its executor waited for that.
     pub(crate) waited_ms: u64,
 }
 
@@ -134,20 +131,9 @@ impl Part {
         self.store_ms = unix_ms;
     }
 
-    /// Whether any of its requests came with a token. A certificate passes with no copy of those.
-    pub fn has_tokens(&self) -> bool {
-        let mut bearers = self.runs.iter().filter_map(|run| run.submission.bearer);
-        bearers.any(|bearer| bearer.check(None, &RevokedKeys::new()).is_err())
-    }
-
     /// How long its executor waited for the store. That does not make its workflows slow ones.
     pub fn set_wait(&mut self, waited: Duration) {
         self.waited_ms = waited.as_millis() as u64;
-    }
-
-    /// Turns away the requests whose tokens are not among these. `None` is a copy that is out of date.
-    pub fn set_good_tokens(&mut self, tokens: Option<Arc<GoodTokens>>) {
-        self.tokens = Some(tokens);
     }
 
     /// Fetches it from whichever core had it last.
@@ -199,9 +185,7 @@ impl Part {
             let record_bytes = indexes.iter().map(|index| self.cells[*index].record_bytes as usize);
             let before_image_bytes =
                 || if self.keeps_before_images { record_bytes.sum() } else { 0 };
-            if let Some(answer) = refuse_bearer(&run.submission, self.tokens.as_ref())
-                .or_else(|| refuse_batch(&run.submission, self.store_ms, before_image_bytes))
-            {
+            if let Some(answer) = refuse_batch(&run.submission, self.store_ms, before_image_bytes) {
                 run.end = RunEnd::Answered(answer);
                 continue;
             }
@@ -259,15 +243,6 @@ impl Part {
         self.journaled_bytes = journaled_bytes;
         Executed(self)
     }
-}
-
-/// The answer for a request whose token is or may be revoked. The engine has checked certificates.
-fn refuse_bearer(
-    submission: &Submission,
-    tokens: Option<&Option<Arc<GoodTokens>>>,
-) -> Option<Answer> {
-    let problem = submission.bearer?.check(tokens?.as_deref(), &RevokedKeys::new()).err()?;
-    Some(submission.not_run(problem.code, &problem.message))
 }
 
 /// The answer for a batch that is too late, or would keep too much of what it replaces.

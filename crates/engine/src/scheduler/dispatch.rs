@@ -296,7 +296,6 @@ impl Scheduler {
             journaled_bytes: 0,
             journaled_bytes_max: share_bytes.min(cx.config.entry_bytes_max),
             store_ms: None,
-            tokens: None,
             waited_ms: 0,
         });
         if has_suspects {

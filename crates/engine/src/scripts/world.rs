@@ -47,8 +47,6 @@ pub(super) struct World {
     pub store_clock_error_ms: i64,
     /// The token that requests are sent with.
     pub bearer: Option<Bearer>,
-    /// Executors ask for a new copy of the tokens, and are left with one that is out of date.
-    pub executors_lack_tokens: bool,
     store: MemoryStore,
     engines: Vec<Engine>,
     paused: Vec<usize>,
@@ -97,7 +95,6 @@ impl World {
             lost_group: None,
             groups: Groups::unsplit(&layout),
             bearer: None,
-            executors_lack_tokens: false,
             engines: (0..3).map(engine).collect(),
             store: MemoryStore::new(layout),
             paused: Vec::new(),
@@ -427,10 +424,7 @@ impl World {
                     assert_eq!(self.answers.insert(ticket, answer), None)
                 }
                 Action::Advise(..) => self.advice_count += 1,
-                Action::Execute(mut part) => {
-                    if self.executors_lack_tokens {
-                        part.set_good_tokens(None);
-                    }
+                Action::Execute(part) => {
                     let mut workflows = Workflows { are_deployed: !self.lacks_code, runs: 0 };
                     let mut looks = 0..self.looks_in_time;
                     let executed = part.execute_while(&mut workflows, || looks.next().is_some());

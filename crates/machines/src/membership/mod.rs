@@ -62,7 +62,7 @@ struct MemberState {
     stall: Option<Stall>,
     /// Since when it has been unable to commit, not counting outages that stalled most others too.
     stalled_ms: u64,
-    /// It runs nothing more on a view older than this.
+    /// It runs nothing more on a view older than this, nor for a token revoked by then.
     revision: u64,
     /// All that it will ever commit from before this snapshot is in its journal.
     snapshot: SnapshotEpoch,
@@ -81,8 +81,8 @@ impl MemberState {
 }
 
 /// A member that was given up on still counts: it can commit until it is sealed.
-fn all_have_heard(members: &BTreeMap<Tenure, MemberState>, revision: u64) -> bool {
-    members.values().all(|state| state.revision >= revision)
+fn behind(members: &BTreeMap<Tenure, MemberState>, revision: u64) -> impl Iterator<Item = Tenure> {
+    members.values().filter(move |state| state.revision < revision).map(|state| state.member.tenure)
 }
 
 impl Membership {
@@ -94,15 +94,12 @@ impl Membership {
         self.clock_ms
     }
 
-    pub(crate) fn view(&self) -> View {
-        self.view_since(0)
+    pub(crate) fn changes_since(&self, revision: u64, tokens_revision: u64) -> Changes {
+        let view = self.view_since(revision, tokens_revision);
+        Changes { view, tenures: self.members.keys().copied().collect() }
     }
 
-    pub(crate) fn changes_since(&self, revision: u64) -> Changes {
-        Changes { view: self.view_since(revision), tenures: self.members.keys().copied().collect() }
-    }
-
-    fn view_since(&self, revision: u64) -> View {
+    pub(crate) fn view_since(&self, revision: u64, tokens_revision: u64) -> View {
         let changed = self.members.values().filter(|state| state.changed_in > revision);
         let (snapshot, is_snapshot_open) = self.snapshots.latest();
         View {
@@ -116,6 +113,7 @@ impl Membership {
             id_window: self.horizon.window,
             id_date_ms: self.horizon.id_date_ms(),
             forget_ids_before_ms: self.horizon.forget_before_ms,
+            tokens_revision,
             version: self.version,
         }
     }
@@ -140,13 +138,18 @@ impl Membership {
         self.clock_ms += wall_ms.saturating_sub(self.last_wall_ms).min(CLOCK_STEP_MS_MAX);
         self.last_wall_ms = wall_ms;
         self.change_snapshots(Snapshots::expire);
-        let has_seen = |revision| all_have_heard(&self.members, revision);
+        let has_seen = |revision| behind(&self.members, revision).next().is_none();
         let (_, is_open) = self.snapshots.latest();
         self.horizon.advance((wall_ms, self.clock_ms), has_seen, is_open, &mut self.revision);
     }
 
-    pub(crate) fn is_heard(&self, revision: u64) -> bool {
-        all_have_heard(&self.members, revision)
+    pub(crate) fn behind(&self, revision: u64) -> Vec<Tenure> {
+        behind(&self.members, revision).collect()
+    }
+
+    /// Makes a new view, for a change to a part of it that is kept elsewhere.
+    pub(crate) fn announce(&mut self) {
+        self.revision += 1;
     }
 
     pub(crate) fn set_id_window(&mut self, window: IdWindow, seen: u64) {

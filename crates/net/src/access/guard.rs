@@ -1,7 +1,8 @@
 //! Checking each call's credential before its handler sees it.
 //!
 //! A call can be kept waiting after that, by its sender or by the store, so its handler asks
-//! the [`Caller`] again after each wait.
+//! the [`Caller`] again after each wait. Only monitoring and unknown tokens wait for the store here.
+//! A handler that does not go through the engine must [ask it](Caller::confirm_with_store) itself.
 //!
 //! Whatever a refusal says, it never repeats the credential.
 
@@ -17,12 +18,12 @@ use axum::http::request::Parts;
 use axum::middleware::{Next, from_fn};
 use axum::response::IntoResponse;
 use futures::StreamExt;
-use leaseflow_protocol::access::{Bearer, Need, cannot_check};
+use leaseflow_protocol::access::{Bearer, Need, TokenHash, cannot_check};
 use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 use leaseflow_protocol::request::{Code, Problem};
 use tokio::time::{Instant, timeout};
 
-use crate::access::keyring::{Basis, REFRESH_PATIENCE, TRUSTED_FOR};
+use crate::access::keyring::{Basis, REFRESH_PATIENCE};
 use crate::access::{Failure, Keyring, Rights, tokens};
 use crate::tls::PeerCertificate;
 
@@ -49,6 +50,8 @@ enum Credential {
         bearer: Bearer,
         /// Whether a keyring that is out of date can allow its call.
         only_monitors: bool,
+        /// It came to monitor, and the store did not say in time whether its token is good.
+        is_unconfirmed: bool,
     },
 }
 
@@ -56,7 +59,12 @@ impl Caller {
     /// What it may do now. Ask again for later work, since its credential may be revoked.
     pub fn rights(&self) -> Rights {
         match &self.0 {
-            Some(Credential::Token { keyring, bearer, .. }) => keyring.rights(&bearer.hash),
+            Some(Credential::Token { keyring, bearer, is_unconfirmed, .. }) => {
+                match keyring.rights(&bearer.hash) {
+                    Rights(Basis::Fresh(spec)) if *is_unconfirmed => Rights(Basis::Stale(spec)),
+                    rights => rights,
+                }
+            }
             _ if self.is_shut_out() => Rights(Basis::Unknown),
             _ => Rights(Basis::Everything),
         }
@@ -85,28 +93,17 @@ impl Caller {
         }
     }
 
-    /// Whether it showed a token. Otherwise [`Caller::refresh`] does nothing.
-    pub fn has_token(&self) -> bool {
-        matches!(self.0, Some(Credential::Token { .. }))
+    /// The hash of its token, if it showed one.
+    pub fn token(&self) -> Option<TokenHash> {
+        let Credential::Token { bearer, .. } = self.0.as_ref()? else { return None };
+        Some(bearer.hash)
     }
 
-    /// Brings what is known of its token up to date, since this node's clock may have stood still.
-    /// It does not wait long for a store that is silent.
-    pub async fn refresh(&self) {
-        if let Some(Credential::Token { keyring, bearer, .. }) = &self.0 {
-            keyring.refresh_for(&bearer.hash).await;
-        }
-    }
-
-    /// The same within a call's timeout. If it went on when that ran out, a thief would set none.
-    pub async fn refresh_within(&self, time_left: Duration) -> Result<(), Problem> {
-        timeout(time_left, self.refresh()).await.map_err(|_| unchecked_in_time())
-    }
-
-    /// [`Caller::confirm`] by what the store says now. It fails if the store is silent.
-    pub async fn confirm_with_store(&self) -> Result<(), Problem> {
+    /// [`Caller::confirm`] by what the store says now, since this node may have been suspended or
+    /// cut off. It fails if the store is silent for `patience`.
+    pub async fn confirm_with_store(&self, patience: Duration) -> Result<(), Problem> {
         if let Some(Credential::Token { keyring, .. }) = &self.0 {
-            keyring.catch_up(TRUSTED_FOR).await?;
+            keyring.catch_up(patience).await?;
         }
         self.confirm()
     }
@@ -134,19 +131,17 @@ impl Caller {
                 .map(|shown| Self(Some(shown)))
                 .ok_or_else(|| Problem::new(Code::Unauthenticated, message));
         };
+        let mut is_unconfirmed = false;
         if matches!(keyring.rights(&hash).0, Basis::Unknown) {
             // It may have been made a moment ago, through another node.
-            keyring.catch_up(REFRESH_PATIENCE).await?;
-        } else if !matches!(need, Need::Run(_)) {
-            // A run does nothing until it has its body, and is refreshed then.
-            let refreshed = timeout(timeout_in(head), keyring.refresh_for(&hash));
-            refreshed.await.map_err(|_| unchecked_in_time())?;
+            in_time(head, keyring.look_up(REFRESH_PATIENCE)).await??;
+        } else if need == Need::Monitor {
+            is_unconfirmed = in_time(head, keyring.catch_up_unless_silent()).await?.is_err();
         }
         let (rights, bearer) = keyring.admit(hash);
         let only_monitors = matches!(need, Need::Token | Need::Monitor);
-        rights
-            .check(need)
-            .map(|()| Self(Some(Credential::Token { keyring, bearer, only_monitors })))
+        rights.check(need)?;
+        Ok(Self(Some(Credential::Token { keyring, bearer, only_monitors, is_unconfirmed })))
     }
 }
 
@@ -172,7 +167,12 @@ pub fn guard(
             let (mut head, body) = request.into_parts();
             let path = percent_encoding::percent_decode_str(head.uri.path()).decode_utf8_lossy();
             let Some(need) = need_of(&head, &path) else {
-                let nobody = Credential::Token { keyring, bearer: NOBODY, only_monitors: true };
+                let nobody = Credential::Token {
+                    keyring,
+                    bearer: NOBODY,
+                    only_monitors: true,
+                    is_unconfirmed: false,
+                };
                 head.extensions.insert(Caller(Some(nobody)));
                 return next.run(Request::from_parts(head, body)).await;
             };
@@ -200,15 +200,13 @@ pub fn guard(
     }))
 }
 
-fn unchecked_in_time() -> Problem {
-    Problem::new(Code::Timeout, "the store did not answer in time to check the token")
-}
-
-/// It is for the handler to refuse one that is malformed.
-fn timeout_in(head: &Parts) -> Duration {
+/// Bounds a check by the call's timeout. It is for the handler to refuse one that is malformed.
+async fn in_time<T>(head: &Parts, check: impl Future<Output = T>) -> Result<T, Problem> {
     let given =
         head.headers.get("leaseflow-timeout-ms").and_then(|it| it.to_str().ok()?.parse().ok());
-    Duration::from_millis(given.unwrap_or(TIMEOUT_MS_DEFAULT).into())
+    let allowed = Duration::from_millis(given.unwrap_or(TIMEOUT_MS_DEFAULT).into());
+    let message = "the store did not answer in time to check the token";
+    timeout(allowed, check).await.map_err(|_| Problem::new(Code::Timeout, message))
 }
 
 fn token_in(head: &Parts) -> Option<&str> {

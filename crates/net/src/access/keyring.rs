@@ -1,11 +1,12 @@
 //! A node's copy of the tokens that are good.
 //!
-//! This node's clock may have stood still, so a call waits for a copy that was asked for after it
-//! came. One question is out at a time, and serves all the calls that came before it.
+//! A call that commits goes by this copy, and its worker's tenure answers for that: a revocation
+//! waits until the tenure has the new copy, or is sealed. Any other call waits for a copy that was
+//! asked for after it came, since this node's clock may have stood still. One question is out at a
+//! time, and serves all the calls that came before it.
 //!
-//! While the store is silent, calls go by the copy that there is. One that has not been confirmed
-//! for [`TRUSTED_FOR`] allows only monitoring, which matters most while the store is down. So that is
-//! the longest that a revoked token can do anything else, even on a node that was paused or cut off.
+//! A copy that has not been confirmed for [`TRUSTED_FOR`] allows only monitoring, which matters most
+//! while the store is down. So that bounds a revocation which could not be seen through.
 
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -28,7 +29,7 @@ const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 const REFRESH_PAUSE: Duration = Duration::from_millis(50);
 /// How long an unknown token waits for a newer copy.
 pub(crate) const REFRESH_PATIENCE: Duration = Duration::from_secs(1);
-/// Once the store has left a question unanswered for this long, no good token waits for it.
+/// Once the store has left a question unanswered for this long, monitoring does not wait for it.
 const SILENCE_MAX: Duration = Duration::from_millis(500);
 /// Outlasts an election in the store.
 pub(crate) const TRUSTED_FOR: Duration = Duration::from_secs(5);
@@ -120,27 +121,40 @@ impl Keyring {
         (known.confirmed?.elapsed() + RECHECK_MARGIN < TRUSTED_FOR).then(|| known.good.clone())
     }
 
-    /// Waits for a copy that has every change made before now.
+    /// Fetches a new copy at once, unless this one has that revision.
+    pub fn hear_of(&self, revision: u64) {
+        if self.known.borrow().good.revision < revision {
+            self.needed.notify_one();
+        }
+    }
+
+    /// Waits for a copy that has every change made before now. Anybody can cause this, so it pauses.
+    pub(crate) async fn look_up(&self, patience: Duration) -> Result<(), Problem> {
+        self.next_copy(&self.wanted, patience, |_| false).await
+    }
+
+    /// The same with no pause, for a token that was good.
     pub(crate) async fn catch_up(&self, patience: Duration) -> Result<(), Problem> {
-        let (asked, mut known) = (self.asked.load(SeqCst), self.known.subscribe());
-        self.wanted.notify_one();
-        let caught_up = timeout(patience, known.wait_for(|known| known.answered > asked));
-        caught_up.await.map(drop).map_err(|_| cannot_check())
+        self.next_copy(&self.needed, patience, |_| false).await
     }
 
-    /// The same with no pause, unless the store is silent.
-    pub async fn refresh(&self) {
-        let (asked, mut known) = (self.asked.load(SeqCst), self.known.subscribe());
-        self.needed.notify_one();
-        let refreshed = known.wait_for(|known| known.answered > asked || known.is_store_silent);
-        // A worker that has started afresh no longer follows this copy.
-        drop(timeout(2 * SILENCE_MAX, refreshed).await);
+    /// The same, but it fails as soon as the store is known to be silent.
+    pub(crate) async fn catch_up_unless_silent(&self) -> Result<(), Problem> {
+        self.next_copy(&self.needed, 2 * SILENCE_MAX, |known| known.is_store_silent).await
     }
 
-    /// The same, but only for a token that may be good.
-    pub(crate) async fn refresh_for(&self, hash: &TokenHash) {
-        if self.known.borrow().specs.contains_key(hash) {
-            self.refresh().await;
+    async fn next_copy(
+        &self,
+        bell: &Notify,
+        patience: Duration,
+        gives_up: impl Fn(&Known) -> bool,
+    ) -> Result<(), Problem> {
+        let (asked, mut known) = (self.asked.load(SeqCst), self.known.subscribe());
+        bell.notify_one();
+        let waiting = known.wait_for(|known| known.answered > asked || gives_up(known));
+        match timeout(patience, waiting).await {
+            Ok(Ok(known)) if known.answered > asked => Ok(()),
+            _ => Err(cannot_check()),
         }
     }
 
@@ -233,7 +247,7 @@ mod tests {
         let keyring = Keyring::default();
         let script = async {
             let spec = TokenSpec { name: "root".into(), scopes: vec![Scope::Admin] };
-            let hash = tokens::hash(&tokens::create(&store, spec).await.unwrap().token);
+            let hash = tokens::hash(&tokens::create(&store, spec, None).await.unwrap().token);
             let check = |need| keyring.rights(&hash).check(need).map_err(|problem| problem.code);
             keyring.catch_up(REFRESH_PATIENCE).await.unwrap();
             sleep(2 * TRUSTED_FOR).await;
@@ -275,7 +289,7 @@ mod tests {
         let (store, keyring) = (Distant(store), Keyring::default());
         let script = async {
             let spec = TokenSpec { name: "root".into(), scopes: vec![Scope::Admin] };
-            let hash = tokens::hash(&tokens::create(&store, spec).await.unwrap().token);
+            let hash = tokens::hash(&tokens::create(&store, spec, None).await.unwrap().token);
             sleep(TRUSTED_FOR).await;
             assert!(may_read(&keyring, hash).await);
             script(&store.0, &keyring, hash).await;
@@ -287,8 +301,7 @@ mod tests {
     }
 
     async fn may_read(keyring: &Keyring, hash: TokenHash) -> bool {
-        keyring.refresh_for(&hash).await;
-        keyring.rights(&hash).allow(Need::Read)
+        keyring.catch_up(TRUSTED_FOR).await.is_ok() && keyring.rights(&hash).allow(Need::Read)
     }
 
     #[tokio::test(start_paused = true)]
@@ -297,7 +310,7 @@ mod tests {
             // The answer to this question is on its way all the while.
             keyring.needed.notify_one();
             tokio::task::yield_now().await;
-            tokens::revoke(store, "root").await.unwrap();
+            tokens::revoke(store, "root", None).await.unwrap();
             // This stops the node and its clock together.
             std::thread::sleep(TRUSTED_FOR);
             assert!(!may_read(keyring, hash).await);
@@ -306,31 +319,42 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known issue")]
     async fn nor_does_one_that_wakes_to_find_the_store_out_of_reach() {
         with_root(async |store, keyring, hash| {
-            tokens::revoke(store, "root").await.unwrap();
+            tokens::revoke(store, "root", None).await.unwrap();
             *store.1.lock().unwrap() = None;
             std::thread::sleep(TRUSTED_FOR);
-            assert!(!may_read(keyring, hash).await, "known issue: the outage seems to be short");
+            assert!(!may_read(keyring, hash).await);
         })
         .await;
     }
 
     #[tokio::test(start_paused = true)]
-    async fn nor_does_it_for_a_request_that_was_already_waiting_for_keys() {
-        with_root(async |store, keyring, hash| {
-            tokens::revoke(store, "root").await.unwrap();
-            std::thread::sleep(TRUSTED_FOR);
-            keyring.refresh().await;
-            let is_trusted = keyring.good_tokens().is_some_and(|good| good.hashes.contains(&hash));
-            assert!(!is_trusted);
+    async fn a_token_that_is_revoked_while_its_call_is_under_way_changes_no_other() {
+        with_root(async |store, _, hash| {
+            let spec = |name: &str| TokenSpec { name: name.into(), scopes: vec![Scope::Admin] };
+            tokens::create(store, spec("other"), None).await.unwrap();
+            let list = tokens::list(store).await;
+            let memory = store.1.lock().unwrap().take();
+            let far = Distant(Reachable(Layout::even(1), memory.into()));
+            // Both have read the list, with their token on it, by the time that this is revoked.
+            let (made, revoked, _) = tokio::join!(
+                biased;
+                tokens::create(&far, spec("successor"), Some(hash)),
+                tokens::revoke(&far, "other", Some(hash)),
+                tokens::revoke(&far.0, "root", None),
+            );
+            assert_eq!(
+                (made.err(), revoked.err()),
+                (Some(wrong_or_revoked()), Some(wrong_or_revoked()))
+            );
+            assert_eq!(tokens::list(&far).await.tokens, list.tokens[1..]);
         })
         .await;
     }
 
     #[tokio::test(start_paused = true)]
-    async fn calls_share_a_question_and_wait_for_a_silent_store_only_once() {
+    async fn calls_share_a_question_and_monitoring_waits_for_a_silent_store_only_once() {
         with_root(async |store, keyring, hash| {
             let (began, asked) = (Instant::now(), keyring.asked.load(SeqCst));
             join_all((0..100).map(|_| may_read(keyring, hash))).await;
@@ -338,13 +362,14 @@ mod tests {
 
             let (began, memory) = (Instant::now(), store.1.lock().unwrap().take());
             for _ in 0..100 {
-                assert!(may_read(keyring, hash).await);
+                assert!(keyring.catch_up_unless_silent().await.is_err());
+                assert!(keyring.rights(&hash).allow(Need::Monitor));
             }
             assert!(began.elapsed() <= SILENCE_MAX + ROUND_TRIP);
 
             *store.1.lock().unwrap() = memory;
             sleep(2 * REFRESH_PAUSE).await;
-            tokens::revoke(store, "root").await.unwrap();
+            tokens::revoke(store, "root", None).await.unwrap();
             assert!(!may_read(keyring, hash).await);
         })
         .await;

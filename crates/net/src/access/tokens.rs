@@ -1,12 +1,15 @@
 //! Making, listing and revoking tokens.
 //!
 //! The list is replaced whole, and only over the revision that it was made from. So
-//! a change that reaches the store late cannot bring a revoked token back. Each call
-//! here tries until the store answers, and the caller bounds the wait.
+//! a change that reaches the store late cannot bring a revoked token back. Nor can the
+//! token that a change is made `by` act after its own revocation, since that list must have it.
+//! Each call here tries until the store answers, and the caller bounds the wait.
 
 use std::time::Duration;
 
-use leaseflow_protocol::access::{NewToken, TokenHash, TokenList, TokenSpec, TokenSpecs};
+use leaseflow_protocol::access::{
+    NewToken, TokenHash, TokenList, TokenSpec, TokenSpecs, wrong_or_revoked,
+};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request, Store};
 use ring::digest::{SHA256, digest};
@@ -18,7 +21,11 @@ const PREFIX: &str = "leaseflow_";
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 /// Makes a token. Only its hash leaves this process, except in the result.
-pub async fn create(store: &dyn Store, spec: TokenSpec) -> Result<NewToken, Problem> {
+pub async fn create(
+    store: &dyn Store,
+    spec: TokenSpec,
+    by: Option<TokenHash>,
+) -> Result<NewToken, Problem> {
     let TokenSpec { name, scopes } = &spec;
     let is_plain = |letter: char| letter.is_ascii_alphanumeric() || "-_".contains(letter);
     if !(1..=NAME_BYTES_MAX).contains(&name.len()) || !name.chars().all(is_plain) {
@@ -31,6 +38,7 @@ pub async fn create(store: &dyn Store, spec: TokenSpec) -> Result<NewToken, Prob
     let entry = (hash(&token), spec.clone());
     let mut list = read(store).await;
     while !list.tokens.contains(&entry) {
+        check_author(&list, by)?;
         if list.tokens.iter().any(|(_, other)| other.name == *name) {
             return refuse(format!("a token is already named {name}; choose another name"));
         }
@@ -50,12 +58,18 @@ pub async fn list(store: &dyn Store) -> TokenSpecs {
 }
 
 /// Revokes the token called `name`, and gives those that are left.
-pub async fn revoke(store: &dyn Store, name: &str) -> Result<TokenSpecs, Problem> {
+pub async fn revoke(
+    store: &dyn Store,
+    name: &str,
+    by: Option<TokenHash>,
+) -> Result<TokenSpecs, Problem> {
     let mut list = read(store).await;
+    check_author(&list, by)?;
     let Some(entry) = list.tokens.iter().find(|(_, spec)| spec.name == name).cloned() else {
         return refuse("no token has that name; see `leaseflow tokens list`");
     };
     while list.tokens.contains(&entry) {
+        check_author(&list, by)?;
         list.tokens.retain(|other| *other != entry);
         list = replace(store, list).await;
     }
@@ -66,6 +80,10 @@ pub async fn revoke(store: &dyn Store, name: &str) -> Result<TokenSpecs, Problem
 /// A token has 256 random bits, so a slow or salted hash would add nothing.
 pub(crate) fn hash(token: &str) -> TokenHash {
     digest(&SHA256, token.as_bytes()).as_ref().try_into().expect("SHA-256 gives 32 bytes")
+}
+
+fn check_author(list: &TokenList, by: Option<TokenHash>) -> Result<(), Problem> {
+    by.is_none_or(|by| list.has(&by)).then_some(()).ok_or_else(wrong_or_revoked)
 }
 
 fn specs(list: TokenList) -> TokenSpecs {

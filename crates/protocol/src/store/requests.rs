@@ -81,10 +81,10 @@ pub enum MetaRequest {
         /// The revision that the caller already has.
         known: Option<u64>,
     },
-    /// Makes this list the next revision, unless its own is no longer the latest.
+    /// Makes this list the next revision, in a new view, unless its own is no longer the latest.
     /// → [`Reply::Tokens`], replaced or not
     ReplaceTokens(TokenList),
-    /// Asks whether every member has heard of the view with this revision. → [`Reply::Heard`]
+    /// Asks who has yet to hear of the view with this revision. → [`Reply::Behind`]
     Heard(u64),
     /// From a record group that can grant nothing until these tenures have replayed their
     /// grants, or are retired. Gives up on those that are too slow. → [`Reply::Retired`]
@@ -332,8 +332,8 @@ pub enum Reply {
     Deployments(Vec<Deployment>),
     /// The access tokens.
     Tokens(TokenList),
-    /// Whether no member will run anything more on an older view.
-    Heard(bool),
+    /// The members that may still run something on an older view, or on its tokens.
+    Behind(Vec<Tenure>),
     /// Those of the tenures named that are retired.
     Retired(Vec<Tenure>),
     /// The store's wall clock, in Unix milliseconds.

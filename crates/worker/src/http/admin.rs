@@ -27,7 +27,7 @@ use super::call::{Call, malformed};
 use super::spelling::{self, Failure};
 use crate::clock::unix_ms;
 use crate::overview::Survey;
-use crate::{deployments, id_window, listing, records};
+use crate::{deployments, id_window, listing, records, rollout};
 
 /// The store keeps the notes of a thousand deployments in memory.
 const NOTE_BYTES_MAX: usize = 256;
@@ -35,6 +35,8 @@ const NOTE_BYTES_MAX: usize = 256;
 const SETTING_BYTES_MAX: usize = 4 << 10;
 const TOKENS_ARE_LATE: &str =
     "the store did not answer in time; list the tokens to see what it did";
+const REVOCATION_IS_LATE: &str = "the token is off the list, but some worker has yet to confirm \
+                                  that it can do nothing there; check the status, and revoke it again";
 const CODE_IS_LATE: &str = "this worker has not loaded the current deployment, so it cannot tell \
                             what would be removed, and nothing was deployed; see its log, and ask \
                             another worker or pass --allow-removing";
@@ -70,6 +72,7 @@ async fn switch_to(
     let limits = Limits::default();
     let limits = if options.was_accepted { limits.once_accepted() } else { limits };
     let seen = call.number(REPLACES_HEADER)?.map(DeploymentId);
+    call.confirm_afresh().await?;
     let workflows = deployments::try_out(code.clone(), limits, permit).await?;
     let [author, message] = [options.author, options.message]
         .map(|text| text[..text.floor_char_boundary(NOTE_BYTES_MAX)].to_owned());
@@ -142,7 +145,8 @@ pub(super) async fn set_id_window(call: Call, body: Body) -> Reply<IdWindow> {
 
 pub(super) async fn create_token(call: Call, body: Body) -> Reply<NewToken> {
     let spec = call.json(body, SETTING_BYTES_MAX).await?;
-    call.change(TOKENS_ARE_LATE, tokens::create(&*call.shell.store, spec)).await.map(Json)
+    let creating = tokens::create(&*call.shell.store, spec, call.caller.token());
+    call.change(TOKENS_ARE_LATE, creating).await.map(Json)
 }
 
 pub(super) async fn tokens(call: Call) -> Reply<TokenSpecs> {
@@ -150,13 +154,19 @@ pub(super) async fn tokens(call: Call) -> Reply<TokenSpecs> {
 }
 
 pub(super) async fn revoke_token(mut call: Call) -> Reply<TokenSpecs> {
-    let name = call.subject("")?;
+    let (name, by) = (call.subject("")?, call.caller.token());
+    call.confirm_afresh().await?;
     if call.caller.rights().token_name() == Some(&name) {
-        call.ask(call.caller.confirm_with_store()).await?;
         // Otherwise its own success could cut it short.
         call.caller = Caller::default();
     }
-    call.change(TOKENS_ARE_LATE, tokens::revoke(&*call.shell.store, &name)).await.map(Json)
+    let left = call.change(TOKENS_ARE_LATE, tokens::revoke(&*call.shell.store, &name, by)).await;
+    // If there is no such token, this may be the repeat of a call that got no further.
+    if let Ok(_) | Err(Failure::Refused(Problem { code: Code::BadRequest, .. })) = left {
+        let enforced = call.within(REVOCATION_IS_LATE, rollout::complete(&call.shell)).await;
+        enforced.map_err(Failure::Unknown)?;
+    }
+    left.map(Json)
 }
 
 #[derive(Default, Deserialize)]

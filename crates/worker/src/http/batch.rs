@@ -2,21 +2,17 @@
 //!
 //! While a connection lasts, every call that is read gets one return. A frame that cannot be read ends
 //! the connection, since nothing after it can be trusted. The token that opened
-//! the connection is checked again for each operation, so revoking it reaches here. The frames that
-//! arrive together wait together for the store's word on it, each for no longer than its timeout.
+//! the connection is checked again for each operation, so revoking it reaches here.
 //!
 //! A network or a proxy can deliver a frame minutes late. A batch of an import would then undo
 //! whatever has been written since, so its timeout counts from when it was sent. This machine's
 //! clock may have stood still while it was suspended, so a connection's dates end with its tenure,
 //! and are checked against a [`SecondClock`].
 
-use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::future::pending;
 use std::io;
-use std::mem;
 use std::ops::ControlFlow;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -30,10 +26,10 @@ use leaseflow_net::wire::Reader;
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::access::Need;
 use leaseflow_protocol::batch::{CLUSTER, Call, DATED, DatedCall, FRAME_BYTES_MAX, UPGRADE};
-use leaseflow_protocol::request::{Answer, Code, Problem};
+use leaseflow_protocol::request::{Answer, Code};
 use tokio::io::AsyncRead;
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::{sleep, sleep_until};
+use tokio::time::sleep;
 
 use super::hangup::{DELIVERY_POLL_INTERVAL, Socket};
 use super::second_clock::SecondClock;
@@ -46,10 +42,6 @@ use crate::shell::Shell;
 
 /// Calls that are prepared within this time reach the engine together.
 const GROUP_TIME_MAX: Duration = Duration::from_micros(250);
-/// How much of a connection is read at once, for calls that will share a check of their token.
-const READ_AHEAD_BYTES_MAX: usize = 256 << 10;
-/// No more calls join those that wait for the next check, once they take this much memory.
-const UNCHECKED_BYTES_MAX: usize = 1 << 20;
 
 pub(super) async fn upgrade(
     State(shell): State<Arc<Shell>>,
@@ -161,9 +153,6 @@ async fn read(
     mut calls: Calls<impl AsyncRead + Unpin>,
     outbox: &Arc<Outbox>,
 ) -> io::Result<Infallible> {
-    if caller.has_token() {
-        return read_with_token(shell, caller, calls, outbox).await;
-    }
     loop {
         outbox.wait_for_room().await;
         let now = Instant::now();
@@ -180,116 +169,6 @@ async fn read(
         if submit_group(shell, caller, outbox, (tenure, &clock), next)?.is_break() {
             tokio::task::yield_now().await;
         }
-    }
-}
-
-/// Goes on reading during a check, since the time of the calls that come then is running too.
-async fn read_with_token(
-    shell: &Shell,
-    caller: &Caller,
-    mut calls: Calls<impl AsyncRead + Unpin>,
-    outbox: &Arc<Outbox>,
-) -> io::Result<Infallible> {
-    let mut later = Unchecked::default();
-    loop {
-        outbox.wait_for_room().await;
-        if later.calls.is_empty() {
-            later = Unchecked::default();
-            later.push(calls.next().await?);
-        }
-        later.gather(&mut calls).await?;
-        let (mut group, mut refreshed) = (mem::take(&mut later), pin!(caller.refresh()));
-        loop {
-            let due = group.due.into_iter().chain(later.due).min();
-            tokio::select! {
-                biased;
-                () = &mut refreshed => break,
-                () = sleep_until(due.unwrap_or_else(Instant::now).into()), if due.is_some() => {
-                    group.expire(shell, outbox);
-                    later.expire(shell, outbox);
-                }
-                next = calls.next(), if later.has_room() => {
-                    later.push(next?);
-                    later.gather(&mut calls).await?;
-                }
-            }
-        }
-        while !group.calls.is_empty() && !outbox.is_full() {
-            let (dating, next) = ((calls.tenure, &calls.clock), || Ok(group.pop()));
-            if submit_group(shell, caller, outbox, dating, next)?.is_break() {
-                tokio::task::yield_now().await;
-            }
-        }
-        // Those that must wait for room are checked again after that.
-        if !group.calls.is_empty() {
-            let behind = mem::take(&mut later).calls;
-            group.calls.into_iter().chain(behind).for_each(|call| later.push(call));
-        }
-    }
-}
-
-/// Calls that wait for the same check of their token, each with when it was received.
-#[derive(Default)]
-struct Unchecked {
-    calls: VecDeque<(Arrival, Instant)>,
-    /// Of all that have joined.
-    bytes: usize,
-    /// When the time of the first runs out.
-    due: Option<Instant>,
-}
-
-impl Unchecked {
-    fn due_of(((call, _), received): &(Arrival, Instant)) -> Instant {
-        *received + Duration::from_millis(call.timeout_ms.into())
-    }
-
-    fn has_room(&self) -> bool {
-        self.bytes < UNCHECKED_BYTES_MAX
-    }
-
-    fn push(&mut self, waiting: (Arrival, Instant)) {
-        let ((call, _), _) = &waiting;
-        self.bytes += size_of_val(&waiting) + call.operation.size_bytes();
-        self.due = self.due.into_iter().chain([Self::due_of(&waiting)]).min();
-        self.calls.push_back(waiting);
-    }
-
-    /// Adds those that have arrived, as far as there is room.
-    async fn gather(&mut self, calls: &mut Calls<impl AsyncRead + Unpin>) -> io::Result<()> {
-        calls.reader.read_ahead(READ_AHEAD_BYTES_MAX).await;
-        let now = Instant::now();
-        while self.has_room()
-            && let Some(arrival) = calls.buffered(now)?
-        {
-            self.push((arrival, now));
-        }
-        Ok(())
-    }
-
-    /// Turns away those whose time has run out. If they went on unchecked, a thief would allow none.
-    fn expire(&mut self, shell: &Shell, outbox: &Arc<Outbox>) {
-        let now = Instant::now();
-        self.calls.retain(|waiting @ ((call, _), _)| {
-            let has_time = now < Self::due_of(waiting);
-            if !has_time {
-                let message = "the store did not answer in time to check the token";
-                let problem = Problem::new(Code::Timeout, message);
-                let answer = Answer::turned_away(call.operation.id().is_some(), problem);
-                let reply_to = ReplyTo::Batch { outbox: outbox.clone(), number: call.number };
-                reply_to.send(answer, None, &shell.metrics);
-            }
-            has_time
-        });
-        self.due = self.calls.iter().map(Self::due_of).min();
-    }
-
-    /// The first, with its wait taken off its timeout. The driver does that for a batch.
-    fn pop(&mut self) -> Option<(Arrival, Instant)> {
-        let ((mut call, due_ms), received) = self.calls.pop_front()?;
-        if !call.operation.is_bulk() {
-            call.timeout_ms = call.timeout_ms.saturating_sub(received.elapsed().as_millis() as u32);
-        }
-        Some(((call, due_ms), received))
     }
 }
 

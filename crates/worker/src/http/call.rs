@@ -14,7 +14,6 @@ use leaseflow_net::access::{Caller, GuardWait};
 use leaseflow_protocol::Id;
 use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 use leaseflow_protocol::request::{Code, Problem};
-use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
 use serde::de::DeserializeOwned;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -38,8 +37,8 @@ pub(super) struct Call {
     uri: Uri,
     headers: HeaderMap,
     received: Instant,
-    /// How long it has waited for its token to be checked with the store.
-    token_wait: Mutex<Duration>,
+    /// How long it waited for its token to be looked up in the store.
+    token_wait: Duration,
 }
 
 impl FromRequestParts<Arc<Shell>> for Call {
@@ -49,8 +48,8 @@ impl FromRequestParts<Arc<Shell>> for Call {
         let caller = Caller::from_request_parts(head, shell).await?;
         let socket = *head.extensions.get().expect("its connection has added it");
         let (uri, headers) = (mem::take(&mut head.uri), mem::take(&mut head.headers));
-        let GuardWait(waited) = head.extensions.get().copied().unwrap_or_default();
-        let (received, token_wait) = (Instant::now() - waited, Mutex::new(waited));
+        let GuardWait(token_wait) = head.extensions.get().copied().unwrap_or_default();
+        let received = Instant::now() - token_wait;
         let (shell, version) = (shell.clone(), head.version);
         Ok(Self { shell, caller, socket, version, uri, headers, received, token_wait })
     }
@@ -100,7 +99,7 @@ impl Call {
 
     /// Its timeout, less what the check of its token has taken.
     pub(super) fn left_ms(&self) -> Result<u32, Problem> {
-        Ok(self.timeout_ms()?.saturating_sub(self.token_wait.lock().as_millis() as u32))
+        Ok(self.timeout_ms()?.saturating_sub(self.token_wait.as_millis() as u32))
     }
 
     /// Reads a body of at most `bytes_max`. Only bytes that have arrived are
@@ -136,17 +135,14 @@ impl Call {
         };
         let late = |_| Err(malformed(format!("the body did not arrive within {BODY_TIMEOUT:?}")));
         let read = timeout(BODY_TIMEOUT, reading).await.unwrap_or_else(late)?;
-        let (left_ms, began) = (self.left_ms().unwrap_or(TIMEOUT_MS_DEFAULT), Instant::now());
-        self.caller.refresh_within(Duration::from_millis(left_ms.into())).await?;
-        *self.token_wait.lock() += began.elapsed();
         self.caller.confirm().map(|()| read)
     }
 
-    /// For after a wait, which may have been far longer than this machine's clock shows.
+    /// Asks the store whether its token is still good. Work that does not pass through the engine
+    /// needs this, since no revocation waits for a worker whose tenure is sealed.
     pub(super) async fn confirm_afresh(&self) -> Result<(), Problem> {
-        let timeout = Duration::from_millis(self.timeout_ms()?.into());
-        self.caller.refresh_within(timeout.saturating_sub(self.received.elapsed())).await?;
-        self.caller.confirm()
+        let late = "the store did not answer in time to check the token";
+        self.within(late, self.caller.confirm_with_store(Duration::MAX)).await
     }
 
     /// An empty body stands for `{}`.
@@ -178,8 +174,11 @@ impl Call {
         &self,
         work: impl Future<Output = Result<T, Problem>>,
     ) -> Result<T, Problem> {
-        let found = self.within("the store did not answer in time; check its status", work).await?;
-        self.confirm_afresh().await.map(|()| found)
+        let found = self.within("the store did not answer in time; check its status", work).await;
+        if !matches!(found, Err(Problem { code: Code::Timeout, .. })) {
+            self.confirm_afresh().await?;
+        }
+        found
     }
 
     /// The same for work that has effects. Unless it is found malformed, it may have had them.
@@ -188,7 +187,7 @@ impl Call {
         if_late: &str,
         work: impl Future<Output = Result<T, Problem>>,
     ) -> Result<T, Failure> {
-        self.ask(self.caller.confirm_with_store()).await?;
+        self.confirm_afresh().await?;
         self.within(if_late, work).await.map_err(|problem| match problem.code {
             Code::BadRequest => Failure::Refused(problem),
             _ => Failure::Unknown(problem),

@@ -1,7 +1,7 @@
 //! What is read from a [`Snapshot`]: an export for other programs, a backup, and the dead letters.
 //!
 //! All are streamed, so a failure can only break the response off. None ends
-//! cleanly unless the snapshot held throughout.
+//! cleanly unless the snapshot held throughout, and a revocation of its token ends it.
 
 use std::io;
 use std::sync::Arc;
@@ -10,8 +10,10 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::http::{Version, header};
 use axum::response::{IntoResponse, Response};
-use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, future, stream};
 use leaseflow_engine::{Waiting, is_backed_up, is_outbox, messages_in};
+use leaseflow_net::access::Caller;
+use leaseflow_protocol::access::Need;
 use leaseflow_protocol::admin::HEARTBEAT_HEADER;
 use leaseflow_protocol::backup::{Ending, Section, Writer};
 use leaseflow_protocol::failure::DEAD_LETTERS;
@@ -25,12 +27,14 @@ use super::spelling::{self, Failure};
 use crate::clock::unix_ms;
 use crate::records;
 use crate::shell::Shell;
-use crate::snapshot::{Pairs, Snapshot};
+use crate::snapshot::{OUTAGE_MAX, Pairs, Snapshot};
 
 const QUEUED_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// As long as a scan bears an outage of the store.
 const QUEUED_TIMEOUT: Duration = Duration::from_secs(30);
 const HEARTBEAT_MS_MIN: u64 = 10;
+/// One from each shard that is being read.
+const PAGES_PER_CHECK_MAX: usize = 16;
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -105,7 +109,8 @@ fn json_lines(
     });
     let (served, heartbeat) = (snapshot.clone(), (b'\n', silence_max(call)?));
     let end = stream::once(async move { snapshot.confirm().await.map(|_| Vec::new()) });
-    Ok(streamed("application/jsonl", served.serve(pages.chain(end), heartbeat)))
+    let pages = while_allowed(call.caller.clone(), pages.chain(end));
+    Ok(streamed("application/jsonl", served.serve(pages, heartbeat)))
 }
 
 pub(super) async fn backup(call: Call) -> Result<Response, Failure> {
@@ -128,7 +133,8 @@ pub(super) async fn backup(call: Call) -> Result<Response, Failure> {
         Ok(backed_up(read, code, taken_unix_ms))
     };
     let mut writer = Writer::default();
-    let chunks = snapshot.serve(sections.try_flatten_stream(), heartbeat).map_ok(move |sections| {
+    let sections = while_allowed(call.caller.clone(), sections.try_flatten_stream());
+    let chunks = snapshot.serve(sections, heartbeat).map_ok(move |sections| {
         let mut bytes = Vec::new();
         sections.iter().for_each(|section| writer.write(section, &mut bytes));
         bytes
@@ -161,11 +167,11 @@ async fn snapshot(call: &Call) -> Result<Arc<Snapshot>, Problem> {
         let advice = "use HTTP/1.1, as with `proxy_http_version 1.1` in nginx";
         return Err(malformed(format!("HTTP/1.0 cannot show that a stream is whole; {advice}")));
     }
+    call.confirm_afresh().await?;
     let permit = call.acquire(&call.shell.limits.exports).await?;
     let late = "no snapshot was taken in time; another backup or export may be running, \
                 or the store may be down; if it is only slow or busy, allow a longer timeout";
     let snapshot = call.within(late, Snapshot::take(call.shell.clone(), permit)).await?;
-    call.confirm_afresh().await?;
     // On a slow link this takes as long as the latest commits did. The stream then waits for it,
     // where heartbeats keep the client waiting too.
     let outage_max = Duration::from_millis(call.timeout_ms()?.into()) / 2;
@@ -173,6 +179,28 @@ async fn snapshot(call: &Call) -> Result<Arc<Snapshot>, Problem> {
         Err(Problem { code: Code::Timeout, .. }) if snapshot.outage() < outage_max => Ok(snapshot),
         waited => waited.map(|()| snapshot),
     }
+}
+
+/// Passes a page on only if the store has vouched for the caller's token since it was read, and
+/// this worker has heard nothing against it. Pages that are ready together share a question.
+fn while_allowed<T: Send>(
+    caller: Caller,
+    pages: impl Stream<Item = Result<Vec<T>, Problem>>,
+) -> impl Stream<Item = Result<Vec<T>, Problem>> {
+    let pages_max = if caller.token().is_some() { PAGES_PER_CHECK_MAX } else { 1 };
+    let pages = pages.try_filter(|page| future::ready(!page.is_empty()));
+    pages.ready_chunks(pages_max).then(move |pages| vouched(caller.clone(), pages)).flatten()
+}
+
+async fn vouched<T>(
+    caller: Caller,
+    pages: Vec<Result<T, Problem>>,
+) -> impl Stream<Item = Result<T, Problem>> {
+    let verdict = caller.confirm_with_store(OUTAGE_MAX).await;
+    // A copy that goes out of date while the client is slow to read is no news of a revocation.
+    stream::iter(pages).map(move |page| {
+        verdict.clone().and_then(|()| caller.rights().check(Need::Token)).and(page)
+    })
 }
 
 fn silence_max(call: &Call) -> Result<Duration, Problem> {

@@ -107,7 +107,6 @@ pub(super) async fn receive(
             paused = timeout_at(deadline, pause) => if paused.is_err() { break events },
             () = call.socket.hung_up() => break events,
         }
-        call.caller.refresh().await;
     };
     if events.is_empty() || !call.socket.has_stopped_sending() {
         return Ok(spelling::json(StatusCode::OK, spell(&events)));

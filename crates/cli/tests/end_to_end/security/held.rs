@@ -19,9 +19,6 @@ use tokio::sync::oneshot;
 use super::Secured;
 use crate::harness::{Api, BINARY, Place, Reply, eventually};
 
-/// A store that is silent for this long is not waited for.
-const SILENCE: Duration = Duration::from_millis(500);
-
 /// A token that its worker already knows, so that a request is let in as soon as it arrives.
 async fn steal(test: &Secured) -> (Api, String) {
     let token = test.token("stolen", "admin");
@@ -30,13 +27,10 @@ async fn steal(test: &Secured) -> (Api, String) {
     (thief, token)
 }
 
-/// Returns once `thief`'s worker has heard.
 async fn revoke(test: &Secured, thief: &Api) {
     // A round trip, in which the requests that were begun before it are let in.
     thief.call(Method::GET, "/v1/tokens").await;
     test.operate(&["tokens", "revoke", "stolen"]).succeeds();
-    let is_refused = async || thief.call(Method::GET, "/v1/status").await.status == 401;
-    eventually("the revocation", async || is_refused().await.then_some(())).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -85,7 +79,6 @@ async fn nor_does_it_read_or_run_anything_there() {
     for way in [0, 1, 2].repeat(3) {
         let (thief, token) = steal(&test).await;
         let client = test.client(&token).await.unwrap();
-        let began = Instant::now();
         assert_eq!(thief.call(Method::GET, "/v1/status").await.status, 200);
         assert_eq!(operator.call(Method::DELETE, "/v1/tokens/stolen").await.status, 200);
         let put =
@@ -98,7 +91,7 @@ async fn nor_does_it_read_or_run_anything_there() {
                 Answer::Refused(problem) if problem.code == Code::Unauthenticated
             ),
         };
-        assert!(is_refused || began.elapsed() >= SILENCE, "it was let in, in way {way}");
+        assert!(is_refused, "it was let in, in way {way}");
     }
 }
 
@@ -107,24 +100,83 @@ async fn nor_does_a_run_begin_that_was_already_waiting_for_its_keys() {
     let test = Secured::start().await;
     let operator = test.api("worker-1", Some(&test.token("operator", "admin")));
     let holder = test.cluster.node("worker-0").unwrap();
-    for key in 0..9 {
-        let (thief, token) = steal(&test).await;
-        let body = json!({ "key": key.to_string(), "value": 1 }).to_string();
-        let put = |api: &Api| {
-            Reply::to(api.request(Method::POST, "/v1/workflows/put").body(body.clone()))
+    for key in (0..3).map(|key| key.to_string()) {
+        let (thief, _) = steal(&test).await;
+        let put = |api: &Api, value| {
+            let body = json!({ "key": key, "value": value }).to_string();
+            Reply::to(api.request(Method::POST, "/v1/workflows/put").body(body))
         };
-        let (began, at_holder) = (Instant::now(), test.api("worker-0", Some(&token)));
-        put(&at_holder).await;
-        put(&at_holder).await;
+        let at_holder = test.api("worker-0", test.cluster.credentials().token.as_deref());
+        put(&at_holder, 1).await;
+        put(&at_holder, 1).await;
         holder.pause().unwrap();
-        let held = tokio::spawn(put(&thief));
-        let lease = thief.call(Method::GET, &format!("/v1/leases/{key}")).await;
+        let held = tokio::spawn(put(&thief, 2));
+        thief.call(Method::GET, &format!("/v1/leases/{key}")).await;
         assert_eq!(operator.call(Method::DELETE, "/v1/tokens/stolen").await.status, 200);
-        let was_waiting = lease.body["holder"] == "worker-0" && !held.is_finished();
+        assert_eq!(put(&operator, 3).await.status, 200);
         holder.resume().unwrap();
-        let has_run = held.await.unwrap().status == 200;
-        assert!(!(was_waiting && has_run) || began.elapsed() >= SILENCE, "it ran");
+        held.await.unwrap();
+        test.cluster.wait_until_ready().await.unwrap();
+        assert_eq!(operator.get(&key).await, Some(json!(3)), "it ran");
     }
+}
+
+/// Its copy of the tokens is less than 5 s old when it wakes, as after any suspension, and the store
+/// is slow to answer. Calls are waiting for it by then.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_worker_that_was_stopped_through_a_revocation_gives_the_token_nothing() {
+    let test = Secured::start().await;
+    let (thief, _) = steal(&test).await;
+    let operator = test.api("worker-0", Some(&test.token("operator", "admin")));
+    let put = r#"{"key": "a", "value": 1}"#;
+    assert_eq!(
+        Reply::to(thief.request(Method::POST, "/v1/workflows/put").body(put)).await.status,
+        200
+    );
+    let sleeper = test.cluster.node("worker-1").unwrap();
+    let stores = || test.cluster.nodes().iter().filter(|node| node.role == Role::Store);
+    sleeper.pause().unwrap();
+    assert_eq!(operator.call(Method::DELETE, "/v1/tokens/stolen").await.status, 200);
+    let calls = [
+        (Method::POST, "/v1/workflows/put", r#"{"key": "loot", "value": 1}"#),
+        (Method::POST, "/v1/tokens", r#"{"name": "successor", "scopes": ["admin"]}"#),
+        (Method::GET, "/v1/keys/a", ""),
+        (Method::GET, "/v1/keys", ""),
+        (Method::GET, "/v1/leases/a", ""),
+        (Method::GET, "/v1/export", ""),
+        (Method::GET, "/v1/tokens", ""),
+    ];
+    let held = calls.map(|(method, path, body)| {
+        tokio::spawn(Reply::to(thief.request(method, path).body(body)))
+    });
+    stores().for_each(|node| node.pause().unwrap());
+    sleeper.resume().unwrap();
+    tokio::time::sleep(Duration::from_millis(700)).await;
+    stores().for_each(|node| node.resume().unwrap());
+    for reply in join_all(held).await {
+        let Reply { status, body, .. } = reply.unwrap();
+        assert!(matches!(status, 401 | 503 | 504), "{status}: {body}");
+    }
+    test.cluster.wait_until_ready().await.unwrap();
+    assert_eq!(operator.get("loot").await, None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_that_is_under_way_breaks_off() {
+    let test = Secured::start().await;
+    let (thief, token) = steal(&test).await;
+    let (client, value) = (test.client(&token).await.unwrap(), json!("x".repeat(8000)).to_string());
+    // More than the sockets between them hold.
+    for batch in 0..40 {
+        let pairs = (0..100).map(|key| (format!("{batch}/{key}"), value.as_str().into())).collect();
+        let answer =
+            client.submit(Operation::Import { id: format!("{batch}").into(), pairs }).await;
+        assert!(matches!(answer, Answer::Decided { .. }), "{answer:?}");
+    }
+    let export = thief.request(Method::GET, "/v1/export").send().await.unwrap();
+    assert_eq!(export.status(), 200);
+    revoke(&test, &thief).await;
+    assert!(export.bytes().await.is_err());
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -186,11 +238,7 @@ async fn the_check_of_a_token_counts_against_a_batched_calls_timeout() {
         for _ in TIMEOUTS_MS {
             let Return { number, answer, .. } = returns.next().await.unwrap();
             let timeout = Duration::from_millis(TIMEOUTS_MS[number as usize].into());
-            // A try proves nothing if the store was known to be silent, so that no call waited.
-            let is_right = |it: &Problem| {
-                it.code == Code::Timeout
-                    && (timeout > SILENCE || it.message.contains("check the token"))
-            };
+            let is_right = |it: &Problem| it.code == Code::Timeout;
             are_in_time &= began.elapsed() < timeout + SLACK
                 && matches!(answer, Answer::Refused(it) | Answer::Unknown(it) if is_right(&it));
         }

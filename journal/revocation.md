@@ -1,0 +1,37 @@
+# Revoking a token, at no cost to a commit
+
+## The problem
+
+To keep [a suspended node from trusting a revoked token](bugs/new-suspended-node-trusts-a-revoked-token.md), each call with a token waited for the meta group as it came in,
+and again at its executor, holding its keys. Nobody measured that at a high rate. Offered 100,000 settles a second, a secured cluster committed 48,000 to 53,000,
+where it had held them all at a p99 of 10 ms. And the guard had a hole: if the store was silent for half a second, calls went by the old copy.
+
+The mistake was to make the caller prove freshness. A commit already proves that its tenure is not sealed. It is the revocation, which is rare, that should wait.
+
+## The design
+
+A revocation returns once every tenure has enforced the new list or is sealed, as a deploy does. That is rule 17 of [the architecture](../docs/architecture.md#revoking-a-token).
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| How does a tenure report? | A field in each renewal and member. Or holding back the revision of the view that it acknowledges. | The second. No stored type changes, and the id window already waits that way. A held-back worker is sent the same changes a few more times. |
+| When has it enforced a list? | The barrier of deploys: all parts that were out are in the journal, and a marker after them is durable. Or when none of its jobs has a token that is not on the list. | The second. The barrier needs an append, so a revocation would fail whenever a journal group is down, with no call of the token anywhere near. The jobs are looked over every 40 ms already. A job that ran and then timed out is gone but may yet commit, so those are remembered until they do. |
+| Do views carry the list? | Yes, at up to 32 KiB. Or only its revision. | The revision. The worker fetches the list at once, and goes by the old one meanwhile, so a change turns no good token away. |
+| What of an open worker, which has no list? | A setting. Or treating it as one whose list is out of date. | The second: both refuse every token, so both may acknowledge any list, as long as they take no older one later. |
+| And an expired tenure? | Wait until it is retired, as a deploy does. Or seal it. | Seal it. Retiring needs every record group. |
+| Is the 5 s limit on a copy still needed? | | Yes. The meta group may fail after it has taken a revocation and before a worker has heard. The command then fails, and the limit is all that is left. |
+
+`ReplaceTokens` now makes a new view. An entry of an earlier cluster version does not, since it must apply as it did.
+
+## Calls that make no append
+
+No sealing stops these, so they ask the store, and no longer go on if it is silent.
+
+- A listing or a lookup asks after it has read.
+- An export asks after each page, and pages that are ready together share the question. Before, one that had begun ran to its end.
+- A change of the tokens replaces the very list in which it found its own token, so one that arrives late changes nothing.
+- Monitoring still goes on when the store is silent. But it is then shown no key's name, whatever its scopes.
+
+## What went
+
+The executors' wait, the token parts of `Part`, the early answer for a job whose executor was waiting, and the batched connection's queue of unchecked calls.
