@@ -558,7 +558,10 @@ components:
       content: { text/plain: { schema: { type: string } } }
 
   schemas:
-    Id: { type: string, pattern: "^[!-~]{1,256}$" }
+    Id:
+      type: string
+      description: At most 256 characters, besides any quotes. In quotes, as a string of RFC 8941, it is the same id.
+      pattern: "^[!-~]{1,512}$"
     Names: { type: array, items: { type: string } }
     Committed:
       type: object

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use leaseflow_protocol::access::Bearer;
-use leaseflow_protocol::id::{PLACEHOLDER, is_id};
+use leaseflow_protocol::id::{PLACEHOLDER, is_id, unquoted};
 use leaseflow_protocol::limits::{
     ARGUMENTS_BYTES_MAX, ID_BYTES_MAX, IMPORT_BYTES_MAX, IMPORT_KEYS_MAX, KEY_BYTES_MAX,
     VALUE_BYTES_CEILING, WORKFLOW_KEYS_CEILING,
@@ -38,7 +38,7 @@ pub struct StoreDeadline {
 }
 
 /// An [`Operation`] that is within the limits, with the keys that it is expected to touch.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submission {
     /// Never [`Operation::RunWith`], which becomes a plain run and a `mode`.
     pub(crate) operation: Operation,
@@ -114,7 +114,11 @@ impl Submission {
             }
             Operation::Cancel { .. } | Operation::Outcome { .. } => {}
         }
-        operation.id().inspect(|id| keys.insert(0, Key::id(id)));
+        if let Some(id) = operation.id() {
+            keys.insert(0, Key::id(id));
+            let name = unquoted(id);
+            keys.extend((name.len() < id.len()).then(|| Key::id(&name)));
+        }
         let priority = Priority { unix_ms: now_unix_ms, seed };
         let key_bytes: usize =
             keys.iter().map(|key| key.encoded().len() + KEY_OVERHEAD_BYTES).sum();
@@ -267,7 +271,8 @@ fn damaged(what: &str) -> Problem {
 }
 
 fn check_id(id: &str) -> Result<(), Problem> {
-    if is_id(id) {
+    // Quotes do not count towards the limit.
+    if is_id(id) || id.len() <= KEY_BYTES_MAX && is_id(&unquoted(id)) {
         return Ok(());
     }
     let message = format!("an id must be 1 to {ID_BYTES_MAX} visible ASCII characters");

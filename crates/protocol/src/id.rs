@@ -6,6 +6,8 @@
 //! own number with the same rising one, so a wrong clock can get a request refused, but never run
 //! twice.
 
+use std::borrow::Cow;
+
 use serde::{Deserialize, Serialize};
 
 use crate::limits::ID_BYTES_MAX;
@@ -23,6 +25,34 @@ pub struct Id {
 /// Whether an id can be called this.
 pub fn is_id(name: &str) -> bool {
     (1..=ID_BYTES_MAX).contains(&name.len()) && name.bytes().all(|byte| byte.is_ascii_graphic())
+}
+
+/// The id that a client means. One that is spelled as a string of RFC 8941, as the IETF spells an
+/// `Idempotency-Key`, is what that string holds. So is one that a library has quoted again.
+pub fn unquoted(spelled: &str) -> Cow<'_, str> {
+    let mut name = Cow::Borrowed(spelled);
+    while let Some(inner) = inside_quotes(&name) {
+        name = inner.into();
+    }
+    name
+}
+
+fn inside_quotes(text: &str) -> Option<String> {
+    let mut characters = text.strip_prefix('"')?.strip_suffix('"')?.chars();
+    let mut inner = String::new();
+    while let Some(character) = characters.next() {
+        inner.push(match character {
+            '\\' => characters.next().filter(|escaped| matches!(escaped, '"' | '\\'))?,
+            '"' => return None,
+            plain => plain,
+        });
+    }
+    Some(inner).filter(|inner| !inner.is_empty())
+}
+
+/// `name` as a string of RFC 8941.
+pub fn quoted(name: &str) -> String {
+    format!("\"{}\"", name.replace('\\', r"\\").replace('"', "\\\""))
 }
 
 impl From<String> for Id {
@@ -97,4 +127,18 @@ pub fn forgettable_date_ms(key: &Key, record: &Record) -> Option<u64> {
     let is_idle_id =
         key.space() == Space::Id && record.holder.is_none() && record.sharers().is_empty();
     split_date(record.value.as_ref().filter(|_| is_idle_id)?).map(|(date_ms, _)| date_ms)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_whole_string_that_is_not_empty_loses_its_quotes() {
+        for name in ["a", "\"", "\"\"", "\"a", "a\"", r#""a"b""#, r#""a\b""#, r#""a\""#, r"\"] {
+            assert_eq!(unquoted(name), name);
+            assert_eq!(unquoted(&quoted(name)), name);
+            assert_eq!(unquoted(&quoted(&quoted(name))), name);
+        }
+    }
 }

@@ -112,6 +112,18 @@ impl Operation {
         }
     }
 
+    /// The same, to change.
+    pub fn dated_id_mut(&mut self) -> Option<&mut Id> {
+        match self {
+            Self::Run { id, .. } | Self::RunWith { id, .. } => id.as_mut(),
+            Self::Outcome { id }
+            | Self::Cancel { id }
+            | Self::Import { id, .. }
+            | Self::Restore { id, .. } => Some(id),
+            _ => None,
+        }
+    }
+
     /// Whether running it twice is as good as running it once.
     pub fn is_repeatable(&self) -> bool {
         !matches!(

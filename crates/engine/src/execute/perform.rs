@@ -8,6 +8,7 @@ use leaseflow_protocol::{Id, IdWindow, Space, Tenure, Value};
 
 use super::dry_run::Effects;
 use super::failure::record_if_failure;
+use super::quoted_ids::{adopt_quoted_outcome, stored_name};
 use super::transaction::Transaction;
 use super::{import, restore};
 use crate::decision::Decision;
@@ -47,7 +48,26 @@ pub(super) fn perform(
     transaction: &mut Transaction<'_>,
     runner: &mut dyn Runner,
 ) -> Result<Answer, Stop> {
+    let spelled = submission.operation.id().unwrap_or_default();
+    let name = stored_name(spelled, transaction)?;
+    if name.len() == spelled.len() {
+        return perform_as_named(submission, (tenure, view), transaction, runner);
+    }
+    let mut renamed = submission.clone();
+    renamed.operation.dated_id_mut().into_iter().for_each(|id| id.name = name.to_string());
+    perform_as_named(&renamed, (tenure, view), transaction, runner)
+}
+
+fn perform_as_named(
+    submission: &Submission,
+    (tenure, view): (Tenure, &View),
+    transaction: &mut Transaction<'_>,
+    runner: &mut dyn Runner,
+) -> Result<Answer, Stop> {
     let Submission { operation, mode, fingerprint, .. } = submission;
+    if let Operation::Outcome { id } | Operation::Cancel { id } = operation {
+        adopt_quoted_outcome(&id.name, date_ms(id, submission, view), transaction)?;
+    }
     if let Some(id) = operation.id()
         && let Some(stored) = transaction.read(Space::Id, id)?
         && *stored != PLACEHOLDER

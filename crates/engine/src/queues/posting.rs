@@ -22,7 +22,7 @@ use super::lists::{register, site_for_list};
 use super::sites::Site;
 use super::sorting::{Sorting, Waiting, messages_in};
 use super::steps::write;
-use crate::execute::Transaction;
+use crate::execute::{Transaction, stored_name};
 use crate::ids::Priority;
 use crate::submission::Submission;
 
@@ -127,6 +127,8 @@ impl workflow::Transaction for Posting<'_, '_> {
     fn schedule(&mut self, timer: Schedule<'_>) -> Result<String, Stop> {
         let Schedule { workflow, arguments, at_ms, id } = timer;
         assert!(id.is_none_or(is_id), "the runner checks an id");
+        let id = id.map(|spelled| stored_name(spelled, self.transaction)).transpose()?;
+        let id = id.as_deref();
         self.admit(&arguments)?;
         let workflow = workflow.to_owned();
         if let Some(id) = id.filter(|id| Some(*id) == self.id()) {

@@ -24,6 +24,7 @@ mod packet;
 mod parking;
 mod pipeline;
 mod placement;
+mod quoted_ids;
 mod rejoining;
 mod retention;
 mod revoking;

@@ -8,7 +8,7 @@ use std::{array, ptr, str};
 
 use leaseflow_protocol::Value;
 use leaseflow_protocol::failure::DEAD_LETTERS;
-use leaseflow_protocol::id::is_id;
+use leaseflow_protocol::id::{is_id, unquoted};
 use leaseflow_protocol::limits::{KEY_BYTES_MAX, TIMER_DELAY_MS_MAX};
 use leaseflow_protocol::workflow::{NotACounter, Schedule, Stop, Transaction, is_topic};
 use rquickjs_sys as sys;
@@ -156,7 +156,8 @@ fn schedule(call: &Call<'_>, context: Context, arguments: Arguments<'_>) -> Resu
             ));
         };
         // It would only replay this run's outcome. But to schedule an id again is never an error.
-        if id.is_some() && id == transaction.id() && !transaction.is_timer()? {
+        let is_own = id.zip(transaction.id()).is_some_and(|(id, own)| unquoted(id) == unquoted(own));
+        if is_own && !transaction.is_timer()? {
             return Ok(Some(c"a timer with this run's own id would never run; give it another id"));
         }
         let id = transaction.schedule(Schedule { workflow, arguments, at_ms, id })?;

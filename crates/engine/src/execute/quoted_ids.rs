@@ -1,0 +1,45 @@
+//! Which key has the outcome of an id, whether or not it was spelled in quotes.
+//!
+//! New outcomes go under the [`unquoted`] name. But a store or a backup may have one under a name
+//! with its quotes, which is as final as any, so a request that is spelled so looks there first.
+//! A run with a bare id reads only its own key, since a second would slow every commit.
+
+use std::borrow::Cow;
+
+use leaseflow_protocol::Space;
+use leaseflow_protocol::id::{PLACEHOLDER, encode_date, is_id, quoted, split_date};
+use leaseflow_protocol::id::{unpinned, unquoted};
+use leaseflow_protocol::workflow::Stop;
+
+use super::transaction::Transaction;
+
+/// The name of the key that decides the id that is `spelled` so.
+pub(crate) fn stored_name<'a>(
+    spelled: &'a str,
+    transaction: &mut Transaction<'_>,
+) -> Result<Cow<'a, str>, Stop> {
+    let name = unquoted(spelled);
+    let is_kept_as_spelled =
+        name.len() < spelled.len() && transaction.read(Space::Id, spelled)?.is_some();
+    Ok(if is_kept_as_spelled { spelled.into() } else { name })
+}
+
+/// For a lookup or a cancel, which must not say that the id never ran if it did in quotes. It takes
+/// that outcome over, so that a later run finds it too.
+pub(super) fn adopt_quoted_outcome(
+    name: &str,
+    date_ms: u64,
+    transaction: &mut Transaction<'_>,
+) -> Result<(), Stop> {
+    let twin = quoted(name);
+    if is_id(&twin)
+        && transaction.read(Space::Id, name)?.is_none()
+        && let Some(stored) = transaction.read(Space::Id, &twin)?
+        && *stored != PLACEHOLDER
+        && let Some((old_ms, decision)) = split_date(&stored)
+    {
+        let date = encode_date(date_ms.max(unpinned(old_ms)));
+        transaction.write(Space::Id, name, Some([&date, decision].concat().into()));
+    }
+    Ok(())
+}
