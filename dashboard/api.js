@@ -15,13 +15,14 @@ let asking;
  * status is 0 and the body is that of an `unknown`, as the request may have arrived.
  */
 export async function call(method, path, { body, headers } = {}) {
+  const told = { "leaseflow-timeout-ms": TIMEOUT_MS, "leaseflow-target": `/${path}` };
   for (;;) {
     const token = sessionStorage.getItem(TOKEN_ITEM);
     const credentials = token ? { authorization: `Bearer ${token}` } : {};
     const answer = await attempt(path, {
       method,
       body,
-      headers: { "leaseflow-timeout-ms": TIMEOUT_MS, ...credentials, ...headers },
+      headers: { ...told, ...credentials, ...headers },
     });
     if (answer.status !== 401) return answer;
     if (token === sessionStorage.getItem(TOKEN_ITEM)) {
@@ -60,5 +61,8 @@ async function askForToken(complaint) {
 export const hasToken = () => sessionStorage.getItem(TOKEN_ITEM) !== null;
 export const forgetToken = () => sessionStorage.removeItem(TOKEN_ITEM);
 
-/** A browser takes these names as steps along the path, however they are encoded. */
-export const fitsInPath = (name) => name !== "." && name !== "..";
+/** The path and query of a call about `name`. Browsers and proxies rewrite only paths. */
+export const target = (collection, name) =>
+  /^[a-z0-9_-]+([.:][a-z0-9_-]+)*$/.test(name)
+    ? `v1/${collection}/${name}`
+    : `v1/by-name/${collection}?name=${encodeURIComponent(name)}`;

@@ -18,14 +18,8 @@ paths:
       summary: Run a workflow, as one strictly serializable transaction
       parameters:
         - { name: name, in: path, required: true, schema: { type: string } }
-        - name: Idempotency-Key
-          in: header
-          description: With an id, it takes effect at most once, and a repeat gets the first outcome.
-          schema: { $ref: "#/components/schemas/Id" }
-        - name: traceparent
-          in: header
-          description: A W3C trace context, which is logged if the workflow fails.
-          schema: { type: string }
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Traceparent"
         - $ref: "#/components/parameters/FirstSent"
         - $ref: "#/components/parameters/Timeout"
       requestBody:
@@ -388,6 +382,135 @@ paths:
         "200": { $ref: "#/components/responses/TokenSpecs" }
         default: { $ref: "#/components/responses/NoOutcome" }
 
+  /v1/by-name/workflows:
+    post:
+      operationId: runByName
+      x-scope: run:{name}
+      summary: As `run`, with the name where no proxy rewrites it
+      parameters:
+        - $ref: "#/components/parameters/Name"
+        - $ref: "#/components/parameters/Target"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Traceparent"
+        - $ref: "#/components/parameters/FirstSent"
+        - $ref: "#/components/parameters/Timeout"
+      requestBody: { $ref: "#/paths/~1v1~1workflows~1%7Bname%7D/post/requestBody" }
+      responses:
+        "200": { $ref: "#/components/responses/Committed" }
+        "409": { $ref: "#/components/responses/Aborted" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/by-name/dry-runs:
+    post:
+      operationId: dryRunByName
+      x-scope: run,read
+      summary: As `dryRun`, with the name where no proxy rewrites it
+      parameters:
+        - $ref: "#/components/parameters/Name"
+        - $ref: "#/components/parameters/Target"
+        - $ref: "#/components/parameters/Timeout"
+      requestBody: { $ref: "#/paths/~1v1~1dry-runs~1%7Bname%7D/post/requestBody" }
+      responses:
+        "200": { $ref: "#/paths/~1v1~1dry-runs~1%7Bname%7D/post/responses/200" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/by-name/outcomes:
+    get:
+      operationId: outcomeByName
+      x-scope: read
+      summary: As `outcome`, with the name where no proxy rewrites it
+      parameters:
+        - $ref: "#/components/parameters/Name"
+        - $ref: "#/components/parameters/Target"
+        - $ref: "#/components/parameters/FirstSent"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200": { $ref: "#/components/responses/Committed" }
+        "404": { $ref: "#/components/responses/Absent" }
+        "409": { $ref: "#/components/responses/Aborted" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/by-name/outcomes/cancel:
+    post:
+      operationId: cancelByName
+      x-scope: run,read
+      summary: As `cancel`, with the name where no proxy rewrites it
+      parameters:
+        - $ref: "#/components/parameters/Name"
+        - $ref: "#/components/parameters/Target"
+        - $ref: "#/components/parameters/FirstSent"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200": { $ref: "#/components/responses/Committed" }
+        "409": { $ref: "#/components/responses/Aborted" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/by-name/topics/receive:
+    post:
+      operationId: receiveByName
+      x-scope: consume:{topic}
+      summary: As `receive`, with the name where no proxy rewrites it
+      parameters:
+        - $ref: "#/components/parameters/Name"
+        - $ref: "#/components/parameters/Target"
+      requestBody: { $ref: "#/paths/~1v1~1topics~1%7Btopic%7D~1receive/post/requestBody" }
+      responses:
+        "200": { $ref: "#/paths/~1v1~1topics~1%7Btopic%7D~1receive/post/responses/200" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/by-name/topics/ack:
+    post:
+      operationId: acknowledgeByName
+      x-scope: consume:{topic}
+      summary: As `acknowledge`, with the name where no proxy rewrites it
+      parameters:
+        - $ref: "#/components/parameters/Name"
+        - $ref: "#/components/parameters/Target"
+      requestBody: { $ref: "#/paths/~1v1~1topics~1%7Btopic%7D~1ack/post/requestBody" }
+      responses:
+        "200": { $ref: "#/paths/~1v1~1topics~1%7Btopic%7D~1ack/post/responses/200" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/by-name/keys:
+    get:
+      operationId: getByName
+      x-scope: read
+      summary: As `get`, with the name where no proxy rewrites it
+      parameters:
+        - $ref: "#/components/parameters/Name"
+        - $ref: "#/components/parameters/Target"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200": { $ref: "#/paths/~1v1~1keys~1%7Bkey%7D/get/responses/200" }
+        "404": { $ref: "#/components/responses/Absent" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/by-name/leases:
+    get:
+      operationId: leaseByName
+      x-scope: read
+      summary: As `lease`, with the name where no proxy rewrites it
+      parameters:
+        - $ref: "#/components/parameters/Name"
+        - $ref: "#/components/parameters/Target"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200": { $ref: "#/paths/~1v1~1leases~1%7Bkey%7D/get/responses/200" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/by-name/tokens:
+    delete:
+      operationId: revokeTokenByName
+      x-scope: admin
+      summary: As `revokeToken`, with the name where no proxy rewrites it
+      parameters:
+        - $ref: "#/components/parameters/Name"
+        - $ref: "#/components/parameters/Target"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200": { $ref: "#/components/responses/TokenSpecs" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
   /v1/status:
     get:
       operationId: status
@@ -424,6 +547,20 @@ paths:
         - { name: Upgrade, in: header, required: true, schema: { const: leaseflow-batch/4 } }
       responses:
         "101": { description: Frames follow. }
+        default: { $ref: "#/components/responses/NoOutcome" }
+    post:
+      operationId: batchedCall
+      x-scope: any
+      summary: One operation of the batched protocol, where a proxy passes no upgrade
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        description: An `Operation`, which needs its own scope. With none, the answer is empty too.
+        content: { application/x-leaseflow-batch-4: {} }
+      responses:
+        "200":
+          description: Its `Answer`.
+          content: { application/x-leaseflow-batch-4: { schema: {} } }
         default: { $ref: "#/components/responses/NoOutcome" }
 
   /healthz:
@@ -496,6 +633,29 @@ components:
       in: path
       required: true
       description: At most 512 bytes of UTF-8.
+      schema: { type: string }
+    Name:
+      name: name
+      in: query
+      required: true
+      description: The workflow, id, topic, key or token.
+      schema: { type: string }
+    Target:
+      name: Leaseflow-Target
+      in: header
+      description: >
+        The path and query as they were sent, from `/v1` on. Any call may have it, and is then
+        refused if a proxy has changed them.
+      schema: { type: string }
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: With an id, it takes effect at most once, and a repeat gets the first outcome.
+      schema: { $ref: "#/components/schemas/Id" }
+    Traceparent:
+      name: traceparent
+      in: header
+      description: A W3C trace context, which is logged if the workflow fails.
       schema: { type: string }
     FirstSent:
       name: Leaseflow-First-Sent

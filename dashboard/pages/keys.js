@@ -1,7 +1,7 @@
 // Listing keys by prefix, and reading one. Only a key that is chosen is read, since
 // a read is a transaction and may move its lease.
 
-import { call, fitsInPath } from "../api.js";
+import { call, target } from "../api.js";
 import { element } from "../dom.js";
 import { badge, card, empty, field, form, hint, json, notice, padded } from "../parts.js";
 
@@ -55,14 +55,9 @@ async function list(names, prefix, start, choose) {
 
 async function read(details, key) {
   const heading = element("code", key);
-  if (!fitsInPath(key)) {
-    return details.append(
-      padded(heading, notice("warn", "A browser cannot ask for this key. Use leaseflow get.")),
-    );
-  }
   details.append(empty("Reading…"));
-  const lease = await call("GET", `v1/leases/${encodeURIComponent(key)}`);
-  const { status, body, text } = await call("GET", `v1/keys/${encodeURIComponent(key)}`);
+  const lease = await call("GET", target("leases", key));
+  const { status, body, text } = await call("GET", target("keys", key));
   const value = () => json(text.slice(text.indexOf(VALUE_MEMBER) + VALUE_MEMBER.length, -1));
   const problem = () => notice(status === 404 ? "plain" : "bad", body.message);
   details.replaceChildren(

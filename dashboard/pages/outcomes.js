@@ -1,6 +1,6 @@
 // Looking up what became of an id.
 
-import { call } from "../api.js";
+import { call, target } from "../api.js";
 import { element } from "../dom.js";
 import { card, field, form, notice, outcome, padded } from "../parts.js";
 
@@ -8,8 +8,7 @@ export const title = "Outcomes";
 export const purpose = "What became of a request. Asking runs nothing.";
 export const icon = "M11 4a7 7 0 1 0 0 14 7 7 0 0 0 0-14zM21 21l-5-5M8 11l2 2 4-4";
 
-/** An id is visible ASCII, and a browser cannot put "." or ".." in a path. */
-export const ID_PATTERN = "(?!\\.\\.?$)[!-~]{1,256}";
+export const ID_PATTERN = "[!-~]{1,256}";
 
 export function open(parameters) {
   const value = parameters.get("id") ?? "";
@@ -17,9 +16,7 @@ export function open(parameters) {
   const found = element("div");
   const lookUp = async () => {
     found.replaceChildren();
-    found.replaceChildren(
-      describe(await call("GET", `v1/outcomes/${encodeURIComponent(id.value)}`)),
-    );
+    found.replaceChildren(describe(await call("GET", target("outcomes", id.value))));
   };
   const search = form("row", "Look up", lookUp, field("Id", id));
   if (value) queueMicrotask(() => search.requestSubmit());

@@ -1,7 +1,7 @@
 // Running a workflow by hand. Every run has an id, and one whose outcome is unknown
 // leaves it in the form, so that pressing the button again cannot run it twice.
 
-import { call } from "../api.js";
+import { call, target } from "../api.js";
 import { element } from "../dom.js";
 import { milliseconds } from "../format.js";
 import { badge, card, empty, field, form, hint, link, notice, outcome, padded } from "../parts.js";
@@ -59,7 +59,7 @@ async function run({ workflow, args, id }, result) {
 
   result.replaceChildren(empty("Running…"));
   const started = performance.now();
-  const path = `v1/workflows/${encodeURIComponent(workflow.value)}`;
+  const path = target("workflows", workflow.value);
   const answer = await call("POST", path, { body: args.value, headers });
   const took = `${milliseconds(performance.now() - started)} ms`;
   // A refusal says nothing of an earlier try under the same id, which may have committed.

@@ -144,6 +144,19 @@ pageTest(
   },
 );
 
+pageTest("a name that a browser or a proxy would tidy is shown as itself", "keys", async (page) => {
+  await run(home, "put", { key: "..", value: "two dots" });
+  await run(home, "put", { key: ".//a", value: "two slashes" });
+  const tidy = (route) => route.continue({ url: route.request().url().replace("%2F%2F", "/") });
+  await page.route("**/v1/keys/*", tidy);
+  await page.getByLabel("Prefix").fill(".");
+  await press(page, "List");
+  await press(page, ".//a");
+  await see(page, "Value", "two slashes");
+  await press(page, "..");
+  await see(page, "Value", "two dots");
+});
+
 pageTest("another API's 404 does not pass for an absent outcome", "outcomes", async (page) => {
   const json = { code: "not_found", message: "endpoint not found" };
   await page.route("**/v1/outcomes/*", (route) => route.fulfill({ status: 404, json }));

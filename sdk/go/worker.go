@@ -21,6 +21,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -35,11 +36,14 @@ const (
 	idleTimeout = time.Minute
 	// bodyBytesMax is more than any answer needs.
 	bodyBytesMax = 8 << 20
-	// pathBytesMax is where a worker begins to answer with a bare 414.
-	pathBytesMax = 65534
+	// pathBytesMax allows for sending it twice. A worker answers a head of over 64 KiB with a bare 4xx.
+	pathBytesMax = 30000
 )
 
 var errNotAWorker = errors.New("it is not a Leaseflow worker")
+
+// plainName is one in which no proxy finds anything to tidy.
+var plainName = regexp.MustCompile(`^[a-z0-9_-]+([.:][a-z0-9_-]+)*$`)
 
 type worker struct {
 	url, token  string
@@ -264,6 +268,7 @@ func (w *worker) roundTrip(ctx context.Context, method, path string, header http
 	// second copy for the answer to the first.
 	sending.GetBody = nil
 	sending.Header = header
+	header.Set("Leaseflow-Target", path)
 	if w.token != "" {
 		header.Set("Authorization", "Bearer "+w.token)
 	}
@@ -286,8 +291,15 @@ func toldMs(timeout time.Duration) uint64 {
 	return uint64(math.Max(0, math.Ceil(timeout.Seconds()*900)))
 }
 
+// target is the path and query of a call about name. Proxies rewrite paths, and leave queries alone.
+func target(collection, name, verb string) string {
+	if plainName.MatchString(name) {
+		return "/v1/" + collection + "/" + name + verb
+	}
+	return "/v1/by-name/" + collection + verb + "?name=" + url.QueryEscape(name)
+}
+
 func toHTTP(r *request) (method, path string, header http.Header) {
-	name := url.PathEscape(r.subject)
 	header = http.Header{}
 	if r.body != nil {
 		header.Set("Content-Type", "application/json")
@@ -301,19 +313,19 @@ func toHTTP(r *request) (method, path string, header http.Header) {
 	switch r.verb {
 	case verbRun:
 		header.Set("Idempotency-Key", r.id.Name)
-		return "POST", "/v1/workflows/" + name, header
+		return "POST", target("workflows", r.subject, ""), header
 	case verbGet:
-		return "GET", "/v1/keys/" + name, header
+		return "GET", target("keys", r.subject, ""), header
 	case verbOutcome:
-		return "GET", "/v1/outcomes/" + name, header
+		return "GET", target("outcomes", r.subject, ""), header
 	case verbCancel:
-		return "POST", "/v1/outcomes/" + name + "/cancel", header
+		return "POST", target("outcomes", r.subject, "/cancel"), header
 	case verbList:
 		return "GET", "/v1/keys?" + r.subject, header
 	case verbReceive:
-		return "POST", "/v1/topics/" + name + "/receive", header
+		return "POST", target("topics", r.subject, "/receive"), header
 	case verbAck:
-		return "POST", "/v1/topics/" + name + "/ack", header
+		return "POST", target("topics", r.subject, "/ack"), header
 	}
 	return "GET", "/v1/", header
 }

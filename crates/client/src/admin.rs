@@ -26,7 +26,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::body::{self, Download};
 use crate::client::is_passing;
-use crate::endpoint::Endpoint;
+use crate::endpoint::{Endpoint, Failure};
 use crate::{
     Client, Code, DeployOptions, Deployed, Deployments, Error, IdWindow, KeyPage, KeyQuery, Lease,
     Problem, Status, Value, unix_ms,
@@ -35,13 +35,6 @@ use crate::{
 const HEARTBEATS_PER_TIMEOUT: u32 = 4;
 const JOIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const JSON_LINES: &str = "application/jsonl";
-
-#[derive(Deserialize)]
-#[serde(tag = "status", rename_all = "snake_case")]
-enum Failure {
-    Refused(Problem),
-    Unknown(Problem),
-}
 
 impl Client {
     /// Deploys an encoded bundle, and returns once every live worker serves it.
@@ -159,13 +152,7 @@ impl Client {
 
     /// Who holds the lease of `key`. Asking moves nothing.
     pub async fn lease(&self, key: &str) -> Result<Lease, Error> {
-        // However these are encoded, a URL takes them as steps along its path.
-        if matches!(key, "." | "..") {
-            let message =
-                format!("the key {key:?} cannot be put in a URL; use `curl --path-as-is`");
-            return Err(Error::Refused(Problem::new(Code::BadRequest, message)));
-        }
-        let path = format!("/v1/leases/{}", encode(key));
+        let path = target("leases", key, "");
         self.call(Method::GET, &path, "").await
     }
 
@@ -197,7 +184,7 @@ impl Client {
         struct Received {
             events: Vec<IgnoredAny>,
         }
-        let path = format!("/v1/topics/{}/receive", encode(topic));
+        let path = target("topics", topic, "/receive");
         let body = serde_json::json!({ "max": EVENTS_PER_CALL_MAX, "leaseMs": 1 }).to_string();
         let received: Received = self.call(Method::POST, &path, body).await?;
         Ok(received.events.len())
@@ -210,14 +197,14 @@ impl Client {
         enum Acknowledged {
             Committed,
         }
-        let path = format!("/v1/topics/{}/ack", encode(topic));
+        let path = target("topics", topic, "/ack");
         let body = serde_json::json!({ "ids": ids }).to_string();
         self.call::<Acknowledged>(Method::POST, &path, body).await.map(drop)
     }
 
     /// Runs a workflow with no effects, and gives JSON that says what it would have done.
     pub async fn dry_run(&self, workflow: &str, arguments: String) -> Result<String, Error> {
-        let path = format!("/v1/dry-runs/{}", encode(workflow));
+        let path = target("dry-runs", workflow, "");
         let body = body::whole(self.request(Method::POST, &path, arguments).await?, self.timeout);
         String::from_utf8(body.await?.to_vec()).map_err(unreadable)
     }
@@ -278,7 +265,7 @@ impl Client {
 
     /// Revokes the token called `name`. Nodes normally hear of it within half a second.
     pub async fn revoke_token(&self, name: &str) -> Result<(), Error> {
-        let path = format!("/v1/tokens/{}", encode(name));
+        let path = target("tokens", name, "");
         self.call::<TokenSpecs>(Method::DELETE, &path, "").await.map(drop)
     }
 
@@ -352,11 +339,20 @@ impl Client {
         if status.is_success() {
             return Ok(response);
         }
-        Err(match serde_json::from_slice(&body::whole(response, self.timeout).await?) {
-            Ok(Failure::Refused(problem)) => Error::Refused(problem),
-            Ok(Failure::Unknown(problem)) => Error::Unknown(problem),
-            Err(_) => unknown(endpoint.not_a_worker(status)),
+        Err(match endpoint.failure(status, &body::whole(response, self.timeout).await?) {
+            Failure::Refused(problem) => Error::Refused(problem),
+            Failure::Unknown(problem) => Error::Unknown(problem),
         })
+    }
+}
+
+/// The path and query of a call about `name`, which is in the path only if no proxy would tidy it.
+fn target(collection: &str, name: &str, verb: &str) -> String {
+    let is_plain = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_' | b'-');
+    if name.split(['.', ':']).all(|word| !word.is_empty() && word.bytes().all(is_plain)) {
+        format!("/v1/{collection}/{name}{verb}")
+    } else {
+        format!("/v1/by-name/{collection}{verb}?name={}", encode(name))
     }
 }
 

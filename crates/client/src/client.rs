@@ -77,9 +77,8 @@ impl Client {
     pub async fn check_is_of_one_cluster(&self) -> Result<(), Error> {
         let connections @ [_, _, ..] = self.pool.connections() else { return Ok(()) };
         let ask = async |connection: &Connection| {
-            let upgrade =
-                tokio::time::timeout(ATTEMPT_TIMEOUT_FIRST, connection.endpoint().upgrade());
-            Some((connection.url().to_owned(), upgrade.await.ok()?.ok()?.cluster?))
+            let link = tokio::time::timeout(ATTEMPT_TIMEOUT_FIRST, connection.endpoint().open());
+            Some((connection.url().to_owned(), link.await.ok()?.ok()?.cluster()?))
         };
         let mut answers = join_all(connections.iter().map(ask)).await.into_iter().flatten();
         let Some((one, cluster)) = answers.next() else { return Ok(()) };

@@ -1,4 +1,4 @@
-//! One connection to one worker, in the batched protocol.
+//! One connection to one worker, in the batched protocol, or by plain HTTP where that cannot pass.
 //!
 //! Each request is sent at most once and answered exactly once. One task does
 //! the reading, the writing and the timeouts for all of them. Retrying is
@@ -6,18 +6,21 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use leaseflow_net::wire::{Reader, Writer};
-use leaseflow_protocol::batch::{DATED, DatedCall, FRAME_BYTES_MAX, Return};
+use leaseflow_protocol::batch::{Call, DATED, DatedCall, FRAME_BYTES_MAX, Return};
 use parking_lot::Mutex;
 use reqwest::Upgraded;
 use tokio::io::{ReadHalf, WriteHalf};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::sleep;
 
-use crate::endpoint::{Endpoint, Stream};
+use crate::endpoint::{Endpoint, Link, Stream};
 use crate::pool::Routes;
 use crate::table::{TIMEOUT_MAX, Table, Waiting};
 use crate::{Answer, Code, Credentials, Error, Operation, Problem};
@@ -28,6 +31,9 @@ const RECONNECT_PAUSE: Duration = Duration::from_millis(25);
 /// long after one expired is dead, whatever TCP thinks.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
 const WRITE_BYTES_MAX: usize = 256 << 10;
+/// Calls in flight with no upgrade, each of which takes a socket.
+const POSTS_MAX: usize = 64;
+const UPGRADE_PAUSE_MAX: Duration = Duration::from_secs(60);
 
 /// A connection to one worker, which reconnects by itself. Clones share it.
 ///
@@ -77,14 +83,14 @@ impl Connection {
     }
 
     pub(crate) async fn open_at(endpoint: Endpoint) -> Result<Self, Error> {
-        let stream = endpoint.upgrade().await.map_err(|problem| match problem.code {
+        let link = endpoint.open().await.map_err(|problem| match problem.code {
             Code::Unavailable => Error::Address(problem.message),
             _ => Error::Refused(problem),
         })?;
-        Ok(Self::spawn(endpoint, Some(stream)))
+        Ok(Self::spawn(endpoint, Some(link)))
     }
 
-    fn spawn(endpoint: Endpoint, stream: Option<Stream>) -> Self {
+    fn spawn(endpoint: Endpoint, link: Option<Link>) -> Self {
         let shared = Arc::new(Shared {
             endpoint,
             table: Mutex::default(),
@@ -96,7 +102,7 @@ impl Connection {
         tokio::spawn(async move {
             let Running(shared) = &running;
             tokio::select! {
-                _ = shared.stay_connected(stream) => {}
+                _ = shared.stay_connected(link) => {}
                 () = shared.sweep_until_abandoned() => {}
             }
         });
@@ -166,17 +172,57 @@ impl Connection {
 }
 
 impl Shared {
-    async fn stay_connected(&self, first: Option<Stream>) -> Infallible {
-        if let Some(stream) = first {
-            self.exchange(stream).await;
+    async fn stay_connected(&self, first: Option<Link>) -> Infallible {
+        if let Some(link) = first {
+            self.carry(link).await;
         }
         loop {
             self.wait_for_unsent().await;
-            match self.endpoint.upgrade().await {
-                Ok(stream) => self.exchange(stream).await,
+            match self.endpoint.open().await {
+                Ok(link) => self.carry(link).await,
                 Err(problem) => self.fail_if(|_| true, problem),
             }
             sleep(RECONNECT_PAUSE).await;
+        }
+    }
+
+    /// Makes calls over `link` until there is need of another.
+    async fn carry(&self, link: Link) {
+        if let Link::Upgraded(stream) = link {
+            return self.exchange(stream).await;
+        }
+        let (mut posts, mut calls) = (FuturesUnordered::new(), Vec::new());
+        let mut upgrade = pin!(self.upgrade_in_the_end());
+        let stream = loop {
+            tokio::select! {
+                stream = &mut upgrade => break stream,
+                Some(()) = posts.next() => {}
+                () = self.wait_for_unsent(), if posts.len() < POSTS_MAX => {
+                    self.table.lock().take_unsent(Instant::now(), 1, &mut calls);
+                    posts.extend(calls.drain(..).map(|call| self.post(call)));
+                }
+            }
+        };
+        tokio::join!(self.exchange(stream), posts.count());
+    }
+
+    /// What stood in its way may pass.
+    async fn upgrade_in_the_end(&self) -> Stream {
+        let mut pause = RECONNECT_PAUSE;
+        loop {
+            sleep(pause).await;
+            match self.endpoint.upgrade().await {
+                Ok(stream) => return stream,
+                Err(_) => pause = UPGRADE_PAUSE_MAX.min(pause * 8),
+            }
+        }
+    }
+
+    async fn post(&self, call: Call) {
+        let (number, answer) = (call.number, self.endpoint.post(call).await);
+        let waiting = self.table.lock().answered(number);
+        if let Some(waiting) = waiting {
+            (waiting.on_answer)(answer);
         }
     }
 

@@ -22,6 +22,7 @@ mod connection;
 mod credentials;
 mod endpoint;
 mod pace;
+mod plain;
 mod pool;
 mod table;
 

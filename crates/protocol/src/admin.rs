@@ -8,6 +8,8 @@ use crate::{FencingToken, Tenure};
 /// Asks that a stream be silent for no more than this many milliseconds. It is filled with blank
 /// lines, or in a backup with empty sections.
 pub const HEARTBEAT_HEADER: &str = "leaseflow-heartbeat-ms";
+/// The path and query that a client asked for. A request that arrives with others is refused.
+pub const TARGET_HEADER: &str = "leaseflow-target";
 /// The number of the deployment that a deploy or a rollback is to replace. If another is current
 /// by then, it is refused. So a request that is delivered late undoes no newer one.
 pub const REPLACES_HEADER: &str = "leaseflow-replaces";

@@ -13,6 +13,9 @@ use crate::request::{Answer, Operation};
 pub const PATH: &str = "/v1/batch";
 /// The `Upgrade` header. Its version rises with any change to the frames.
 pub const UPGRADE: &str = "leaseflow-batch/4";
+/// Where a proxy passes no upgrade, a client may post one [`Operation`] of this type to [`PATH`],
+/// and get its [`Answer`]. The version is that of [`UPGRADE`].
+pub const MEDIA_TYPE: &str = "application/x-leaseflow-batch-4";
 /// A client that sends this header with the upgrade, and gets it back, sends [`DatedCall`]s.
 pub const DATED: &str = "leaseflow-dated-calls";
 /// In a worker's answer to the upgrade: the id of its cluster.

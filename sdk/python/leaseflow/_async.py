@@ -9,7 +9,7 @@ import time
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Coroutine, Iterable
 from dataclasses import dataclass
 from typing import Any, TypeVar
-from urllib.parse import quote, urlencode
+from urllib.parse import urlencode
 
 from ._answers import (
     AbortedError,
@@ -21,7 +21,7 @@ from ._answers import (
     outcome_of,
 )
 from ._frames import Body, Operation
-from ._http import Request
+from ._http import Request, target
 from ._worker import Address, Worker
 from ._workers import PASSING_CODES, Workers
 
@@ -270,6 +270,6 @@ def _checked(what: str, name: object) -> str:
 
 
 def _to_topic(topic: str, verb: str, body: Body) -> Request:
-    path = f"/v1/topics/{quote(_checked('a topic', topic), safe='')}/{verb}"
+    path = target("topics", _checked("a topic", topic), f"/{verb}")
     headers, reads = {"content-type": "application/json"}, "events" if verb == "receive" else None
     return Request("POST", path, headers, json.dumps(body).encode(), reads)

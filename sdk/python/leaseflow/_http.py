@@ -6,6 +6,7 @@ comes in the same turn of the event loop as the result.
 
 import asyncio
 import json
+import re
 import socket
 import ssl
 from collections.abc import Callable
@@ -24,6 +25,8 @@ BODY_BYTES_MAX = 8 << 20
 IDLE_TIMEOUT_S = 60
 # How a worker's message ends if what is read is absent. Many other APIs have the same code.
 ABSENT_ENDINGS = {"value": " has no value", "outcome": " has no outcome yet"}
+# A name in which no proxy finds anything to tidy.
+PLAIN_NAME = re.compile("[a-z0-9_-]+([.:][a-z0-9_-]+)*")
 
 
 class Request(NamedTuple):
@@ -35,19 +38,25 @@ class Request(NamedTuple):
     reads: str | None = None
 
 
+def target(collection: str, name: str, verb: str = "") -> str:
+    """The path and query of a call about `name`. Proxies rewrite paths, and leave queries alone."""
+    if PLAIN_NAME.fullmatch(name):
+        return f"/v1/{collection}/{name}{verb}"
+    return f"/v1/by-name/{collection}{verb}?name={quote(name, safe='')}"
+
+
 def to_http(operation: Operation) -> Request:
     verb, subject, id, first_sent_ms, args, traceparent = operation
-    name = quote(subject, safe="")
     headers = {"leaseflow-first-sent": str(first_sent_ms)} if first_sent_ms else {}
     if verb == "get":
-        return Request("GET", f"/v1/keys/{name}", headers, reads="value")
+        return Request("GET", target("keys", subject), headers, reads="value")
     if verb == "outcome":
-        return Request("GET", f"/v1/outcomes/{name}", headers, reads="outcome")
+        return Request("GET", target("outcomes", subject), headers, reads="outcome")
     if verb == "cancel":
-        return Request("POST", f"/v1/outcomes/{name}/cancel", headers)
+        return Request("POST", target("outcomes", subject, "/cancel"), headers)
     headers |= {"content-type": "application/json", "idempotency-key": id or ""}
     headers |= {"traceparent": traceparent} if traceparent else {}
-    return Request("POST", f"/v1/workflows/{name}", headers, args.encode())
+    return Request("POST", target("workflows", subject), headers, args.encode())
 
 
 class Link(asyncio.Protocol):

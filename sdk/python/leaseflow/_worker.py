@@ -24,8 +24,8 @@ UPGRADE_PAUSE_S = 1.0
 # A worker is asked to give up at this share of our patience, so that we hear why.
 WORKER_SHARE = 0.9
 IDLE_LINKS_MAX = 256
-# A worker answers a longer one with a bare 414.
-PATH_BYTES_MAX = 65534
+# It is sent twice, and a worker answers a head of over 64 KiB with a bare 4xx.
+PATH_BYTES_MAX = 30_000
 
 
 class Address(NamedTuple):
@@ -169,7 +169,7 @@ class Worker:
 
     async def _send(self, link: Link, request: Request, deadline: float, latest: float = 0) -> Body:
         timeout_s = deadline - monotonic()
-        told = {"leaseflow-timeout-ms": str(_told_ms(timeout_s))}
+        told = {"leaseflow-timeout-ms": str(_told_ms(timeout_s)), "leaseflow-target": request.path}
         path, headers = self._address.root + request.path, self._headers | request.headers | told
         return await link.exchange(request._replace(path=path, headers=headers), timeout_s, latest)
 

@@ -11,7 +11,7 @@ const { setTimeout: sleep } = require("node:timers/promises");
 const { AbortedError, AddressError, LeaseflowError } = require("./answers.js");
 const { RefusedError, UnknownError, resultOf, toJson } = require("./answers.js");
 const { checkId, checkName, checkNumber, checkOptions } = require("./answers.js");
-const { Worker } = require("./worker.js");
+const { Worker, target } = require("./worker.js");
 const { PASSING_CODES, Workers } = require("./workers.js");
 
 const URL_DEFAULT = "http://127.0.0.1:7400";
@@ -83,9 +83,11 @@ class Client {
     if (start !== undefined) checkName("start", start);
     checkNumber("limit", limit);
     while (start !== null && limit > 0) {
-      const query = new URLSearchParams({ ...listing, limit: `${Math.min(limit, PAGE_KEYS)}` });
-      if (start !== undefined) query.set("start", start);
-      if (reverse) query.set("reverse", "true");
+      // `URLSearchParams` would take half of a surrogate pair for U+FFFD, and so for another name.
+      const query = Object.entries({ ...listing, limit: Math.min(limit, PAGE_KEYS), start })
+        .flatMap(([name, it]) => (it === undefined ? [] : `${name}=${encodeURIComponent(it)}`))
+        .concat(reverse ? "reverse=true" : [])
+        .join("&");
       const request = { method: "GET", path: `/v1/keys?${query}`, reads: "keys" };
       const page = await this.#workers.settle(request, timeoutMs);
       yield page;
@@ -146,7 +148,7 @@ class Client {
   /** @param {string} topic @param {string} verb @param {object} body @param {AbortSignal} [signal] */
   #callTopic(topic, verb, body, timeoutMs = this.#timeoutMs, signal) {
     checkName("a topic", topic);
-    const path = `/v1/topics/${encodeURIComponent(topic)}/${verb}`;
+    const path = target("topics", topic, `/${verb}`);
     const headers = { "content-type": "application/json" };
     const reads = verb === "receive" ? "events" : undefined;
     const request = { method: "POST", path, headers, body: toJson(body), signal, reads };

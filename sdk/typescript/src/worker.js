@@ -27,8 +27,10 @@ const ABSENT_ENDINGS = new Map([
 ]);
 /** More than any answer needs. */
 const BODY_BYTES_MAX = 8 << 20;
-/** A worker answers a longer one with a bare 414. */
-const PATH_BYTES_MAX = 65534;
+/** It is sent twice, and a worker answers a head of over 64 KiB with a bare 4xx. */
+const PATH_BYTES_MAX = 30_000;
+/** A name in which no proxy finds anything to tidy. */
+const PLAIN_NAME = /^[a-z0-9_-]+([.:][a-z0-9_-]+)*$/;
 const NOT_A_WORKER = "it is not a Leaseflow worker";
 
 /**
@@ -202,9 +204,8 @@ class Worker {
   #open({ method, path, headers }, isShared, signal) {
     const request = this.#transport.request(this.#url, {
       method,
-      // Not part of a URL, which would take the keys "." and ".." as steps along the path.
       path: this.#url.pathname.replace(/\/$/, "") + path,
-      headers: { ...this.#headers, ...headers },
+      headers: { ...this.#headers, ...headers, "leaseflow-target": path },
       agent: this.#agent,
       signal,
     });
@@ -229,20 +230,30 @@ function within(timeoutMs, work) {
   });
 }
 
+/**
+ * The path and query of a call about `name`. Proxies rewrite paths, and leave queries alone.
+ * @param {string} collection @param {string} name
+ */
+function target(collection, name, verb = "") {
+  if (PLAIN_NAME.test(name)) return `/v1/${collection}/${name}${verb}`;
+  return `/v1/by-name/${collection}${verb}?name=${encodeURIComponent(name)}`;
+}
+
 /** @param {Operation} operation @returns {Request} */
 function toHttp({ verb, subject, args, id, firstSentMs, traceparent }) {
-  const name = encodeURIComponent(subject);
   /** @type {Record<string, string>} */
   const headers = {};
   if (firstSentMs !== undefined) headers["leaseflow-first-sent"] = String(Math.floor(firstSentMs));
   if (traceparent) headers.traceparent = traceparent;
-  if (verb === "get") return { method: "GET", path: `/v1/keys/${name}`, reads: "value" };
+  if (verb === "get") return { method: "GET", path: target("keys", subject), reads: "value" };
   if (verb === "outcome") {
-    return { method: "GET", path: `/v1/outcomes/${name}`, headers, reads: "outcome" };
+    return { method: "GET", path: target("outcomes", subject), headers, reads: "outcome" };
   }
-  if (verb === "cancel") return { method: "POST", path: `/v1/outcomes/${name}/cancel`, headers };
+  if (verb === "cancel") {
+    return { method: "POST", path: target("outcomes", subject, "/cancel"), headers };
+  }
   Object.assign(headers, { "content-type": "application/json", "idempotency-key": id });
-  return { method: "POST", path: `/v1/workflows/${name}`, headers, body: args };
+  return { method: "POST", path: target("workflows", subject), headers, body: args };
 }
 
 /**
@@ -291,4 +302,4 @@ function isFromWorker(status, body, reads) {
   return body.status === "aborted" ? status === 409 : ["refused", "unknown"].includes(body.status);
 }
 
-module.exports = { Worker };
+module.exports = { Worker, target };

@@ -17,6 +17,7 @@ mod ids;
 mod late;
 mod lifecycle;
 mod many_keys;
+mod nginx;
 mod operations;
 mod proxy;
 mod readme;

@@ -50,6 +50,9 @@ pub(super) fn perform(
 ) -> Result<Answer, Stop> {
     let spelled = submission.operation.id().unwrap_or_default();
     let name = stored_name(spelled, transaction)?;
+    if let Operation::Outcome { id } | Operation::Cancel { id } = &submission.operation {
+        adopt_quoted_outcome(&name, date_ms(id, submission, view), transaction)?;
+    }
     if name.len() == spelled.len() {
         return perform_as_named(submission, (tenure, view), transaction, runner);
     }
@@ -65,9 +68,6 @@ fn perform_as_named(
     runner: &mut dyn Runner,
 ) -> Result<Answer, Stop> {
     let Submission { operation, mode, fingerprint, .. } = submission;
-    if let Operation::Outcome { id } | Operation::Cancel { id } = operation {
-        adopt_quoted_outcome(&id.name, date_ms(id, submission, view), transaction)?;
-    }
     if let Some(id) = operation.id()
         && let Some(stored) = transaction.read(Space::Id, id)?
         && *stored != PLACEHOLDER

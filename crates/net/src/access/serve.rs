@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use crate::tls::{Exposure, PeerCertificate, Port, Stream, Transport};
 use axum::Router;
+use axum::http::HeaderValue;
+use axum::http::header::CACHE_CONTROL;
 use axum::response::Response;
-use futures::StreamExt;
 use futures::future::{Either, ok};
+use futures::{StreamExt, TryFutureExt};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
@@ -19,8 +21,9 @@ use tokio::net::TcpListener;
 use crate::access::browsers::turn_away_other_origins;
 
 const HEAD_BYTES_MAX: usize = 64 << 10;
-/// Longer than clients' pools keep a connection, so that they are the ones to close it.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+/// Longer than clients' pools and load balancers keep a connection, so that they are the ones to
+/// close it. Otherwise a request may meet the close, and its outcome is unknown.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(20 * 60);
 
 /// What each request of one connection passes through.
 pub struct Entrance {
@@ -67,6 +70,12 @@ pub fn bounded_http() -> http1::Builder {
     http
 }
 
+/// Keeps caches from storing an answer, unless it says how they may. A stored one would be stale.
+pub fn uncached(mut response: Response) -> Response {
+    response.headers_mut().entry(CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
+    response
+}
+
 /// Serves a port that only reports, such as a store node's, until it is dropped.
 pub async fn serve(listener: TcpListener, transport: Transport, router: Router) {
     let streams = pin!(transport.clone().listen(Port::Http, listener, Ok));
@@ -76,8 +85,31 @@ pub async fn serve(listener: TcpListener, transport: Transport, router: Router) 
 
 async fn answer(stream: Stream, transport: &Transport, router: Router) {
     let entrance = Entrance::new(router, transport, &stream);
-    let service = service_fn(move |request| entrance.call(request));
+    let service = service_fn(move |request| entrance.call(request).map_ok(uncached));
     if let Err(error) = bounded_http().serve_connection(TokioIo::new(stream), service).await {
         tracing::debug!("an HTTP connection ended: {error}");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_idle_connection_outlasts_a_balancers_quarter_of_an_hour() {
+        let (mut client, server) = duplex(1 << 10);
+        let service = TowerToHyperService::new(Router::<()>::new());
+        tokio::spawn(bounded_http().serve_connection(TokioIo::new(server), service));
+        for _ in 0..2 {
+            sleep(Duration::from_secs(15 * 60 + 1)).await;
+            client.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+            assert_ne!(client.read(&mut [0; 1 << 10]).await.unwrap(), 0);
+        }
+        let since = Instant::now();
+        client.read_to_end(&mut Vec::new()).await.unwrap();
+        assert!(since.elapsed() < Duration::from_secs(3600));
     }
 }

@@ -156,7 +156,8 @@ fn schedule(call: &Call<'_>, context: Context, arguments: Arguments<'_>) -> Resu
             ));
         };
         // It would only replay this run's outcome. But to schedule an id again is never an error.
-        let is_own = id.zip(transaction.id()).is_some_and(|(id, own)| unquoted(id) == unquoted(own));
+        let is_own =
+            id.zip(transaction.id()).is_some_and(|(id, own)| unquoted(id) == unquoted(own));
         if is_own && !transaction.is_timer()? {
             return Ok(Some(c"a timer with this run's own id would never run; give it another id"));
         }

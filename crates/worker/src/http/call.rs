@@ -65,6 +65,9 @@ impl Call {
     }
 
     pub(super) fn query<T: DeserializeOwned>(&self) -> Result<T, Problem> {
+        // Otherwise a malformed name would be taken for the one with U+FFFD in its place.
+        let decoded = percent_decode_str(self.uri.query().unwrap_or_default()).decode_utf8();
+        decoded.map_err(|_| malformed("the query must be percent-encoded UTF-8"))?;
         Ok(Query::try_from_uri(&self.uri).map_err(|error| malformed(error.body_text()))?.0)
     }
 

@@ -14,6 +14,7 @@ mod operations;
 mod prometheus;
 mod second_clock;
 mod spelling;
+mod target;
 mod topics;
 
 use std::io;
@@ -21,12 +22,14 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use axum::http::{Method, StatusCode, Uri};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post, put};
 use axum::{Extension, Router};
+use futures::TryFutureExt;
+use futures::future::{Either, ok};
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
-use leaseflow_net::access::{Entrance, bounded_http, guard};
+use leaseflow_net::access::{Entrance, Failure, bounded_http, guard, uncached};
 use leaseflow_net::tls::{Port, Transport};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, watch};
@@ -89,10 +92,14 @@ async fn converse(
         if request.uri().path() == leaseflow_protocol::batch::PATH {
             request.extensions_mut().insert(permit.clone());
         }
+        if let Err(problem) = target::resolve(&mut request) {
+            return Either::Left(ok(uncached(Failure::Refused(problem).into_response())));
+        }
         request.extensions_mut().insert(socket);
         let mut routers = routers.clone();
         let router = routers.borrow_and_update().clone();
-        afresh::unless_replaced(entrance.leading_to(router).call(request), routers)
+        let call = afresh::unless_replaced(entrance.leading_to(router).call(request), routers);
+        Either::Right(call.map_ok(uncached))
     });
     let mut http = bounded_http();
     http.half_close(true).title_case_headers(true);
@@ -130,7 +137,7 @@ fn router(shell: Arc<Shell>) -> Router {
         // A wildcard never matches nothing, but the empty string is a key like any other.
         .route("/v1/keys/", get(operations::get))
         .route("/v1/leases/", get(admin::lease))
-        .route(leaseflow_protocol::batch::PATH, get(batch::upgrade))
+        .route(leaseflow_protocol::batch::PATH, get(batch::upgrade).post(operations::posted))
         .route("/v1/deployments", get(admin::deployments).post(admin::deploy))
         .route("/v1/deployments/{number}/rollback", post(admin::roll_back))
         .route("/v1/export", get(export::export))

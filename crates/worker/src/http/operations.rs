@@ -4,13 +4,14 @@ use std::time::Instant;
 
 use axum::body::Body;
 use axum::http::StatusCode;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use leaseflow_protocol::access::Need;
+use leaseflow_protocol::batch::{CLUSTER, FRAME_BYTES_MAX, MEDIA_TYPE};
 use leaseflow_protocol::limits::ARGUMENTS_BYTES_MAX;
 use leaseflow_protocol::request::{Answer, Code, Mode, Operation, Problem};
 use tokio::sync::oneshot;
 
-use super::call::Call;
+use super::call::{Call, malformed};
 use super::spelling::{self, Failure};
 use crate::intake::Intake;
 use crate::limits::Reservation;
@@ -37,11 +38,42 @@ pub(super) async fn run(call: Call, body: Body) -> Result<Response, Failure> {
         Some(it) => Operation::RunWith { workflow, arguments, id, mode: Mode::Traced(it.into()) },
         None => Operation::Run { workflow, arguments, id },
     };
+    Ok(spelling::answer(perform_while_wanted(&call, operation, reservation).await?, ""))
+}
+
+/// One call of the batched protocol, from behind a proxy that passes no upgrade. An empty body only
+/// asks whether that works.
+pub(super) async fn posted(call: Call, body: Body) -> Result<Response, Failure> {
+    let (body, reservation) = call.read(body, FRAME_BYTES_MAX).await?;
+    if call.header("content-type")? != Some(MEDIA_TYPE) {
+        let advice = "use a client of the same version as the cluster";
+        return Err(malformed(format!("this worker takes {MEDIA_TYPE}; {advice}")).into());
+    }
+    let headers = [("content-type", MEDIA_TYPE), (CLUSTER, &call.shell.config.cluster_id)];
+    if body.is_empty() {
+        return Ok(headers.into_response());
+    }
+    let operation: Operation =
+        postcard::from_bytes(&body).map_err(|_| malformed("the body is not an operation"))?;
+    drop(body);
+    call.caller.rights().check(Need::of(&operation))?;
+    if operation.is_internal() {
+        return Err(Problem::new(Code::Forbidden, "no client may ask for this").into());
+    }
+    let answer = perform_while_wanted(&call, operation, reservation).await?;
+    Ok((headers, postcard::to_stdvec(&answer).expect("an answer can be encoded")).into_response())
+}
+
+async fn perform_while_wanted(
+    call: &Call,
+    operation: Operation,
+    reservation: Reservation,
+) -> Result<Answer, Problem> {
     tokio::select! {
         biased;
-        answer = perform(&call, operation, reservation) => Ok(spelling::answer(answer?, "")),
+        answer = perform(call, operation, reservation) => answer,
         () = call.socket.hung_up() => {
-            Err(Failure::Unknown(Problem::new(Code::Timeout, "the client closed its side")))
+            Ok(Answer::Unknown(Problem::new(Code::Timeout, "the client closed its side")))
         }
     }
 }

@@ -43,6 +43,7 @@ fn worker_calls() -> Vec<Call> {
         if line.starts_with("  /") {
             let fill = |part| if str::starts_with(part, '{') { "example" } else { part };
             path = line.trim_matches([' ', ':']).split('/').map(fill).collect::<Vec<_>>().join("/");
+            path += if path.starts_with("/v1/by-name/") { "?name=example" } else { "" };
         } else if let Some(scope) = line.strip_prefix("      x-scope: ") {
             calls.last_mut().unwrap().scope = Some(scope);
         } else if line == "      security: []" {
