@@ -3,13 +3,7 @@
 That is how the calls of many threads come to travel together.
 """
 
-import asyncio
-import os
-import socket
-import sys
-import threading
-from collections.abc import Coroutine, Generator, Iterable, Iterator
-from concurrent.futures import Future
+from collections.abc import Generator, Iterable, Iterator
 from typing import Any
 
 from ._answers import Event, Outcome
@@ -20,79 +14,11 @@ from ._async import (
     AsyncClient,
     File,
     Listing,
-    T,
     Urls,
     listed_ids,
     outlast,
 )
-
-
-class Loop(asyncio.SelectorEventLoop):
-    """Looks each name up on a thread of its own, which nobody joins.
-
-    Python joins a pool's threads at exit, and after a fork made in C it waits for them for ever.
-    """
-
-    async def getaddrinfo(self, *args: Any, **options: Any) -> Any:
-        found: Future[Any] = Future()
-        found.set_running_or_notify_cancel()
-
-        def look_up() -> None:
-            try:
-                found.set_result(socket.getaddrinfo(*args, **options))
-            except Exception as error:  # noqa: BLE001 - the caller is given it
-                found.set_exception(error)
-
-        threading.Thread(target=look_up, name="leaseflow", daemon=True).start()
-        return await asyncio.wrap_future(found)
-
-
-class LoopThread:
-    """An event loop, which is started when it is first needed."""
-
-    def __init__(self) -> None:
-        self._lock = threading.Lock()
-        self._loop: asyncio.AbstractEventLoop | None = None
-        self._thread: threading.Thread | None = None
-
-    def wait(self, call: Coroutine[Any, Any, T]) -> T:
-        with self._lock:
-            if not self._loop:
-                loop = Loop()
-                self._thread = threading.Thread(
-                    target=loop.run_forever, name="leaseflow", daemon=True
-                )
-                self._thread.start()
-                self._loop = loop
-        future = asyncio.run_coroutine_threadsafe(call, self._loop)
-        try:
-            return future.result()
-        finally:
-            # The wait may have been interrupted.
-            future.cancel()
-
-    def can_wait(self) -> bool:
-        """What cleans up may be collected on the loop's own thread, or after that has stopped."""
-        return threading.current_thread() is not self._thread and not sys.is_finalizing()
-
-
-_threads: dict[int, LoopThread] = {}
-if hasattr(os, "register_at_fork"):
-    os.register_at_fork(after_in_child=_threads.clear)
-
-
-def _thread() -> LoopThread:
-    """This process's own. A fork made in C, as by uWSGI, runs none of Python's hooks.
-
-    No lock is taken, since a thread that did not survive the fork may hold it.
-    """
-    pid = os.getpid()
-    if pid not in _threads:
-        # An ancestor's pid may be given out again.
-        for ancestor in set(_threads) - {pid}:
-            _threads.pop(ancestor, None)
-        _threads.setdefault(pid, LoopThread())
-    return _threads[pid]
+from ._loop import own_thread
 
 
 class Client:
@@ -130,7 +56,7 @@ class Client:
 
         Otherwise it raises `AbortedError`, `RefusedError` or `UnknownError`.
         """
-        return _thread().wait(
+        return own_thread().wait(
             self._client.run(
                 name,
                 args,
@@ -143,7 +69,7 @@ class Client:
 
     def get(self, key: str, default: Any = None, *, timeout_s: float | None = None) -> Any:
         """A key's value, or `default`. The read is strictly serializable."""
-        return _thread().wait(self._client.get(key, default, timeout_s=timeout_s))
+        return own_thread().wait(self._client.get(key, default, timeout_s=timeout_s))
 
     def keys(
         self,
@@ -176,7 +102,7 @@ class Client:
 
         With `first_sent_ms`, an id that may have been forgotten is refused as `id_expired`.
         """
-        return _thread().wait(
+        return own_thread().wait(
             self._client.outcome(id, first_sent_ms=first_sent_ms, timeout_s=timeout_s)
         )
 
@@ -187,7 +113,7 @@ class Client:
 
         A cluster with an id window needs `first_sent_ms`.
         """
-        return _thread().wait(
+        return own_thread().wait(
             self._client.cancel(id, first_sent_ms=first_sent_ms, timeout_s=timeout_s)
         )
 
@@ -203,13 +129,13 @@ class Client:
             done: list[str] = []
             try:
                 receiving = outlast(self._client.receive(topic, max=max, lease_s=lease_s))
-                for event in _thread().wait(receiving) or []:
+                for event in own_thread().wait(receiving) or []:
                     yield event
                     done.append(event.id)
             finally:
                 # If this is lost, they are only offered again.
-                if done and _thread().can_wait():
-                    _thread().wait(outlast(self._client.ack(topic, done)))
+                if done and own_thread().can_wait():
+                    own_thread().wait(outlast(self._client.ack(topic, done)))
 
     def receive(
         self,
@@ -220,18 +146,18 @@ class Client:
         timeout_s: float | None = None,
     ) -> list[Event]:
         """Leases some events. If there are none, it first waits for up to half a second."""
-        return _thread().wait(
+        return own_thread().wait(
             self._client.receive(topic, max=max, lease_s=lease_s, timeout_s=timeout_s)
         )
 
     def ack(self, topic: str, ids: Iterable[str], *, timeout_s: float | None = None) -> None:
         """Removes events for good. A repeat or an unknown id is no error."""
-        _thread().wait(self._client.ack(topic, listed_ids(ids), timeout_s=timeout_s))
+        own_thread().wait(self._client.ack(topic, listed_ids(ids), timeout_s=timeout_s))
 
     def close(self) -> None:
         """Closes the connections. Another call would open them again."""
-        if _thread().can_wait():
-            _thread().wait(self._client.close())
+        if own_thread().can_wait():
+            own_thread().wait(self._client.close())
 
     def __enter__(self) -> "Client":
         return self
@@ -241,4 +167,4 @@ class Client:
 
     def _list(self, listing: Listing, timeout_s: float | None) -> Iterator[Any]:
         while listing.limit != 0:
-            yield from _thread().wait(self._client._page(listing, timeout_s))
+            yield from own_thread().wait(self._client._page(listing, timeout_s))

@@ -89,9 +89,13 @@ class Worker:
         except OSError as error:
             return self._silence("unknown", error)
 
+    @property
+    def is_open(self) -> bool:
+        return self._connection is not None and self._connection.is_open
+
     def is_connected(self) -> bool:
         """Whether a batched connection is open. If not, this starts to make one."""
-        if self._connection and self._connection.is_open:
+        if self.is_open:
             return True
         if (not self._upgrading or self._upgrading.done()) and monotonic() >= (self._retry_at or 0):
             self._upgrading = asyncio.create_task(self._upgrade())
@@ -107,11 +111,10 @@ class Worker:
     async def _greet(self, timeout_s: float) -> Body | None:
         """A worker is known by how it refuses a call that does not exist. Gives any failure."""
         if not self._greeting or self._greeting.done():
-            asking = self._exchange(Request("GET", "/v1/", {}), monotonic() + GREETING_TIMEOUT_S)
-            self._greeting = asyncio.create_task(asking)
+            self._greeting = asyncio.create_task(self._ask_for_nothing())
         # Calls that start together share it.
         greeting = self._greeting
-        await asyncio.wait([greeting], timeout=min(timeout_s, 2 * GREETING_TIMEOUT_S))
+        await asyncio.wait([greeting], timeout=timeout_s)
         body = greeting.result() if greeting.done() else self._silence("refused", TimeoutError())
         if "is_silence" in body:
             return {**body, "status": "refused"}
@@ -119,6 +122,10 @@ class Worker:
             return self._silence("refused", OSError("it is not a Leaseflow worker"))
         self.has_answered = True
         return None
+
+    async def _ask_for_nothing(self) -> Body:
+        """Its time counts from here, since many calls may have had their first turn before it."""
+        return await self._exchange(Request("GET", "/v1/", {}), monotonic() + GREETING_TIMEOUT_S)
 
     async def _upgrade(self) -> None:
         deadline, link = monotonic() + GREETING_TIMEOUT_S, None

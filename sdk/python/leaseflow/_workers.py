@@ -5,14 +5,16 @@ an outcome settles it: a later refusal speaks for its own copy alone.
 """
 
 import asyncio
+import math
 import random
 import time
 
 from ._answers import AddressError, RefusedError, UnknownError, outcome_of
 from ._frames import Body, Operation
+from ._gate import Gate
 from ._http import Request
 from ._routes import Routes
-from ._worker import Worker
+from ._worker import IDLE_LINKS_MAX, Worker
 
 # How long the first worker gets. It doubles, so that slow work still finishes.
 PATIENCE_FIRST_S = 1.0
@@ -30,6 +32,9 @@ TOKENS_PER_OUTCOME = 0.1
 # It drifts back to its rest in about this time, so a busy client has saved for a failover.
 TOKEN_MEMORY_S = 10
 PASSING_CODES = ("overloaded", "unavailable", "timeout")
+# Attempts in flight while there is a batched connection. Python gets through these in a moment.
+BATCHED_MAX = 4096
+CROWDED = "its time ran out behind this client's other calls; make fewer at once"
 
 
 class Workers:
@@ -39,6 +44,12 @@ class Workers:
         # Staying with one worker keeps this client's keys together. Clients start apart.
         self._preferred = random.SystemRandom().randrange(len(all))
         self._tokens, self._drifted = TOKENS_AT_REST, time.monotonic()
+        self._operations = Gate(
+            lambda: BATCHED_MAX if all[self._preferred].is_open else IDLE_LINKS_MAX
+        )
+        self._requests = Gate(lambda: IDLE_LINKS_MAX)
+        # These wait at the worker for events, and so would keep each other out.
+        self._receives = Gate(lambda: math.inf)
 
     async def settle(self, request: Operation | Request, timeout_s: float) -> Body:
         """Gives the body of an answer that is neither refused nor unknown."""
@@ -47,12 +58,18 @@ class Workers:
         failures: dict[Worker, str] = {}
         overloads = 0
         routed = self._routes.choose(request) if isinstance(request, Operation) else None
+        gate = self._gate_for(request)
         while True:
+            # With no token the last answer stands, for another pause.
+            is_sent = overloads == 0 or self._add_tokens(-1)
+            if is_sent and not (gate.try_enter() or await gate.enter(deadline, bool(failures))):
+                code, message = "timeout", CROWDED
+                raise (
+                    _unknown(request, code, message) if is_in_doubt else RefusedError(code, message)
+                )
             first = self._preferred if routed is None else routed
             index = (first + overloads // OVERLOAD_TRIES) % len(self.all)
             worker = self.all[index]
-            # With no token the last answer stands, for another pause.
-            is_sent = overloads == 0 or self._add_tokens(-1)
             if is_sent:
                 try:
                     body = await worker.attempt(request, patience_s, deadline)
@@ -60,6 +77,8 @@ class Workers:
                     if not is_in_doubt:
                         raise
                     raise _unknown(request, "unavailable", f"a retry failed: {error!r}") from error
+                finally:
+                    gate.leave()
             if "advice" in body:
                 self._routes.learn(body["advice"])
             if body.get("status") not in ("refused", "unknown"):
@@ -98,6 +117,11 @@ class Workers:
             pause_s *= 2
             if code == "timeout":
                 patience_s *= 2
+
+    def _gate_for(self, request: Operation | Request) -> Gate:
+        if isinstance(request, Operation):
+            return self._operations
+        return self._receives if request.reads == "events" else self._requests
 
     def _add_tokens(self, change: float) -> bool:
         """Does nothing if that would leave a debt."""

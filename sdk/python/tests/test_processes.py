@@ -79,3 +79,45 @@ def test_a_worker_is_reached_by_name_after_the_main_thread_has_ended(cluster):
 def test_a_worker_that_cannot_be_reached_by_then_is_a_refusal():
     script = AFTER_THE_MAIN_THREAD + "threading.excepthook = lambda it: print(it.exc_type.__name__)"
     assert printed_by(script, "http://localhost:1") == "AddressError\n"
+
+
+UNDER_GEVENT = """
+from gevent import monkey
+monkey.patch_all()
+import asyncio, gevent, leaseflow, os
+
+def watch():
+    while True:
+        seen.add(asyncio._get_running_loop())
+        gevent.sleep(0.001)
+
+def count():
+    return client.run("increment", {"keys": ["green"]})[0]
+
+seen, client = set(), leaseflow.Client(timeout_s=int(os.environ["PATIENCE_S"]))
+watcher = gevent.spawn(watch)
+print(max(each.get() for each in [gevent.spawn(count) for _ in range(50)]), seen)
+watcher.kill()
+
+async def inside():
+    loop = asyncio.get_running_loop()
+    return count(), asyncio.get_running_loop() is loop
+
+print(*asyncio.run(inside()), flush=True)
+heard, hear = [], leaseflow._connection.Connection.data_received
+leaseflow._connection.Connection.data_received = lambda it, data: (heard.append(1), hear(it, data))
+ended, end = os.pipe()
+if os.fork() == 0:
+    os.close(end)
+    gevent.select.select([ended], [], [])
+    os._exit(len(heard) > 0)
+for _ in range(200):
+    count()
+os.close(end)
+print(count(), os.waitpid(-1, 0)[1])
+"""
+
+
+def test_under_gevent_no_other_greenlet_sees_the_loop_and_no_child_runs_it(cluster):
+    url = cluster.urls[0].replace("127.0.0.1", "localhost")
+    assert printed_by(UNDER_GEVENT, url) == "50 {None}\n51 True\n252 0\n"

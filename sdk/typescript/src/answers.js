@@ -53,14 +53,12 @@ function resultOf({ status, result, code, message, original }, id) {
 }
 
 /**
- * Otherwise a missing name would be sent as "null", which every such caller would share. So would
- * all that have half of a surrogate pair in the same place.
+ * Otherwise a missing name would be sent as "null", which every such caller would share.
  * @param {string} what @param {unknown} name
  */
 function checkName(what, name) {
-  if (typeof name === "string" && !/\p{Surrogate}/u.test(name)) return;
-  const kind = typeof name === "string" ? "well-formed Unicode" : "a string";
-  throw new RefusedError("bad_request", `${what} must be ${kind}, and not ${inspect(name)}`);
+  if (typeof name === "string") return;
+  throw new RefusedError("bad_request", `${what} must be a string, and not ${inspect(name)}`);
 }
 
 /** HTTP would trim or refuse what a worker must never be left to guess at. @param {string} id */

@@ -49,6 +49,7 @@ function fitsFrame({ subject, args = "", id = "", firstSentMs = 0 }) {
     typeof id === "string" &&
     typeof firstSentMs === "number" &&
     subject.length + args.length + id.length <= CALL_CHARACTERS_MAX &&
+    !/\p{Surrogate}/u.test(subject) &&
     firstSentMs >= 0 &&
     firstSentMs <= Number.MAX_SAFE_INTEGER
   );
