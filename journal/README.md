@@ -60,6 +60,7 @@ Older entries use older words, which [one entry](words.md) translates.
 **What users hold**
 
 - [The SDKs and the testbed](sdks.md)
+- [Clients behind a proxy](proxies.md)
 - [Batching in the SDKs](sdk-batching.md)
 - [Packages, schemas and limits](packages-and-schemas.md): npm, refusing bad arguments, and why zod was slow
 - [Numbers that a double cannot hold](large-numbers.md)

@@ -192,3 +192,5 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [Two guards of soft claims had no test that could fail](new-untested-guards-of-soft-claims.md)
 - [A worker's clients could take the descriptors that it needed to reach the store](new-worker-keeps-no-descriptors.md)
 - [A worker that could not commit took keys again after each fence, and stalled all the others](new-worker-that-cannot-commit-stalls-the-rest.md)
+- [An id in quotes was another id](new-quoted-id-is-another-id.md)
+- [The Python client collapsed in a crowd, and leaked its loop under gevent](new-python-client-in-a-crowd.md)
