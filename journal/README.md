@@ -46,6 +46,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Rust for the system, TypeScript for its users](language.md)
 - [Running workflows](function-runtime.md): a heap that is rolled back
 - [What a call costs](call-cost.md): our own JSON reader, and immortal objects
+- [The same answers as Node](same-as-node.md): mending QuickJS, and comparing generated programs
 - [The shell](worker-shell.md) around the engine, [its CPU and memory](worker-speed.md), [its threads and delays](worker-threads.md), and [the engine's thread and the graph](engine-thread.md)
 - [One thread](one-thread.md): a worker runs everything inline until it needs more, and spaces its turns
 - [From 100,000 a second towards 200,000](network-thread.md): the engine leaves the sockets, cores are dealt out, and checkpoints take turns

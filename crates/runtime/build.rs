@@ -8,8 +8,10 @@
 //!
 //! It also changes what a workflow sees:
 //!
-//! - Local time is UTC, and a date's offset is never taken for a separator or a year.
+//! - Local time is UTC.
 //! - A string that is too long passes the memory limit, and so cannot be caught.
+//!
+//! The files in `quickjs/` make it compute what Node does. `journal/same-as-node.md` lists how.
 //!
 //! The source is `rquickjs-sys`'s, which also supplies the bindings and the other C files. The
 //! linker takes our interpreter, since it comes first and is the only one with `JS_SealRuntime`.
@@ -23,20 +25,34 @@ use std::{env, fs};
 const PACKAGE: &str = "rquickjs-sys-0.15.0";
 /// Names that package's folder, for a build that does not take it from a registry.
 const PACKAGE_VARIABLE: &str = "RQUICKJS_SYS_DIR";
+/// Each file that we build, and its patches in order.
+const PATCHED: [(&str, &[&str]); 2] = [
+    ("quickjs.c", &["quickjs.patch", "quickjs/language.patch"]),
+    ("libregexp.c", &["quickjs/regexp.patch"]),
+];
 
 fn main() -> Result<(), Box<dyn Error>> {
     println!("cargo::rerun-if-changed=quickjs.patch");
+    println!("cargo::rerun-if-changed=quickjs");
     println!("cargo::rerun-if-env-changed={PACKAGE_VARIABLE}");
     let missing = format!("{PACKAGE} is not in Cargo's home; set {PACKAGE_VARIABLE} to its folder");
     let sources = find_package().ok_or(missing)?.join("quickjs");
 
-    let original = fs::read_to_string(sources.join("quickjs.c"))?;
-    let patch = fs::read_to_string("quickjs.patch")?;
+    // As one file, so that the linker cannot take a part of ours and a part of the package's.
+    let mut whole = String::new();
+    for (file, patches) in PATCHED {
+        let mut text = fs::read_to_string(sources.join(file))?;
+        for patch in patches {
+            text = diffy::apply(&text, &diffy::Patch::from_str(&fs::read_to_string(patch)?)?)?;
+        }
+        whole += &text;
+    }
     let patched = PathBuf::from(env::var("OUT_DIR")?).join("quickjs.c");
-    fs::write(&patched, diffy::apply(&original, &diffy::Patch::from_str(&patch)?)?)?;
+    fs::write(&patched, whole)?;
 
     cc::Build::new()
         .file(patched)
+        .include("quickjs")
         .include(sources)
         .define("_GNU_SOURCE", None)
         .define("NDEBUG", None)

@@ -18,15 +18,11 @@ replace(Date, "now", host.now);
 replace(Date, "parse", SystemDate.parse);
 replace(Date, "UTC", SystemDate.UTC);
 
-const dayPart = ([weekday, day, month, year]) => `${weekday} ${month} ${day} ${year}`;
-const timePart = (fields) => `${fields[4]} GMT+0000`;
-const formats = { Date: [dayPart], Time: [timePart], "": [dayPart, timePart] };
-for (const [name, parts] of Object.entries(formats)) {
-  const format = function () {
-    if (Number.isNaN(this.getTime())) return "Invalid Date";
-    const fields = this.toUTCString().split(/,? /);
-    return parts.map((part) => part(fields)).join(" ");
-  };
-  replace(prototype, `to${name}String`, format);
-  replace(prototype, `toLocale${name}String`, format);
+const zoneName = " (Coordinated Universal Time)";
+for (const name of ["toString", "toTimeString"]) {
+  const withoutZoneName = prototype[name];
+  replace(prototype, name, function () {
+    const text = withoutZoneName.call(this);
+    return text === "Invalid Date" ? text : text + zoneName;
+  });
 }

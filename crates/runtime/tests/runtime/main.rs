@@ -2,8 +2,11 @@
 
 mod compiling;
 mod fuzzing;
+mod generated;
 mod isolation;
+mod language;
 mod limits;
+mod node;
 mod packages;
 mod patterns;
 mod schemas;

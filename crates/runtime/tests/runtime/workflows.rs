@@ -178,7 +178,8 @@ fn the_clock_is_the_invocations_and_the_zone_is_utc() {
     assert_eq!(run_body(body), committed(&format!("[{}]", ["1800000000000"; 5].join(","))));
 
     let body = "return [Date(), new Date(0).getHours(), new Date(0).getTimezoneOffset()]";
-    assert_eq!(run_body(body), committed(r#"["Fri Jan 15 2027 08:00:00 GMT+0000",0,0]"#));
+    let expected = r#"["Fri Jan 15 2027 08:00:00 GMT+0000 (Coordinated Universal Time)",0,0]"#;
+    assert_eq!(run_body(body), committed(expected));
 
     for one_am in [
         "1970, 0, 1, 1",

@@ -1,0 +1,89 @@
+//! Generated programs give the same results in the sandbox as in Node.
+//!
+//! Set `SEEDS=1000..2000` for a longer run. Each seed is one deployment.
+
+mod grammar;
+
+use std::env;
+use std::ops::Range;
+
+pub(crate) use self::grammar::{Code, Grammar};
+use crate::node::{Program, differences};
+
+/// The rules: `statement` is where a program's statements come from.
+pub(crate) const LANGUAGE: [&str; 3] = [
+    include_str!("values.grammar"),
+    include_str!("built_ins.grammar"),
+    include_str!("statements.grammar"),
+];
+/// Declares the variables and helpers that those use.
+pub(crate) const PREAMBLE: &str = include_str!("preamble.js");
+
+const SEEDS: Range<u64> = 0..8;
+const PROGRAMS_PER_SEED: usize = 100;
+const STATEMENTS_PER_PROGRAM: usize = 12;
+
+fn seeds() -> Range<u64> {
+    let Ok(seeds) = env::var("SEEDS") else { return SEEDS };
+    let (first, end) = seeds.split_once("..").expect("SEEDS is like 1000..2000");
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+#[track_caller]
+fn assert_all_as_in_node(statement: &str) {
+    let grammar = Grammar::new(&LANGUAGE);
+    let mut found = vec![];
+    for seed in seeds() {
+        let mut statements = grammar.generate(statement, seed);
+        let program = |_| statements.by_ref().take(STATEMENTS_PER_PROGRAM).collect();
+        let programs: Vec<Program> = (0..PROGRAMS_PER_SEED).map(program).collect();
+        let differences = differences(PREAMBLE, &programs);
+        found.extend(differences.iter().map(|it| format!("seed {seed}: {it}")));
+    }
+    assert!(found.is_empty(), "{} programs differ:\n{}", found.len(), found.join("\n"));
+}
+
+#[test]
+fn statements() {
+    assert_all_as_in_node("@statement");
+}
+
+#[test]
+fn promises() {
+    assert_all_as_in_node("@awaiting");
+}
+
+#[test]
+fn expressions() {
+    assert_all_as_in_node("log(@any);");
+}
+
+#[test]
+fn numbers() {
+    assert_all_as_in_node("log(«@number¦@bigint¦@formatted¦@comparison»);");
+}
+
+#[test]
+fn long_strings() {
+    assert_all_as_in_node("@with_long_strings");
+}
+
+#[test]
+fn parameters() {
+    assert_all_as_in_node("@with_parameters");
+}
+
+#[test]
+fn sorting() {
+    assert_all_as_in_node("@sorting");
+}
+
+#[test]
+fn regular_expressions() {
+    assert_all_as_in_node("log(«@matching¦@long_matching»);");
+}
+
+#[test]
+fn dates() {
+    assert_all_as_in_node("log(@of_date);");
+}

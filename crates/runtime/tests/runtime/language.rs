@@ -1,0 +1,85 @@
+//! What QuickJS once computed wrongly, or otherwise than Node. `generated` looks for more.
+
+use leaseflow_protocol::limits::ARGUMENTS_BYTES_MAX;
+use leaseflow_protocol::workflow::Runner;
+use leaseflow_runtime::{Limits, Sandbox};
+
+use crate::node::assert_as_in_node;
+use crate::support::*;
+
+#[test]
+fn a_joined_string_is_the_same_as_a_whole_one() {
+    assert_as_in_node(
+        r#"
+        ((text) => `ios:${text}` == JSON.parse(`"ios:${text}"`))("r".repeat(600))
+        ((text) => JSON.parse(`"ios:${text}"`) != "ios:" + text)("r".repeat(600))
+        ((zeros) => 9007199254740993n > "0" + (zeros + "9007199254740993").slice(1))("0".repeat(600))
+        "#,
+    );
+}
+
+#[test]
+fn parameters_and_the_body_share_their_variables() {
+    assert_as_in_node(
+        "
+        ((n, m = n++) => n)(0)
+        ((n, read = () => n) => (n++, read()))(0)
+        (({ n }, bump = () => n++) => (bump(), n))({ n: 0 })
+        ((n, bump = () => n++) => { var n; bump(); return n; })(0)
+        ((n, m = n++) => { var n; return n; })(0)
+        ((n, { [n++]: m }) => { var n; return [n, m]; })(0, 'ab')
+        ((name) => (({ [name]: m }) => { var name; return m; })({ a: 1 }))('a')
+        ",
+    );
+}
+
+#[test]
+fn a_comparator_that_never_gives_zero_sorts_as_in_node() {
+    assert_as_in_node(
+        "
+        [0, 1].sort(() => 1)
+        [...Array(20).keys()].toSorted(() => -1)
+        Int32Array.of(0, 1, 2, 3, 4).sort(() => 1)
+        ",
+    );
+}
+
+#[test]
+fn other_operations_that_were_wrong() {
+    assert_as_in_node(
+        r#"
+        [-1n < -100.5, -100n < -1.5, -1n > -(2 ** 70)]
+        ({ ..."ab" })
+        ((o) => `${o.in / 2}` / ((a = 1) => a)())({ in: 4 })
+        ((a = `4` / 2, b = 6 / 2) => a + b)()
+        [0.1.toString(3), 1e23.toString(36)]
+        ["2026-01-15t10:00z", "15-Jan-2026", "1/15/2026, 6:00:00 PM", "2026-1-5", "x1"].map(Date.parse)
+        "#,
+    );
+}
+
+#[test]
+fn a_loop_of_a_regex_keeps_no_state_for_each_character() {
+    let limits = Limits { cpu_ms: 20_000, memory_bytes: 1 << 20, ..Limits::default() };
+    let argument = format!("\"{}\"", "abcd".repeat(ARGUMENTS_BYTES_MAX / 4 - 1));
+    for pattern in [
+        "^.+$",
+        ".*",
+        "^.*.{40}$",
+        "^[a-z]{8,}$",
+        "^.{1,2000000}$",
+        r"^(\w)+$",
+        r"(\w)+",
+        r"^(.|\n)*$",
+        r#"^(?:[^"\\]|\\.)*$"#,
+        "^(?:[a-z+]{4})*(?:[a-z+]{2}==)?$",
+        r"^(?=.*d)(?=.{8,})(?!.*\s).*?$",
+        "^(?:(?!cb).)*$",
+        "$(?<=^.*)",
+    ] {
+        let bundle = bundle(&main_with(&format!("return /{pattern}/.test(a)")));
+        let mut sandbox = Sandbox::load(&bundle, limits).unwrap();
+        let ending = sandbox.run(invocation("main", &argument), &mut Keys::default());
+        assert_eq!(ending, committed("true"), "{pattern}");
+    }
+}

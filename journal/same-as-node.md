@@ -1,0 +1,56 @@
+# The same answers as Node
+
+**The problem.** Users and their packages are tested on Node, and run here on QuickJS. Four differences were found by using it:
+`==` was false for equal strings if one had been joined from a long piece; `((n, m = n++) => n)(0)` gave 0; a money library gave
+the odd cent to another party, since its comparator never returns 0; and `/^.+$/` on a megabyte passed the memory limit.
+Nothing that we had would have found a fifth.
+
+## A newer QuickJS
+
+There is none to take: `rquickjs-sys` 0.15.0 is the latest, and its copy is quickjs-ng's `70aaed7`. We read the commits since then, and
+those of Bellard's QuickJS, which ng does not always follow. ng has mended the first fault, and the fourth for loops of one character.
+Bellard's log named more that our copy has: a negative BigInt compared wrongly with a negative fraction (`-1n < -100.5` was true),
+`{ ..."ab" }` was empty, and a `/` after a template misled the scan for default parameters. The patches in `crates/runtime/quickjs/` are our own.
+
+## The four, and their kinds
+
+**Joined strings** have a type tag of their own. Of the 98 lines that test for a flat string's tag, two places were wrong: `==`, and ordering against a BigInt.
+
+**Parameters.** With a default anywhere in the list, QuickJS gave the parameters one scope and the body a copy, taken too early. The standard has a
+copy only of the names that the body declares again. So a closure in a default never saw the body's writes either. Now the body uses the parameter itself.
+Our first try left the copy of a destructured parameter visible, and 309 of 800 generated programs said so.
+
+**Sorting.** Swapping the comparator's arguments mends the two-party split, and no more: the order for an inconsistent comparator is that of the whole
+algorithm. So `sort.h` is V8's Timsort, and its merge sort for typed arrays, and the test compares a digest of every comparison made.
+
+**Regular expressions** saved 24 bytes or more for each turn of a loop.
+
+| Option | Why not |
+|---|---|
+| Instructions for loops of one character, as upstream has | Leaves `(.\|\n)*`, `(\w)+`, `.{8,}` and the usual pattern for a quoted string |
+| Not counting the stack as the call's memory | It is over 100 MB for some of those |
+| **Save less** | Chosen |
+
+States of one split at neighbouring characters are kept as a range. And once the stack has 4,096 words, a state is tried for 8 steps before it is saved:
+if it fails it is not saved, and if it completes the match then older ones are dropped. Thirteen usual patterns now take under 1 MiB for the largest argument.
+A pattern with two ways to go on at every character, such as `^(a|.)*$` on a text of `a`, still needs memory for each.
+
+## Generated programs
+
+`tests/runtime/generated` expands a grammar from a seed, runs each program in both engines, and compares what every statement logs. The grammar
+writes TypeScript's constructs twice, so Node's side owes nothing to our compiler. The expander knows nothing of engines, and a later rule replaces an earlier one,
+so a compiler of traces can be compared with the interpreter on a narrowed grammar. `SEEDS=1000..2000` runs more.
+
+| It found | Now |
+|---|---|
+| `Date.parse` differed on many texts, both ways, and read only the first 127 characters | V8's rules, in `date_parser.h`, which replace our earlier patch of the old parser. One text stays invalid that V8 reads by dropping its offset. |
+| A date's text lacked the zone's name | As in Node |
+| `toString(36)` had other last digits | V8's |
+| A computed name was converted after its value was computed | Before |
+| `eval` could assign to a function's own name | It throws |
+| `source` did not escape every line break | It does |
+| `for await` does not wait for `return()` if its body throws | Left, and documented. Workflows are synchronous. |
+| The last digit of `Math.log`, `pow`, `hypot` and the like | Left, and documented. The standard leaves it open, and ours is the C library's. |
+
+It also found Node 20 to be wrong, so the grammar avoids these: `5n >= { valueOf: () => "-.3" }` is true; an accessor after a spread is put out of order;
+a rest pattern calls a getter twice; `\B` and lookarounds match inside a surrogate pair; and `JSON.stringify` cuts its indent at a NUL.
