@@ -84,8 +84,10 @@ pub fn compile(entry: &Path) -> Result<Bundle, CompileError> {
     let (resolver, mut units) = (Resolver::new(), Vec::new());
     while let Some(file) = sources.get(units.len()).cloned() {
         let unit = catching_panics(|| compile_file(&file, &resolver, &mut sources));
-        units.push(unit.map_err(|flaw| flaw.in_file(&file, &sources))?);
+        let files_read = || [sources.clone(), resolver.tsconfigs()].concat();
+        units.push(unit.map_err(|flaw| flaw.in_file(&file, &files_read()))?);
     }
+    sources.extend(resolver.tsconfigs());
     let bundle = Bundle { modules: commonjs::link(&units), sources };
     if bundle.encode().len() > DEPLOYMENT_BYTES_MAX {
         return Err(Flaw::too_large().in_file(entry, &bundle.sources));
@@ -144,15 +146,17 @@ fn compile_file(
 
     let mut imports = BTreeMap::new();
     for (specifier, offset) in &usage.specifiers {
+        if specifier == BUILT_IN_MODULE {
+            continue;
+        }
         let plain = specifier.strip_suffix(NAMESPACE_SUFFIX).unwrap_or(specifier);
+        let flaw = |message| Flaw { line: Some(transpile::line_at(text, *offset)), message };
+        resolver.check_tsconfig(file, plain).map_err(flaw)?;
         let imported = match resolver.resolve(file, plain, format) {
-            _ if specifier == BUILT_IN_MODULE => continue,
             Ok(imported) => imported,
             // Packages try for Node's modules and do without, so `require` throws only if called.
             Err(_) if format == Format::CommonJs => continue,
-            Err(message) => {
-                return Err(Flaw { line: Some(transpile::line_at(text, *offset)), message });
-            }
+            Err(message) => return Err(flaw(message)),
         };
         imports.insert(specifier.clone(), name(&imported, &sources[0]));
         if !sources.contains(&imported) {

@@ -1,8 +1,10 @@
-//! Finding the file that an import means, as a bundler would.
+//! Finding the file that an import means, as a bundler would, and as its `tsconfig.json` says.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use oxc_resolver::{ResolveError, ResolveOptions};
+use oxc_resolver::{Resolution, ResolveError, ResolveOptions, TsconfigDiscovery};
 
 use super::transpile::Format;
 
@@ -10,6 +12,7 @@ use super::transpile::Format;
 pub(super) struct Resolver {
     imports: oxc_resolver::Resolver,
     requires: oxc_resolver::Resolver,
+    tsconfigs: RefCell<BTreeSet<PathBuf>>,
 }
 
 impl Resolver {
@@ -27,10 +30,40 @@ impl Resolver {
             ],
             builtin_modules: true,
             node_path: false,
+            tsconfig: Some(TsconfigDiscovery::Auto),
             ..ResolveOptions::default()
         };
         let imports = oxc_resolver::Resolver::new(options("import", &["module", "main"]));
-        Self { requires: imports.clone_with_options(options("require", &["main"])), imports }
+        let requires = imports.clone_with_options(options("require", &["main"]));
+        Self { imports, requires, tsconfigs: RefCell::default() }
+    }
+
+    /// Those that [`check_tsconfig`](Self::check_tsconfig) has read, or tried to.
+    pub(super) fn tsconfigs(&self) -> Vec<PathBuf> {
+        self.tsconfigs.borrow().iter().cloned().collect()
+    }
+
+    /// Fails if settings that bear on `specifier` cannot be read. It might mean another file then.
+    pub(super) fn check_tsconfig(&self, importer: &Path, specifier: &str) -> Result<(), String> {
+        let mut read = self.tsconfigs.borrow_mut();
+        let error = match self.imports.find_tsconfig(importer) {
+            Ok(None) => return Ok(()),
+            Ok(Some(tsconfig)) => {
+                read.insert(tsconfig.path().to_owned());
+                read.extend(tsconfig.extended_paths().iter().cloned());
+                let may_lack_paths = tsconfig.extends.is_some() && !is_path(specifier);
+                match tsconfig.diagnostics().first().filter(|_| may_lack_paths) {
+                    Some(flaw) => explain_tsconfig(&flaw.path, &flaw.error),
+                    None => return Ok(()),
+                }
+            }
+            Err(ResolveError::TsconfigLoadFailed { path, source }) => {
+                read.insert(path.clone());
+                explain_tsconfig(&path, &source)
+            }
+            Err(other) => other.to_string(),
+        };
+        Err(format!("cannot tell what \"{specifier}\" means: {error}"))
     }
 
     /// The file's real path, or what is wrong and what to do.
@@ -41,17 +74,44 @@ impl Resolver {
         format: Format,
     ) -> Result<PathBuf, String> {
         let resolver = if format == Format::CommonJs { &self.requires } else { &self.imports };
-        let found = resolver.resolve(importer.parent().unwrap_or(importer), specifier);
-        found.map(|found| found.into_path_buf()).map_err(|error| match error {
+        let found = match resolver.resolve_file(importer, specifier) {
+            // `paths` also gives types to packages that have none. The code is still the package's.
+            Ok(found) if is_declaration(found.path()) && !is_path(specifier) => {
+                resolver.resolve(importer.parent().unwrap_or(importer), specifier).or(Ok(found))
+            }
+            found => found,
+        };
+        found.map(Resolution::into_path_buf).map_err(|error| match error {
             ResolveError::Builtin { .. } => {
                 format!("cannot import \"{specifier}\"; workflows have none of Node's modules")
             }
             ResolveError::NotFound(_) | ResolveError::ExtensionAlias(..) => {
-                let is_path = specifier.starts_with(['.', '/']);
-                let advice = if is_path { "check the path" } else { "install it with npm" };
+                let advice = match is_path(specifier) {
+                    true => "check the path",
+                    false => "install it with npm, or check `paths` in tsconfig.json",
+                };
                 format!("cannot find \"{specifier}\"; {advice}")
             }
             other => format!("cannot import \"{specifier}\": {other}"),
         })
+    }
+}
+
+fn is_path(specifier: &str) -> bool {
+    specifier.starts_with(['.', '/'])
+}
+
+fn is_declaration(file: &Path) -> bool {
+    [".d.ts", ".d.mts", ".d.cts"].iter().any(|ending| file.to_string_lossy().ends_with(ending))
+}
+
+fn explain_tsconfig(file: &Path, error: &ResolveError) -> String {
+    match error {
+        ResolveError::TsconfigLoadFailed { path, source } => explain_tsconfig(path, source),
+        ResolveError::Json(json) => format!("{}: {}", file.display(), json.message),
+        ResolveError::TsconfigNotFound(missing) => {
+            format!("{} needs {}, which is missing", file.display(), missing.display())
+        }
+        other => format!("{}: {other}", file.display()),
     }
 }

@@ -11,6 +11,7 @@ mod packages;
 mod patterns;
 mod schemas;
 mod support;
+mod tsconfig;
 mod typescript;
 mod values;
 mod workflows;
