@@ -245,7 +245,7 @@ paths:
           schema: { type: boolean, default: false }
         - name: was_accepted
           in: query
-          description: For code that a cluster has served before. It may then be slower to load than new code.
+          description: For code that a cluster has served before. It may then be slower to load than new code, and may draw random numbers or read the clock as it loads.
           schema: { type: boolean, default: false }
         - { name: author, in: query, schema: { type: string } }
         - { name: message, in: query, schema: { type: string } }

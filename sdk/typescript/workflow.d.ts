@@ -84,6 +84,14 @@ export function workflow<Arguments = any, Result = unknown>(
 /** Ends the workflow with no effects. It cannot be caught. */
 export function abort(code: string, message?: string): never;
 
+/**
+ * Lets these packages, or these files by their paths from the entry's folder, draw random numbers
+ * and read the clock as they load. Every run starts from what they got, so ids made from it repeat.
+ */
+export function allowAtLoad(...names: string[]): void;
+
+// Workflows also have `crypto` (without `subtle`), `URL`, `URLSearchParams`, `TextEncoder`,
+// `TextDecoder`, `atob`, `btoa` and `structuredClone`. `@types/node` or the "dom" lib declares them.
 declare global {
   interface Console {
     log(...values: unknown[]): void;

@@ -128,7 +128,7 @@ mod tests {
     #[test]
     fn a_panic_of_the_compiler_is_let_go_and_a_later_one_is_not() {
         let child = with_the_hook(|| {
-            leaseflow_runtime::as_compiler(|| panic!("a bug in oxc")).unwrap_err();
+            leaseflow_runtime::catching(|| panic!("a bug in oxc")).unwrap_err();
             panic!("a broken invariant");
         });
         let said = String::from_utf8_lossy(&child.stderr);

@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) const BUILT_IN_MODULE: &str = "leaseflow";
 /// Is in the name of every module that is not the user's own.
 pub(crate) const PACKAGES: &str = "node_modules/";
+/// The function that the top level of a CommonJS file becomes.
+pub(crate) const COMMONJS_BODY: &str = "__body";
 
 const MAGIC: &[u8] = b"leaseflow-bundle";
 const FORMAT: u8 = 1;

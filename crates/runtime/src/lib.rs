@@ -14,11 +14,13 @@ mod bundle;
 mod compile;
 mod limits;
 mod machine;
+mod panics;
 mod patterns;
 mod sandbox;
 
 pub use bundle::{Bundle, DecodeError};
-pub use compile::{CompileError, as_compiler, compile, handles_panic};
+pub use compile::{CompileError, compile};
 pub use limits::Limits;
+pub use panics::{catching, handles_panic};
 pub use patterns::KeyPatterns;
 pub use sandbox::{Console, LoadError, Sandbox};

@@ -9,6 +9,8 @@ use serde_json::{Map, Value as Json};
 /// A run may hold up its worker's renewals, and two seconds of that would cost it its leases.
 const CPU_MS_CEILING: usize = 500;
 pub(crate) const MEMORY_BYTES_CEILING: usize = 128 << 20;
+/// A URL is parsed outside the call's memory, and without a pause, so it needs a bound of its own.
+pub(crate) const URL_BYTES_MAX: usize = 256 << 10;
 /// No machine is this much slower than another, yet a load that went astray would still end.
 const ACCEPTED_CPU_FACTOR: u32 = 100;
 /// Showing console output takes some, and a trial drops that.
@@ -44,6 +46,8 @@ pub struct Limits {
     pub load_cpu_ms: u32,
     /// Memory for the same.
     pub load_memory_bytes: usize,
+    /// Whether any file may read the clock or draw random numbers meanwhile, without `allowAtLoad`.
+    pub load_may_be_impure: bool,
 }
 
 impl Default for Limits {
@@ -61,6 +65,7 @@ impl Default for Limits {
             hint_input_cpu_ms: 200,
             load_cpu_ms: 2_000,
             load_memory_bytes: 64 << 20,
+            load_may_be_impure: false,
         }
     }
 }
@@ -74,6 +79,7 @@ pub(crate) enum Limit {
     KeySize,
     ValueSize,
     ResultSize,
+    UrlSize,
 }
 
 impl Limits {
@@ -115,6 +121,7 @@ impl Limits {
         Self {
             load_cpu_ms: self.load_cpu_ms.saturating_mul(ACCEPTED_CPU_FACTOR),
             load_memory_bytes: self.load_memory_bytes * ACCEPTED_MEMORY_FACTOR,
+            load_may_be_impure: true,
             ..self
         }
     }
@@ -133,6 +140,7 @@ impl Limits {
             Limit::KeySize => ("key size", self.key_bytes, "bytes", "use a shorter name"),
             Limit::ValueSize => ("value size", self.value_bytes, "bytes", "split it over keys"),
             Limit::ResultSize => ("result size", self.result_bytes, "bytes", "return less"),
+            Limit::UrlSize => ("URL size", URL_BYTES_MAX >> 10, "KiB", "use a shorter one"),
         };
         format!("passed the {name} limit of {amount} {unit}; {advice}")
     }

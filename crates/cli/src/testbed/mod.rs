@@ -50,7 +50,10 @@ pub(crate) fn run(args: Args) -> Result<()> {
 fn load(file: &Path) -> Result<Sandbox> {
     let console: Console =
         Box::new(|line| drop(writeln!(io::stdout(), "{}", json!({"log": line}))));
-    Ok(Sandbox::load_with_console(&compile(file)?, Limits::default(), Some(console))?)
+    let mut sandbox =
+        Sandbox::load_with_console(&compile(file)?, Limits::default(), Some(console))?;
+    sandbox.make_predictable();
+    Ok(sandbox)
 }
 
 fn ask(testbed: &Testbed, question: Question) -> Result<Json> {

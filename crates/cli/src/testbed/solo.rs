@@ -16,7 +16,7 @@ pub(super) struct Solo {
     pub(super) store: MemoryStore,
     sandbox: Sandbox,
     now_ms: u64,
-    /// Also seeds each request, so that `Math.random` is the same in every run of a test.
+    /// Also seeds each request, so that random numbers are the same in every run of a test.
     requests: u64,
 }
 

@@ -18,7 +18,7 @@ use serde_json::Value as Json;
 use super::Unit;
 use super::transpile::Format;
 use super::usage::EVERY_NAME;
-use crate::bundle::{BUILT_IN_MODULE, Module, PACKAGES};
+use crate::bundle::{BUILT_IN_MODULE, COMMONJS_BODY, Module, PACKAGES};
 
 /// The export of a facade that stands for the file's namespace.
 pub(super) const NAMESPACE: &str = "__namespace";
@@ -122,7 +122,7 @@ fn wrap(unit: &Unit, by_name: &Units<'_>) -> Module {
     module.origins.iter_mut().for_each(|origin| origin.line += 1);
     // Only declarations, which are hoisted, so `__load` works before this module's turn has come.
     module.code = format!(
-        "function __body(module, exports, require) {{\n{}\n}} {imports} var __module;
+        "function {COMMONJS_BODY}(module, exports, require) {{\n{}\n}} {imports} var __module;
 function __require(name) {{
   switch (name) {{ {cases} }}
   throw new Error(`cannot require \"${{name}}\", which is not in the deployment`);
@@ -130,7 +130,7 @@ function __require(name) {{
 export function __load() {{
   if (!__module) try {{
     __module = {{ exports: {{}} }};
-    __body.call(__module.exports, __module, __module.exports, __require);
+    {COMMONJS_BODY}.call(__module.exports, __module, __module.exports, __require);
   }} catch (error) {{ __module = null; throw error; }}
   return __module.exports;
 }}",

@@ -11,13 +11,11 @@ mod transpile;
 mod typescript;
 mod usage;
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Read;
-use std::panic::{self, AssertUnwindSafe};
 use std::path::{Path, PathBuf};
-use std::{io, iter, thread};
+use std::{io, iter};
 
 use leaseflow_protocol::limits::DEPLOYMENT_BYTES_MAX;
 
@@ -26,12 +24,9 @@ use self::resolve::Resolver;
 use self::transpile::Format;
 use self::usage::Usage;
 use crate::bundle::{BUILT_IN_MODULE, Bundle, DecodeError, Module, PACKAGES};
+use crate::panics::catching;
 
 const ARGUMENTS_PER_CALL_MAX: usize = 1000;
-
-thread_local! {
-    static IS_COMPILING: Cell<bool> = const { Cell::new(false) };
-}
 
 /// Why a module does not compile.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -95,22 +90,9 @@ pub fn compile(entry: &Path) -> Result<Bundle, CompileError> {
     Ok(bundle)
 }
 
-/// Whether a panic on this thread, now, would become a [`CompileError`]. It is for a panic hook.
-pub fn handles_panic() -> bool {
-    IS_COMPILING.get()
-}
-
-/// Runs `work` as a part of a compilation, so that [`handles_panic`] holds meanwhile.
-pub fn as_compiler<T>(work: impl FnOnce() -> T) -> thread::Result<T> {
-    IS_COMPILING.set(true);
-    let result = panic::catch_unwind(AssertUnwindSafe(work));
-    IS_COMPILING.set(false);
-    result
-}
-
 /// A file can meet a bug in oxc. That breaks no invariant here, as nothing outlasts a compilation.
 fn catching_panics<T>(work: impl FnOnce() -> Result<T, Flaw>) -> Result<T, Flaw> {
-    as_compiler(work).unwrap_or_else(|panic| {
+    catching(work).unwrap_or_else(|panic| {
         let formatted = panic.downcast_ref::<String>().map(String::as_str);
         let reason = formatted.or(panic.downcast_ref::<&str>().copied()).unwrap_or("no reason");
         let message = format!("meets a bug in the compiler ({reason}); write it another way");
@@ -186,6 +168,7 @@ fn name(file: &Path, entry: &Path) -> String {
 mod tests {
     use super::*;
     use crate::machine::Stack;
+    use crate::panics::handles_panic;
 
     #[test]
     fn a_panic_on_the_compilers_stack_is_a_flaw_of_the_file() {

@@ -13,6 +13,8 @@ use rquickjs_sys as sys;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Console;
+use super::crypto::{Secret, Stream};
+use super::loading::{Impurity, Loading};
 use super::quickjs::{Atom, Context, Handle, Items, Permanent, Thrown, quickjs};
 use crate::bundle::Bundle;
 use crate::limits::{Limit, Limits};
@@ -90,12 +92,15 @@ pub(super) struct Call<'a> {
     pub limits: &'a Limits,
     /// There is none while the bundle loads.
     pub program: Option<&'a Program>,
+    /// There is one only while it does.
+    pub loading: Option<&'a Loading>,
     /// There is one only while `run` is running.
     pub transaction: RefCell<Option<&'a mut dyn Transaction>>,
     pub console: RefCell<Option<&'a mut Console>>,
     pub buffers: RefCell<&'a mut Buffers>,
     pub now_unix_ms: u64,
     pub seed: u64,
+    pub secret: &'a Secret,
     pub progress: Progress,
 }
 
@@ -114,6 +119,7 @@ pub(super) struct Progress {
     pub lines_logged: Cell<u32>,
     /// Whether it has read the clock or drawn a random number, as another copy might not.
     pub is_impure: Cell<bool>,
+    pub stream: Stream,
     blocks_converted: Cell<usize>,
     random_draws: Cell<u64>,
 }
@@ -205,14 +211,22 @@ impl Call<'_> {
         Ok(())
     }
 
-    pub(super) fn now(&self) -> f64 {
+    /// Notes that the call is given something that another request would not be.
+    pub(super) fn note(&self, context: Context, impurity: Impurity) {
         self.progress.is_impure.set(true);
+        if let Some(loading) = self.loading {
+            loading.note(self, context, impurity);
+        }
+    }
+
+    pub(super) fn now(&self, context: Context) -> f64 {
+        self.note(context, Impurity::Clock);
         self.now_unix_ms as f64
     }
 
     /// The next number from 0 up to 1 that the seed gives.
-    pub(super) fn random(&self) -> f64 {
-        self.progress.is_impure.set(true);
+    pub(super) fn random(&self, context: Context) -> f64 {
+        self.note(context, Impurity::Random);
         let draw = self.progress.random_draws.replace(self.progress.random_draws.get() + 1);
         let input = [self.seed.to_le_bytes(), draw.to_le_bytes()];
         let bits = xxh3_64_with_seed(input.as_flattened(), 0) >> (64 - f64::MANTISSA_DIGITS);

@@ -16,6 +16,7 @@ use rquickjs_sys as sys;
 use super::call::{Call, Failure, MESSAGE_BYTES_MAX, NAME_BYTES_MAX};
 use super::json::{self, Purpose};
 use super::quickjs::{Context, Handle, Kind, Text, Thrown, quickjs};
+use super::{loading, web};
 use crate::limits::Limit;
 use crate::machine::meter_unless;
 
@@ -28,7 +29,7 @@ const AMOUNT_MAX: f64 = ((1_u64 << f64::MANTISSA_DIGITS) - 1) as f64;
 type Arguments<'a> = [&'a Handle; 2];
 type Function = fn(&Call<'_>, Context, Arguments<'_>) -> Result<Handle, Thrown>;
 
-const FUNCTIONS: [(&CStr, Function); 15] = [
+const FUNCTIONS: [(&CStr, Function); 22] = [
     (c"get", get),
     (c"put", put),
     (c"delete", delete),
@@ -40,10 +41,17 @@ const FUNCTIONS: [(&CStr, Function); 15] = [
     (c"step", step),
     (c"abort", abort),
     (c"refuse", refuse),
-    (c"now", |call, context, _| Ok(context.number(call.now()))),
-    (c"random", |call, context, _| Ok(context.number(call.random()))),
+    (c"now", |call, context, _| Ok(context.number(call.now(context)))),
+    (c"random", |call, context, _| Ok(context.number(call.random(context)))),
     (c"isLogging", |call, context, _| Ok(context.number(u8::from(is_logging(call)).into()))),
     (c"log", log),
+    (c"allowAtLoad", loading::allow),
+    (c"beginTrial", loading::begin_trial),
+    (c"randomBytes", web::random_bytes),
+    (c"encodeUtf8", web::encode_utf8),
+    (c"decodeUtf8", web::decode_utf8),
+    (c"parseUrl", web::parse_url),
+    (c"changeUrl", web::change_url),
 ];
 
 /// An object with all these functions, for the prelude to hand out.

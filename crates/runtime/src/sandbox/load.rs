@@ -17,8 +17,16 @@ use crate::bundle::{BUILT_IN_MODULE, Module};
 use crate::limits::{Limit, Limits};
 use crate::machine::Allocator;
 
-const PRELUDE: &str =
-    concat!(include_str!("prelude.js"), include_str!("schemas.js"), include_str!("date.js"));
+const PRELUDE: &str = concat!(
+    include_str!("prelude.js"),
+    include_str!("schemas.js"),
+    include_str!("date.js"),
+    include_str!("web/globals.js"),
+    include_str!("web/crypto.js"),
+    include_str!("web/text.js"),
+    include_str!("web/url.js"),
+    include_str!("web/clone.js"),
+);
 
 const WORKFLOWS_MAX: u32 = 10_000;
 

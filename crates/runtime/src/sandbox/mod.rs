@@ -5,11 +5,14 @@
 //! unless it runs out of CPU time.
 
 mod call;
+mod crypto;
 mod host;
 mod json;
 mod load;
+mod loading;
 mod memory;
 mod quickjs;
+mod web;
 
 use std::cell::{Cell, RefCell};
 use std::mem::ManuallyDrop;
@@ -21,8 +24,10 @@ use leaseflow_protocol::request::{Code, Outcome, Problem};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Transaction};
 
 use self::call::{Buffers, Call, Failure, Program, Progress, Report, lossy};
+use self::crypto::Secret;
 use self::json::Purpose;
 use self::load::{Workflow, Workflows};
+use self::loading::{Loading, Warming};
 use self::quickjs::{Handle, Kind, Thrown};
 use crate::bundle::Bundle;
 use crate::limits::{Limit, Limits};
@@ -64,6 +69,7 @@ struct Guest {
     bundle: Bundle,
     console: Option<Console>,
     buffers: Buffers,
+    secret: Secret,
 }
 
 // SAFETY: its pointers lead only into its own machine, and between calls
@@ -95,10 +101,34 @@ impl Sandbox {
         Ok(sandbox)
     }
 
+    /// Makes `crypto` give the same values in every process, as unit tests want. Anybody can then
+    /// guess them.
+    pub fn make_predictable(&mut self) {
+        self.guest.secret = Secret::PUBLIC;
+    }
+
+    /// Starts again, with less warming, for as long as warming may have seeded something.
     fn boot(
         bundle: &Bundle,
         limits: Limits,
+        mut console: Option<&mut Console>,
+    ) -> Result<Self, LoadError> {
+        let mut warming = Warming::All;
+        loop {
+            let loading = Loading::new(warming);
+            let sandbox = Self::boot_once(bundle, limits, console.take(), &loading)?;
+            match loading.finish().map_err(LoadError::Failed)? {
+                Some(less) => warming = less,
+                None => return Ok(sandbox),
+            }
+        }
+    }
+
+    fn boot_once(
+        bundle: &Bundle,
+        limits: Limits,
         console: Option<&mut Console>,
+        loading: &Loading,
     ) -> Result<Self, LoadError> {
         let mut machine = Machine::new(&limits)?;
         let mut buffers = Buffers::default();
@@ -108,11 +138,13 @@ impl Sandbox {
             bundle,
             limits: &limits,
             program: None,
+            loading: Some(loading),
             transaction: RefCell::new(None),
             console: RefCell::new(console),
             buffers: RefCell::new(&mut buffers),
             now_unix_ms: 0,
             seed: 0,
+            secret: &Secret::PUBLIC,
             progress: Progress::default(),
         };
         let allocator = machine.allocator();
@@ -129,10 +161,9 @@ impl Sandbox {
         if workflows.is_empty() {
             return Err(LoadError::NoWorkflows);
         }
-        Ok(Self {
-            workflows,
-            guest: Guest { machine, program, bundle: bundle.clone(), console: None, buffers },
-        })
+        let (bundle, secret) = (bundle.clone(), Secret::of_this_process());
+        let guest = Guest { machine, program, bundle, console: None, buffers, secret };
+        Ok(Self { workflows, guest })
     }
 
     /// The names of the exported workflows, in order.
@@ -170,11 +201,13 @@ impl Guest {
             bundle: &self.bundle,
             limits,
             program: Some(program),
+            loading: None,
             transaction: RefCell::new(transaction.map(|shortened| shortened as _)),
             console: RefCell::new(self.console.as_mut()),
             buffers: RefCell::new(&mut self.buffers),
             now_unix_ms: invocation.now_unix_ms,
             seed: invocation.seed,
+            secret: &self.secret,
             progress: Progress::default(),
         };
         let passed = self.machine.call(limits.cpu_ms, || {

@@ -24,6 +24,10 @@ export function workflow(definition) {
 
 export const abort = host.abort;
 
+export function allowAtLoad(...names) {
+  for (const name of names) host.allowAtLoad(name);
+}
+
 const workflowsByName = new Map();
 
 host.listWorkflows = (module) => {

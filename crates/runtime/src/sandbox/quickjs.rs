@@ -115,6 +115,11 @@ impl Context {
         self.made(quickjs!(JS_NewStringLen(self.0, utf8.as_ptr().cast(), utf8.len() as _)))
     }
 
+    /// A `Uint8Array` with a copy of these.
+    pub(super) fn bytes(self, bytes: &[u8]) -> Handle {
+        self.made(quickjs!(JS_NewUint8ArrayCopy(self.0, bytes.as_ptr(), bytes.len() as _)))
+    }
+
     pub(super) fn global(self) -> Result<Handle, Thrown> {
         self.adopt(quickjs!(JS_GetGlobalObject(self.0)))
     }
@@ -268,6 +273,20 @@ impl Handle {
         context.adopt(quickjs!(JS_Call(context.0, self.raw, this.raw, N as c_int, start)))
     }
 
+    /// Appends the first `bytes_max` bytes of a `Uint8Array`.
+    pub(super) fn append_bytes_to(
+        &self,
+        buffer: &mut Vec<u8>,
+        bytes_max: usize,
+    ) -> Result<(), Thrown> {
+        let mut bytes = 0;
+        let start = quickjs!(JS_GetUint8Array(self.context.0, &mut bytes, self.raw));
+        // The array still owns them.
+        ManuallyDrop::new(Text::adopt(self.context, start.cast(), bytes)?)
+            .append_to(buffer, bytes_max);
+        Ok(())
+    }
+
     /// Converts the value as `String(value)` would, which may run user code.
     pub(super) fn text(&self) -> Result<Text, Thrown> {
         let mut bytes = 0;
@@ -350,6 +369,12 @@ impl Text {
         // SAFETY: the text has this many bytes. The reads may fault, so they must stay where they are.
         let byte = |index| unsafe { self.start.add(index).read_volatile() };
         (0..self.bytes).map(byte).eq(other.bytes())
+    }
+
+    /// A `Uint8Array` with a copy of it.
+    pub(super) fn to_bytes(&self) -> Handle {
+        let context = self.context;
+        context.made(quickjs!(JS_NewUint8ArrayCopy(context.0, self.start, self.bytes as _)))
     }
 
     /// Appends the first `bytes_max` bytes. If the guest is abandoned meanwhile, appends none.

@@ -38,11 +38,18 @@ function withSchema(definition) {
   };
 }
 
-// Warming. Libraries finish building a schema when it is first used, and zod compiles one then.
-// Every rollback would undo that, so each schema, and each inside it, is used once at load.
+// Warming. Libraries finish building a schema when it is first used, or compile it once it has been
+// used a few times. Every rollback would undo that, so each schema, and each inside it, is used at
+// load until it is likely to have settled.
 
-const SAMPLES = [{}, [], "", 0];
+// With every member present, no default is made. A trial that draws one at random is left out.
+const everyMemberNull = () =>
+  new Proxy({}, { has: () => true, get: (plain, name) => (name in plain ? plain[name] : null) });
+const SAMPLES = [everyMemberNull, () => ({}), () => [], () => "", () => 0];
 const WARMED_OBJECTS_MAX = 100_000;
+// A module's schemas share these, so that a large one takes little longer to load.
+const REPEATS_SHARED = 2000;
+const [REPEATS_MIN, REPEATS_MAX] = [2, 32];
 const cold = [];
 
 // The compiler has each of the user's files end by passing its top-level constants here.
@@ -58,21 +65,34 @@ function ignoringErrors(work) {
   }
 }
 
+// See loading.rs for why a trial may be left out.
+function tryOut(schema, schemaNumber, sampleNumber) {
+  if (!host.beginTrial(schemaNumber * SAMPLES.length + sampleNumber)) return;
+  ignoringErrors(() => {
+    const result = schema["~standard"].validate(SAMPLES[sampleNumber]());
+    // QuickJS builds any shape that no live object has, so the latest results are kept.
+    (host.warmResults[schemaNumber] ??= [])[sampleNumber] = result;
+  });
+}
+
 function warmSchemas() {
   delete globalThis.__warm;
-  // QuickJS builds any shape that no live object has, so the results are kept.
   host.warmResults = [];
-  const found = new Set(cold.splice(0));
+  const [found, schemas] = [new Set(cold.splice(0)), []];
   for (const object of found) {
-    if (found.size > WARMED_OBJECTS_MAX) return;
+    if (found.size > WARMED_OBJECTS_MAX) break;
     ignoringErrors(() => {
-      for (const sample of isSchema(object) ? SAMPLES : []) {
-        const fresh = JSON.parse(JSON.stringify(sample));
-        ignoringErrors(() => host.warmResults.push(object["~standard"].validate(fresh)));
+      if (isSchema(object)) {
+        SAMPLES.forEach((_, sampleNumber) => tryOut(object, schemas.length, sampleNumber));
+        schemas.push(object);
       }
       for (const { value } of Object.values(Object.getOwnPropertyDescriptors(object))) {
         if (typeof value === "object" && value !== null) found.add(value);
       }
     });
   }
+  const repeats = Math.max(REPEATS_MIN, Math.min(REPEATS_SHARED / schemas.length, REPEATS_MAX));
+  schemas.forEach((schema, schemaNumber) => {
+    for (let repeat = 0; repeat < repeats; repeat++) tryOut(schema, schemaNumber, 0);
+  });
 }

@@ -3,6 +3,7 @@
 mod compiling;
 mod fuzzing;
 mod generated;
+mod globals;
 mod isolation;
 mod language;
 mod limits;
@@ -10,6 +11,7 @@ mod node;
 mod packages;
 mod patterns;
 mod schemas;
+mod seeding;
 mod support;
 mod tsconfig;
 mod typescript;

@@ -112,3 +112,21 @@ fn a_definition_that_is_out_of_range_does_not_load() {
         assert!(error.to_string().contains(reason), "{member}: {error}");
     }
 }
+
+/// zod 4.7 compiles an object's parser when it is used for the third time, and given an object.
+#[test]
+fn what_a_schema_builds_only_after_several_uses_is_built_at_load() {
+    for (schemas, uses) in [(1, 20), (3000, 2)] {
+        let mut sandbox = load(&format!(
+            "{SCHEMA} let built = 0;
+            const late = (left, isBuilt) => schema((value) => {{
+                if (left-- <= 0 && typeof value === 'object' && !Array.isArray(value) && !isBuilt) built += isBuilt = 1;
+                return {{ value }};
+            }});
+            const All = Object.assign(schema(Object), Array.from({{ length: {schemas} }}, () => late({uses})));
+            {}",
+            main_with("return built")
+        ));
+        assert_eq!(run(&mut sandbox, "main"), committed(&schemas.to_string()));
+    }
+}

@@ -1,0 +1,177 @@
+//! Keeping the clock and random numbers out of the snapshot.
+//!
+//! Every run starts from what loading left, so a generator that was seeded then gives every run
+//! the same ids. Top-level code that draws or reads the clock therefore fails a new deploy, unless
+//! `allowAtLoad` names it. Warming a schema can seed a generator too, through a default or a check.
+//! That is no fault of the user's, so the bundle is loaded again without those *trials*.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{array, str};
+
+use rquickjs_sys as sys;
+
+use super::call::{Call, MESSAGE_BYTES_MAX, lossy};
+use super::quickjs::{Context, Handle, Kind, Thrown, quickjs};
+use crate::bundle::{Bundle, COMMONJS_BODY, PACKAGES};
+use crate::limits::Limit;
+
+/// Calls whose innermost frames are in the same files are taken for repeats of each other.
+const FRAMES_COMPARED: usize = 16;
+const STACK_BYTES_MAX: usize = 64 << 10;
+/// These are under a great many others. The first tests `Math.random`, and the rest name symbols.
+const HARMLESS_DRAWERS: [&str; 3] = ["bignumber.js", "core-js", "core-js-pure"];
+/// These time how often they wrap a function, whoever asks them to.
+const HARMLESS_CLOCK_READERS: [&str; 2] = ["lodash", "lodash-es"];
+
+/// What differs from one request to the next, and is fixed while a bundle loads.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Impurity {
+    Clock,
+    Random,
+}
+
+/// Which trials are made.
+pub(super) enum Warming {
+    All,
+    Except(BTreeSet<u32>),
+    None,
+}
+
+/// What one attempt at loading has done so far.
+pub(super) struct Loading {
+    warming: Warming,
+    /// There is none until the top-level code has ended.
+    trial: Cell<Option<u32>>,
+    impure_trials: RefCell<BTreeSet<u32>>,
+    /// A backtrace for each draw would use up the time that a load has.
+    traced: RefCell<BTreeSet<(Impurity, [sys::JSAtom; FRAMES_COMPARED])>>,
+    /// For each impure package or file of the user's, what it did first.
+    faults: RefCell<BTreeMap<String, String>>,
+    allowed: RefCell<BTreeSet<String>>,
+}
+
+impl Loading {
+    pub(super) fn new(warming: Warming) -> Self {
+        Self {
+            warming,
+            trial: Cell::default(),
+            impure_trials: RefCell::default(),
+            traced: RefCell::default(),
+            faults: RefCell::default(),
+            allowed: RefCell::default(),
+        }
+    }
+
+    pub(super) fn note(&self, call: &Call<'_>, context: Context, impurity: Impurity) {
+        if let Some(trial) = self.trial.get() {
+            self.impure_trials.borrow_mut().insert(trial);
+            return;
+        }
+        if call.limits.load_may_be_impure {
+            return;
+        }
+        let files = array::from_fn(|level| {
+            let file = quickjs!(JS_GetScriptOrModuleName(context.0, level as _));
+            quickjs!(JS_FreeAtom(context.0, file));
+            file
+        });
+        if !self.traced.borrow_mut().insert((impurity, files)) {
+            return;
+        }
+        let stack = (context.adopt(quickjs!(JS_NewError(context.0))))
+            .and_then(|error| error.get(&context.atom(b"stack"))?.text())
+            .map_err(|thrown| context.catch(thrown));
+        let text = &mut call.buffers.borrow_mut().text;
+        text.clear();
+        if let Ok(stack) = &stack {
+            stack.append_to(text, STACK_BYTES_MAX);
+        }
+        if let Some((owner, fault)) = blame(call.bundle, &lossy(text), impurity) {
+            self.faults.borrow_mut().entry(owner).or_insert(fault);
+        }
+    }
+
+    /// Says what is wrong with the bundle, or else how to warm it if it must be loaded again.
+    pub(super) fn finish(self) -> Result<Option<Warming>, String> {
+        let (mut faults, allowed) = (self.faults.into_inner(), self.allowed.into_inner());
+        faults.retain(|owner, _| !allowed.contains(owner));
+        if !faults.is_empty() {
+            let owners = faults.keys().map(|owner| format!("{owner:?}")).collect::<Vec<_>>();
+            return Err(format!(
+                "{}. Every run starts from that same state, so ids made from it would repeat. Do \
+                 it inside `run`, where crypto.randomUUID() and tx.now work. Or, if it is harmless, \
+                 import allowAtLoad from \"leaseflow\" and call allowAtLoad({})",
+                faults.into_values().collect::<Vec<_>>().join("; "),
+                owners.join(", ")
+            ));
+        }
+        let impure_trials = self.impure_trials.into_inner();
+        Ok(match self.warming {
+            _ if impure_trials.is_empty() => None,
+            Warming::All => Some(Warming::Except(impure_trials)),
+            Warming::Except(_) => Some(Warming::None),
+            Warming::None => None,
+        })
+    }
+}
+
+/// The package or file whose top level is running, and what it did, unless that is harmless. So to
+/// allow a package is not to allow whoever calls it as they load.
+fn blame(bundle: &Bundle, stack: &str, impurity: Impurity) -> Option<(String, String)> {
+    let frames: Vec<_> = bundle.frames(stack).collect();
+    let top_level =
+        frames.iter().find(|(function, _)| *function == COMMONJS_BODY).or(frames.last());
+    let place = top_level.map_or(&bundle.modules[0].name, |(_, place)| place);
+    let innermost = frames.first().map_or(place, |(_, place)| place);
+    let what = match impurity {
+        Impurity::Clock if HARMLESS_CLOCK_READERS.contains(&owner_of(innermost)) => return None,
+        Impurity::Random if HARMLESS_DRAWERS.contains(&owner_of(place)) => return None,
+        Impurity::Clock => "reads the clock, which is 0,",
+        Impurity::Random => "draws a random number",
+    };
+    let within = if innermost == place { String::new() } else { format!(" (at {innermost})") };
+    Some((owner_of(place).to_owned(), format!("{place} {what} as it loads{within}")))
+}
+
+/// The name of the package that a `file:line` is in, or else the file's.
+fn owner_of(place: &str) -> &str {
+    let file = place.rsplit_once(':').map_or(place, |(file, _)| file);
+    let Some((_, path)) = file.rsplit_once(PACKAGES) else { return file };
+    let end = path.match_indices('/').nth(path.starts_with('@').into());
+    end.map_or(path, |(end, _)| &path[..end])
+}
+
+/// Allows one package or file. Once the bundle has loaded there is nothing left to allow.
+pub(super) fn allow(
+    call: &Call<'_>,
+    context: Context,
+    [name, _]: [&Handle; 2],
+) -> Result<Handle, Thrown> {
+    if let Some(loading) = call.loading {
+        call.copy_text(name, MESSAGE_BYTES_MAX, Limit::Memory)?;
+        let text = &call.buffers.borrow().text;
+        // Only what is in the bundle is kept, since this memory has no limit.
+        let is_known = |name: &&str| call.bundle.modules.iter().any(|it| it.name.contains(name));
+        let name = str::from_utf8(text).ok().map(|name| name.trim_start_matches("./"));
+        loading.allowed.borrow_mut().extend(name.filter(is_known).map(String::from));
+    }
+    Ok(context.undefined())
+}
+
+/// Says whether to make the trial of this number.
+pub(super) fn begin_trial(
+    call: &Call<'_>,
+    context: Context,
+    [number, _]: [&Handle; 2],
+) -> Result<Handle, Thrown> {
+    let (Some(loading), Kind::Number(number)) = (call.loading, number.kind()) else {
+        return Ok(context.boolean(false));
+    };
+    loading.trial.set(Some(number as u32));
+    Ok(context.boolean(match &loading.warming {
+        Warming::All => true,
+        Warming::Except(impure) => !impure.contains(&(number as u32)),
+        Warming::None => false,
+    }))
+}

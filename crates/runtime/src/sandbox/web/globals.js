@@ -1,0 +1,26 @@
+// What packages expect of the web's globals, besides `atob`, `btoa` and `DOMException`, which are
+// QuickJS's. A package that lacks one often swallows the error, and gives a wrong answer.
+
+function defineGlobal(name, value) {
+  Object.defineProperty(globalThis, name, { value, writable: true, configurable: true });
+}
+
+// As on the web, its members are enumerable, and its instances have its name as their tag.
+function defineInterface(type) {
+  const members = Object.getOwnPropertyNames(type.prototype).filter((it) => it !== "constructor");
+  for (const name of members) Object.defineProperty(type.prototype, name, { enumerable: true });
+  Object.defineProperty(type.prototype, Symbol.toStringTag, {
+    value: type.name,
+    configurable: true,
+  });
+  defineGlobal(type.name, type);
+}
+
+const wellFormed = (value) => `${value}`.toWellFormed();
+const bytesOf = (view) => new Uint8Array(view.buffer, view.byteOffset, view.byteLength);
+const typedArrayName = Object.getOwnPropertyDescriptor(
+  Object.getPrototypeOf(Uint8Array.prototype),
+  Symbol.toStringTag,
+).get;
+
+defineGlobal("self", globalThis);

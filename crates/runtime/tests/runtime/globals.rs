@@ -1,0 +1,75 @@
+//! `crypto`, and the limits on the web's other globals.
+//!
+//! `sdk/typescript/test/globals.test.js` compares what they give with Node.
+
+use std::process::Command;
+
+use leaseflow_protocol::workflow::{Ending, Invocation, Runner};
+use leaseflow_runtime::Sandbox;
+
+use crate::support::*;
+
+const DRAW: &str = "
+    const ids = Array.from({ length: 1000 }, () => crypto.randomUUID());
+    const form = /^[0-9a-f]{8}-[0-9a-f]{4}-4[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}$/;
+    if (new Set(ids).size < 1000 || !ids.every((id) => form.test(id))) throw new Error('no UUIDs');
+    const words = new Uint32Array(6);
+    crypto.getRandomValues(words.subarray(1, 5));
+    if (words[0] || words[5] || !words.subarray(1, 5).every(Boolean)) throw new Error('misfilled');
+    return [ids[0], ...words].join()";
+
+fn draw(sandbox: &mut Sandbox, seed: u64, now_unix_ms: u64) -> Ending {
+    let request = Invocation { seed, now_unix_ms, ..invocation("main", "null") };
+    let ending = sandbox.run(request, &mut Keys::default());
+    assert!(!aborted_saying(&ending, "exception", ""), "{ending:?}");
+    ending
+}
+
+#[test]
+fn crypto_gives_a_rerun_the_same_and_another_request_something_else() {
+    let [mut one, mut other] = [(); 2].map(|()| load(&main_with(DRAW)));
+    let first = draw(&mut one, 1, 1);
+    assert_ne!(first, draw(&mut one, 2, 1));
+    assert_ne!(first, draw(&mut one, 1, 2));
+    assert_eq!(first, draw(&mut one, 1, 1));
+    assert_eq!(first, draw(&mut other, 1, 1));
+}
+
+/// The id of a timer shows its request's seed and time.
+#[test]
+fn crypto_cannot_be_worked_out_from_the_seed() {
+    const CHILD: &str = "LEASEFLOW_TEST_PRINTS_A_DRAW";
+    let drawn = format!("{:?}", draw(&mut load(&main_with(DRAW)), 1, 1));
+    if std::env::var_os(CHILD).is_some() {
+        return println!("{drawn}");
+    }
+    let mut another_process = Command::new(std::env::current_exe().unwrap());
+    another_process.env(CHILD, "1").args(["crypto_cannot_be_worked_out", "--nocapture"]);
+    let report = String::from_utf8(another_process.output().unwrap().stdout).unwrap();
+    assert!(report.contains("Committed") && !report.contains(&drawn), "{report}");
+}
+
+#[test]
+fn a_check_that_has_drawn_from_crypto_aborts() {
+    let mut sandbox = load(
+        "const validate = () => ({ issues: [{ message: crypto.randomUUID() }] });
+        export const main = workflow({ args: { '~standard': { validate } }, run() {} });",
+    );
+    assert!(aborted_saying(&run(&mut sandbox, "main"), "invalid_arguments", "-4"));
+}
+
+#[test]
+fn the_webs_globals_keep_to_a_calls_limits() {
+    for (body, limit) in [
+        ("for (;;) crypto.getRandomValues(new Uint8Array(65536))", "CPU"),
+        ("for (;;) new URL('http://a.com/' + 'é/../'.repeat(1e4))", "CPU"),
+        ("try { new URL('data:,' + 'a'.repeat(256 << 10)) } catch {}", "URL size"),
+        ("new TextEncoder().encode('é'.repeat(12 << 20))", "limit"),
+        ("new TextDecoder().decode(new Uint8Array(20 << 20).fill(255))", "limit"),
+        ("let b = []; for (let i = 0; i < 3e4; i++) b = [b]; structuredClone(b)", "stack"),
+        ("const f = () => new URL('http://é.com') + f(); f()", "limit"),
+    ] {
+        let ending = run_body(body);
+        assert!(aborted_saying(&ending, "limit_exceeded", limit), "{body}: {ending:?}");
+    }
+}
