@@ -158,7 +158,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [Two `stores` commands with opposed aims undid each other's work, and both succeeded](new-opposed-stores-commands-fight.md)
 - [A `stores` command that was slow to begin refilled nodes that had been removed meanwhile](new-paused-command-refills-removed-nodes.md)
 - [A paused store node was ended by a SIGHUP](new-paused-node-gets-a-sighup.md)
-- [A worker that was paused wrote a batch of an import that had failed, and undid confirmed payments](new-paused-worker-writes-a-late-batch.md). **Open in part.**
+- [A worker that was paused wrote a batch of an import that had failed, and undid confirmed payments](new-paused-worker-writes-a-late-batch.md). Closed by [confirming batches](../confirmed-batches.md).
 - [The simulator's store client replayed thousands of grants, one in each call](new-simulator-replays-one-grant-a-call.md)
 - [Four planted bugs were missed by their tests](new-planted-bugs-were-missed.md)
 - [The check that a port was free could keep the node from it](new-port-probe-keeps-a-node-out.md)

@@ -59,6 +59,8 @@ Each worker makes one more call to the meta group every 2 s, and one for each co
 
 ## What is left
 
+All of this was later replaced by [confirming batches](../confirmed-batches.md), which shows the last paragraph to be wrong.
+
 An import that is killed, or that reaches no worker as it ends, cannot begin an epoch. The second says so. Only clocks then keep its batches out, as they do those of the Rust
 client's `import`. A restore's late step is less harm: it overwrites no key.
 

@@ -152,7 +152,7 @@ impl Client {
                 % self.pool.connections().len();
             let timeout = patience.min(deadline.saturating_duration_since(Instant::now()));
             let began = operation.is_bulk().then(Instant::now);
-            let answer = self.pool.call(index, operation.clone(), timeout).await;
+            let answer = self.call_and_confirm(index, operation.clone(), timeout).await;
             match (began, &answer) {
                 (Some(_), Answer::Unknown(Problem { code: Code::Timeout, .. })) => {
                     self.pace.back_off();
@@ -206,6 +206,22 @@ impl Client {
                 patience = self.timeout.min(patience * 2);
             }
         }
+    }
+
+    /// A batch is confirmed only here, so none is once its caller has stopped waiting.
+    async fn call_and_confirm(
+        &self,
+        index: usize,
+        operation: Operation,
+        timeout: Duration,
+    ) -> Answer {
+        let began = Instant::now();
+        let mut answer = self.pool.call(index, operation, timeout).await;
+        while let Answer::Held(nonce) = answer {
+            let left = timeout.saturating_sub(began.elapsed());
+            answer = self.pool.call(index, Operation::Confirm(nonce), left).await;
+        }
+        answer
     }
 
     fn first_patience(&self, operation: &Operation) -> Duration {
@@ -303,7 +319,7 @@ pub(crate) fn failure(answer: Answer) -> Error {
         Answer::Refused(problem) => Error::Refused(problem),
         Answer::Unknown(problem) => Error::Unknown(problem),
         Answer::IdReused { original } => Error::IdReused { original },
-        Answer::Decided { .. } | Answer::Undecided | Answer::Found(_) => {
+        Answer::Decided { .. } | Answer::Undecided | Answer::Found(_) | Answer::Held(_) => {
             let message = format!("the worker's answer does not fit the request: {answer:?}");
             Error::Unknown(Problem::new(Code::Unavailable, message))
         }

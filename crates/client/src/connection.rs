@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use leaseflow_net::wire::{Reader, Writer};
-use leaseflow_protocol::batch::{Call, DATED, DatedCall, FRAME_BYTES_MAX, Return};
+use leaseflow_protocol::batch::{Call, FRAME_BYTES_MAX, Return};
 use parking_lot::Mutex;
 use reqwest::Upgraded;
 use tokio::io::{ReadHalf, WriteHalf};
@@ -238,7 +238,7 @@ impl Shared {
         let (source, sink) = tokio::io::split(stream.bytes);
         let reason = tokio::select! {
             Err(error) = self.read(source) => error.to_string(),
-            Err(error) = self.write(sink, stream.opened) => error.to_string(),
+            Err(error) = self.write(sink) => error.to_string(),
             () = self.fall_silent() => "it stopped answering".to_owned(),
         };
         let message = format!("lost {} before it answered: {reason}", self.endpoint.url());
@@ -263,36 +263,15 @@ impl Shared {
         }
     }
 
-    async fn write(
-        &self,
-        sink: WriteHalf<Upgraded>,
-        opened: Option<Instant>,
-    ) -> io::Result<Infallible> {
+    async fn write(&self, sink: WriteHalf<Upgraded>) -> io::Result<Infallible> {
         let mut writer = Writer::new(sink);
         let mut calls = Vec::new();
         loop {
             self.wait_for_unsent().await;
             let now = Instant::now();
             self.table.lock().take_unsent(now, WRITE_BYTES_MAX, &mut calls);
-            let sent_ms = opened.map(|opened| (now - opened).as_millis() as u64);
-            calls.drain(..).for_each(|call| match sent_ms {
-                Some(sent_ms) => writer.push(&DatedCall { sent_ms, call }),
-                None if needs_dates(&call.operation) => self.refuse_as_too_new(call.number),
-                None => writer.push(&call),
-            });
+            calls.drain(..).for_each(|call| writer.push(&call));
             writer.flush().await?;
-        }
-    }
-
-    fn refuse_as_too_new(&self, number: u64) {
-        let message = format!(
-            "{} is older than this client, or a proxy drops the {DATED} header; import and \
-             restore with the cluster's own version",
-            self.endpoint.url()
-        );
-        let waiting = self.table.lock().answered(number);
-        if let Some(waiting) = waiting {
-            (waiting.on_answer)(Answer::Refused(Problem::new(Code::BadRequest, message)));
         }
     }
 
@@ -321,12 +300,4 @@ impl Shared {
         let failed = self.table.lock().remove_if(condition);
         failed.into_iter().for_each(|waiting| waiting.fail(problem.clone()));
     }
-}
-
-/// A worker that takes no dates cannot read these either, and would only hang up.
-fn needs_dates(operation: &Operation) -> bool {
-    matches!(
-        operation,
-        Operation::FenceImports | Operation::FencedImport { .. } | Operation::RestoreStep(_)
-    )
 }

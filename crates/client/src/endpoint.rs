@@ -2,7 +2,7 @@
 
 use std::future::pending;
 use std::pin::pin;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::future::maybe_done;
 use leaseflow_protocol::admin::TARGET_HEADER;
@@ -25,8 +25,6 @@ pub(crate) struct Endpoint {
 /// A stream that speaks the batched protocol.
 pub(crate) struct Stream {
     pub(crate) bytes: Upgraded,
-    /// What calls are dated from, if the worker takes dates.
-    pub(crate) opened: Option<Instant>,
     /// The id of the worker's cluster, if it says.
     pub(crate) cluster: Option<HeaderValue>,
 }
@@ -122,7 +120,7 @@ impl Endpoint {
         let unavailable = |message| Problem::new(Code::Unavailable, message);
         let lost = |error| NoUpgrade::Failed(unavailable(self.explain(&error)));
         let url = self.url();
-        let request = self.request(Method::GET, batch::PATH).header(batch::DATED, "1");
+        let request = self.request(Method::GET, batch::PATH);
         let request =
             request.header(header::CONNECTION, "upgrade").header(header::UPGRADE, batch::UPGRADE);
         let Ok(response) = tokio::time::timeout(CONNECT_TIMEOUT, request.send()).await else {
@@ -132,11 +130,10 @@ impl Endpoint {
         let response = response.map_err(lost)?;
         match response.status() {
             StatusCode::SWITCHING_PROTOCOLS => {
-                let opened = response.headers().contains_key(batch::DATED).then(Instant::now);
                 let cluster = response.headers().get(batch::CLUSTER).cloned();
                 let bytes = response.upgrade().await;
                 let bytes = bytes.map_err(lost)?;
-                Ok(Stream { bytes, opened, cluster })
+                Ok(Stream { bytes, cluster })
             }
             StatusCode::UPGRADE_REQUIRED => Err(NoUpgrade::NotPassed(unavailable(format!(
                 "{url} does not speak {}; use a client of the same version as the cluster",

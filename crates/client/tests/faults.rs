@@ -7,7 +7,8 @@ use leaseflow_client::{
     Answer, Client, Code, Connection, Download, Error, Operation, Outcome, Problem,
 };
 use leaseflow_net::wire::{Reader, Writer};
-use leaseflow_protocol::batch::{Call, DATED, DatedCall, FRAME_BYTES_MAX, Return, UPGRADE};
+use leaseflow_protocol::batch::{Call, FRAME_BYTES_MAX, Return, UPGRADE};
+use leaseflow_protocol::restore::Step;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -43,13 +44,8 @@ impl Puppet {
     }
 
     async fn accept(&self) -> Line {
-        self.accept_with("").await
-    }
-
-    async fn accept_with(&self, headers: &str) -> Line {
-        let response = format!(
-            "HTTP/1.1 101 OK\r\nConnection: upgrade\r\nUpgrade: {UPGRADE}\r\n{headers}\r\n"
-        );
+        let response =
+            format!("HTTP/1.1 101 OK\r\nConnection: upgrade\r\nUpgrade: {UPGRADE}\r\n\r\n");
         let (source, sink) = self.respond(&response).await.into_split();
         Line { reader: Reader::new(source, FRAME_BYTES_MAX), writer: Writer::new(sink) }
     }
@@ -98,13 +94,6 @@ async fn answers_find_their_calls_in_any_order() {
     line.answer(&first, committed("1")).await;
     assert_eq!(futures::future::join_all(answers).await, [committed("1"), committed("2")]);
     assert!(line.reader.next::<Call>().await.is_err(), "an abandoned connection closes");
-}
-
-#[tokio::test]
-async fn a_worker_that_is_too_old_for_an_import_is_said_to_be() {
-    let (client, _line) = Puppet::new().await.client(&[]).await;
-    let refusal = client.with_timeout(LONG).fence_imports().await.unwrap_err();
-    assert!(matches!(&refusal, Error::Refused(it) if it.message.contains("older")), "{refusal}");
 }
 
 #[tokio::test]
@@ -202,12 +191,11 @@ async fn a_refusal_does_not_disown_an_earlier_copy() {
 #[tokio::test]
 async fn nor_does_a_refusal_that_lasts_until_the_deadline() {
     let worker = Puppet::new().await;
-    let takes_dates = format!("{DATED}: 1\r\n");
-    let (client, mut line) =
-        tokio::join!(Client::connect([&worker.url]), worker.accept_with(&takes_dates));
-    let client = client.unwrap().with_timeout(Duration::from_secs(2));
-    let answer = tokio::spawn(async move { client.submit(Operation::FenceImports).await });
-    line.reader.next::<DatedCall>().await.unwrap();
+    let (client, mut line) = worker.client(&[]).await;
+    let client = client.with_timeout(Duration::from_secs(2));
+    let answer =
+        tokio::spawn(async move { client.submit(Operation::RestoreStep(Step::Read)).await });
+    line.call().await;
     drop((worker, line));
     let answer = answer.await.unwrap();
     assert!(matches!(answer, Answer::Unknown(_)), "{answer:?}");
@@ -217,14 +205,11 @@ async fn nor_does_a_refusal_that_lasts_until_the_deadline() {
 #[tokio::test]
 async fn a_batch_is_given_little_longer_than_the_last_one_took() {
     let worker = Puppet::new().await;
-    let takes_dates = format!("{DATED}: 1\r\n");
-    let (client, mut line) =
-        tokio::join!(Client::connect([&worker.url]), worker.accept_with(&takes_dates));
-    let client = client.unwrap();
+    let (client, mut line) = worker.client(&[]).await;
     let mut timeout_of_batch = async || {
         let pairs = vec![("key".to_owned(), vec![b'1'; 1_000_000].into())];
         let answering = async {
-            let DatedCall { call, .. } = line.reader.next().await.unwrap();
+            let call = line.call().await;
             line.answer(&call, committed("null")).await;
             Duration::from_millis(call.timeout_ms.into())
         };

@@ -15,6 +15,8 @@ pub(crate) type Jobs = DenseSlotMap<JobId, Job>;
 pub(crate) enum Origin {
     Client(Ticket),
     Peer(Tenure, JobId),
+    /// It is a batch that has been answered with a nonce, and awaits confirmation.
+    Nobody,
 }
 
 #[derive(Debug)]
@@ -57,6 +59,10 @@ pub(crate) enum Phase {
 impl Job {
     pub(crate) fn priority(&self) -> Priority {
         self.task.submission.priority
+    }
+
+    pub(crate) fn is_bulk(&self) -> bool {
+        self.task.submission.operation.is_bulk()
     }
 
     /// A refusal promises that the request never takes effect, which one copy cannot say for all.

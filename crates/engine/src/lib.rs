@@ -72,4 +72,4 @@ pub use queues::{
 };
 pub use recovery::Redo;
 pub use stats::{Counter, Gauges, Stats};
-pub use submission::{StoreDeadline, Submission, check_restorable};
+pub use submission::{Submission, check_restorable};

@@ -1,7 +1,5 @@
 //! A client's request, checked and ready for the engine.
 
-use std::time::Duration;
-
 use leaseflow_protocol::access::Bearer;
 use leaseflow_protocol::id::{PLACEHOLDER, is_id, unquoted};
 use leaseflow_protocol::limits::{
@@ -16,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::decision::Decision;
-use crate::execute::{epoch_key, keys_of_restore};
+use crate::execute::keys_of_restore;
 use crate::ids::Priority;
 use crate::queues::{self, Step};
 
@@ -27,15 +25,6 @@ const MEMBERS_MAX: usize = 16;
 /// What the engine keeps for a job, and for each of its keys.
 const JOB_OVERHEAD_BYTES: usize = 512;
 const KEY_OVERHEAD_BYTES: usize = 192;
-
-/// When a batch's time ends by the store's clock, which goes on while this machine is suspended.
-#[derive(Clone, Copy, Debug)]
-pub struct StoreDeadline {
-    /// The batch runs only if that clock reads no more, once the batch has its keys.
-    pub unix_ms: u64,
-    /// How long it may keep those keys, and an executor, waiting for the reading.
-    pub patience: Duration,
-}
 
 /// An [`Operation`] that is within the limits, with the keys that it is expected to touch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,9 +39,6 @@ pub struct Submission {
     pub(crate) priority: Priority,
     pub(crate) timeout_ms: u32,
     pub(crate) bearer: Option<Bearer>,
-    /// Only a batch has one, and a batch is never forwarded.
-    #[serde(skip)]
-    pub(crate) store_deadline: Option<Box<StoreDeadline>>,
     /// See [`workflow_hash`].
     pub(crate) workflow: u64,
     /// See [`shape_hash`].
@@ -96,13 +82,9 @@ impl Submission {
                 check_size("the key", key.len(), KEY_BYTES_MAX)?;
                 keys.push(Key::user(key));
             }
-            Operation::FenceImports => keys.extend((0..=u8::MAX).map(epoch_key)),
-            Operation::Import { pairs, .. } | Operation::FencedImport { pairs, .. } => {
+            Operation::Import { pairs, .. } => {
                 fingerprint = Some(Fingerprint::of_pairs(pairs));
                 keys.extend(pairs.iter().map(|(name, _)| Key::user(name)));
-                if let Operation::FencedImport { copy, .. } = operation {
-                    keys.push(epoch_key(copy));
-                }
             }
             Operation::Restore { pairs, .. } => {
                 fingerprint = Some(Fingerprint::of_pairs(pairs));
@@ -112,7 +94,7 @@ impl Submission {
             Operation::Queue(step) => {
                 keys = Step::decode(step).ok_or_else(|| damaged("the step"))?.keys();
             }
-            Operation::Cancel { .. } | Operation::Outcome { .. } => {}
+            Operation::Cancel { .. } | Operation::Outcome { .. } | Operation::Confirm(_) => {}
         }
         if let Some(id) = operation.id() {
             keys.insert(0, Key::id(id));
@@ -133,7 +115,6 @@ impl Submission {
             priority,
             timeout_ms,
             bearer: None,
-            store_deadline: None,
             workflow,
             shape,
             bytes,
@@ -143,21 +124,6 @@ impl Submission {
     /// Lets it begin only while `bearer`'s credential is good, at whichever worker it has come to.
     pub fn on_behalf_of(self, bearer: Option<Bearer>) -> Self {
         Self { bearer, ..self }
-    }
-
-    /// Lets a batch run only if [`Part::set_store_time`](crate::Part::set_store_time) shows that
-    /// it is in time.
-    pub fn due_by(self, deadline: Option<StoreDeadline>) -> Self {
-        Self { store_deadline: deadline.map(Box::new), ..self }
-    }
-
-    /// Takes what a batch has waited, on its way to the engine, off its timeout. If none is left, its
-    /// import may have ended, and it would undo whatever has been written since.
-    pub fn deduct_wait(&mut self, waited: Duration) -> Result<(), Answer> {
-        let left = Duration::from_millis(self.timeout_ms.into()).checked_sub(waited);
-        let late = || self.not_run(Code::Timeout, "there was no outcome in the time allowed");
-        self.timeout_ms = left.ok_or_else(late)?.as_millis() as u32;
-        Ok(())
     }
 
     /// What the client asked for.
@@ -212,12 +178,9 @@ pub(crate) fn workflow_hash(operation: &Operation) -> u64 {
             xxh3_64(workflow.as_bytes())
         }
         Operation::Get { .. } | Operation::Outcome { .. } | Operation::Cancel { .. } => 1,
-        Operation::Import { .. }
-        | Operation::FenceImports
-        | Operation::FencedImport { .. }
-        | Operation::Restore { .. }
-        | Operation::RestoreStep(_) => 2,
+        Operation::Import { .. } | Operation::Restore { .. } | Operation::RestoreStep(_) => 2,
         Operation::Queue(_) => 3,
+        Operation::Confirm(_) => 4,
     }
 }
 
@@ -233,9 +196,7 @@ fn shape_hash(workflow: u64, operation: &Operation) -> u16 {
 fn check_contents(operation: &Operation) -> Result<(), Problem> {
     operation.id().map(check_id).transpose()?;
     match operation {
-        Operation::Import { pairs, .. } | Operation::FencedImport { pairs, .. } => {
-            check_import(pairs)
-        }
+        Operation::Import { pairs, .. } => check_import(pairs),
         Operation::Restore { pairs, .. } => {
             check_batch(pairs)?;
             pairs.iter().try_for_each(|(id, outcome)| check_outcome(id, outcome))

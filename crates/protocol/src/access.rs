@@ -73,8 +73,7 @@ impl<'a> Need<'a> {
             Operation::Get { .. } | Operation::Outcome { .. } => Self::Read,
             Operation::Cancel { .. } => Self::Cancel,
             Operation::Import { .. }
-            | Operation::FenceImports
-            | Operation::FencedImport { .. }
+            | Operation::Confirm(_)
             | Operation::Restore { .. }
             | Operation::RestoreStep(_)
             | Operation::Queue(_) => Self::Admin,

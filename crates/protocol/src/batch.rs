@@ -16,8 +16,6 @@ pub const UPGRADE: &str = "leaseflow-batch/4";
 /// Where a proxy passes no upgrade, a client may post one [`Operation`] of this type to [`PATH`],
 /// and get its [`Answer`]. The version is that of [`UPGRADE`].
 pub const MEDIA_TYPE: &str = "application/x-leaseflow-batch-4";
-/// A client that sends this header with the upgrade, and gets it back, sends [`DatedCall`]s.
-pub const DATED: &str = "leaseflow-dated-calls";
 /// In a worker's answer to the upgrade: the id of its cluster.
 pub const CLUSTER: &str = "leaseflow-cluster";
 /// The longest frame, in either direction.
@@ -32,16 +30,6 @@ pub struct Call {
     pub timeout_ms: u32,
     /// What to do.
     pub operation: Operation,
-}
-
-/// A call that shows how long it was on its way, with no need for two clocks to agree.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DatedCall {
-    /// How long the client had had the upgrade's answer when it sent this. The worker counts from
-    /// when it gave that answer, so it can only overestimate the delay.
-    pub sent_ms: u64,
-    /// What it asks.
-    pub call: Call,
 }
 
 /// A frame from the worker.

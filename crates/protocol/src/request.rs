@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{IMPORT_BYTES_MAX, IMPORT_KEYS_MAX};
-use crate::{Id, Value, restore};
+use crate::{Id, Tenure, Value, restore};
 
 /// One strictly serializable transaction.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,21 +64,20 @@ pub enum Operation {
         /// What is different.
         mode: Mode,
     },
-    /// Begins a new epoch of imports. Answered by [`Answer::Found`], with that epoch.
-    FenceImports,
-    /// [`Operation::Import`], unless its epoch is over. It is then answered by [`Answer::Found`],
-    /// with the current one. An import that is still running sends it again in that, and one that
-    /// was killed cannot, so nothing of it lands after it has been run again.
-    FencedImport {
-        /// As an import's.
-        id: Id,
-        /// As an import's.
-        pairs: Vec<(String, Value)>,
-        /// From [`Operation::FenceImports`].
-        epoch: Value,
-        /// Which copy of the epoch to read. Batches that run in parallel should not share one.
-        copy: u8,
-    },
+    /// Lets a batch run that was answered by [`Answer::Held`], and is answered as that batch is.
+    /// Any worker takes it.
+    Confirm(Nonce),
+}
+
+/// Names one time that a batch has held its keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Nonce {
+    /// Where.
+    pub tenure: Tenure,
+    /// Counts that tenure's nonces.
+    pub number: u64,
+    /// Random, since another cluster has the same tenures.
+    pub seed: u64,
 }
 
 /// What sets an [`Operation::RunWith`] apart. It is no part of what an id stands for.
@@ -103,11 +102,10 @@ impl Operation {
     pub fn dated_id(&self) -> Option<&Id> {
         match self {
             Self::Run { id, .. } | Self::RunWith { id, .. } => id.as_ref(),
-            Self::Get { .. } | Self::Queue(_) | Self::RestoreStep(_) | Self::FenceImports => None,
+            Self::Get { .. } | Self::Queue(_) | Self::RestoreStep(_) | Self::Confirm(_) => None,
             Self::Outcome { id }
             | Self::Cancel { id }
             | Self::Import { id, .. }
-            | Self::FencedImport { id, .. }
             | Self::Restore { id, .. } => Some(id),
         }
     }
@@ -132,17 +130,10 @@ impl Operation {
         )
     }
 
-    /// Whether it is part of an import or a restore. Nobody can look such a batch up or cancel it
-    /// once its command has ended, so it must not run after its timeout.
+    /// Whether it is a batch of an import or a restore. Nobody can look one up or cancel it once its
+    /// command has ended, so it is first answered by [`Answer::Held`].
     pub fn is_bulk(&self) -> bool {
-        matches!(
-            self,
-            Self::Import { .. }
-                | Self::FenceImports
-                | Self::FencedImport { .. }
-                | Self::Restore { .. }
-                | Self::RestoreStep(_)
-        )
+        matches!(self, Self::Import { .. } | Self::Restore { .. } | Self::RestoreStep(_))
     }
 
     /// Whether it is of a kind that no client may put in a batch.
@@ -166,13 +157,12 @@ impl Operation {
             Self::Get { key } => key.len(),
             Self::Queue(step) => step.len(),
             Self::Outcome { .. } | Self::Cancel { .. } => 0,
-            Self::FencedImport { pairs, epoch, .. } => epoch.len() + bytes_of(pairs),
             Self::Import { pairs, .. }
             | Self::Restore { pairs, .. }
             | Self::RestoreStep(restore::Step::Load {
                 batch: restore::Batch { pairs, .. }, ..
             }) => bytes_of(pairs),
-            Self::RestoreStep(_) | Self::FenceImports => 0,
+            Self::RestoreStep(_) | Self::Confirm(_) => 0,
         };
         OVERHEAD_BYTES + contents + self.id().map_or(0, str::len)
     }
@@ -255,6 +245,9 @@ pub enum Answer {
     Refused(Problem),
     /// The request, or another copy of it, may have taken effect or may yet.
     Unknown(Problem),
+    /// A batch has its keys, and runs only if [`Operation::Confirm`] comes within its timeout. That
+    /// shows that its client was still there after the last write to them.
+    Held(Nonce),
 }
 
 impl Answer {

@@ -57,7 +57,6 @@ pub(crate) struct Driver {
     executors: Executors,
     tally: Tally,
     standing: Standing,
-    tenure_began: Instant,
     /// What the store's client showed at the last turn.
     journal_progress: u64,
 }
@@ -89,7 +88,6 @@ impl Driver {
             executors: Executors::start(&shell)?,
             tally: Tally::default(),
             standing: Standing::default(),
-            tenure_began: Instant::now(),
             journal_progress: 0,
             shell,
         })
@@ -180,18 +178,8 @@ impl Driver {
                 }
             }
             Input::Submissions(submissions) => {
-                // The last tenure may have ended while this machine's clock stood still.
-                let waited = |since: Instant| {
-                    if since < self.tenure_began { Duration::MAX } else { since.elapsed() }
-                };
                 engine.prefetch(submissions.iter().map(|(submission, _)| submission));
-                for (mut submission, responder) in submissions {
-                    if submission.operation().is_bulk()
-                        && let Err(answer) = submission.deduct_wait(waited(responder.received))
-                    {
-                        responder.send(answer, None, &self.shell);
-                        continue;
-                    }
+                for (submission, responder) in submissions {
                     let slot = self.tally.slot_of(submission.operation());
                     let ticket = Ticket(self.requests.insert((responder, slot)) as u64);
                     engine.handle_request(now_ms, ticket, submission);
@@ -303,7 +291,6 @@ impl Driver {
                 );
             }
             tenure.inspect(|new| tracing::info!("began {new}"));
-            self.tenure_began = Instant::now();
         }
         let ready = self.engine.is_ready() && self.engine.has_code();
         if (view.revision, tenure, ready) != (old.view.revision, old.tenure, old.ready) {

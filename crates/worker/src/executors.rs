@@ -3,17 +3,12 @@
 //! Parts for one executor run one at a time, in the order given. So a part runs inline only
 //! when that executor's thread has none, and never waits for the thread to finish. A large
 //! part never runs inline, since the CPU limit does not bound it.
-//!
-//! Nor does one with a batch of an import. Its thread first waits for a reading of the store's
-//! clock, since this machine may have been suspended at any time until the batch had its keys.
 
 use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
 use leaseflow_engine::{Executed, Part};
-use tokio::sync::oneshot;
-use tokio::time::timeout;
 
 use crate::inbox::Input;
 use crate::offload::{Stage, TIME_SLICE};
@@ -29,24 +24,18 @@ pub(crate) struct Executors {
 
 struct Executor {
     /// The thread ends when this is dropped.
-    queue: mpsc::Sender<(Part, Option<Reading>)>,
+    queue: mpsc::Sender<Part>,
     unfinished_parts: usize,
 }
-
-/// Of the store's clock. It fails if the store does not answer in time.
-type Reading = oneshot::Receiver<u64>;
 
 impl Executors {
     pub(crate) fn start(shell: &Arc<Shell>) -> io::Result<Self> {
         let start = |index| {
             let (sandboxes, inputs) = (shell.sandboxes.clone(), shell.inputs.clone());
             let offload = shell.offload.clone();
-            let (queue, parts) = mpsc::channel::<(Part, Option<Reading>)>();
+            let (queue, parts) = mpsc::channel::<Part>();
             spawn_thread("executor", move || {
-                for (mut part, reading) in parts {
-                    let began = Instant::now();
-                    part.set_store_time(reading.and_then(|it| it.blocking_recv().ok()));
-                    part.set_wait(began.elapsed());
+                for part in parts {
                     let executed =
                         offload.measure(|| part.execute(&mut *sandboxes.of_executor(index)));
                     drop(inputs.send(Input::Executed(index, executed)));
@@ -66,18 +55,11 @@ impl Executors {
     pub(crate) fn dispatch(&mut self) {
         let is_offloaded = self.shell.offload.is_on(Stage::Engine);
         for (index, thread) in self.threads.iter_mut().enumerate() {
-            let is_slow = |part: &Part| {
-                part.executor() == index
-                    && (part.is_large() || part.store_time_patience().is_some())
-            };
+            let is_slow = |part: &Part| part.executor() == index && part.is_large();
             if is_offloaded || thread.unfinished_parts > 0 || self.waiting.iter().any(is_slow) {
                 for part in self.waiting.extract_if(.., |part| part.executor() == index) {
                     thread.unfinished_parts += 1;
-                    let reading = read_store_clock(&self.shell, &part);
-                    thread
-                        .queue
-                        .send((part, reading))
-                        .expect("a thread that panics stops the process");
+                    thread.queue.send(part).expect("a thread that panics stops the process");
                 }
             }
         }
@@ -100,17 +82,4 @@ impl Executors {
         let has_time = || Instant::now() < until;
         Some(offload.inline(|| part.execute_while(&mut *sandboxes.any_shared(), has_time)))
     }
-}
-
-/// `None` if `part` needs no reading.
-fn read_store_clock(shell: &Arc<Shell>, part: &Part) -> Option<Reading> {
-    let patience = part.store_time_patience()?;
-    let ((sender, reading), asker) = (oneshot::channel(), shell.clone());
-    let asking = async move {
-        if let Ok(unix_ms) = timeout(patience, asker.store_clock.read(asker.store.as_ref())).await {
-            _ = sender.send(unix_ms);
-        }
-    };
-    shell.offload.spawn(Stage::Intake, Box::pin(asking));
-    Some(reading)
 }

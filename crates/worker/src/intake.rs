@@ -5,7 +5,7 @@
 
 use std::mem;
 
-use leaseflow_engine::{StoreDeadline, Submission};
+use leaseflow_engine::Submission;
 use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
 use parking_lot::MutexGuard;
 
@@ -34,15 +34,6 @@ impl<'a> Intake<'a> {
     }
 
     pub(crate) fn submit(&mut self, operation: Operation, responder: Responder) {
-        self.submit_by(operation, responder, None);
-    }
-
-    pub(crate) fn submit_by(
-        &mut self,
-        operation: Operation,
-        responder: Responder,
-        deadline: Option<StoreDeadline>,
-    ) {
         if operation.is_internal() && matches!(responder.reply_to, ReplyTo::Batch { .. }) {
             let problem = Problem::new(Code::Forbidden, "the batched protocol does not offer this");
             return responder.send(Answer::Refused(problem), None, self.shell);
@@ -51,9 +42,7 @@ impl<'a> Intake<'a> {
         let submission = admitted.and_then(|()| {
             let (now_unix_ms, seed) = (self.now_unix_ms, rand::random());
             Submission::new(operation, responder.timeout_ms, now_unix_ms, seed, &mut *self.sandbox)
-                .map(|submission| {
-                    submission.on_behalf_of(responder.caller.bearer()).due_by(deadline)
-                })
+                .map(|submission| submission.on_behalf_of(responder.caller.bearer()))
                 .map_err(Answer::Refused)
         });
         match submission {

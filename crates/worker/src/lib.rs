@@ -43,7 +43,6 @@ mod sample;
 mod sandboxes;
 mod shell;
 mod snapshot;
-mod store_clock;
 mod succession;
 mod tally;
 mod tasks;

@@ -36,6 +36,7 @@ impl Metrics {
             Answer::Found(_) | Answer::Undecided => read,
             Answer::Refused(_) | Answer::IdReused { .. } => refused,
             Answer::Unknown(_) => unknown,
+            Answer::Held(_) => return,
         };
         counter.inc();
     }

@@ -24,7 +24,6 @@ use crate::refusals::Refusals;
 use crate::responder::{ReplyTo, Responder};
 use crate::sample::Sample;
 use crate::sandboxes::Sandboxes;
-use crate::store_clock::StoreClock;
 use crate::tasks::Tasks;
 
 const STORE_RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -32,7 +31,6 @@ const STORE_RETRY_PAUSE: Duration = Duration::from_millis(50);
 pub(crate) struct Shell {
     pub(crate) config: Config,
     pub(crate) store: Arc<dyn Store>,
-    pub(crate) store_clock: StoreClock,
     /// Only a secured worker has one.
     pub(crate) keyring: Option<Arc<Keyring>>,
     pub(crate) tasks: Tasks,

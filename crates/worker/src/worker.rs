@@ -192,7 +192,6 @@ fn start_shell(
         keyring: config.transport.is_secured().then(Arc::default),
         config,
         store: gate.clone(),
-        store_clock: Default::default(),
         tasks,
         memory: MemoryBudget::new(),
         limits: ConcurrencyLimits::new(),
@@ -209,8 +208,6 @@ fn start_shell(
     let (network, outgoing) = mpsc::unbounded_channel();
     let driver = Driver::new(shell.clone(), profile.clone(), network)?;
     shell.offload.spawn(Stage::Engine, Box::pin(driver.run(inbox)));
-    let it = shell.clone();
-    shell.tasks.spawn(async move { match it.store_clock.follow(it.store.as_ref()).await {} });
     shell.tasks.spawn(gate.keep(shell.clone()));
     shell.tasks.spawn(unconstrained(network::carry(shell.clone(), outgoing)));
     shell.tasks.spawn(deployments::follow(shell.clone()));
@@ -232,81 +229,5 @@ async fn fall_quiet(shell: &Shell) {
             return;
         }
         sleep(QUIET_MIN).await;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::time::Instant;
-
-    use leaseflow_machines::MemoryStore;
-    use leaseflow_protocol::request::{Answer, Operation};
-    use leaseflow_protocol::store::{Layout, PendingReply};
-    use parking_lot::Mutex;
-    use tokio::sync::oneshot;
-
-    use super::*;
-    use crate::intake::Intake;
-    use crate::responder::{ReplyTo, Responder};
-
-    /// Its clock stands still, so no tenure ends.
-    struct Timeless(Layout, Mutex<MemoryStore>);
-
-    impl Store for Timeless {
-        fn layout(&self) -> &Layout {
-            &self.0
-        }
-
-        fn call(&self, request: Request) -> PendingReply {
-            Box::pin(std::future::ready(self.1.lock().apply(request, 0)))
-        }
-    }
-
-    async fn ready_worker() -> Worker {
-        let (layout, anywhere) = (Layout::even(1), "127.0.0.1:0".parse().unwrap());
-        let store = Arc::new(Timeless(layout.clone(), Mutex::new(MemoryStore::new(layout))));
-        let worker = Worker::start(Config::new("a", "1", anywhere, anywhere), store).await.unwrap();
-        worker.ready().await;
-        worker
-    }
-
-    async fn submit(shell: &Shell, work: Operation, received: Instant, timeout_ms: u32) -> Answer {
-        let (sender, answer) = oneshot::channel();
-        let responder = Responder {
-            reply_to: ReplyTo::Http(sender),
-            received,
-            timeout_ms,
-            reservation: shell.memory.reserve(0).unwrap(),
-            caller: Default::default(),
-            may_read: true,
-        };
-        Intake::new(shell).submit(work, responder);
-        answer.await.unwrap()
-    }
-
-    async fn assert_batch_is_too_late(shell: &Shell, received: Instant, timeout_ms: u32) {
-        let pairs = vec![("ann".into(), "7".into())];
-        let batch = Operation::Import { id: "late".into(), pairs };
-        let answer = submit(shell, batch, received, timeout_ms).await;
-        assert!(matches!(answer, Answer::Unknown(_)), "{answer:?}");
-        let read = submit(shell, Operation::Get { key: "ann".into() }, Instant::now(), 60_000);
-        assert_eq!(read.await, Answer::Found(None));
-    }
-
-    #[tokio::test]
-    async fn a_batch_whose_time_ran_out_on_its_way_to_the_engine_is_not_written() {
-        let (worker, received) = (ready_worker().await, Instant::now());
-        sleep(Duration::from_millis(400)).await;
-        assert_batch_is_too_late(&worker.shell, received, 300).await;
-    }
-
-    #[tokio::test]
-    async fn nor_is_a_batch_that_was_read_in_an_earlier_tenure() {
-        let (worker, received) = (ready_worker().await, Instant::now());
-        let mut standing = worker.shell.standing.subscribe();
-        let first = standing.borrow().tenure;
-        worker.shell.ask_store(Request::Meta(MetaRequest::Resign(first.unwrap()))).await;
-        standing.wait_for(|now| now.ready && now.tenure != first).await.unwrap();
-        assert_batch_is_too_late(&worker.shell, received, 60_000).await;
     }
 }

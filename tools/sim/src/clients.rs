@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
-use leaseflow_protocol::request::{Answer, Code, Operation, Outcome};
+use leaseflow_protocol::request::{Answer, Code, Nonce, Operation, Outcome};
 use tracing::debug;
 
 use crate::agenda::MS;
@@ -39,6 +39,8 @@ pub(crate) struct Clients {
     open: BTreeMap<usize, (usize, u64)>,
     /// The requests that are sent until they get a real answer, and how often each has failed.
     owed: BTreeMap<usize, u32>,
+    /// The imports whose clients have been killed. That is a fault, so it must end.
+    killed: BTreeSet<usize>,
     /// How many events on the agenda will send something.
     planned: usize,
 }
@@ -55,6 +57,7 @@ impl Clients {
             ended: 0,
             open: BTreeMap::new(),
             owed: BTreeMap::new(),
+            killed: BTreeSet::new(),
             planned: 0,
         }
     }
@@ -127,6 +130,11 @@ impl World {
             !self.clients.expect_service && self.dice.chance(self.clients.impatience);
         let timeout_ms = match is_impatient {
             true => self.dice.magnitude(1..=1000) as u32,
+            // As the real client does, since a batch that is not confirmed keeps its keys so long.
+            false if self.history.requests[request].is_bulk() && !self.clients.expect_service => {
+                let failures = self.clients.owed.get(&request).map_or(0, |it| *it.min(&3));
+                1000 << failures
+            }
             false => TIMEOUT_MS_DEFAULT,
         };
         let call = self.history.add_call(request);
@@ -141,8 +149,22 @@ impl World {
 
     pub(crate) fn answer(&mut self, call: usize, answer: Answer) -> Checked {
         let request = self.history.calls[call].request;
-        let Some((_, sent_us)) = self.clients.open.remove(&call) else {
+        let Some((worker, sent_us)) = self.clients.open.remove(&call) else {
             violated!(Invariant, "call {call} was answered again, with {answer:?}")
+        };
+        let answer = match answer {
+            Answer::Held(nonce) => {
+                self.confirm(call, (worker, sent_us), nonce);
+                return Ok(());
+            }
+            // That speaks for the confirmation alone.
+            Answer::Refused(problem)
+                if self.history.confirmed.contains_key(&request)
+                    && problem.code != Code::IdExpired =>
+            {
+                Answer::Unknown(problem)
+            }
+            answer => answer,
         };
         if self.clients.expect_service {
             self.tally.add(name_of_wait(self.now_us() - sent_us), 1);
@@ -164,6 +186,33 @@ impl World {
         }
         self.history.add_answer(call, answer);
         Ok(())
+    }
+
+    /// The client may have been killed, or may confirm through another worker. It may read a key at
+    /// once, which must show the batch unless that is confirmed again later.
+    fn confirm(&mut self, call: usize, (mut worker, sent_us): (usize, u64), nonce: Nonce) {
+        let request = self.history.calls[call].request;
+        if self.dice.chance(0.5) {
+            worker = self.dice.below(self.workers.len());
+        }
+        let is_killed = !self.clients.expect_service
+            && self.dice.chance(self.clients.mischief)
+            && self.clients.killed.insert(request);
+        if is_killed || self.workers[worker].engine().is_none() {
+            self.tally.add("batch_unconfirmed", 1);
+            return self.retry(request);
+        }
+        let moment = self.history.next_moment();
+        self.history.confirmed.insert(request, moment);
+        self.clients.open.insert(call, (worker, sent_us));
+        self.receive(worker, Input::Confirmation { call, nonce });
+        if let Operation::Import { pairs, .. } = &self.history.requests[request]
+            && let Some((key, _)) = pairs.first()
+            && self.dice.chance(self.clients.mischief)
+        {
+            let request = self.history.add_request(Operation::Get { key: key.clone() });
+            self.plan_send(request, 0);
+        }
     }
 
     /// A stale read is likeliest just after the write was acknowledged.
@@ -210,6 +259,7 @@ fn name_of(answer: &Answer) -> &'static str {
         }
         Answer::Decided { .. } => "answer_aborted",
         Answer::Undecided => "answer_undecided",
+        Answer::Held(_) => "answer_held",
         Answer::Found(_) => "answer_found",
         Answer::IdReused { .. } => "answer_id_reused",
         Answer::Refused(_) => "answer_refused",

@@ -93,6 +93,8 @@ pub(crate) struct Snapshot {
 pub(crate) struct History {
     pub(crate) requests: Vec<Operation>,
     pub(crate) calls: Vec<Call>,
+    /// When each import was last confirmed. Its client might have been killed just then.
+    pub(crate) confirmed: BTreeMap<usize, Moment>,
     pub(crate) runs: Vec<Run>,
     pub(crate) snapshots: Vec<Snapshot>,
     /// When every worker was restarted for the last time, before every key was read.

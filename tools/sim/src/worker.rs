@@ -8,12 +8,15 @@ use std::mem;
 use leaseflow_engine::{Action, Config, Engine, Envelope, Executed, Submission, Ticket};
 use leaseflow_machines::Epoch;
 use leaseflow_protocol::Tenure;
+use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 use leaseflow_protocol::membership::Profile;
+use leaseflow_protocol::request::{Nonce, Operation};
 use leaseflow_protocol::store::{Shard, Unavailable};
 use tracing::debug;
 
 use crate::agenda::MS;
 use crate::dice::Dice;
+use crate::history::History;
 use crate::network::Node;
 use crate::queues::{self, Tasks};
 use crate::store_client::{REPLAY_BYTES_MAX, Response, StoreClient};
@@ -28,6 +31,7 @@ const RUNAWAY_US: u64 = 25 * MS;
 #[derive(Debug)]
 pub(crate) enum Input {
     Request { call: usize, timeout_ms: u32 },
+    Confirmation { call: usize, nonce: Nonce },
     Peer(Envelope),
     PeerGone(Tenure),
     Store(u64, Result<Response, Unavailable>),
@@ -228,13 +232,19 @@ impl World {
         }
         for input in mem::take(&mut process.inbox) {
             debug!("{now_us} worker {index} takes {input:?}");
+            let mut submit = |call: usize, operation, timeout_ms, history: &mut History| {
+                let seed = self.dice.seed();
+                let submission = Submission::new(operation, timeout_ms, unix_ms, seed, history);
+                let submission = submission.expect("every request is within the limits");
+                engine.handle_request(now_ms, Ticket(call as u64), submission);
+            };
             match input {
                 Input::Request { call, timeout_ms } => {
                     let operation = self.history.requests[self.history.calls[call].request].clone();
-                    let (seed, runner) = (self.dice.seed(), &mut self.history);
-                    let submission = Submission::new(operation, timeout_ms, unix_ms, seed, runner);
-                    let submission = submission.expect("every request is within the limits");
-                    engine.handle_request(now_ms, Ticket(call as u64), submission);
+                    submit(call, operation, timeout_ms, &mut self.history);
+                }
+                Input::Confirmation { call, nonce } => {
+                    submit(call, Operation::Confirm(nonce), TIMEOUT_MS_DEFAULT, &mut self.history);
                 }
                 Input::Peer(envelope) => engine.handle_peer(now_ms, envelope),
                 Input::PeerGone(tenure) => engine.handle_peer_gone(now_ms, tenure),

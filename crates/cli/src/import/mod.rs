@@ -4,10 +4,8 @@
 //! commits one batch before it sends the next, so of two lines with one key the later wins. At a
 //! bad line, every line before it is imported and none after it.
 //!
-//! An import that fails or is interrupted sends no more, and ends only when each batch in flight
-//! has committed or run out of time. So none can land on top of what is written afterwards. A
-//! worker's clock may stand still, so it then also fences off those that were not answered. One that
-//! is killed can do neither, so each begins by fencing off what earlier ones have left on the way.
+//! It may end at any moment, or be killed. A batch takes effect only while its client is there to
+//! confirm it, so none can land on top of what is written afterwards.
 
 mod lines;
 
@@ -17,34 +15,33 @@ use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::{mem, thread};
 
-use anyhow::{Context, Result, bail, ensure};
-use futures::future::join_all;
+use anyhow::{Context, Result, anyhow, ensure};
+use futures::future::try_join_all;
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
-use leaseflow_client::{Client, Error, Value, new_id};
+use leaseflow_client::{Client, Operation, Value, new_id};
 use leaseflow_protocol::Key;
 use leaseflow_protocol::limits::{
     IMPORT_BYTES_MAX, IMPORT_KEYS_MAX, VALUE_BYTES_CEILING, VALUE_BYTES_MAX,
 };
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot};
 
 use self::lines::{BadLine, Lines};
 use crate::process::stop_requested;
 use crate::remote::Remote;
 use crate::window::Window;
 
-const PARTITIONS_PER_WORKER: usize = 8;
-const PARTITIONS_MAX: usize = 1 << u8::BITS;
+/// Each batch takes two round trips.
+const PARTITIONS_PER_WORKER: usize = 16;
+const PARTITIONS_MAX: usize = 256;
 const PARTITION_QUEUED_BATCHES_MAX: usize = 2;
 const READ_BUFFER_BYTES: usize = 256 << 10;
 const INCOMPLETE: &str = "the import is incomplete; run it again from the start";
-const UNFENCED: &str =
-    "a worker that has been suspended may yet write a batch, until an import is run again";
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
     /// JSON lines of {"key", "value"}, or - for standard input.
     file: PathBuf,
-    /// How many batches to have in flight at most. [default: 8 for each URL]
+    /// How many batches to have in flight at most. [default: 16 for each URL]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=PARTITIONS_MAX as i64))]
     parallel: Option<u16>,
     /// The largest value to accept, for workflows that have raised their own limit.
@@ -60,7 +57,9 @@ type Batch = Vec<(String, Value)>;
 pub(crate) async fn run(args: Args) -> Result<()> {
     let (input, progress) = open(&args.file)?;
     let client = args.remote.connect().await?;
-    let epoch = client.fence_imports().await.context("nothing was imported")?;
+    let first = new_id();
+    let empty = Operation::Import { id: first.clone(), pairs: Vec::new() };
+    client.load(empty).await.context("nothing was imported")?;
     let partition_count =
         args.parallel.map_or(PARTITIONS_PER_WORKER * args.remote.urls.len(), usize::from);
 
@@ -76,39 +75,21 @@ pub(crate) async fn run(args: Args) -> Result<()> {
         imported.update(|imported| imported + keys);
         progress.set_message(HumanCount(imported.get()).to_string());
     };
-    let (is_stopping, interrupted) = (watch::Sender::new(false), stop_requested()?);
-    let window = Window::new(args.remote.timeout());
-    let is_in_doubt = Cell::new(false);
-    let sends = queues.into_iter().zip(0..=u8::MAX).map(|(queue, partition)| {
-        let client = client.shifted(partition.into());
-        send(client, (epoch.clone(), partition), queue, &window, &is_stopping, &is_in_doubt, report)
-    });
-    let send_all = async {
-        let sent = join_all(sends).await.into_iter().collect::<Result<()>>();
-        if *is_stopping.borrow()
-            && is_in_doubt.get()
-            && let Err(error) = fence(&args.remote).await
-        {
-            progress.suspend(|| eprintln!("{UNFENCED}: {error:#}"));
-        }
-        sent
-    };
+    let (window, interrupted) = (Window::new(args.remote.timeout()), stop_requested()?);
+    let sends = (queues.into_iter().enumerate())
+        .map(|(partition, queue)| send(client.shifted(partition), queue, &window, report));
     let sent = tokio::select! {
-        sent = send_all => sent,
-        impatient = stop_when(interrupted, &is_stopping) => impatient,
+        sent = try_join_all(sends) => sent,
+        () = interrupted => Err(anyhow!("it was interrupted")),
     };
     progress.finish_and_clear();
 
     sent.context(INCOMPLETE)?;
-    ensure!(!*is_stopping.borrow(), INCOMPLETE);
+    let is_same_cluster = client.outcome(first).await != Ok(None);
+    ensure!(is_same_cluster, "{INCOMPLETE}: another cluster now answers there");
     dealt.await??;
     eprintln!("imported {} keys in {:.1?}", imported.get(), progress.elapsed());
     Ok(())
-}
-
-/// On new connections, since whatever holds up a batch would hold up what is sent behind it.
-async fn fence(remote: &Remote) -> Result<()> {
-    Ok(remote.connect().await?.fence_imports().await.map(drop)?)
 }
 
 /// The bar follows the bytes that are read, which are never far ahead of those imported.
@@ -143,47 +124,20 @@ fn deal(mut lines: Lines<impl BufRead>, mut partitions: Vec<Partition>) -> Resul
 
 async fn send(
     client: Client,
-    (mut epoch, partition): (Value, u8),
     mut queue: mpsc::Receiver<Batch>,
     window: &Window,
-    is_stopping: &watch::Sender<bool>,
-    is_in_doubt: &Cell<bool>,
     report: impl Fn(u64),
 ) -> Result<()> {
-    let mut watcher = is_stopping.subscribe();
-    loop {
-        let next = tokio::select! {
-            biased;
-            _ = watcher.wait_for(|is_stopping| *is_stopping) => None,
-            next = queue.recv() => next,
-        };
-        let Some(batch) = next else { return Ok(()) };
+    while let Some(pairs) = queue.recv().await {
         let mut id = None;
         let attempt = async || {
-            if !*is_stopping.borrow() {
-                let id = id.get_or_insert_with(new_id).clone();
-                let sent = client.import_fenced(id, batch.clone(), &mut epoch, partition).await;
-                is_in_doubt.update(|was| was || matches!(sent, Err(Error::Unknown(_))));
-                sent?;
-                report(batch.len() as u64);
-            }
-            Ok(())
+            let id = id.get_or_insert_with(new_id).clone();
+            client.load(Operation::Import { id, pairs: pairs.clone() }).await
         };
-        window.send(&batch, attempt).await.inspect_err(|_| _ = is_stopping.send_replace(true))?;
+        window.send(&pairs, attempt).await?;
+        report(pairs.len() as u64);
     }
-}
-
-/// Ends only at a second interruption.
-async fn stop_when(
-    interrupted: impl Future<Output = ()>,
-    is_stopping: &watch::Sender<bool>,
-) -> Result<()> {
-    interrupted.await;
-    let again = stop_requested()?;
-    is_stopping.send_replace(true);
-    eprintln!("stopping, once the batches in flight have committed or timed out");
-    again.await;
-    bail!("batches that are in flight may yet be written, until it is run again")
+    Ok(())
 }
 
 /// The batch that is filling, and the way to the task that sends it.

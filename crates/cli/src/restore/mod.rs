@@ -47,7 +47,7 @@ pub(crate) struct Args {
     #[arg(long, conflicts_with_all = ["file", "check"])]
     abandon: bool,
     /// How many batches to have in flight at most.
-    #[arg(long, value_name = "N", default_value_t = 8)]
+    #[arg(long, value_name = "N", default_value_t = 32)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=BATCHES_AHEAD_MAX.into()))]
     parallel: u16,
     #[command(flatten)]

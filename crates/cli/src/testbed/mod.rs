@@ -90,6 +90,7 @@ fn spell(answer: Answer) -> Result<Json> {
         Answer::Refused(Problem { code, message }) => {
             json!({"status": "refused", "code": code, "message": message})
         }
+        Answer::Held(_) => unreachable!("the testbed confirms each batch"),
         Answer::Unknown(problem) => bail!("the engine gave no outcome: {}", problem.message),
     })
 }

@@ -46,8 +46,12 @@ impl Solo {
             Err(problem) => return Answer::Refused(problem),
         }
         loop {
-            if let Some(answer) = self.step() {
-                return answer;
+            match self.step() {
+                Some(Answer::Held(nonce)) => {
+                    return self.perform(Operation::Confirm(nonce), now_unix_ms);
+                }
+                Some(answer) => return answer,
+                None => {}
             }
         }
     }

@@ -3,10 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::thread;
-use std::time::Duration;
 
 use futures::future::join_all;
-use leaseflow_client::{Answer, Connection, Operation, new_id};
 use reqwest::Method;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -138,29 +136,6 @@ async fn a_split_counter_is_exported_and_imported_as_one_number() {
     assert_eq!(test.worker(2).get(&key).await, Some(json!(107)));
 }
 
-/// A machine's clock may stand still while it is suspended, so that no batch seems late to it.
-#[tokio::test]
-async fn a_batch_from_before_its_workers_tenure_is_too_late_whatever_its_clock_says() {
-    let test = TestCluster::start().await;
-    let connection = Connection::open(&test.worker(0).url).await.unwrap();
-    let (node, other) = (test.cluster.node("worker-0").unwrap(), test.worker(1));
-    let tenure =
-        async || test.worker(0).call(Method::GET, "/v1/status").await.body["tenure"].take();
-    test.worker(0).put_and_hold("wallet", json!(0)).await;
-    let first = tenure().await;
-    node.pause().unwrap();
-    other.put("wallet", json!(600)).await;
-    node.resume().unwrap();
-    let is_new = |now: &Value| !now.is_null() && *now != first;
-    eventually("a new tenure", async || Some(tenure().await).filter(is_new)).await;
-    test.worker(0).get("wallet").await;
-
-    let pairs = vec![("wallet".into(), "500".into())];
-    let answer = connection.call(Operation::Import { id: new_id(), pairs }, Duration::MAX).await;
-    assert!(matches!(answer, Answer::Unknown(_)), "{answer:?}");
-    assert_eq!(other.get("wallet").await, Some(json!(600)));
-}
-
 /// An import with a short timeout, whose batch a proxy holds. On a slow machine one may run out
 /// of time before it has sent any, and then another is begun.
 async fn held_import(test: &TestCluster, file: &str) -> (Proxy, Running) {
@@ -194,43 +169,6 @@ async fn a_batch_that_is_delivered_after_its_import_has_ended_undoes_nothing() {
     }
 }
 
-/// Ends an import whose batch is held up, by `signal` or else by its timeout. Gives whether that
-/// batch then undoes a later write, at a worker whose clock stood still, so that it seems in time.
-async fn batch_outlives_its_import(test: &TestCluster, signal: Option<Signal>) -> bool {
-    let (worker, file) = (test.worker(0), test.place.write("lines", &line("wallet", 500)));
-    let connection = Connection::open(&worker.url).await.unwrap();
-    let send_in = |epoch| {
-        let pairs = vec![("wallet".into(), "500".into())];
-        let batch = Operation::FencedImport { id: new_id(), pairs, epoch, copy: 0 };
-        connection.call(batch, Duration::MAX)
-    };
-    let (_proxy, import) = held_import(test, &file).await;
-    let Answer::Found(Some(epoch)) = send_in("none".into()).await else { panic!("no epoch") };
-    match signal {
-        Some(signal) => import.end_by(signal).await,
-        None => import.finished().await,
-    };
-    worker.put("wallet", json!(600)).await;
-    send_in(epoch).await;
-    worker.get("wallet").await != Some(json!(600))
-}
-
-#[tokio::test]
-async fn an_import_that_ends_fences_off_the_batches_that_were_not_answered() {
-    let test = TestCluster::start().await;
-    for signal in [None, Some(Signal::INT)] {
-        assert!(!batch_outlives_its_import(&test, signal).await, "{signal:?}");
-    }
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn no_batch_of_a_killed_import_is_written_late_though_a_clock_stood_still() {
-    let is_written =
-        batch_outlives_its_import(&TestCluster::start().await, Some(Signal::KILL)).await;
-    assert!(!is_written, "known issue: only a clock could tell that the batch is late");
-}
-
 #[tokio::test]
 async fn no_stream_is_sent_over_http_1_0_where_a_cut_would_not_show() {
     let test = TestCluster::start().await;
@@ -242,21 +180,22 @@ async fn no_stream_is_sent_over_http_1_0_where_a_cut_would_not_show() {
     }
 }
 
+/// The batch comes well within its timeout, so no clock could tell that it is late.
 #[tokio::test]
-async fn an_import_fences_off_one_that_was_killed_but_not_one_that_is_running() {
+async fn a_batch_that_is_held_up_is_written_only_if_its_import_is_still_running() {
     let test = TestCluster::start().await;
     let (worker, file) = (test.worker(0), test.place.write("lines", &line("wallet", 500)));
     for is_killed in [true, false] {
         let proxy = Proxy::holding(worker, Way::Up, "wallet").await;
-        let mut first = Some(proxy.api.spawn(&test.place.path(""), &["import", &file]));
+        let mut import = Some(proxy.api.spawn(&test.place.path(""), &["import", &file]));
         proxy.wait_until_holding().await;
-        if let Some(first) = first.take_if(|_| is_killed) {
-            first.end_by(Signal::KILL).await;
+        if let Some(import) = import.take_if(|_| is_killed) {
+            import.end_by(Signal::KILL).await;
         }
-        worker.command_with_input(&["import", "-"], &line("wallet", 600)).succeeds();
+        worker.put("wallet", json!(600)).await;
         proxy.release().await;
-        if let Some(first) = first {
-            first.finished().await.succeeds();
+        if let Some(import) = import {
+            import.finished().await.succeeds();
         }
         assert_eq!(worker.get("wallet").await, Some(json!(if is_killed { 600 } else { 500 })));
     }

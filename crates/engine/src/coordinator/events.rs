@@ -182,6 +182,7 @@ impl Coordinator {
                 break;
             }
         }
+        self.ask_for_confirmations();
         actions.extend(self.scheduler.drain_parts().map(Action::Execute));
         actions.extend(self.poll_trial());
         while let Some(sharer) = self.cx.seals.poll() {
@@ -236,6 +237,7 @@ impl Coordinator {
         let is_stalled = self.stall().is_some();
         self.cx.commit.journal.tick(now_ms, now_ms - self.ticked_ms, is_stalled);
         self.review_groups();
+        self.review_held();
         self.review_jobs();
         self.review_admission();
         self.review_placement();

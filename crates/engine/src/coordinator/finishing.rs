@@ -40,7 +40,7 @@ impl Coordinator {
 
     /// The answers join the open entry before their writes do. So nothing may close that entry in
     /// between, or an answer could leave while its writes can still be lost.
-    fn commit(&mut self, part: Part, run_ms: f32) {
+    pub(super) fn commit(&mut self, part: Part, run_ms: f32) {
         let entry = self.cx.commit.journal.open_sequence();
         let mut unfinished = Vec::new();
         part.runs.iter().for_each(|run| self.leases.prefetch_keys_of(run.job));
@@ -55,12 +55,7 @@ impl Coordinator {
         self.leases.check_in(&mut self.cx, part.cells, part.snapshot);
         self.cx.deployments.end_part(part.deployment, &mut self.cx.commit);
         for (job, end) in unfinished {
-            let Job { task, deadline_ms, .. } = &self.jobs[job];
             match end {
-                // Its import may have ended, and others have since written keys that it has yet to gather.
-                _ if task.submission.operation.is_bulk() && self.cx.now_ms >= *deadline_ms => {
-                    self.time_out(job)
-                }
                 RunEnd::Missed(wants) => self.rerun(job, wants),
                 RunEnd::Reconnoitred(wants) => self.rerun_in_order(job, wants),
                 _ => self.leases.make_ready(&self.cx, job),
@@ -230,7 +225,7 @@ impl Coordinator {
         }
     }
 
-    fn time_out(&mut self, id: JobId) {
+    pub(super) fn time_out(&mut self, id: JobId) {
         self.cx.stats.count(Counter::TimedOut);
         self.give_up(id, Code::Timeout, "there was no outcome in the time allowed");
     }
@@ -267,6 +262,7 @@ impl Coordinator {
                 self.forwards_open.remove(&(tenure, job));
                 self.cx.send(tenure, Message::Answer(job, answer));
             }
+            Origin::Nobody => {}
         }
     }
 }

@@ -11,6 +11,7 @@
 //! [`events`] takes what the shell reports, [`routing`] brings a job to its keys, and [`finishing`]
 //! takes it from its run to its answer.
 
+mod confirming;
 mod deploying;
 mod events;
 mod finishing;

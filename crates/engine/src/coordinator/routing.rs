@@ -5,9 +5,10 @@
 use std::sync::Arc;
 
 use leaseflow_protocol::advice::ArgumentHash;
-use leaseflow_protocol::request::{Answer, Code, Operation};
+use leaseflow_protocol::request::{Answer, Code, Nonce, Operation};
 use leaseflow_protocol::{Key, Space, Tenure};
 
+use super::confirming::UNCONFIRMED;
 use super::state::Coordinator;
 use crate::admission::{Arrival, Place};
 use crate::execute::Want;
@@ -63,6 +64,11 @@ impl Coordinator {
     fn admit(&mut self, origin: Origin, timeout_ms: u32, task: Task) {
         if let Err(problem) = self.cx.access.check(task.submission.bearer.as_ref()) {
             return self.reply(origin, task.submission.not_run(problem.code, &problem.message));
+        }
+        if let Operation::Confirm(nonce) = task.submission.operation
+            && nonce.tenure == self.cx.tenure
+        {
+            return self.confirm(origin, nonce);
         }
         let hottest = self.hottest_key_of(&task);
         let place = match self.seek_place(&task, hottest.as_ref(), timeout_ms) {
@@ -145,6 +151,13 @@ impl Coordinator {
         let mut only = None;
         let weight = match (&task.submission.operation, &hottest) {
             (operation, _) if operation.is_bulk() => Weight::FIXED,
+            // A balancer may send it to any worker.
+            (&Operation::Confirm(Nonce { tenure, .. }), _) => {
+                return match cx.view.has_ended(tenure) {
+                    true => self.give_up(id, Code::Unavailable, UNCONFIRMED),
+                    false => self.forward(id, tenure),
+                };
+            }
             _ if task.hops.saturating_add(task.restarts) >= DETOURS_MAX => {
                 Weight::escalated_at(cx.tenure)
             }

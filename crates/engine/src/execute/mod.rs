@@ -8,7 +8,6 @@ mod cell;
 mod counter;
 mod dry_run;
 mod failure;
-mod import;
 mod neighbours;
 mod part;
 mod perform;
@@ -21,7 +20,6 @@ mod tests;
 mod transaction;
 
 pub(crate) use self::cell::{Cell, Counting, Run, RunEnd, SequenceHint, Want};
-pub(crate) use self::import::epoch_key;
 pub(crate) use self::part::Carry;
 pub use self::part::{Executed, Part};
 pub(crate) use self::quoted_ids::stored_name;

@@ -6,19 +6,17 @@
 
 use std::borrow::Cow;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
 use leaseflow_protocol::limits::{
     ENTRY_BYTES_MAX, SMALL_ARGUMENTS_BYTES_MAX, VALUE_BYTES_MAX, WORKFLOW_KEYS_CEILING,
     WORKFLOW_KEYS_MAX,
 };
 use leaseflow_protocol::membership::{DeploymentId, View};
-use leaseflow_protocol::request::{Answer, Code, Outcome};
+use leaseflow_protocol::request::{Answer, Code, Operation, Outcome};
 use leaseflow_protocol::workflow::Runner;
 use leaseflow_protocol::{SnapshotEpoch, Tenure, Value, prefetch};
 
 use super::cell::{Cell, Run, RunEnd};
-use super::import::is_import;
 use super::neighbours::Neighbours;
 use super::perform::{passed_a_limit, perform};
 use super::reconnaissance::{Chain, reconnoitre, sequence_among};
@@ -41,7 +39,8 @@ pub struct Part {
     pub(crate) executor: usize,
     /// Counts that executor's parts from 1.
     pub(crate) number: u64,
-    pub(crate) carry: Arc<Mutex<Carry>>,
+    /// That executor's. A part that is held has none yet.
+    pub(crate) carry: Option<Arc<Mutex<Carry>>>,
     pub(crate) began_ms: u64,
     /// Its workflows have lately run into their limits.
     pub(crate) has_suspects: bool,
@@ -61,10 +60,6 @@ pub struct Part {
     pub(crate) journaled_bytes: usize,
     /// No run starts once this much may have to be journaled.
     pub(crate) journaled_bytes_max: usize,
-    /// What the store's clock read after it was given out.
-    pub(crate) store_ms: Option<u64>,
-    /// How long its executor waited for that.
-    pub(crate) waited_ms: u64,
 }
 
 /// What one executor's latest part wrote. Only that executor's parts touch it.
@@ -117,25 +112,6 @@ impl Part {
         })
     }
 
-    /// If it has a batch that needs a reading of the store's clock, how long to wait for one.
-    pub fn store_time_patience(&self) -> Option<Duration> {
-        self.runs
-            .iter()
-            .filter_map(|run| Some(run.submission.store_deadline.as_ref()?.patience))
-            .max()
-    }
-
-    /// The reading must have been asked for after the part was given out. Nothing can come between
-    /// a part and its keys from then on, so no later suspension can make a batch undo a write.
-    pub fn set_store_time(&mut self, unix_ms: Option<u64>) {
-        self.store_ms = unix_ms;
-    }
-
-    /// How long its executor waited for the store. That does not make its workflows slow ones.
-    pub fn set_wait(&mut self, waited: Duration) {
-        self.waited_ms = waited.as_millis() as u64;
-    }
-
     /// Fetches it from whichever core had it last.
     pub(crate) fn prefetch(&self) {
         prefetch(&self.runs[..]);
@@ -175,7 +151,8 @@ impl Part {
         mut goes_on: impl FnMut() -> bool,
     ) -> Executed {
         self.prefetch();
-        let mut carry = self.carry.lock().expect("a panic stops the process");
+        let carry = self.carry.as_ref().expect("a part that runs has an executor");
+        let mut carry = carry.lock().expect("a panic stops the process");
         carry.pass_to(self.number, &mut self.cells);
         let (mut journaled_bytes, setting) = (0, (self.tenure, &*self.view));
         let mut neighbours = Neighbours::default();
@@ -185,7 +162,7 @@ impl Part {
             let record_bytes = indexes.iter().map(|index| self.cells[*index].record_bytes as usize);
             let before_image_bytes =
                 || if self.keeps_before_images { record_bytes.sum() } else { 0 };
-            if let Some(answer) = refuse_batch(&run.submission, self.store_ms, before_image_bytes) {
+            if let Some(answer) = refuse_batch(&run.submission, before_image_bytes) {
                 run.end = RunEnd::Answered(answer);
                 continue;
             }
@@ -245,20 +222,15 @@ impl Part {
     }
 }
 
-/// The answer for a batch that is too late, or would keep too much of what it replaces.
+/// The answer for a batch that would keep too much of what it replaces.
 fn refuse_batch(
     submission: &Submission,
-    store_ms: Option<u64>,
     before_image_bytes: impl FnOnce() -> usize,
 ) -> Option<Answer> {
-    if let Some(deadline) = &submission.store_deadline
-        && store_ms.is_none_or(|store_ms| store_ms > deadline.unix_ms)
-    {
-        return Some(submission.not_run(Code::Timeout, "there was no outcome in the time allowed"));
-    }
     let reason = "this batch replaces too much to run during a backup or an export; \
                   try again when that has ended";
-    (is_import(&submission.operation) && before_image_bytes() > IMPORT_RECORD_BYTES_MAX)
+    let is_import = matches!(submission.operation, Operation::Import { .. });
+    (is_import && before_image_bytes() > IMPORT_RECORD_BYTES_MAX)
         .then(|| submission.not_run(Code::Overloaded, reason))
 }
 

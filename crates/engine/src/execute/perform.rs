@@ -9,8 +9,8 @@ use leaseflow_protocol::{Id, IdWindow, Space, Tenure, Value};
 use super::dry_run::Effects;
 use super::failure::record_if_failure;
 use super::quoted_ids::{adopt_quoted_outcome, stored_name};
+use super::restore;
 use super::transaction::Transaction;
-use super::{import, restore};
 use crate::decision::Decision;
 use crate::ids::Priority;
 use crate::queues::{Posting, Step, is_timer, with_pin};
@@ -77,9 +77,6 @@ fn perform_as_named(
     if let Some(refusal) = refuse_if_expired(operation, view.id_window) {
         return Ok(refusal);
     }
-    if let Some(answer) = import::refuse_if_fenced(operation, transaction)? {
-        return Ok(answer);
-    }
     let mut has_room = true;
     let outcome = match operation {
         Operation::Queue(step) => {
@@ -92,8 +89,8 @@ fn perform_as_named(
         Operation::Cancel { .. } => {
             aborted("cancelled", "the id was cancelled before it ran".into())
         }
-        Operation::FenceImports => return Ok(import::begin_epoch(submission, transaction)),
-        Operation::Import { pairs, .. } | Operation::FencedImport { pairs, .. } => {
+        Operation::Confirm(_) => unreachable!("the coordinator takes it, and makes no run of it"),
+        Operation::Import { pairs, .. } => {
             pairs.iter().for_each(|(name, value)| transaction.replace(name, Some(value.clone())));
             loaded()
         }

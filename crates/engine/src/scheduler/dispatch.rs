@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use super::executors::{Executor, Pace};
 use super::graph::Graph;
+use super::held::{Held, NO_EXECUTOR};
 use super::queue::{Queue, Target};
 use super::runaways::{RUNAWAY_MS_MIN, Runaways};
 use crate::config::Config;
@@ -42,13 +43,14 @@ pub(crate) struct Scheduler {
     pace: Pace,
     graph: Graph,
     runaways: Runaways,
+    pub held: Held,
     parts: Vec<Part>,
 }
 
 impl Scheduler {
     pub(crate) fn new(config: &Config) -> Self {
         let executors =
-            (0..config.executors.min(u16::MAX.into())).map(|_| Executor::default()).collect();
+            (0..config.executors.min(NO_EXECUTOR)).map(|_| Executor::default()).collect();
         let (queue, pace, graph, runaways, parts) = Default::default();
         Self {
             queue,
@@ -59,6 +61,7 @@ impl Scheduler {
             pace,
             graph,
             runaways,
+            held: Held::default(),
             parts,
         }
     }
@@ -109,7 +112,7 @@ impl Scheduler {
         if part.has_suspects {
             self.runaways.is_running = false;
         } else {
-            self.pace.record(&part, took_ms.saturating_sub(part.waited_ms), cx.now_ms);
+            self.pace.record(&part, took_ms, cx.now_ms);
         }
         for run in part.runs.iter().filter(|_| took_ms >= RUNAWAY_MS_MIN) {
             if run.has_passed_a_limit {
@@ -139,6 +142,7 @@ impl Scheduler {
         if cx.commit.journal.is_full() {
             return;
         }
+        self.start_confirmed(cx);
         while self.has_news && self.queue.unexamined() > 0 && self.idle().next().is_some() {
             if cx.now_ms < self.patient_until_ms && self.queue.unexamined() < self.part_jobs_min(cx)
             {
@@ -159,6 +163,18 @@ impl Scheduler {
             {
                 self.follow(cx, leases, jobs, index);
             }
+        }
+    }
+
+    /// One may go behind another part, or chains on every executor would keep it waiting for ever.
+    fn start_confirmed(&mut self, cx: &mut Context) {
+        while !self.held.is_empty()
+            && let Some(executor) =
+                (0..self.executors.len()).min_by_key(|index| self.executors[*index].parts())
+            && self.executors[executor].parts() < 2
+            && let Some(part) = self.held.pop_confirmed()
+        {
+            self.give_out(cx, part, executor, false);
         }
     }
 
@@ -186,12 +202,26 @@ impl Scheduler {
         if batch.is_empty() {
             return;
         }
+        if has_bulk(jobs, &batch) {
+            return self.hold_bulk(cx, leases, jobs, batch);
+        }
         self.has_news |= batch.len() == jobs_max;
         let parts_max = if of_suspects { 1 } else { self.idle().count() };
         let parts_max = parts_max.min(batch.len() / self.part_jobs_min(cx));
         for part in self.split(leases, batch, parts_max) {
             let executor = self.idle().next().expect("there is an executor for each part");
             self.dispatch(cx, leases, jobs, &part, executor, of_suspects);
+        }
+    }
+
+    /// Those that share a key are held together. The other jobs are chosen again, after them.
+    fn hold_bulk(&mut self, cx: &mut Context, leases: &mut Leases, jobs: &Jobs, batch: Vec<JobId>) {
+        let (bulk, others): (Vec<_>, _) = batch.into_iter().partition(|job| jobs[*job].is_bulk());
+        others.into_iter().for_each(|job| self.queue.push(job, &jobs[job]));
+        self.has_news = true;
+        for group in self.split(leases, bulk, usize::MAX) {
+            let part = self.check_out(cx, leases, jobs, &group, NO_EXECUTOR);
+            self.held.push(part);
         }
     }
 
@@ -207,6 +237,12 @@ impl Scheduler {
             (Target::Following { executor, others_before_ms }, self.queue.len());
         let jobs_max = self.jobs_within(FOLLOWING_MS_MAX, cx);
         let batch = self.queue.choose(leases, target, jobs_max, is_eligible, cx.now_ms);
+        // Its keys must come back before they can be held for it, so the chain ends here.
+        if has_bulk(jobs, &batch) {
+            batch.into_iter().for_each(|job| self.queue.push(job, &jobs[job]));
+            (self.has_news, self.executors[executor].follow_at_jobs) = (true, None);
+            return;
+        }
         // Two chains that happen to share an executor part ways, if there is another for one of them.
         let is_worth_two = has_idle && batch.len() == jobs_max;
         let mut parts = self.split(leases, batch, 1 + usize::from(is_worth_two)).into_iter();
@@ -233,7 +269,6 @@ impl Scheduler {
         self.graph.split(parts_max).into_iter().map(jobs_of).collect()
     }
 
-    /// This is the moment at which the jobs take effect, if their append turns out to be durable.
     fn dispatch(
         &mut self,
         cx: &mut Context,
@@ -243,10 +278,42 @@ impl Scheduler {
         executor: usize,
         has_suspects: bool,
     ) {
+        let part = Part { has_suspects, ..self.check_out(cx, leases, jobs, batch, executor) };
+        // Those that miss rely on nothing running between them and their next try.
+        let keeps_order = part.runs.iter().any(|run| run.reserves)
+            || part.cells.iter().any(|cell| cell.sequence_hint.is_some());
+        self.give_out(cx, part, executor, !has_suspects && !keeps_order);
+    }
+
+    fn give_out(&mut self, cx: &mut Context, part: Part, executor: usize, may_be_followed: bool) {
+        let state = &mut self.executors[executor];
+        state.dispatched += 1;
+        state.follow_at_jobs = may_be_followed.then_some(FOLLOWING_JOBS_MIN);
+        if part.has_suspects {
+            self.runaways.is_running = true;
+        } else {
+            self.patient_until_ms = cx.now_ms + PATIENCE_MS;
+        }
+        cx.stats.count(Counter::Parts);
+        let (number, carry) = (state.dispatched, Some(Arc::clone(&state.carry)));
+        self.parts.push(Part { executor, number, carry, began_ms: cx.now_ms, ..part });
+    }
+
+    /// This is the moment at which the jobs take effect, if their append turns out to be durable.
+    fn check_out(
+        &mut self,
+        cx: &mut Context,
+        leases: &mut Leases,
+        jobs: &Jobs,
+        batch: &[JobId],
+        executor: usize,
+    ) -> Part {
         let keys: usize = batch.iter().map(|job| leases.key_count(*job)).sum();
         let (mut cells, mut cell_indexes) = (Vec::with_capacity(keys), Vec::with_capacity(keys));
         let mut runs = Vec::with_capacity(batch.len());
-        let outbox = leases.check_out_outbox(cx, executor, &mut cells);
+        let has_executor = executor != NO_EXECUTOR;
+        let outbox =
+            has_executor.then(|| leases.check_out_outbox(cx, executor, &mut cells)).flatten();
         for &id in batch {
             let Some(Stage::Ready { since_ms, .. }) = leases.stage(id) else {
                 unreachable!("only a ready job is dispatched, and only once");
@@ -270,21 +337,15 @@ impl Scheduler {
                 has_passed_a_limit: false,
             });
         }
-        // Those that miss rely on nothing running between them and their next try.
-        let keeps_order = runs.iter().any(|run| run.reserves)
-            || cells.iter().any(|cell| cell.sequence_hint.is_some());
         let share_bytes = cx.commit.journal.room_bytes().div_ceil(self.executors.len());
-        let state = &mut self.executors[executor];
-        state.dispatched += 1;
-        state.follow_at_jobs = (!has_suspects && !keeps_order).then_some(FOLLOWING_JOBS_MIN);
         let snapshot = cx.snapshots.begin_part();
-        self.parts.push(Part {
+        Part {
             tenure: cx.tenure,
             executor,
-            number: state.dispatched,
-            carry: Arc::clone(&state.carry),
+            number: 0,
+            carry: None,
             began_ms: cx.now_ms,
-            has_suspects,
+            has_suspects: false,
             snapshot,
             keeps_before_images: !cx.view.has_snapshot_ended(snapshot),
             deployment: cx.deployments.begin_part(),
@@ -295,14 +356,10 @@ impl Scheduler {
             cell_indexes,
             journaled_bytes: 0,
             journaled_bytes_max: share_bytes.min(cx.config.entry_bytes_max),
-            store_ms: None,
-            waited_ms: 0,
-        });
-        if has_suspects {
-            self.runaways.is_running = true;
-        } else {
-            self.patient_until_ms = cx.now_ms + PATIENCE_MS;
         }
-        cx.stats.count(Counter::Parts);
     }
+}
+
+fn has_bulk(jobs: &Jobs, batch: &[JobId]) -> bool {
+    batch.iter().any(|job| jobs[*job].is_bulk())
 }

@@ -7,12 +7,16 @@
 //! An executor with jobs waiting for its keys is given a second part, so that a hot key's chain never
 //! idles. Only those jobs join it, so no other work queues in front of the chain.
 //!
+//! A batch of an import or a restore is dispatched to no executor at first. Its part is [`held`], with
+//! its keys, until its client has confirmed it.
+//!
 //! - An executor has at most two parts, and their results are taken in order.
 //! - The moment at which a job is dispatched is its place in the serial order.
 
 mod dispatch;
 mod executors;
 mod graph;
+mod held;
 mod queue;
 mod runaways;
 

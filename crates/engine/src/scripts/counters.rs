@@ -1,8 +1,9 @@
 //! A counter that is split behaves as one number.
 
 use leaseflow_protocol::Key;
-use leaseflow_protocol::request::{Answer, Operation};
+use leaseflow_protocol::request::Answer;
 
+use super::imports::PAST_TIMEOUT_MS;
 use super::packet::Kind;
 use super::world::World;
 use super::{A, B, C, FAILOVER_MS};
@@ -45,18 +46,20 @@ fn that_holds_when_the_counter_is_not_declared() {
 }
 
 #[test]
-fn a_batch_whose_time_ran_out_during_its_run_does_not_go_on_to_gather_escrows() {
+fn a_batch_that_goes_on_to_gather_escrows_must_be_confirmed_again() {
     let mut world = with_three_million();
     let home = world.holder("budget").unwrap();
-    let batch = Operation::Import { id: "late".into(), pairs: vec![("budget".into(), "7".into())] };
+    let nonce = world.hold_import(home, "budget");
     world.hold(home, Kind::Results);
-    let batch = world.submit_at(home, batch, world.now_ms, 50);
-    world.wait(100);
-    // The import has failed by now, and this is acknowledged from an escrow.
+    let confirmation = world.confirm(home, nonce);
+    // The import is killed, and then this is acknowledged from an escrow.
     world.run((home + 1) % 3, "count", &["budget"]);
     world.release(home, Kind::Results);
+    assert!(matches!(world.answer(confirmation), Some(Answer::Held(again)) if *again != nonce));
+    // A copy of the first confirmation does not do for the second.
+    world.confirm(home, nonce);
+    world.wait(PAST_TIMEOUT_MS);
     assert_eq!(world.run(home, "read", &["budget"]), [3_010_000]);
-    assert!(matches!(world.answer(batch), Some(Answer::Unknown(_))));
 }
 
 #[test]

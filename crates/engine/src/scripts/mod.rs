@@ -15,6 +15,7 @@ mod hints;
 mod host;
 mod hot_keys;
 mod id_window;
+mod imports;
 mod limits;
 mod links;
 mod lost_queues;

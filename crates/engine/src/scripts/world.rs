@@ -47,6 +47,8 @@ pub(super) struct World {
     pub store_clock_error_ms: i64,
     /// The token that requests are sent with.
     pub bearer: Option<Bearer>,
+    /// A batch that is held is confirmed at once, under the same ticket.
+    pub confirms: bool,
     store: MemoryStore,
     engines: Vec<Engine>,
     paused: Vec<usize>,
@@ -95,6 +97,7 @@ impl World {
             lost_group: None,
             groups: Groups::unsplit(&layout),
             bearer: None,
+            confirms: true,
             engines: (0..3).map(engine).collect(),
             store: MemoryStore::new(layout),
             paused: Vec::new(),
@@ -420,6 +423,12 @@ impl World {
         let did_anything = !actions.is_empty();
         for action in actions {
             match action {
+                Action::Answer(ticket, Answer::Held(nonce)) if self.confirms => {
+                    let (confirm, now_ms) = (Operation::Confirm(nonce), self.now_ms);
+                    let runner = &mut Workflows { are_deployed: true, runs: 0 };
+                    let submission = Submission::new(confirm, 10_000, now_ms, 0, runner).unwrap();
+                    self.engines[worker].handle_request(now_ms, ticket, submission);
+                }
                 Action::Answer(ticket, answer) => {
                     assert_eq!(self.answers.insert(ticket, answer), None)
                 }

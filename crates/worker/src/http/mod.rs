@@ -12,7 +12,6 @@ mod hangup;
 mod needs;
 mod operations;
 mod prometheus;
-mod second_clock;
 mod spelling;
 mod target;
 mod topics;

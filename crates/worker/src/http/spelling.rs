@@ -23,6 +23,7 @@ pub(super) fn answer(answer: Answer, subject: &str) -> Response {
             }
             response
         }
+        Answer::Held(_) => unreachable!("only a batch is held, and it is sent in a frame"),
         Answer::Undecided => absent(&format!("the id {subject:?} has no outcome yet")),
         Answer::Found(None) => absent(&format!("the key {subject:?} has no value")),
         Answer::Found(Some(value)) => {

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use leaseflow_client::{Client, Outcome};
@@ -38,10 +38,6 @@ export const spin = workflow({ keys() { for (;;); }, run: () => "ran" });
 pub(crate) struct TestStore {
     layout: Layout,
     origin: Instant,
-    /// Time that has passed for the store and not for the workers.
-    pub(crate) ahead_ms: AtomicU64,
-    /// How long a reading of its clock takes to come back.
-    pub(crate) clock_delay_ms: AtomicU64,
     pub(crate) memory: Mutex<MemoryStore>,
     pub(crate) down: AtomicBool,
     /// Appends fail, so that requests stay in flight.
@@ -66,8 +62,6 @@ impl TestStore {
             memory: Mutex::new(MemoryStore::new(layout.clone())),
             layout,
             origin: Instant::now(),
-            ahead_ms: AtomicU64::new(0),
-            clock_delay_ms: AtomicU64::new(0),
             down: AtomicBool::new(false),
             journals_stuck: AtomicBool::new(false),
             records_stuck: AtomicBool::new(false),
@@ -108,20 +102,14 @@ impl Store for TestStore {
             _ => &self.down,
         };
         let is_write_back = matches!(request, Request::Records(_, RecordRequest::WriteBack(_)));
-        let is_clock = matches!(request, Request::Meta(MetaRequest::Clock));
-        let delay_ms = if is_clock { self.clock_delay_ms.load(Ordering::SeqCst) } else { 0 };
         let mut is_slow = self.records_slow.subscribe();
         let reply = if stuck.load(Ordering::SeqCst) || self.down.load(Ordering::SeqCst) {
             Err(Unavailable("the test has cut it off".to_owned()))
         } else {
-            let ahead_ms = self.ahead_ms.load(Ordering::SeqCst);
-            self.memory.lock().apply(request, self.origin.elapsed().as_millis() as u64 + ahead_ms)
+            self.memory.lock().apply(request, self.origin.elapsed().as_millis() as u64)
         };
         Box::pin(async move {
             is_slow.wait_for(|is_slow| !(*is_slow && is_write_back)).await.ok();
-            if delay_ms > 0 {
-                tokio::time::sleep(Duration::from_millis(delay_ms)).await;
-            }
             reply
         })
     }

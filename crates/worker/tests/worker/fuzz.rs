@@ -77,7 +77,13 @@ fn operation() -> impl Strategy<Value = Operation> {
 fn any_operation_gets_a_final_answer() {
     fuzz(vec(operation(), 1..16), async |node, operations| {
         let connection = Connection::open(node.worker.url()).await.unwrap();
-        let calls = operations.into_iter().map(|operation| connection.call(operation, PATIENCE));
+        let calls = operations.into_iter().map(async |operation| {
+            let mut answer = connection.call(operation, PATIENCE).await;
+            while let Answer::Held(nonce) = answer {
+                answer = connection.call(Operation::Confirm(nonce), PATIENCE).await;
+            }
+            answer
+        });
         for answer in futures::future::join_all(calls).await {
             assert!(!matches!(answer, Answer::Unknown(_)), "{answer:?}");
         }

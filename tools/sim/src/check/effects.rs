@@ -120,6 +120,10 @@ impl<'a> Search<'a> {
                 return Ok(());
             }
             Operation::Import { pairs, .. } => {
+                let Some(confirmed) = self.history.confirmed.get(&request) else {
+                    violated!(NoEffects, "request {request} was imported, and never confirmed")
+                };
+                transaction.known = Some(known.min(*confirmed));
                 transaction.writer = Some(Writer::Import(request));
                 transaction.writes =
                     pairs.iter().map(|(key, value)| (&**key, Some(value))).collect();

@@ -159,6 +159,7 @@ fn reply_of(answer: Answer) -> Reply {
         Answer::Decided { outcome, replayed } => {
             Reply::Decided { outcome: outcome_of(outcome), replayed }
         }
+        Answer::Held(_) => unreachable!("no batch is sent this way"),
         Answer::Undecided => Reply::Undecided,
         Answer::Found(value) => Reply::Found(value.as_deref().map(json)),
         Answer::IdReused { original } => Reply::IdReused(outcome_of(original)),

@@ -1,0 +1,127 @@
+//! A batch of an import or a restore takes effect only while its client is there to confirm it.
+
+use leaseflow_protocol::membership::DeploymentId;
+use leaseflow_protocol::request::{Answer, Nonce, Operation};
+use leaseflow_protocol::restore::{self, Batch, Step};
+
+use super::packet::Kind;
+use super::world::World;
+use super::{A, B, C, FAILOVER_MS};
+use crate::Ticket;
+
+const TIMEOUT_MS: u32 = 500;
+pub(super) const PAST_TIMEOUT_MS: u64 = 600;
+
+fn import_of(key: &str) -> Operation {
+    Operation::Import { id: key.into(), pairs: vec![(key.into(), "7".into())] }
+}
+
+impl World {
+    /// From now on, only the script confirms batches.
+    #[track_caller]
+    fn hold_batch(&mut self, worker: usize, batch: Operation, timeout_ms: u32) -> Nonce {
+        self.confirms = false;
+        let ticket = self.submit_at(worker, batch, self.now_ms, timeout_ms);
+        self.settle();
+        match self.answer(ticket) {
+            Some(Answer::Held(nonce)) => *nonce,
+            other => panic!("expected it to be held, not {other:?}"),
+        }
+    }
+
+    /// A batch that would set `key` to 7.
+    #[track_caller]
+    pub(super) fn hold_import(&mut self, worker: usize, key: &str) -> Nonce {
+        self.hold_batch(worker, import_of(key), TIMEOUT_MS)
+    }
+
+    pub(super) fn confirm(&mut self, worker: usize, nonce: Nonce) -> Ticket {
+        let ticket = self.submit_operation(worker, Operation::Confirm(nonce));
+        self.settle();
+        ticket
+    }
+}
+
+#[test]
+fn a_batch_that_nobody_confirms_writes_nothing_and_frees_its_keys() {
+    let mut world = World::new();
+    world.place(B, "wallet");
+    let nonce = world.hold_import(A, "wallet");
+    let payment = world.start(B, "add", &["wallet"]);
+    world.wait(PAST_TIMEOUT_MS);
+    assert_eq!(world.result(payment), [2]);
+    let late = world.confirm(A, nonce);
+    assert!(matches!(world.answer(late), Some(Answer::Unknown(_))));
+    assert_eq!(world.run(C, "read", &["wallet"]), [2]);
+}
+
+#[test]
+fn a_confirmation_that_is_late_puts_its_batch_before_what_came_meanwhile() {
+    for (payer, confirmer) in [(A, A), (B, A), (B, C)] {
+        let mut world = World::new();
+        let nonce = world.hold_import(A, "wallet");
+        let payment = world.start(payer, "add", &["wallet"]);
+        world.wait(100);
+        let confirmation = world.confirm(confirmer, nonce);
+        assert!(matches!(world.answer(confirmation), Some(Answer::Decided { .. })));
+        assert_eq!(world.result(payment), [8]);
+    }
+}
+
+#[test]
+fn a_worker_that_was_suspended_with_a_confirmation_undoes_nothing() {
+    let mut world = World::new();
+    let nonce = world.hold_batch(A, import_of("wallet"), u32::MAX);
+    world.pause(A);
+    world.confirm(A, nonce);
+    world.wait(FAILOVER_MS);
+    assert_eq!(world.run(B, "add", &["wallet"]), [1]);
+    world.resume(A);
+    world.wait(FAILOVER_MS);
+    let copy = world.confirm(C, nonce);
+    assert!(matches!(world.answer(copy), Some(Answer::Refused(_))));
+    assert_eq!(world.run(A, "read", &["wallet"]), [1]);
+}
+
+#[test]
+fn a_late_step_of_a_restore_does_not_bring_back_a_key_that_was_deleted() {
+    let mut world = World::new();
+    let begin = Step::Begin { nonce: 1, deployment: DeploymentId(0) };
+    world.submit_operation(A, Operation::RestoreStep(begin));
+    world.settle();
+    let batch = Batch { kind: restore::Kind::Keys, pairs: vec![("hold".into(), "7".into())] };
+    let load = Operation::RestoreStep(Step::Load { nonce: 1, number: 0, batch });
+    world.hold_batch(A, load, TIMEOUT_MS);
+    world.wait(PAST_TIMEOUT_MS);
+    assert_eq!(world.run(B, "read", &["hold"]), [0]);
+}
+
+#[test]
+fn a_batch_that_is_held_takes_up_no_executor() {
+    let mut world = World::with(|config| config.executors = 1);
+    let nonces = ["one", "two", "three"].map(|key| world.hold_import(A, key));
+    assert_eq!(world.run(A, "add", &["wallet"]), [1]);
+    world.confirm(A, nonces[1]);
+    assert_eq!(world.run(A, "read", &["two"]), [7]);
+}
+
+#[test]
+fn a_batch_gets_its_turn_at_a_key_whose_chain_never_ends() {
+    let mut world = World::with(|config| config.executors = 1);
+    world.place(A, "wallet");
+    world.hold(A, Kind::Results);
+    let feed = |world: &mut World| {
+        for _ in 0..20 {
+            world.submit(A, "add", &["wallet"], None);
+        }
+        world.settle();
+    };
+    (0..2).for_each(|_| feed(&mut world));
+    let batch = world.submit_operation(A, import_of("wallet"));
+    for _ in 0..10 {
+        feed(&mut world);
+        let oldest = world.intercept(A, Kind::Results);
+        world.inject(oldest);
+    }
+    assert!(matches!(world.answer(batch), Some(Answer::Decided { .. })));
+}

@@ -1,0 +1,35 @@
+# Confirming batches: a killed import undoes nothing, with no clock
+
+## The problem
+
+An import was killed while a proxy held its batch. A top-up committed, the batch came 0.3 s later, well within its timeout, and the wallet went back to the imported value.
+[Four mechanisms](bugs/new-paused-worker-writes-a-late-batch.md) stood against this: dated calls, the store's clock as a second one, deadlines by that clock, and epochs of imports.
+All but the last asked whether a batch was *late*. The question is whether its client was still there after the last write to its keys, and no clock can say that.
+
+We had rejected asking the client, since its answer can be held up as the batch was. That was wrong. If the question is asked once the batch has its keys, and they are kept until the answer
+comes, then any answer shows that the client lived after they were taken. That moment is the batch's place in the serial order.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Compare-and-set on the values | Not built. It misses a write that leaves the same value, and a key that is made and deleted. |
+| Compare-and-set on stamps | Not built. It never ends on a key that is written more often than once a round trip, which `an_import_over_keys_in_use_respects_their_leases` forbids. A batch could also land after a later *read*. |
+| A nonce, with the executor waiting, as it did for the store's clock | Not built. The wait is now for a client, which may be far away or stopped, and every payment behind it would wait too. |
+| A nonce, with the part held and no executor | Chosen |
+
+The nonce is an ordinary answer, and the confirmation an ordinary call, which any worker forwards. So it needs nothing of a connection, and the engine does it all, where the scripts and the simulator reach it.
+A batch that misses a key, such as a split counter's escrows, is held again under a new nonce. Batches that share a key, as all of a restore's do, are held in one part, or each would take a round trip in turn.
+
+## Figures
+
+FIGURES
+
+## What it costs
+
+- A client that stops between the nonce and its confirmation leaves that batch's keys held for the rest of the try's timeout, which is 1 s at first. A deploy, a snapshot or a revocation waits as long.
+  A shorter bound was considered and dropped: on a slow link a confirmation queues behind the client's other batches, for nearly as long as they take.
+- The simulator showed this. With clients killed at every try and 10 s timeouts, several of its first few hundred seeds made no progress for 30 s. Its clients now time their tries as the real one does, and each is killed at most once.
+- The simulator also found a confirmation refused, with no fault, by a worker that had yet to hear of the nonce's tenure. It is now forwarded unless that tenure has ended.
+
+The simulator checks that each import is ordered before everything that began after its last confirmation was sent. The planted bugs are `batch-runs-unconfirmed` and `old-nonce-confirms-a-batch-again`.
