@@ -54,3 +54,21 @@ so a compiler of traces can be compared with the interpreter on a narrowed gramm
 
 It also found Node 20 to be wrong, so the grammar avoids these: `5n >= { valueOf: () => "-.3" }` is true; an accessor after a spread is put out of order;
 a rest pattern calls a getter twice; `\B` and lookarounds match inside a surrogate pair; and `JSON.stringify` cuts its indent at a NUL.
+
+## The built-ins that need `Intl`
+
+`toLocaleDateString` dropped its `timeZone`, so a daily promotion was paid twice in one evening. Its kin dropped their arguments too, and even with none
+they gave other answers than Node: `localeCompare` put `"B"` before `"a"`.
+
+| Option | Why not |
+|---|---|
+| Throw from all of them | `sort((a, b) => a.localeCompare(b))` is everywhere, and there would be no way to get a local day |
+| All of `Intl`, from ICU4X | Its formatters have other options than ECMA-402's, and their text changes with each release of the data. Keys would be made of it. |
+| **A few forms exactly, and a refusal of the rest** | Chosen |
+
+Order comes from `icu_collator`, and zones from `jiff` with its own table, so no answer depends on the machine. Dates have four layouts, and numbers one.
+We sorted some 1,300 characters in all 676 languages of two letters: ten differed from Node 20.20, and are refused. Of Node's zones, at nine times from 1970 to 2027,
+seven differed, all in 2027, where our table is the newer.
+
+A stored deployment whose top level used a refused form would no longer load, and no worker could start. So one that was accepted is tried strictly, and only if that fails
+with the old behaviour at its top level. The other order would give a top level that catches the refusal another state than its trial had.

@@ -48,6 +48,9 @@ pub struct Limits {
     pub load_memory_bytes: usize,
     /// Whether any file may read the clock or draw random numbers meanwhile, without `allowAtLoad`.
     pub load_may_be_impure: bool,
+    /// Whether top-level code that would otherwise fail may have its locales and their options
+    /// ignored. Deployments are stored that were accepted when those always were.
+    pub load_may_ignore_locales: bool,
 }
 
 impl Default for Limits {
@@ -66,6 +69,7 @@ impl Default for Limits {
             load_cpu_ms: 2_000,
             load_memory_bytes: 64 << 20,
             load_may_be_impure: false,
+            load_may_ignore_locales: false,
         }
     }
 }
@@ -122,6 +126,7 @@ impl Limits {
             load_cpu_ms: self.load_cpu_ms.saturating_mul(ACCEPTED_CPU_FACTOR),
             load_memory_bytes: self.load_memory_bytes * ACCEPTED_MEMORY_FACTOR,
             load_may_be_impure: true,
+            load_may_ignore_locales: true,
             ..self
         }
     }

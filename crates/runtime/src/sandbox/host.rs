@@ -16,7 +16,7 @@ use rquickjs_sys as sys;
 use super::call::{Call, Failure, MESSAGE_BYTES_MAX, NAME_BYTES_MAX};
 use super::json::{self, Purpose};
 use super::quickjs::{Context, Handle, Kind, Text, Thrown, quickjs};
-use super::{loading, web};
+use super::{loading, locale, web};
 use crate::limits::Limit;
 use crate::machine::meter_unless;
 
@@ -29,7 +29,7 @@ const AMOUNT_MAX: f64 = ((1_u64 << f64::MANTISSA_DIGITS) - 1) as f64;
 type Arguments<'a> = [&'a Handle; 2];
 type Function = fn(&Call<'_>, Context, Arguments<'_>) -> Result<Handle, Thrown>;
 
-const FUNCTIONS: [(&CStr, Function); 22] = [
+const FUNCTIONS: [(&CStr, Function); 25] = [
     (c"get", get),
     (c"put", put),
     (c"delete", delete),
@@ -41,6 +41,9 @@ const FUNCTIONS: [(&CStr, Function); 22] = [
     (c"step", step),
     (c"abort", abort),
     (c"refuse", refuse),
+    (c"collate", locale::collate),
+    (c"zoneOffset", locale::zone_offset),
+    (c"ignoresLocales", locale::is_ignored),
     (c"now", |call, context, _| Ok(context.number(call.now(context)))),
     (c"random", |call, context, _| Ok(context.number(call.random(context)))),
     (c"isLogging", |call, context, _| Ok(context.number(u8::from(is_logging(call)).into()))),

@@ -21,6 +21,7 @@ const PRELUDE: &str = concat!(
     include_str!("prelude.js"),
     include_str!("schemas.js"),
     include_str!("date.js"),
+    include_str!("locale.js"),
     include_str!("web/globals.js"),
     include_str!("web/crypto.js"),
     include_str!("web/text.js"),

@@ -10,6 +10,7 @@ mod host;
 mod json;
 mod load;
 mod loading;
+mod locale;
 mod memory;
 mod quickjs;
 mod web;
@@ -89,13 +90,12 @@ impl Sandbox {
         limits: Limits,
         mut console: Option<Console>,
     ) -> Result<Self, LoadError> {
-        let mut sandbox = match (Self::boot(bundle, limits, console.as_mut()), &mut console) {
-            (Err(LoadError::Failed(why)), Some(console)) => {
-                let sandbox = Self::boot(bundle, limits, None)?;
-                console(&format!("the rest of the top level's output cannot be shown: {why}"));
-                sandbox
+        let strict = Limits { load_may_ignore_locales: false, ..limits };
+        let mut sandbox = match Self::boot_showing(bundle, strict, console.as_mut()) {
+            Err(LoadError::Failed(_)) if strict != limits => {
+                Self::boot_showing(bundle, limits, console.as_mut())?
             }
-            (booted, _) => booted?,
+            booted => booted?,
         };
         sandbox.guest.console = console;
         Ok(sandbox)
@@ -105,6 +105,21 @@ impl Sandbox {
     /// guess them.
     pub fn make_predictable(&mut self) {
         self.guest.secret = Secret::PUBLIC;
+    }
+
+    fn boot_showing(
+        bundle: &Bundle,
+        limits: Limits,
+        mut console: Option<&mut Console>,
+    ) -> Result<Self, LoadError> {
+        match (Self::boot(bundle, limits, console.as_deref_mut()), console) {
+            (Err(LoadError::Failed(why)), Some(console)) => {
+                let sandbox = Self::boot(bundle, limits, None)?;
+                console(&format!("the rest of the top level's output cannot be shown: {why}"));
+                Ok(sandbox)
+            }
+            (booted, _) => booted,
+        }
     }
 
     /// Starts again, with less warming, for as long as warming may have seeded something.

@@ -7,6 +7,7 @@ mod globals;
 mod isolation;
 mod language;
 mod limits;
+mod locales;
 mod node;
 mod packages;
 mod patterns;

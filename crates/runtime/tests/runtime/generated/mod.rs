@@ -11,9 +11,10 @@ pub(crate) use self::grammar::{Code, Grammar};
 use crate::node::{Program, differences};
 
 /// The rules: `statement` is where a program's statements come from.
-pub(crate) const LANGUAGE: [&str; 3] = [
+pub(crate) const LANGUAGE: [&str; 4] = [
     include_str!("values.grammar"),
     include_str!("built_ins.grammar"),
+    include_str!("locales.grammar"),
     include_str!("statements.grammar"),
 ];
 /// Declares the variables and helpers that those use.
@@ -86,4 +87,9 @@ fn regular_expressions() {
 #[test]
 fn dates() {
     assert_all_as_in_node("log(@of_date);");
+}
+
+#[test]
+fn locales() {
+    assert_all_as_in_node("log(@localized);");
 }

@@ -1,0 +1,95 @@
+//! What `locale.js` needs tables for: the order of texts, and time zones.
+//!
+//! Both tables are part of the program, so that no answer depends on the machine's own.
+
+use std::str;
+
+use icu_collator::options::{AlternateHandling, CaseLevel, CollatorOptions, Strength};
+use icu_collator::{Collator, CollatorPreferences};
+use icu_locale_core::Locale;
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
+use leaseflow_protocol::limits::ARGUMENTS_BYTES_MAX;
+
+use super::call::Call;
+use super::quickjs::{Context, Handle, Kind, Thrown};
+
+/// No locale or zone has a longer name.
+const NAME_BYTES_MAX: usize = 128;
+/// Texts are compared outside the call's memory, and without a pause.
+const COMPARED_BYTES_MAX: usize = ARGUMENTS_BYTES_MAX;
+
+/// Whether a built-in is to drop the arguments that it cannot obey, instead of throwing.
+pub(super) fn is_ignored(
+    call: &Call<'_>,
+    context: Context,
+    _: [&Handle; 2],
+) -> Result<Handle, Thrown> {
+    Ok(context.boolean(call.program.is_none() && call.limits.load_may_ignore_locales))
+}
+
+/// Compares the two `texts`, by settings of the form "LOCALE SENSITIVITY IGNORES_PUNCTUATION".
+/// Gives `undefined` if those are not valid.
+pub(super) fn collate(
+    call: &Call<'_>,
+    context: Context,
+    [texts, settings]: [&Handle; 2],
+) -> Result<Handle, Thrown> {
+    let (settings, one, other) = (settings.text()?, texts.item(0)?.text()?, texts.item(1)?.text()?);
+    if one.bytes.max(other.bytes) > COMPARED_BYTES_MAX {
+        return Err(context.throw_type_error(c"localeCompare takes texts of up to 1 MiB; use <"));
+    }
+    let order = {
+        let text = &mut call.buffers.borrow_mut().text;
+        text.clear();
+        one.append_to(text, COMPARED_BYTES_MAX);
+        other.append_to(text, COMPARED_BYTES_MAX);
+        settings.append_to(text, NAME_BYTES_MAX);
+        let (texts, settings) = text.split_at(one.bytes + other.bytes);
+        let (one, other) = texts.split_at(one.bytes);
+        collation(settings)
+            .and_then(|(preferences, options)| Collator::try_new(preferences, options).ok())
+            .map(|collator| collator.compare_utf8(one, other))
+    };
+    Ok(order.map_or(context.undefined(), |order| context.number((order as i8).into())))
+}
+
+fn collation(settings: &[u8]) -> Option<(CollatorPreferences, CollatorOptions)> {
+    let mut settings = str::from_utf8(settings).ok()?.split(' ');
+    let locale: Locale = settings.next()?.parse().ok()?;
+    let mut options = CollatorOptions::default();
+    (options.strength, options.case_level) = match settings.next()? {
+        "base" => (Some(Strength::Primary), None),
+        "accent" => (Some(Strength::Secondary), None),
+        "case" => (Some(Strength::Primary), Some(CaseLevel::On)),
+        "variant" => (Some(Strength::Tertiary), None),
+        _ => return None,
+    };
+    options.alternate_handling = (settings.next()? == "true").then_some(AlternateHandling::Shifted);
+    Some((locale.into(), options))
+}
+
+/// How many milliseconds the named zone is ahead of UTC at a time, or `undefined` if none has that name.
+pub(super) fn zone_offset(
+    call: &Call<'_>,
+    context: Context,
+    [name, unix_ms]: [&Handle; 2],
+) -> Result<Handle, Thrown> {
+    let (name, Kind::Number(unix_ms)) = (name.text()?, unix_ms.kind()) else {
+        return Ok(context.undefined());
+    };
+    let offset_ms = {
+        let text = &mut call.buffers.borrow_mut().text;
+        text.clear();
+        name.append_to(text, NAME_BYTES_MAX);
+        offset_ms(text, unix_ms)
+    };
+    Ok(offset_ms.map_or(context.undefined(), |offset_ms| context.number(offset_ms)))
+}
+
+fn offset_ms(name: &[u8], unix_ms: f64) -> Option<f64> {
+    let is_a_place = |zone: &TimeZone| zone.iana_name().is_some_and(|name| name != "Factory");
+    let zone = TimeZone::get(str::from_utf8(name).ok()?).ok().filter(is_a_place)?;
+    let offset = zone.to_offset(Timestamp::from_millisecond(unix_ms as i64).ok()?);
+    Some(f64::from(offset.seconds()) * 1_000.0)
+}

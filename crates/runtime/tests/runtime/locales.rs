@@ -1,0 +1,80 @@
+//! A built-in that needs `Intl` obeys its arguments or throws. `generated` compares what it gives.
+
+use leaseflow_protocol::workflow::Runner;
+use leaseflow_runtime::{Limits, Sandbox};
+
+use crate::support::*;
+
+#[test]
+fn what_cannot_be_obeyed_throws_and_says_what_works() {
+    for (call, advice) in [
+        ("new Date(0).toLocaleDateString('de-DE')", "sv-SE"),
+        ("new Date(0).toLocaleString('en-US', { weekday: 'long' })", "the local day and time"),
+        ("new Date(0).toLocaleTimeString('en-US', { hour12: false })", "the local day and time"),
+        ("new Date(0).toLocaleDateString('en-US', { month: 'long' })", "2-digit"),
+        ("new Date(0).toLocaleDateString('en-US-u-ca-buddhist')", "sv-SE"),
+        ("new Date(0).toLocaleString('en', { timeZone: 'New York' })", "Asia/Tokyo"),
+        ("new Date(-1).toLocaleString('en', { timeZone: 'Europe/Oslo' })", "toISOString"),
+        ("[new Date(0)].toLocaleString('ja-JP')", "sv-SE"),
+        ("1.5.toLocaleString('de-DE')", "toFixed"),
+        ("1.5.toLocaleString(['xx', 'de'])", "one locale"),
+        ("1.5.toLocaleString('en', { style: 'percent' })", "toFixed"),
+        ("1.5.toLocaleString('en', { style: 'currency', currency: 'JPY' })", "USD"),
+        ("1.5.toLocaleString('en-CA', { style: 'currency', currency: 'USD' })", "en-US"),
+        ("1n.toLocaleString('en', { notation: 'compact' })", "toFixed"),
+        ("Uint8Array.of(1).toLocaleString('ar-EG')", "toFixed"),
+        ("'a'.localeCompare('b', 'de', { usage: 'search' })", "sensitivity"),
+        ("'a'.localeCompare('b', 'de-u-co-phonebk')", "de-AT"),
+        ("'a'.localeCompare('b', 'kl')", "use en"),
+        ("'a'.localeCompare('b'.repeat(2 << 20))", "1 MiB"),
+        ("'i'.toLocaleUpperCase('tr')", "toUpperCase"),
+        ("'I'.toLocaleLowerCase('az-AZ')", "toLowerCase"),
+    ] {
+        let ending = run_body(&format!("return {call}"));
+        assert!(aborted_saying(&ending, "exception", advice), "{call}: {ending:?}");
+    }
+}
+
+#[test]
+fn the_manuals_local_day_follows_daylight_saving() {
+    let manual = include_str!("../../../../docs/workflows.md");
+    let example = manual.lines().find(|line| line.starts_with("const day =")).unwrap();
+    let mut sandbox = load(&main_with(&format!("{example} return day")));
+    let mut day_at = |now_unix_ms| {
+        let mut invocation = invocation("main", "null");
+        invocation.now_unix_ms = now_unix_ms;
+        sandbox.run(invocation, &mut Keys::default())
+    };
+    // New York's midnight is at 05:00 UTC in January, and at 04:00 in July.
+    for (midnight_ms, before, after) in [
+        (1_768_539_600_000, r#""2026-01-15""#, r#""2026-01-16""#),
+        (1_784_174_400_000, r#""2026-07-15""#, r#""2026-07-16""#),
+    ] {
+        assert_eq!(day_at(midnight_ms - 1), committed(before));
+        assert_eq!(day_at(midnight_ms), committed(after));
+    }
+}
+
+#[test]
+fn a_stored_deployment_loads_though_its_top_level_asks_for_too_much() {
+    let source = "const label = 1.5.toLocaleString('de-DE');
+        export const main = workflow({ run: () => label });
+        export const later = workflow({ run: () => 1.5.toLocaleString('de-DE') });";
+    let refusal = Sandbox::load(&bundle(source), Limits::default()).err().unwrap().to_string();
+    assert!(
+        refusal.contains("de-DE is not supported") && refusal.contains("main.ts:1"),
+        "{refusal}"
+    );
+
+    let mut stored = Sandbox::load(&bundle(source), Limits::default().once_accepted()).unwrap();
+    assert_eq!(run(&mut stored, "main"), committed(r#""1.5""#));
+    assert!(aborted_saying(&run(&mut stored, "later"), "exception", "not supported"));
+}
+
+#[test]
+fn a_top_level_that_catches_the_refusal_gets_it_on_every_load() {
+    let source = "let label = 'refused'; try { label = 1.5.toLocaleString('de-DE') } catch {}
+        export const main = workflow({ run: () => label });";
+    let mut stored = Sandbox::load(&bundle(source), Limits::default().once_accepted()).unwrap();
+    assert_eq!(run(&mut stored, "main"), committed(r#""refused""#));
+}
