@@ -45,51 +45,51 @@ fn assert_all_as_in_node(statement: &str) {
 }
 
 #[test]
-fn statements() {
+fn generated_statements_are_as_in_node() {
     assert_all_as_in_node("@statement");
 }
 
 #[test]
-fn promises() {
+fn generated_promises_are_as_in_node() {
     assert_all_as_in_node("@awaiting");
 }
 
 #[test]
-fn expressions() {
+fn generated_expressions_are_as_in_node() {
     assert_all_as_in_node("log(@any);");
 }
 
 #[test]
-fn numbers() {
+fn generated_numbers_are_as_in_node() {
     assert_all_as_in_node("log(«@number¦@bigint¦@formatted¦@comparison»);");
 }
 
 #[test]
-fn long_strings() {
+fn generated_long_strings_are_as_in_node() {
     assert_all_as_in_node("@with_long_strings");
 }
 
 #[test]
-fn parameters() {
+fn generated_parameters_are_as_in_node() {
     assert_all_as_in_node("@with_parameters");
 }
 
 #[test]
-fn sorting() {
+fn generated_sorts_are_as_in_node() {
     assert_all_as_in_node("@sorting");
 }
 
 #[test]
-fn regular_expressions() {
+fn generated_regular_expressions_are_as_in_node() {
     assert_all_as_in_node("log(«@matching¦@long_matching»);");
 }
 
 #[test]
-fn dates() {
+fn generated_dates_are_as_in_node() {
     assert_all_as_in_node("log(@of_date);");
 }
 
 #[test]
-fn locales() {
+fn generated_locales_are_as_in_node() {
     assert_all_as_in_node("log(@localized);");
 }
