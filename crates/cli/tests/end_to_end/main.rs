@@ -10,6 +10,7 @@ mod commands;
 mod definitions;
 mod dev;
 mod failures;
+mod fixtures;
 mod going_back;
 mod harness;
 mod id_window;

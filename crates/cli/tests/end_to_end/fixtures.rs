@@ -1,0 +1,289 @@
+//! What earlier releases stored opens whole. `tools/fixtures` saved it, and it never changes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use futures::{StreamExt, stream};
+use leaseflow_client::Credentials;
+use leaseflow_cluster::postgres::find_program;
+use leaseflow_cluster::{Cluster, Guard, Role, Spec};
+use reqwest::Method;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::harness::{Api, BINARY, Finished, Place, Reply, eventually, leaseflow};
+
+#[derive(Deserialize)]
+struct Expected {
+    answers: Vec<Answer>,
+    opening: BTreeMap<String, Value>,
+    constants: BTreeMap<String, Value>,
+    tokens: BTreeMap<String, String>,
+}
+
+#[derive(Deserialize)]
+struct Answer {
+    id: String,
+    first_sent: u64,
+    workflow: String,
+    arguments: String,
+    text: String,
+}
+
+struct Fixture {
+    expected: Expected,
+    place: Place,
+}
+
+/// A worker that serves a fixture, with a token that may do anything if it needs one.
+struct Served<'a> {
+    fixture: &'a Fixture,
+    api: Api,
+    credentials: Credentials,
+}
+
+impl Fixture {
+    async fn unpack(name: &str) -> Self {
+        let place = Place::new().await;
+        let archive = format!("{}/tests/fixtures/{name}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+        let mut tar = Command::new("tar");
+        tar.args(["--extract", "--no-same-owner", "--xz", "--file", &archive]);
+        assert!(tar.current_dir(place.path("")).status().unwrap().success());
+        let expected = serde_json::from_slice(&fs::read(place.path("expected.json")).unwrap());
+        Self { expected: expected.unwrap(), place }
+    }
+
+    /// Its own `cluster.json`, with only the paths and the ports changed, and new certificates.
+    fn move_cluster(&self) -> Guard {
+        let home = self.place.path("");
+        let mut text = fs::read_to_string(home.join("cluster.json")).unwrap();
+        let spec = &serde_json::from_str::<Value>(&text).unwrap()["spec"];
+        let old = |name: &str| spec[name].as_str().unwrap();
+        let markers = format!(
+            "/dev/shm/leaseflow-{:016x}",
+            std::process::id() as u64 * 65_536 + u64::from(self.place.base_port)
+        );
+        text = text.replace(old("binary"), BINARY).replace(old("dir"), home.to_str().unwrap());
+        text = text.replace(&format!("/dev/shm/leaseflow-{}", old("nonce")), &markers);
+        for offset in 0..Spec::port_count(3, 3) as u64 {
+            let [old, new] = [spec["base_port"].as_u64().unwrap(), self.place.base_port.into()];
+            text = text.replace(&format!(":{}", old + offset), &format!(":{}", new + offset));
+        }
+        fs::write(home.join("cluster.json"), text).unwrap();
+
+        let cluster = Cluster::open(&home).unwrap().down_on_drop();
+        for node in cluster.nodes() {
+            leaseflow(&home, &["certs", "issue", &format!("{}=127.0.0.1", node.name)]).succeeds();
+        }
+        leaseflow(&home, &["certs", "issue", "operator"]).succeeds();
+        fs::write(cluster.token_file(), &self.expected.tokens["owner"]).unwrap();
+        for node in cluster.with_role(Role::Store) {
+            let marker = PathBuf::from(format!("{markers}-{}", node.name));
+            fs::create_dir(&marker).unwrap();
+            for file in fs::read_dir(home.join("markers").join(&node.name)).unwrap().flatten() {
+                fs::copy(file.path(), marker.join(file.file_name())).unwrap();
+            }
+        }
+        cluster
+    }
+
+    fn served_at(&self, url: &str, ca: Option<PathBuf>) -> Served<'_> {
+        let token = self.expected.tokens.get("owner").cloned();
+        let credentials = Credentials { token, ca, tls_dir: None };
+        Served { fixture: self, api: Api::with(url.to_owned(), &credentials), credentials }
+    }
+
+    async fn served_by(&self, cluster: &Cluster) -> Served<'_> {
+        let served = self.served_at(&cluster.worker_urls()[0], cluster.credentials().ca);
+        served.await_ready().await;
+        served
+    }
+}
+
+impl Served<'_> {
+    async fn await_ready(&self) {
+        eventually("a worker to be ready", async || {
+            let answer = self.api.request(Method::GET, "/readyz").send().await.ok()?;
+            answer.status().is_success().then_some(())
+        })
+        .await;
+    }
+
+    fn command(&self, arguments: &[&str]) -> Finished {
+        let Credentials { token, ca, .. } = &self.credentials;
+        let mut arguments = Vec::from_iter(arguments.iter().map(|word| word.to_string()));
+        arguments.push(format!("--url={}", self.api.url));
+        arguments.extend(token.iter().map(|token| format!("--token={token}")));
+        arguments.extend(ca.iter().map(|ca| format!("--ca={}", ca.display())));
+        leaseflow(&self.fixture.place.path(""), &arguments)
+    }
+
+    async fn send(&self, api: &Api, answer: &Answer) -> Reply {
+        let request = api.request(Method::POST, &format!("/v1/workflows/{}", answer.workflow));
+        let request = request.header("idempotency-key", &answer.id).body(answer.arguments.clone());
+        api.settle(request.header("leaseflow-first-sent", answer.first_sent)).await
+    }
+
+    fn export(&self) -> BTreeMap<String, Value> {
+        let entry = |line: &str| {
+            let line: Value = serde_json::from_str(line).unwrap();
+            (line["key"].as_str().unwrap().to_owned(), line["value"].clone())
+        };
+        self.command(&["export"]).succeeds().lines().map(entry).collect()
+    }
+
+    /// Every answer is repeated, every timer runs once, every event comes, and the books balance.
+    async fn assert_whole(&self) {
+        let expected = &self.fixture.expected;
+        let repeats = stream::iter(&expected.answers).for_each_concurrent(16, async |answer| {
+            let reply = self.send(&self.api, answer).await;
+            assert_eq!((&reply.text, reply.replayed), (&answer.text, true), "{}", answer.id);
+        });
+        repeats.await;
+        let arguments = r#"{"from": "account:1", "to": "account:2", "cents": 5, "reminderMs": 0}"#;
+        let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis().to_string();
+        self.command(&["run", "transfer", arguments, "--id=new", "--first-sent", &now_ms])
+            .succeeds();
+
+        // A request that was never answered may have committed too.
+        let mut receipts = self.export();
+        receipts.retain(|key, _| key.starts_with("receipt:"));
+        let ids = BTreeSet::from_iter(receipts.keys().map(|key| &key["receipt:".len()..]));
+        for answer in expected.answers.iter().filter(|answer| answer.workflow == "transfer") {
+            assert_eq!(ids.contains(&*answer.id), answer.text.contains("committed"));
+        }
+        let mut books = expected.opening.clone();
+        for (id, receipt) in ids.iter().zip(receipts.values()) {
+            let cents = receipt["cents"].as_i64().unwrap();
+            for (side, change) in [("from", -cents - 1), ("to", cents)] {
+                let account = books.get_mut(receipt[side].as_str().unwrap()).unwrap();
+                account["cents"] = (account["cents"].as_i64().unwrap() + change).into();
+            }
+            if receipt["reminds"] == true {
+                let key = format!("reminded:{id}");
+                eventually("a timer", async || self.api.get(&key).await).await;
+                books.insert(key, 1.into());
+            }
+        }
+        books.insert("fees".to_owned(), ids.len().into());
+        books.extend(expected.constants.clone().into_iter().chain(receipts.clone()));
+        let found = self.export();
+        let wrong = books.keys().chain(found.keys()).find(|key| books.get(*key) != found.get(*key));
+        assert_eq!(wrong, None);
+
+        let mut events = BTreeSet::new();
+        eventually("every event", async || {
+            let request = self.api.request(Method::POST, "/v1/topics/receipts/receive");
+            let reply = self.api.settle(request.json(&json!({"max": 10_000}))).await;
+            let given = reply.body["events"].as_array().unwrap().iter();
+            events.extend(given.map(|event| event["value"].as_str().unwrap().to_owned()));
+            (events.len() >= ids.len()).then_some(())
+        })
+        .await;
+        assert!(events.iter().eq(&ids));
+        assert!(self.command(&["dead-letters"]).succeeds().contains(r#""fail""#));
+    }
+
+    /// What a backup does not have.
+    async fn assert_history_and_tokens(&self) {
+        let deployments = self.command(&["deployments"]).succeeds();
+        assert!(deployments.contains("the first") && deployments.contains("the second"));
+        assert!(self.command(&["rollback", "1"]).succeeds().contains("deployment 3"));
+        let Expected { tokens, answers, .. } = &self.fixture.expected;
+        let transfer = answers.iter().find(|answer| answer.text.contains("left")).unwrap();
+        for (name, statuses) in [("teller", [200, 403]), ("revoked", [401, 401])] {
+            let Some(token) = tokens.get(name).cloned() else { continue };
+            let credentials = Credentials { token: Some(token), ..self.credentials.clone() };
+            let api = Api::with(self.api.url.clone(), &credentials);
+            let (run, read) = (self.send(&api, transfer), api.call(Method::GET, "/v1/keys/fees"));
+            assert_eq!([run.await.status, read.await.status], statuses);
+        }
+    }
+}
+
+async fn open_cluster(name: &str, has_rebooted: bool) {
+    let fixture = Fixture::unpack(name).await;
+    let cluster = fixture.move_cluster();
+    if has_rebooted {
+        cluster.nodes().iter().for_each(|node| node.forget_marker().unwrap());
+    } else {
+        // Only their markers let two nodes of three serve.
+        for node in cluster.nodes().iter().filter(|node| node.name != "store-2") {
+            node.start().await.unwrap();
+        }
+        assert!(fixture.served_by(&cluster).await.api.get("account:1").await.is_some());
+    }
+    let running = Cluster::up(&cluster.spec).await.unwrap();
+    let served = fixture.served_by(&running).await;
+    let stores = format!("--stores={}", cluster.node("store-0").unwrap().peer_address);
+    let certificate = format!("--tls-dir={}", cluster.operator_dir().display());
+    let spread = ["stores", "spread", "--record-groups=4", &stores, &certificate];
+    leaseflow(Path::new("."), &spread).succeeds();
+    served.assert_whole().await;
+    served.assert_history_and_tokens().await;
+}
+
+#[tokio::test]
+async fn a_cluster_of_cab0d3a5_that_was_killed_in_a_split_opens_whole() {
+    open_cluster("cab0d3a5/cluster", false).await;
+}
+
+#[tokio::test]
+async fn a_cluster_of_cab0d3a5_opens_whole_after_a_reboot() {
+    open_cluster("cab0d3a5/cluster", true).await;
+}
+
+#[tokio::test]
+async fn a_postgres_database_of_cab0d3a5_opens_whole() {
+    let fixture = Fixture::unpack("cab0d3a5/postgres").await;
+    // PostgreSQL may run as another user, who must be able to reach its folder.
+    let scratch = tempfile::tempdir().unwrap();
+    fs::set_permissions(&scratch, std::os::unix::fs::PermissionsExt::from_mode(0o755)).unwrap();
+    let spec = Spec::new(BINARY, scratch.path().join("cluster"), 0, 0, fixture.place.base_port);
+    let mut cluster = Cluster::up(&spec.clone().on_postgres(Some(1))).await.unwrap();
+    let _servers = cluster.clone().down_on_drop();
+    let mut psql = Command::new(find_program("psql").unwrap());
+    psql.args(["--set=ON_ERROR_STOP=1", "--file=dump.sql", &cluster.nodes()[0].url]);
+    Finished::from(psql.current_dir(fixture.place.path("")).output().unwrap()).succeeds();
+
+    fs::write(cluster.token_file(), &fixture.expected.tokens["owner"]).unwrap();
+    (cluster.spec.secured, cluster.spec.workers) = (true, 2);
+    cluster.grow(Role::Worker, 2).await.unwrap();
+    let cluster = Cluster::up(&spec).await.unwrap().down_on_drop();
+    let served = fixture.served_by(&cluster).await;
+    served.assert_whole().await;
+    served.assert_history_and_tokens().await;
+}
+
+#[tokio::test]
+async fn a_dev_folder_of_cab0d3a5_opens_whole() {
+    let fixture = Fixture::unpack("cab0d3a5/dev").await;
+    let address = format!("127.0.0.1:{}", fixture.place.base_port);
+    let served = fixture.served_at(&format!("http://{address}"), None);
+    let _dev =
+        served.api.spawn(&fixture.place.path(""), &["dev", "--dir=dev", "--listen", &address]);
+    served.await_ready().await;
+    served.assert_whole().await;
+    served.assert_history_and_tokens().await;
+}
+
+async fn restore(name: &str) {
+    let fixture = Fixture::unpack(name).await;
+    let spec = Spec::new(BINARY, fixture.place.path("cluster"), 2, 3, fixture.place.base_port);
+    let cluster = Cluster::up(&spec).await.unwrap().down_on_drop();
+    let served = fixture.served_at(&cluster.worker_urls()[0], None);
+    served.command(&["restore", "backup"]).succeeds();
+    served.assert_whole().await;
+}
+
+#[tokio::test]
+async fn a_backup_of_cab0d3a5_is_restored_whole() {
+    restore("cab0d3a5/backup").await;
+}
+
+#[tokio::test]
+async fn a_backup_of_7d5cfc5_is_restored_whole() {
+    restore("7d5cfc5/backup").await;
+}
