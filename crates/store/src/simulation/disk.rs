@@ -47,6 +47,12 @@ impl Durable {
         !self.logs.is_empty()
     }
 
+    pub(super) fn log(&self, group: Group) -> (Header, impl DoubleEndedIterator<Item = &Entry>) {
+        let log = self.logs.get(&group);
+        let entries = log.into_iter().flat_map(|(_, entries)| entries.values());
+        (log.map(|(header, _)| *header).unwrap_or_default(), entries)
+    }
+
     /// The leader that wrote the last entry of each group's log.
     pub(super) fn last_leaders(&self) -> impl Iterator<Item = (Group, Leadership)> {
         self.logs.iter().filter_map(|(group, (header, _))| Some((*group, header.last?.leader_id)))

@@ -66,6 +66,20 @@ fn rearrange_amid_faults(mut run: Run, seed: u64) -> Story {
     run.into_story()
 }
 
+/// Adds an operator who never stops, and returns its place in `names`.
+pub(super) fn keep_moving(world: &mut World, seed: u64) -> usize {
+    let (count, replicas) = (world.nodes.len(), usize::from(world.shape.replicas));
+    let mut random = SmallRng::seed_from_u64(!seed);
+    world.add_informed_client(async move |client| {
+        loop {
+            let (added, removed) = choose(count, replicas, &mut random);
+            timeout(Duration::from_secs(3), client.rearrange(&added, &removed, drop)).await.ok();
+            sleep(Duration::from_millis(20)).await;
+        }
+    });
+    world.names.len() - 1
+}
+
 /// Nodes to keep, and nodes to do without.
 pub(super) fn choose(count: usize, replicas: usize, random: &mut SmallRng) -> (Vec<u16>, Vec<u16>) {
     let mut kept: Vec<NodeIndex> = (0..).take(count).collect();

@@ -1,8 +1,8 @@
 //! Remembering how far a log is committed, so that a peer that has forgotten that is found out.
 //!
 //! Raft has no need of it, and is never told it. It goes to the marker before the entry is applied, and
-//! to the disk with the next write, or once the log is idle. A quorum saves it
-//! [before any answer](crate::raft::peer::second_round).
+//! to the disk with the next write, or once the log is idle. Unless every voter has an entry, a quorum
+//! saves it [before the answer](crate::raft::peer::second_round).
 
 use std::convert::Infallible;
 use std::io;

@@ -124,6 +124,7 @@ impl Replica {
                 directory: context.directory.clone(),
                 group,
                 fork: Arc::new(Fork::new(context.disk.clone())),
+                matched: Arc::default(),
                 second_round: Arc::default(),
                 sent: Arc::default(),
                 transfers: Arc::default(),
