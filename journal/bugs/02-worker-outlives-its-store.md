@@ -130,6 +130,18 @@ Every value that is given meanwhile is the last that was committed, so the histo
 
 A time limit on such answers would not end it either: a restore waits for no worker, so the limit would have to be zero. Only *r* is out of place, and no reply shows *r*.
 
+**Shedding would not save the second prototype.** It mends that prototype's outage, and not its gap. Take any rule for a worker whose first shard is silent, and a workflow whose keys are all on the second.
+
+1. If the first shard is only down, the workflow must run: it needs no unreachable key (promise 5), and a shard that is down stops only the work that needs it.
+2. If the first shard was restored to before the last deploy, it must not: its code is one that the restore has lost.
+
+The worker has received the same bytes in both. Shedding moves keys to a worker that reaches the shard, and in the first case there is none. So every rule breaks one of the two, whatever it does with keys.
+For the other shards a rule could narrow the gap, by stopping their cached keys and every value that only their journals have. That would turn each outage of a shard into one of its hot keys, to remove
+answers that, by the three steps above, no client can tell from right ones.
+
+**What does end it is to tell the other shards first**, which only whoever restores can do. Writing a shard's `leaseflow.shard` row again begins a new life there. Every answer needs a reply from some shard, and once this one
+is down and the rest are in new lives, none answers an old worker. The docs give the statement, and `a_worker_that_is_cut_off_from_a_shard_answers_nothing_once_the_others_are_told_of_a_restore` runs it.
+
 ## Cost
 
 - Workers start afresh, with empty caches and metrics, after any reboot of most of a group's nodes, and after **every restart or failover of a

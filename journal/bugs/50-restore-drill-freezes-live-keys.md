@@ -64,10 +64,10 @@ Three ways that had been left open have a fix. Their tests in `moves.rs` failed 
 - **A drill's running worker followed a name to a live shard that had restarted**, since only one in its old life had a say against a higher generation. Now any has that is not from a dump.
 - **Without `pg_control_system()`, a dump at a shard's own address passed.** It must now have the same tables, or be on a server that has not restarted.
 
-## What is left
+## What no address shows
 
 **A copy of a shard's *disk*, reached at that shard's own address, still passes**, as when a drill's machine has the live cluster's tunnels and only one was pointed elsewhere.
-`a_drill_is_refused_a_live_shard_though_a_copied_disk_is_at_the_others_own_address` is expected to fail. Stop the workers, and compare:
+`a_drill_is_refused_a_live_shard_though_a_copied_disk_is_at_the_others_own_address` failed. Stop the workers, and compare:
 
 1. A shard's primary is lost. Its standbys are detached, one is promoted, and the shard's address is pointed at it. A worker is started.
 2. The same standbys are detached and one is promoted, for a drill. Only the drill's machine points the address at it. A worker is started there.
@@ -80,13 +80,22 @@ That refused this drill, and with it every start after a failover or a restart: 
 from a power cut by itself, and a code that is asked for so often would be given in the drill too.
 
 **So does a live shard that has failed over to a server that no worker has known**, if the rest are copies of disks.
-`a_drill_with_copied_disks_is_refused_a_live_shard_at_a_server_that_no_worker_has_known` is expected to fail. Stop the workers, promote a standby of each shard that was in no URL, and compare:
+`a_drill_with_copied_disks_is_refused_a_live_shard_at_a_server_that_no_worker_has_known` failed. Stop the workers, promote a standby of each shard that was in no URL, and compare:
 
 1. Both were promoted for a drill, and the old primaries run on.
 2. One was promoted because its primary was lost, and is now the live shard.
 
 The drill's worker again has the same arguments and reads the same bytes, so it must serve both or neither. The test takes just those steps, and is either. We tried the servers' own addresses, which
 catch a server that some URL has named, but not this one. A code is no answer: every drill on disks would need one, and an operator who takes the live shard for a copy would give it.
+
+## A mark
+
+Both arguments assume that the drill's worker has the same arguments as a live one, and that a copy has the same bytes as its source. The operator knows better on both counts, and can say so at no cost to a failover.
+A copy is now [marked](../../crates/postgres/src/drill.rs), and `--drill` requires the mark on every connection, before anything is written. Other workers refuse it. So one slip is harmless: a live URL, a forgotten mark, or a forgotten flag.
+Unlike a code, the mark is set where the copy is made, and not in answer to a refusal at a URL that may be wrong. Both tests now pass, and fail without the check.
+
+The mark is a comment on the schema. A column would have needed a migration before an old backup could be drilled, and a setting of the database needs a superuser. We did not mark the *live* shards instead, since a copy would inherit that.
+A copy with no mark, under a worker with no flag, is a real restore, and the checks above still guard it.
 
 ## Cost
 

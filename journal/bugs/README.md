@@ -61,7 +61,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 
 - [48. An accepted deployment could be too slow to load again, so a restarted worker never returned](48-accepted-deployment-cannot-be-loaded.md)
 - [49. A leader whose large packets were lost was never replaced or named](49-leader-that-loses-large-packets.md)
-- [50. A worker on a restored copy of PostgreSQL froze keys in the live cluster](50-restore-drill-freezes-live-keys.md). **Open in part.**
+- [50. A worker on a restored copy of PostgreSQL froze keys in the live cluster](50-restore-drill-freezes-live-keys.md)
 - [51. With two PostgreSQL shards, a worker that was cut from the one without its journal kept its hot keys](51-cut-off-worker-keeps-hot-keys.md)
 - [52. `backup`, `export`, `keys` and `dead-letters` waited for ever on a frozen worker](52-backup-hangs-on-a-frozen-worker.md)
 - [53. A restore could not go on after its id window](53-restore-and-its-id-window.md)
@@ -109,7 +109,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [A group that went back to before a spread filled it lost keys of any age](new-child-goes-back-to-before-it-was-filled.md). **Open in part.**
 - [A cluster that starts cold near its peak was thought to stay behind](new-cold-start-near-the-peak.md). Not a bug.
 - [With a worker of another cluster among its URLs, a command did half of its work there](new-commands-span-two-clusters.md)
-- [A copy of a PostgreSQL server confirmed commits under its source's name, and a failover lost them](new-copy-counts-as-a-standby.md). **Open in part.**
+- [A copy of a PostgreSQL server confirmed commits under its source's name, and a failover lost them](new-copy-counts-as-a-standby.md)
 - [With `--log-console`, a deployment that was accepted might never load](new-console-keeps-accepted-code-from-loading.md)
 - [A damaged manifest made RocksDB delete a table's later files](new-damaged-manifest-deletes-runs.md)
 - [A deploy at a worker that lacked the current code said that the store did not answer](new-deploy-blames-the-store.md)
@@ -162,6 +162,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [The simulator's store client replayed thousands of grants, one in each call](new-simulator-replays-one-grant-a-call.md)
 - [Four planted bugs were missed by their tests](new-planted-bugs-were-missed.md)
 - [The check that a port was free could keep the node from it](new-port-probe-keeps-a-node-out.md)
+- [PostgreSQL that `psql` could use was refused, or waited for with no advice](new-postgres-as-people-run-it.md)
 - [With `standard_conforming_strings` off, a worker never made its tables](new-postgres-backslashes.md)
 - [A PostgreSQL publication for all tables stopped every commit](new-publication-stops-every-commit.md)
 - [The Go SDK took a proxy's 404 for a commit](new-proxys-page-passes-for-a-commit.md)

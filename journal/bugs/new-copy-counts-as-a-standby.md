@@ -33,16 +33,35 @@ To name the standbys, the server copies the state of every session. On a crowded
 with 300 connections. A standby that has connected again does not count until its old connection has gone, which can take `wal_sender_timeout`.
 Commits wait for that if the other standby is down. Two servers that shared one name, and worked, must be given two.
 
+## A copy of a standby
+
+A copy of a *standby* has that standby's name. While the standby was away, the copy confirmed commits alone, and a failover that asked only the first two standbys lost one.
+
+We had thought that no worker could tell this from a replacement, since only the failover tool's list differs. But the operator gives workers that list too, as the URL.
+
+| Option | Outcome |
+|---|---|
+| A replication slot | The copy has its source's `primary_slot_name`. |
+| The first connection of each name, and its address | Misses a copy that comes while the standby is away, and a worker that starts then. On one host or behind one gateway, a copy that connects again passes. Kept for URLs that name no standbys. |
+| The same, remembered in a table | Still misses the first case, and every replacement that overlaps needs an operator to clear a row. Not built. |
+| Ask the URL's standbys on every call | A second round trip on each commit. Not built. |
+| **Ask them once for each replication connection** | Stateless, and covers all those cases. Chosen. |
+
+Neither end of a replication connection knows the other's process. So a [roll call](../../crates/postgres/src/roll_call.rs) notes the standby's receiver, lists the primary's senders of that name, logs a message, and waits until
+the same receiver has flushed it on the same timeline. Its connection was then in the list, and the name counts when all on the list have a commit. When one of them goes, the standby is asked again.
+Roll calls run beside the calls, one for each server, so a silent standby delays nothing.
+
+A URL may name as many servers as the list and yet no standby: three proxies, or three servers of four when the tool lists only the fourth. Both show in the answers, and fall back on the second option.
+So does a standby that refuses the login, as one without TLS did in an older test. The worker warns, and keeps asking it.
+
+Two mistakes were found by `a_copy_that_stays_with_a_deposed_primary_confirms_nothing`. Answers were kept for each server, so a deposed primary's roll calls displaced its heir's. And after a change of timeline,
+`pg_stat_wal_receiver.conninfo` shows the setting as it was typed, with no fallback name, so no standby was known after any failover.
+
+The tests are in `crates/postgres/tests/postgres/standbys.rs`. The one that was expected to fail had one real standby take the other's name, which a failover does ask. It now uses a fourth server.
+
+**Cost.** Workers must be able to reach standbys. One that reaches only the primary goes on while the replication connections that it knows last, and cannot join. A standby that moves counts once the URL has it.
+
 ## What is left
 
-A copy of a *standby* has that standby's name. While both follow, the name has what both have. While the standby is away, the copy confirms commits alone, and a failover
-that asks only the first two standbys loses them. `a_copy_that_follows_under_the_name_of_a_standby_that_is_away_confirms_nothing` shows it, and is expected to fail.
-
-No fix was built, since nothing that a worker can see tells these apart:
-
-1. Standby B is lost. A copy of it takes its place on another machine, and the failover tool is told. Then C fails.
-2. The same, but the copy is for reports, and the tool is not told. B may come back.
-
-Every server and worker has the same state and the same messages. Only the tool's own list differs. In the first, two of three servers are up, and commits must go on. In the second they must not.
-A replication slot does not help, since the copy has its source's `primary_slot_name`. Nor does a worker's URL say whom the tool will ask: it need only reach the primary, and may name a proxy.
-So this is akin to [X5](exclusions.md#x5-on-postgresql-a-careless-failover-is-the-operators-to-prevent). The commit is on two servers, and a tool that asks all that have followed keeps it.
+With a URL that names no standbys, a copy that comes while its standby is away is a replacement in all that a worker can see, as in [X5](exclusions.md#x5-on-postgresql-a-careless-failover-is-the-operators-to-prevent).
+So is a copy that follows the primary while the listed standby has been set to follow another standby: it has the log, and does not say from whom in terms that the primary knows.

@@ -13,6 +13,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -22,6 +24,8 @@ use tokio::time::timeout;
 const ANSWER_LIFETIME: Duration = Duration::from_secs(1);
 /// How long a lookup may take before an earlier answer will do. It leaves most of a dial's time.
 const LOOKUP_PATIENCE: Duration = Duration::from_millis(100);
+/// How long one of a name's addresses has to itself. This is the least that RFC 8305 recommends.
+const HEAD_START: Duration = Duration::from_millis(100);
 
 static LOOKUPS: Lookups = Lookups::by(ask_the_system);
 
@@ -36,7 +40,7 @@ pub async fn dial(address: &str) -> io::Result<TcpStream> {
         return TcpStream::connect(address).await;
     }
     let (host, port) = split(address)?;
-    connect(LOOKUPS.find_or_recall(host).await?, port).await
+    connect(at_port(LOOKUPS.find_or_recall(host).await?, port)).await
 }
 
 /// Like [`dial`], but never by an old answer, for a caller that cannot check who answers.
@@ -45,7 +49,7 @@ pub async fn dial_afresh(address: &str) -> io::Result<TcpStream> {
         return TcpStream::connect(address).await;
     }
     let (host, port) = split(address)?;
-    dial_host(host, port).await
+    connect(resolve(host, port).await?).await
 }
 
 fn split(address: &str) -> io::Result<(&str, u16)> {
@@ -53,17 +57,39 @@ fn split(address: &str) -> io::Result<(&str, u16)> {
     parts.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidInput, "an address must be HOST:PORT"))
 }
 
-/// Like [`dial_afresh`], for a host and a port that are apart. A database may fail over by moving its name.
-pub async fn dial_host(host: &str, port: u16) -> io::Result<TcpStream> {
+/// Every address that `host` has now. A database may fail over by moving its name.
+pub async fn resolve(host: &str, port: u16) -> io::Result<Vec<SocketAddr>> {
     if let Ok(ip) = host.parse::<IpAddr>() {
-        return TcpStream::connect((ip, port)).await;
+        return Ok(vec![(ip, port).into()]);
     }
-    connect(LOOKUPS.find(host).await?, port).await
+    Ok(at_port(LOOKUPS.find(host).await?, port))
 }
 
-async fn connect(mut addresses: Vec<SocketAddr>, port: u16) -> io::Result<TcpStream> {
+fn at_port(mut addresses: Vec<SocketAddr>, port: u16) -> Vec<SocketAddr> {
     addresses.iter_mut().for_each(|address| address.set_port(port));
-    TcpStream::connect(addresses.as_slice()).await
+    addresses
+}
+
+/// Takes the first address to answer. One that is silent would outlast any caller's patience, so the
+/// next is tried beside it.
+async fn connect(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
+    let mut attempts = FuturesUnordered::new();
+    let mut failure = io::Error::new(io::ErrorKind::NotFound, "the name has no address");
+    for address in addresses {
+        attempts.push(TcpStream::connect(address));
+        match timeout(HEAD_START, attempts.next()).await {
+            Ok(Some(Ok(socket))) => return Ok(socket),
+            Ok(Some(Err(error))) => failure = error,
+            Ok(None) | Err(_) => {}
+        }
+    }
+    while let Some(attempt) = attempts.next().await {
+        match attempt {
+            Ok(socket) => return Ok(socket),
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure)
 }
 
 fn ask_the_system(host: &str) -> Found {
@@ -222,6 +248,22 @@ mod tests {
         assert!(strict.await.is_err());
         assert_eq!(port().await, 1, "a failure made it forget");
         while port().await != 4 {}
+    }
+
+    #[tokio::test]
+    async fn a_silent_address_does_not_hide_a_names_others() {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let full = socket.listen(1).unwrap();
+        let (silent, mut queued) = (full.local_addr().unwrap(), Vec::new());
+        // A listener whose queue is full drops what else comes.
+        while let Ok(client) = timeout(Duration::from_secs(1), TcpStream::connect(silent)).await {
+            queued.push(client.unwrap());
+        }
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let live = listener.local_addr().unwrap();
+        let dialled = timeout(Duration::from_secs(30), connect(vec![silent, silent, live])).await;
+        assert_eq!(dialled.expect("it waited for the first").unwrap().peer_addr().unwrap(), live);
     }
 
     #[tokio::test]

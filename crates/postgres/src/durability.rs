@@ -1,28 +1,43 @@
 //! Whether a primary's settings and standbys let a commit mean what Leaseflow promises.
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
 
+use parking_lot::Mutex;
+use tokio::sync::OwnedMutexGuard;
+use tokio::time::{sleep, timeout};
 use tokio_postgres::Row;
-use tokio_postgres::types::PgLsn;
+use tokio_postgres::types::{FromSql, PgLsn};
 
-use crate::Error;
+use crate::login::{Endpoint, Login};
+use crate::roster::{Barrier, Roster, Sender, Start};
+use crate::standby_list::StandbyList;
+use crate::transfer::in_time;
+use crate::{Error, roll_call};
 
-/// Gives the row for [`Durability::has_reached`].
+/// Gives the row for [`Standbys::lack`].
 /// A server that allows no standbys waits for none, whichever it names.
-///
-/// A copy of a server has its name, and PostgreSQL counts both, though no failover asks the copy.
-/// So a name counts once, for the least that any standby of that name has, and the primary's never.
+/// A copy of the primary has its name, which never counts.
 pub(crate) const STANDING: &str = "select current_setting('fsync')::boolean as fsync, \
     case when current_setting('max_wal_senders') = '0' then '' \
     else current_setting('synchronous_standby_names') end as standbys, \
-    current_setting('cluster_name') as own_name, \
+    current_setting('cluster_name') as own_name, pg_postmaster_start_time() as start, \
     pg_has_role('pg_read_all_stats', 'usage') as sees_standbys, \
-    array(select min(flush_lsn) \
-        from pg_stat_get_wal_senders() sender, pg_stat_get_activity(sender.pid), \
-            lower(application_name collate \"C\") name \
-        where sync_priority > 0 and flush_lsn is not null \
-            and name <> lower(current_setting('cluster_name') collate \"C\") \
-        group by name) as flushed";
+    array_agg(name) as names, array_agg(backend_start) as starts, \
+    array_agg(client_addr) as addresses, array_agg(flush_lsn) as flushed \
+    from pg_stat_get_wal_senders() sender, pg_stat_get_activity(sender.pid), \
+        lower(application_name collate \"C\") name \
+    where sync_priority > 0 and flush_lsn is not null \
+        and name <> lower(current_setting('cluster_name') collate \"C\")";
+
+/// A roll call takes about twenty round trips, and no call waits for all of it.
+const ROLL_CALL_TIMEOUT: Duration = Duration::from_secs(15);
+/// Each starts a process on two servers.
+const ROLL_CALL_PAUSE: Duration = Duration::from_millis(100);
+/// A server that turns workers away is asked again even while commits go on.
+const REFUSED_PAUSE: Duration = Duration::from_secs(2);
 
 /// What the database must promise of a commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,105 +48,130 @@ pub enum Durability {
     AsConfigured,
 }
 
-impl Durability {
-    /// Whether the log is durable up to `barrier`, by what [`STANDING`] gave after it.
+/// One shard's standbys, of which a majority needs some.
+pub(crate) struct Standbys {
+    pub login: Arc<Login>,
+    pub is_primary_listed: bool,
+    pub roster: Arc<Mutex<Roster>>,
+}
+
+impl Standbys {
+    /// Whether too few have `barrier`, by what [`STANDING`] gave after it at `primary`.
     /// Fails if the settings are too weak.
     ///
     /// That the barrier returned proves nothing. Commits wait only while a flag is up, which the
     /// checkpointer raises when it gets round to a reload, however long sessions have had the setting.
-    pub(crate) fn has_reached(self, barrier: PgLsn, standing: &Row) -> Result<bool, Error> {
-        if self == Self::AsConfigured {
-            return Ok(true);
+    pub(crate) fn lack(
+        &self,
+        barrier: Barrier,
+        standing: &Row,
+        primary: Endpoint,
+    ) -> Result<bool, Error> {
+        if !standing.try_get::<_, bool>("fsync")? {
+            return Err(too_weak("fsync is off; turn it on"));
         }
-        let (standbys, own_name) = (standing.try_get("standbys")?, standing.try_get("own_name")?);
-        let awaited = awaited_standbys(standing.try_get("fsync")?, standbys, own_name)?;
+        let (start, senders) = (standing.try_get("start")?, senders_in(standing)?);
+        let setting = standing.try_get("standbys")?;
+        let list = StandbyList::parse(setting, standing.try_get("own_name")?);
+        let mut roster = self.roster.lock();
+        let named = roster.servers_named(start);
+        // A URL that names all the servers shows whether there is a name for each.
+        let quorum = list.quorum().or_else(|| {
+            let following = BTreeSet::from_iter(senders.iter().map(|sender| sender.name)).len();
+            let quorum = list.quorum_with_primary(following);
+            quorum.filter(|quorum| self.is_primary_listed || quorum.servers == named)
+        });
+        let quorum = quorum.ok_or_else(|| no_majority(setting))?;
         if !standing.try_get::<_, bool>("sees_standbys")? {
             return Err(too_weak(
                 "this user cannot see what the standbys have; run `grant pg_read_all_stats to USER`",
             ));
         }
-        let flushed: Vec<PgLsn> = standing.try_get("flushed")?;
-        Ok(flushed.into_iter().filter(|flushed| *flushed >= barrier).count() >= awaited)
+        let names_all = named >= quorum.servers;
+        // The spare name of a list that has the primary's is no standby's.
+        let is_outside = |name| roster.is_outside(start, name, list.quorum().is_some());
+        let unnamed =
+            Vec::from_iter(senders.iter().filter(|sender| !names_all || is_outside(sender.name)));
+        let mut reached = roster.count_unnamed(&unnamed, barrier);
+        if names_all {
+            reached += roster.count_named(start, &senders, barrier);
+        }
+        let is_enough = reached >= quorum.awaited;
+        let mut asked = Vec::from_iter(roster.closed(start));
+        if !is_enough && unnamed.len() < senders.len() {
+            asked.extend(roster.unaccounted(start, &senders));
+        }
+        for server in asked {
+            if let Some(turn) = roster.turn(start, server) {
+                self.begin_roll_call(server, primary, start, turn);
+            }
+        }
+        Ok(!is_enough)
+    }
+
+    /// For a call that has waited long enough.
+    pub(crate) fn complaint(&self, standing: &Row) -> Result<Error, Error> {
+        let reason = "a commit ended before enough standbys had it; check that they follow, each under \
+                      a name of its own, and that the URL names them, and let a checkpoint that is \
+                      under way finish";
+        let doubts = self.roster.lock().doubts(standing.try_get("start")?, &senders_in(standing)?);
+        Ok(Error::Unavailable([vec![reason.to_owned()], doubts].concat().join("; ")))
+    }
+
+    fn begin_roll_call(
+        &self,
+        server: usize,
+        primary: Endpoint,
+        start: Start,
+        turn: OwnedMutexGuard<()>,
+    ) {
+        let (login, roster) = (self.login.clone(), self.roster.clone());
+        tokio::spawn(async move {
+            let ask = |endpoint| {
+                let login = &login;
+                async move {
+                    let asked = in_time(login.open(endpoint)).await?;
+                    roll_call::ask(&asked.client, login.open(primary), start).await.map(Some)
+                }
+            };
+            let late = Error::Unavailable("it is silent, or far behind".to_owned());
+            let answer = timeout(ROLL_CALL_TIMEOUT, login.at_any_address(server, ask)).await;
+            let place = format!("no standby is known at {}", login.label(server));
+            let role = answer.ok().and_then(Result::transpose).unwrap_or(Err(late));
+            let is_refused = matches!(role, Err(Error::Refused(_)));
+            roster.lock().record(start, server, role.map_err(|error| error.at(&place)));
+            sleep(if is_refused { REFUSED_PAUSE } else { ROLL_CALL_PAUSE }).await;
+            drop(turn);
+        });
     }
 }
 
-/// How many standbys a commit must reach, if the settings are strong enough.
-fn awaited_standbys(fsync: bool, standbys: &str, own_name: &str) -> Result<usize, Error> {
-    if !fsync {
-        return Err(too_weak("fsync is off; turn it on"));
+fn senders_in(standing: &Row) -> Result<Vec<Sender<'_>>, Error> {
+    fn column<'a, T: FromSql<'a>>(row: &'a Row, name: &str) -> Result<Vec<T>, Error> {
+        Ok(row.try_get::<_, Option<_>>(name)?.unwrap_or_default())
     }
-    awaited_majority(standbys, own_name).ok_or_else(|| {
-        too_weak(&format!(
-            "a commit waits for the standbys '{standbys}', which may be no majority; give each \
-             server a name of its own, and list them in synchronous_standby_names, as in \
-             'ANY 1 (first, second)'"
-        ))
-    })
+    let (names, starts) =
+        (column(standing, "names")?, column::<Option<Start>>(standing, "starts")?);
+    let addresses = column::<Option<IpAddr>>(standing, "addresses")?;
+    let flushed = column::<PgLsn>(standing, "flushed")?;
+    let rows = names.into_iter().zip(starts).zip(addresses).zip(flushed);
+    let senders = rows.filter_map(|(((name, start), address), flushed)| {
+        Some(Sender { name, start: start?, address, flushed })
+    });
+    Ok(senders.collect())
+}
+
+fn no_majority(standbys: &str) -> Error {
+    too_weak(&format!(
+        "a commit waits for the standbys '{standbys}', which may be no majority. If one of those is the \
+         primary itself, name every server in the URL, or pass --primary-is-listed. If not, give each \
+         server a name of its own, and list them in synchronous_standby_names, as in \
+         'ANY 1 (first, second)'"
+    ))
 }
 
 fn too_weak(fault: &str) -> Error {
     Error::Refused(format!(
         "{fault}, or pass --accept-weaker-durability and risk losing acknowledged commits"
     ))
-}
-
-/// The setting is `ANY n (names)`, `FIRST n (names)`, `n (names)`, or just names.
-/// Servers often share one list, so the primary's own name does not count.
-/// A `*` may stand for any number, even of standbys that are not connected now.
-/// A name counts once, so a commit that awaits more standbys than are named would wait for ever.
-fn awaited_majority(standbys: &str, own_name: &str) -> Option<usize> {
-    let (awaited, names) = match standbys.split_once('(') {
-        Some((method, names)) => {
-            let count = method.trim_matches(|letter: char| !letter.is_ascii_digit());
-            (count.parse().unwrap_or(0), names.trim_end().trim_end_matches(')'))
-        }
-        None => (usize::from(!standbys.trim().is_empty()), standbys),
-    };
-    let names = names.split(',').map(|name| name.trim().trim_matches('"'));
-    let has_wildcard = names.clone().any(|name| name == "*");
-    let others = names.filter(|name| !name.eq_ignore_ascii_case(own_name));
-    let distinct: BTreeSet<_> = others.clone().map(str::to_ascii_lowercase).collect();
-    let enough = others.count().div_ceil(2).max(1)..=distinct.len();
-    (!has_wildcard && enough.contains(&awaited)).then_some(awaited)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn awaits_majority(standbys: &str, own_name: &str) -> bool {
-        awaited_majority(standbys, own_name).is_some()
-    }
-
-    #[test]
-    fn a_commit_must_reach_a_majority_of_the_servers_named() {
-        let enough = ["a", "a, b", "ANY 1 (a, b)", "any 1(\"Me\",a,b) ", "FIRST 2 (a, b, c, d)"];
-        for standbys in enough {
-            assert!(awaits_majority(standbys, "me"), "{standbys}");
-        }
-        for standbys in ["", " ", "a, b, c", "ANY 1 (a, b, c, d)", "1 (a, b, c)", "(a)"] {
-            assert!(!awaits_majority(standbys, "me"), "{standbys}");
-        }
-        assert!(!awaits_majority("", ""));
-    }
-
-    #[test]
-    fn a_wildcard_may_stand_for_any_number_of_standbys() {
-        for standbys in ["*", "ANY 1 (*)", "ANY 2 (a, \"*\")"] {
-            assert!(!awaits_majority(standbys, "me"), "{standbys}");
-        }
-    }
-
-    #[test]
-    fn a_commit_cannot_await_more_standbys_than_have_names() {
-        for standbys in ["me", "ANY 2 (me, a)", "ANY 2 (a, A)", "FIRST 3 (a, b)"] {
-            assert!(!awaits_majority(standbys, "me"), "{standbys}");
-        }
-    }
-
-    #[test]
-    fn fsync_must_be_on() {
-        assert_eq!(awaited_standbys(true, "ANY 2 (a, b)", ""), Ok(2));
-        assert!(awaited_standbys(false, "ANY 1 (a, b)", "").is_err());
-    }
 }

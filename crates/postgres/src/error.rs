@@ -1,6 +1,7 @@
 //! Why a database could not be used.
 
 use std::error::Error as _;
+use std::io;
 
 /// The classes of SQLSTATE for a missing feature, a bad login, a missing database, and forbidden SQL.
 const LASTING_CLASSES: [&str; 4] = ["0A", "28", "3D", "42"];
@@ -22,6 +23,25 @@ impl Error {
         match self {
             Self::Unavailable(reason) => Self::Unavailable(format!("{place}: {reason}")),
             Self::Refused(reason) => Self::Refused(format!("{place}: {reason}")),
+        }
+    }
+
+    /// For an error in the handshake, where what is neither the network's nor the server's will last.
+    pub(crate) fn of_login(error: tokio_postgres::Error) -> Self {
+        let cause = error.source().and_then(|cause| cause.downcast_ref::<io::Error>());
+        let is_of_network = |cause: &io::Error| {
+            !matches!(cause.kind(), io::ErrorKind::InvalidData | io::ErrorKind::InvalidInput)
+        };
+        if error.as_db_error().is_some() || error.is_closed() || cause.is_some_and(is_of_network) {
+            return error.into();
+        }
+        match cause.and_then(|cause| cause.get_ref()?.downcast_ref()) {
+            Some(rustls::Error::Other(reason)) => Self::Refused(reason.to_string()),
+            _ => Self::Refused(format!(
+                "{}; check that the server takes the URL's sslmode, channel_binding and means of \
+                 logging in, and that PGPASSWORD is set if it wants a password",
+                Self::from(error)
+            )),
         }
     }
 

@@ -11,26 +11,36 @@
 //! what that must guarantee.
 
 mod batch;
+mod certificate;
 mod claims;
 mod code;
 mod database;
+mod drill;
 mod durability;
 mod error;
 mod heartbeat;
 mod identity;
 mod incarnation;
 mod journals;
+mod login;
 mod lookout;
 mod meta;
+mod parameters;
 mod place;
 mod pool;
 mod records;
+mod roll_call;
+mod roster;
 mod rows;
 mod session;
+mod standby_list;
 mod store;
+mod tls;
 mod topology;
 mod transfer;
 
 pub use durability::Durability;
 pub use error::Error;
+pub use parameters::defaults_from_environment;
+pub use roster::Rosters;
 pub use store::{Config, PostgresStore};

@@ -38,7 +38,7 @@ impl Place {
         Ok(Self {
             life: binding.life.name.clone(),
             system,
-            primary: database.address_at(session.server),
+            primary: database.address_at(session.endpoint.address),
             backend: server.try_get(0)?,
             addresses: database.addresses(),
         })

@@ -15,23 +15,21 @@
 //! call. The statements' own commits wait for nothing, which keeps locks brief.
 
 use std::collections::HashMap;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
-use futures::{FutureExt, StreamExt, TryFutureExt, stream};
-use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
-use tokio_postgres::error::Severity;
-use tokio_postgres::types::{PgLsn, ToSql, Type};
-use tokio_postgres::{AsyncMessage, Client, Connection, Row, Statement};
+use futures::{FutureExt, TryFutureExt};
+use tokio::time::sleep;
+use tokio_postgres::types::{ToSql, Type};
+use tokio_postgres::{Row, Statement};
 
+use crate::durability::{STANDING, Standbys};
 use crate::incarnation::{Binding, LIFE};
-use crate::transfer::{Meter, REPLY_TIMEOUT};
-use crate::{Durability, Error, durability};
+use crate::login::{Connection, Endpoint};
+use crate::roster::Barrier;
+use crate::transfer::{REPLY_TIMEOUT, in_time};
+use crate::{Error, drill};
 
 /// The timeouts end the backends of workers that have given up or vanished. The
 /// planner's settings keep every plan on an index, and so its locks in key order.
@@ -53,7 +51,7 @@ const END_ABANDONED_WAITS: &str = "select pg_terminate_backend(pid) from pg_stat
 
 /// A commit waits only if its transaction has logged something. A message takes no lock.
 const BARRIER: &str = "select set_config('synchronous_commit', 'on', true), \
-    pg_logical_emit_message(true, 'leaseflow', '') as position";
+    pg_logical_emit_message(true, 'leaseflow', '') as position, now() as began";
 
 /// Between looks at standbys that lack a barrier. It doubles, so they have about two seconds.
 const LOOK_PAUSE_MIN: Duration = Duration::from_millis(1);
@@ -61,66 +59,40 @@ const LOOK_PAUSE_MAX: Duration = Duration::from_millis(1024);
 
 /// After an error it may be in any state, and should be dropped.
 pub(crate) struct Session {
-    client: Client,
-    pub server: SocketAddr,
-    durability: Durability,
+    connection: Connection,
+    pub endpoint: Endpoint,
+    /// `None` if the barrier is to be believed.
+    standbys: Option<Arc<Standbys>>,
     /// If there is one, every call ends by checking it.
     pub binding: Option<Binding>,
     prepared: HashMap<&'static str, Statement>,
-    /// Set before the reply that the warning came with is delivered.
-    warning: Arc<Mutex<Option<String>>>,
-    meter: Meter,
     turn: Option<Box<dyn Send + Sync>>,
-    /// Dropping this closes the socket, even in the middle of a call.
-    _connection: JoinSet<()>,
 }
 
 impl Session {
-    /// `None` if the server is a standby. Fails unless it can get a commit confirmed.
+    /// `None` if the server is a standby. Only its first call shows whether it can get a commit confirmed.
     pub(crate) async fn begin(
-        client: Client,
-        mut connection: Connection<
-            impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-            impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-        >,
-        server: SocketAddr,
-        meter: Meter,
-        durability: Durability,
+        connection: Connection,
+        endpoint: Endpoint,
+        standbys: Option<Arc<Standbys>>,
+        is_drill: bool,
     ) -> Result<Option<Self>, Error> {
-        let warning = Arc::new(Mutex::new(None));
-        let (mut task, last_warning) = (JoinSet::new(), warning.clone());
-        task.spawn(async move {
-            let mut messages = stream::poll_fn(|context| connection.poll_message(context));
-            while let Some(Ok(message)) = messages.next().await {
-                if let AsyncMessage::Notice(notice) = message
-                    && notice.parsed_severity() == Some(Severity::Warning)
-                {
-                    *last_warning.lock() = Some(notice.message().to_owned());
-                }
-            }
-        });
+        let Connection { client, meter, .. } = &connection;
         // First, since a standby refuses every query while the isolation is serializable.
         let timeout_ms = meter.statement_timeout().as_millis();
         client.batch_execute(&format!("{SET_UP}; set statement_timeout = {timeout_ms}")).await?;
-        if client.query_typed_one("select pg_is_in_recovery()", &[]).await?.try_get(0)? {
+        let (recovery, mark) = futures::join!(
+            client.query_typed_one("select pg_is_in_recovery()", &[]),
+            drill::check(client, is_drill)
+        );
+        if recovery?.try_get(0)? {
             return Ok(None);
         }
+        mark?;
         let patience = REPLY_TIMEOUT.as_secs_f64();
         client.query_typed(END_ABANDONED_WAITS, &[(&patience, Type::FLOAT8)]).await?;
         let prepared = HashMap::new();
-        let mut session = Self {
-            client,
-            server,
-            durability,
-            binding: None,
-            prepared,
-            warning,
-            meter,
-            turn: None,
-            _connection: task,
-        };
-        session.call("select", &[]).await?;
-        Ok(Some(session))
+        Ok(Some(Self { connection, endpoint, standbys, binding: None, prepared, turn: None }))
     }
 
     /// Keeps `turn` until the next statement has run, but not while its barrier waits.
@@ -136,44 +108,50 @@ impl Session {
     ) -> Result<Vec<Row>, Error> {
         let statement = self.prepare(sql).await?;
         let barrier = self.prepare(BARRIER).await?;
-        let standing = self.prepare(durability::STANDING).await?;
+        let standing = self.prepare(STANDING).await?;
         let life = if self.binding.is_some() { Some(self.prepare(LIFE).await?) } else { None };
-        self.warning.lock().take();
+        self.connection.warning.lock().take();
         let turn = self.turn.take();
         let is_append = turn.is_some();
         // A prepared statement is sent when first polled, and this macro polls in order.
         let call = async {
             Ok(futures::try_join!(
-                self.client.query(&statement, arguments).inspect_ok(|_| drop(turn)),
-                self.client.query_one(&barrier, &[]),
-                self.client.query_one(&standing, &[]),
-                OptionFuture::from(life.as_ref().map(|life| self.client.query_one(life, &[])))
-                    .map(Option::transpose),
+                self.connection.client.query(&statement, arguments).inspect_ok(|_| drop(turn)),
+                self.connection.client.query_one(&barrier, &[]),
+                self.connection.client.query_one(&standing, &[]),
+                OptionFuture::from(
+                    life.as_ref().map(|life| self.connection.client.query_one(life, &[]))
+                )
+                .map(Option::transpose),
             )?)
         };
-        let (rows, barrier, standing, life) = self.meter.watch(is_append, call).await?;
-        if let Some(warning) = self.warning.lock().take() {
+        let (rows, barrier, standing, life) = self.connection.meter.watch(is_append, call).await?;
+        if let Some(warning) = self.connection.warning.lock().take() {
             return Err(Error::Unavailable(format!("{warning}; check the standbys")));
         }
-        self.wait_for_standbys(barrier.try_get("position")?, standing).await?;
+        let (position, began) = (barrier.try_get("position")?, barrier.try_get("began")?);
+        self.wait_for_standbys(Barrier { position, began }, standing).await?;
         if let Some((binding, life)) = self.binding.as_ref().zip(life) {
             binding.check(&life)?;
         }
         Ok(rows)
     }
 
-    async fn wait_for_standbys(&mut self, barrier: PgLsn, mut standing: Row) -> Result<(), Error> {
+    async fn wait_for_standbys(
+        &mut self,
+        barrier: Barrier,
+        mut standing: Row,
+    ) -> Result<(), Error> {
+        let Some(standbys) = self.standbys.clone() else { return Ok(()) };
         let mut pause = LOOK_PAUSE_MIN;
-        while !self.durability.has_reached(barrier, &standing)? {
+        while standbys.lack(barrier, &standing, self.endpoint)? {
             if pause > LOOK_PAUSE_MAX {
-                let reason = "a commit ended before enough standbys had it; check that they follow, \
-                              each under a name of its own, and let a checkpoint that is under way finish";
-                return Err(Error::Unavailable(reason.to_owned()));
+                return Err(standbys.complaint(&standing)?);
             }
             sleep(pause).await;
             pause *= 2;
-            let look = self.prepare(durability::STANDING).await?;
-            standing = in_time(self.client.query_one(&look, &[]).err_into()).await?;
+            let look = self.prepare(STANDING).await?;
+            standing = in_time(self.connection.client.query_one(&look, &[]).err_into()).await?;
         }
         Ok(())
     }
@@ -190,26 +168,21 @@ impl Session {
     /// Only the last step of a call, which costs no commit. A deposed primary passes it.
     pub(crate) async fn check_binding(&mut self) -> Result<(), Error> {
         let life = self.prepare(LIFE).await?;
-        let life = in_time(self.client.query_one(&life, &[]).err_into()).await?;
+        let life = in_time(self.connection.client.query_one(&life, &[]).err_into()).await?;
         self.binding.iter().try_for_each(|binding| binding.check(&life))
     }
 
     /// Runs statements as one transaction. Only a later call shows whether it lasted.
     pub(crate) async fn run_script(&mut self, script: &str) -> Result<(), Error> {
-        in_time(self.client.batch_execute(script).err_into()).await
+        in_time(self.connection.client.batch_execute(script).err_into()).await
     }
 
     async fn prepare(&mut self, sql: &'static str) -> Result<Statement, Error> {
         if let Some(statement) = self.prepared.get(sql) {
             return Ok(statement.clone());
         }
-        let statement = in_time(self.client.prepare(sql).err_into()).await?;
+        let statement = in_time(self.connection.client.prepare(sql).err_into()).await?;
         self.prepared.insert(sql, statement.clone());
         Ok(statement)
     }
-}
-
-pub(crate) async fn in_time<T>(work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
-    let late = |_| Error::Unavailable(format!("no reply in {REPLY_TIMEOUT:?}"));
-    timeout(REPLY_TIMEOUT, work).await.map_err(late)?
 }

@@ -3,8 +3,8 @@
 //! Renewals, appends and claims each have pools of their own, so that none of them
 //! waits behind another, or behind a write-back.
 
+use std::collections::BTreeMap;
 use std::future::{pending, ready};
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -25,7 +25,7 @@ use crate::lookout::Lookout;
 use crate::pool::Pool;
 use crate::topology::Survey;
 use crate::transfer::Link;
-use crate::{Durability, Error, heartbeat};
+use crate::{Durability, Error, Rosters, heartbeat};
 
 /// With two, an append need not wait for the one before it to be replicated.
 const APPEND_CONNECTIONS: usize = 2;
@@ -43,14 +43,18 @@ const PATIENCE_DEFAULT: Duration = Duration::from_secs(1);
 pub struct Config {
     /// One for each shard, always in the same order. Each names all the shard's servers.
     pub urls: Vec<String>,
-    /// For the URLs that have none.
-    pub password: Option<String>,
-    /// A PEM file. With it, every server must use TLS, and have a certificate that these vouch for.
-    pub root_certificates: Option<PathBuf>,
+    /// Connection parameters, by libpq's names, for the URLs that lack them.
+    pub defaults: BTreeMap<String, String>,
     /// The cluster that must be there already, if it is known.
     pub cluster_id: Option<u64>,
     /// What a commit must mean.
     pub durability: Durability,
+    /// An operator's word that `synchronous_standby_names` has an entry for the primary itself.
+    pub is_primary_listed: bool,
+    /// What is known of each shard's standbys. Clones share it, so that it outlasts a failover.
+    pub rosters: Rosters,
+    /// Whether every shard must be marked as a drill's copy. If not, none may be.
+    pub is_drill: bool,
     /// Whether calls are to fail once the store is another incarnation, as a worker's must.
     pub is_bound_to_incarnation: bool,
     /// If so, how long appends wait for another shard to say whether it has been restored.
@@ -66,10 +70,12 @@ impl Config {
     pub fn new(urls: Vec<String>) -> Self {
         Self {
             urls,
-            password: None,
-            root_certificates: None,
+            defaults: BTreeMap::new(),
             cluster_id: None,
             durability: Durability::Majority,
+            is_primary_listed: false,
+            rosters: Rosters::default(),
+            is_drill: false,
             is_bound_to_incarnation: false,
             patience: PATIENCE_DEFAULT,
             predecessor: None,
@@ -133,7 +139,7 @@ impl PostgresStore {
             )
         };
         let pools = |index| Pools {
-            link: databases[usize::from(index)].link.clone(),
+            link: databases[usize::from(index)].link(),
             lookouts: others(index),
             appends: pool(index, &others(index), APPEND_CONNECTIONS),
             claims: pool(index, &[], CLAIM_CONNECTIONS),

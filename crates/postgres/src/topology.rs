@@ -196,8 +196,8 @@ impl<'a> Survey<'a> {
 
     fn advice(&self) -> String {
         format!(
-            "for a drill, name copies of all the shards. Only if the live cluster is to use these \
-             very URLs from now on, stop its other workers and start one with --confirm-shards {}",
+            "for a drill, name copies of all the shards, and pass --drill. Only if the live cluster is \
+             to use these very URLs from now on, stop its other workers and start one with --confirm-shards {}",
             self.code()
         )
     }

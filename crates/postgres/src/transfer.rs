@@ -114,3 +114,8 @@ impl Meter {
         }
     }
 }
+
+pub(crate) async fn in_time<T>(work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+    let late = |_| Error::Unavailable(format!("no reply in {REPLY_TIMEOUT:?}"));
+    timeout(REPLY_TIMEOUT, work).await.map_err(late)?
+}

@@ -4,13 +4,9 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
 use leaseflow_net::tls::Transport;
-use leaseflow_postgres::{Durability, Error, PostgresStore};
+use leaseflow_postgres::{Durability, Error, PostgresStore, Rosters, defaults_from_environment};
 use leaseflow_protocol::store::{Store, Unavailable};
 use leaseflow_store::{Client, ClusterId};
-
-/// Keeps a password out of the command line, which other users can read.
-const PASSWORD_VARIABLE: &str = "PGPASSWORD";
-const ROOT_CERTIFICATES_VARIABLE: &str = "PGSSLROOTCERT";
 
 /// One incarnation of a store, which has answered.
 pub(super) enum Opened {
@@ -58,14 +54,22 @@ pub(super) struct Args {
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', required_unless_present = "urls")]
     stores: Vec<String>,
     /// Use PostgreSQL instead: postgres://user@host,host,host/database. Give it once
-    /// for each shard, always in the same order. PGPASSWORD gives a password, and
-    /// PGSSLROOTCERT turns TLS on.
+    /// for each shard, always in the same order. It takes libpq's parameters. PGPASSWORD
+    /// gives a password, and PGSSLROOTCERT the authorities to trust.
     #[arg(long = "store", value_name = "URL", conflicts_with = "stores")]
     urls: Vec<String>,
     /// Use a PostgreSQL that lacks fsync or synchronous standbys. Its crash or
     /// failover may then lose acknowledged commits, and break every other promise.
     #[arg(long, conflicts_with = "stores")]
     accept_weaker_durability: bool,
+    /// One of the names in synchronous_standby_names is the primary's own, though it is not
+    /// its cluster_name. Needed only if a URL does not name all of its shard's servers.
+    #[arg(long, conflicts_with = "stores")]
+    primary_is_listed: bool,
+    /// Use only PostgreSQL databases that are marked as copies for a drill, which other
+    /// workers refuse.
+    #[arg(long, conflicts_with = "stores")]
+    drill: bool,
     /// Go on with a PostgreSQL shard that was restored to other servers, and with the
     /// others as they are. The code is in the refusal, and works once.
     #[arg(long, value_name = "CODE", conflicts_with = "stores")]
@@ -73,6 +77,9 @@ pub(super) struct Args {
     /// Refuse to join any other cluster.
     #[arg(long, value_name = "HEX")]
     cluster_id: Option<ClusterId>,
+    /// Kept from one try to the next.
+    #[arg(skip)]
+    rosters: Rosters,
 }
 
 impl Args {
@@ -109,8 +116,10 @@ impl Args {
 
     async fn open_postgres(&self) -> Result<Result<Opened, Unavailable>> {
         let mut config = leaseflow_postgres::Config::new(self.urls.clone());
-        config.password = std::env::var(PASSWORD_VARIABLE).ok();
-        config.root_certificates = std::env::var_os(ROOT_CERTIFICATES_VARIABLE).map(Into::into);
+        config.defaults = defaults_from_environment()?;
+        config.is_primary_listed = self.primary_is_listed;
+        config.rosters = self.rosters.clone();
+        config.is_drill = self.drill;
         config.cluster_id = self.cluster_id.map(|cluster| cluster.0);
         config.confirmation.clone_from(&self.confirm_shards);
         config.is_bound_to_incarnation = true;

@@ -123,7 +123,7 @@ async fn turning_replication_back_on_confirms_nothing_until_the_standbys_have_it
 }
 
 /// Has `standby`, which is detached, follow the primary again under `name`.
-async fn attach_as(servers: &Servers, standby: &Node, name: &str) {
+pub(crate) async fn attach_as(servers: &Servers, standby: &Node, name: &str) {
     let primary = servers.primary();
     let source = format!("{}?application_name={name}", primary.url);
     standby.sql(&format!("alter system set primary_conninfo = '{source}'")).await.unwrap();
@@ -165,20 +165,6 @@ async fn standbys_that_share_a_name_count_as_one() {
     // The first is made on a session from before the change, and the second on a new one.
     let replies = [store.call(append(2)).await, store.call(append(2)).await];
     assert!(replies.iter().all(Result::is_err), "{replies:?}");
-}
-
-/// It sees just what a worker does once that standby has been replaced by the copy.
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn a_copy_that_follows_under_the_name_of_a_standby_that_is_away_confirms_nothing() {
-    let servers = Servers::start().await;
-    let (store, shard) = (servers.connected(&append(1)).await, servers.shard());
-    let standbys: Vec<_> = shard.standbys().collect();
-    shard.detach_standbys().await.unwrap();
-    attach_as(&servers, standbys[0], &standbys[1].name).await;
-    for _ in 0..10 {
-        assert!(store.call(append(2)).await.is_err(), "known issue: it is taken for that standby");
-    }
 }
 
 /// Debian names every server alike, and that name is then each standby's too.

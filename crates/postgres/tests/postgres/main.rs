@@ -10,6 +10,8 @@ mod one_shard;
 mod opening;
 mod servers;
 mod slow_links;
+mod standbys;
+mod tls;
 
 mod contract {
     leaseflow_contract::tests!(crate::servers::open_two_shards);

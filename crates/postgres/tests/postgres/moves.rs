@@ -15,6 +15,7 @@ use tokio_postgres::NoTls;
 
 use crate::going_back::{as_worker, dump, restore, worker_config};
 use crate::one_shard::{succeed, two_shards};
+use crate::opening::assert_refused;
 use crate::servers::{PATIENCE, POLL_INTERVAL, Servers, open, until};
 
 /// The code that a worker is refused with.
@@ -182,7 +183,7 @@ async fn a_worker_that_dies_as_it_confirms_a_move_leaves_no_need_for_another_cod
 }
 
 /// A URL, and the means to say which server it stands for.
-async fn tunnel_to(server: SocketAddr) -> (String, watch::Sender<SocketAddr>) {
+pub(crate) async fn tunnel_to(server: SocketAddr) -> (String, watch::Sender<SocketAddr>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("postgres://postgres@{}/postgres", listener.local_addr().unwrap());
     let (switch, target) = watch::channel(server);
@@ -359,21 +360,45 @@ async fn a_drills_running_worker_does_not_follow_a_name_to_a_live_shard_that_has
     code_for(&drill).await;
 }
 
-/// It sees just what a drill with copies of all the disks does, and that needs no code.
+const MARK: &str = "comment on schema leaseflow is 'drill'";
+
+fn drill_config(urls: &[&str]) -> Config {
+    Config { is_drill: true, ..worker_config(urls) }
+}
+
 #[tokio::test]
-#[should_panic(expected = "known issue")]
+async fn a_marked_copy_is_only_a_drills_until_the_mark_is_taken_off() {
+    let servers = Servers::start().await;
+    let (live, copy) = (servers.database("live").await, &servers.primary().url);
+    assert_refused(&drill_config(&[&live]), MARK).await;
+    as_worker(&[&live]).await;
+    let backup = dump(&live);
+    assert_refused(&drill_config(&[&live]), MARK).await;
+    assert!(dump(&live) == backup, "a live shard was written to");
+
+    restore(copy, &format!("{backup}{MARK}"));
+    assert_refused(&worker_config(&[copy]), "pass --drill").await;
+    succeed(&open(&drill_config(&[copy])).await.unwrap(), Tenure(9)).await;
+    servers.primary().sql("comment on schema leaseflow is null").await.unwrap();
+    succeed(&as_worker(&[copy]).await, Tenure(19)).await;
+}
+
+/// But for the marks, it sees just what a drill with copies of all the disks does.
+#[tokio::test]
 async fn a_drill_with_copied_disks_is_refused_a_live_shard_at_a_server_that_no_worker_has_known() {
     let servers = Servers::for_shards(2).await;
     let shards: Vec<_> = Shard::all(&servers.cluster).collect();
     as_worker(&[&primary_of(&servers, 0).url, &primary_of(&servers, 1).url]).await;
     let (copy, live) = (shards[0].fail_over().await.unwrap(), shards[1].fail_over().await.unwrap());
-    let drill = open(&worker_config(&[&copy.url, &live.url])).await;
-    assert!(drill.is_err(), "known issue: it is taken for a copy");
+    copy.sql(MARK).await.unwrap();
+    assert_refused(&drill_config(&[&copy.url, &live.url]), "not marked").await;
+    assert_refused(&worker_config(&[&copy.url, &live.url]), "pass --drill").await;
+    live.sql(MARK).await.unwrap();
+    open(&drill_config(&[&copy.url, &live.url])).await.unwrap();
 }
 
-/// It sees just what a worker does after a failover behind that address.
+/// But for the mark, it sees just what a worker does after a failover behind that address.
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn a_drill_is_refused_a_live_shard_though_a_copied_disk_is_at_the_others_own_address() {
     let servers = Servers::for_shards(2).await;
     let second = Shard::all(&servers.cluster).nth(1).unwrap().url();
@@ -381,8 +406,9 @@ async fn a_drill_is_refused_a_live_shard_though_a_copied_disk_is_at_the_others_o
     succeed(&as_worker(&[&first, &second]).await, Tenure(9)).await;
     let copy = servers.shard().fail_over().await.unwrap();
     switch.send_replace(copy.peer_address);
-    let drill = open(&worker_config(&[&first, &second])).await;
-    assert!(drill.is_err(), "known issue: it is taken for a failover");
+    copy.sql(MARK).await.unwrap();
+    assert_refused(&drill_config(&[&first, &second]), "not marked").await;
+    assert_refused(&worker_config(&[&first, &second]), "pass --drill").await;
 }
 
 /// So do containers with copies of the disks, which have the same addresses within.

@@ -117,6 +117,20 @@ async fn a_worker_that_is_cut_off_from_a_shard_answers_nothing_once_that_is_rest
     }
 }
 
+/// What `docs/postgresql.md` has an operator do at the other shards, before one is restored.
+#[tokio::test]
+async fn a_worker_that_is_cut_off_from_a_shard_answers_nothing_once_the_others_are_told_of_a_restore()
+ {
+    let (servers, first, second) = two_shards().await;
+    as_worker(&[&first, &second]).await;
+    let worker = cut_off_worker(&servers, &second).await;
+    servers.primary().sql("update leaseflow.shard set shard_index = shard_index").await.unwrap();
+    assert!(worker.call(append(2)).await.is_err());
+    timeout(Duration::from_secs(60), worker.superseded()).await.unwrap();
+    restore(&first, &dump(&first));
+    succeed(&as_worker(&[&first, &second]).await, Tenure(9)).await;
+}
+
 #[tokio::test]
 async fn once_the_next_incarnation_can_serve_no_shard_answers_a_worker_that_was_cut_off() {
     let (servers, first, second) = two_shards().await;

@@ -13,7 +13,7 @@ use leaseflow_protocol::store::{MetaRequest, Request};
 
 use crate::servers::{Servers, append, claim, open, until};
 
-async fn assert_refused(config: &Config, reason: &str) {
+pub(crate) async fn assert_refused(config: &Config, reason: &str) {
     let refusal = open(config).await.err().expect("it should have been refused");
     assert!(refusal.contains(reason), "{refusal}");
 }
@@ -119,7 +119,8 @@ async fn with_root_certificates_only_a_server_that_they_vouch_for_is_used() {
     let primary = servers.primary();
     let trusting = |name: &str, pem: String| {
         fs::write(primary.dir.join(name), pem).unwrap();
-        Config { root_certificates: Some(primary.dir.join(name)), ..servers.config() }
+        let file = primary.dir.join(name).display().to_string();
+        Config { defaults: [("sslrootcert".to_owned(), file)].into(), ..servers.config() }
     };
     let certify = || rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     let (own, other) = (certify(), certify());

@@ -1,0 +1,88 @@
+//! Asking a server that the URL names which of the primary's replication connections is its own.
+//!
+//! Neither end knows the other's process. But a connection that a standby had before the primary
+//! listed them, and that brings it what was logged afterwards, was in the list.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use tokio_postgres::types::{PgLsn, Type};
+use tokio_postgres::{Client, Row};
+
+use crate::Error;
+use crate::login::Connection;
+use crate::parameters::Parameters;
+use crate::roster::{Role, Start};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// A standby refuses every query while the isolation is serializable.
+const SET_UP: &str =
+    "set default_transaction_isolation = 'read committed'; set synchronous_commit = local";
+const START: &str = "select pg_postmaster_start_time() where not pg_is_in_recovery()";
+/// `conninfo` lists every parameter unquoted, until a change of timeline leaves it as it was set.
+const RECEIVER: &str = "select pid, conninfo, \
+    substring(conninfo from ' application_name=(.*?) fallback_application_name=') as listed_name, \
+    coalesce(nullif(current_setting('cluster_name'), ''), 'walreceiver') as usual_name \
+    from pg_stat_wal_receiver where status = 'streaming'";
+const SENDERS: &str = "select backend_start, name \
+    from pg_stat_replication, lower(application_name collate \"C\") name \
+    where name = lower($1::name::text collate \"C\") and state <> 'backup'";
+/// A deposed primary's positions are also its heir's, on a later timeline.
+const LOG: &str = "select position, ('x' || left(pg_walfile_name(position), 8))::bit(32)::integer \
+    from pg_logical_emit_message(true, 'leaseflow', '') position";
+const HAS_RECEIVED: &str = "select flushed_lsn >= $2 and received_tli = $3 \
+    from pg_stat_wal_receiver where pid = $1 and received_tli <= $3";
+
+/// What `server` is to the primary that began at `start`. It goes on for as long as a standby lags.
+pub(crate) async fn ask(
+    server: &Client,
+    primary: impl Future<Output = Result<Connection, Error>>,
+    start: Start,
+) -> Result<Role, Error> {
+    let stray = || Error::Unavailable("it does not follow this primary".to_owned());
+    if let Some(own) = start_if_primary(server).await? {
+        return if own == start { Ok(Role::Primary) } else { Err(stray()) };
+    }
+    let receiver = server.query_typed(RECEIVER, &[]).await?.pop().ok_or_else(stray)?;
+    let (pid, name): (i32, String) = (receiver.try_get("pid")?, name_of(&receiver)?);
+
+    let connection = primary.await?;
+    let primary = &connection.client;
+    if start_if_primary(primary).await? != Some(start) {
+        return Err(stray());
+    }
+    let senders = primary.query_typed(SENDERS, &[(&name, Type::TEXT)]).await?;
+    let among: Vec<Start> = senders.iter().map(|row| row.try_get(0)).collect::<Result<_, _>>()?;
+    let unseen = || Error::Unavailable(format!("nothing follows this primary as {name}"));
+    let name = senders.first().ok_or_else(unseen)?.try_get("name")?;
+    let logged = primary.query_typed_one(LOG, &[]).await?;
+    let (position, timeline): (PgLsn, i32) = (logged.try_get(0)?, logged.try_get(1)?);
+    loop {
+        let arguments =
+            [(&pid as _, Type::INT4), (&position as _, Type::PG_LSN), (&timeline as _, Type::INT4)];
+        if server
+            .query_typed(HAS_RECEIVED, &arguments)
+            .await?
+            .pop()
+            .ok_or_else(stray)?
+            .try_get(0)?
+        {
+            return Ok(Role::Standby { name, among });
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn name_of(receiver: &Row) -> Result<String, Error> {
+    let source = Parameters::parse(receiver.try_get("conninfo")?, &BTreeMap::new());
+    let set = source.ok().and_then(|mut source| source.take("application_name"));
+    let listed: Option<String> = receiver.try_get("listed_name")?;
+    Ok(listed.or(set).unwrap_or(receiver.try_get("usual_name")?))
+}
+
+async fn start_if_primary(server: &Client) -> Result<Option<Start>, Error> {
+    server.batch_execute(SET_UP).await?;
+    Ok(server.query_typed(START, &[]).await?.pop().map(|row| row.try_get(0)).transpose()?)
+}
