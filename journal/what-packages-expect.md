@@ -35,13 +35,15 @@ The request's seed is not enough for a key: it has 64 bits, and the id of a time
 
 Of 20,000 generated http URLs, 91 differed from Node 20. Those looked at were `^` in a path, which is now escaped, and malformed `xn--` labels, which are now refused. Of other schemes, `app://@` is valid here and not there. The parser cannot be interrupted, and its worst input found, labels of 990 distinct ideographs, took 490 ms for 1 MiB. So the bound is 256 KiB.
 
+`@date-fns/tz` catches the lack of `Intl`, and gave `NaN` for Tokyo and the wrong sign for `Etc/GMT+10`. To define an `Intl` that throws would break the packages that test for it and do without. So the compiler respells `Intl.DateTimeFormat`, and only a request for a named zone ends the run.
+
 A call that uses none of them costs the same: at best 6.22 µs before and 6.21 after for Kestrel's run, and 0.22 and 0.23 for an empty one.
 
 ## zod 4.7
 
 4.6 compiled an object's parser on first use. 4.7 interprets it twice, and compiles on the next use that is given an object. Warming gave each schema `{}` first and then three other values. That used up the count and compiled nothing, so every call compiled, and the rollback threw it away. Warming had made it four times slower than none.
 
-Setting zod's `jitWarmup` would mend one version of one library. Repeating until the heap stops growing fails, since the quiet uses come first. So each schema is now given an object up to 32 more times, and at least twice, within a budget for the module. That object claims to have every member, as `null`, so that no default is drawn.
+Setting zod's `jitWarmup` would mend one version of one library. Repeating until the heap stops growing fails, since the quiet uses come first. So each schema is now given an object up to 32 more times, and at least once, within a budget for the module. That object claims to have every member, as `null`, so that no default is drawn. More warming takes more memory, so a load that passes that limit while warming is now done again without it.
 
 From `examples/cost.rs` on a busy machine, with zod 4.7.4, in µs a call:
 

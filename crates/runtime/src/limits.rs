@@ -46,8 +46,8 @@ pub struct Limits {
     pub load_cpu_ms: u32,
     /// Memory for the same.
     pub load_memory_bytes: usize,
-    /// Whether any file may read the clock or draw random numbers meanwhile, without `allowAtLoad`.
-    pub load_may_be_impure: bool,
+    /// Whether a cluster has taken the bundle before. It then loads even if it seeds itself.
+    pub is_accepted: bool,
     /// Whether top-level code that would otherwise fail may have its locales and their options
     /// ignored. Deployments are stored that were accepted when those always were.
     pub load_may_ignore_locales: bool,
@@ -68,7 +68,7 @@ impl Default for Limits {
             hint_input_cpu_ms: 200,
             load_cpu_ms: 2_000,
             load_memory_bytes: 64 << 20,
-            load_may_be_impure: false,
+            is_accepted: false,
             load_may_ignore_locales: false,
         }
     }
@@ -125,7 +125,7 @@ impl Limits {
         Self {
             load_cpu_ms: self.load_cpu_ms.saturating_mul(ACCEPTED_CPU_FACTOR),
             load_memory_bytes: self.load_memory_bytes * ACCEPTED_MEMORY_FACTOR,
-            load_may_be_impure: true,
+            is_accepted: true,
             load_may_ignore_locales: true,
             ..self
         }

@@ -26,9 +26,13 @@ use crate::machine::Stack;
 const STACK_BYTES_PER_SOURCE_BYTE: usize = 4 << 10;
 const STACK_BYTES_MIN: usize = 8 << 20;
 
-/// What packages expect a bundler to fill in.
-const DEFINES: [(&str, &str); 2] =
-    [("process.env.NODE_ENV", "'production'"), ("global", "globalThis")];
+const DEFINES: [(&str, &str); 3] = [
+    // What packages expect a bundler to fill in.
+    ("process.env.NODE_ENV", "'production'"),
+    ("global", "globalThis"),
+    // See `sandbox/web/intl.js`.
+    ("Intl.DateTimeFormat", "(globalThis.Intl ?? __absentIntl).DateTimeFormat"),
+];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Format {

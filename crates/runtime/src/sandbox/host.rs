@@ -29,7 +29,7 @@ const AMOUNT_MAX: f64 = ((1_u64 << f64::MANTISSA_DIGITS) - 1) as f64;
 type Arguments<'a> = [&'a Handle; 2];
 type Function = fn(&Call<'_>, Context, Arguments<'_>) -> Result<Handle, Thrown>;
 
-const FUNCTIONS: [(&CStr, Function); 25] = [
+const FUNCTIONS: [(&CStr, Function); 26] = [
     (c"get", get),
     (c"put", put),
     (c"delete", delete),
@@ -55,6 +55,7 @@ const FUNCTIONS: [(&CStr, Function); 25] = [
     (c"decodeUtf8", web::decode_utf8),
     (c"parseUrl", web::parse_url),
     (c"changeUrl", web::change_url),
+    (c"refuseTimeZone", |call, _, _| call.fail(web::NO_TIME_ZONES)),
 ];
 
 /// An object with all these functions, for the prelude to hand out.

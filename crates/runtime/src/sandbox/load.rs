@@ -27,6 +27,7 @@ const PRELUDE: &str = concat!(
     include_str!("web/text.js"),
     include_str!("web/url.js"),
     include_str!("web/clone.js"),
+    include_str!("web/intl.js"),
 );
 
 const WORKFLOWS_MAX: u32 = 10_000;

@@ -14,7 +14,7 @@ use rquickjs_sys as sys;
 use super::call::{Call, MESSAGE_BYTES_MAX, lossy};
 use super::quickjs::{Context, Handle, Kind, Thrown, quickjs};
 use crate::bundle::{Bundle, COMMONJS_BODY, PACKAGES};
-use crate::limits::Limit;
+use crate::limits::{Limit, Limits};
 
 /// Calls whose innermost frames are in the same files are taken for repeats of each other.
 const FRAMES_COMPARED: usize = 16;
@@ -40,6 +40,8 @@ pub(super) enum Warming {
 
 /// What one attempt at loading has done so far.
 pub(super) struct Loading {
+    /// The limit that ended it.
+    pub passed: Cell<Option<Limit>>,
     warming: Warming,
     /// There is none until the top-level code has ended.
     trial: Cell<Option<u32>>,
@@ -54,6 +56,7 @@ pub(super) struct Loading {
 impl Loading {
     pub(super) fn new(warming: Warming) -> Self {
         Self {
+            passed: Cell::default(),
             warming,
             trial: Cell::default(),
             impure_trials: RefCell::default(),
@@ -68,7 +71,7 @@ impl Loading {
             self.impure_trials.borrow_mut().insert(trial);
             return;
         }
-        if call.limits.load_may_be_impure {
+        if call.limits.is_accepted {
             return;
         }
         let files = array::from_fn(|level| {
@@ -90,6 +93,13 @@ impl Loading {
         if let Some((owner, fault)) = blame(call.bundle, &lossy(text), impurity) {
             self.faults.borrow_mut().entry(owner).or_insert(fault);
         }
+    }
+
+    /// Whether to do without warming, which is only for speed, since it has passed a limit. A new
+    /// bundle is not excused its time, or every worker would spend far longer on the same trial.
+    pub(super) fn may_load_cold(&self, limits: &Limits) -> bool {
+        let was_warming = self.trial.get().is_some() && !matches!(self.warming, Warming::None);
+        was_warming && self.passed.get().is_some_and(|it| it != Limit::Cpu || limits.is_accepted)
     }
 
     /// Says what is wrong with the bundle, or else how to warm it if it must be loaded again.

@@ -122,7 +122,7 @@ impl Sandbox {
         }
     }
 
-    /// Starts again, with less warming, for as long as warming may have seeded something.
+    /// Starts again, with less warming, if warming may have seeded something or passed a limit.
     fn boot(
         bundle: &Bundle,
         limits: Limits,
@@ -131,7 +131,13 @@ impl Sandbox {
         let mut warming = Warming::All;
         loop {
             let loading = Loading::new(warming);
-            let sandbox = Self::boot_once(bundle, limits, console.take(), &loading)?;
+            let sandbox = match Self::boot_once(bundle, limits, console.take(), &loading) {
+                Err(LoadError::Failed(_)) if loading.may_load_cold(&limits) => {
+                    warming = Warming::None;
+                    continue;
+                }
+                booted => booted?,
+            };
             match loading.finish().map_err(LoadError::Failed)? {
                 Some(less) => warming = less,
                 None => return Ok(sandbox),
@@ -166,6 +172,7 @@ impl Sandbox {
         let passed = machine.boot(limits.load_cpu_ms, || {
             program.set(Some(load::load(&call, allocator, &workflows)));
         });
+        loading.passed.set(passed);
         if let Some(message) =
             call.finish(passed).explain(&limits.while_loading(), &buffers, bundle)
         {

@@ -49,7 +49,7 @@ const SAMPLES = [everyMemberNull, () => ({}), () => [], () => "", () => 0];
 const WARMED_OBJECTS_MAX = 100_000;
 // A module's schemas share these, so that a large one takes little longer to load.
 const REPEATS_SHARED = 2000;
-const [REPEATS_MIN, REPEATS_MAX] = [2, 32];
+const REPEATS_MAX = 32;
 const cold = [];
 
 // The compiler has each of the user's files end by passing its top-level constants here.
@@ -91,7 +91,7 @@ function warmSchemas() {
       }
     });
   }
-  const repeats = Math.max(REPEATS_MIN, Math.min(REPEATS_SHARED / schemas.length, REPEATS_MAX));
+  const repeats = Math.min(Math.floor(REPEATS_SHARED / schemas.length) || 1, REPEATS_MAX);
   schemas.forEach((schema, schemaNumber) => {
     for (let repeat = 0; repeat < repeats; repeat++) tryOut(schema, schemaNumber, 0);
   });

@@ -73,3 +73,25 @@ fn the_webs_globals_keep_to_a_calls_limits() {
         assert!(aborted_saying(&ending, "limit_exceeded", limit), "{body}: {ending:?}");
     }
 }
+
+#[test]
+fn the_lack_of_time_zones_in_intl_cannot_be_swallowed() {
+    let asks = |options: &str| {
+        format!(
+            "try {{ return new Intl.DateTimeFormat('en', {options}).zone }} catch {{ return 0 }}"
+        )
+    };
+    let in_tokyo = asks("{ timeZone: 'Asia/Tokyo' }");
+    assert!(aborted_saying(&run_body(&in_tokyo), "exception", "use date.toLocaleString"));
+    let polyfill = "globalThis.Intl = {}; Intl.DateTimeFormat = class { zone = 9 };";
+    for (body, expected) in [
+        (asks("{ timeZone: '+09:00' }"), "0"),
+        (asks(""), "0"),
+        (format!("if (typeof Intl === 'undefined') return 1; {in_tokyo}"), "1"),
+        (format!("if (!globalThis.Intl?.DateTimeFormat) return 1; {in_tokyo}"), "1"),
+        (format!("const Intl = {{ DateTimeFormat: class {{ zone = 2 }} }}; {in_tokyo}"), "2"),
+        (format!("{polyfill} {in_tokyo}"), "9"),
+    ] {
+        assert_eq!(run_body(&body), committed(expected), "{body}");
+    }
+}

@@ -130,3 +130,23 @@ fn what_a_schema_builds_only_after_several_uses_is_built_at_load() {
         assert_eq!(run(&mut sandbox, "main"), committed(&schemas.to_string()));
     }
 }
+
+#[test]
+fn a_module_that_has_no_room_to_be_warmed_loads_cold() {
+    for hoards in ["kept.push(new ArrayBuffer(20 << 20))", "(function f() { f() })()"] {
+        let mut sandbox = load(&format!(
+            "{SCHEMA} const kept = [], Hoards = schema(() => {hoards}); {}",
+            main_with("return kept.length")
+        ));
+        assert_eq!(run(&mut sandbox, "main"), committed("0"));
+    }
+}
+
+#[test]
+fn a_check_that_never_ends_on_a_sample_stops_only_a_new_deployment() {
+    let bundle =
+        bundle(&format!("{SCHEMA} const Spins = schema(() => {{ for (;;); }}); {}", main_with("")));
+    let limits = Limits { load_cpu_ms: 200, ..Limits::default() };
+    assert!(Sandbox::load(&bundle, limits).err().unwrap().to_string().contains("CPU limit"));
+    Sandbox::load(&bundle, Limits { is_accepted: true, ..limits }).unwrap();
+}

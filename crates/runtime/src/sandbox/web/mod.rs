@@ -10,7 +10,7 @@ use std::str;
 use leaseflow_protocol::Value;
 use url::{Url, quirks};
 
-use super::call::Call;
+use super::call::{Call, Failure};
 use super::loading::Impurity;
 use super::quickjs::{Context, Handle, Kind, Thrown};
 use crate::limits::{Limit, URL_BYTES_MAX};
@@ -21,6 +21,11 @@ use crate::panics::catching;
 const RANDOM_BYTES_MAX: usize = 64 << 10;
 /// More than `text.js` passes at once.
 const DECODED_BYTES_MAX: usize = 128 << 10;
+
+pub(super) const NO_TIME_ZONES: Failure = Failure::Misused(
+    "Intl.DateTimeFormat was asked for a time zone, but workflows have no Intl; for a local day \
+     and time, use date.toLocaleString(\"sv-SE\", { timeZone })",
+);
 
 /// In the order of `PARTS` in `url.js`.
 const URL_PARTS: [fn(&Url) -> &str; 10] = [
