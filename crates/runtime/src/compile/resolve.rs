@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use oxc_resolver::{Resolution, ResolveError, ResolveOptions, TsconfigDiscovery};
 
 use super::transpile::Format;
+use crate::bundle::PACKAGES;
 
 /// A package may give `import` and `require` different files.
 pub(super) struct Resolver {
@@ -46,7 +47,9 @@ impl Resolver {
     /// Fails if settings that bear on `specifier` cannot be read. It might mean another file then.
     pub(super) fn check_tsconfig(&self, importer: &Path, specifier: &str) -> Result<(), String> {
         let mut read = self.tsconfigs.borrow_mut();
-        let error = match self.imports.find_tsconfig(importer) {
+        // The search passes over a file that is unreadable, or is not UTF-8.
+        let nearest = nearest_tsconfig(importer).map(|file| self.imports.resolve_tsconfig(file));
+        let error = match nearest.transpose().and_then(|_| self.imports.find_tsconfig(importer)) {
             Ok(None) => return Ok(()),
             Ok(Some(tsconfig)) => {
                 read.insert(tsconfig.path().to_owned());
@@ -95,6 +98,14 @@ impl Resolver {
             other => format!("cannot import \"{specifier}\": {other}"),
         })
     }
+}
+
+/// A package's own is for building it, and no longer applies.
+fn nearest_tsconfig(importer: &Path) -> Option<PathBuf> {
+    let mut candidates = importer.ancestors().skip(1).map(|folder| folder.join("tsconfig.json"));
+    candidates
+        .find(|file| file.is_file())
+        .filter(|_| !importer.to_string_lossy().contains(PACKAGES))
 }
 
 fn is_path(specifier: &str) -> bool {

@@ -1,10 +1,13 @@
 //! Imports mean what the project's `tsconfig.json` says.
 
-use leaseflow_runtime::{Bundle, CompileError, Limits, Sandbox};
+use std::fs;
+
+use leaseflow_runtime::{Bundle, CompileError, Limits, Sandbox, compile};
 
 use crate::support::*;
 
-const PROJECT: [(&str, &str); 8] = [
+const PROJECT: [(&str, &str); 9] = [
+    ("node_modules/user/tsconfig.json", "{ not ours to read"),
     ("src/lib/fees.ts", "export default 'ours'"),
     ("src/constants.ts", "export default 'our constants'"),
     ("types/fees.d.ts", "declare const fees: string; export default fees"),
@@ -63,6 +66,17 @@ fn a_tsconfig_that_cannot_be_read_is_named_and_not_passed_over() {
         assert!(parts.iter().all(|part| error.to_string().contains(part)), "{error}");
         assert!(error.sources.iter().any(|file| file.ends_with("tsconfig.json")));
     }
+}
+
+/// PowerShell's `>` writes that.
+#[test]
+fn a_tsconfig_in_utf16_is_named_and_not_passed_over() {
+    let folder = tempfile::tempdir().unwrap();
+    let text: Vec<u8> = "\u{feff}{}".encode_utf16().flat_map(u16::to_le_bytes).collect();
+    fs::write(folder.path().join("tsconfig.json"), text).unwrap();
+    fs::write(folder.path().join("main.ts"), "import 'fees'").unwrap();
+    let error = compile(&folder.path().join("main.ts")).unwrap_err().to_string();
+    assert!(error.contains("tsconfig.json: ") && error.contains("UTF-8"), "{error}");
 }
 
 /// `leaseflow dev` watches them.
