@@ -31,8 +31,8 @@ A review found two more ways in which the second store did harm after it had end
 ## Test
 
 `nodes_that_went_on_by_themselves_serve_nothing_once_they_hear_of_the_move`, in `crates/store/src/simulation/revivals.rs`. Without the fix, the replies kept coming.
-Beside it, `nodes_that_went_on_by_themselves_with_their_markers_make_workers_start_afresh` never saw a new incarnation. `a_member_that_went_on_with_removed_nodes_sets_its_data_aside`
-kept its log with neither skip nor nonce, and panicked without the check. `a_member_that_went_on_with_removed_nodes_and_their_markers_sets_its_data_aside` kept it with the skip alone.
+Beside it, `nodes_that_went_on_by_themselves_with_their_markers_make_workers_start_afresh` never saw a new incarnation. `a_member_that_went_on_with_removed_nodes_stops_that_replica`
+kept its log with neither skip nor nonce, and panicked without the check. `a_member_that_went_on_with_removed_nodes_and_their_markers_stops_that_replica` kept it with the skip alone.
 
 ## What is left
 

@@ -146,6 +146,8 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [A follower that lost power forgot that a write was committed, and it was lost in silence](new-follower-forgets-a-commit.md)
 - [The second round made a healthy node set its data aside](new-second-round-makes-a-fork.md)
 - [A leader that was put back sent a snapshot over the writes that it had lost](new-fork-in-a-dropped-log.md). **Open in part.**
+- [One node that was put back made all three set their data aside](new-all-nodes-set-data-aside.md)
+- [A slow read that overlapped a purge was taken for corruption](new-read-races-a-purge.md)
 - [A log that was kept for a snapshot passed its bound, and stayed so](new-log-kept-for-a-snapshot.md). **Open in part.**
 - [The last tombstones of a table that had shrunk were never merged away](new-last-tombstones-stay.md)
 - [A move never ends while the load keeps every disk busy](new-move-never-ends-on-busy-disks.md). **Open.**

@@ -60,6 +60,9 @@ A review found that the first form of this fix could harm a healthy node in two 
 
 ## What is left
 
+[Running workers are now witnesses](../witnesses.md), so what follows needs every worker that saw those writes to be down or cut off too.
+And a contradicted replica now [stops, and keeps its data](new-all-nodes-set-data-aside.md).
+
 Suppose that a running node is copied with its memory, takes more writes, and is put back, while every node that has those writes is down. The copy and the nodes that are up have
 seen just what they would if it had crashed when it was copied. They must serve then, or one dead node would make any restart an outage.
 `a_copy_of_a_running_node_loses_no_write_though_all_who_know_better_are_down` shows it, and is expected to fail.

@@ -132,7 +132,7 @@ fn print(progress: Progress) {
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct GoOnArgs {
-    /// The index of the store node that `status` says is awaited.
+    /// The index of the store node that `status` says is awaited, or has a stopped replica.
     index: NodeIndex,
     #[command(flatten)]
     access: Access,
@@ -143,7 +143,9 @@ pub(crate) struct GoOnArgs {
 
 pub(crate) async fn go_on_without(GoOnArgs { index, access, .. }: GoOnArgs) -> Result<()> {
     let store = access.connect().await?;
-    let is_awaited = |status: leaseflow_store::NodeStatus| status.awaiting().contains(&index);
+    let is_awaited = |status: leaseflow_store::NodeStatus| {
+        status.awaiting().contains(&index) || status.index == index && status.has_stopped_replicas()
+    };
     ensure!(
         store.status().await.into_values().flatten().any(is_awaited),
         "no replica is waiting for store node {index}, so nothing was changed"

@@ -25,6 +25,7 @@ mod command;
 mod compat;
 mod config;
 mod consensus;
+mod fingerprint;
 mod leadership;
 mod machine;
 mod membership;

@@ -109,6 +109,8 @@ pub enum Phase {
     CatchingUp,
     /// It takes a full part.
     Voting,
+    /// Its log is not its group's. It takes no part, and keeps its data.
+    Stopped,
 }
 
 impl NodeStatus {
@@ -149,6 +151,7 @@ impl NodeStatus {
             None if !self.knows_its_groups && led_by(None) == 0 => return "starting".to_owned(),
             None if self.groups.is_empty() => return "ready, has no replicas".to_owned(),
             None if self.is_ready() => ("ready, leads", led_by(Some(self.index))),
+            None if self.has_stopped_replicas() => ("has stopped in", in_phase(Phase::Stopped)),
             None if in_phase(Phase::Waiting) > 0 => ("waiting in", in_phase(Phase::Waiting)),
             None if in_phase(Phase::CatchingUp) > 0 => {
                 ("catching up in", in_phase(Phase::CatchingUp))
@@ -157,6 +160,11 @@ impl NodeStatus {
             None => ("cannot commit in", groups.filter(|group| group.advice.is_some()).count()),
         };
         format!("{state} {count} of {} groups", self.groups.len())
+    }
+
+    /// Whether any of its replicas has [stopped](Phase::Stopped).
+    pub fn has_stopped_replicas(&self) -> bool {
+        self.groups.iter().any(|group| group.phase == Phase::Stopped)
     }
 
     /// The nodes that any of its replicas cannot go on without.

@@ -22,9 +22,7 @@ const INQUIRY_PAUSE: Duration = Duration::from_millis(100);
 impl Client {
     /// A client that is served only as long as the store is the incarnation that it is now.
     pub fn bound_to_incarnation(self) -> Self {
-        let mut directory = self.directory.clone();
-        directory.bound_to = Some(directory.placement().incarnation);
-        Self::over(directory).probing()
+        Self::over(self.directory.bound()).probing()
     }
 
     /// A client of the latest incarnation that any node knows of. It asks all that this one has

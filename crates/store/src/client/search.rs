@@ -126,7 +126,8 @@ impl Search {
         let turns = self.turns.lock().await.entry(node).or_insert_with(fresh).clone();
         let _turn = turns.acquire().await;
         tracing::debug!(%group, node, "looking for a leader");
-        let dialed = self.directory.dial(node, Purpose::Replica(group, Service::Requests)).await;
+        let service = Service::Requests(self.directory.last_witnessed(group));
+        let dialed = self.directory.dial(node, Purpose::Replica(group, service)).await;
         if dialed.is_err() {
             // A refusal comes at once, so it is this that paces the dials to a node that is down.
             sleep(REDIAL_PAUSE).await;

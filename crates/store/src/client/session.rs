@@ -35,7 +35,7 @@ use crate::consensus::request_bytes;
 use crate::net::directory::Directory;
 use crate::net::timeouts::Transfer;
 use crate::net::{self, Connection, Priority, Response, Writer};
-use crate::shape::Group;
+use crate::shape::{Group, NodeIndex};
 
 /// How long a leader may say that it is at work, and neither answer nor show progress.
 const BUSY_MAX: Duration = Duration::from_secs(15);
@@ -205,13 +205,8 @@ impl Driver {
                     heard_at = Instant::now();
                     match response {
                         Response::Busy => continue,
-                        Response::Progress => {
-                            self.transfer.record_progress();
-                            let calls = self.waiting.iter().map(|it| it.request.call.command.len());
-                            let bytes = calls.fold(reader.arriving_bytes(), usize::max);
-                            self.directory.detector.crossings.record_part(node, bytes);
-                            self.progress.fetch_add(1, Ordering::Relaxed);
-                        }
+                        Response::Committed(entry) => self.directory.record_commit(self.group, entry),
+                        Response::Progress => self.record_progress(node, reader.arriving_bytes()),
                         Response::Answer(answer) => {
                             self.transfer.record_answer();
                             self.waiting.pop_front()?.answer.send(answer).ok();
@@ -245,6 +240,13 @@ impl Driver {
                 _ = &mut sending => return None,
             }
         }
+    }
+
+    fn record_progress(&mut self, node: NodeIndex, arriving_bytes: usize) {
+        self.transfer.record_progress();
+        let calls = self.waiting.iter().map(|it| it.request.call.command.len());
+        self.directory.detector.crossings.record_part(node, calls.fold(arriving_bytes, usize::max));
+        self.progress.fetch_add(1, Ordering::Relaxed);
     }
 
     /// Fails the calls that are out of time.

@@ -32,11 +32,12 @@ use tokio::sync::Mutex;
 
 use self::applier::Applier;
 pub(crate) use self::cache::CacheBudget;
+pub(crate) use self::history::History;
 use self::lock::Spinning;
 pub(crate) use self::saved::{Applied, Saved};
 use self::state::Effect;
 #[cfg(test)]
-pub(crate) use self::{history::History, state::State};
+pub(crate) use self::state::State;
 use crate::codec::{MESSAGE_BYTES_MAX, encode};
 use crate::command::{Answer, Command};
 use crate::consensus::{Entry, LogId, Proposal, Types, epoch_of};
@@ -115,6 +116,10 @@ impl Machine {
 
     pub(crate) fn key_range(&self) -> KeyRange {
         self.applier.lock().state.key_range.clone()
+    }
+
+    pub(crate) fn history(&self) -> History {
+        self.applier.lock().history.clone()
     }
 
     /// The last entry that it has applied, once that has given it all of its share.

@@ -8,17 +8,18 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::join_all;
 use leaseflow_protocol::store::Incarnation;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Notify, watch};
 
+use crate::fingerprint::Fingerprint;
 use crate::membership::{Membership, Nodes};
 use crate::net::detector::Detector;
 use crate::net::timeouts::Pace;
-use crate::net::{Callee, Connection, DIAL_TIMEOUT, Network, Purpose, Service, within};
+use crate::net::{Callee, Connection, DIAL_TIMEOUT, Network, Purpose, Service, Testimony, within};
 use crate::rebalance::creation::Creation;
 use crate::rebalance::placement::PlacementMap;
 use crate::shape::{ClusterId, Group, Identity, NodeIndex, Shape};
@@ -39,6 +40,7 @@ pub(crate) struct Directory {
     pub bound_to: Option<Incarnation>,
     /// Told when a node turns a greeting away.
     pub refusals: Arc<Notify>,
+    witnessed: Arc<Mutex<Testimony>>,
     placement: watch::Sender<Arc<PlacementMap>>,
     paces: Arc<Mutex<BTreeMap<NodeIndex, Arc<Pace>>>>,
 }
@@ -50,13 +52,30 @@ impl Directory {
         shape: Shape,
         given: Arc<[String]>,
     ) -> Self {
-        let (detector, bound_to, refusals, placement, paces) = Default::default();
-        Self { network, cluster, shape, given, detector, bound_to, refusals, placement, paces }
+        let (detector, bound_to, refusals, witnessed, placement, paces) = Default::default();
+        Self {
+            network,
+            cluster,
+            shape,
+            given,
+            detector,
+            bound_to,
+            refusals,
+            witnessed,
+            placement,
+            paces,
+        }
     }
 
     /// One that learns apart from this, as a node's own client must: its news is not saved.
     pub(crate) fn copy(&self) -> Self {
         Self { placement: watch::Sender::new(self.placement()), ..self.clone() }
+    }
+
+    /// A worker's, for the latest incarnation that this one knows of.
+    pub(crate) fn bound(&self) -> Self {
+        let bound_to = Some(self.placement().incarnation);
+        Self { bound_to, witnessed: Arc::default(), ..self.clone() }
     }
 
     /// One that looks for `node` at `address`, and is of no use for any other.
@@ -181,36 +200,63 @@ impl Directory {
         self.converse(node, Purpose::PlacementMap, ours).await
     }
 
+    pub(crate) fn record_commit(&self, group: Group, entry: Fingerprint) {
+        self.witnessed.lock().entry(group).and_modify(|it| *it = entry.max(*it)).or_insert(entry);
+    }
+
+    /// Only a client of one incarnation is a witness. Any other may have seen what was given up.
+    pub(crate) fn last_witnessed(&self, group: Group) -> Option<Fingerprint> {
+        self.bound_to.and_then(|_| self.witnessed.lock().get(&group).copied())
+    }
+
+    /// For the groups that the worker has no call for just now, and so does not dial.
+    pub(super) async fn testify(&self, node: NodeIndex) -> io::Result<()> {
+        let testimony = self.witnessed.lock().clone();
+        if self.bound_to.is_none() || testimony.is_empty() {
+            return Ok(());
+        }
+        self.converse(node, Purpose::Testimony, &testimony).await
+    }
+
     /// Whether every group has a leader other than `node`, and so every acknowledged write.
     pub(crate) async fn serves_without(&self, node: NodeIndex) -> bool {
         self.survey().await;
         let others = self.nodes().into_iter().filter(|other| *other != node);
         let asking = others.map(|other| self.ask::<NodeStatus>(other, Purpose::Status));
-        let statuses = futures::future::join_all(asking).await;
+        let statuses = join_all(asking).await;
         let replicas = statuses.iter().flatten().flat_map(|status| &status.groups);
         let led = replicas.filter(|replica| replica.leader.is_some_and(|leader| leader != node));
         let led: Vec<_> = led.map(|replica| &replica.name).collect();
         self.groups().iter().all(|group| led.contains(&&group.to_string()))
     }
 
-    /// Whether the others have all that `node` ever acknowledged, given where its logs `end`.
+    /// Whether the others have all that `node` ever acknowledged. In each of its groups a quorum
+    /// must have kept their logs, and one of those must reach that group's entry in `ends`.
     pub(crate) async fn has_all_of(&self, node: NodeIndex, ends: &LogEnds) -> bool {
-        self.survey().await;
-        let checks = ends.iter().map(async |(&group, end)| {
+        // Or a node that was added would seem to be in no group.
+        if self.swap_with_all().await.is_empty() {
+            return false;
+        }
+        let checks = self.groups().into_iter().map(async |group| {
             let membership = self.membership(group);
-            let others = &membership.nodes() - &[node].into();
+            let mut others = membership.nodes();
+            if !others.remove(&node) && !ends.contains_key(&group) {
+                return true;
+            }
             let purpose = Purpose::Replica(group, Service::Report);
-            let asking = others.iter().map(|other| self.ask::<Report>(*other, purpose));
-            let Ok(reports) = try_join_all(asking).await else { return false };
-            let reports: Reports = others.into_iter().zip(reports).collect();
-            // A second empty disk would make a majority, and only this node may know of a move.
-            let is_sound = |report: &Report| {
+            let ask = async |other| Some((other, self.ask::<Report>(other, purpose).await.ok()?));
+            let reports = join_all(others.into_iter().map(ask)).await;
+            let mut reports: Reports = reports.into_iter().flatten().collect();
+            // Only this node may know of a move.
+            reports.retain(|_, report| {
                 report.hard_state.position.is_some()
+                    && report.hard_state.position >= report.lost
                     && report.committed_membership.since >= membership.since
-            };
-            reports.values().all(is_sound) && startup::highest(&reports).position >= Some(*end)
+            });
+            membership.is_quorum(&reports.keys().copied().collect())
+                && startup::highest(&reports).position >= ends.get(&group).copied()
         });
-        futures::future::join_all(checks).await.into_iter().all(|has_it| has_it)
+        join_all(checks).await.into_iter().all(|has_it| has_it)
     }
 
     /// For a client, whose placement map is only in memory. Learns from each node as it answers,
@@ -227,6 +273,6 @@ impl Directory {
             self.learn(theirs);
             Some(node)
         });
-        futures::future::join_all(asking).await.into_iter().flatten().collect()
+        join_all(asking).await.into_iter().flatten().collect()
     }
 }

@@ -29,6 +29,7 @@ use tokio_util::either::Either;
 
 use crate::codec::{FORMAT, FRAME_BYTES_MAX};
 use crate::command::ClaimOutcome;
+use crate::fingerprint::Fingerprint;
 use crate::rebalance::creation;
 use crate::rebalance::placement::PlacementMap;
 use crate::shape::{Group, Identity, NodeIndex};
@@ -100,6 +101,8 @@ pub(crate) enum Purpose {
     Replica(Group, Service),
     /// The caller sends [`ClaimCall`]s for any group, and the node [`Notice`]s.
     Claims,
+    /// A worker sends what it has witnessed, as a [`Testimony`], and the node `()`.
+    Testimony,
 }
 
 impl Purpose {
@@ -110,8 +113,9 @@ impl Purpose {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Service {
-    /// The replica sends its leadership once it has one, then answers requests in order.
-    Requests,
+    /// The replica sends its leadership once it has one, then answers requests in order. A worker
+    /// names the last entry that it has witnessed, and only a leader that has that answers.
+    Requests(Option<Fingerprint>),
     /// The replica sends its report.
     Report,
     /// The replica sends the fingerprints of its last entries, and then answers a leader's requests.
@@ -133,6 +137,9 @@ pub(crate) enum Service {
     /// The caller names entries that are committed, and the replica each again once it has saved that.
     SaveCommits,
 }
+
+/// The last entry of each group that a worker knows to be committed. See `replica::witnesses`.
+pub(crate) type Testimony = BTreeMap<Group, Fingerprint>;
 
 /// What a client sends to a leader, to be logged.
 #[derive(Debug, Serialize, Deserialize)]
@@ -160,6 +167,8 @@ pub(crate) enum Response {
     Answer(Value),
     /// As [`Response::Busy`], and what it waits for is a message that is still crossing a link.
     Progress,
+    /// The answers that follow rest on no later entry than this, which is committed.
+    Committed(Fingerprint),
 }
 
 /// What a client sends on a connection for claims. `C` is a claim, or a reference to one.

@@ -190,25 +190,9 @@ impl Supervisor {
         })
     }
 
-    /// Whether no acknowledged write would be lost with this node's data.
-    fn is_dispensable(&self) -> io::Result<bool> {
-        let (directory, me) = (self.config.peer_directory(), self.config.index);
-        let asking = async {
-            if directory.serves_without(me).await {
-                return true;
-            }
-            // After a reboot they are waiting for this node, and so cannot serve.
-            let Some((placement, ends)) = &self.folder.readable else { return false };
-            directory.learn(placement.clone());
-            directory.has_all_of(me, ends).await
-        };
-        Ok(runtime::Builder::new_current_thread().enable_all().build()?.block_on(asking))
-    }
-
     /// Leaves no thread or open file behind.
     fn run_once(&mut self, run: OwnRun) -> io::Result<()> {
-        self.folder.others_serve = self.folder.is_long_unreadable() && self.is_dispensable()?;
-        let disk = self.folder.open()?;
+        let disk = self.folder.open_asking(|folder| is_spare(&self.config, folder))?;
         let start = |count, name, helpers_max| -> io::Result<Vec<_>> {
             (0..count).map(|_| runtime_of_one_thread(name, helpers_max)).collect()
         };
@@ -277,6 +261,29 @@ impl Supervisor {
         // If the log failed, that is the cause of whatever else did.
         logs.join().and(outcome)
     }
+}
+
+/// Whether no acknowledged write would be lost with this node's damaged data.
+fn is_spare(config: &NodeConfig, folder: &Folder) -> io::Result<bool> {
+    let (directory, me) = (config.peer_directory(), config.index);
+    let asking = async {
+        if directory.serves_without(me).await {
+            return true;
+        }
+        // After a reboot they are waiting for this node, and so cannot serve.
+        folder.readable.iter().for_each(|(placement, _)| directory.learn(placement.clone()));
+        let ends = match (folder.is_unreadable(), &folder.readable) {
+            (true, None) => return false,
+            (true, Some((_, ends))) => ends.clone(),
+            // This will not pass, so entries that were never committed are not worth a wait.
+            (false, _) => {
+                let marks = folder.marker().map(|marker| marker.read()).unwrap_or_default();
+                marks.iter().filter_map(|(group, mark)| Some((*group, mark.committed?))).collect()
+            }
+        };
+        directory.has_all_of(me, &ends).await
+    };
+    Ok(runtime::Builder::new_current_thread().enable_all().build()?.block_on(asking))
 }
 
 fn accept(

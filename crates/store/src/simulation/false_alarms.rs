@@ -1,6 +1,6 @@
 //! Only ordinary faults, in quick succession, and many of them just as an election is won.
 //!
-//! No disk goes back. So no node may set its data aside, and unless replicas move, no incarnation may begin.
+//! No disk goes back. So no node may stop a replica, and unless replicas move, no incarnation may begin.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use super::faults::{Run, Story};
 use super::moves::choose;
+use super::witnesses::add_reader;
 use super::world::World;
 use crate::consensus::{Leadership, LogId};
 use crate::raft::peer::validator::fit_one_log;
@@ -35,9 +36,19 @@ struct Storm {
 }
 
 pub(super) fn run(seed: u64) -> Story {
+    run_with(seed, &[])
+}
+
+/// One worker is busy. The other so seldom calls that its entries may have been dropped.
+pub(super) fn run_witnessed(seed: u64) -> Story {
+    run_with(seed, &[20, 3000])
+}
+
+fn run_with(seed: u64, workers_pauses_ms: &[u64]) -> Story {
     let (replicas, joiners) = [(5, 0), (3, 0), (5, 0), (3, 2), (5, 2)][seed as usize % 5];
     let mut run = Run::with_replicas(seed, SmallRng::seed_from_u64(seed), replicas, joiners);
     run.world.run_for(500);
+    workers_pauses_ms.iter().for_each(|pause_ms| add_reader(&mut run.world, *pause_ms));
     let (before, is_over) = (incarnation(&run.world), Rc::new(Cell::new(joiners == 0)));
     let (count, over) = (run.world.nodes.len(), is_over.clone());
     let mut random = SmallRng::seed_from_u64(seed << 1);

@@ -22,11 +22,11 @@ use super::world::{World, directory};
 use crate::codec::{decode, encode};
 use crate::command::{Answer, Command, Step};
 use crate::consensus::{Entry, LogId, Types, Vote};
+use crate::fingerprint::Fingerprint;
 use crate::machine::Applied;
 use crate::net::{
-    Call, ClaimCall, Introduction, Notice, Priority, Purpose, Response, Service, within,
+    Call, ClaimCall, Connection, Introduction, Notice, Priority, Purpose, Response, Service, within,
 };
-use crate::raft::log::fingerprints::Fingerprint;
 use crate::rebalance::key_range::Place;
 use crate::rebalance::placement::{Founding, PlacementMap};
 use crate::shape::{ClusterId, Group, Identity, Shape};
@@ -36,7 +36,7 @@ use crate::storage::{Disk, Header, LogWrite};
 
 const SHAPE: Shape = Shape { nodes: 1, replicas: 1, journal_groups: 1, record_groups: 1 };
 const SERVICES: &[Service] = &[
-    Service::Requests,
+    Service::Requests(None),
     Service::Append,
     Service::Vote,
     Service::PreVote,
@@ -231,19 +231,31 @@ fn a_frame_of_zeros_sets_no_data_aside() {
     assert_eq!(world.nodes[1].disk.state().condemned, None);
 }
 
+async fn prompt_answer(node: &mut Connection) -> leaseflow_protocol::Value {
+    loop {
+        match node.receive().await.unwrap() {
+            Response::Committed(_) => {}
+            Response::Answer(answer) => return answer,
+            Response::Busy | Response::Progress => {
+                panic!("a node that is alone was slow to answer")
+            }
+        }
+    }
+}
+
 /// Each may be two bytes in the call, and half a megabyte in the answer.
 #[test]
 fn a_call_that_names_too_many_keys_is_not_carried_out() {
     survives(async {
         let (group, keys) = (Group::Records(Shard(0)), vec![Key::user("key"); CALL_KEYS_MAX + 1]);
-        let purpose = Purpose::Replica(group, Service::Requests);
+        let purpose = Purpose::Replica(group, Service::Requests(None));
         let mut node = directory(SHAPE).dial(0, purpose).await.unwrap();
         node.receive::<()>().await.unwrap();
         let claim = RecordRequest::claim(Tenure(1), keys.clone(), Vec::new());
         for request in [RecordRequest::Read(keys.clone()), claim] {
             let command = encode(&Command::Serve(Request::Records(Shard(0), request))).into();
             node.send(&Call { priority: Priority::Usual, command }).await.unwrap();
-            let Response::Answer(answer) = node.receive().await.unwrap() else { panic!("slow") };
+            let answer = prompt_answer(&mut node).await;
             assert!(decode::<Answer>(&answer).unwrap().is_err(), "it read them all");
         }
         let claim = Some((group, Claim { tenure: Tenure(1), keys, known: Vec::new() }));
@@ -259,7 +271,7 @@ proptest! {
     #[test]
     fn every_request_is_answered(group in group(), requests in vec(request(), 1..40)) {
         survives(async move {
-            let purpose = Purpose::Replica(group, Service::Requests);
+            let purpose = Purpose::Replica(group, Service::Requests(None));
             let mut node = directory(SHAPE).dial(0, purpose).await.unwrap();
             node.receive::<()>().await.unwrap();
             for request in requests {
@@ -269,10 +281,7 @@ proptest! {
                     _ => Priority::Usual,
                 };
                 node.send(&Call { priority, command: request.into() }).await.unwrap();
-                match node.receive().await.unwrap() {
-                    Response::Answer(answer) => drop(decode::<Answer>(&answer).unwrap()),
-                    Response::Busy | Response::Progress => panic!("a node that is alone was slow to answer"),
-                }
+                drop(decode::<Answer>(&prompt_answer(&mut node).await).unwrap());
             }
         });
     }

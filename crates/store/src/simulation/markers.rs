@@ -1,7 +1,9 @@
 //! Scripts in which a node comes back with an old disk, and a marker that is just as old.
 
 use leaseflow_protocol::Tenure;
-use leaseflow_protocol::store::{Incarnation, JournalRequest, Reply, Request, Sequence};
+use leaseflow_protocol::store::{
+    Incarnation, JournalRequest, MetaRequest, Reply, Request, Sequence,
+};
 
 use openraft::EntryPayload;
 
@@ -151,6 +153,9 @@ fn a_later_run_that_is_heard_of_late_makes_workers_start_afresh() {
     let mut world = forget_writes(world, 1);
     // Or its log would give the loss away too.
     world.nodes[0].disk.state().marks.values_mut().for_each(|mark| mark.committed = None);
+    let header = Header { committed: None, ..world.nodes[0].disk.header(JOURNALS).unwrap() };
+    let write = LogWrite { group: JOURNALS, entries: Vec::new(), header, index: None };
+    world.nodes[0].disk.state().durable.apply([&write]);
     [1, 2].into_iter().for_each(|node| world.start(node));
     world.run_for(3000);
     let before = incarnation(&world);
@@ -169,8 +174,12 @@ fn a_store_goes_on_after_a_node_has_both_told_of_a_later_run_and_set_its_data_as
     [1, 2].into_iter().for_each(|node| world.start(node));
     world.run_for(3000);
     assert_eq!(has_the_write(&mut world), Some(false));
-    world.nodes[0].has_forked.set(true);
+    world.nodes[0].may_stop_a_replica.set(true);
     world.start(0);
+    world.run_until("stopped a replica", |world| has_stopped(world, 0));
+    world.run_for(5000);
+    world.nodes[0].has_forked.set(true);
+    world.add_client(async |client| drop(client.go_on_without(0).await));
     world.run_until("condemned it", |world| world.nodes[0].disk.state().condemned.is_some());
     world.kill(&[0]);
     world.nodes[0].disk.state().durable = Default::default();
@@ -351,15 +360,20 @@ pub(super) fn fork_node_1(mut world: World, rewrite: fn(&mut Vec<Entry>)) -> Wor
     world
 }
 
-/// Gives who sets its data aside.
-fn resume_a_leader(rewrite: fn(&mut Vec<Entry>)) -> [bool; 2] {
+pub(super) fn has_stopped(world: &World, node: usize) -> bool {
+    world.status(node).is_some_and(|status| status.has_stopped_replicas())
+}
+
+/// Gives whose replica stops, and whether that node sets its data aside.
+fn resume_a_leader(rewrite: fn(&mut Vec<Entry>)) -> [(bool, bool); 2] {
     let mut world = fork_node_1(settled(), rewrite);
     let before = incarnation(&world);
     world.nodes[..2].iter().for_each(|node| node.has_forked.set(true));
     world.start(1);
     world.run_until("drew an incarnation", |world| incarnation(world) != before);
     world.run_for(2000);
-    [0, 1].map(|node| world.nodes[node].disk.state().condemned.is_some())
+    [0, 1]
+        .map(|node| (has_stopped(&world, node), world.nodes[node].disk.state().condemned.is_some()))
 }
 
 #[test]
@@ -368,10 +382,49 @@ fn a_leader_that_has_forgotten_what_it_sent_sets_its_data_aside() {
         entries.push(entries[0].clone());
         entries[1].log_id.index += 1;
     };
-    assert_eq!(resume_a_leader(add_one), [true, false]);
+    assert_eq!(resume_a_leader(add_one), [(true, true), (false, false)]);
 }
 
 #[test]
 fn a_follower_does_not_pass_other_entries_off_as_those_that_were_committed() {
-    assert_eq!(resume_a_leader(|entries| entries[0].payload = EntryPayload::Blank), [false, true]);
+    let ends = resume_a_leader(|entries| entries[0].payload = EntryPayload::Blank);
+    assert_eq!(ends, [(false, false), (true, false)]);
+}
+
+/// Node 0 has a write that the others went on without, and has just stopped that replica.
+fn with_a_stopped_replica() -> World {
+    let mut world = forget(settled(), [append(1)], 300);
+    [1, 2].into_iter().for_each(|node| world.start(node));
+    world.run_for(5000);
+    world.nodes[0].may_stop_a_replica.set(true);
+    world.start(0);
+    world.run_until("stopped a replica", |world| has_stopped(world, 0));
+    world
+}
+
+#[test]
+fn a_replica_that_is_contradicted_keeps_its_log_while_the_rest_of_its_node_serves() {
+    let mut world = with_a_stopped_replica();
+    let last = world.nodes[0].disk.header(JOURNALS).unwrap().last;
+    for _ in 0..2 {
+        world.run_for(10_000);
+        assert_eq!(has_the_write(&mut world), Some(false));
+        let phases = Vec::from_iter(world.status(0).unwrap().groups.iter().map(|it| it.phase));
+        assert_eq!(phases, [Phase::Voting, Phase::Stopped, Phase::Voting]);
+        assert_eq!(world.nodes[0].disk.header(JOURNALS).unwrap().last, last);
+        world.kill(&[0]);
+        world.start(0);
+    }
+}
+
+#[test]
+fn a_node_that_is_given_up_on_keeps_its_data_while_another_group_needs_it() {
+    let mut world = with_a_stopped_replica();
+    world.kill(&[1]);
+    world.add_client(async |client| drop(client.go_on_without(0).await));
+    world.run_for(10_000);
+    call(&mut world, &[0, 2], Request::Meta(MetaRequest::View)).unwrap();
+    world.nodes[0].has_forked.set(true);
+    world.start(1);
+    world.run_until("condemned it", |world| world.nodes[0].disk.state().condemned.is_some());
 }

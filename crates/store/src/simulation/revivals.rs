@@ -209,12 +209,12 @@ fn nodes_that_went_on_by_themselves_with_their_markers_make_workers_start_afresh
 }
 
 #[test]
-fn a_member_that_went_on_with_removed_nodes_sets_its_data_aside() {
+fn a_member_that_went_on_with_removed_nodes_stops_that_replica() {
     go_on_with_removed_nodes(false);
 }
 
 #[test]
-fn a_member_that_went_on_with_removed_nodes_and_their_markers_sets_its_data_aside() {
+fn a_member_that_went_on_with_removed_nodes_and_their_markers_stops_that_replica() {
     go_on_with_removed_nodes(true);
 }
 
@@ -245,16 +245,17 @@ fn go_on_with_removed_nodes(has_markers: bool) {
         rearrange(&mut world, &[3, 4], &[0, 1]);
         world.kill(&[0, 1, 2, 3, 4]);
 
-        world.nodes[2].has_forked.set(true);
+        world.nodes[2].may_stop_a_replica.set(true);
         boot(&mut world, 10);
         // So that only the logs can show it, and not the runs that would belie those markers.
         for node in world.nodes[3..].iter().filter(|_| has_markers) {
             node.disk.state().durable.placement.runs.clear();
         }
         [3, 4].into_iter().for_each(|node| world.start(node));
-        let reason = Some(format!("{} went on without writes applied here", Group::Journals(0)));
-        world.run_until("condemned it", |world| {
-            world.nodes[2].disk.state().condemned.take() == reason
+        let reason = format!("{} went on without writes applied here", Group::Journals(0));
+        world.run_until("stopped its replica", |world| {
+            let mut groups = world.status(2).into_iter().flat_map(|status| status.groups);
+            groups.any(|it| it.phase == Phase::Stopped && it.advice.unwrap().starts_with(&reason))
         });
     }
 }

@@ -100,7 +100,7 @@ fn the_preferred_leader_gives_way_at_once_each_time_that_it_is_back() {
         let reigns_ms = slow_each_leader(&mut world, (0, 40_000), is_done).unwrap();
         assert!(matches!(reigns_ms[..], [first, _] if first < 2000), "{reigns_ms:?}");
         bad_links::heal();
-        world.run_until("led again", |world| leads_all(world, 0));
+        world.run_until("led again", |world| leads_all(world, 0) && leader(world) == Some(0));
     }
 }
 

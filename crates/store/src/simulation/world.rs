@@ -69,6 +69,8 @@ pub(super) struct SimulatedNode {
     pub zone: Cell<Option<&'static str>>,
     /// Whether it is meant to set its data aside, which the simulation does not carry out.
     pub has_forked: Cell<bool>,
+    /// Whether it is meant to stop a replica, and to keep its data.
+    pub may_stop_a_replica: Cell<bool>,
     /// Each connection that it has accepted holds a clone.
     bytes_read: Arc<AtomicUsize>,
 }
@@ -151,6 +153,7 @@ impl World {
             addresses_given: self.shape.nodes.max(index + 1).into(),
             zone: Cell::default(),
             has_forked: Cell::new(false),
+            may_stop_a_replica: Cell::new(false),
             bytes_read: Arc::default(),
         });
         self.nodes.push(node.clone());
@@ -343,10 +346,13 @@ impl SimulatedNode {
         let Opened { host, committers } = Host::open(context, Some(marker))?;
         let reporting = async {
             loop {
+                let status = host.status();
                 if !self.has_forked.get() {
+                    let is_right = self.may_stop_a_replica.get() || !status.has_stopped_replicas();
+                    assert!(is_right, "this log was never forked: {status:?}");
                     assert_eq!(self.disk.state().condemned, None, "this disk was never damaged");
                 }
-                self.status.replace(Some(host.status()));
+                self.status.replace(Some(status));
                 tokio::time::sleep(Duration::from_millis(10)).await;
             }
         };

@@ -67,7 +67,8 @@ pub(crate) trait Disk: Send + Sync + 'static {
 
     fn save_placement(&self, placement: &PlacementMap) -> io::Result<()>;
 
-    /// Has the whole disk set aside at the next start. Returns the error to stop with.
+    /// Has the whole disk set aside at the next start, if the other nodes can spare it then.
+    /// Returns the error to stop with.
     fn condemn(&self, reason: String) -> io::Error;
 
     /// Where it had set data aside, and not yet made up for that, when it was opened.

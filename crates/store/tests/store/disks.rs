@@ -232,7 +232,7 @@ async fn only_the_first_and_the_last_damaged_folders_are_kept() {
         cluster.start([0]).await;
         cluster.ready().await;
     }
-    let notes = files(cluster.directory(0)).into_iter().filter(|path| path.ends_with("condemned"));
+    let notes = files(cluster.directory(0)).into_iter().filter(|path| path.ends_with("reason"));
     let mut notes: Vec<_> = notes.map(|path| fs::read_to_string(path).unwrap()).collect();
     notes.sort();
     assert_eq!(notes, ["first", "last"]);
@@ -244,7 +244,8 @@ async fn nodes_that_wait_point_to_the_data_that_they_set_aside() {
         let mut cluster = Cluster::up(3, |_| ()).await;
         cluster.stop(0..3);
         for node in damaged {
-            fs::write(cluster.directory(node).join("data/condemned"), "a test").unwrap();
+            let directory = cluster.directory(node);
+            fs::rename(directory.join("data"), directory.join("damaged-1")).unwrap();
             cluster.lose_marker(node);
         }
         cluster.start(0..3).await;
@@ -256,6 +257,87 @@ async fn nodes_that_wait_point_to_the_data_that_they_set_aside() {
             "{advice}"
         );
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_data_stays_in_its_place_while_it_may_be_the_only_copy() {
+    let mut cluster = Cluster::up(3, |_| ()).await;
+    cluster.stop([2]);
+    write(&cluster.client().await, 0..5).await;
+    cluster.stop([0, 1]);
+    garble(cluster.directory(0), "identity.json", 30);
+    cluster.start([0, 2]).await;
+    cluster.until(|| cluster.status(0).fault.is_some_and(|it| it.contains("only copy"))).await;
+    assert_eq!(copy_set_aside(&cluster, 0), None);
+    cluster.start([1]).await;
+    cluster.ready().await;
+    assert!(copy_set_aside(&cluster, 0).is_some());
+    assert_holds(&cluster.client().await, 5).await;
+}
+
+fn copy_set_aside(cluster: &Cluster, node: usize) -> Option<PathBuf> {
+    let mut paths = fs::read_dir(cluster.directory(node)).unwrap().map(|it| it.unwrap().path());
+    paths.find(|path| path.to_str().unwrap().contains("/damaged-"))
+}
+
+/// Node 1 is put back with its marker, and goes on with node 2. Only node 0 has rounds 5 to 10.
+async fn with_two_histories() -> Cluster {
+    let mut cluster = Cluster::up(3, |_| ()).await;
+    let client = cluster.client().await;
+    write(&client, 0..5).await;
+    let applied = |node| cluster.status(node).groups.into_iter().map(|group| group.applied_index);
+    cluster.until(|| applied(1).eq(applied(0)) && applied(2).eq(applied(0))).await;
+    cluster.stop([1, 2]);
+    let (copy, marker) = (cluster.scratch.path().join("copy"), cluster.configs[1].marker_path());
+    let marks = fs::read(marker.as_ref().unwrap()).unwrap();
+    copy_folder(cluster.directory(1), &copy);
+    cluster.start([1]).await;
+    write(&client, 5..10).await;
+    assert_holds(&client, 10).await;
+    cluster.stop([0, 1]);
+    cluster.wipe(1);
+    fs::rename(copy, cluster.directory(1)).unwrap();
+    fs::write(marker.unwrap(), marks).unwrap();
+    cluster.start([1, 2]).await;
+    assert_holds(&cluster.client().await, 5).await;
+    cluster.start([0]).await;
+    cluster.until(|| (0..3).any(|node| cluster.status(node).has_stopped_replicas())).await;
+    assert!((0..3).all(|node| copy_set_aside(&cluster, node).is_none()));
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operator_can_keep_the_history_of_the_node_that_was_away() {
+    let mut cluster = with_two_histories().await;
+    cluster.go_on_from_the_disk_of(0).await;
+    assert_holds(&cluster.client().await, 10).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operator_can_keep_the_history_of_the_nodes_that_went_on() {
+    let mut cluster = with_two_histories().await;
+    cluster.go_on_from_the_disk_of(2).await;
+    assert_holds(&cluster.client().await, 5).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn data_that_was_set_aside_can_be_put_back() {
+    let mut cluster = Cluster::up(3, |_| ()).await;
+    write(&cluster.client().await, 0..5).await;
+    let applied = |node| cluster.status(node).groups.into_iter().map(|group| group.applied_index);
+    cluster.until(|| applied(1).eq(applied(0)) && applied(2).eq(applied(0))).await;
+    cluster.stop([0]);
+    let data = cluster.directory(0).join("data");
+    fs::write(data.join("condemned"), "a test").unwrap();
+    cluster.start([0]).await;
+    cluster.ready().await;
+
+    cluster.stop(0..3);
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(copy_set_aside(&cluster, 0).unwrap(), &data).unwrap();
+    cluster.lose_marker(0);
+    cluster.go_on_from_the_disk_of(0).await;
+    assert_holds(&cluster.client().await, 5).await;
 }
 
 #[tokio::test]

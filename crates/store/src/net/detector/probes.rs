@@ -4,13 +4,14 @@ use std::convert::Infallible;
 use std::io;
 
 use futures::StreamExt;
+use futures::future::try_join;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 
 use super::{Echo, Link, PROBE_INTERVAL, PROBE_TIMEOUT, Probe};
 use crate::membership::Nodes;
 use crate::net::directory::Directory;
-use crate::net::{Purpose, within};
+use crate::net::{Connection, Purpose, within};
 use crate::shape::NodeIndex;
 
 /// A crowd's probes add up, so its members skip rounds while a node has not been late.
@@ -51,10 +52,18 @@ impl Directory {
     }
 
     async fn probe(&self, node: NodeIndex, is_client: bool) -> io::Result<Infallible> {
-        let await_answer =
-            |link: &mut Link| _ = link.unanswered_since.get_or_insert(Instant::now());
         self.detector.change(node, await_answer);
-        let mut connection = self.dial(node, Purpose::Probes).await?;
+        let connection = self.dial(node, Purpose::Probes).await?;
+        // A node that has restarted, or been put back, is first reached here.
+        Ok(try_join(self.probe_over(connection, node, is_client), self.testify(node)).await?.0)
+    }
+
+    async fn probe_over(
+        &self,
+        mut connection: Connection,
+        node: NodeIndex,
+        is_client: bool,
+    ) -> io::Result<Infallible> {
         let mut sent = 0_usize;
         loop {
             self.detector.change(node, await_answer);
@@ -88,4 +97,8 @@ impl Directory {
             }
         }
     }
+}
+
+fn await_answer(link: &mut Link) {
+    link.unanswered_since.get_or_insert(Instant::now());
 }

@@ -8,6 +8,7 @@
 //! and is erased at the next start.
 
 mod claims;
+mod forks;
 mod runs;
 
 use std::collections::BTreeMap;
@@ -25,7 +26,7 @@ use tokio::time::{interval, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::client::Router;
-use crate::net::{Connection, Introduction, Purpose, Service};
+use crate::net::{Connection, Introduction, Purpose, Service, Testimony};
 use crate::raft::context::Context;
 use crate::raft::log::Log;
 use crate::raft::log::commit::{Committer, Marking, Queue};
@@ -175,6 +176,7 @@ impl Host {
         let context = self.context.clone();
         replicas.spawn(async move { context.watch_own_address().await });
         replicas.spawn(self.clone().begin_run());
+        replicas.spawn(self.clone().discard_settled_forks());
         let Context { directory, identity, .. } = self.context.as_ref();
         replicas.spawn(directory.clone().probe_nodes(Some(identity.index)).map(Ok));
         loop {
@@ -258,6 +260,12 @@ impl Host {
             Purpose::GoOnWithout(node) => {
                 self.context.run.given_up.lock().insert(node);
                 self.replicas().iter().for_each(|replica| replica.go_on_without(node));
+                caller.send(&()).await
+            }
+            Purpose::Testimony => {
+                for (group, entry) in caller.receive::<Testimony>().await? {
+                    self.replica(group).inspect(|replica| replica.hear_witness(entry));
+                }
                 caller.send(&()).await
             }
             Purpose::Claims => {

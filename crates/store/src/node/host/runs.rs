@@ -11,12 +11,14 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Host;
+use crate::net::DIAL_TIMEOUT;
 use crate::raft::context::Belied;
 use crate::rebalance::placement::{PlacementMap, Run};
 use crate::shape::Group;
@@ -81,7 +83,19 @@ impl Host {
         loop {
             let (known, mut peers) = (directory.placement(), self.context.other_nodes());
             peers.retain(|node| !known.has_left(identity.shape, *node));
-            let asking = peers.iter().map(|node| self.context.swap_placements(*node));
+            let (began, is_answered) = (Instant::now(), AtomicBool::new(false));
+            // One that is only starting is asked again, while one that is silent runs out its time.
+            let asking = peers.iter().map(async |&node| {
+                loop {
+                    let answer = self.context.swap_placements(node).await.ok();
+                    let was_answered = is_answered.fetch_or(answer.is_some(), Ordering::Relaxed);
+                    let is_wanted = !was_answered && identity.shape.replicas > 1;
+                    if answer.is_some() || !is_wanted || began.elapsed() >= DIAL_TIMEOUT {
+                        return answer;
+                    }
+                    sleep(RETRY_PAUSE).await;
+                }
+            });
             let answers: Vec<_> = join_all(asking).await.into_iter().flatten().collect();
             if !answers.is_empty() || identity.shape.replicas == 1 {
                 return answers;

@@ -3,37 +3,14 @@
 use std::collections::VecDeque;
 use std::io;
 
-use openraft::{EntryPayload, LogIdOptionExt};
-use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use openraft::LogIdOptionExt;
 
 use super::{Log, PAGE_BYTES};
-use crate::codec::encode;
-use crate::consensus::{Body, Entry, LogId};
+use crate::consensus::{Entry, LogId};
+use crate::fingerprint::Fingerprint;
 
 /// More than a leader logs without a quorum.
 const KEPT_MAX: usize = 16;
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Fingerprint {
-    pub id: LogId,
-    digest: u64,
-}
-
-impl Fingerprint {
-    pub(crate) fn of(entry: &Entry) -> Self {
-        let digest = match &entry.payload {
-            EntryPayload::Blank => 0,
-            EntryPayload::Membership(membership) => xxh3_64_with_seed(&encode(membership), 0),
-            EntryPayload::Normal(packed) => match &packed.body {
-                Body::Compressed { bytes, .. } => xxh3_64_with_seed(bytes, 0),
-                Body::Plain(proposal) => (proposal.commands.iter())
-                    .fold(proposal.wall_ms, |digest, command| xxh3_64_with_seed(command, digest)),
-            },
-        };
-        Self { id: entry.log_id, digest }
-    }
-}
 
 /// Oldest first. They are kept in memory, so that no election waits for a long entry to be read.
 #[derive(Default)]
@@ -70,6 +47,12 @@ impl Log {
 
     pub(crate) fn last_fingerprints(&self) -> Vec<Fingerprint> {
         self.state.lock().fingerprints.0.iter().copied().collect()
+    }
+
+    /// Of the last entry that is known to be committed, unless the log has gone far past that.
+    pub(crate) fn committed_fingerprint(&self) -> Option<Fingerprint> {
+        let state = self.state.lock();
+        state.fingerprints.0.iter().rfind(|it| Some(it.id) == state.header.committed).copied()
     }
 
     /// Of some of the entries from `first` to `last`, if it has any.

@@ -9,21 +9,24 @@
 //! If the peer is not elected soon, its entries are copied: see `replica::longer_logs`.
 //!
 //! Entries that it knows to be committed are awaited even if it falls silent, until an operator gives up on it.
+//! So is an entry that a worker has [witnessed](super::witnessed), from each voter that may have it.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::Peers;
 use crate::consensus::LogId;
 use crate::membership::Nodes;
 use crate::net::{Purpose, Service, within};
 use crate::shape::NodeIndex;
+use crate::startup::EXCUSAL_TERMS;
 
 /// Twice what a failover takes.
 const LEADERLESS_MAX: Duration = Duration::from_secs(1);
@@ -35,6 +38,8 @@ const SURVEY_LIFE: Duration = Duration::from_millis(500);
 const SILENCE_MAX: Duration = Duration::from_secs(5);
 /// For entries that are slow to copy, and not known to be committed. Most likely they never were.
 const DEFERENCE_MAX: Duration = Duration::from_secs(15);
+/// For workers to connect to a node that has just started, if some voter is silent.
+const WITNESS_WAIT: Duration = Duration::from_secs(1);
 
 /// What one replica has been shown since it last had a leader.
 #[derive(Default)]
@@ -49,6 +54,12 @@ struct State {
     led_at: Option<Instant>,
     /// What each peer last showed, and when.
     shown: BTreeMap<NodeIndex, (Extent, Instant)>,
+    /// The other voters, as of the last survey.
+    voters: Nodes,
+    /// When its node began to take calls, unless it has had a leader since.
+    started_at: Option<Instant>,
+    /// The latest entry that a worker has shown.
+    witnessed: Option<LogId>,
     /// When it first turned a candidate down, or last copied an entry.
     deferring_since: Option<Instant>,
     /// Whom an operator has given up on.
@@ -58,7 +69,7 @@ struct State {
 }
 
 /// How far a replica's log goes.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Extent {
     pub purged: Option<LogId>,
     /// No log that ends before this may ever win. Nor could it, unless a voter has forgotten entries.
@@ -76,14 +87,29 @@ impl State {
         recent.map(|(node, (log, _))| (*node, log))
     }
 
-    /// The peers that have shown a committed entry beyond `position`, however long ago.
+    /// The peers that have shown a committed entry beyond `position`, however long ago, or may have
+    /// one that a worker has.
     fn keepers(&self, position: Option<LogId>) -> Nodes {
         let ahead = self.shown.iter().filter(|(_, (log, _))| log.committed > position);
-        &ahead.map(|(node, _)| *node).collect() - &self.excused
+        let may_have_it = |node: &&NodeIndex| {
+            self.witnessed > position
+                && self.shown.get(node).is_none_or(|(log, _)| log.last >= self.witnessed)
+        };
+        let keepers = ahead.map(|(node, _)| node).chain(self.voters.iter().filter(may_have_it));
+        &keepers.copied().collect() - &self.excused
+    }
+
+    fn awaits_witnesses(&self) -> bool {
+        self.started_at.is_some_and(|at| at.elapsed() < WITNESS_WAIT)
+            && self.voters.iter().any(|node| !self.shown.contains_key(node))
     }
 }
 
 impl Deference {
+    pub(crate) fn record_start(&self) {
+        self.state.lock().started_at = Some(Instant::now());
+    }
+
     pub(crate) fn record_leader(&self) {
         *self.state.lock() = State { led_at: Some(Instant::now()), ..State::default() };
     }
@@ -129,11 +155,15 @@ impl Deference {
 impl Peers {
     /// Fails if a candidate whose log ends at `position` is not to be helped yet.
     pub(crate) async fn check_candidate(&self, position: Option<LogId>) -> io::Result<()> {
-        if self.deference.state.lock().is_led() {
+        if self.deference.state.lock().is_led() && self.last_witnessed() <= position {
             return Ok(());
         }
         self.survey().await;
-        let mut state = self.deference.state.lock();
+        let (witnessed, mut state) = (self.last_witnessed(), self.deference.state.lock());
+        state.witnessed = witnessed;
+        if state.awaits_witnesses() {
+            return Err(io::Error::other("workers have not had time to show what they have seen"));
+        }
         let lacks_a_commit = !state.keepers(position).is_empty();
         if !lacks_a_commit && state.logs().all(|(_, log)| log.last <= position) {
             return Ok(());
@@ -145,10 +175,30 @@ impl Peers {
         Ok(())
     }
 
+    /// Surveys as soon as a leader is missed. Or where dials are slow, a candidate would wait for
+    /// its voter's survey and then for its own.
+    pub(crate) async fn survey_ahead(&self) -> io::Result<Infallible> {
+        loop {
+            sleep(SURVEY_LIFE).await;
+            let led_at = self.deference.state.lock().led_at;
+            if led_at.is_some_and(|at| (LEADERLESS_MAX..DEFERENCE_MAX).contains(&at.elapsed())) {
+                self.survey().await;
+            }
+        }
+    }
+
+    /// Unless the group has since skipped terms, as it does when an operator gives writes up.
+    fn last_witnessed(&self) -> Option<LogId> {
+        let term = self.log.header().hard_state().leadership().map_or(0, |it| it.term);
+        let is_given_up = |id: &LogId| term.saturating_sub(id.leader_id.term) > EXCUSAL_TERMS / 2;
+        self.witnessed.latest().filter(|id| !is_given_up(id))
+    }
+
     async fn survey(&self) {
         let mut surveyed_at = self.deference.surveyed_at.lock().await;
         let membership = self.directory.membership(self.group);
         let others = &(&membership.voters | &membership.outgoing) - &[self.me].into();
+        self.deference.state.lock().voters.clone_from(&others);
         let slack = others.iter().map(|node| self.directory.patience(*node, Duration::ZERO)).max();
         if surveyed_at.is_some_and(|at| at.elapsed() < SURVEY_LIFE + slack.unwrap_or_default()) {
             return;

@@ -4,15 +4,14 @@
 //! it has used. So a follower begins each connection with the fingerprints of its last entries.
 //!
 //! - If they show that the leader has forgotten entries of its own, and it has committed no others in
-//!   their place, it sets its data aside. Nothing is lost.
-//! - Otherwise the follower does. It is a former leader that was put back, or was heard too late.
+//!   their place, the leader's replica stops. Nothing is lost.
+//! - Otherwise the follower's does. It is a former leader that was put back, or was heard too late.
 //!
 //! Entries that the leader has dropped are compared with [what it has sent](super::sent).
 //!
 //! Either way workers start afresh: see `replica::forks`.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use openraft::async_runtime::WatchReceiver;
@@ -21,53 +20,62 @@ use tokio::sync::SetOnce;
 use super::Peers;
 use super::excerpt::{Delivery, Excerpt};
 use crate::consensus::LogId;
+use crate::fingerprint::Fingerprint;
 use crate::net::{Purpose, Service};
-use crate::raft::log::fingerprints::Fingerprint;
 use crate::shape::NodeIndex;
 use crate::startup::Report;
-use crate::storage::Disk;
+
+/// What a forked replica may have that no other does.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Stake {
+    /// Acknowledged writes.
+    Writes,
+    /// Writes that an operator has given up on. The store drew an incarnation for them then.
+    AbandonedWrites,
+    Nothing,
+}
 
 /// Whether one replica's log has been found not to be its group's. It then takes no further part.
+#[derive(Default)]
 pub(crate) struct Fork {
-    disk: Arc<dyn Disk>,
-    reason: SetOnce<String>,
-    /// Its node stops once the disk is condemned, so that waits until the others have been told.
-    is_announced: AtomicBool,
+    finding: SetOnce<(String, Stake)>,
+    /// Whether workers have been made to start afresh.
+    is_told: AtomicBool,
+    is_given_up: AtomicBool,
 }
 
 impl Fork {
-    pub(crate) fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, reason: SetOnce::new(), is_announced: false.into() }
+    pub(crate) fn found(&self, reason: String, stake: Stake) -> io::Error {
+        self.finding.set((reason.clone(), stake)).ok();
+        io::Error::other(reason)
     }
 
-    pub(crate) fn found(&self, reason: String) -> io::Error {
-        self.reason.set(reason.clone()).ok();
-        self.check().err().unwrap_or_else(|| io::Error::other(reason))
+    pub(crate) async fn wait(&self) -> Stake {
+        self.finding.wait().await.1
     }
 
-    /// For one that the store has drawn an incarnation for already.
-    pub(crate) fn expected(&self, reason: String) -> io::Error {
-        self.is_announced.store(true, Ordering::Relaxed);
-        self.found(reason)
-    }
-
-    /// Waits until one is found, and says whether workers have yet to be told.
-    pub(crate) async fn is_news(&self) -> bool {
-        self.reason.wait().await;
-        !self.is_announced.load(Ordering::Relaxed)
+    pub(crate) fn reason(&self) -> Option<&str> {
+        self.finding.get().map(|(reason, _)| reason.as_str())
     }
 
     pub(crate) fn check(&self) -> io::Result<()> {
-        match self.reason.get().cloned() {
-            None => Ok(()),
-            Some(why) if self.is_announced.load(Ordering::Relaxed) => Err(self.disk.condemn(why)),
-            Some(why) => Err(io::Error::other(why)),
-        }
+        self.reason().map_or(Ok(()), |reason| Err(io::Error::other(reason)))
     }
 
-    pub(crate) fn condemn(&self) {
-        self.is_announced.store(true, Ordering::Relaxed);
-        self.check().ok();
+    pub(crate) fn record_told(&self) {
+        self.is_told.store(true, Ordering::Relaxed);
+    }
+
+    /// An operator's word counts only for a fork that was there to be seen.
+    pub(crate) fn give_up(&self) {
+        self.is_given_up.store(self.reason().is_some(), Ordering::Relaxed);
+    }
+
+    /// Whether one has been found, workers have been told, and nobody wants this replica's log.
+    pub(crate) fn is_settled(&self) -> bool {
+        let is_given_up = self.is_given_up.load(Ordering::Relaxed);
+        self.is_told.load(Ordering::Relaxed)
+            && self.finding.get().is_some_and(|(_, stake)| is_given_up || *stake != Stake::Writes)
     }
 }
 
@@ -101,15 +109,21 @@ impl Peers {
         };
 
         if is_own(wrong.id) && !is_dropped && !self.has_committed_against(follower).await? {
-            let group = self.group;
-            return Err(self.fork.found(format!(
-                "this node has forgotten entries of {group} that it sent to store node {follower}, \
-                 as if it had been put back from a snapshot of its running machine"
-            )));
+            return Err(self.found_forgetful(&format!("store node {follower}")));
         }
         let purpose = Purpose::Replica(self.group, Service::Contradict);
         self.directory.converse::<()>(follower, purpose, wrong).await?;
         Err(io::Error::other("that replica has other entries than this one"))
+    }
+
+    /// For a leader that lacks entries of its own, as `witness` has shown.
+    pub(crate) fn found_forgetful(&self, witness: &str) -> io::Error {
+        let reason = format!(
+            "this node has forgotten entries of {} that {witness} had from it, as if it had been put \
+             back from a snapshot of its running machine",
+            self.group
+        );
+        self.fork.found(reason, Stake::Nothing)
     }
 
     /// Whether `follower` can only have got this leader's `entry` from it, and yet did not.

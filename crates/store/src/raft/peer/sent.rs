@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use parking_lot::Mutex;
 
 use crate::consensus::{Entry, LogId};
-use crate::raft::log::fingerprints::Fingerprint;
+use crate::fingerprint::Fingerprint;
 use crate::shape::NodeIndex;
 
 #[derive(Default)]

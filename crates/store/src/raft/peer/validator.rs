@@ -15,7 +15,7 @@ use openraft::raft::AppendEntriesRequest;
 use openraft::type_config::alias::WatchReceiverOf;
 use tokio::sync::watch;
 
-use super::fork::Fork;
+use super::fork::{Fork, Stake};
 use crate::consensus::{LogId, Types, Vote};
 use crate::membership::Nodes;
 use crate::raft::log::Log;
@@ -82,10 +82,8 @@ impl Validator {
             let reason = format!("{} went on without writes applied here", self.group);
             let was_given_up_on =
                 vote.leader_id.term - committed.leader_id.term > EXCUSAL_TERMS / 2;
-            return Err(match was_given_up_on {
-                true => self.fork.expected(reason),
-                false => self.fork.found(reason),
-            });
+            let stake = if was_given_up_on { Stake::AbandonedWrites } else { Stake::Writes };
+            return Err(self.fork.found(reason, stake));
         }
         Ok(())
     }

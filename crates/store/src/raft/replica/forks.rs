@@ -1,8 +1,11 @@
-//! Making workers start afresh, when a group turns out to have had two histories.
+//! What a replica does when its group turns out to have had two histories.
 //!
 //! This replica may have led a second group, made of old copies of its former nodes. Or its log may be
 //! contradicted. Copies that kept their markers drew no incarnation as they started. So workers would go
-//! on with tenures and leases that the group never gave, or gave to others.
+//! on with tenures and leases that the group never gave, or gave to others. They start afresh.
+//!
+//! A replica whose log is contradicted stops, and keeps its data, which may be the only copy of its
+//! history. The node's other replicas go on. What becomes of that data is for `host::forks` to say.
 
 use std::convert::Infallible;
 use std::io;
@@ -12,10 +15,13 @@ use openraft::async_runtime::WatchReceiver;
 use tokio::time::sleep;
 
 use super::Replica;
+use crate::consensus::LogId;
+use crate::fingerprint::Fingerprint;
 use crate::membership::Membership;
 use crate::net::Connection;
-use crate::raft::log::fingerprints::Fingerprint;
+use crate::raft::peer::fork::{Fork, Stake};
 use crate::raft::{Raft, leader_in_touch};
+use crate::shape::Group;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// Its followers may hear of the move a round of gossip sooner, and fall silent. A leader that was
@@ -36,20 +42,52 @@ impl Replica {
         std::future::pending().await
     }
 
-    /// Sets the node's data aside, once this replica's log is found not to be its group's.
-    pub(super) async fn leave_fork(&self) -> io::Result<Infallible> {
+    /// For a replica that has just stopped taking part.
+    pub(super) async fn stand_apart(&self, stake: Stake) -> io::Result<Infallible> {
         let (context, fork) = (&self.context, &self.peers.fork);
-        if fork.is_news().await {
+        if let Some(raft) = self.raft.get() {
+            raft.runtime_config().elect(false);
+            raft.runtime_config().heartbeat(false);
+        }
+        self.machine.end_leading();
+        context.epochs.set(self.group, None);
+        if stake != Stake::AbandonedWrites {
             tracing::error!(
                 group = %self.group,
+                reason = fork.reason(),
                 "this group has had two histories, and acknowledged writes may be lost, so workers \
-                 will start afresh"
+                 will start afresh; this replica has stopped, and keeps its data"
             );
             context.begin_incarnation().await?;
             context.exchange_placements(&context.other_nodes()).await?;
         }
-        fork.condemn();
+        fork.record_told();
         std::future::pending().await
+    }
+
+    pub(crate) fn fork(&self) -> &Fork {
+        &self.peers.fork
+    }
+
+    /// The last entry that it knows to be committed, unless its log is not the group's.
+    pub(crate) fn last_commit(&self) -> Option<(Group, LogId)> {
+        Some((self.group, self.log.header().committed?)).filter(|_| self.fork().reason().is_none())
+    }
+
+    /// For people, if it has stopped.
+    pub(super) fn fork_advice(&self) -> Option<String> {
+        let (reason, me) = (self.fork().reason()?, self.context.identity.index);
+        Some(match self.fork().is_settled() {
+            true => format!(
+                "{reason}. This node's data will be set aside once the others have all the rest of \
+                 it. Start every store node"
+            ),
+            false => format!(
+                "{reason}, so this replica has stopped. It may hold the only copy of acknowledged \
+                 writes. To lose them, tell the store to go on without node {me}. To keep them, and \
+                 lose what the others have written since, see the runbook"
+            ),
+        })
     }
 
     pub(super) async fn serve_contradiction(&self, mut leader: Connection) -> io::Result<()> {
@@ -57,7 +95,8 @@ impl Replica {
         // The leader may have seen an earlier run of this node, with another disk.
         if self.log.last_fingerprints().contains(&wrong) {
             let (group, id) = (self.group, wrong.id);
-            self.peers.fork.found(format!("{group} has other entries than this node at {id}"));
+            let reason = format!("{group} has other entries than this node at {id}");
+            self.peers.fork.found(reason, Stake::Writes);
         }
         leader.send(&()).await
     }

@@ -16,6 +16,7 @@ mod status;
 mod succession;
 mod upkeep;
 mod vouched;
+mod witnesses;
 
 use std::convert::Infallible;
 use std::io;
@@ -42,14 +43,14 @@ use crate::net::{Connection, Service};
 use crate::raft::Raft;
 use crate::raft::context::Context;
 use crate::raft::log::Log;
-use crate::raft::peer::fork::Fork;
+use crate::raft::peer::deference::Extent;
 use crate::raft::peer::validator::Validator;
 use crate::raft::peer::{Peers, append, excerpt, snapshot};
 use crate::rebalance::key_range::KeyRange;
 use crate::rebalance::placement::PlacementMap;
 use crate::shape::{Group, NodeIndex};
 use crate::startup::{Obstacle, Report, Startup};
-use crate::status::GroupStatus;
+use crate::status::{GroupStatus, Phase};
 use crate::threads::blocking;
 
 pub(crate) struct Replica {
@@ -123,11 +124,12 @@ impl Replica {
             peers: Peers {
                 directory: context.directory.clone(),
                 group,
-                fork: Arc::new(Fork::new(context.disk.clone())),
+                fork: Arc::default(),
                 matched: Arc::default(),
                 second_round: Arc::default(),
                 sent: Arc::default(),
                 transfers: Arc::default(),
+                witnessed: Arc::default(),
                 me: context.identity.index,
                 ballots: Arc::default(),
                 deference: Arc::default(),
@@ -163,7 +165,17 @@ impl Replica {
 
     /// Runs until the disk or Raft fails.
     pub(crate) async fn run(&self) -> io::Result<Infallible> {
+        let stake = tokio::select! {
+            biased;
+            stake = self.peers.fork.wait() => stake,
+            failure = self.take_part() => return failure,
+        };
+        self.stand_apart(stake).await
+    }
+
+    async fn take_part(&self) -> io::Result<Infallible> {
         let led_before = self.log.header().vote.map(|vote| epoch_of(vote.leader_id));
+        self.peers.deference.record_start();
         let raft = self.start().await?;
         let has_peers = self.context.identity.shape.replicas > 1;
         let living = async {
@@ -177,11 +189,12 @@ impl Replica {
             failure = self.lead(raft, led_before.unwrap_or_default()) => failure,
             failure = living => failure,
             failure = self.replace_impaired_leaders(raft) => failure,
+            failure = self.peers.survey_ahead(), if has_peers => failure,
             failure = self.copy_longer_logs(raft) => failure,
             failure = self.give_up_longer_logs(raft) => failure,
             failure = self.publish_placement(raft) => failure,
             failure = self.expose_fork(raft) => failure,
-            failure = self.leave_fork() => failure,
+            failure = self.judge_witnesses(raft) => failure,
             failure = self.raise_children() => failure,
             failure = self.drop_copies(raft) => failure,
             failure = self.bound_log(raft) => failure,
@@ -191,9 +204,14 @@ impl Replica {
 
     /// A replica that has moved away only reports. Its log may not show the move, and with others
     /// like it, it could otherwise be a second group.
-    pub(crate) async fn serve(&self, caller: Connection, service: Service) -> io::Result<()> {
+    pub(crate) async fn serve(&self, mut caller: Connection, service: Service) -> io::Result<()> {
+        if matches!(service, Service::Extent) && self.peers.fork.reason().is_some() {
+            // No election is to wait for its log.
+            return caller.send(&Extent::default()).await;
+        }
         tokio::select! {
             biased;
+            _ = self.peers.fork.wait() => self.peers.fork.check(),
             () = self.until_moved_away(), if !matches!(service, Service::Report) => {
                 Err(io::Error::other("this replica has moved to another node"))
             }
@@ -202,7 +220,9 @@ impl Replica {
     }
 
     async fn provide(&self, mut caller: Connection, service: Service) -> io::Result<()> {
-        self.peers.fork.check()?;
+        if let Service::Requests(Some(entry)) = service {
+            self.hear_witness(entry);
+        }
         match (service, self.raft.get()) {
             (Service::Report, Some(_)) => {
                 let report = caller.while_open(self.report()).await?;
@@ -216,7 +236,7 @@ impl Replica {
             (Service::Excerpt, _) => excerpt::serve(caller, &self.log).await,
             (Service::Extent, _) => self.serve_extent(caller).await,
             (_, None) => Err(io::Error::other("this replica is waiting to start")),
-            (Service::Requests, Some(raft)) => self.serve_requests(caller, raft).await,
+            (Service::Requests(seen), Some(raft)) => self.serve_requests(caller, seen, raft).await,
             (Service::StepAside, Some(raft)) => self.serve_step_aside(caller, raft).await,
             (Service::Move, Some(raft)) => self.serve_move(caller, raft).await,
             (Service::Contradict, Some(_)) => self.serve_contradiction(caller).await,
@@ -283,6 +303,9 @@ impl Replica {
 
     /// Stops waiting for `node`, for this start only, or the next if this one is belied.
     pub(crate) fn go_on_without(&self, node: NodeIndex) {
+        if node == self.context.identity.index {
+            self.peers.fork.give_up();
+        }
         self.peers.deference.give_up_on(node);
         if self.startup() != Startup::Voting && (self.is_awaiting(node) || self.is_member(node)) {
             tracing::warn!(group = %self.group, node, "an operator gave up on a node's data");
@@ -300,6 +323,10 @@ impl Replica {
             GroupStatus::new(self.group, &self.context, &startup, overdue, &key_range, raft);
         if self.is_too_far.load(Ordering::Relaxed) {
             status.advice = Some(proposer::TOO_FAR.into());
+        }
+        if let advice @ Some(_) = self.fork_advice() {
+            (status.phase, status.leader, status.advice) = (Phase::Stopped, None, advice);
+            status.awaiting.clear();
         }
         status
     }

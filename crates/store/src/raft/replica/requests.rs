@@ -24,6 +24,7 @@ use super::Replica;
 use super::proposer::{PROPOSAL_BYTES, SUBMITTED_BYTES_MAX, Submission};
 use crate::codec::MESSAGE_BYTES_MAX;
 use crate::consensus::request_bytes;
+use crate::fingerprint::Fingerprint;
 use crate::net::{Call, Connection, Priority, Reader, Response, Writer};
 use crate::raft::{Raft, leader_in_touch};
 
@@ -44,6 +45,7 @@ impl Replica {
     pub(super) async fn serve_requests(
         &self,
         mut client: Connection,
+        witnessed: Option<Fingerprint>,
         raft: &Raft,
     ) -> io::Result<()> {
         client.admit_client()?;
@@ -54,7 +56,14 @@ impl Replica {
             elected = server.wait_until(|server| server.state == ServerState::Leader) => elected,
             hung_up = client.receive() => return hung_up,
         };
-        client.send(&elected.map_err(io::Error::other)?.vote.leader_id).await?;
+        let leadership = elected.map_err(io::Error::other)?.vote.leader_id;
+        if let Some(entry) = witnessed
+            && !client.while_open(self.has_entry(entry)).await?
+        {
+            self.hear_witness(entry);
+            return Err(io::Error::other("this leader lacks an entry that its client has seen"));
+        }
+        client.send(&leadership).await?;
 
         let (pending, answerable) = mpsc::channel(UNANSWERED_SUBMISSIONS_MAX);
         let parts = Notify::new();
@@ -100,6 +109,7 @@ impl Replica {
     ) -> io::Result<()> {
         let has_quorum = |silence_max| leader_in_touch(raft, silence_max) == Some(*raft.node_id());
         let parts_replicated = || self.peers.parts_replicated.load(Ordering::Relaxed);
+        let mut named = None;
         loop {
             let mut next = tokio::select! {
                 biased;
@@ -115,6 +125,11 @@ impl Replica {
                 next = match timeout(REASSURE_INTERVAL, &mut pending).await {
                     Ok(answers) => {
                         let answers = answers.map_err(io::Error::other)?;
+                        if let Some(entry) = self.log.committed_fingerprint()
+                            && named.replace(entry) != Some(entry)
+                        {
+                            writer.push(&Response::Committed(entry));
+                        }
                         answers.into_iter().for_each(|it| writer.push(&Response::Answer(it)));
                         answerable.try_recv().ok()
                     }

@@ -3,15 +3,18 @@
 //! A copy may hold the last of some acknowledged write, so it is kept at least until the
 //! node has caught up without it. Of those that have been replaced, only the first is kept
 //! when another is made. Otherwise a disk that keeps failing would fill with them.
+//!
+//! A copy can be put back in the place of `data/` just as it is.
 
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use super::sync_directory;
+use super::{CONDEMNED, sync_directory};
 
 const PREFIX: &str = "damaged-";
 const REPLACED: &str = "replaced";
+const REASON: &str = "reason";
 
 /// Moves `data` out of the way, and says where to.
 pub(super) fn add(directory: &Path, data: &Path) -> io::Result<PathBuf> {
@@ -21,7 +24,10 @@ pub(super) fn add(directory: &Path, data: &Path) -> io::Result<PathBuf> {
         }
     }
     let copy = directory.join(format!("{PREFIX}{}", leaseflow_net::unix_ms()));
+    // It has this note if it was once put back.
+    fs::remove_file(data.join(REPLACED)).ok();
     fs::rename(data, &copy)?;
+    fs::rename(copy.join(CONDEMNED), copy.join(REASON)).ok();
     sync_directory(directory).map(|()| copy)
 }
 

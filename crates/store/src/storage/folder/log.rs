@@ -141,8 +141,24 @@ impl Logs {
 
     fn entries_of(&self, region: u64, indexes: Range<u64>, bytes: usize) -> io::Result<Vec<Entry>> {
         let (start, end, mut stored) = (number(indexes.start), number(indexes.end), Vec::new());
+        let first_files =
+            || [LogQueue::Append, LogQueue::Rewrite].map(|queue| self.engine.file_span(queue).0);
         self.guard.read(|| {
-            self.engine.fetch_entries_to::<Numbered>(region, start, end, Some(bytes), &mut stored)
+            loop {
+                let (engine, before) = (&self.engine, first_files());
+                match engine.fetch_entries_to::<Numbered>(
+                    region,
+                    start,
+                    end,
+                    Some(bytes),
+                    &mut stored,
+                ) {
+                    // raft-engine finds the entries' places, and reads them with no lock. If their
+                    // file is purged or used again meanwhile, it takes that for corruption.
+                    Err(_) if first_files() != before => stored.clear(),
+                    read => return read,
+                }
+            }
         })?;
         let encoded = stored.iter().map(|entry| entry.value.get(size_of::<u64>()..));
         encoded.map(|bytes| decode(bytes.unwrap_or_default())).collect()

@@ -7,12 +7,13 @@
 //! data/log/TIER/         raft-engine: the logs and votes of one tier's groups
 //! data/log/TIER/extents  how much of that must be there
 //! data/tables/GROUP/N/   RocksDB: one group's table
-//! data/condemned         why all of data/ must be set aside
+//! data/condemned         why all of data/ is to be set aside
 //! damaged-TIME/          a data/ that was set aside
 //! ```
 //!
 //! Damage is never patched up in place. Once it is [proven](damage), the node sets
 //! everything [aside] and starts as an empty replica, which the startup check already makes safe.
+//! But data that may be the only copy of a write stays where it is, and its node stays stopped.
 
 mod aside;
 mod damage;
@@ -91,8 +92,6 @@ pub(crate) struct Folder {
     pub unreadable_patience: Duration,
     /// What the last open could read, if it got as far as the ends of the logs.
     pub readable: Option<(PlacementMap, LogEnds)>,
-    /// Whether every group was just now seen to serve without this node, or to have all of its log.
-    pub others_serve: bool,
     _lock: File,
 }
 
@@ -125,7 +124,6 @@ impl Folder {
             unreadable_since: None,
             unreadable_patience: UNREADABLE_PATIENCE,
             readable: None,
-            others_serve: false,
             _lock: lock,
         })
     }
@@ -191,34 +189,60 @@ impl Folder {
         self.marker.clone().map(|marker| marker as _)
     }
 
-    /// Nothing of the last opening may still be in use.
-    pub(crate) fn open(&mut self) -> io::Result<Arc<OpenFolder>> {
+    /// Nothing of the last opening may still be in use. Damaged data is set aside only if it
+    /// `is_spare`, which is to say that the other nodes have every write that it acknowledged.
+    pub(crate) fn open_asking(
+        &mut self,
+        is_spare: impl FnOnce(&Self) -> io::Result<bool>,
+    ) -> io::Result<Arc<OpenFolder>> {
         let opened = self.open_and_verify();
         let is_damaged = match opened.as_ref().map_err(Fault::within) {
-            Err(Some(Fault::Corrupt(_))) => true,
             Err(Some(Fault::Unreadable(_))) => {
                 let since = self.unreadable_since.get_or_insert_with(Instant::now);
-                since.elapsed() >= self.unreadable_patience && self.others_serve
+                since.elapsed() >= self.unreadable_patience
             }
-            Ok(_) | Err(_) => {
+            other => {
                 self.unreadable_since = None;
-                false
+                matches!(other, Err(Some(Fault::Corrupt(_))))
             }
         };
-        match opened {
-            Err(damage) if is_damaged => {
-                self.set_aside(&damage.to_string())?;
-                self.suspects.clear_all();
-                (self.unconfirmed, self.unreadable_since) = (None, None);
-                self.open_and_verify()
-            }
-            opened => opened,
+        let damage = match opened {
+            Err(damage) if is_damaged => damage,
+            opened => return opened,
+        };
+        let directory = self.config.directory.display();
+        if self.config.shape.replicas == 1 {
+            return Err(io::Error::other(format!(
+                "{directory} is damaged ({damage}), and there is no other replica; restore it from \
+                 a backup"
+            )));
         }
+        if is_spare(self)? {
+            self.set_aside(&damage.to_string())?;
+            self.suspects.clear_all();
+            (self.unconfirmed, self.unreadable_since) = (None, None);
+            return self.open_and_verify();
+        }
+        let advice = format!(
+            "{directory} is damaged ({damage}), and is kept, since it may have the only copy of a \
+             write. Start the other store nodes. If they cannot serve, see the runbook"
+        );
+        // The others may need this data, and whatever is wrong with it will be found again.
+        if fs::remove_file(self.data.join(CONDEMNED)).is_ok() {
+            tracing::warn!("{advice}");
+            return self.open_and_verify();
+        }
+        Err(io::Error::other(advice))
     }
 
-    /// Whether the next open should be told if the [others serve](Self::others_serve).
-    pub(crate) fn is_long_unreadable(&self) -> bool {
-        self.unreadable_since.is_some_and(|since| since.elapsed() >= self.unreadable_patience)
+    #[cfg(test)]
+    pub(crate) fn open(&mut self) -> io::Result<Arc<OpenFolder>> {
+        self.open_asking(|_| Ok(true))
+    }
+
+    /// Whether the last open met a read error, and not wrong bytes.
+    pub(crate) fn is_unreadable(&self) -> bool {
+        self.unreadable_since.is_some()
     }
 
     /// Lets go of the copies that were set aside. Call it when every replica has caught up.
@@ -277,14 +301,7 @@ impl Folder {
     }
 
     fn set_aside(&self, reason: &str) -> io::Result<()> {
-        let directory = &self.config.directory;
-        if self.config.shape.replicas == 1 {
-            return Err(io::Error::other(format!(
-                "{} is damaged ({reason}), and there is no other replica; restore it from a backup",
-                directory.display()
-            )));
-        }
-        let aside = aside::add(directory, &self.data)?;
+        let aside = aside::add(&self.config.directory, &self.data)?;
         tracing::error!(
             reason,
             aside = %aside.display(),

@@ -82,7 +82,7 @@ fn data_that_cannot_be_read_is_kept_until_the_others_serve_without_it() -> io::R
         (operation == Operation::Read).then_some(libc::EIO)
     });
     for _ in 0..2 {
-        assert!(folder.open().is_err());
+        assert!(folder.open_asking(|_| Ok(false)).is_err());
     }
     drop(away);
     assert!(folder.open()?.header(GROUP)?.last.is_some(), "it was set aside");

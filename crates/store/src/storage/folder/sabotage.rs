@@ -99,11 +99,7 @@ pub(super) fn folder_in(directory: &Path) -> Folder {
     let mut config = NodeConfig::new(ClusterId(1), 0, directory.into(), peers, unused, unused);
     (config.shape.journal_groups, config.shape.record_groups) = (2, 1);
     (config.log_retained_bytes, config.marker_directory) = (LOG_RETAINED_BYTES, None);
-    Folder {
-        unreadable_patience: Duration::ZERO,
-        others_serve: true,
-        ..Folder::lock(&config).unwrap()
-    }
+    Folder { unreadable_patience: Duration::ZERO, ..Folder::lock(&config).unwrap() }
 }
 
 pub(super) fn entry(term: u64, index: u64) -> Entry {

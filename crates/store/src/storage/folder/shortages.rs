@@ -4,6 +4,7 @@
 //! acknowledged is still there. `tests/shortages.rs` does the same to three running nodes.
 
 use std::ops::Range;
+use std::sync::Barrier;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 
@@ -141,4 +142,29 @@ fn a_copy_that_was_set_aside_stays_until_its_replacement_has_caught_up() -> io::
     folder.mark_caught_up();
     assert_eq!(condemn(&mut folder)?, 2);
     Ok(())
+}
+
+#[test]
+fn a_slow_read_that_overlaps_a_purge_is_made_again() -> io::Result<()> {
+    let scratch = tempfile::tempdir()?;
+    let disk = folder_in(scratch.path()).open()?;
+    for _ in 0..2 {
+        append(&disk, IDLE, 1)?;
+    }
+    let (has_begun, may_end) = (Arc::new(Barrier::new(2)), Arc::new(Barrier::new(2)));
+    let (barriers, reads) = ([has_begun.clone(), may_end.clone()], AtomicUsize::new(0));
+    let _slow = Injection::under(scratch.path(), move |operation, _| {
+        if operation == Operation::Read && reads.fetch_add(1, Ordering::Relaxed) == 0 {
+            barriers.iter().for_each(|barrier| _ = barrier.wait());
+        }
+        None
+    });
+    thread::scope(|scope| {
+        let reading = scope.spawn(|| disk.entries(IDLE, 0..2, usize::MAX));
+        has_begun.wait();
+        let purged = (0..40).try_for_each(|_| append(&disk, GROUP, 20).and(disk.reclaim()));
+        may_end.wait();
+        assert_eq!(reading.join().unwrap()?.len(), 2);
+        purged.and(disk.reclaim())
+    })
 }

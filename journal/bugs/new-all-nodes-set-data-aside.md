@@ -1,0 +1,38 @@
+# One node that was put back made all three set their data aside
+
+## How it showed
+
+Node 0 was [put back with its marker](new-marker-as-old-as-its-disk.md), node 1 had missed writes, and node 2 was away for a few seconds. In 17 runs of 21 every node
+then set its data aside, though node 2 had a whole copy. Putting a folder back, as the runbook said, only had it set aside again.
+
+## Cause
+
+Nodes 0 and 1 went on in every group. In some, node 2's log was contradicted. In others it had the later term, won, and contradicted theirs. A fork was judged for one group, and condemned a whole node.
+The note that condemned a folder went aside with it.
+
+## Fix
+
+| Path that set data aside | Now |
+|---|---|
+| A log is contradicted | That replica stops, and keeps its data. The node's others go on. An operator chooses. |
+| The same, for a node that an operator gave up on, or a leader that only forgot entries | The replica stops. The node's data goes once no stopped replica's log is wanted, and a quorum of others has all that the rest committed. |
+| Wrong bytes, or a table that does not fit its log | Only once the others serve without it, or a quorum of them has logs that reach what its marker shows to be committed. |
+| Read errors for five minutes | As before, but a quorum of the others is enough. |
+
+The note is renamed as its folder is set aside. One that is found while the others cannot spare the node is withdrawn, so a folder that an earlier version set aside can be put back too.
+
+Options that were not taken:
+
+- **Setting one replica aside.** A tier's groups share a log, so its entries would have to be copied out, and the copy could not simply be put back.
+- **Saving that a replica has stopped.** To keep that replica's history would then take a second command to undo it. A restart finds the fork again instead, and costs the workers another start.
+- **Waiting for a damaged log's last entry**, and not its last commit. After a power cut a leader often has an entry that nobody else does, and the store would stay down for it.
+
+## Test
+
+`a_replica_that_is_contradicted_keeps_its_log_while_the_rest_of_its_node_serves` and `a_node_that_is_given_up_on_keeps_its_data_while_another_group_needs_it`, in `simulation/markers.rs`.
+On real folders, `tests/store/disks.rs` follows the runbook: `an_operator_can_keep_the_history_of_the_node_that_was_away`, `..._of_the_nodes_that_went_on`, `data_that_was_set_aside_can_be_put_back`
+and `damaged_data_stays_in_its_place_while_it_may_be_the_only_copy`.
+
+## Cost
+
+A group with a stopped replica has one fewer to spare until an operator acts. A damaged node whose peer is down stays stopped, where it used to wait with an empty folder.
