@@ -52,7 +52,10 @@ so a compiler of traces can be compared with the interpreter on a narrowed gramm
 | `for await` does not wait for `return()` if its body throws | Left, and documented. Workflows are synchronous. |
 | The last digit of `Math.log`, `pow`, `hypot` and the like | Left, and documented. The standard leaves it open, and ours is the C library's. |
 
-It also found Node 20 to be wrong, so the grammar avoids these: `5n >= { valueOf: () => "-.3" }` is true; an accessor after a spread is put out of order;
+A list of odd cases, tried by hand, found that `RegExp.$1` and its kin were `undefined`, which the usual snippet for formatting a date turns into text. They now work.
+It also found our new `sort` writing to a frozen array that was in order. Node throws there too, but a stored deployment that does so must still load.
+
+The generator also found Node 20 to be wrong, so the grammar avoids these: `5n >= { valueOf: () => "-.3" }` is true; an accessor after a spread is put out of order;
 a rest pattern calls a getter twice; `\B` and lookarounds match inside a surrogate pair; and `JSON.stringify` cuts its indent at a NUL.
 
 ## The built-ins that need `Intl`

@@ -12,7 +12,10 @@ globalThis.Date = function Date(...parts) {
   if (!new.target) return new Date().toString();
   return Reflect.construct(SystemDate, parts.length ? parts : [host.now()], new.target);
 };
-Date.prototype = prototype;
+Object.defineProperties(Date, {
+  prototype: { value: prototype, writable: false },
+  length: { value: SystemDate.length },
+});
 replace(prototype, "constructor", Date);
 replace(Date, "now", host.now);
 replace(Date, "parse", SystemDate.parse);

@@ -13,10 +13,15 @@
     return locale;
   };
 
+  const namesOf = (object) =>
+    object === null || object === Object.prototype
+      ? []
+      : [...Object.getOwnPropertyNames(object), ...namesOf(Object.getPrototypeOf(object))];
+
   const optionsOf = (options = {}, names, advice) => {
     if (options === null) throw new TypeError("the options must be an object");
-    for (const name in options) {
-      if (options[name] !== undefined && !names.includes(name)) {
+    for (const name of namesOf(options)) {
+      if (name !== "constructor" && options[name] !== undefined && !names.includes(name)) {
         refuse(`the option ${name}`, `there are ${names.join(", ")}; ${advice}`);
       }
     }
@@ -179,6 +184,9 @@
     if (![undefined, "upper", "lower", "false"].includes(caseFirst)) {
       throw new RangeError('caseFirst must be "upper", "lower" or "false"');
     }
+    if (!["base", "accent", "case", "variant"].includes(sensitivity)) {
+      throw new RangeError('sensitivity must be "base", "accent", "case" or "variant"');
+    }
     const locale = plainLocaleOf(locales);
     // Our tables order these otherwise than Node's.
     if (/^(bo|iw|ji|kl|ln|mo|se|sh|tl|yi)\b/i.test(locale)) refuse(`ordering in ${locale}`, "use en");
@@ -189,9 +197,11 @@
   replaceChecked(String.prototype, "localeCompare", function (other, locales, options) {
     const texts = [textOf(this), `${other}`];
     const isUsual = locales === undefined && options === undefined;
+    if (!texts[0].isWellFormed() || !texts[1].isWellFormed()) {
+      refuse("ordering half of a surrogate pair", "use toWellFormed() first");
+    }
     const order = host.collate(texts, isUsual ? "en variant false" : collationOf(locales, options));
-    if (order !== undefined) return order;
-    throw new RangeError('sensitivity must be "base", "accent", "case" or "variant"');
+    return order ?? refuse(`ordering in ${locales}`, "use en");
   });
 
   for (const name of ["UpperCase", "LowerCase"]) {

@@ -45,11 +45,28 @@ fn a_comparator_that_never_gives_zero_sorts_as_in_node() {
 }
 
 #[test]
+fn regexp_has_the_parts_of_the_last_match() {
+    assert_as_in_node(
+        r#"
+        /(y+)/.test("yyyy-MM") && !/x/.test("") && [RegExp.$1, RegExp.$2, RegExp.rightContext]
+        /(a)/.test("a") && [1234.5.toLocaleString(), RegExp.$1]
+        "#,
+    );
+}
+
+#[test]
+fn a_frozen_array_that_is_in_order_can_still_be_sorted() {
+    assert_eq!(run_body("return Object.freeze([1, 2]).sort()"), committed("[1,2]"));
+    assert!(aborted_saying(&run_body("Object.freeze([2, 1]).sort()"), "exception", "read-only"));
+}
+
+#[test]
 fn other_operations_that_were_wrong() {
     assert_as_in_node(
         r#"
         [-1n < -100.5, -100n < -1.5, -1n > -(2 ** 70)]
         ({ ..."ab" })
+        ((list) => list.indexOf(9, { valueOf: () => (list.push(9), 0) }))([1])
         ((o) => `${o.in / 2}` / ((a = 1) => a)())({ in: 4 })
         ((a = `4` / 2, b = 6 / 2) => a + b)()
         [0.1.toString(3), 1e23.toString(36)]

@@ -26,6 +26,8 @@ fn what_cannot_be_obeyed_throws_and_says_what_works() {
         ("'a'.localeCompare('b', 'de', { usage: 'search' })", "sensitivity"),
         ("'a'.localeCompare('b', 'de-u-co-phonebk')", "de-AT"),
         ("'a'.localeCompare('b', 'kl')", "use en"),
+        ("'a'.localeCompare('😀'[0])", "toWellFormed"),
+        ("1.5.toLocaleString('en', new (class { get unit() { return 'day' } }))", "unit"),
         ("'a'.localeCompare('b'.repeat(2 << 20))", "1 MiB"),
         ("'i'.toLocaleUpperCase('tr')", "toUpperCase"),
         ("'I'.toLocaleLowerCase('az-AZ')", "toLowerCase"),
