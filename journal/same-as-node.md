@@ -46,6 +46,7 @@ so a compiler of traces can be compared with the interpreter on a narrowed gramm
 | `Date.parse` differed on many texts, both ways, and read only the first 127 characters | V8's rules, in `date_parser.h`, which replace our earlier patch of the old parser. One text stays invalid that V8 reads by dropping its offset. |
 | A date's text lacked the zone's name | As in Node |
 | `toString(36)` had other last digits | V8's |
+| Some powers of two, such as 2^132, were written with a digit too many | The fewest. |
 | A computed name was converted after its value was computed | Before |
 | `eval` could assign to a function's own name | It throws |
 | `source` did not escape every line break | It does |
@@ -57,6 +58,9 @@ It also found our new `sort` writing to a frozen array that was in order. Node t
 
 The generator also found Node 20 to be wrong, so the grammar avoids these: `5n >= { valueOf: () => "-.3" }` is true; an accessor after a spread is put out of order;
 a rest pattern calls a getter twice; `\B` and lookarounds match inside a surrogate pair; and `JSON.stringify` cuts its indent at a NUL.
+Very rarely, `replace` hands its function `""` for a group that did not match. That is not avoided, so a long run may meet it.
+
+`make test` runs 8 seeds, which is 96,000 statements. We ran 220 by hand. Kestrel's settle took 5.9 µs before and after, at best of six alternate runs on a busy machine.
 
 ## The built-ins that need `Intl`
 

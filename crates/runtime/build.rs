@@ -26,9 +26,10 @@ const PACKAGE: &str = "rquickjs-sys-0.15.0";
 /// Names that package's folder, for a build that does not take it from a registry.
 const PACKAGE_VARIABLE: &str = "RQUICKJS_SYS_DIR";
 /// Each file that we build, and its patches in order.
-const PATCHED: [(&str, &[&str]); 2] = [
+const PATCHED: [(&str, &[&str]); 3] = [
     ("quickjs.c", &["quickjs.patch", "quickjs/language.patch"]),
     ("libregexp.c", &["quickjs/regexp.patch"]),
+    ("dtoa.c", &["quickjs/numbers.patch"]),
 ];
 
 fn main() -> Result<(), Box<dyn Error>> {

@@ -61,6 +61,13 @@ fn a_frozen_array_that_is_in_order_can_still_be_sorted() {
 }
 
 #[test]
+fn a_power_of_two_is_written_with_the_fewest_digits() {
+    assert_as_in_node(
+        "((x) => Array.from({ length: 2097 }, () => `${(x *= 2)} ${x.toExponential()}`).join())(5e-324)",
+    );
+}
+
+#[test]
 fn other_operations_that_were_wrong() {
     assert_as_in_node(
         r#"
