@@ -9,6 +9,7 @@
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -40,6 +41,10 @@ pub(crate) fn runtime_of_one_thread(name: &'static str, helpers_max: usize) -> i
         .thread_name_fn(move || name().into())
         .enable_all()
         .build()?;
+    // Tokio gives its own loop to whichever thread asks first, so there must be no other until then.
+    let (started, has_started) = mpsc::channel();
+    runtime.spawn(async move { started.send(()) });
+    has_started.recv().map_err(io::Error::other)?;
     // If tokio can start no helper, it queues work for those that it has, but panics if it has none.
     // So it gets one now, and none ever ends.
     runtime.spawn_blocking(|| ());
@@ -83,5 +88,19 @@ pub(crate) async fn background<T: Send + 'static>(
     match Handle::current().runtime_flavor() {
         RuntimeFlavor::CurrentThread => blocking(work).await,
         _ => blocking(|| in_background(work)).await,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_runtimes_own_thread_has_its_name() {
+        for _ in 0..2000 {
+            let runtime = runtime_of_one_thread("named", 1).unwrap();
+            let name = runtime.spawn(async { thread::current().name().map(String::from) });
+            assert_eq!(runtime.block_on(name).unwrap().as_deref(), Some("named"));
+        }
     }
 }
