@@ -83,7 +83,7 @@ pub(crate) async fn keys(args: KeysArgs) -> Result<()> {
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct ExportArgs {
-    /// Only the keys that begin with this. It takes as long as an export of them all.
+    /// Only the keys that begin with this. No others are read.
     #[arg(long)]
     prefix: Option<String>,
     #[command(flatten)]

@@ -160,7 +160,8 @@ impl Cluster {
         // Workers go first, so that they still have a store to hand their keys back to.
         let workers = self.stop(Role::Worker);
         let stores = self.stop(Role::Store);
-        workers.and(stores)
+        // They are in memory outside its folder, and `up` starts every node, which needs none.
+        workers.and(stores).and_then(|()| self.nodes.iter().try_for_each(Node::forget_marker))
     }
 
     /// Ties the nodes' lives to the value returned.
