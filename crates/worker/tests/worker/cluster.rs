@@ -264,8 +264,10 @@ async fn a_lease_shows_a_handoff_before_it_is_written_back() {
 #[tokio::test]
 async fn a_port_in_use_is_named_and_is_free_after_a_shutdown() {
     let store = TestStore::new();
-    let first = Worker::start(config("first"), store.clone()).await.unwrap();
-    let listen: std::net::SocketAddr = first.url()["http://".len()..].parse().unwrap();
+    // An ephemeral port could go to anything else, once it is free.
+    let ports = leaseflow_harness::Ports::reserve(1).unwrap();
+    let listen = std::net::SocketAddr::from(([127, 0, 0, 1], ports.base()));
+    let first = Worker::start(Config { listen, ..config("first") }, store.clone()).await.unwrap();
     let start = || Worker::start(Config { listen, ..config("second") }, store.clone());
     let error = start().await.err().unwrap().to_string();
     assert!(error.starts_with(&format!("port {} is in use", listen.port())), "{error}");
