@@ -136,6 +136,11 @@ pub struct HotKey {
     pub reason: String,
 }
 
+impl HotKey {
+    /// The reason of one that is only this worker's share of a counter.
+    pub const ESCROW_REASON: &str = "it is a counter that is split among workers";
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

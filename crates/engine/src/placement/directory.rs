@@ -42,6 +42,9 @@ pub(crate) enum Disposition {
 pub(super) struct Escrow {
     pub(super) key: Key,
     pub(super) used_ms: u64,
+    pub(super) since_ms: u64,
+    /// Only for operators, since the counter's home does not see these uses.
+    pub(super) heat: Heat,
 }
 
 pub(super) struct Resident {
@@ -187,7 +190,7 @@ impl Placement {
             }
             resident.splitting.record(split, counting.is_read, now_ms);
         } else {
-            self.record_if_escrow(key, value.is_some(), now_ms);
+            self.record_if_escrow(key, value.is_some(), writes, now_ms);
         }
     }
 

@@ -11,6 +11,7 @@ use leaseflow_protocol::{Key, Space, Tenure};
 
 use super::directory::{Escrow, Notice, Placement};
 use crate::execute::Owner;
+use crate::heat::Heat;
 
 /// A key is contended when it has this spread over workers.
 const CONTENDED_WORKERS_MIN: f32 = 1.5;
@@ -55,13 +56,26 @@ impl Placement {
             escrow.used_ms = now_ms;
         } else if self.escrows.len() < self.hot_keys_max {
             let key = Key::new(Space::Escrow, &self.owner.escrow_of(counter.name()));
-            self.escrows.insert(counter, Escrow { key, used_ms: now_ms });
+            let heat = Heat::new(0.0, now_ms);
+            self.escrows.insert(counter, Escrow { key, used_ms: now_ms, since_ms: now_ms, heat });
         }
     }
 
-    pub(super) fn record_if_escrow(&mut self, key: &Key, has_value: bool, now_ms: u64) {
+    pub(super) fn record_if_escrow(
+        &mut self,
+        key: &Key,
+        has_value: bool,
+        writes: u32,
+        now_ms: u64,
+    ) {
         match Owner::of(key).filter(|(owner, _)| *owner == self.owner) {
-            Some((_, counter)) if has_value => self.handle_escrow(Key::user(counter), now_ms),
+            Some((_, counter)) if has_value => {
+                let counter = Key::user(counter);
+                if let Some(escrow) = self.escrows.get_mut(&counter) {
+                    escrow.heat.add(writes as f32, now_ms);
+                }
+                self.handle_escrow(counter, now_ms);
+            }
             Some((_, counter)) => drop(self.escrows.remove(&Key::user(counter))),
             None => {}
         }

@@ -22,15 +22,25 @@ impl Reason {
 }
 
 impl Placement {
-    /// The *residents* are the hot keys whose home is here. An id or an escrow is never one.
+    /// The *residents* are the hot keys whose home is here. An id or an escrow is never one,
+    /// but a busy escrow is reported under its counter's name.
     pub(crate) fn hot_keys(&self, now_ms: u64) -> impl Iterator<Item = HotKey> {
         let users_keys = self.residents.iter().filter(|(key, _)| key.space() == Space::User);
-        users_keys.map(move |(key, resident)| HotKey {
+        let escrows = self.escrows.iter().filter(move |(_, escrow)| escrow.heat.is_hot(now_ms));
+        let escrows = escrows.map(move |(counter, escrow)| HotKey {
+            key: counter.name().to_owned(),
+            uses_per_second: escrow.heat.uses_per_second(now_ms),
+            workers: 1.0,
+            held_ms: now_ms - escrow.since_ms,
+            reason: HotKey::ESCROW_REASON.to_owned(),
+        });
+        let residents = users_keys.map(move |(key, resident)| HotKey {
             key: key.name().to_owned(),
             uses_per_second: resident.usage.uses_per_second(),
             workers: resident.usage.spread(),
             held_ms: now_ms - resident.since_ms,
             reason: resident.reason.explain().to_owned(),
-        })
+        });
+        residents.chain(escrows)
     }
 }

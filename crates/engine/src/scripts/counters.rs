@@ -169,3 +169,17 @@ fn a_read_of_many_counters_finds_all_their_escrows_together() {
     assert_eq!(world.count(Counter::Merges), 20);
     assert_eq!(world.count(Counter::Reruns) - reruns, 2);
 }
+
+#[test]
+fn a_split_counter_is_reported_as_hot_wherever_it_is_counted() {
+    let mut world = with_three_million();
+    let home = world.holder("budget").unwrap();
+    let others = [(home + 1) % 3, (home + 2) % 3];
+    for _ in 0..100 {
+        others.into_iter().for_each(|worker| drop(world.run(worker, "count", &["budget"])));
+        world.wait(10);
+    }
+    for worker in others {
+        assert_eq!(world.hot_keys_reported_by(worker, 5), [Key::user("budget")]);
+    }
+}
