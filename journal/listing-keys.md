@@ -42,6 +42,20 @@ On a busy machine, with three workers, it migrated 200,000 keys in 4.0 s on our 
 
 `export --prefix` at first filtered a whole scan at the worker. A listing cannot stand in for it, since that leaves out keys that were deleted after the snapshot. So a scan now takes the prefix, and seeks to it in each slot.
 
+## Many listings at once
+
+A store group answers reads in the order of its log, so write-backs and logged claims wait behind a page. With four pages from each worker in line, sixteen listings could stall payments. A worker now has one page at the store at a time. A group did them one after another anyway, so listings lose nothing.
+
+`bench steady --rate 30000 --scale 0.02 --workers 3`, beside sixteen listings that page without pause. Other work kept the load between 40 and 58 on 32 cores, so these show a direction and no more.
+
+| Pages at once, for each worker | Commits a second, in each run |
+|---|---|
+| Four | 16,067, 21,834, 29,970 |
+| **One** | 29,877, 30,054 |
+| One, and a rest as long as the page if others wait | 30,053, 18,199, 30,184 |
+
+The rest showed no gain, and was dropped. At 15,000 a second or less, from one closed-loop client, sixteen listings cost a tenth to a half with or without either.
+
 ## Left open
 
-A store group answers reads in the order of its log, so claims wait behind a page. A worker runs at most four listings at once, but nothing paces a client that pages without pause. We have not measured what that does to the main job.
+The line still grows with the number of workers that are asked. Under load one listing got only 4 to 24 pages a second, even among 5,000 keys, probably because each page sorts its group's write buffer. The cure is to read pages off the path that applies entries.

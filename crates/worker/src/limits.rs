@@ -70,6 +70,8 @@ pub(crate) struct ConcurrencyLimits {
     pub(crate) exports: Arc<Semaphore>,
     pub(crate) lease_lookups: Arc<Semaphore>,
     pub(crate) listings: Arc<Semaphore>,
+    /// Those of them that are at the store, where every record group's writes wait behind each.
+    pub(crate) pages: Arc<Semaphore>,
     /// Connections being opened to other workers. A slower network therefore gets fewer dials.
     pub(crate) dials: Arc<Semaphore>,
     /// Those of them whose last attempt timed out, so that dead peers cannot take every permit.
@@ -84,6 +86,7 @@ impl ConcurrencyLimits {
             exports: limit(4),
             lease_lookups: limit(64),
             listings: limit(4),
+            pages: limit(1),
             dials: limit(64),
             redials: limit(8),
         }

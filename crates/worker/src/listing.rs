@@ -48,6 +48,7 @@ pub(crate) async fn page(shell: &Shell, query: KeyQuery) -> Result<KeyPage, Prob
         Reply::Keys(page) => Ok(page),
         _ => Err(misfit()),
     };
+    let _turn = shell.limits.pages.acquire().await.expect("it is never closed");
     Ok(KeyPage::merge(try_join_all(shards.map(ask)).await?, limit.into(), reverse))
 }
 

@@ -289,6 +289,14 @@ async fn a_run_with_large_arguments_does_not_hold_the_networks_thread() {
     assert!(cpu_time() - began < Duration::from_millis(500), "the run took all of that");
 }
 
+#[tokio::test]
+async fn listings_put_one_page_at_a_time_before_the_stores_writes() {
+    let (store, [node]) = cluster().await;
+    let pages = join_all((0..16).map(|_| node.get("/v1/keys"))).await;
+    assert!(pages.iter().all(|page| page.status == 200));
+    assert_eq!(store.listing_calls_max.load(SeqCst), store.layout().shards().len());
+}
+
 /// A store that wraps another gets a default, which would hide all progress.
 #[tokio::test]
 async fn the_engine_watches_the_progress_of_the_store_itself() {

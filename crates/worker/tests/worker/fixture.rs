@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use leaseflow_client::{Client, Outcome};
@@ -53,6 +53,9 @@ pub(crate) struct TestStore {
     /// Deployments cannot be fetched.
     pub(crate) code_stuck: AtomicBool,
     pub(crate) is_progress_watched: AtomicBool,
+    /// Each unanswered call for a listing holds a clone.
+    listing: Arc<()>,
+    pub(crate) listing_calls_max: AtomicUsize,
 }
 
 impl TestStore {
@@ -70,6 +73,8 @@ impl TestStore {
             scans_stuck: AtomicBool::new(false),
             code_stuck: AtomicBool::new(false),
             is_progress_watched: AtomicBool::new(false),
+            listing: Arc::default(),
+            listing_calls_max: AtomicUsize::new(0),
         })
     }
 
@@ -102,6 +107,9 @@ impl Store for TestStore {
             _ => &self.down,
         };
         let is_write_back = matches!(request, Request::Records(_, RecordRequest::WriteBack(_)));
+        let is_listing = matches!(request, Request::Records(_, RecordRequest::List(_)));
+        let listing = is_listing.then(|| self.listing.clone());
+        self.listing_calls_max.fetch_max(Arc::strong_count(&self.listing) - 1, Ordering::SeqCst);
         let mut is_slow = self.records_slow.subscribe();
         let reply = if stuck.load(Ordering::SeqCst) || self.down.load(Ordering::SeqCst) {
             Err(Unavailable("the test has cut it off".to_owned()))
@@ -110,6 +118,9 @@ impl Store for TestStore {
         };
         Box::pin(async move {
             is_slow.wait_for(|is_slow| !(*is_slow && is_write_back)).await.ok();
+            if let Some(_listing) = listing {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
             reply
         })
     }
