@@ -34,6 +34,8 @@ use crate::window::Window;
 const PARTITIONS_PER_WORKER: usize = 16;
 const PARTITIONS_MAX: usize = 256;
 const PARTITION_QUEUED_BATCHES_MAX: usize = 2;
+/// With its lengths and its id it is still within 1 MiB, where many proxies end a body by default.
+const BATCH_BYTES_MAX: usize = IMPORT_BYTES_MAX - 16 * IMPORT_KEYS_MAX;
 const READ_BUFFER_BYTES: usize = 256 << 10;
 const INCOMPLETE: &str = "the import is incomplete; run it again from the start";
 
@@ -155,7 +157,7 @@ impl Partition {
 
     fn push(&mut self, key: String, value: Value) {
         let bytes = key.len() + value.len();
-        if self.batch.len() == IMPORT_KEYS_MAX || self.batch_bytes + bytes > IMPORT_BYTES_MAX {
+        if self.batch.len() == IMPORT_KEYS_MAX || self.batch_bytes + bytes > BATCH_BYTES_MAX {
             self.flush();
         }
         self.batch_bytes += bytes;

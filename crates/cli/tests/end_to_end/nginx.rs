@@ -142,6 +142,14 @@ async fn the_commands_work_through_a_proxy_that_passes_no_upgrade() {
         api.command(&[command]).succeeds();
     }
     api.command(&["backup", &test.place.path("backup").display().to_string()]).succeeds();
+
+    // Batches of these are as large as they can be, and nginx takes bodies of 1 MiB.
+    let line = |key| format!("{}\n", json!({"key": format!("{key}"), "value": "v".repeat(1020)}));
+    let lines: String = (1000..4000).map(line).collect();
+    api.command_with_input(&["import", "--parallel=1", "-"], &lines).succeeds();
+    let client = Client::connect([&api.url]).await.unwrap();
+    let refusal = client.run("put", " ".repeat(1 << 20)).await.unwrap_err();
+    assert!(refusal.to_string().contains("client_max_body_size"), "{refusal}");
 }
 
 #[tokio::test]
