@@ -345,6 +345,33 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/IdWindow" } } }
         default: { $ref: "#/components/responses/NoOutcome" }
 
+  /v1/upgrade:
+    get:
+      operationId: upgrade
+      x-scope: monitor
+      summary: The cluster's version, each node's, and whether it can be raised
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: How far an upgrade has got.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Upgrade" } } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/upgrade/finalize:
+    post:
+      operationId: finalizeUpgrade
+      x-scope: admin
+      summary: Raise the cluster's version, for good
+      description: It is refused with `upgrade_pending` while there are obstacles. It may be repeated.
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: Every worker has heard of the new version, or there was nothing to do.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Upgrade" } } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
   /v1/tokens:
     parameters:
       - $ref: "#/components/parameters/Timeout"
@@ -750,6 +777,7 @@ components:
             - id_expired
             - id_reused
             - invalid_arguments
+            - upgrade_pending
             - method_not_allowed
             - not_found
             - overloaded
@@ -864,6 +892,36 @@ components:
         id_date_ms: { type: integer }
         forget_ids_before_ms: { type: integer }
         tokens_revision: { type: integer }
+        version: { type: integer, description: The cluster's version. }
+        version_floor: { type: integer, description: A worker that lacks this version cannot join. }
+    Program:
+      type: [object, "null"]
+      description: What a node runs, and the cluster versions that it speaks. Null if it did not answer.
+      required: [release, versions]
+      properties:
+        release: { type: string }
+        versions:
+          type: object
+          required: [oldest, newest]
+          properties:
+            oldest: { type: integer }
+            newest: { type: integer }
+    Upgrade:
+      type: object
+      required: [version, target, can_be_undone, nodes, obstacles]
+      properties:
+        version: { type: integer, description: The cluster's. }
+        target: { type: integer, description: The newest that any node speaks. }
+        can_be_undone: { type: boolean, description: Whether the previous release can be put back. }
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [name, program]
+            properties:
+              name: { type: string }
+              program: { $ref: "#/components/schemas/Program" }
+        obstacles: { type: array, items: { type: string }, description: For people. }
     IdWindow:
       type: object
       required: [length_ms, horizon_ms]
@@ -883,6 +941,7 @@ components:
             url: { type: string }
             peer_address: { type: string }
             lease_timeout_ms: { type: integer }
+            program: { $ref: "#/components/schemas/Program" }
         verdict: { $ref: "#/components/schemas/Verdict" }
         serving: { type: integer }
     Verdict:
@@ -905,6 +964,7 @@ components:
       properties:
         gathered_by: { type: string }
         gathered_unix_ms: { type: integer }
+        version: { type: integer, description: The cluster's. }
         deployment: { type: integer }
         traffic: { $ref: "#/components/schemas/Traffic" }
         workers: { type: array, items: { $ref: "#/components/schemas/WorkerHealth" } }
@@ -941,6 +1001,7 @@ components:
         url: { type: string }
         tenure: { type: [integer, "null"] }
         verdict: { $ref: "#/components/schemas/Verdict" }
+        program: { $ref: "#/components/schemas/Program" }
         vitals:
           type: [object, "null"]
           description: Null if it did not answer. Its figures are then missing from all the rest.
@@ -967,6 +1028,7 @@ components:
         is_ready: { type: boolean }
         state: { type: [string, "null"], description: For people. Null if it did not answer. }
         is_awaited: { type: boolean }
+        program: { $ref: "#/components/schemas/Program" }
         advice: { type: array, items: { type: string } }
     WorkflowCounts:
       type: object

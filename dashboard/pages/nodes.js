@@ -16,7 +16,7 @@ export function draw({ overview, departed }) {
   ];
   workers.sort((one, other) => (one.state[0] === "good") - (other.state[0] === "good"));
   return [
-    card("Store nodes", false, storeTable(overview.stores)),
+    card("Store nodes", hint(`The cluster is at version ${overview.version}`), storeTable(overview.stores)),
     card(
       "Workers",
       hint("A request is answered where it enters, and runs where its keys are"),
@@ -24,6 +24,10 @@ export function draw({ overview, departed }) {
     ),
   ];
 }
+
+const releaseColumn = column("Release", ({ program }) =>
+  hint(program ? `${program.release}, up to version ${program.versions.newest}` : ""),
+);
 
 function workerTable(workers) {
   const most = Math.max(...workers.map(({ vitals }) => vitals?.runs_per_second ?? 0));
@@ -33,6 +37,7 @@ function workerTable(workers) {
     [
       column("Name", (worker) => name(worker.name)),
       column("State", ({ state }) => badge(...state)),
+      releaseColumn,
       column("Address", ({ url }) => hint(url)),
       numeric("Tenure", ({ tenure }) => count(tenure)),
       numeric("Answers/s", ({ vitals }) => count(vitals?.answers_per_second)),
@@ -53,6 +58,7 @@ const storeTable = (stores) =>
     [
       column("Name", (store) => name(store.name)),
       column("State", (store) => badge(...storeState(store))),
+      releaseColumn,
       column("Peer address", ({ address }) => hint(address)),
     ],
     "This store is not Leaseflow's own. Watch it with its own tools.",

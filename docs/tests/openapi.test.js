@@ -127,6 +127,8 @@ test("answers fit their descriptions", async () => {
   await expect(200, "POST /v1/deployments/1/rollback");
   await expect(400, "POST /v1/deployments/99/rollback");
   await expect(200, "GET /v1/backup");
+  await expect(200, "GET /v1/upgrade");
+  await expect(200, "POST /v1/upgrade/finalize");
   await expect(200, "PUT /v1/id-window", { body: '{"length_ms": null, "horizon_ms": 0}' });
   await expect(400, "PUT /v1/id-window", { body: '{"length_ms": 1, "horizon_ms": 0}' });
   await expect(200, "POST /v1/tokens", { body: '{"name": "app", "scopes": ["run:pay", "read"]}' });

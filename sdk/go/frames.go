@@ -25,6 +25,7 @@ const (
 var codes = []string{
 	"bad_request", "too_large", "unknown_workflow", "overloaded", "unavailable", "timeout",
 	"id_expired", "unauthenticated", "forbidden", "id_reused", "invalid_arguments",
+	"upgrade_pending",
 }
 
 var errMalformed = errors.New("it sent a malformed frame")

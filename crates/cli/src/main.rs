@@ -29,6 +29,7 @@ mod stores;
 mod terminal;
 mod testbed;
 mod tokens;
+mod upgrade;
 mod window;
 mod worker;
 
@@ -38,11 +39,12 @@ use std::thread;
 
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser};
+use leaseflow_protocol::version::{Program, Versions};
 use tokio::runtime::{self, Runtime};
 
 /// Short TypeScript workflows over shared keys, each one strictly serializable transaction.
 #[derive(Debug, Parser)]
-#[command(name = "leaseflow", version)]
+#[command(name = "leaseflow", version = Program::speaking(Versions::BUILT).to_string())]
 enum Command {
     /// Make a small working project, with types and a test.
     Init(init::Args),
@@ -90,6 +92,9 @@ enum Command {
     Stores(stores::Command),
     /// Give up on the data of a store node that is awaited and will never return.
     GoOnWithout(stores::GoOnArgs),
+    /// Show the nodes' versions, and finalize a rolling upgrade.
+    #[command(subcommand)]
+    Upgrade(upgrade::Command),
     /// Make and revoke the certificates that secure a cluster.
     Certs(certs::Args),
     /// Make, list and revoke access tokens.
@@ -162,6 +167,9 @@ fn print_completions(shell: clap_complete::Shell) -> io::Result<()> {
 /// them. So it is not the main thread, which is left to take SIGTERM.
 fn run_on_its_thread(command: Command) -> Result<ExitCode> {
     command.node().inspect(|node| node.cores.enter());
+    if let Some(newest) = command.node().and_then(|node| node.newest_version) {
+        Versions::limit_own(newest);
+    }
     if matches!(command, Command::Store(_) | Command::Worker(_)) {
         allocator::purge_in_background();
     }
@@ -194,6 +202,7 @@ fn run(command: Command) -> Result<ExitCode> {
             Command::Stores(command) => stores::run(command).await?,
             Command::GoOnWithout(args) => stores::go_on_without(args).await?,
             Command::Cluster(command) => cluster::run(command).await?,
+            Command::Upgrade(command) => upgrade::run(command).await?,
             Command::Certs(args) => certs::run(args)?,
             Command::Tokens(command) => tokens::run(command).await?,
             Command::Completions { shell } => print_completions(shell)?,

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Result, bail};
 use leaseflow_cluster::{Cores, ProcessLock};
 use leaseflow_net::tls::Transport;
+use leaseflow_protocol::version::{ClusterVersion, Versions};
 
 #[derive(Debug, clap::Args)]
 #[group(skip)]
@@ -32,6 +33,15 @@ pub(crate) struct Args {
     /// How to write each line of the log.
     #[arg(long, value_name = "FORMAT", default_value = "text")]
     pub(crate) log_format: LogFormat,
+    /// Behave as the release whose newest cluster version was this. For testing upgrades.
+    #[arg(long, hide = true, value_name = "N", value_parser = spoken_version)]
+    pub(crate) newest_version: Option<ClusterVersion>,
+}
+
+fn spoken_version(text: &str) -> Result<ClusterVersion, String> {
+    let version = text.parse().ok().map(ClusterVersion);
+    let version = version.filter(|version| Versions::BUILT.contains(*version));
+    version.ok_or_else(|| format!("this program has {}", Versions::BUILT))
 }
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]

@@ -11,7 +11,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use futures::future::{FutureExt, select_ok};
 use leaseflow_client::{Code, Problem, Status};
+use leaseflow_protocol::membership::Profile;
 use leaseflow_protocol::overview::{HeldKey, Overview, StoreHealth};
+use leaseflow_protocol::version::Program;
 use leaseflow_store::NodeStatus;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -120,9 +122,10 @@ impl Display for Report {
         if !self.stores.is_empty() {
             writeln!(out, "Store nodes")?;
         }
-        for StoreHealth { name, address, state, .. } in &self.stores {
+        for StoreHealth { name, address, state, program, .. } in &self.stores {
             let state = state.as_deref().unwrap_or("does not answer");
-            writeln!(out, "  {name:<12} {address:<24} {state}")?;
+            let program = program.as_ref().map_or(String::new(), Program::briefly);
+            writeln!(out, "  {name:<12} {address:<24} {program:<12} {state}")?;
         }
         for advice in self.stores.iter().flat_map(|store| &store.advice).collect::<BTreeSet<_>>() {
             writeln!(out, "\nThe store says: {advice}.")?;
@@ -142,6 +145,9 @@ fn write_workers(out: &mut Formatter<'_>, status: &Status) -> fmt::Result {
         0 => writeln!(out, "Nothing is deployed.\n")?,
         number => writeln!(out, "Deployment {number}: {}\n", status.workflows.join(", "))?,
     }
+    if status.view.revision > 0 {
+        writeln!(out, "Cluster version {}\n", status.view.version)?;
+    }
     let readiness = if status.ready { "ready" } else { "not ready" };
     writeln!(out, "Workers, as last seen by {}, which is {readiness}", status.name)?;
     let mut members: Vec<_> = status.view.members.iter().collect();
@@ -152,10 +158,11 @@ fn write_workers(out: &mut Formatter<'_>, status: &Status) -> fmt::Result {
             Some(reason) => format!("{reason:?}, being recovered").to_lowercase(),
             None => "live".to_owned(),
         };
-        writeln!(out, "  {:<12} {:<24} {state}", member.profile.name, member.profile.url)?;
+        let Profile { name, url, program, .. } = &member.profile;
+        writeln!(out, "  {name:<12} {url:<24} {:<12} {state}", program.briefly())?;
     }
     for name in &status.departed {
-        writeln!(out, "  {name:<12} {:<24} gone within the last hour", "")?;
+        writeln!(out, "  {name:<12} {:<37} gone within the last hour", "")?;
     }
     writeln!(out)
 }

@@ -16,6 +16,7 @@ use leaseflow_protocol::admin::{HEARTBEAT_HEADER, REPLACES_HEADER, SEEN_REVISION
 use leaseflow_protocol::limits::{EVENTS_PER_CALL_MAX, LISTING_KEYS_MAX};
 use leaseflow_protocol::membership::{DeploymentId, View};
 use leaseflow_protocol::overview::Overview;
+use leaseflow_protocol::upgrade::Upgrade;
 use leaseflow_protocol::{item_texts, member_text};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::header::CONTENT_TYPE;
@@ -212,6 +213,16 @@ impl Client {
     /// The whole cluster, as it was about a second ago.
     pub async fn overview(&self) -> Result<Overview, Error> {
         self.call(Method::GET, "/v1/overview", "").await
+    }
+
+    /// The cluster's version, each node's, and what keeps the first from being raised.
+    pub async fn upgrade(&self) -> Result<Upgrade, Error> {
+        self.call(Method::GET, "/v1/upgrade", "").await
+    }
+
+    /// Raises the cluster's version to its nodes' newest, for good. It may be repeated.
+    pub async fn finalize_upgrade(&self) -> Result<Upgrade, Error> {
+        self.call(Method::POST, "/v1/upgrade/finalize", "").await
     }
 
     /// Keeps ids for `length_ms` from now on, or for ever, and refuses those first sent before

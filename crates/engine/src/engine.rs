@@ -233,6 +233,9 @@ impl Engine {
                 }
                 self.spread_view();
             }
+            (Purpose::Begin { .. }, Ok(Reply::Refused(problem))) => {
+                self.membership.handle_refusal(problem.message);
+            }
             (Purpose::Renew, Ok(Reply::Changes(changes))) => {
                 if self.membership.learn_changes(changes) {
                     self.spread_view();

@@ -51,6 +51,8 @@ pub(crate) struct Membership {
     is_answered: bool,
     /// From when until when it has replied, with no gap as long as a lease.
     in_touch_ms: Range<u64>,
+    /// Why it was last refused a tenure.
+    refusal: String,
 }
 
 impl Membership {
@@ -67,6 +69,7 @@ impl Membership {
             snapshot: SnapshotEpoch::default(),
             is_answered: true,
             in_touch_ms: 0..0,
+            refusal: String::new(),
         }
     }
 
@@ -88,6 +91,14 @@ impl Membership {
         let view = changes.applied_to(&self.view);
         self.wants_whole_view = view.is_none();
         view.is_some_and(|view| self.learn(view))
+    }
+
+    /// It keeps asking, so each reason is logged once.
+    pub(crate) fn handle_refusal(&mut self, reason: String) {
+        if self.refusal != reason {
+            tracing::error!("this worker cannot join: {reason}");
+            self.refusal = reason;
+        }
     }
 
     /// Asks for a new tenure at the next poll.
@@ -170,7 +181,13 @@ mod tests {
     #[test]
     fn a_membership_that_has_not_answered_is_not_called_early() {
         let (name, url, peer_address) = Default::default();
-        let profile = Profile { name, url, peer_address, lease_timeout_ms: 2000 };
+        let profile = Profile {
+            name,
+            url,
+            peer_address,
+            lease_timeout_ms: 2000,
+            program: Default::default(),
+        };
         let (config, mut membership) = (Config::new(profile), Membership::new(0));
         let interval_ms = config.renew_interval_ms();
         assert!(membership.poll(0, &config, None).is_some());

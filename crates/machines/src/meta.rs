@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use leaseflow_protocol::Value;
 use leaseflow_protocol::access::TokenList;
-use leaseflow_protocol::membership::{self, DeploymentId, ExpiryReason, Note, View};
+use leaseflow_protocol::membership::{self, DeploymentId, ExpiryReason, Note, Profile, View};
 use leaseflow_protocol::store::{MetaRequest, Reply};
 use leaseflow_protocol::version::ClusterVersion;
 use serde::{Deserialize, Serialize};
@@ -43,7 +43,7 @@ impl Default for Meta {
     /// That of a new cluster.
     fn default() -> Self {
         let mut meta = Self::before_any_entry();
-        meta.membership.version = ClusterVersion::NEWEST;
+        meta.enter(ClusterVersion::NEWEST);
         meta
     }
 }
@@ -78,6 +78,10 @@ impl Meta {
         wall_ms: u64,
         digest_of: fn(&[u8]) -> u64,
     ) -> Reply {
+        let request = match request {
+            MetaRequest::Heartbeat(heartbeat) => MetaRequest::Renew(heartbeat.into()),
+            request => request,
+        };
         // That the store can reach itself does not show that any worker could have renewed.
         if !matches!(request, MetaRequest::Await { .. }) {
             self.membership.advance_clock(wall_ms);
@@ -97,10 +101,12 @@ impl Meta {
         digest_of: fn(&[u8]) -> u64,
     ) -> Reply {
         match request {
-            MetaRequest::Begin { profile, nonce } => match self.membership.begin(profile, nonce) {
-                Some(tenure) => Reply::Begun(tenure, self.view()),
-                None => Reply::Done,
-            },
+            MetaRequest::Begin { profile, nonce } => self.begin(profile, nonce),
+            MetaRequest::RaiseVersionFloor(floor) => self
+                .membership
+                .raise_version_floor(floor)
+                .map_or_else(Reply::Refused, |()| Reply::Done),
+            MetaRequest::Heartbeat(_) => unreachable!("it has been made a renewal"),
             MetaRequest::Renew(renewal) if renewal.revision == self.membership.revision() => {
                 Reply::Done
             }
@@ -183,6 +189,14 @@ impl Meta {
     /// The code of each deployment that still has it.
     pub fn codes(&self) -> impl Iterator<Item = &Value> {
         self.deployments.iter().filter_map(|deployment| deployment.code.as_ref())
+    }
+
+    fn begin(&mut self, profile: Profile, nonce: u64) -> Reply {
+        if let Err(problem) = self.membership.check_versions(&profile) {
+            return Reply::Refused(problem);
+        }
+        let tenure = self.membership.begin(profile, nonce);
+        tenure.map_or(Reply::Done, |tenure| Reply::Begun(tenure, self.view()))
     }
 
     fn deploy(

@@ -3,12 +3,13 @@
 use leaseflow_protocol::store::{
     JournalRequest, MetaRequest, RecordRequest, Reply, Request, Sequence,
 };
+use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{Tenure, Value};
 
 use crate::claims::Claims;
 use crate::meta::Replay;
 use crate::session::Session;
-use crate::{Error, journals, records};
+use crate::{Error, journals, records, version};
 
 const META_REQUESTS_MAX: usize = 16;
 const ENTRIES_MAX: usize = 16;
@@ -25,6 +26,7 @@ pub(crate) enum Batch {
     Journal(Tenure, JournalRequest),
     Records(RecordRequest),
     Heartbeat,
+    RaiseVersion(ClusterVersion),
 }
 
 impl Batch {
@@ -79,6 +81,10 @@ impl Batch {
             Self::Claims(claims) => claims.run(session).await?,
             Self::Journal(tenure, request) => vec![journals::call(session, tenure, request).await?],
             Self::Records(request) => vec![records::call(session, request).await?],
+            Self::RaiseVersion(to) => {
+                version::raise(session, to).await?;
+                vec![Reply::Done]
+            }
             Self::Heartbeat => {
                 session.call("call leaseflow.beat()", &[]).await?;
                 vec![Reply::Done]

@@ -25,6 +25,7 @@ mod journals;
 mod login;
 mod lookout;
 mod meta;
+mod migrations;
 mod parameters;
 mod place;
 mod pool;
@@ -38,6 +39,7 @@ mod store;
 mod tls;
 mod topology;
 mod transfer;
+mod version;
 
 pub use durability::Durability;
 pub use error::Error;

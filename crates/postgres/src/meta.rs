@@ -4,16 +4,18 @@
 //! that ran them under a lock could be paused with it, and workers that raced to
 //! swap the whole state would starve one another's renewals.
 
+use std::sync::Arc;
+
 use leaseflow_machines::Meta;
 use leaseflow_protocol::Value;
-use leaseflow_protocol::compat::{decode_stamped, stamped, v19};
+use leaseflow_protocol::compat::{Unreadable, decode_stamped, stamped, v19};
 use leaseflow_protocol::store::{MetaRequest, Reply};
-use leaseflow_protocol::version::ClusterVersion;
 
 use crate::Error;
 use crate::code::{self, Reference};
 use crate::error::unsigned;
 use crate::session::Session;
+use crate::version::Versioning;
 
 /// Whoever logs a request whose number is a multiple of this saves a checkpoint.
 const CHECKPOINT_INTERVAL: i64 = 1024;
@@ -24,15 +26,14 @@ pub(crate) struct Replay {
     meta: Meta,
     /// The number of the last request in `meta`.
     applied: i64,
-}
-
-impl Default for Replay {
-    fn default() -> Self {
-        Self { meta: Meta::before_any_entry(), applied: 0 }
-    }
+    versioning: Arc<Versioning>,
 }
 
 impl Replay {
+    pub(crate) fn new(versioning: Arc<Versioning>) -> Self {
+        Self { meta: Meta::before_any_entry(), applied: 0, versioning }
+    }
+
     /// Gives a reply to each request.
     pub(crate) async fn call(
         &mut self,
@@ -47,9 +48,10 @@ impl Replay {
             }
         }
         let changes = requests.iter().filter(|request| self.meta.query(request).is_none());
-        let version = self.meta.version().max(ClusterVersion::BASE);
-        let encode = |request| {
-            postcard::to_stdvec(&stamped(version, request)).expect("a request can be encoded")
+        let version = self.meta.version().max(self.versioning.in_force());
+        let encode = |request: &MetaRequest| {
+            let request = request.clone().shortened(version);
+            postcard::to_stdvec(&stamped(version, &request)).expect("a request can be encoded")
         };
         let changes: Vec<_> = changes.map(encode).collect();
         let mut replies = self.log(session, &changes, &codes).await?.into_iter();
@@ -85,18 +87,20 @@ impl Replay {
         let (keys, codes): (Vec<i64>, Vec<&[u8]>) =
             codes.iter().map(|(key, code)| (*key, &**code)).unzip();
         let row = session.call_for_row(sql, &[&changes, &keys, &codes, &self.applied]).await?;
+        let (newest, halt) = (self.versioning.newest, |why| self.versioning.halt(why));
         if let Some(state) = row.try_get("checkpoint")? {
-            (_, self.meta) = decode_stamped::<v19::Meta, _>(state, ClusterVersion::NEWEST)
-                .map_err(|_| malformed())?;
+            (_, self.meta) = decode_stamped::<v19::Meta, _>(state, newest).map_err(halt)?;
         }
         let times_ms: Vec<i64> = row.try_get("times_ms")?;
         let logged: Vec<&[u8]> = row.try_get("logged")?;
         let others = logged.len().checked_sub(changes.len()).ok_or_else(malformed)?;
         let mut replies = Vec::new();
         for (index, (request, wall_ms)) in logged.into_iter().zip(times_ms).enumerate() {
-            let (version, request) =
-                decode_stamped::<v19::MetaRequest, _>(request, ClusterVersion::NEWEST)
-                    .map_err(|_| malformed())?;
+            let (version, request): (_, MetaRequest) =
+                decode_stamped::<v19::MetaRequest, _>(request, newest).map_err(halt)?;
+            if request.version() > version {
+                return Err(halt(Unreadable::Malformed(version)));
+            }
             self.meta.enter(version);
             let reply = self.meta.apply_with(request, unsigned(wall_ms)?, code::digest);
             replies.extend((index >= others).then_some(reply));

@@ -26,6 +26,7 @@ use crate::incarnation::Binding;
 use crate::lookout::Lookout;
 use crate::meta::Replay;
 use crate::session::Session;
+use crate::version::Versioning;
 
 const QUEUED_CALLS_MAX: usize = 8192;
 /// Each attempt to connect starts a process on every server.
@@ -45,6 +46,7 @@ impl Pool {
         identity: Identity,
         binding: Option<&Binding>,
         lookouts: &[Lookout],
+        versioning: &Arc<Versioning>,
         connections: usize,
     ) -> Self {
         let (sender, calls) = mpsc::channel(QUEUED_CALLS_MAX);
@@ -57,6 +59,7 @@ impl Pool {
                 identity,
                 binding: binding.cloned(),
                 lookouts: lookouts.to_vec(),
+                versioning: versioning.clone(),
                 generation,
                 open: None,
             };
@@ -110,6 +113,7 @@ struct Connection {
     identity: Identity,
     binding: Option<Binding>,
     lookouts: Vec<Lookout>,
+    versioning: Arc<Versioning>,
     /// The pool's. It rises when a connection fails, and the older ones are then dropped.
     generation: Arc<AtomicU64>,
     open: Option<Open>,
@@ -152,6 +156,9 @@ impl Connection {
 
     /// Keeps the connection only if all goes well.
     async fn run(&mut self, batch: Batch, turn: Option<Turn>) -> Result<Vec<Reply>, Error> {
+        if let Some(halt) = self.versioning.halt.get() {
+            return Err(halt.clone());
+        }
         Lookout::consult(&self.lookouts).await?;
         let generation = self.generation.load(Relaxed);
         let mut open = match self.open.take().filter(|open| open.generation == generation) {
@@ -162,7 +169,7 @@ impl Connection {
                 if let Some(binding) = &self.binding {
                     binding.bind(&mut session).await?;
                 }
-                Open { session, replay: Replay::default(), generation }
+                Open { session, replay: Replay::new(self.versioning.clone()), generation }
             }
         };
         if let Some(turn) = turn {

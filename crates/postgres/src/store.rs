@@ -13,9 +13,10 @@ use futures::TryFutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use leaseflow_protocol::AfterImage;
 use leaseflow_protocol::store::{
-    Incarnation, JournalRequest, Layout, MetaRequest, PendingReply, RecordRequest, Reply, Request,
-    Store, Unavailable,
+    Incarnation, JournalRequest, Layout, MetaRequest, PendingRaise, PendingReply, RecordRequest,
+    Reply, Request, Store, Unavailable,
 };
+use leaseflow_protocol::version::{ClusterVersion, Versions};
 
 use crate::batch::Batch;
 use crate::database::Database;
@@ -25,6 +26,7 @@ use crate::lookout::Lookout;
 use crate::pool::Pool;
 use crate::topology::Survey;
 use crate::transfer::Link;
+use crate::version::Versioning;
 use crate::{Durability, Error, Rosters, heartbeat};
 
 /// With two, an append need not wait for the one before it to be replicated.
@@ -63,6 +65,8 @@ pub struct Config {
     pub predecessor: Option<Incarnation>,
     /// The code in a refusal, by which an operator says that those shards belong together.
     pub confirmation: Option<String>,
+    /// What this worker speaks.
+    pub versions: Versions,
 }
 
 impl Config {
@@ -80,6 +84,7 @@ impl Config {
             patience: PATIENCE_DEFAULT,
             predecessor: None,
             confirmation: None,
+            versions: Versions::own(),
         }
     }
 }
@@ -90,6 +95,7 @@ pub struct PostgresStore {
     /// One for each shard, or none.
     bindings: Vec<Binding>,
     layout: Layout,
+    versioning: Arc<Versioning>,
     meta: Pool,
     shards: Vec<Pools>,
 }
@@ -104,7 +110,7 @@ struct Pools {
 }
 
 impl PostgresStore {
-    /// Checks every shard, and creates the tables if the cluster is new.
+    /// Checks every shard, and creates the tables or brings them up to date.
     pub async fn connect(config: &Config) -> Result<Self, Error> {
         let database =
             |(index, url): (u16, &String)| Database::new(url, config).map_err(in_shard(index));
@@ -117,8 +123,11 @@ impl PostgresStore {
             bindings = Binding::to_all(&databases).await?;
         }
         if bindings.len() > 1 {
+            Versioning::check(&databases, config.versions).await?;
             join(&databases, &bindings, config).await?;
         }
+        // Only now, since a shard that is named by mistake must be left as it is.
+        let versioning = Arc::new(Versioning::open(&databases, config.versions).await?);
         let identity = |index| Identity { cluster_id, index, count };
         let lookout = |(index, (database, binding))| {
             Lookout::start(database, identity(index), binding, config.patience)
@@ -135,6 +144,7 @@ impl PostgresStore {
                 identity(index),
                 bindings.get(place),
                 lookouts,
+                &versioning,
                 connections,
             )
         };
@@ -146,12 +156,18 @@ impl PostgresStore {
             background: pool(index, &[], BACKGROUND_CONNECTIONS),
         };
         let (meta, shards) = (pool(0, &[], 1), (0..count).map(pools).collect());
-        Ok(Self { cluster_id, bindings, layout: Layout::even(count), meta, shards })
+        Ok(Self { cluster_id, bindings, layout: Layout::even(count), versioning, meta, shards })
     }
 
     /// Drawn at random when the tables were created.
     pub fn cluster_id(&self) -> u64 {
         self.cluster_id
+    }
+
+    /// Ends once the membership service has logged what this program cannot read. Every call then
+    /// fails, so the worker should stop.
+    pub async fn halted(&self) -> Error {
+        self.versioning.halt.wait().await.clone()
     }
 
     /// Clients are given these replies with no append, and with no call to the other shards.
@@ -211,6 +227,18 @@ impl Store for PostgresStore {
                 never = heartbeat::keep_beating(pools), if self.shards.len() > 1 => match never {},
                 _ = is_superseded.wait_for(|is| *is) => {}
             }
+        })
+    }
+
+    fn raise_version(&self, version: ClusterVersion) -> PendingRaise<'_> {
+        Box::pin(async move {
+            if version > self.versioning.newest {
+                return Err(Unavailable(format!("this worker does not speak version {version}")));
+            }
+            let raise = |pools: &Pools| pools.background.call(Batch::RaiseVersion(version));
+            try_join_all(self.shards.iter().map(raise)).await?;
+            self.versioning.enforce(version);
+            Ok(())
         })
     }
 

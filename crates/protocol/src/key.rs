@@ -81,11 +81,15 @@ impl Key {
         Self::checked(Bytes::new(&encoded))
     }
 
+    /// Whether [`Key::decode`] would take these bytes.
+    #[inline]
+    pub fn is_encoding(encoded: &[u8]) -> bool {
+        let [tag, name @ ..] = encoded else { return false };
+        Space::from_tag(*tag).is_some() && str::from_utf8(name).is_ok()
+    }
+
     fn checked(encoded: Encoded) -> Option<Self> {
-        let (tag, name) = encoded.split_first()?;
-        Space::from_tag(*tag)?;
-        str::from_utf8(name).ok()?;
-        Some(Self::hashed(encoded))
+        Self::is_encoding(&encoded).then(|| Self::hashed(encoded))
     }
 
     fn hashed(encoded: Encoded) -> Self {

@@ -26,6 +26,7 @@ pub mod request;
 pub mod restore;
 pub mod self_describing;
 pub mod store;
+pub mod upgrade;
 mod value;
 pub mod version;
 pub mod workflow;

@@ -15,7 +15,7 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::version::ClusterVersion;
+use crate::version::{ClusterVersion, Program};
 use crate::{IdWindow, SnapshotEpoch, Tenure};
 
 /// How many workers are asked whether one can be reached, however many there are.
@@ -71,6 +71,9 @@ pub struct Profile {
     pub peer_address: String,
     /// How long it may go without renewing.
     pub lease_timeout_ms: u32,
+    /// What it runs.
+    #[serde(default = "Program::unversioned")]
+    pub program: Program,
 }
 
 crate::self_describing!(Profile);
@@ -143,6 +146,9 @@ pub struct View {
     /// What every worker may store and send.
     #[serde(default)]
     pub version: ClusterVersion,
+    /// No worker that speaks only earlier versions may join. It rises just before `version` does.
+    #[serde(default)]
+    pub version_floor: ClusterVersion,
     /// That of the list of access tokens.
     #[serde(default)]
     pub tokens_revision: u64,
@@ -265,3 +271,22 @@ pub struct Renewal {
 }
 
 crate::self_describing!(Renewal);
+
+/// A [`Renewal`] with nothing to complain of. It needs no names, and so is a tenth of the size.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat(Tenure, u64, DeploymentId, SnapshotEpoch);
+
+impl Heartbeat {
+    /// `None` if it would leave anything out.
+    pub fn of(renewal: &Renewal) -> Option<Self> {
+        let heartbeat = Self(renewal.tenure, renewal.revision, renewal.serving, renewal.snapshot);
+        (Renewal::from(heartbeat) == *renewal).then_some(heartbeat)
+    }
+}
+
+impl From<Heartbeat> for Renewal {
+    fn from(Heartbeat(tenure, revision, serving, snapshot): Heartbeat) -> Self {
+        let (silent, gone, stall) = Default::default();
+        Self { tenure, revision, serving, snapshot, silent, gone, stall }
+    }
+}

@@ -11,6 +11,7 @@ use crate::Tenure;
 use crate::admin::HotKey;
 use crate::failure::Failure;
 use crate::membership::{DeploymentId, ExpiryReason};
+use crate::version::{ClusterVersion, Program};
 
 /// The cluster, as one worker last gathered it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -21,6 +22,9 @@ pub struct Overview {
     pub gathered_unix_ms: u64,
     /// The code that every worker should serve.
     pub deployment: DeploymentId,
+    /// The cluster's.
+    #[serde(default)]
+    pub version: ClusterVersion,
     /// Of all the workers that answered.
     pub traffic: Traffic,
     /// Every member of the cluster.
@@ -85,6 +89,9 @@ pub struct WorkerHealth {
     pub expiry_reason: Option<ExpiryReason>,
     /// `None` if it did not answer.
     pub vitals: Option<Vitals>,
+    /// What it runs.
+    #[serde(default = "Program::unversioned")]
+    pub program: Program,
 }
 
 /// What a worker says of itself.
@@ -127,6 +134,8 @@ pub struct StoreHealth {
     pub is_awaited: bool,
     /// Why it is waiting, and what an operator can do.
     pub advice: Vec<String>,
+    /// What it runs. `None` if it did not answer.
+    pub program: Option<Program>,
 }
 
 /// A hot key, and where it is.

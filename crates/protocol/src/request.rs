@@ -310,4 +310,6 @@ pub enum Code {
     IdReused,
     /// The workflow's schema does not accept the arguments.
     InvalidArguments,
+    /// It needs a later [cluster version](crate::version), or that cannot be raised yet.
+    UpgradePending,
 }

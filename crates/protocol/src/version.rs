@@ -11,8 +11,12 @@
 //!
 //! Old layouts are in [`compat`](crate::compat). `CONTRIBUTING.md` says how to change a format.
 
+use std::sync::OnceLock;
+
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
+
+use crate::request::{Code, Problem};
 
 /// What a cluster may store and send. Each feature that changes that has a constant here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Display)]
@@ -23,12 +27,153 @@ impl ClusterVersion {
     pub const UNVERSIONED: Self = Self(19);
     /// Control types describe themselves. A cluster has this once a later program has opened it.
     pub const BASE: Self = Self(20);
+    /// Most renewals are sent and logged as a [`Heartbeat`](crate::membership::Heartbeat).
+    pub const HEARTBEATS: Self = Self(21);
     /// The last of these.
-    pub const NEWEST: Self = Self::BASE;
+    pub const NEWEST: Self = Self::HEARTBEATS;
+
+    /// Refuses `feature` unless this, the cluster's version, is the one `needed` or a later one.
+    pub fn require(self, needed: Self, feature: &str) -> Result<(), Problem> {
+        if self >= needed {
+            return Ok(());
+        }
+        let message = format!(
+            "{feature} needs cluster version {needed}, and this cluster is at {self}; upgrade \
+             every node, and run `leaseflow upgrade finalize`"
+        );
+        Err(Problem::new(Code::UpgradePending, message))
+    }
 }
 
 impl Default for ClusterVersion {
     fn default() -> Self {
         Self::UNVERSIONED
+    }
+}
+
+/// The cluster versions that a process can take part in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Display)]
+#[display("cluster versions {oldest} to {newest}")]
+pub struct Versions {
+    /// The first.
+    pub oldest: ClusterVersion,
+    /// The last.
+    pub newest: ClusterVersion,
+}
+
+static OWN: OnceLock<Versions> = OnceLock::new();
+
+impl Versions {
+    /// All that this program has.
+    pub const BUILT: Self = Self { oldest: ClusterVersion::BASE, newest: ClusterVersion::NEWEST };
+
+    /// This process's.
+    pub fn own() -> Self {
+        *OWN.get_or_init(|| Self::BUILT)
+    }
+
+    /// Has this process behave as the release whose newest version was `newest`, so that upgrades
+    /// can be tested with one program. Call it before anything else.
+    pub fn limit_own(newest: ClusterVersion) {
+        assert!(Self::BUILT.contains(newest), "this program does not have that version");
+        OWN.set(Self { newest, ..Self::BUILT }).expect("no version has been used yet");
+    }
+
+    /// Whether `version` is among them.
+    pub fn contains(self, version: ClusterVersion) -> bool {
+        (self.oldest..=self.newest).contains(&version)
+    }
+
+    /// Those that are left in a cluster which has shut out all before `floor`.
+    pub fn from_floor(self, floor: ClusterVersion) -> Self {
+        Self { oldest: self.oldest.max(floor), ..self }
+    }
+
+    /// Fails, and says what to do, unless the process called `name`, which speaks these, has a
+    /// version in common with `other`.
+    pub fn meet(self, name: &str, other: Self, other_name: &str) -> Result<(), String> {
+        let (behind, newest, ahead, oldest) = if self.newest < other.oldest {
+            (name, self.newest, other_name, other.oldest)
+        } else if other.newest < self.oldest {
+            (other_name, other.newest, name, self.oldest)
+        } else {
+            return Ok(());
+        };
+        Err(format!(
+            "{behind} speaks no cluster version after {newest}, and {ahead} none before {oldest}; \
+             run a later release as {behind}"
+        ))
+    }
+
+    /// The same by the first number of a greeting. If it fails, the rest may have any layout.
+    pub fn may_meet(
+        self,
+        name: &str,
+        oldest: ClusterVersion,
+        other_name: &str,
+    ) -> Result<(), String> {
+        let newest = if oldest < ClusterVersion::BASE { oldest } else { ClusterVersion(u32::MAX) };
+        self.meet(name, Self { oldest, newest }, other_name)
+    }
+}
+
+/// What a node runs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Display)]
+#[display("{release} ({versions})")]
+pub struct Program {
+    /// Such as `0.1.0`.
+    pub release: String,
+    /// What it speaks.
+    pub versions: Versions,
+}
+
+impl Program {
+    /// This release, if it spoke `versions`.
+    pub fn speaking(versions: Versions) -> Self {
+        Self { release: env!("CARGO_PKG_VERSION").to_owned(), versions }
+    }
+
+    /// For a table: the release, and its newest version.
+    pub fn briefly(&self) -> String {
+        format!("{}/{}", self.release, self.versions.newest)
+    }
+
+    /// One that is too old to say.
+    pub fn unversioned() -> Self {
+        let version = ClusterVersion::UNVERSIONED;
+        Self {
+            release: "unknown".to_owned(),
+            versions: Versions { oldest: version, newest: version },
+        }
+    }
+}
+
+impl Default for Program {
+    /// This process's.
+    fn default() -> Self {
+        Self::speaking(Versions::own())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn versions(oldest: u32, newest: u32) -> Versions {
+        Versions { oldest: ClusterVersion(oldest), newest: ClusterVersion(newest) }
+    }
+
+    #[test]
+    fn two_processes_meet_if_they_have_a_version_in_common_and_the_older_is_named_if_not() {
+        assert_eq!(versions(20, 21).meet("a", versions(21, 22), "b"), Ok(()));
+        assert!(versions(20, 21).meet("a", versions(22, 23), "b").unwrap_err().ends_with("as a"));
+        assert!(versions(22, 23).meet("a", versions(20, 21), "b").unwrap_err().ends_with("as b"));
+    }
+
+    #[test]
+    fn a_feature_waits_for_its_version() {
+        let require = |at| ClusterVersion(at).require(ClusterVersion(22), "expiry");
+        assert_eq!(require(21).unwrap_err().code, Code::UpgradePending);
+        assert_eq!([require(22), require(23)], [Ok(()), Ok(())]);
     }
 }

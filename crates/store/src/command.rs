@@ -27,11 +27,19 @@ pub(crate) enum Command {
 }
 
 impl Command {
-    /// From an entry of `version`.
+    /// As the release whose newest version is `version` would, which is `None` for a later command.
     pub(crate) fn decode(bytes: &[u8], version: ClusterVersion) -> Option<Self> {
         match version {
             ClusterVersion::UNVERSIONED => decode_as::<v19::Command, _>(bytes),
-            _ => decode(bytes).ok(),
+            _ => decode(bytes).ok().filter(|command: &Self| command.version() <= version),
+        }
+    }
+
+    /// The first cluster version that has it.
+    pub(crate) fn version(&self) -> ClusterVersion {
+        match self {
+            Self::Serve(request) => request.version(),
+            Self::Step(_) | Self::Replay(_) => ClusterVersion::UNVERSIONED,
         }
     }
 

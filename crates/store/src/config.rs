@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use leaseflow_net::tls::Transport;
+use leaseflow_protocol::version::{ClusterVersion, Versions};
 
-use crate::codec::FORMAT;
 use crate::shape::{ClusterId, Identity, NodeIndex, Shape, Tier};
 
 const SHARED_MEMORY: &str = "/dev/shm";
@@ -178,11 +178,8 @@ pub enum Error {
         /// Who tried to use it.
         expected: String,
     },
-    /// The data folder was written by another version.
-    #[error(
-        "{path} is in format {1}, but this version reads format {FORMAT}; run the version that made it",
-        path = .0.display()
-    )]
+    /// The data folder was written by a release that this one cannot follow.
+    #[error("{path} is in format {1}, and {advice}", path = .0.display(), advice = advice_for_format(*.1))]
     Format(PathBuf, u32),
     /// The operating system refused something.
     #[error("cannot use {0}: {1}")]
@@ -190,6 +187,20 @@ pub enum Error {
     /// A store with one replica cannot serve, and has no peer to mend it.
     #[error("{0}")]
     Stuck(String),
+}
+
+fn advice_for_format(format: u32) -> String {
+    let (first, newest) = (ClusterVersion::UNVERSIONED, Versions::own().newest);
+    if format > newest.0 {
+        format!(
+            "this program reads none after {newest}; run the version that made it, or a later one"
+        )
+    } else {
+        format!(
+            "this program reads none before {first}; run the version that made it, take a backup, \
+             and restore that into a new cluster"
+        )
+    }
 }
 
 impl Error {

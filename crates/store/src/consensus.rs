@@ -139,13 +139,14 @@ impl Packed {
         self.size_bytes() <= MESSAGE_BYTES_MAX.midpoint(FRAME_BYTES_MAX)
     }
 
-    /// One that was forged has no requests.
-    pub(crate) fn unpack(self) -> Arc<Proposal> {
+    /// `None` if it is malformed.
+    pub(crate) fn unpack(self) -> Option<Arc<Proposal>> {
         match self.body {
-            Body::Plain(proposal) | Body::Compressed { original: Some(proposal), .. } => proposal,
+            Body::Plain(proposal) | Body::Compressed { original: Some(proposal), .. } => {
+                Some(proposal)
+            }
             Body::Compressed { unpacked_bytes, bytes, original: None } => {
-                let encoded = decompress(&bytes, unpacked_bytes);
-                encoded.and_then(|encoded| decode(&encoded).ok()).unwrap_or_default()
+                decode(&decompress(&bytes, unpacked_bytes)?).ok()
             }
         }
     }
@@ -160,6 +161,15 @@ impl fmt::Display for Packed {
 /// A leadership is never held twice, nor resumed after a restart, so it can name an epoch.
 pub(crate) fn epoch_of(Leadership { term, node_id, .. }: Leadership) -> Epoch {
     Epoch(term.saturating_mul(1 << NodeIndex::BITS) | u64::from(node_id))
+}
+
+/// The latest that any of them names.
+pub(crate) fn version_of<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> ClusterVersion {
+    let versions = entries.into_iter().filter_map(|entry| match &entry.payload {
+        EntryPayload::Normal(packed) => Some(packed.version),
+        EntryPayload::Blank | EntryPayload::Membership(_) => None,
+    });
+    versions.max().unwrap_or_default()
 }
 
 pub(crate) fn request_bytes(request: &Value) -> usize {

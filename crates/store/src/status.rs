@@ -6,6 +6,7 @@ use std::fmt;
 use itertools::Itertools;
 use leaseflow_protocol::overview::StoreHealth;
 use leaseflow_protocol::store::Unavailable;
+use leaseflow_protocol::version::Program;
 use serde::{Deserialize, Serialize};
 
 use crate::net::detector::Suspicion;
@@ -26,6 +27,9 @@ pub struct NodeStatus {
     pub cluster: ClusterId,
     /// How the store was first divided.
     pub shape: Shape,
+    /// What it runs.
+    #[serde(default = "Program::unversioned")]
+    pub program: Program,
     /// Why it is not running, such as a full disk. It keeps trying.
     pub fault: Option<String>,
     /// Whether it has heard from another node which replicas it has, and opened them.
@@ -117,7 +121,18 @@ impl NodeStatus {
     pub(crate) fn new(name: &str, zone: Option<String>, identity: Identity) -> Self {
         let Identity { cluster, shape, index } = identity;
         let (name, (fault, knows_its_groups, groups, suspicions)) = (name.into(), <_>::default());
-        Self { name, zone, index, cluster, shape, fault, knows_its_groups, groups, suspicions }
+        Self {
+            name,
+            zone,
+            index,
+            cluster,
+            shape,
+            program: Program::default(),
+            fault,
+            knows_its_groups,
+            groups,
+            suspicions,
+        }
     }
 
     /// Whether each of its replicas votes, is in touch with a leader, and has nothing in its way.
@@ -189,6 +204,7 @@ pub fn health(
             address: address_of(index).unwrap_or_default(),
             is_ready: status.is_some_and(NodeStatus::is_ready),
             state: status.map(NodeStatus::describe),
+            program: status.map(|status| status.program.clone()),
             is_awaited: awaited.contains(&index),
             advice: advice.chain(links.get(&index).cloned()).collect(),
         }

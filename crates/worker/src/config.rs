@@ -77,6 +77,7 @@ impl Config {
             url: self.advertise.clone().unwrap_or_else(|| format!("{scheme}://{http}")),
             peer_address: self.peer_advertise.clone().unwrap_or_else(|| peer.to_string()),
             lease_timeout_ms: self.lease_timeout_ms,
+            program: Default::default(),
         })
     }
 }

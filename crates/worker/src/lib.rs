@@ -46,6 +46,7 @@ mod snapshot;
 mod succession;
 mod tally;
 mod tasks;
+mod upgrade;
 mod worker;
 
 pub use config::Config;

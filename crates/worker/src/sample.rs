@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::metrics::LatencyCounts;
 
 #[derive(Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub(crate) struct Sample {
     pub(crate) vitals: Vitals,
     pub(crate) per_second: BTreeMap<String, f64>,
@@ -21,3 +22,5 @@ pub(crate) struct Sample {
     /// Only one worker has it.
     pub(crate) backlog: Option<Backlog>,
 }
+
+leaseflow_protocol::self_describing!(Sample);

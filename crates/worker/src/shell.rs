@@ -11,6 +11,7 @@ use leaseflow_protocol::membership::View;
 use leaseflow_protocol::overview;
 use leaseflow_protocol::request::{Answer, Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request as StoreRequest, Store};
+use leaseflow_protocol::version::Versions;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
@@ -103,6 +104,11 @@ impl Shell {
     pub(crate) fn cluster(&self) -> String {
         let cluster_id = &self.config.cluster_id;
         self.store.incarnation().map_or(cluster_id.clone(), |it| format!("{cluster_id} ({it})"))
+    }
+
+    /// What it offers in a greeting.
+    pub(crate) fn spoken(&self) -> Versions {
+        Versions::own().from_floor(self.standing.borrow().view.version_floor)
     }
 
     /// The view as it is now, where [`Standing`] may be a renewal behind.

@@ -19,9 +19,10 @@ use futures::future::join_all;
 use leaseflow_engine::Redo;
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::store::{
-    Groups, Incarnation, JournalRequest, Layout, MetaRequest, PendingHealth, PendingReply,
-    RecordRequest, Reply, Request, Store, Traces, Unavailable,
+    Groups, Incarnation, JournalRequest, Layout, MetaRequest, PendingHealth, PendingRaise,
+    PendingReply, RecordRequest, Reply, Request, Store, Traces, Unavailable,
 };
+use leaseflow_protocol::version::ClusterVersion;
 use rand::seq::IteratorRandom;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -103,6 +104,10 @@ impl Store for Gate {
 
     fn incarnation(&self) -> Option<Incarnation> {
         self.store.incarnation()
+    }
+
+    fn raise_version(&self, version: ClusterVersion) -> PendingRaise<'_> {
+        self.store.raise_version(version)
     }
 
     fn health(&self) -> PendingHealth<'_> {

@@ -29,6 +29,7 @@ CODES = (
     "forbidden",
     "id_reused",
     "invalid_arguments",
+    "upgrade_pending",
 )
 ID_REUSED = "the id was first used with another workflow or other arguments"
 

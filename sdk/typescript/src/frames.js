@@ -28,6 +28,7 @@ const CODES = [
   "forbidden",
   "id_reused",
   "invalid_arguments",
+  "upgrade_pending",
 ];
 const ID_REUSED = "the id was first used with another workflow or other arguments";
 

@@ -71,7 +71,13 @@ impl Worker {
         let count = dice.pick(&[1, 2, 2, 3, 3, 3, 4, 5, 7]);
         let draw = |index: u64| {
             let (name, peer_address) = (format!("worker-{index}"), index.to_string());
-            let profile = Profile { name, url: String::new(), peer_address, lease_timeout_ms };
+            let profile = Profile {
+                name,
+                url: String::new(),
+                peer_address,
+                lease_timeout_ms,
+                program: Default::default(),
+            };
             Self {
                 config: draw_config(dice, profile, tightness),
                 process: None,

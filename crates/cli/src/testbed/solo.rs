@@ -27,6 +27,7 @@ impl Solo {
             url: String::new(),
             peer_address: String::new(),
             lease_timeout_ms: TIMEOUT_MS_DEFAULT,
+            program: Default::default(),
         };
         let store = MemoryStore::new(Layout::even(1));
         let engine = Engine::new(Config::new(profile), store.layout().clone(), 0);

@@ -35,6 +35,7 @@ pub(crate) async fn run(Args { mut config, store, node }: Args) -> Result<()> {
     loop {
         opened = tokio::select! {
             successor = waiting::reconnect(&opened, &worker) => successor,
+            reason = opened.halted() => return Err(reason.into()),
             () = &mut stop => break,
         };
         worker.start_afresh(opened.store())?;

@@ -29,6 +29,14 @@ impl Opened {
         }
     }
 
+    /// Ends if this program cannot go on with the store.
+    pub(super) async fn halted(&self) -> Error {
+        match self {
+            Self::BuiltIn(_) => std::future::pending().await,
+            Self::Postgres(store, _) => store.halted().await,
+        }
+    }
+
     /// The same cluster's store, as it is now. Tries once.
     pub(super) async fn successor(&self) -> Result<Self, Unavailable> {
         match self {

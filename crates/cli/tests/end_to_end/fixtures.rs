@@ -186,6 +186,15 @@ impl Served<'_> {
         assert!(self.command(&["dead-letters"]).succeeds().contains(r#""fail""#));
     }
 
+    /// Nothing raises the version unasked, and all is still there once it is raised.
+    async fn assert_finalizes(&self) {
+        let before = self.export();
+        assert!(self.command(&["upgrade", "status"]).succeeds().contains("is at version 20."));
+        self.command(&["upgrade", "finalize"]).succeeds();
+        assert!(self.command(&["upgrade", "status"]).succeeds().contains("nothing to finalize"));
+        assert!(self.export() == before);
+    }
+
     /// What a backup does not have.
     async fn assert_history_and_tokens(&self) {
         let deployments = self.command(&["deployments"]).succeeds();
@@ -223,6 +232,7 @@ async fn open_cluster(name: &str, has_rebooted: bool) {
     leaseflow(Path::new("."), &spread).succeeds();
     served.assert_whole().await;
     served.assert_history_and_tokens().await;
+    served.assert_finalizes().await;
 }
 
 #[tokio::test]
@@ -255,6 +265,7 @@ async fn a_postgres_database_of_cab0d3a5_opens_whole() {
     let served = fixture.served_by(&cluster).await;
     served.assert_whole().await;
     served.assert_history_and_tokens().await;
+    served.assert_finalizes().await;
 }
 
 #[tokio::test]
@@ -267,6 +278,7 @@ async fn a_dev_folder_of_cab0d3a5_opens_whole() {
     served.await_ready().await;
     served.assert_whole().await;
     served.assert_history_and_tokens().await;
+    assert!(served.command(&["upgrade", "status"]).succeeds().contains("nothing to finalize"));
 }
 
 async fn restore(name: &str) {

@@ -28,3 +28,4 @@ mod settings;
 mod shortages;
 mod transactions;
 mod transfer;
+mod upgrade;

@@ -256,7 +256,13 @@ mod tests {
     fn view() -> View {
         let member = |number| {
             let (name, url, peer_address, expiry_reason, serving) = Default::default();
-            let profile = Profile { name, url, peer_address, lease_timeout_ms: 2000 };
+            let profile = Profile {
+                name,
+                url,
+                peer_address,
+                lease_timeout_ms: 2000,
+                program: Default::default(),
+            };
             Member { tenure: Tenure(number), profile, expiry_reason, serving }
         };
         let members = (1..=WORKERS).map(member).collect();

@@ -114,7 +114,13 @@ mod tests {
 
     fn view_of(ended: u32, live: u32) -> View {
         let (name, url, peer_address) = Default::default();
-        let profile = Profile { name, url, peer_address, lease_timeout_ms: 2000 };
+        let profile = Profile {
+            name,
+            url,
+            peer_address,
+            lease_timeout_ms: 2000,
+            program: Default::default(),
+        };
         let member = |number| Member {
             tenure: Tenure(number),
             profile: profile.clone(),

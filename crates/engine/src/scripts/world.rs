@@ -75,8 +75,13 @@ impl World {
     pub(super) fn of(layout: Layout, adjust: impl Fn(&mut Config)) -> Self {
         let engine = |index: u64| {
             let (name, url, peer_address) = (index.to_string(), String::new(), index.to_string());
-            let mut config =
-                Config::new(Profile { name, url, peer_address, lease_timeout_ms: 2000 });
+            let mut config = Config::new(Profile {
+                name,
+                url,
+                peer_address,
+                lease_timeout_ms: 2000,
+                program: Default::default(),
+            });
             // Scripts have too few keys to fill a call.
             config.write_back_delay_ms_max = 50;
             adjust(&mut config);
@@ -298,7 +303,13 @@ impl World {
     /// Kills the worker, and starts one with this name and no code in its place.
     pub(super) fn replace(&mut self, worker: usize, name: &str) {
         let (name, url, peer_address) = (name.into(), String::new(), worker.to_string());
-        let config = Config::new(Profile { name, url, peer_address, lease_timeout_ms: 2000 });
+        let config = Config::new(Profile {
+            name,
+            url,
+            peer_address,
+            lease_timeout_ms: 2000,
+            program: Default::default(),
+        });
         self.engines[worker] = Engine::new(config, self.store.layout().clone(), self.now_ms);
         self.packets.retain(|packet| packet.worker != worker);
         self.wait(FAILOVER_MS);

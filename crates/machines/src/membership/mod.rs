@@ -11,6 +11,7 @@
 
 mod failure_detector;
 mod succession;
+mod versions;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -48,6 +49,8 @@ pub(crate) struct Membership {
     succession: Option<Succession>,
     #[serde(default)]
     pub(crate) version: ClusterVersion,
+    #[serde(default)]
+    version_floor: ClusterVersion,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,14 +118,7 @@ impl Membership {
             forget_ids_before_ms: self.horizon.forget_before_ms,
             tokens_revision,
             version: self.version,
-        }
-    }
-
-    pub(crate) fn enter(&mut self, version: ClusterVersion) {
-        if version > self.version {
-            self.version = version;
-            // Revision 0 says that no worker has ever been here.
-            self.revision += u64::from(self.revision > 0);
+            version_floor: self.version_floor,
         }
     }
 

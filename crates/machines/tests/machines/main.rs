@@ -5,3 +5,4 @@ mod journals;
 mod meta;
 mod records;
 mod soft_claims;
+mod versions;

@@ -33,8 +33,13 @@ impl Cluster {
 
     fn begin(&mut self, worker: u32, nonce: u64) -> u32 {
         let name = format!("worker-{worker}");
-        let profile =
-            Profile { url: name.clone(), peer_address: name.clone(), name, lease_timeout_ms: 2000 };
+        let profile = Profile {
+            url: name.clone(),
+            peer_address: name.clone(),
+            name,
+            lease_timeout_ms: 2000,
+            program: Default::default(),
+        };
         match self.apply(MetaRequest::Begin { profile, nonce }) {
             Reply::Begun(tenure, _) => tenure.0,
             other => panic!("begin was answered with {other:?}"),

@@ -9,10 +9,10 @@ mod tests;
 use crate::Error;
 use crate::database::Database;
 use crate::error::unsigned;
+use crate::migrations::{FIRST_SCHEMA, VERSIONED_SCHEMA};
 use crate::session::Session;
 
-/// Rises with any change to `sql/`, or to how the meta log is encoded or replayed.
-const SCHEMA_VERSION: i32 = 13;
+/// Never to change. See [`migrations`](crate::migrations).
 const SCHEMA: &str = concat!(
     include_str!("../../sql/shard.sql"),
     include_str!("../../sql/meta.sql"),
@@ -55,7 +55,7 @@ impl Identity {
             "select pg_advisory_xact_lock(hashtext('leaseflow'));
             do $once$ begin if not exists ({FIND_TABLES}) then
                 execute $schema$ {SCHEMA} $schema$;
-                insert into leaseflow.shard values ({SCHEMA_VERSION}, {cluster_id}, {index}, {count});
+                insert into leaseflow.shard values ({FIRST_SCHEMA}, {cluster_id}, {index}, {count});
             end if; end $once$"
         );
         session.run_script(&script).await?;
@@ -80,14 +80,19 @@ pub(crate) async fn establish(databases: &[Database], expected: Option<u64>) -> 
     let proposed = Identity { cluster_id: rand::random(), index: 0, count };
     let first = read_or_create(&mut sessions[0], is_new.then_some(proposed));
     let cluster_id = expected.unwrap_or(first.await.map_err(in_shard(0))?.cluster_id);
-    let end = sessions[0].call("select last = 0 from leaseflow.meta_end", &[]).await?.pop();
-    let is_unused: bool = end.ok_or_else(Error::not_loaded).map_err(in_shard(0))?.try_get(0)?;
+    let is_unused = is_unused(&mut sessions[0]).await.map_err(in_shard(0))?;
     for (index, session) in (0..).zip(&mut sessions) {
         let identity = Identity { cluster_id, index, count };
         read_or_create(session, is_unused.then_some(identity)).await.map_err(in_shard(index))?;
         identity.confirm(session).await.map_err(in_shard(index))?;
     }
     Ok(cluster_id)
+}
+
+/// Whether no worker has ever called the membership service in this, the first shard.
+pub(crate) async fn is_unused(session: &mut Session) -> Result<bool, Error> {
+    let end = session.call("select last = 0 from leaseflow.meta_end", &[]).await?.pop();
+    Ok(end.ok_or_else(Error::not_loaded)?.try_get(0)?)
 }
 
 pub(crate) fn in_shard(index: u16) -> impl Fn(Error) -> Error {
@@ -108,10 +113,14 @@ async fn read(session: &mut Session) -> Result<Option<Identity>, Error> {
     let sql = "select schema_version, cluster_id, shard_index, shard_count from leaseflow.shard";
     let row = session.call(sql, &[]).await?.pop().ok_or_else(Error::not_loaded)?;
     let version: i32 = row.try_get(0)?;
-    if version != SCHEMA_VERSION {
+    let advice = match version {
+        ..FIRST_SCHEMA => Some("take a backup with the release that made them, and restore that"),
+        FIRST_SCHEMA | VERSIONED_SCHEMA => None,
+        _ => Some("run the release that they were upgraded to"),
+    };
+    if let Some(advice) = advice {
         return Err(Error::Refused(format!(
-            "its tables are of version {version}, and this program's of version \
-             {SCHEMA_VERSION}; run the Leaseflow that matches them"
+            "its tables are of version {version}, which this program cannot use; {advice}"
         )));
     }
     let small = |column| unsigned(row.try_get::<_, i32>(column)?.into());

@@ -1,6 +1,6 @@
 //! Workers replay one log of the membership service, so two with different rules could each be
-//! given the same tenure. Only the schema's version keeps them apart, and this is what makes it
-//! rise.
+//! given the same tenure. The rules of a version that has been released must therefore never change,
+//! and nor must the tables that the migrations start from.
 
 use leaseflow_machines::Meta;
 use leaseflow_protocol::access::TokenList;
@@ -8,10 +8,11 @@ use leaseflow_protocol::compat::v19;
 use leaseflow_protocol::membership::{DeploymentId, Note, Profile, Renewal, Stall};
 use leaseflow_protocol::self_describing::convert;
 use leaseflow_protocol::store::MetaRequest;
+use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{IdWindow, Tenure};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use super::{SCHEMA, SCHEMA_VERSION};
+use super::SCHEMA;
 
 /// `draw` gives a number below the one that it is given.
 fn any_request(meta: &Meta, draw: &mut impl FnMut(u64) -> u64) -> MetaRequest {
@@ -21,7 +22,13 @@ fn any_request(meta: &Meta, draw: &mut impl FnMut(u64) -> u64) -> MetaRequest {
     match draw(40) {
         0..3 => {
             let (name, url, peer_address) = (String::new(), String::new(), draw(5).to_string());
-            let profile = Profile { name, url, peer_address, lease_timeout_ms: 1000 };
+            let profile = Profile {
+                name,
+                url,
+                peer_address,
+                lease_timeout_ms: 1000,
+                program: Default::default(),
+            };
             MetaRequest::Begin { profile, nonce: draw(2) }
         }
         3 => MetaRequest::Resign(tenure),
@@ -51,8 +58,8 @@ fn any_request(meta: &Meta, draw: &mut impl FnMut(u64) -> u64) -> MetaRequest {
     }
 }
 
-#[test]
-fn the_version_rises_whenever_the_tables_or_the_meta_shards_rules_change() {
+/// Of the tables, and of the state after each of many requests.
+fn digest_of_rules(version: ClusterVersion) -> String {
     let mut digest = Xxh3::new();
     let code = SCHEMA.lines().filter(|line| !line.trim_start().starts_with("--"));
     code.flat_map(str::split_whitespace).for_each(|word| digest.update(word.as_bytes()));
@@ -64,16 +71,23 @@ fn the_version_rises_whenever_the_tables_or_the_meta_shards_rules_change() {
         xxh3_64(&draws.to_le_bytes()) % bound
     };
     let (mut meta, mut wall_ms) = (Meta::before_any_entry(), 0);
+    meta.enter(version);
     for _ in 0..20_000 {
         wall_ms += if draw(20) == 0 { draw(1000) } else { draw(50) };
         let request = any_request(&meta, &mut draw);
-        meta.apply(request.clone(), wall_ms);
+        meta.apply(request.clone().shortened(version), wall_ms);
         let as_of_old: (v19::MetaRequest, v19::Meta) = convert(&(request, &meta)).unwrap();
         digest.update(&postcard::to_stdvec(&as_of_old).unwrap());
     }
-    assert_eq!(
-        (SCHEMA_VERSION, format!("{:016x}", digest.digest()).as_str()),
-        (13, "fb0606692b717ff5"),
-        "raise SCHEMA_VERSION, and put it here with the new digest"
-    );
+    format!("{:016x}", digest.digest())
+}
+
+#[test]
+fn the_first_tables_and_the_meta_shards_rules_in_each_version_never_change() {
+    let digests = [(19, "fb0606692b717ff5"), (20, "8a774687b5a9e09e"), (21, "8a774687b5a9e09e")];
+    assert_eq!(ClusterVersion(digests[digests.len() - 1].0), ClusterVersion::NEWEST);
+    for (version, digest) in digests {
+        let advice = "add a migration or a cluster version, and leave the earlier ones as they are";
+        assert_eq!(digest_of_rules(ClusterVersion(version)), digest, "{version}: {advice}");
+    }
 }

@@ -261,7 +261,13 @@ async fn workers_agree_on_the_membership_across_checkpoints() {
     let servers = Servers::start().await;
     let begin = |number: u32| {
         let (name, url, peer_address) = (String::new(), String::new(), number.to_string());
-        let profile = Profile { name, url, peer_address, lease_timeout_ms: u32::MAX };
+        let profile = Profile {
+            name,
+            url,
+            peer_address,
+            lease_timeout_ms: u32::MAX,
+            program: Default::default(),
+        };
         Request::Meta(MetaRequest::Begin { profile, nonce: 0 })
     };
     let view = || Request::Meta(MetaRequest::View);

@@ -12,6 +12,7 @@ mod servers;
 mod slow_links;
 mod standbys;
 mod tls;
+mod upgrades;
 
 mod contract {
     leaseflow_contract::tests!(crate::servers::open_two_shards);

@@ -20,6 +20,11 @@ pub fn stamped<T: Serialize>(version: ClusterVersion, value: &T) -> impl Seriali
     (STAMP, version, value)
 }
 
+/// The version that `bytes` were [stamped] with, if any, and the rest.
+pub fn split_stamp(bytes: &[u8]) -> Option<(ClusterVersion, &[u8])> {
+    postcard::take_from_bytes(bytes.strip_prefix(&STAMP)?).ok()
+}
+
 /// Why stored bytes cannot be used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unreadable {
@@ -42,8 +47,7 @@ pub fn decode_stamped<Old: Serialize + DeserializeOwned, T: DeserializeOwned>(
     bytes: &[u8],
     newest: ClusterVersion,
 ) -> Result<(ClusterVersion, T), Unreadable> {
-    let stamp = bytes.strip_prefix(&STAMP).and_then(|rest| postcard::take_from_bytes(rest).ok());
-    let (version, value) = match stamp {
+    let (version, value) = match split_stamp(bytes) {
         Some((version, _)) if version > newest => return Err(Unreadable::Later(version)),
         Some((version, rest)) => (version, postcard::from_bytes(rest).ok()),
         None => (ClusterVersion::UNVERSIONED, decode_as::<Old, T>(bytes)),

@@ -29,6 +29,7 @@ pub use self::requests::{
     Claimed, JournalRequest, Listing, MetaRequest, RecordRequest, Reply, Request, Sequence,
 };
 use crate::overview::StoreHealth;
+use crate::version::ClusterVersion;
 use crate::{Key, SLOT_COUNT};
 
 /// A connection to a store.
@@ -72,7 +73,13 @@ pub trait Store: Send + Sync + 'static {
         Box::pin(std::future::pending())
     }
 
-    /// What its nodes say of themselves, if it can tell. Only people read this.
+    /// Shuts out every program that lacks `version`, and then has its entries name that. It may be
+    /// repeated. Call it only after [`MetaRequest::RaiseVersionFloor`].
+    fn raise_version(&self, version: ClusterVersion) -> PendingRaise<'_> {
+        Box::pin(async move { Err(Unavailable(format!("it cannot be raised to {version}"))) })
+    }
+
+    /// What its nodes say of themselves, if it can tell.
     fn health(&self) -> PendingHealth<'_> {
         Box::pin(async { Vec::new() })
     }
@@ -80,6 +87,9 @@ pub trait Store: Send + Sync + 'static {
 
 /// The store's reply, once it comes.
 pub type PendingReply = Pin<Box<dyn Future<Output = Result<Reply, Unavailable>> + Send>>;
+
+/// Fails within a few seconds if some node does not answer.
+pub type PendingRaise<'a> = Pin<Box<dyn Future<Output = Result<(), Unavailable>> + Send + 'a>>;
 
 /// Comes within a few seconds, even if no node answers.
 pub type PendingHealth<'a> = Pin<Box<dyn Future<Output = Vec<StoreHealth>> + Send + 'a>>;

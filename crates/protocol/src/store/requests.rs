@@ -7,8 +7,10 @@ use crate::access::TokenList;
 use crate::admin::KeyPage;
 use crate::limits::KEY_BYTES_MAX;
 use crate::membership::{
-    Changes, Deployment, DeploymentId, Note, Profile, Renewal, SnapshotStatus, View,
+    Changes, Deployment, DeploymentId, Heartbeat, Note, Profile, Renewal, SnapshotStatus, View,
 };
+use crate::request::Problem;
+use crate::version::ClusterVersion;
 use crate::{AfterImage, FencingToken, IdWindow, Key, Record, Space, Tenure, Value};
 
 /// A request, and the shard that it is for.
@@ -25,7 +27,8 @@ pub enum Request {
 /// A request about tenures, deployments or access tokens.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MetaRequest {
-    /// Begins a tenure, and gives up on any other at its address. → [`Reply::Begun`]
+    /// Begins a tenure, and gives up on any other at its address. → [`Reply::Begun`], or
+    /// [`Reply::Refused`] if the worker does not speak the cluster's version
     Begin {
         /// The worker.
         profile: Profile,
@@ -109,6 +112,42 @@ pub enum MetaRequest {
     },
     /// Says that every shard has retired the earlier tenures. → [`Reply::Done`]
     CompleteSuccession(Succession),
+    /// Shuts out, for good, workers that speak only earlier versions. → [`Reply::Done`], or
+    /// [`Reply::Refused`] while any is a member
+    RaiseVersionFloor(ClusterVersion),
+    /// As [`Self::Renew`]. Only [`Self::shortened`] makes one.
+    Heartbeat(Heartbeat),
+}
+
+impl Request {
+    /// The first cluster version that has this request.
+    pub fn version(&self) -> ClusterVersion {
+        match self {
+            Self::Meta(request) => request.version(),
+            Self::Journal(..) | Self::Records(..) => ClusterVersion::UNVERSIONED,
+        }
+    }
+}
+
+impl MetaRequest {
+    /// The first cluster version that has this request.
+    pub fn version(&self) -> ClusterVersion {
+        match self {
+            Self::Heartbeat(_) => ClusterVersion::HEARTBEATS,
+            Self::RaiseVersionFloor(_) => ClusterVersion::BASE,
+            _ => ClusterVersion::UNVERSIONED,
+        }
+    }
+
+    /// The same, in the fewest bytes that `version` allows.
+    pub fn shortened(self, version: ClusterVersion) -> Self {
+        match &self {
+            Self::Renew(renewal) if version >= ClusterVersion::HEARTBEATS => {
+                Heartbeat::of(renewal).map_or(self, Self::Heartbeat)
+            }
+            _ => self,
+        }
+    }
 }
 
 /// A position in a journal. The first entry is number 1.
@@ -349,6 +388,8 @@ pub enum Reply {
     Traces(Traces),
     /// The entry is over [`ENTRY_BYTES_MAX`](crate::limits::ENTRY_BYTES_MAX), and will never be taken.
     TooLarge,
+    /// The request has changed nothing.
+    Refused(Problem),
 }
 
 impl Reply {

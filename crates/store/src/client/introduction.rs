@@ -7,6 +7,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
 use leaseflow_protocol::store::Unavailable;
+use leaseflow_protocol::version::Versions;
 
 use crate::net::{Connection, Introduction, Network, Purpose, within};
 use crate::shape::{ClusterId, NodeIndex};
@@ -68,7 +69,7 @@ async fn ask_over(
     connecting: impl Future<Output = io::Result<Connection>>,
 ) -> io::Result<Introduction> {
     let introduction: Introduction = within(INTRODUCTION_TIMEOUT, async {
-        connecting.await?.greet(None, Purpose::Introduction).await?.receive().await
+        connecting.await?.greet(Versions::own(), None, Purpose::Introduction).await?.receive().await
     })
     .await?;
     introduction.identity.shape.check().map_err(io::Error::other)?;

@@ -14,6 +14,7 @@ mod router;
 mod search;
 mod session;
 mod spread;
+pub(crate) mod upgrade;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -25,9 +26,10 @@ use futures::FutureExt;
 use futures::future::{self, BoxFuture, join_all};
 use leaseflow_net::tls::Transport;
 use leaseflow_protocol::store::{
-    Groups, Incarnation, JournalRequest, Layout, PendingHealth, PendingReply, RecordRequest,
-    Request, Shard, Store, Unavailable,
+    Groups, Incarnation, JournalRequest, Layout, PendingHealth, PendingRaise, PendingReply,
+    RecordRequest, Request, Shard, Store, Unavailable,
 };
+use leaseflow_protocol::version::ClusterVersion;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::introduction::introduce;
@@ -200,6 +202,12 @@ impl Store for Client {
                 client.router.send(request, 0).await
             });
         }
+        let request = match request {
+            Request::Meta(request) => {
+                Request::Meta(request.shortened(self.directory.placement().version()))
+            }
+            request => request,
+        };
         compression::call(request, |request| self.router.send(request, 0))
     }
 
@@ -209,6 +217,10 @@ impl Store for Client {
 
     fn superseded(&self) -> BoxFuture<'_, ()> {
         self.until_superseded().boxed()
+    }
+
+    fn raise_version(&self, version: ClusterVersion) -> PendingRaise<'_> {
+        self.raise_to(version).boxed()
     }
 
     fn health(&self) -> PendingHealth<'_> {

@@ -93,6 +93,7 @@ impl Applier {
     pub(super) fn load(
         group: Group,
         shape: Shape,
+        newest: ClusterVersion,
         table: Arc<dyn Table>,
         buffer_bytes_max: usize,
         budget: Arc<CacheBudget>,
@@ -101,7 +102,7 @@ impl Applier {
         let state = if state.is_empty() {
             State::first(shape, group)
         } else {
-            State::decode(&state, ClusterVersion::NEWEST)
+            State::decode(&state, newest)
                 .map_err(|why| io::Error::other(format!("the saved state of {group} {why}")))?
         };
         let root = shape.root_of(group);

@@ -13,9 +13,12 @@ mod leader;
 mod lock;
 mod records;
 mod saved;
+mod screening;
 mod state;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod versions;
 mod write_back;
 
 use std::io;
@@ -24,6 +27,7 @@ use std::sync::atomic::AtomicU64;
 
 use futures::{Stream, TryStreamExt};
 use leaseflow_protocol::Value;
+use leaseflow_protocol::compat::Unreadable;
 use leaseflow_protocol::version::ClusterVersion;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias;
@@ -64,6 +68,8 @@ pub(crate) enum Contents {
 pub(crate) struct Machine {
     group: Group,
     shape: Shape,
+    /// The last cluster version that this node speaks.
+    newest: ClusterVersion,
     write_back_prefix: Option<Vec<u8>>,
     buffer_bytes_max: usize,
     budget: Arc<CacheBudget>,
@@ -83,14 +89,16 @@ impl Machine {
         table: Arc<dyn Table>,
         group: Group,
         shape: Shape,
+        newest: ClusterVersion,
         buffer_bytes_max: usize,
         budget: Arc<CacheBudget>,
     ) -> io::Result<(Self, Option<LogId>)> {
-        let applier = Applier::load(group, shape, table, buffer_bytes_max, budget.clone())?;
+        let applier = Applier::load(group, shape, newest, table, buffer_bytes_max, budget.clone())?;
         let applied = applier.applied.last_log_id;
         let machine = Self {
             group,
             shape,
+            newest,
             write_back_prefix: write_back::prefix(shape, group),
             buffer_bytes_max,
             budget,
@@ -136,7 +144,13 @@ impl Machine {
         let mut answers = Vec::new();
         match entry.payload {
             EntryPayload::Normal(packed) => {
-                let (version, proposal) = (packed.version, packed.unpack());
+                let (version, Self { group, .. }, id) = (packed.version, self, entry.log_id);
+                let stop = |why| io::Error::other(format!("entry {} of {group} {why}", id.index));
+                if version > self.newest {
+                    return Err(stop(Unreadable::Later(version)));
+                }
+                let malformed = || stop(Unreadable::Malformed(version));
+                let proposal = packed.unpack().ok_or_else(malformed)?;
                 self.applier.lock().state.enter(version);
                 let Proposal { wall_ms, ref directive, ref commands } = *proposal;
                 let is_prepared = directive
@@ -144,6 +158,7 @@ impl Machine {
                     .is_some_and(|directive| self.applier.lock().apply_directive(directive));
                 for command in commands {
                     let effect = self.apply_command(command, version, wall_ms, is_prepared);
+                    let effect = effect.ok_or_else(malformed)?;
                     if is_awaited {
                         answers.push(self.answer(effect).await);
                     }
@@ -169,20 +184,24 @@ impl Machine {
         answers.into_iter().collect()
     }
 
+    /// `None` if this replica cannot decode it, though its leader [could](screening).
     fn apply_command(
         &self,
         command: &[u8],
         version: ClusterVersion,
         wall_ms: u64,
         is_prepared: bool,
-    ) -> Effect {
-        let effect = match self.write_back_prefix.as_deref().and_then(|it| command.strip_prefix(it))
-        {
+    ) -> Option<Effect> {
+        let effect = match self.images_in(command) {
             Some(images) => self.apply_write_back(images).map(Effect::Answer),
             None => Command::decode(command, version)
                 .map(|command| self.applier.lock().apply(&command, wall_ms, is_prepared)),
         };
-        effect.unwrap_or_else(|| Effect::Answer(Err("this is not a request".into())))
+        // The leaders of unversioned entries logged whatever they were sent.
+        let is_refused = command.is_empty() || version == ClusterVersion::UNVERSIONED;
+        let refusal =
+            || Effect::Answer(Err("this is not a request of the cluster's version".into()));
+        effect.or_else(|| is_refused.then(refusal))
     }
 
     async fn answer(&self, effect: Effect) -> io::Result<Answer> {
@@ -278,12 +297,12 @@ impl RaftStateMachine<Types> for Machine {
         let Contents::Incoming(table) = contents else {
             return Err(io::Error::other("a table is never behind its own snapshot"));
         };
-        let Self { group, shape, buffer_bytes_max, .. } = *self;
+        let Self { group, shape, newest, buffer_bytes_max, .. } = *self;
         let (_turn, applier) = (self.entry_turn.lock().await, self.applier.clone());
         let budget = self.budget.clone();
         // Dropping the old table deletes its files, so that too may block.
         blocking(move || {
-            let installed = Applier::load(group, shape, table, buffer_bytes_max, budget)?;
+            let installed = Applier::load(group, shape, newest, table, buffer_bytes_max, budget)?;
             installed.cache.table.adopt()?;
             let _old = std::mem::replace(&mut *applier.lock(), installed);
             Ok(())

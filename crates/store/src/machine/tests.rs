@@ -8,6 +8,7 @@ use leaseflow_machines::{Claim, Directive, GrantLimits, Grants, MemoryTable, Rec
 use leaseflow_protocol::id::encode_date;
 use leaseflow_protocol::limits::CALL_KEYS_MAX;
 use leaseflow_protocol::store::{Claimed, Listing, RecordRequest, Reply, Request, Shard};
+use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{AfterImage, FencingToken, Key, Record, Space, Tenure, Version};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -31,7 +32,16 @@ struct Replicas {
 }
 
 fn machine_over(table: Arc<dyn Table>) -> Machine {
-    Machine::over(table, GROUP, SHAPE, 64 << 20, CacheBudget::new(64 << 20, SHAPE)).unwrap().0
+    Machine::over(
+        table,
+        GROUP,
+        SHAPE,
+        ClusterVersion::NEWEST,
+        64 << 20,
+        CacheBudget::new(64 << 20, SHAPE),
+    )
+    .unwrap()
+    .0
 }
 
 impl Replicas {

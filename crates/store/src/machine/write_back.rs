@@ -59,7 +59,22 @@ pub(super) fn prefix(shape: Shape, group: Group) -> Option<Vec<u8>> {
     Some(bytes)
 }
 
+/// Whether [`Machine::apply_write_back`] would take all of it. It copies nothing.
+pub(super) fn is_well_formed(encoded: &[u8]) -> bool {
+    let skip_image = |rest, _| {
+        let ((key, _), rest) = take_from_bytes::<(&[u8], BorrowedRecord<'_>)>(rest).ok()?;
+        Key::is_encoding(key).then_some(rest)
+    };
+    take_from_bytes::<usize>(encoded)
+        .is_ok_and(|(count, rest)| (0..count).try_fold(rest, skip_image).is_some())
+}
+
 impl Machine {
+    /// What follows the [`prefix`], if `command` is a write-back to this group.
+    pub(super) fn images_in<'a>(&self, command: &'a [u8]) -> Option<&'a [u8]> {
+        command.strip_prefix(self.write_back_prefix.as_deref()?)
+    }
+
     /// Takes what follows the [`prefix`]. `None` if it is malformed.
     pub(super) fn apply_write_back(&self, encoded: &[u8]) -> Option<Answer> {
         let (count, mut rest) = take_from_bytes::<usize>(encoded).ok()?;

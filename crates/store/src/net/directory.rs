@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use leaseflow_protocol::store::Incarnation;
+use leaseflow_protocol::version::{ClusterVersion, Versions};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -20,7 +21,6 @@ use crate::membership::{Membership, Nodes};
 use crate::net::detector::Detector;
 use crate::net::timeouts::Pace;
 use crate::net::{Callee, Connection, DIAL_TIMEOUT, Network, Purpose, Service, Testimony, within};
-use crate::rebalance::creation::Creation;
 use crate::rebalance::placement::PlacementMap;
 use crate::shape::{ClusterId, Group, Identity, NodeIndex, Shape};
 use crate::startup::{self, Report, Reports};
@@ -35,6 +35,8 @@ pub(crate) struct Directory {
     pub shape: Shape,
     /// By index, from 0. Nodes that joined later may be missing.
     pub given: Arc<[String]>,
+    /// What this process speaks.
+    pub versions: Versions,
     pub detector: Arc<Detector>,
     /// A worker's names this in every greeting, whatever its placement map comes to say.
     pub bound_to: Option<Incarnation>,
@@ -53,6 +55,7 @@ impl Directory {
         given: Arc<[String]>,
     ) -> Self {
         let (detector, bound_to, refusals, witnessed, placement, paces) = Default::default();
+        let versions = Versions::own();
         Self {
             network,
             cluster,
@@ -62,6 +65,7 @@ impl Directory {
             bound_to,
             refusals,
             witnessed,
+            versions,
             placement,
             paces,
         }
@@ -93,15 +97,33 @@ impl Directory {
 
     /// A founder that has been created again, while the others have not, gives way to them. It does
     /// not give way to a node that was added, which may be all that is left of an earlier store.
-    pub(crate) fn adopt_creation(&self, node: NodeIndex, theirs: &Creation) -> bool {
+    pub(crate) fn adopt_creation(&self, node: NodeIndex, theirs: &PlacementMap) -> bool {
         self.placement.send_if_modified(|own| {
-            let gives_way =
-                node < self.shape.nodes && own.creation.id().is_none() && theirs.id().is_some();
+            let gives_way = node < self.shape.nodes
+                && own.creation.id().is_none()
+                && theirs.creation.id().is_some();
             if gives_way {
-                Arc::make_mut(own).creation = theirs.clone();
+                let own = Arc::make_mut(own);
+                (own.creation, own.founded_at) = (theirs.creation.clone(), theirs.founded_at);
             }
             gives_way
         })
+    }
+
+    /// What it offers in a greeting.
+    pub(crate) fn spoken(&self) -> Versions {
+        self.versions.from_floor(self.placement.borrow().version_floor())
+    }
+
+    /// Call it before anything that a peer has sent is stored. The folder would otherwise have what
+    /// the previous release cannot read, and still let that in. The peer sends it again.
+    pub(crate) fn check_storable(&self, version: ClusterVersion) -> io::Result<()> {
+        if version > self.placement.borrow().version_floor() {
+            return Err(io::Error::other(format!(
+                "this node is not yet at cluster version {version}"
+            )));
+        }
+        Ok(())
     }
 
     /// Ends once the placement map names any other.
@@ -150,13 +172,17 @@ impl Directory {
         let creation = self.placement().creation.id();
         let to = Callee { identity, incarnation: self.bound_to, creation };
         let pace = self.pace(index);
-        let dialing = Connection::dial(self.network.as_ref(), &address, Some(to), purpose);
+        let dialing =
+            Connection::dial(self.network.as_ref(), &address, self.spoken(), Some(to), purpose);
         let dialed = pace.time(pace.patience(DIAL_TIMEOUT), dialing).await;
         if dialed.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
-            let route = (self.network.clone(), address.clone());
+            let (route, versions) = ((self.network.clone(), address.clone()), self.spoken());
             pace.scout(move || {
                 let (network, address) = route.clone();
-                async move { Connection::dial(&*network, &address, None, Purpose::Introduction).await }
+                async move {
+                    Connection::dial(&*network, &address, versions, None, Purpose::Introduction)
+                        .await
+                }
             });
         }
         dialed.map_err(|error| {
@@ -269,7 +295,7 @@ impl Directory {
     pub(crate) async fn swap_with_all(&self) -> Nodes {
         let asking = self.nodes().into_iter().map(async |node| {
             let theirs = self.swap_placements(node, &self.placement()).await.ok()?;
-            self.adopt_creation(node, &theirs.creation);
+            self.adopt_creation(node, &theirs);
             self.learn(theirs);
             Some(node)
         });

@@ -20,6 +20,7 @@ use leaseflow_net::names;
 use leaseflow_net::tls::{Stream, Transport};
 use leaseflow_protocol::Value;
 use leaseflow_protocol::store::Incarnation;
+use leaseflow_protocol::version::{ClusterVersion, Versions};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
@@ -27,7 +28,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
 use tokio_util::either::Either;
 
-use crate::codec::{FORMAT, FRAME_BYTES_MAX};
+use crate::codec::FRAME_BYTES_MAX;
 use crate::command::ClaimOutcome;
 use crate::fingerprint::Fingerprint;
 use crate::rebalance::creation;
@@ -195,17 +196,20 @@ pub(crate) enum Notice {
 
 /// All that a client needs to know, from any one node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub(crate) struct Introduction {
     pub identity: Identity,
     pub peers: Vec<String>,
     pub placement: PlacementMap,
 }
 
-/// Sent first and never changed, so that any two versions can tell that they differ.
+leaseflow_protocol::self_describing!(Introduction);
+
+/// Sent first and never changed, so that any two releases can tell whether they may talk.
 #[derive(Serialize, Deserialize)]
 struct Preamble {
     magic: [u8; 8],
-    format: u32,
+    oldest: ClusterVersion,
 }
 
 /// Whom a caller means to reach.
@@ -219,11 +223,15 @@ pub(crate) struct Callee {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(remote = "Self")]
 struct Hello {
+    newest: ClusterVersion,
     /// Only an introduction needs none.
     to: Option<Callee>,
     purpose: Purpose,
 }
+
+leaseflow_protocol::self_describing!(Hello);
 
 /// The reply to a greeting: nothing, or why the caller is turned away.
 type Welcome = Result<(), String>;
@@ -278,36 +286,52 @@ impl Connection {
     pub(crate) async fn dial(
         network: &dyn Network,
         address: &str,
+        versions: Versions,
         to: Option<Callee>,
         purpose: Purpose,
     ) -> io::Result<Self> {
-        network.connect(address).await?.greet(to, purpose).await
+        network.connect(address).await?.greet(versions, to, purpose).await
     }
 
-    pub(crate) async fn greet(mut self, to: Option<Callee>, purpose: Purpose) -> io::Result<Self> {
-        self.writer.push(&Preamble { magic: MAGIC, format: FORMAT });
-        self.send(&Hello { to, purpose }).await?;
+    pub(crate) async fn greet(
+        mut self,
+        Versions { oldest, newest }: Versions,
+        to: Option<Callee>,
+        purpose: Purpose,
+    ) -> io::Result<Self> {
+        self.writer.push(&Preamble { magic: MAGIC, oldest });
+        self.send(&Hello { newest, to, purpose }).await?;
         self.receive::<Welcome>().await?.map_err(io::Error::other)?;
         Ok(self)
     }
 
-    /// Reads a greeting, and turns it away unless it is meant for `me`, of this `creation`, in an
-    /// incarnation that `is_current`. Also gives that, if the caller named one.
+    /// Reads a greeting, and turns it away unless it has one of these `versions`, and is meant for
+    /// `me`, of this `creation`, in an incarnation that `is_current`. Also gives that, if it was named.
     pub(crate) async fn accept(
         &mut self,
         me: Identity,
+        versions: Versions,
         creation: impl FnOnce() -> Option<u64>,
         is_current: impl FnOnce(Incarnation) -> bool,
     ) -> io::Result<(Purpose, Option<Incarnation>)> {
         let greeting = within(PATIENCE_MAX, async {
-            let Preamble { magic, format } = self.reader.greeting().await?;
-            if (magic, format) != (MAGIC, FORMAT) {
-                let advice = "run one version of Leaseflow everywhere";
-                return Ok(Err(format!("it speaks format {FORMAT}, not {format}; {advice}")));
+            let Preamble { magic, oldest } = self.reader.greeting().await?;
+            if magic != MAGIC {
+                return Ok(Err("it is a store node".to_owned()));
             }
-            Ok(match self.reader.greeting().await? {
-                Hello { to: None, purpose: purpose @ Purpose::Introduction } => Ok((purpose, None)),
-                Hello { to: Some(to), purpose } if to.identity == me => {
+            let name = format!("store node {}", me.index);
+            if let Err(refusal) = versions.may_meet(&name, oldest, "its caller") {
+                return Ok(Err(refusal));
+            }
+            let hello @ Hello { newest, .. } = self.reader.greeting().await?;
+            if let Err(refusal) = versions.meet(&name, Versions { oldest, newest }, "its caller") {
+                return Ok(Err(refusal));
+            }
+            Ok(match hello {
+                Hello { to: None, purpose: purpose @ Purpose::Introduction, .. } => {
+                    Ok((purpose, None))
+                }
+                Hello { to: Some(to), purpose, .. } if to.identity == me => {
                     if to.creation.zip(creation()).is_some_and(|(named, own)| named != own) {
                         Err(creation::REFUSAL.to_owned())
                     } else if to.incarnation.is_none_or(is_current) {

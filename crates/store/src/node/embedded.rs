@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
+use leaseflow_protocol::store::Store;
+use leaseflow_protocol::version::Versions;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
@@ -54,7 +56,11 @@ impl Embedded {
         };
         let node = Node::run(config, folder, Box::new(listen))?;
         await_ready(&node).await?;
-        Ok(Self { client: Client::over(directory), _node: node })
+        let client = Client::over(directory);
+        // It has no other node to wait for.
+        let raised = client.raise_version(Versions::own().newest).await;
+        raised.map_err(|error| Error::Stuck(error.to_string()))?;
+        Ok(Self { client, _node: node })
     }
 
     /// The way to call it, for as long as this is not dropped.

@@ -21,6 +21,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use leaseflow_net::tls::{Port, Transport};
+use leaseflow_protocol::version::Versions;
 use parking_lot::Mutex;
 use tokio::runtime::{self, Runtime};
 use tokio::sync::watch;
@@ -178,7 +179,7 @@ impl Supervisor {
     fn explain_for(&self, pause: Duration) -> io::Result<()> {
         let explain = async |mut caller: Connection| {
             if let Ok((Purpose::Status, _)) =
-                caller.accept(self.config.identity(), || None, |_| true).await
+                caller.accept(self.config.identity(), Versions::own(), || None, |_| true).await
             {
                 caller.send(&self.watch.status()).await.ok();
             }

@@ -88,7 +88,7 @@ impl OwnRun {
 impl Context {
     /// What its leaders' entries name.
     pub(crate) fn version(&self) -> ClusterVersion {
-        ClusterVersion::BASE
+        self.directory.placement().version()
     }
 
     /// By a clock that never goes back.

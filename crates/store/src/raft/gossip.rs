@@ -77,7 +77,7 @@ impl Context {
             return Ok(theirs);
         }
         let _saving = self.saving_placement.lock().await;
-        if self.directory.adopt_creation(node, &theirs.creation) {
+        if self.directory.adopt_creation(node, &theirs) {
             return Err(io::ErrorKind::Interrupted.into());
         }
         Err(io::Error::other(format!("store node {node}: {}", creation::REFUSAL)))
@@ -152,7 +152,8 @@ impl Context {
         let (saving, directory) =
             (self.saving_placement.clone().lock_owned().await, &self.directory);
         let mut placement = PlacementMap::clone(&directory.placement());
-        if !placement.merge(news) {
+        // Whoever has such a floor turns this node away, and says why.
+        if !placement.merge(news) || placement.version_floor() > directory.versions.newest {
             return Ok(());
         }
         let (disk, directory) = (self.disk.clone(), directory.clone());

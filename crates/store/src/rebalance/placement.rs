@@ -5,12 +5,13 @@
 //! by keeping the later of each entry. It finds peers and leaders, and tells a node
 //! which replicas to run. It never counts a vote or an acknowledgement.
 //!
-//! It also carries the store's [incarnation](crate::raft::incarnation) and its
-//! [creation](super::creation) to every node.
+//! It also carries the store's [incarnation](crate::raft::incarnation), its
+//! [creation](super::creation) and its [version](crate::client::upgrade) to every node.
 
 use std::collections::BTreeMap;
 
 use leaseflow_protocol::store::Incarnation;
+use leaseflow_protocol::version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
 use crate::consensus::LogId;
@@ -96,11 +97,43 @@ pub(crate) struct PlacementMap {
     pub incarnation: Incarnation,
     /// Which store all of this is about.
     pub creation: Creation,
+    /// The newest version that all the founders in `creation` spoke as they were created.
+    #[serde(default = "before_versions")]
+    pub founded_at: Option<ClusterVersion>,
+    /// What an upgrade has raised the [floor](Self::version_floor) to.
+    #[serde(default)]
+    pub raised_floor: ClusterVersion,
+    /// What an upgrade has raised the [version](Self::version) to.
+    #[serde(default)]
+    pub raised_version: ClusterVersion,
 }
 
 leaseflow_protocol::self_describing!(PlacementMap);
 
+fn before_versions() -> Option<ClusterVersion> {
+    Some(ClusterVersion::UNVERSIONED)
+}
+
 impl PlacementMap {
+    /// What the store's entries name.
+    pub(crate) fn version(&self) -> ClusterVersion {
+        let founded_at = self.creation.id().and(self.founded_at).unwrap_or_default();
+        self.raised_version.max(founded_at).max(ClusterVersion::BASE)
+    }
+
+    /// A node that has saved this takes entries up to that version, and no peer that lacks it.
+    pub(crate) fn version_floor(&self) -> ClusterVersion {
+        self.raised_floor.max(self.version())
+    }
+
+    fn merge_versions(&mut self, other: &Self) -> bool {
+        let before = (self.founded_at, self.version_floor(), self.version());
+        self.founded_at = self.founded_at.into_iter().chain(other.founded_at).min();
+        self.raised_floor = self.raised_floor.max(other.raised_floor);
+        self.raised_version = self.raised_version.max(other.raised_version);
+        before != (self.founded_at, self.version_floor(), self.version())
+    }
+
     pub(crate) fn of_group(group: Group, membership: Membership) -> Self {
         Self { moved: [(group, membership)].into(), ..Self::default() }
     }
@@ -123,6 +156,7 @@ impl PlacementMap {
         }
         let incarnation = self.incarnation_with(&other);
         let mut is_news = std::mem::replace(&mut self.incarnation, incarnation) != incarnation;
+        is_news |= self.merge_versions(&other);
         is_news |= self.creation.merge(other.creation);
         is_news |= !other.dismissed.is_subset(&self.dismissed);
         self.dismissed.extend(other.dismissed);

@@ -9,10 +9,13 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use itertools::Itertools;
+use leaseflow_protocol::compat::split_stamp;
+use leaseflow_protocol::version::ClusterVersion;
 use openraft::LogIdOptionExt;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use crate::consensus::version_of;
 use crate::consensus::{Entry, Leadership};
 use crate::raft::log::index::Index;
 use crate::rebalance::creation::Creation;
@@ -38,9 +41,21 @@ impl Durable {
         let mut disk = Self::default();
         if node.index < node.shape.nodes {
             disk.placement.creation = Creation::of_founder(node, nonce);
+            disk.placement.founded_at = Some(ClusterVersion::NEWEST);
         }
         disk.apply(&LogWrite::founding(node));
         disk
+    }
+
+    /// The latest that any of its entries or saved states names.
+    pub(super) fn latest_version(&self) -> ClusterVersion {
+        let logged = version_of(self.logs.values().flat_map(|(_, entries)| entries.values()));
+        let rows = self.tables.values().flat_map(Rows::values);
+        rows.filter_map(|row| Some(split_stamp(row)?.0)).fold(logged, Ord::max)
+    }
+
+    pub(super) fn entries_of(&self, group: Group) -> impl Iterator<Item = &Entry> {
+        self.logs.get(&group).into_iter().flat_map(|(_, entries)| entries.values())
     }
 
     pub(super) fn has_a_log(&self) -> bool {

@@ -60,12 +60,24 @@ impl Run {
 
     pub(super) fn with_replicas(
         seed: u64,
-        mut random: SmallRng,
+        random: SmallRng,
         replicas: u16,
         joiners: NodeIndex,
     ) -> Self {
+        Self::prepared(seed, random, replicas, joiners, |_| {})
+    }
+
+    /// `prepare` is called before any node has started.
+    pub(super) fn prepared(
+        seed: u64,
+        mut random: SmallRng,
+        replicas: u16,
+        joiners: NodeIndex,
+        prepare: impl FnOnce(&World),
+    ) -> Self {
         let shape = Shape { nodes: replicas, replicas, journal_groups: 1, record_groups: 2 };
         let mut world = World::with_joiners(seed, shape, 1 << random.random_range(10..20), joiners);
+        prepare(&world);
         let knowledge = Rc::new(RefCell::new(Knowledge::default()));
         for _ in 0..2 {
             let (knowledge, seed) = (knowledge.clone(), random.random());

@@ -231,7 +231,7 @@ fn a_frame_of_zeros_sets_no_data_aside() {
     assert_eq!(world.nodes[1].disk.state().condemned, None);
 }
 
-async fn prompt_answer(node: &mut Connection) -> leaseflow_protocol::Value {
+pub(super) async fn prompt_answer(node: &mut Connection) -> leaseflow_protocol::Value {
     loop {
         match node.receive().await.unwrap() {
             Response::Committed(_) => {}

@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
 use leaseflow_protocol::Value;
+use leaseflow_protocol::version::ClusterVersion;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::runtime::Handle;
@@ -67,6 +68,8 @@ pub(super) struct SimulatedNode {
     pub addresses_given: Cell<NodeIndex>,
     /// What it is given at its next start.
     pub zone: Cell<Option<&'static str>>,
+    /// The newest cluster version of the program that it runs from its next start.
+    pub newest: Cell<ClusterVersion>,
     /// Whether it is meant to set its data aside, which the simulation does not carry out.
     pub has_forked: Cell<bool>,
     /// Whether it is meant to stop a replica, and to keep its data.
@@ -152,6 +155,7 @@ impl World {
             stopping: Notify::new(),
             addresses_given: self.shape.nodes.max(index + 1).into(),
             zone: Cell::default(),
+            newest: ClusterVersion::NEWEST.into(),
             has_forked: Cell::new(false),
             may_stop_a_replica: Cell::new(false),
             bytes_read: Arc::default(),
@@ -330,7 +334,12 @@ impl SimulatedNode {
         self.bytes_read.load(Ordering::Relaxed)
     }
 
-    async fn run(&self, context: Context) -> io::Result<()> {
+    async fn run(&self, mut context: Context) -> io::Result<()> {
+        context.directory.versions.newest = self.newest.get();
+        // A real folder is refused by its identity file.
+        if self.disk.state().durable.placement.version_floor() > self.newest.get() {
+            return Ok(());
+        }
         let listener = TcpListener::bind(("0.0.0.0", PORT)).await?;
         let callers = stream::unfold(listener, |listener| async {
             let (socket, read) = (listener.accept().await.ok()?.0, self.bytes_read.clone());

@@ -18,6 +18,7 @@ use leaseflow_protocol::limits::{
 use leaseflow_protocol::membership::{DeploymentId, Note};
 use leaseflow_protocol::overview::Overview;
 use leaseflow_protocol::request::{Code, Problem};
+use leaseflow_protocol::upgrade::Upgrade;
 use leaseflow_protocol::{IdWindow, Key, Value};
 use leaseflow_runtime::Limits;
 use serde::Deserialize;
@@ -27,7 +28,7 @@ use super::call::{Call, malformed};
 use super::spelling::{self, Failure};
 use crate::clock::unix_ms;
 use crate::overview::Survey;
-use crate::{deployments, id_window, listing, records, rollout};
+use crate::{deployments, id_window, listing, records, rollout, upgrade};
 
 /// The store keeps the notes of a thousand deployments in memory.
 const NOTE_BYTES_MAX: usize = 256;
@@ -141,6 +142,16 @@ pub(super) async fn set_id_window(call: Call, body: Body) -> Reply<IdWindow> {
     let late = "the window has not reached every worker yet; check the status, and set it again";
     let seen = call.number(SEEN_REVISION_HEADER)?;
     call.change(late, id_window::set(&call.shell, window, seen)).await.map(Json)
+}
+
+pub(super) async fn upgrade(call: Call) -> Reply<Upgrade> {
+    let _permit = call.acquire(&call.shell.limits.listings).await?;
+    Ok(Json(call.ask(upgrade::status(&call.shell)).await?))
+}
+
+pub(super) async fn finalize_upgrade(call: Call) -> Reply<Upgrade> {
+    let late = "the upgrade is not finalized yet; see `leaseflow upgrade status`, and run it again";
+    call.change(late, upgrade::finalize(&call.shell)).await.map(Json)
 }
 
 pub(super) async fn create_token(call: Call, body: Body) -> Reply<NewToken> {

@@ -192,7 +192,7 @@ impl Call {
     ) -> Result<T, Failure> {
         self.confirm_afresh().await?;
         self.within(if_late, work).await.map_err(|problem| match problem.code {
-            Code::BadRequest => Failure::Refused(problem),
+            Code::BadRequest | Code::UpgradePending => Failure::Refused(problem),
             _ => Failure::Unknown(problem),
         })
     }

@@ -145,6 +145,8 @@ fn router(shell: Arc<Shell>) -> Router {
         .route("/v1/id-window", put(admin::set_id_window))
         .route("/v1/tokens", get(admin::tokens).post(admin::create_token))
         .route("/v1/tokens/{name}", delete(admin::revoke_token))
+        .route("/v1/upgrade", get(admin::upgrade))
+        .route("/v1/upgrade/finalize", post(admin::finalize_upgrade))
         .route("/v1/status", get(admin::status))
         .route("/v1/overview", get(admin::overview).layer(Extension(survey)))
         .route("/", get(dashboard::file))

@@ -30,7 +30,9 @@ pub(super) fn of<'a>(head: &Parts, path: &'a str) -> Option<Need<'a>> {
         }
         "/v1/keys" | "/v1/keys/" | "/v1/keys/{*key}" | "/v1/export" if only_reads => Need::Read,
         "/v1/leases/" | "/v1/leases/{*key}" if only_reads => Need::Read,
-        "/metrics" | "/v1/status" | "/v1/overview" | "/v1/deployments" if only_reads => {
+        "/metrics" | "/v1/status" | "/v1/overview" | "/v1/upgrade" | "/v1/deployments"
+            if only_reads =>
+        {
             Need::Monitor
         }
         "/v1/deployments" | "/v1/deployments/{number}/rollback" => Need::Deploy,

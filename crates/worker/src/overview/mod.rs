@@ -52,6 +52,7 @@ pub(crate) async fn gather(shell: &Shell, survey: &Mutex<Survey>) -> Arc<Overvie
         gathered_by: shell.config.name.clone(),
         gathered_unix_ms: unix_ms(),
         deployment: standing.view.deployment,
+        version: standing.view.version,
         stores,
         ..merge::merge(workers)
     });
@@ -78,7 +79,14 @@ impl Survey {
         (self.clients, workers) = join_all(asking).await.into_iter().unzip();
         if standing.tenure.is_none() {
             let (name, url) = (shell.config.name.clone(), String::new());
-            let own = WorkerHealth { name, url, tenure: None, expiry_reason: None, vitals: None };
+            let own = WorkerHealth {
+                name,
+                url,
+                tenure: None,
+                expiry_reason: None,
+                vitals: None,
+                program: Default::default(),
+            };
             workers.retain(|(worker, _)| worker.name != own.name);
             workers.push((own, shell.sample.borrow().clone()));
         }
@@ -88,5 +96,12 @@ impl Survey {
 
 fn introduce(Member { tenure, profile, expiry_reason, .. }: &Member) -> WorkerHealth {
     let (name, url) = (profile.name.clone(), profile.url.clone());
-    WorkerHealth { name, url, tenure: Some(*tenure), expiry_reason: *expiry_reason, vitals: None }
+    WorkerHealth {
+        name,
+        url,
+        tenure: Some(*tenure),
+        expiry_reason: *expiry_reason,
+        vitals: None,
+        program: profile.program.clone(),
+    }
 }

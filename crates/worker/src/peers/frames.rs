@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use leaseflow_engine::Envelope;
+use leaseflow_protocol::version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
-/// Rises with any change to the frames here, or to the engine's messages.
-pub(super) const FORMAT_VERSION: u32 = 13;
 pub(super) const FRAME_BYTES_MAX: usize = 256 << 20;
 pub(super) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A sender hangs up after one or two of these with nothing to say.
@@ -16,10 +15,10 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(2);
 /// Once its machine has taken a connection, a worker that is slow would be no faster for another.
 pub(super) const GREETING_PATIENCE: Duration = Duration::from_secs(10);
 
-/// The first frame. Its shape is the same in every version.
+/// The first frame. Its shape is the same in every version. The second is the sender's newest version.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Hello {
-    pub format_version: u32,
+    pub oldest: ClusterVersion,
     pub cluster_id: String,
     pub sender: String,
 }

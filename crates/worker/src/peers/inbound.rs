@@ -9,13 +9,12 @@ use std::time::Duration;
 use futures::StreamExt;
 use leaseflow_net::tls::{Port, Stream};
 use leaseflow_net::wire::{Reader, Writer};
+use leaseflow_protocol::version::{ClusterVersion, Versions};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use super::frames::{
-    Echo, FORMAT_VERSION, FRAME_BYTES_MAX, Frame, GREETING_PATIENCE, Hello, PATIENCE, Welcome,
-};
+use super::frames::{Echo, FRAME_BYTES_MAX, Frame, GREETING_PATIENCE, Hello, PATIENCE, Welcome};
 use crate::inbox::Input;
 use crate::listener::tuned;
 use crate::shell::Shell;
@@ -42,10 +41,17 @@ pub(crate) async fn serve(shell: Arc<Shell>, listener: TcpListener) {
 async fn receive(shell: &Shell, stream: Stream, places: &Semaphore) -> io::Result<Infallible> {
     let (source, sink) = tokio::io::split(stream);
     let (mut reader, mut writer) = (Reader::new(source, FRAME_BYTES_MAX), Writer::new(sink));
-    let hello = timeout(GREETING_PATIENCE, reader.greeting()).await??;
+    let greeting = async {
+        let (hello, name): (Hello, _) = (reader.greeting().await?, &shell.config.name);
+        let welcome = match shell.spoken().may_meet(name, hello.oldest, &hello.sender) {
+            Ok(()) => check_hello(shell, &hello, reader.greeting().await?),
+            refusal => refusal,
+        };
+        io::Result::Ok((hello, welcome))
+    };
+    let (hello, welcome) = timeout(GREETING_PATIENCE, greeting).await??;
     // Only now, so that callers who say nothing keep no peer out.
     let _place = places.try_acquire().map_err(io::Error::other)?;
-    let welcome = check_hello(shell, &hello);
     writer.push(&welcome);
     writer.flush().await?;
     welcome.map_err(io::Error::other)?;
@@ -80,15 +86,9 @@ async fn receive(shell: &Shell, stream: Stream, places: &Semaphore) -> io::Resul
     }
 }
 
-fn check_hello(shell: &Shell, hello: &Hello) -> Welcome {
+fn check_hello(shell: &Shell, hello: &Hello, newest: ClusterVersion) -> Welcome {
     let (name, sender) = (&shell.config.name, &hello.sender);
-    if hello.format_version != FORMAT_VERSION {
-        return Err(format!(
-            "{name} speaks peer format {FORMAT_VERSION} and {sender} speaks {}; \
-             run the same version on every worker",
-            hello.format_version
-        ));
-    }
+    shell.spoken().meet(name, Versions { oldest: hello.oldest, newest }, sender)?;
     if hello.cluster_id != shell.cluster() {
         return Err(format!(
             "{name} belongs to cluster {} and {sender} to {}; check the peer addresses",

@@ -21,14 +21,14 @@ use leaseflow_net::tls::Stream;
 use leaseflow_net::wire::{Reader, Writer};
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::membership::View;
+use leaseflow_protocol::version::Versions;
 use tokio::io::{ReadHalf, WriteHalf};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::frames::{
-    Echo, FORMAT_VERSION, Frame, GREETING_PATIENCE, Hello, IDLE_MIN, PATIENCE, PROBE_INTERVAL,
-    Welcome,
+    Echo, Frame, GREETING_PATIENCE, Hello, IDLE_MIN, PATIENCE, PROBE_INTERVAL, Welcome,
 };
 use crate::inbox::Input;
 use crate::outbox::Outbox;
@@ -189,11 +189,9 @@ pub(super) async fn dial(
     stream.set_nodelay(true)?;
     let (source, mut sink) = tokio::io::split(shell.config.transport.connect(stream).await?);
     let mut writer = Writer::new(&mut sink);
-    writer.push(&Hello {
-        format_version: FORMAT_VERSION,
-        cluster_id: shell.cluster(),
-        sender: shell.config.name.clone(),
-    });
+    let Versions { oldest, newest } = shell.spoken();
+    writer.push(&Hello { oldest, cluster_id: shell.cluster(), sender: shell.config.name.clone() });
+    writer.push(&newest);
     writer.flush().await?;
     let mut reader = Reader::new(source, reply_bytes_max);
     reader.next::<Welcome>().await?.map_err(io::Error::other)?;

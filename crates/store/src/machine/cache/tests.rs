@@ -8,6 +8,7 @@ use leaseflow_machines::{
     Claim, Directive, Epoch, GrantLimits, Grants, MemoryTable, Records, Sink,
 };
 use leaseflow_protocol::store::{RecordRequest, Request, Shard};
+use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{AfterImage, FencingToken, Key, Record, Tenure, Version};
 use openraft::storage::RaftStateMachine;
 use parking_lot::Mutex;
@@ -111,7 +112,10 @@ struct World {
 impl World {
     fn new(budget_bytes: usize, seed: u64) -> Arc<Mutex<Self>> {
         let (table, budget) = (Arc::<TestTable>::default(), CacheBudget::new(budget_bytes, SHAPE));
-        let machine = Machine::over(table.clone(), GROUP, SHAPE, 1 << 20, budget).unwrap().0;
+        let machine =
+            Machine::over(table.clone(), GROUP, SHAPE, ClusterVersion::NEWEST, 1 << 20, budget)
+                .unwrap()
+                .0;
         let random = SmallRng::seed_from_u64(seed);
         let mut world = Self { machine, table, model: Default::default(), keys: vec![], random };
         world.raise_floor(0);
@@ -234,7 +238,10 @@ async fn install_snapshot(world: &Mutex<World>, key: &Key) {
         world.table.during_read.lock().take();
         world.table = Arc::new(TestTable { rows, ..TestTable::default() });
         let budget = CacheBudget::new(0, SHAPE);
-        world.machine = Machine::over(world.table.clone(), GROUP, SHAPE, 0, budget).unwrap().0;
+        world.machine =
+            Machine::over(world.table.clone(), GROUP, SHAPE, ClusterVersion::NEWEST, 0, budget)
+                .unwrap()
+                .0;
         world.write(key);
         world.checkpoint();
         world.machine = behind.clone();

@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use futures::future::{OptionFuture, join_all};
 use futures::{FutureExt, Stream, StreamExt};
+use leaseflow_protocol::version::Program;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::{interval, sleep};
@@ -214,6 +215,7 @@ impl Host {
             .filter(|group| self.context.is_member_of(*group));
         let replicas: Vec<_> = joined.map(|group| self.replica(group)).collect();
         NodeStatus {
+            program: Program::speaking(self.context.directory.versions),
             knows_its_groups: is_in_touch && replicas.iter().all(Option::is_some),
             groups: replicas.into_iter().flatten().map(|replica| replica.status()).collect(),
             suspicions: self.context.directory.detector.suspicions(),
@@ -225,7 +227,8 @@ impl Host {
         let directory = &self.context.directory;
         let is_current = |named| named == directory.placement().incarnation;
         let creation = || directory.placement().creation.id();
-        let (purpose, named) = caller.accept(self.context.identity, creation, is_current).await?;
+        let (purpose, named) =
+            caller.accept(self.context.identity, directory.spoken(), creation, is_current).await?;
         let superseded = OptionFuture::from(named.map(|named| directory.outlive(named)));
         tokio::select! {
             biased;

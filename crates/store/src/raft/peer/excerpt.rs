@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{DISK_TIMEOUT, Peers};
 use crate::codec::{FRAME_BYTES_MAX, decode, encode};
-use crate::consensus::{Entry, LogId};
+use crate::consensus::{Entry, LogId, version_of};
 use crate::net::{Connection, Purpose, Service, within};
 use crate::raft::log::Log;
 use crate::shape::NodeIndex;
@@ -67,6 +67,7 @@ impl Peers {
         if excerpt.as_ref().is_some_and(|excerpt| !excerpt.is_in_order(start)) {
             return Err(io::Error::other("a peer's entries are out of order"));
         }
+        self.directory.check_storable(version_of(excerpt.iter().flat_map(|it| &it.entries)))?;
         Ok(excerpt)
     }
 }

@@ -9,6 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use leaseflow_protocol::Value;
+use leaseflow_protocol::compat::split_stamp;
 use openraft::LogIdOptionExt;
 use parking_lot::{Mutex, MutexGuard};
 
@@ -124,8 +125,11 @@ pub(crate) async fn receive(
         .await?;
     }
     let table = staged.clone();
-    let Saved { applied: meta, history, .. } =
+    let Saved { applied: meta, history, state } =
         blocking(move || table.flush().and_then(|()| Saved::read(table))).await?;
+    validator
+        .directory
+        .check_storable(split_stamp(&state).map(|(version, _)| version).unwrap_or_default())?;
     let position = meta.last_log_id;
     validator.check(vote, position)?;
     history.ids().try_for_each(|id| validator.check(vote, Some(id)))?;

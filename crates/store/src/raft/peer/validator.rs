@@ -16,8 +16,9 @@ use openraft::type_config::alias::WatchReceiverOf;
 use tokio::sync::watch;
 
 use super::fork::{Fork, Stake};
-use crate::consensus::{LogId, Types, Vote};
+use crate::consensus::{LogId, Types, Vote, version_of};
 use crate::membership::Nodes;
+use crate::net::directory::Directory;
 use crate::raft::log::Log;
 use crate::shape::{Group, NodeIndex};
 use crate::startup::{EXCUSAL_TERMS, Reports};
@@ -32,6 +33,7 @@ pub(crate) struct Validator {
     /// The store's other nodes. Any may lead, since this replica's membership may be old.
     pub others: Nodes,
     pub metrics: WatchReceiverOf<Types, RaftMetrics<Types>>,
+    pub directory: Directory,
     pub log: Log,
     pub fork: Arc<Fork>,
     /// A leader that is being replaced, and is sent no acknowledgements meanwhile.
@@ -44,6 +46,7 @@ impl Validator {
             return Err(io::Error::other("that leader is being replaced"));
         }
         check_index(request.leader_commit)?;
+        self.directory.check_storable(version_of(&request.entries))?;
         let mut last = request.prev_log_id;
         self.check(request.vote, last)?;
         for entry in &request.entries {

@@ -103,7 +103,8 @@ impl Replica {
         }
         let (table, shape) = (context.disk.open_table(group)?, context.identity.shape);
         let (buffer_bytes, budget) = (context.buffer_share_bytes(), context.cache_budget.clone());
-        let (machine, applied) = Machine::over(table, group, shape, buffer_bytes, budget)?;
+        let newest = context.directory.versions.newest;
+        let (machine, applied) = Machine::over(table, group, shape, newest, buffer_bytes, budget)?;
         if !log.header().continues(applied) {
             return Err(context.disk.condemn(format!("the log of {group} does not fit its table")));
         }
@@ -389,7 +390,16 @@ impl Replica {
     fn validator(&self, raft: &Raft) -> Validator {
         let (others, fork) = (self.context.other_nodes(), self.peers.fork.clone());
         let (log, ignored) = (self.log.clone(), self.ignored_leader.subscribe());
-        Validator { group: self.group, others, metrics: raft.metrics(), log, fork, ignored }
+        let directory = self.context.directory.clone();
+        Validator {
+            group: self.group,
+            others,
+            directory,
+            metrics: raft.metrics(),
+            log,
+            fork,
+            ignored,
+        }
     }
 
     fn leading(&self) -> Option<Leadership> {

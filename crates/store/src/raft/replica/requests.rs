@@ -84,10 +84,14 @@ impl Replica {
                 parts.notify_one();
                 continue;
             };
-            let (calls, bytes) = gather(first, &mut reader)?;
+            let (mut calls, bytes) = gather(first, &mut reader)?;
             if calls.iter().any(|call| call.command.len() > MESSAGE_BYTES_MAX) {
                 return Err(io::Error::other("a request is too large to replicate"));
             }
+            let floor = self.context.directory.placement().version_floor();
+            let screened =
+                calls.iter_mut().map(|call| self.machine.screen(&mut call.command, floor));
+            let version = screened.max().unwrap_or_default();
             counter.inc_by(calls.len() as u64);
             let (answers, receiver) = oneshot::channel();
             pending.send(receiver).await.map_err(io::Error::other)?;
@@ -95,7 +99,7 @@ impl Replica {
             let queue = if is_replay { &self.replays } else { &self.requests };
             let room = queue.room.clone().acquire_many_owned(bytes.min(SUBMITTED_BYTES_MAX) as u32);
             let room = room.await.map_err(io::Error::other)?;
-            let submission = Submission { calls, answers, room };
+            let submission = Submission { calls, version, answers, room };
             queue.submissions.send(submission).map_err(|_| io::Error::other("Raft has stopped"))?;
         }
     }

@@ -1,20 +1,21 @@
 //! The file that says whose data a folder holds.
 //!
-//! It has a checksum, so that a damaged file is not mistaken for a stranger's.
+//! It has a checksum, so that a damaged file is not mistaken for a stranger's. Its *format* is the
+//! latest cluster version that anything in the folder may have, so a program that lacks that
+//! refuses the folder before it has touched anything.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
-use leaseflow_protocol::version::ClusterVersion;
+use leaseflow_protocol::version::{ClusterVersion, Versions};
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::damage::Fault;
 use super::sync_directory;
-use crate::codec::FORMAT;
 use crate::shape::Identity;
 
 /// The folder that begins with this file goes on to hold every key, in the clear.
@@ -33,9 +34,9 @@ struct Envelope {
 pub(super) enum Found {
     /// The file is missing or damaged.
     Nothing,
-    /// Another version wrote it.
+    /// This program cannot read the folder.
     Format(u32),
-    Node(Identity),
+    Node(Identity, ClusterVersion),
 }
 
 pub(super) fn read(data: &Path) -> io::Result<Found> {
@@ -46,18 +47,24 @@ pub(super) fn read(data: &Path) -> io::Result<Found> {
     }
 }
 
-pub(super) fn write(data: &Path, identity: Identity) -> io::Result<()> {
-    DirBuilder::new().recursive(true).mode(OWNER_ONLY).create(data)?;
-    let sealed = seal(FORMAT, identity);
-    if fs::read(data.join(NAME)).is_ok_and(|found| found == sealed) {
-        return Ok(());
+/// Never lowers the format. Gives it as it then is.
+pub(super) fn write(
+    data: &Path,
+    identity: Identity,
+    format: ClusterVersion,
+) -> io::Result<ClusterVersion> {
+    if let Found::Node(_, found) = read(data)?
+        && found >= format
+    {
+        return Ok(found);
     }
+    DirBuilder::new().recursive(true).mode(OWNER_ONLY).create(data)?;
     let draft = data.join(NAME).with_extension("draft");
     let mut file = File::create(&draft)?;
-    file.write_all(&sealed)?;
+    file.write_all(&seal(format.0, identity))?;
     file.sync_all()?;
     fs::rename(&draft, data.join(NAME))?;
-    sync_directory(data)
+    sync_directory(data).map(|()| format)
 }
 
 fn seal(format: u32, identity: Identity) -> Vec<u8> {
@@ -68,12 +75,13 @@ fn seal(format: u32, identity: Identity) -> Vec<u8> {
 
 fn parse(bytes: &[u8]) -> Option<Found> {
     let envelope: Envelope = serde_json::from_slice(bytes).ok()?;
+    let format = ClusterVersion(envelope.format);
     if envelope.checksum != checksum(envelope.format, &envelope.node) {
         None
-    } else if !(ClusterVersion::UNVERSIONED.0..=FORMAT).contains(&envelope.format) {
+    } else if !(ClusterVersion::UNVERSIONED..=Versions::own().newest).contains(&format) {
         Some(Found::Format(envelope.format))
     } else {
-        serde_json::from_str(envelope.node.get()).ok().map(Found::Node)
+        serde_json::from_str(envelope.node.get()).ok().map(|node| Found::Node(node, format))
     }
 }
 
@@ -88,13 +96,18 @@ mod tests {
     use super::*;
     use crate::{ClusterId, Node, NodeConfig, Shape};
 
+    const FORMAT: u32 = ClusterVersion::NEWEST.0;
+
     fn identity() -> Identity {
         Identity { cluster: ClusterId(7), shape: Shape::for_nodes(3), index: 1 }
     }
 
     #[test]
     fn another_format_is_told_from_damage() {
-        assert_eq!(parse(&seal(FORMAT, identity())), Some(Found::Node(identity())));
+        assert_eq!(
+            parse(&seal(FORMAT, identity())),
+            Some(Found::Node(identity(), ClusterVersion::NEWEST))
+        );
         assert_eq!(parse(&seal(FORMAT + 1, identity())), Some(Found::Format(FORMAT + 1)));
     }
 

@@ -62,6 +62,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use leaseflow_protocol::version::{ClusterVersion, Versions};
+
 use self::damage::{Fault, Place, Suspects, UNREADABLE_PATIENCE};
 pub use self::guard::handles_panic;
 use self::identity::Found;
@@ -98,7 +100,7 @@ pub(crate) struct Folder {
 /// The cluster that a data folder belongs to, if it says.
 pub(crate) fn cluster_of(directory: &Path) -> Option<ClusterId> {
     match identity::read(&directory.join(DATA)) {
-        Ok(Found::Node(identity)) => Some(identity.cluster),
+        Ok(Found::Node(identity, _)) => Some(identity.cluster),
         _ => None,
     }
 }
@@ -153,9 +155,13 @@ impl Folder {
             if draft.exists() {
                 fs::remove_dir_all(&draft)?;
             }
-            identity::write(&draft, self.config.identity())?;
+            identity::write(&draft, self.config.identity(), ClusterVersion::BASE)?;
             let creation = Creation::of_founder(self.config.identity(), rand::random());
-            placement::write(&draft, &PlacementMap { creation, ..PlacementMap::default() })?;
+            let founded_at = Some(Versions::own().newest);
+            placement::write(
+                &draft,
+                &PlacementMap { creation, founded_at, ..PlacementMap::default() },
+            )?;
             let founding = LogWrite::founding(self.config.identity());
             for tier in Tier::ALL {
                 let writes = Vec::from_iter(founding.iter().filter(|it| it.group.tier() == tier));
@@ -177,11 +183,11 @@ impl Folder {
         let (directory, expected) = (self.config.directory.clone(), self.config.identity());
         match found {
             Found::Format(format) => Err(Error::Format(directory, format)),
-            Found::Node(found) if found != expected => {
+            Found::Node(found, _) if found != expected => {
                 let (found, expected) = (found.to_string(), expected.to_string());
                 Err(Error::Foreign { directory, found, expected })
             }
-            Found::Node(_) | Found::Nothing => Ok(()),
+            Found::Node(..) | Found::Nothing => Ok(()),
         }
     }
 
@@ -263,8 +269,6 @@ impl Folder {
         if is_anonymous && self.data.join(log::DIRECTORY).try_exists()? {
             return Err(Fault::Corrupt("its identity file is missing or wrong".into()).into());
         }
-        // First, so that an earlier program refuses the folder before it has anything new.
-        identity::write(&self.data, self.config.identity())?;
         let disk = OpenFolder::open(&self.data, &self.config, &self.suspects)?;
         sync_directory(&self.data)?;
         sync_directory(&self.config.directory)?;

@@ -7,20 +7,22 @@ use std::{fs, io};
 
 use futures::future::BoxFuture;
 use itertools::Itertools;
+use leaseflow_protocol::version::ClusterVersion;
 
 use super::damage::{Fault, Suspects};
 use super::log::Logs;
 use super::tables::Tables;
-use super::{CONDEMNED, aside, placement};
+use super::{CONDEMNED, aside, identity, placement};
 use crate::config::NodeConfig;
 use crate::consensus::Entry;
 use crate::raft::log::index::Index;
 use crate::rebalance::placement::PlacementMap;
-use crate::shape::{Group, Tier};
+use crate::shape::{Group, Identity, Tier};
 use crate::storage::{Disk, Header, LogWrite, Table};
 
 pub(crate) struct OpenFolder {
     data: PathBuf,
+    identity: Identity,
     /// As it was at the opening.
     placement: PlacementMap,
     /// The same.
@@ -35,9 +37,15 @@ pub(crate) struct OpenFolder {
 impl OpenFolder {
     pub(super) fn open(data: &Path, config: &NodeConfig, suspects: &Suspects) -> io::Result<Self> {
         let open_logs = |tier| Logs::open(data, config, tier, suspects.clone());
+        // First, so that an earlier program refuses the folder before it has anything new.
+        let format = identity::write(data, config.identity(), ClusterVersion::BASE)?;
+        let mut placement = placement::read(data)?;
+        // A map that was lost, or not yet saved, would let the previous release in again.
+        placement.raised_floor = placement.raised_floor.max(format);
         Ok(Self {
             data: data.into(),
-            placement: placement::read(data)?,
+            identity: config.identity(),
+            placement,
             set_aside: aside::unreplaced(&config.directory)?,
             logs: [open_logs(Tier::Journals)?, open_logs(Tier::Records)?],
             tables: Tables::open(data, config, suspects.clone())?,
@@ -115,6 +123,7 @@ impl Disk for OpenFolder {
     }
 
     fn save_placement(&self, placement: &PlacementMap) -> io::Result<()> {
+        identity::write(&self.data, self.identity, placement.version_floor())?;
         placement::write(&self.data, placement)
     }
 

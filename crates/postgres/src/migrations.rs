@@ -1,0 +1,47 @@
+//! Bringing a shard's tables up to date, as a worker opens it.
+//!
+//! The files in `sql/` make the tables of schema 13, and never change. Each of `sql/migrations/` is then
+//! applied once, in order. But for the first they only add, so workers of the previous release run
+//! on beside them, and can be put back.
+
+use leaseflow_protocol::version::ClusterVersion;
+
+use crate::Error;
+use crate::error::unsigned;
+use crate::session::Session;
+
+/// What `sql/` makes.
+pub(crate) const FIRST_SCHEMA: i32 = 13;
+/// From here on it is the cluster's version that shuts programs out.
+pub(crate) const VERSIONED_SCHEMA: i32 = 14;
+const MIGRATIONS: [(i32, &str); 1] = [(14, include_str!("../sql/migrations/14.sql"))];
+
+/// By way of JSON, since the first schema lacks the columns.
+const SURVEY: &str = "select coalesce((columns ->> 'cluster_version')::integer, 19) as version, \
+    coalesce((columns ->> 'migrated_through')::integer, 13) as migrated_through \
+    from leaseflow.meta_checkpoint saved, to_jsonb(saved) columns";
+
+/// Workers may race to do this. A shard that had no cluster version is given the `first`.
+pub(crate) async fn apply(session: &mut Session, first: ClusterVersion) -> Result<(), Error> {
+    let mut script = "select pg_advisory_xact_lock(hashtext('leaseflow'));".to_owned();
+    for (number, sql) in MIGRATIONS {
+        let version = if number == VERSIONED_SCHEMA { first } else { ClusterVersion::BASE };
+        script += &format!(
+            "do $once$ begin
+            if (select migrated_through from ({SURVEY}) shard) < {number} then
+                execute $migration$ {sql} $migration$;
+                update leaseflow.meta_checkpoint
+                set migrated_through = {number}, cluster_version = greatest(cluster_version, {version});
+            end if; end $once$;"
+        );
+    }
+    session.run_script(&script).await
+}
+
+/// The shard's cluster version, and whether it has had every migration. It writes nothing.
+pub(crate) async fn survey(session: &mut Session) -> Result<(ClusterVersion, bool), Error> {
+    let row = session.call(SURVEY, &[]).await?.pop().ok_or_else(Error::not_loaded)?;
+    let version = ClusterVersion(unsigned(row.try_get::<_, i32>(0)?.into())?);
+    let migrated_through: i32 = row.try_get(1)?;
+    Ok((version, MIGRATIONS.iter().all(|(number, _)| *number <= migrated_through)))
+}
