@@ -3,6 +3,9 @@
 //! The calls and their scopes come from `docs/openapi.yaml`, which another test holds
 //! to the router. So a new route is tested here without anybody's remembering to.
 
+use leaseflow_client::Operation;
+use leaseflow_net::wire;
+use leaseflow_protocol::batch;
 use reqwest::Method;
 
 use super::Secured;
@@ -124,6 +127,25 @@ async fn a_path_cannot_be_spelled_so_as_to_pass_for_another() {
     for path in ["/healthz%2F..%2Fv1/export", "//v1/export", "/v1/keys/%2Fhealthz", "/v1/"] {
         stranger.call(Method::GET, path).await.message(401, "refused", "unauthenticated");
     }
+}
+
+#[tokio::test]
+async fn an_operation_that_is_posted_needs_its_own_scope() {
+    let test = Secured::start().await;
+    let post = async |token: &str, operation: Operation| {
+        let request = test.api("worker-0", Some(token)).request(Method::POST, batch::PATH);
+        let request = request.header("content-type", batch::MEDIA_TYPE);
+        let mut frame = Vec::new();
+        wire::encode(&operation, &mut frame);
+        request.body(frame.split_off(size_of::<u32>())).send().await.unwrap().status()
+    };
+    let (app, admin) = (test.token("app", "run:put"), test.token("root", "admin"));
+    let run =
+        |name: &str| Operation::Run { workflow: name.into(), arguments: "1".into(), id: None };
+    assert_eq!(post(&app, run("put")).await, 200);
+    assert_eq!(post(&app, run("remove")).await, 403);
+    assert_eq!(post(&app, Operation::Get { key: "a".into() }).await, 403);
+    assert_eq!(post(&admin, Operation::Queue("".into())).await, 403);
 }
 
 #[tokio::test]
