@@ -60,6 +60,8 @@ Two mistakes were found by `a_copy_that_stays_with_a_deposed_primary_confirms_no
 The tests are in `crates/postgres/tests/postgres/standbys.rs`. The one that was expected to fail had one real standby take the other's name, which a failover does ask. It now uses a fourth server.
 
 **Cost.** Workers must be able to reach standbys. One that reaches only the primary goes on while the replication connections that it knows last, and cannot join. A standby that moves counts once the URL has it.
+The last statement of each call took 0.090 to 0.105 ms, and 0.096 to 0.111 before, in three alternate runs of `pgbench`. At 1,000 rides a second on two workers, 8,801 calls needed 16 more looks and 4 roll calls of standbys.
+Whole runs on a crowded machine showed nothing sure. In five pairs, the median was 11.0, 12.5, 18.8, 12.0 and 14.0 ms, against 5.8, 5.5, 10.8, 19.7 and 12.5 at `cab0d3a5`. With no look at the standbys at all it was 16.6 and 20.0.
 
 ## What is left
 

@@ -100,8 +100,10 @@ impl ServerCertVerifier for Verifier {
         let (own, sent, all) = (parse(end_entity)?, parse_all(intermediates), self.algorithms.all);
         let verdict = match ParsedCertificate::try_from(end_entity) {
             Ok(parsed) if !is_authority(&own) && !trust.roots.contains(&own) => {
-                let roots = &trust.store;
-                verify_server_cert_signed_by_trust_anchor(&parsed, roots, intermediates, now, all)
+                // rustls does not ask whether an authority's key is for signing certificates.
+                let (roots, mut issuers) = (&trust.store, intermediates.to_vec());
+                issuers.retain(|der| parse(der).ok().is_none_or(|issuer| may_issue(&issuer, 0)));
+                verify_server_cert_signed_by_trust_anchor(&parsed, roots, &issuers, now, all)
                     .map_err(|error| format!(" ({error})"))
             }
             _ => trust.vouches_for(&own, &sent, now, all).then_some(()).ok_or(String::new()),

@@ -26,7 +26,7 @@ impl Lab {
     }
 
     /// With no extensions it is of version 1. Its file also has its issuers, but for the root.
-    fn certify(&self, file: &str, name: &str, issuer: Option<&str>, extensions: &[&str], days: i8) {
+    fn certify(&self, file: &str, name: &str, issuer: Option<&str>, extensions: &[&str], days: u8) {
         let dir = &self.0.primary().dir;
         let openssl = |words: String| {
             let done = Command::new("openssl").args(words.split(' ')).current_dir(dir).output();
@@ -40,6 +40,10 @@ impl Lab {
             format!("-CA {issuer}.crt -CAkey {issuer}.key -CAcreateserial")
         });
         openssl(format!("x509 -req -in request -days {days} {signer} -out {file}.crt{more}"));
+        if days == 0 {
+            // It is good for the second in which it was made.
+            std::thread::sleep(std::time::Duration::from_secs(2));
+        }
         if let Some(issuer) = issuer.filter(|issuer| *issuer != "root") {
             let read = |file| fs::read_to_string(self.path(&format!("{file}.crt"))).unwrap();
             fs::write(self.path(&format!("{file}.crt")), read(file) + &read(issuer)).unwrap();
@@ -47,7 +51,7 @@ impl Lab {
     }
 
     /// Has the primary show a new certificate.
-    async fn show(&self, name: &str, issuer: Option<&str>, extensions: &[&str], days: i8) {
+    async fn show(&self, name: &str, issuer: Option<&str>, extensions: &[&str], days: u8) {
         let file = format!("shown{:x}", rand::random::<u64>());
         self.certify(&file, name, issuer, extensions, days);
         fs::copy(self.path(&format!("{file}.crt")), self.path("own.crt")).unwrap();
@@ -114,7 +118,7 @@ async fn no_such_certificate_passes_if_it_is_out_of_date_or_its_issuer_had_no_ri
     let limited = [AUTHORITY, "nameConstraints=permitted;DNS:example.com"];
     lab.certify("server", "server", Some("root"), &["basicConstraints=CA:FALSE"], 30);
     lab.certify("plain", "plain", Some("root"), &[], 30);
-    lab.certify("expired", "expired", Some("root"), &[AUTHORITY], -1);
+    lab.certify("expired", "expired", Some("root"), &[AUTHORITY], 0);
     lab.certify("signer", "signer", Some("root"), &[AUTHORITY, "keyUsage=digitalSignature"], 30);
     lab.certify("last", "last", Some("root"), &[&format!("{AUTHORITY},pathlen:0")], 30);
     lab.certify("deep", "deep", Some("last"), &[AUTHORITY], 30);
@@ -124,7 +128,7 @@ async fn no_such_certificate_passes_if_it_is_out_of_date_or_its_issuer_had_no_ri
         assert_says(lab.verify("localhost", "root").await, "no trusted authority");
     }
     for (issuer, root) in [(None, "own"), (Some("root"), "root")] {
-        lab.show("localhost", issuer, &[], -1).await;
+        lab.show("localhost", issuer, &[], 0).await;
         assert_says(lab.verify("localhost", root).await, "check the dates");
     }
     lab.show("localhost", Some("root"), &[AUTHORITY, "extendedKeyUsage=clientAuth"], 30).await;
