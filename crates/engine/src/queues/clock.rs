@@ -1,8 +1,11 @@
 //! What time it is, for a queue. No one wrong clock may run a timer early, or change a lease.
 //!
 //! A timer is due only when this worker's clock and the store's both say so. Otherwise one clock
-//! that jumped a year ahead would run a year's timers. An event has no time but its lease, which
-//! is a length. So that goes by the store's logical clock, which all workers share.
+//! that jumped a year ahead would run a year's timers. The store's is that of a majority of its nodes,
+//! so it is another clock even where this worker shares a machine with one. An event has no time but
+//! its lease, which is a length. So that goes by the store's logical clock, which all workers share.
+//!
+//! This is a worker's only estimate of the store's time.
 
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};

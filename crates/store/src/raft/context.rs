@@ -96,6 +96,16 @@ impl Context {
         self.started.elapsed().as_millis() as u64
     }
 
+    /// What an entry of `group` is stamped with. Only the meta group goes by that.
+    pub(crate) fn entry_time_ms(&self, group: Group) -> u64 {
+        let (own_ms, directory) = ((self.wall_ms)(), &self.directory);
+        if group != Group::Meta {
+            return own_ms;
+        }
+        let peers = self.other_nodes().into_iter().filter(|node| directory.is_in_use(*node));
+        directory.detector.time_ms(own_ms, 1 + peers.count())
+    }
+
     /// For a replica that is opened now. It is less once the node has more record groups.
     pub(crate) fn buffer_share_bytes(&self) -> usize {
         let groups = self.directory.groups().into_iter();

@@ -20,6 +20,7 @@ use turmoil::Sim;
 use turmoil::net::TcpListener;
 
 use super::bad_links::{self, PORT};
+use super::clocks;
 use super::disk::{Durable, SimulatedDisk};
 use super::runtime::NEXT_SEED;
 use crate::client::Client;
@@ -122,6 +123,7 @@ impl World {
     ) -> Self {
         NEXT_SEED.set(seed << 32);
         HANDSHAKE.take();
+        clocks::LEADS_MS.take();
         let sim = turmoil::Builder::new()
             .rng_seed(seed)
             .simulation_duration(Duration::MAX)
@@ -178,7 +180,7 @@ impl World {
                 claim_runtimes: Vec::new(),
                 epochs: Default::default(),
                 started: tokio::time::Instant::now(),
-                wall_ms: || turmoil::elapsed().as_millis() as u64,
+                wall_ms: clocks::wall_clock_of(index),
                 metrics: metrics.clone(),
                 saving_placement: Arc::default(),
                 run: node.next_run.take(),

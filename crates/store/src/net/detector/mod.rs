@@ -13,7 +13,9 @@
 //!
 //! Probes also let a node count its clients. The more there are for each node, the longer the
 //! *call interval* that it asks of them, so that its calls a second stay bounded, as in RTCP.
+//! And their answers carry the [`clocks`] from which the store takes its time.
 
+mod clocks;
 mod crossings;
 mod probes;
 
@@ -27,6 +29,7 @@ use leaseflow_protocol::Value;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use self::clocks::Clocks;
 pub(crate) use self::crossings::Crossings;
 use crate::membership::Nodes;
 use crate::net::timeouts::TRANSFER_SILENCE_MAX;
@@ -71,8 +74,8 @@ pub(crate) struct Probe {
     pub padding: Value,
 }
 
-/// The node's call interval, and the probe's padding.
-pub(crate) type Echo = (u64, Value);
+/// The node's call interval, its wall clock, and the probe's padding.
+pub(crate) type Echo = (u64, u64, Value);
 
 /// What one process knows of the links to the store's nodes.
 #[derive(Default)]
@@ -88,6 +91,7 @@ struct State {
     links: BTreeMap<NodeIndex, Link>,
     /// At a node: each client's last probe, by the number of its connection.
     opinions: BTreeMap<u64, Opinion>,
+    clocks: Clocks,
 }
 
 struct Opinion {
@@ -203,9 +207,15 @@ impl Detector {
     fn end_round(&self) {
         let mut state = self.lock();
         state.end_round();
+        state.clocks.step(Instant::now());
         let asked = state.links.values().map(|link| link.call_interval_ms);
         let longest = asked.fold(state.own_call_interval_ms(), u64::max);
         self.call_interval_ms.store(longest.min(CALL_INTERVAL_MS_MAX), Ordering::Relaxed);
+    }
+
+    /// The store's time, at one of `nodes` nodes whose own clock reads `own_ms`.
+    pub(crate) fn time_ms(&self, own_ms: u64, nodes: usize) -> u64 {
+        self.lock().clocks.time_ms(own_ms, nodes, Instant::now())
     }
 
     /// Whether this process's own probes of `node` are often late.
@@ -257,7 +267,11 @@ impl Detector {
     }
 
     /// A node's end of one process's probes.
-    pub(crate) async fn serve(&self, mut prober: Connection) -> io::Result<()> {
+    pub(crate) async fn serve(
+        &self,
+        mut prober: Connection,
+        wall_ms: fn() -> u64,
+    ) -> io::Result<()> {
         let number = self.connections.fetch_add(1, Ordering::Relaxed);
         loop {
             let Probe { suspects, silent, crossing, padding } =
@@ -269,7 +283,7 @@ impl Detector {
                 self.crossings.record_news(crossing);
             }
             let interval_ms = self.lock().own_call_interval_ms();
-            prober.send::<Echo>(&(interval_ms, padding)).await?;
+            prober.send::<Echo>(&(interval_ms, wall_ms(), padding)).await?;
         }
     }
 

@@ -80,7 +80,8 @@ impl Directory {
                 connection.send(&probe).await?;
                 connection.receive().await
             };
-            let (call_interval_ms, _): Echo = within(PROBE_TIMEOUT, exchange).await?;
+            let (call_interval_ms, unix_ms, _): Echo = within(PROBE_TIMEOUT, exchange).await?;
+            self.detector.lock().clocks.record(node, unix_ms, sent_at, Instant::now());
             self.detector.change(node, |link| {
                 // That a node was down says nothing of its links.
                 if link.is_down {

@@ -254,8 +254,9 @@ impl Host {
             Purpose::Probes => {
                 // Behind a backlog of records, a node that is only busy would seem impaired.
                 let runtime = &self.context.runtimes[Tier::Journals as usize][0];
-                let detector = self.context.directory.detector.clone();
-                let serving = async move { detector.serve(caller.moved_here()?).await };
+                let (detector, wall_ms) =
+                    (self.context.directory.detector.clone(), self.context.wall_ms);
+                let serving = async move { detector.serve(caller.moved_here()?, wall_ms).await };
                 AbortOnDropHandle::new(runtime.spawn(serving)).await?
             }
             Purpose::Run => caller.send(&self.context.run_id).await,

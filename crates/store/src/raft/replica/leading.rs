@@ -99,7 +99,8 @@ impl Replica {
         command: Option<Command>,
     ) -> bool {
         let commands = command.iter().map(|command| encode(command).into()).collect();
-        let proposal = Proposal { wall_ms: (self.context.wall_ms)(), directive, commands };
+        let proposal =
+            Proposal { wall_ms: self.context.entry_time_ms(self.group), directive, commands };
         raft.client_write(proposal.pack(self.group.tier(), self.context.version())).await.is_ok()
     }
 
