@@ -197,3 +197,4 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [A worker that could not commit took keys again after each fence, and stalled all the others](new-worker-that-cannot-commit-stalls-the-rest.md)
 - [An id in quotes was another id](new-quoted-id-is-another-id.md)
 - [The Python client collapsed in a crowd, and leaked its loop under gevent](new-python-client-in-a-crowd.md)
+- [A timer with a used id was dropped in silence](new-timer-with-a-used-id.md)

@@ -28,7 +28,10 @@ export interface Transaction {
   readonly id: string | undefined;
 }
 
-/** Milliseconds from now, or Unix milliseconds. Scheduling an `id` again changes nothing. */
+/**
+ * Milliseconds from now, or Unix milliseconds. An `id` is for one timer. Scheduling it again changes
+ * nothing, and throws if the workflow or the arguments differ.
+ */
 export type ScheduleOptions = { id?: string } & (
   { afterMs: number; atMs?: never } | { atMs: number; afterMs?: never }
 );

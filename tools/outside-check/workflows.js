@@ -64,7 +64,11 @@ function post(tx, job) {
 
 // This must change nothing. If it ran, it would count as early.
 function scheduleAgain(tx, { job, id }) {
-  tx.schedule("ring", { job, dueMs: 2 * tx.now }, { afterMs: 0, id });
+  try {
+    tx.schedule("ring", { job, dueMs: 2 * tx.now }, { afterMs: 0, id });
+  } catch (error) {
+    if (!error.message.includes("id_reused")) throw error;
+  }
 }
 
 // The same from another transaction. Once the timer has rung, its id may have been forgotten.

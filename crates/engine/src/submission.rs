@@ -1,7 +1,7 @@
 //! A client's request, checked and ready for the engine.
 
 use leaseflow_protocol::access::Bearer;
-use leaseflow_protocol::id::{PLACEHOLDER, is_id, unquoted};
+use leaseflow_protocol::id::{is_id, is_placeholder, unquoted};
 use leaseflow_protocol::limits::{
     ARGUMENTS_BYTES_MAX, ID_BYTES_MAX, IMPORT_BYTES_MAX, IMPORT_KEYS_MAX, KEY_BYTES_MAX,
     VALUE_BYTES_CEILING, WORKFLOW_KEYS_CEILING,
@@ -223,7 +223,7 @@ pub fn check_restorable(Batch { kind, pairs }: &Batch) -> Result<(), Problem> {
 
 fn check_outcome(id: &str, stored: &[u8]) -> Result<(), Problem> {
     check_id(id)?;
-    let is_whole = stored == PLACEHOLDER || Decision::decode(stored).is_some();
+    let is_whole = is_placeholder(stored) || Decision::decode(stored).is_some();
     is_whole.then_some(()).ok_or_else(|| damaged(&format!("the outcome of {id:?}")))
 }
 

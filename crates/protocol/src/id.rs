@@ -11,7 +11,7 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::ID_BYTES_MAX;
-use crate::{Key, Record, Space};
+use crate::{Fingerprint, Key, Record, Space, Value};
 
 /// A client's name for one request, the same on every retry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,8 +93,28 @@ const PIN_MS: u64 = 1 << 63;
 /// Pinned, with no date to go back to. Old backups have outcomes like this too.
 const UNDATED_PIN_MS: u64 = u64::MAX;
 
-/// The value of a waiting timer's id until it has an outcome: pinned, with nothing after the date.
+/// The value of a waiting timer's id until it has an outcome, if it is not known what the timer
+/// runs: pinned, with nothing after the date.
 pub const PLACEHOLDER: [u8; 8] = UNDATED_PIN_MS.to_be_bytes();
+/// Goes between that and a timer's fingerprint. No outcome begins so.
+const TIMER_TAG: u8 = 2;
+
+/// The value of the id of a waiting timer with this fingerprint.
+pub fn placeholder(timer: Option<Fingerprint>) -> Value {
+    let Some(timer) = timer else { return PLACEHOLDER[..].into() };
+    let value = postcard::to_extend(&(TIMER_TAG, timer), PLACEHOLDER.to_vec());
+    value.expect("it is plain data").into()
+}
+
+/// The fingerprint in a [`placeholder`].
+pub fn waiting_timer(value: &[u8]) -> Option<Fingerprint> {
+    postcard::from_bytes(value.strip_prefix(&PLACEHOLDER)?.strip_prefix(&[TIMER_TAG])?).ok()
+}
+
+/// Whether an id's value is a [`placeholder`], and so no outcome.
+pub fn is_placeholder(value: &[u8]) -> bool {
+    value == PLACEHOLDER || waiting_timer(value).is_some()
+}
 
 /// The date that keeps an id from being forgotten until it is [unpinned].
 pub fn pinned(date_ms: u64) -> u64 {

@@ -78,8 +78,8 @@ pub trait Transaction {
         Err(Stop)
     }
 
-    /// The same for a timer. Gives its id.
-    fn schedule(&mut self, _timer: Schedule<'_>) -> Result<String, Stop> {
+    /// The same for a timer.
+    fn schedule(&mut self, _timer: Schedule<'_>) -> Result<Scheduled, Stop> {
         Err(Stop)
     }
 }
@@ -95,6 +95,17 @@ pub struct Schedule<'a> {
     pub at_ms: u64,
     /// It must be [well formed](crate::id::is_id). Without one it is given one.
     pub id: Option<&'a str>,
+}
+
+/// What came of scheduling a timer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Scheduled {
+    /// It is set if the workflow commits, under this id.
+    New(String),
+    /// This id has been used in the same way, so nothing changes.
+    Repeat(String),
+    /// Its id has been used with another workflow or other arguments, so it could never run.
+    IdReused,
 }
 
 /// Whether a topic can be called this.

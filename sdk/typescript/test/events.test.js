@@ -49,7 +49,8 @@ test("a timer runs under its first id and time, and can be cancelled", patient, 
   const later = (/** @type {string} */ name, /** @type {object} */ options) =>
     one.run("later", { name, args: { keys: ["never"] }, options });
   assert.equal(await later("observe", { atMs, id: "alarm" }), "alarm");
-  await later("increment", { afterMs: 0, id: "alarm" });
+  await later("observe", { afterMs: 0, id: "alarm" });
+  await assert.rejects(later("increment", { afterMs: 0, id: "alarm" }), /id_reused/);
   assert.ok((await eventually(() => other.outcome("alarm"))).result.now >= atMs);
   assert.equal((await other.cancel(await later("increment", { afterMs: 1e9 }))).status, "aborted");
   const past = await later("observe", { atMs: 0 });
@@ -63,14 +64,14 @@ test("a timer cannot have the id of the run that sets it", patient, async () => 
   await assert.rejects(one.run("later", timer, { id: "own" }), refusal);
 });
 
-test("a timer that schedules its own id again commits, whoever runs it", patient, async () => {
+test("a timer that gives its own id to another throws, whoever runs it", patient, async () => {
   const again = (/** @type {string} */ id) => ({ name: "observe", options: { atMs: 0, id } });
   const later = (/** @type {string} */ id, /** @type {number} */ afterMs) =>
     one.run("later", { name: "later", args: again(id), options: { afterMs, id } });
   await later("due", 0);
-  assert.equal((await eventually(() => other.outcome("due"))).result, "due");
+  assert.match(JSON.stringify(await eventually(() => other.outcome("due"))), /id_reused/);
   await later("early", 1e9);
-  assert.equal(await other.run("later", again("early"), { id: "early" }), "early");
+  await assert.rejects(other.run("later", again("early"), { id: "early" }), /id_reused/);
 });
 
 test("bad input aborts or is refused, and says why", async () => {

@@ -12,7 +12,9 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use leaseflow_engine::Entry;
 use leaseflow_machines::SoftAnswer;
-use leaseflow_protocol::id::{PLACEHOLDER, forgettable_date_ms, is_pinned, split_date, unpinned};
+use leaseflow_protocol::id::{
+    forgettable_date_ms, is_pinned, is_placeholder, split_date, unpinned,
+};
 use leaseflow_protocol::request::Outcome;
 use leaseflow_protocol::store::{
     Claimed, JournalRequest, Layout, RecordRequest, Reply, Request, Sequence, Shard,
@@ -211,7 +213,7 @@ impl Ledger {
 
     /// A timer's placeholder does not count, since it is no outcome.
     pub(crate) fn has_had_a_value(&self, key: &Key) -> bool {
-        let has_one = |state: &Record| state.value.as_deref().is_some_and(|it| it != PLACEHOLDER);
+        let has_one = |state: &Record| state.value.as_deref().is_some_and(|it| !is_placeholder(it));
         self.states.get(key).is_some_and(|states| states.iter().any(has_one))
     }
 

@@ -172,12 +172,44 @@ async fn scheduling_a_made_up_id_again_changes_nothing() {
         export const ring = workflow({ run: (tx, a) => tx.put("rung", a) });
         export const set = workflow({ run(tx) {
           const id = tx.schedule("ring", "first", { afterMs: 1000 });
-          tx.schedule("ring", "second", { afterMs: 0, id });
+          tx.schedule("ring", "first", { afterMs: 0, id });
+          try {
+            tx.schedule("ring", "second", { afterMs: 0, id });
+          } catch {}
         } });"#;
     let worker = test.worker(0);
     worker.command(&["deploy", &test.place.write("m.js", module), "--allow-removing"]).succeeds();
     worker.run("set", json!(0)).await.result();
     assert_eq!(eventually("the timer", async || worker.get("rung").await).await, json!("first"));
+}
+
+#[tokio::test]
+async fn a_timer_with_a_used_id_throws_unless_it_is_a_repeat_which_no_dry_run_lists() {
+    let test = TestCluster::start().await;
+    let module = r#"import { workflow } from "leaseflow";
+        export const release = workflow({ run() {} });
+        export const hold = workflow({ run(tx, all) {
+          for (const hold of all) tx.schedule("release", hold, { afterMs: 1e9, id: "ann" });
+        } });"#;
+    let worker = test.worker(0);
+    worker.command(&["deploy", &test.place.write("m.js", module), "--allow-removing"]).succeeds();
+    let listed = |holds| {
+        let effects = worker.command(&["run", "hold", holds, "--dry-run"]).succeeds();
+        serde_json::from_str::<Value>(&effects).unwrap()["timers"].as_array().unwrap().len()
+    };
+    let throws = |holds| {
+        for flags in [&[][..], &["--dry-run"]] {
+            let run = worker.command(&[&["run", "hold", holds], flags].concat());
+            let said = format!("{}{}", run.stdout, run.stderr);
+            assert!(run.code == Some(3) && said.contains("id_reused"), "{run:?}");
+        }
+    };
+    assert_eq!(listed("[1, 1]"), 1);
+    throws("[1, 2]");
+    test.worker(1).run("hold", json!([{"a": 1, "b": 2}])).await.result();
+    assert_eq!(listed(r#"[{"b": 2, "a": 1}]"#), 0);
+    test.worker(2).run("hold", json!([{"b": 2, "a": 1}])).await.result();
+    throws(r#"[{"a": 2, "b": 2}]"#);
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use leaseflow_protocol::Value;
 use leaseflow_protocol::request::Outcome;
-use leaseflow_protocol::workflow::{Schedule, Stop, Transaction};
+use leaseflow_protocol::workflow::{Schedule, Scheduled, Stop, Transaction};
 use serde_json::json;
 
 /// All that a workflow has done to a transaction, whose writes the caller then discards.
@@ -80,12 +80,14 @@ impl Transaction for Recorder<'_> {
         self.transaction.emit(topic, value)
     }
 
-    fn schedule(&mut self, timer: Schedule<'_>) -> Result<String, Stop> {
+    fn schedule(&mut self, timer: Schedule<'_>) -> Result<Scheduled, Stop> {
         let (workflow, id, at_ms) = (json!(timer.workflow), json!(timer.id), timer.at_ms);
         let arguments = text(&timer.arguments);
-        self.effects.timers.push(format!(
+        let listed = format!(
             r#"{{"workflow":{workflow},"arguments":{arguments},"atMs":{at_ms},"id":{id}}}"#
-        ));
-        self.transaction.schedule(timer)
+        );
+        let scheduled = self.transaction.schedule(timer)?;
+        self.effects.timers.extend(matches!(scheduled, Scheduled::New(_)).then_some(listed));
+        Ok(scheduled)
     }
 }

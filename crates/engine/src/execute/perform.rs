@@ -1,6 +1,8 @@
 //! What each kind of operation does to its keys.
 
-use leaseflow_protocol::id::{PLACEHOLDER, encode_date, pinned};
+use std::ops::ControlFlow;
+
+use leaseflow_protocol::id::{encode_date, is_placeholder, pinned};
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Answer, Code, Mode, Operation, Outcome, Problem};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop};
@@ -68,12 +70,11 @@ fn perform_as_named(
     runner: &mut dyn Runner,
 ) -> Result<Answer, Stop> {
     let Submission { operation, mode, fingerprint, .. } = submission;
-    if let Some(id) = operation.id()
-        && let Some(stored) = transaction.read(Space::Id, id)?
-        && *stored != PLACEHOLDER
-    {
-        return Ok(Decision::replay(&stored, *fingerprint));
-    }
+    let stored = operation.id().map(|id| transaction.read(Space::Id, id)).transpose()?.flatten();
+    let fingerprint = match Decision::fingerprint_if_open(stored.as_deref(), *fingerprint) {
+        ControlFlow::Continue(fingerprint) => fingerprint,
+        ControlFlow::Break(answer) => return Ok(answer),
+    };
     if let Some(refusal) = refuse_if_expired(operation, view.id_window) {
         return Ok(refusal);
     }
@@ -125,7 +126,7 @@ fn perform_as_named(
         let reason = "events and timers are made faster than they can be queued; slow down";
         return Ok(submission.not_run(Code::Overloaded, reason));
     }
-    let decision = Decision { fingerprint: *fingerprint, outcome };
+    let decision = Decision { fingerprint, outcome };
     if let Some(id) = operation.dated_id() {
         assert!(!view.id_window.has_expired(id), "rule 14: an expired id gets no new outcome");
         // Whoever decides a timer's id, the outcome must last until that timer has left its queue.
@@ -178,7 +179,7 @@ fn restore_ids(transaction: &mut Transaction<'_>, pairs: &[(String, Value)]) -> 
     for (name, value) in pairs {
         let restored = match transaction.read(Space::Id, name)? {
             None => value.clone(),
-            Some(stored) if *stored == PLACEHOLDER => with_pin(value).unwrap_or(value.clone()),
+            Some(stored) if is_placeholder(&stored) => with_pin(value).unwrap_or(value.clone()),
             // An outcome is final, whatever a backup says.
             _ => continue,
         };

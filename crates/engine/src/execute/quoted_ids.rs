@@ -7,7 +7,7 @@
 use std::borrow::Cow;
 
 use leaseflow_protocol::Space;
-use leaseflow_protocol::id::{PLACEHOLDER, encode_date, is_id, quoted, split_date};
+use leaseflow_protocol::id::{encode_date, is_id, is_placeholder, quoted, split_date};
 use leaseflow_protocol::id::{unpinned, unquoted};
 use leaseflow_protocol::workflow::Stop;
 
@@ -35,7 +35,7 @@ pub(super) fn adopt_quoted_outcome(
     if is_id(&twin)
         && transaction.read(Space::Id, name)?.is_none()
         && let Some(stored) = transaction.read(Space::Id, &twin)?
-        && *stored != PLACEHOLDER
+        && !is_placeholder(&stored)
         && let Some((old_ms, decision)) = split_date(&stored)
     {
         let date = encode_date(date_ms.max(unpinned(old_ms)));

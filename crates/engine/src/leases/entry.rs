@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use leaseflow_protocol::id::PLACEHOLDER;
+use leaseflow_protocol::id::is_placeholder;
 use leaseflow_protocol::store::Sequence;
 use leaseflow_protocol::{FencingToken, Key, Record, Space, Stamp, Tenure};
 
@@ -180,7 +180,7 @@ impl Entry {
     pub(super) fn is_decided_id(&self) -> bool {
         self.is_usable(false)
             && self.key.space() == Space::Id
-            && self.record.value.as_deref().is_some_and(|value| value != PLACEHOLDER)
+            && self.record.value.as_deref().is_some_and(|value| !is_placeholder(value))
     }
 
     pub(super) fn contention(&self) -> Option<&Contention> {

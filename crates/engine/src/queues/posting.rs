@@ -4,13 +4,15 @@
 
 use std::sync::Once;
 
-use leaseflow_protocol::id::{PLACEHOLDER, encode_date, is_id, is_pinned, pinned, split_date};
+use leaseflow_protocol::id::{
+    PLACEHOLDER, encode_date, is_id, is_pinned, pinned, placeholder, split_date,
+};
 use leaseflow_protocol::limits::{
     KEY_BYTES_MAX, VALUE_BYTES_MAX, WORKFLOW_MESSAGE_BYTES_MAX, WORKFLOW_MESSAGES_MAX,
 };
 use leaseflow_protocol::request::Mode;
-use leaseflow_protocol::workflow::{self, NotACounter, Schedule, Stop, is_topic};
-use leaseflow_protocol::{Key, Space, Tenure, Value, check_json};
+use leaseflow_protocol::workflow::{self, NotACounter, Schedule, Scheduled, Stop, is_topic};
+use leaseflow_protocol::{Fingerprint, Key, Space, Tenure, Value, check_json};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::emptying::write_chunks;
@@ -22,6 +24,7 @@ use super::lists::{register, site_for_list};
 use super::sites::Site;
 use super::sorting::{Sorting, Waiting, messages_in};
 use super::steps::write;
+use crate::decision::first_use;
 use crate::execute::{Transaction, stored_name};
 use crate::ids::Priority;
 use crate::submission::Submission;
@@ -38,7 +41,7 @@ pub(crate) struct Posting<'a, 'b> {
     submission: &'a Submission,
     /// Encoded [`Post`]s.
     events: Vec<u8>,
-    timers: Vec<Timer>,
+    timers: Vec<(Timer, Option<Fingerprint>)>,
     count: usize,
     bytes: usize,
 }
@@ -66,13 +69,27 @@ impl<'a, 'b> Posting<'a, 'b> {
         ids.find(is_sound).expect("some shard is not lost")
     }
 
+    /// If `id` has been used, what it stands for, where that is known.
+    fn earlier_use(&mut self, id: &str) -> Option<Option<Fingerprint>> {
+        if Some(id) == self.submission.operation.id() {
+            return Some(self.submission.fingerprint);
+        }
+        if let Some((_, fingerprint)) = self.timers.iter().find(|(timer, _)| timer.id == id) {
+            return Some(*fingerprint);
+        }
+        // A miss does not stop the run, so that one miss finds all of its timers' ids.
+        let stored = self.transaction.read(Space::Id, id).ok().flatten();
+        // Whoever has an id that was made up was given it by a call that scheduled it.
+        stored.map(|stored| first_use(&stored)).or(is_made_up(id).then_some(None))
+    }
+
     /// For a run that commits: adds its messages to its writes. Says whether there was room.
     pub(crate) fn finish(self, tenure: Tenure) -> Result<bool, Stop> {
         let Self { transaction, submission, events: mut posts, timers, .. } = self;
-        for timer in timers {
+        for (timer, fingerprint) in timers {
             // All are touched before any stops the run, so that one miss finds them all.
             let Ok(None) = transaction.read(Space::Id, &timer.id) else { continue };
-            transaction.write(Space::Id, &timer.id, Some(PLACEHOLDER[..].into()));
+            transaction.write(Space::Id, &timer.id, Some(placeholder(fingerprint)));
             let (due_ms, body) = (timer.at_ms, encode(&timer));
             push(&mut posts, &Post::Message { queue: TIMERS, due_ms, body });
         }
@@ -124,28 +141,33 @@ impl workflow::Transaction for Posting<'_, '_> {
         Ok(())
     }
 
-    fn schedule(&mut self, timer: Schedule<'_>) -> Result<String, Stop> {
+    fn schedule(&mut self, timer: Schedule<'_>) -> Result<Scheduled, Stop> {
         let Schedule { workflow, arguments, at_ms, id } = timer;
         assert!(id.is_none_or(is_id), "the runner checks an id");
         let id = id.map(|spelled| stored_name(spelled, self.transaction)).transpose()?;
         let id = id.as_deref();
         self.admit(&arguments)?;
-        let workflow = workflow.to_owned();
-        if let Some(id) = id.filter(|id| Some(*id) == self.id()) {
-            // It may be meant, and so be in every run.
-            static WARNING: Once = Once::new();
-            let advice = "a timer schedules its own id, which changes nothing; to run again it \
-                          needs another";
-            WARNING.call_once(|| tracing::warn!(id, workflow, "{advice}"));
-            return Ok(id.to_owned());
-        }
-        if let Some(id) = id.filter(|id| is_made_up(id)) {
-            // Whoever has such an id was given it by a call that scheduled it.
-            return Ok(id.to_owned());
+        let fingerprint = Fingerprint::of(workflow, &arguments).ok();
+        if let Some(id) = id
+            && let Some(first) = self.earlier_use(id)
+        {
+            if first.zip(fingerprint).is_some_and(|(first, now)| first != now) {
+                return Ok(Scheduled::IdReused);
+            }
+            if Some(id) == self.id() {
+                // It may be meant, and so be in every run.
+                static WARNING: Once = Once::new();
+                let advice = "a timer schedules its own id, which changes nothing; to run again \
+                              it needs another";
+                WARNING.call_once(|| tracing::warn!(id, workflow, "{advice}"));
+            }
+            return Ok(Scheduled::Repeat(id.to_owned()));
         }
         let (guard, id) = (Guard::Placeholder, id.map_or_else(|| self.make_up_id(), str::to_owned));
-        self.timers.push(Timer { id: id.clone(), guard, at_ms, workflow, arguments });
-        Ok(id)
+        let timer =
+            Timer { id: id.clone(), guard, at_ms, workflow: workflow.to_owned(), arguments };
+        self.timers.push((timer, fingerprint));
+        Ok(Scheduled::New(id))
     }
 }
 

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 
 use leaseflow_protocol::Key;
 use leaseflow_protocol::membership::DeploymentId;
-use leaseflow_protocol::request::{Answer, Operation};
+use leaseflow_protocol::request::{Answer, Operation, Problem};
 use leaseflow_protocol::restore::Step;
 
 use super::A;
@@ -98,6 +98,42 @@ fn cancelling_a_timer_that_is_long_gone_does_not_keep_its_id_for_ever() {
     assert!(matches!(cancelled, Answer::Decided { replayed: false, .. }));
     a.pass(LONG_AFTER_MS);
     assert!(world.borrow_mut().record(Key::id(&id)).is_vacant());
+}
+
+#[test]
+fn a_timers_id_stands_for_one_workflow_whether_it_waits_has_run_or_was_cancelled() {
+    let world = RefCell::new(World::new());
+    let [a, b, c] = workers(&world);
+    a.schedule(0, "ran");
+    a.pass(100);
+    a.run_due_timers();
+    a.schedule(0, "cancelled");
+    b.ask(Operation::Cancel { id: b.id("cancelled") });
+    c.commit("add", &["x"], Some("paid"));
+    a.schedule(0, "waits");
+    let made_up = a.schedule(0, "");
+    let ids = ["ran", "cancelled", "paid", "waits", &made_up];
+    for (workflow, reused) in [("add", 0), ("read", 5)] {
+        b.commit("schedule_undeclared", &[&[workflow, "0"], &ids[..]].concat(), None);
+        assert_eq!(c.commit("read", &["reused"], None), [reused]);
+    }
+    let (workflow, arguments, id) = ("read".into(), r#"["x"]"#.into(), Some(c.id("waits")));
+    let other = c.ask(Operation::Run { workflow, arguments, id });
+    assert_eq!(other, Answer::Refused(Problem::id_reused()));
+    a.pass(100);
+    a.run_due_timers();
+    assert_eq!(a.count(), 4);
+}
+
+#[test]
+fn a_timer_whose_placeholder_has_no_fingerprint_runs_and_may_be_repeated() {
+    let world = RefCell::new(World::new());
+    let [a, b, _] = workers(&world);
+    restore_old_timers(&a, 0, &[("old", true)]);
+    b.schedule(0, "old");
+    a.pass(100);
+    a.run_due_timers();
+    assert_eq!(a.commit("read", &["x", "reused"], None), [1, 0]);
 }
 
 /// Timers had no placeholders then, and a marker only if their workflow named them.

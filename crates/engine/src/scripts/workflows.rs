@@ -2,7 +2,9 @@
 
 use leaseflow_protocol::limits::{VALUE_BYTES_CEILING, VALUE_BYTES_MAX};
 use leaseflow_protocol::request::{Code, Outcome, Problem};
-use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Schedule, Stop, Transaction};
+use leaseflow_protocol::workflow::{
+    Ending, Invocation, Runner, Schedule, Scheduled, Stop, Transaction,
+};
 use leaseflow_protocol::{Key, Value};
 
 pub(super) struct Workflows {
@@ -83,13 +85,17 @@ fn add(transaction: &mut dyn Transaction, key: &str) -> Result<u64, Stop> {
 }
 
 /// Takes a workflow to run on `x`, a time, and ids. For an empty one, `timer` gets what is made up.
+/// `reused` counts those that are refused.
 fn schedule(transaction: &mut dyn Transaction, arguments: &[String]) -> Result<(), Stop> {
     let (workflow, at_ms) = (&arguments[0], arguments[1].parse().unwrap());
     for id in &arguments[2..] {
         let (arguments, id) = (r#"["x"]"#.into(), Some(id.as_str()).filter(|id| !id.is_empty()));
-        let given = transaction.schedule(Schedule { workflow, arguments, at_ms, id })?;
-        if id.is_none() {
-            transaction.set("timer", Some(format!("{given:?}").into()))?;
+        match transaction.schedule(Schedule { workflow, arguments, at_ms, id })? {
+            Scheduled::New(given) if id.is_none() => {
+                transaction.set("timer", Some(format!("{given:?}").into()))?;
+            }
+            Scheduled::IdReused => drop(add(transaction, "reused")?),
+            _ => {}
         }
     }
     Ok(())

@@ -10,7 +10,7 @@ use leaseflow_protocol::Value;
 use leaseflow_protocol::failure::DEAD_LETTERS;
 use leaseflow_protocol::id::{is_id, unquoted};
 use leaseflow_protocol::limits::{KEY_BYTES_MAX, TIMER_DELAY_MS_MAX};
-use leaseflow_protocol::workflow::{NotACounter, Schedule, Stop, Transaction, is_topic};
+use leaseflow_protocol::workflow::{NotACounter, Schedule, Scheduled, Stop, Transaction, is_topic};
 use rquickjs_sys as sys;
 
 use super::call::{Call, Failure, MESSAGE_BYTES_MAX, NAME_BYTES_MAX};
@@ -154,6 +154,10 @@ fn emit(call: &Call<'_>, context: Context, arguments: Arguments<'_>) -> Result<H
     Ok(context.undefined())
 }
 
+const ID_REUSED: &CStr =
+    c"id_reused: this timer's id was first used with another workflow or other \
+    arguments, so it would never run; give it another id, or none";
+
 /// The prelude has checked the options, and joined them as "TIME ID WORKFLOW". ID may be empty.
 fn schedule(call: &Call<'_>, context: Context, arguments: Arguments<'_>) -> Result<Handle, Thrown> {
     let is_near = |at_ms: &u64| *at_ms <= call.now_unix_ms.saturating_add(TIMER_DELAY_MS_MAX);
@@ -167,13 +171,17 @@ fn schedule(call: &Call<'_>, context: Context, arguments: Arguments<'_>) -> Resu
                 c"a timer may be at most ten years ahead; its time is in milliseconds",
             ));
         };
-        // It would only replay this run's outcome. But to schedule an id again is never an error.
+        // It would only replay this run's outcome. But a timer may repeat itself.
         let is_own =
             id.zip(transaction.id()).is_some_and(|(id, own)| unquoted(id) == unquoted(own));
         if is_own && !transaction.is_timer()? {
             return Ok(Some(c"a timer with this run's own id would never run; give it another id"));
         }
-        let id = transaction.schedule(Schedule { workflow, arguments, at_ms, id })?;
+        let (Scheduled::New(id) | Scheduled::Repeat(id)) =
+            transaction.schedule(Schedule { workflow, arguments, at_ms, id })?
+        else {
+            return Ok(Some(ID_REUSED));
+        };
         *call.progress.value_read.borrow_mut() = id.into();
         Ok(None)
     })?;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use leaseflow_engine::{Waiting, messages_in};
-use leaseflow_protocol::id::PLACEHOLDER;
+use leaseflow_protocol::id::is_placeholder;
 use leaseflow_protocol::request::{Mode, Operation};
 use leaseflow_protocol::{Key, Space, Tenure};
 
@@ -173,7 +173,7 @@ fn check_snapshot(
             require!(is_kept, Snapshot, "it lacks event {place:?}");
         }
         for (id, _) in scheduled.iter().flatten().filter(|_| !has_window) {
-            let has_outcome = values.get(&Key::id(id)).is_some_and(|it| **it != PLACEHOLDER);
+            let has_outcome = values.get(&Key::id(id)).is_some_and(|it| !is_placeholder(it));
             let is_kept = has_outcome || timers.iter().any(|it| it.contains(id));
             require!(is_kept, Snapshot, "it lacks the timer {id}");
         }

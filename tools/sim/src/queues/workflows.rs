@@ -3,7 +3,7 @@
 use leaseflow_protocol::Value;
 use leaseflow_protocol::failure::{DEAD_LETTERS, Failure};
 use leaseflow_protocol::request::Outcome;
-use leaseflow_protocol::workflow::{Invocation, Schedule, Stop, Transaction};
+use leaseflow_protocol::workflow::{Invocation, Schedule, Scheduled, Stop, Transaction};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -101,8 +101,12 @@ fn post(post: Post, now_ms: u64, keys: &mut dyn Transaction) -> Result<Outcome, 
     let mut posted = Posted::new();
     for (place, (after_ms, id)) in post.timers.iter().enumerate() {
         let (arguments, at_ms) = (json(&(post.number, place)), now_ms + after_ms);
-        let given =
-            keys.schedule(Schedule { workflow: FIRE, arguments, at_ms, id: id.as_deref() })?;
+        let timer = Schedule { workflow: FIRE, arguments, at_ms, id: id.as_deref() };
+        let given = match keys.schedule(timer)? {
+            Scheduled::New(given) | Scheduled::Repeat(given) => given,
+            // As a workflow does that catches the error.
+            Scheduled::IdReused => id.clone().expect("an id that is made up is new"),
+        };
         let is_first = id.is_none() || keys.get(&given)?.is_none();
         if id.is_some() {
             keys.set(&given, Some(json(&true)))?;

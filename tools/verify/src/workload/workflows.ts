@@ -136,6 +136,8 @@ export const verify_post = workflow({
     tx.emit(`${job.prefix}events`, { post: job.number, runs: 0, late_ms: 0 });
     tx.schedule("verify_timer", timer, { afterMs: job.afterMs, id });
     if (id) tx.schedule("verify_timer", timer, { afterMs: 0, id });
+    // If this took the timer's place, that would count as early.
+    if (id) ignoreReuse(() => tx.schedule("verify_timer", { ...timer, atMs: 2 * tx.now }, { afterMs: 0, id }));
     if (job.number % 7 === 0) abort("on_purpose");
   },
 });
@@ -149,3 +151,11 @@ export const verify_timer = workflow({
     tx.emit(`${job.prefix}events`, { post: job.number, runs, late_ms: tx.now - job.atMs });
   },
 });
+
+function ignoreReuse(schedule: () => string): void {
+  try {
+    schedule();
+  } catch (error) {
+    if (!String(error).includes("id_reused")) throw error;
+  }
+}
