@@ -28,10 +28,10 @@ pub(crate) struct Args {
     #[arg(long, value_name = "FILE")]
     lock_file: Option<PathBuf>,
     /// What to log, such as `debug` or `info,leaseflow_store=debug`.
-    #[arg(long, value_name = "FILTER")]
+    #[arg(long, value_name = "FILTER", value_parser = log_filter)]
     pub(crate) log: Option<String>,
     /// How to write each line of the log.
-    #[arg(long, value_name = "FORMAT", default_value = "text")]
+    #[arg(long, value_name = "FORMAT", default_value = "text", ignore_case = true)]
     pub(crate) log_format: LogFormat,
     /// Behave as the release whose newest cluster version was this. For testing upgrades.
     #[arg(long, hide = true, value_name = "N", value_parser = spoken_version)]
@@ -50,6 +50,11 @@ pub(crate) enum LogFormat {
     Text,
     /// One object a line, with `timestamp`, `level`, `target` and `message`.
     Json,
+}
+
+fn log_filter(text: &str) -> Result<String> {
+    tracing_subscriber::EnvFilter::try_new(text)?;
+    Ok(text.to_owned())
 }
 
 impl Args {

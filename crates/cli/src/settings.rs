@@ -3,14 +3,17 @@
 //! All three are spellings of the same flags, so a new flag needs nothing here:
 //! `--cache-mib 512` is `LEASEFLOW_CACHE_MIB=512`, and `cache-mib = 512` in the file.
 
+use std::any::TypeId;
+use std::error::Error;
 use std::ffi::OsString;
-use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::parser::ValueSource;
 use clap::{Arg, ArgAction, ArgMatches};
-use toml::{Table, Value};
+use leaseflow_net::text;
+use leaseflow_protocol::number::whole_number;
+use toml::de::{DeTable, DeValue};
 
 const NODE_COMMANDS: [&str; 2] = ["worker", "store"];
 /// A node that was created again at each start would forget that it had lost its disk.
@@ -46,33 +49,88 @@ pub(crate) fn arguments(program: &clap::Command) -> Result<Vec<OsString>> {
 }
 
 fn flags_in(file: &Path, node: &clap::Command, given: &ArgMatches) -> Result<Vec<OsString>> {
-    let text = fs::read_to_string(file)?;
+    let bytes = text::read(file)?;
+    let line_at = |offset: usize| {
+        format!("line {}", 1 + bytes.iter().take(offset).filter(|byte| **byte == b'\n').count())
+    };
+    let text = str::from_utf8(&bytes).map_err(|error| {
+        anyhow!("{}: it is not UTF-8 text; save it as UTF-8", line_at(error.valid_up_to()))
+    })?;
     // The parser's own report quotes the line, which may have a password in it.
-    let table: Table = text.parse().map_err(|error: toml::de::Error| {
-        let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
-        anyhow!("line {}: {}", before.split('\n').count(), error.message())
+    let table = DeTable::parse(text).map_err(|error| {
+        anyhow!("{}: {}", line_at(error.span().map_or(0, |span| span.start)), error.message())
     })?;
     let mut flags = Vec::new();
-    for (name, value) in table {
-        let is_it = |flag: &&Arg| flag.get_long() == Some(&name) && flag.get_env().is_some();
-        let Some(flag) = node.get_arguments().find(is_it).filter(|_| name != "config") else {
-            bail!("a file cannot set `{name}`; see `leaseflow {} --help`", node.get_name());
-        };
-        if given.value_source(flag.get_id().as_str()) > Some(ValueSource::DefaultValue) {
-            continue;
-        }
-        let is_switch = matches!(flag.get_action(), ArgAction::SetTrue);
-        for value in value.as_array().map_or(std::slice::from_ref(&value), Vec::as_slice) {
-            match value {
-                Value::Boolean(is_on) if is_switch => {
-                    flags.extend(is_on.then(|| format!("--{name}")))
-                }
-                _ if is_switch => bail!("`{name}` must be true or false"),
-                Value::String(text) => flags.push(format!("--{name}={text}")),
-                Value::Integer(number) => flags.push(format!("--{name}={number}")),
-                _ => bail!("`{name}` must be a string, a whole number or a list of them"),
-            }
-        }
+    for (name, value) in table.get_ref() {
+        let setting = flags_of(name.get_ref(), value.get_ref(), node, given);
+        flags.extend(setting.with_context(|| line_at(name.span().start))?);
     }
     Ok(flags.into_iter().map(OsString::from).collect())
+}
+
+/// What one setting adds to the command line.
+fn flags_of(
+    name: &str,
+    value: &DeValue<'_>,
+    node: &clap::Command,
+    given: &ArgMatches,
+) -> Result<Vec<String>> {
+    let flag_named = |name: &str| {
+        let is_it = |flag: &&Arg| flag.get_long() == Some(name) && flag.get_env().is_some();
+        node.get_arguments().find(is_it).filter(|_| name != "config")
+    };
+    let Some(flag) = flag_named(name) else {
+        let meant = name.to_lowercase().replace('_', "-");
+        ensure!(flag_named(&meant).is_none(), "`{name}` must be spelled `{meant}`");
+        bail!("a file cannot set `{name}`; see `leaseflow {} --help`", node.get_name());
+    };
+    if given.value_source(flag.get_id().as_str()) > Some(ValueSource::DefaultValue) {
+        return Ok(Vec::new());
+    }
+    if matches!(flag.get_action(), ArgAction::SetTrue) {
+        let is_on = value.as_bool().with_context(|| format!("`{name}` must be true or false"))?;
+        return Ok(is_on.then(|| format!("--{name}")).into_iter().collect());
+    }
+    let values = match value.as_array() {
+        Some(items) => items.iter().map(|item| item.get_ref()).collect(),
+        None => vec![value],
+    };
+    let is_list = matches!(flag.get_action(), ArgAction::Append);
+    ensure!(is_list || values.len() <= 1, "`{name}` takes one value, and not a list");
+    let spell = |value| {
+        let text = text_of(value, flag).with_context(|| format!("`{name}` is not valid"))?;
+        Ok(format!("--{name}={text}"))
+    };
+    values.into_iter().map(spell).collect()
+}
+
+/// Fails as the flag itself would, but without quoting the value.
+fn text_of(value: &DeValue<'_>, flag: &Arg) -> Result<String> {
+    let parser = flag.get_value_parser();
+    let counts =
+        [TypeId::of::<u16>(), TypeId::of::<u32>(), TypeId::of::<u64>(), TypeId::of::<usize>()];
+    let is_count = counts.iter().any(|count| parser.type_id() == *count);
+    let text = match value {
+        DeValue::String(text) => Some(text.to_string()),
+        DeValue::Integer(it) => {
+            i128::from_str_radix(it.as_str(), it.radix()).ok().map(|it| it.to_string())
+        }
+        DeValue::Float(it) if is_count => whole_number(it.as_str()).map(|it| it.to_string()),
+        _ => None,
+    };
+    let text =
+        text.context(if is_count { "it must be a whole number" } else { "it must be in quotes" })?;
+    let alone = Arg::new("value").long("value").value_parser(parser.clone());
+    let alone = alone.ignore_case(flag.is_ignore_case_set());
+    let command = clap::Command::new("").arg(alone.value_delimiter(flag.get_value_delimiter()));
+    let Err(error) = command.try_get_matches_from(["", &format!("--value={text}")]) else {
+        return Ok(text);
+    };
+    let choices: Vec<_> =
+        flag.get_possible_values().iter().map(|it| it.get_name().to_owned()).collect();
+    match error.source() {
+        Some(cause) => bail!("{cause}"),
+        None if choices.is_empty() => bail!("{}", error.kind()),
+        None => bail!("it must be one of {}", choices.join(", ")),
+    }
 }

@@ -5,6 +5,7 @@
 
 pub mod access;
 pub mod names;
+pub mod text;
 pub mod tls;
 pub mod wire;
 

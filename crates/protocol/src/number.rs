@@ -58,6 +58,23 @@ pub fn check_numbers(json: &[u8]) -> Result<(), InexactNumber<'_>> {
     Ok(())
 }
 
+/// The value of a JSON number that is whole, however it is spelled: `100`, `100.00` or `1e2`.
+pub fn whole_number(text: &str) -> Option<i128> {
+    text.parse().ok().or_else(|| {
+        let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+        let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+        whole.parse::<i128>().ok()?;
+        let digits = [whole, fraction].concat();
+        let significant = digits.trim_end_matches('0');
+        if matches!(significant, "" | "-") {
+            return Some(0);
+        }
+        let shift = whole.len() as i64 - significant.len() as i64;
+        let zeros = exponent.parse::<i64>().ok()?.checked_add(shift)?.try_into().ok()?;
+        significant.parse::<i128>().ok()?.checked_mul(10_i128.checked_pow(zeros)?)
+    })
+}
+
 fn is_exact(text: &str, has_exponent: bool) -> bool {
     let Ok(number) = text.parse::<f64>() else { return false };
     let is_too_large = number > EXACT_INTEGER_MAX && !has_exponent;
@@ -105,6 +122,19 @@ mod tests {
         for number in numbers.split(' ') {
             let json = format!(r#"{{"a\\":[1,-{number}]}}"#);
             assert_eq!(check_numbers(json.as_bytes()), Err(InexactNumber(number)));
+        }
+    }
+
+    #[test]
+    fn a_whole_number_is_one_however_it_is_spelled() {
+        for text in ["1200", "1200.00", "1.2e3", "1.2E+03", "12e2", "0.012e5", "120000e-2"] {
+            assert_eq!(whole_number(text), Some(1200), "{text}");
+            assert_eq!(whole_number(&format!("-{text}")), Some(-1200), "{text}");
+        }
+        assert_eq!(whole_number("12345678901234567891.000"), Some(12345678901234567891));
+        assert_eq!(["0.00", "-0.0", "0E-8"].map(whole_number), [Some(0); 3]);
+        for text in ["1.5", "15e-1", "1.00000000000000000001", "1e99", "\"1\"", "[1.0]", "true"] {
+            assert_eq!(whole_number(text), None, "{text}");
         }
     }
 

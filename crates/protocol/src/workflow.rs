@@ -3,6 +3,7 @@
 use crate::failure::Failure;
 use crate::limits::TOPIC_BYTES_MAX;
 use crate::membership::DeploymentId;
+use crate::number::whole_number;
 use crate::request::{Outcome, Problem};
 use crate::{Key, Value};
 
@@ -121,7 +122,7 @@ pub struct NotACounter;
 /// The count that a value stands for. A key with no value counts as zero.
 pub fn count_of(value: Option<&[u8]>) -> Result<i128, NotACounter> {
     let Some(value) = value else { return Ok(0) };
-    let count = str::from_utf8(value.trim_ascii()).ok().and_then(|text| text.parse::<i128>().ok());
+    let count = str::from_utf8(value.trim_ascii()).ok().and_then(whole_number);
     // No sum of amounts gets this far, so arithmetic on counts cannot overflow.
     count.filter(|count| count.unsigned_abs() < 1 << 112).ok_or(NotACounter)
 }

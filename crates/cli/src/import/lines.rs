@@ -18,7 +18,23 @@ pub(super) struct BadLine {
     reason: String,
 }
 
+/// How the files begin that are given to `import` by mistake, and what to say of each.
+const OTHER_FORMATS: [(&[u8], &str); 7] = [
+    (b"\x1f\x8b", "compressed with gzip; pipe it through `gunzip -c` into `leaseflow import -`"),
+    (
+        b"\x28\xb5\x2f\xfd",
+        "compressed with zstd; pipe it through `zstd -dc` into `leaseflow import -`",
+    ),
+    (b"\xfd7zXZ", "compressed with xz; pipe it through `xz -dc` into `leaseflow import -`"),
+    (b"BZh", "compressed with bzip2; pipe it through `bunzip2 -c` into `leaseflow import -`"),
+    (b"PK\x03\x04", "a zip archive or a spreadsheet; unpack it, or convert it to JSON lines"),
+    (b"leaseflow backup ", "a backup; use `leaseflow restore`"),
+    (b"[", "a JSON array; put one object on each line, as `jq -c '.[]'` does"),
+];
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Pair {
     key: String,
     #[serde(rename = "value")]
@@ -45,15 +61,19 @@ impl<R: BufRead> Lines<R> {
             self.line.clear();
             self.number += 1;
             let mut bounded = self.input.by_ref().take(line_bytes_max as u64 + 1);
-            match bounded.read_until(b'\n', &mut self.line) {
+            let read = bounded.read_until(b'\n', &mut self.line);
+            // Files that have been joined have a mark at the start of each.
+            let line = self.line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&self.line).trim_ascii();
+            let pair = match read {
                 Err(error) => return Err(format!("cannot be read: {error}")),
                 Ok(0) => return Ok(None),
                 Ok(bytes) if bytes > line_bytes_max => {
-                    return Err(format!("it is longer than {line_bytes_max} bytes"));
+                    Err(format!("it is longer than {line_bytes_max} bytes"))
                 }
-                Ok(_) if self.line.trim_ascii().is_empty() => {}
-                Ok(_) => return parse(self.line.trim_ascii_end(), self.value_bytes_max).map(Some),
-            }
+                Ok(_) if line.is_empty() => continue,
+                Ok(_) => parse(line, self.value_bytes_max),
+            };
+            return pair.map(Some).map_err(|reason| other_format(line).unwrap_or(reason));
         }
     }
 }
@@ -67,8 +87,13 @@ impl<R: BufRead> Iterator for Lines<R> {
 }
 
 fn parse(line: &[u8], value_bytes_max: usize) -> Result<(String, Value), String> {
-    let Pair { key, .. } = serde_json::from_slice(line)
-        .map_err(|error| format!(r#"it is not {{"key": …, "value": …}}: {}"#, cause(&error)))?;
+    let Pair { key, .. } = serde_json::from_slice(line).map_err(|error| {
+        let rest = line.get(error.column().saturating_sub(1)..).unwrap_or_default();
+        match ["NaN", "Infinity"].into_iter().find(|word| rest.starts_with(word.as_bytes())) {
+            Some(word) => format!("JSON has no {word}; write null, or a string"),
+            None => format!(r#"it is not {{"key": …, "value": …}}: {}"#, cause(&error)),
+        }
+    })?;
     let value = member_text(line, "value").ok_or("it is not an object")?;
     if key.len() > KEY_BYTES_MAX {
         return Err(format!("the key has {} bytes, over the limit of {KEY_BYTES_MAX}", key.len()));
@@ -84,6 +109,24 @@ fn parse(line: &[u8], value_bytes_max: usize) -> Result<(String, Value), String>
         check_numbers(value).map_err(|inexact| inexact.to_string())?;
     }
     Ok((key, value.into()))
+}
+
+/// For a line that has been refused: what it is instead, if that is plain to see.
+fn other_format(line: &[u8]) -> Option<String> {
+    let known = OTHER_FORMATS.iter().find(|(start, _)| line.starts_with(start));
+    let is_garbled = str::from_utf8(line).is_err_and(|error| error.error_len().is_some());
+    let what = match known {
+        Some((_, what)) => what,
+        None if is_garbled || line.contains(&0) => "not UTF-8 text; save it as UTF-8",
+        None if line == b"{" => "an object over several lines; put each on one, as `jq -c .` does",
+        None if line.contains(&b'\r') => "several lines, each ended by CR alone; end them with LF",
+        None if line.starts_with(b"{") => return None,
+        None if line.starts_with(b"#") || !line.iter().any(|byte| b",;\t".contains(byte)) => {
+            "not a JSON object; take out any comment or heading"
+        }
+        None => r#"CSV, or a table like it; convert each row to {"key": …, "value": …}"#,
+    };
+    Some(format!("it is {what}"))
 }
 
 /// The parser's message without its position, whose "line 1" would mislead.
@@ -105,8 +148,29 @@ mod tests {
 
     #[test]
     fn a_value_keeps_its_spelling_wherever_it_stands() {
-        let line = br#" { "x": {"value": 1}, "v\u0061lue" : 1.50 , "key": "value" }"#;
+        let line = br#" { "key": "value", "v\u0061lue" : 1.50 }"#;
         assert_eq!(parse(line, VALUE_BYTES_MAX), Ok(("value".into(), "1.50".into())));
+    }
+
+    #[test]
+    fn a_file_of_another_kind_is_said_to_be_what_it_is() {
+        let long_array = format!("[{}]", "1,".repeat(2 * VALUE_BYTES_MAX));
+        let cases: [(&[u8], _); 10] = [
+            (b"{}\r{}\r", "CR alone"),
+            (b"# keys, as of May\n", "comment"),
+            (br#"{"key":"a","value":-Infinity}"#, "no Infinity"),
+            (b"key,value\nann,5\n", "CSV"),
+            (b"\"ann\";5\r\n", "CSV"),
+            (b"\x1f\x8b\x08\x00,\x00", "gzip"),
+            (long_array.as_bytes(), "JSON array"),
+            (b"{\n  \"key\": \"a\",", "several lines"),
+            (b"{\"key\":\"a\",\"value\":\"caf\xe9\"}", "UTF-8"),
+            (b"leaseflow backup 2\n", "restore"),
+        ];
+        for (input, kind) in cases {
+            let bad = Lines::new(input).next().unwrap().unwrap_err();
+            assert!(bad.number == 1 && bad.reason.contains(kind), "{bad}");
+        }
     }
 
     #[test]
@@ -116,6 +180,7 @@ mod tests {
         let cases = [
             (r#"{"key":"a"}"#.to_owned(), "missing field `value`"),
             (r#"{"key":1,"value":1}"#.to_owned(), "expected a string"),
+            (r#"{"key":"a","value":1,"ttl":5}"#.to_owned(), "unknown field `ttl`"),
             (pair("a", "1") + "x", "trailing characters"),
             (pair("a", "1e999"), "out of range"),
             (pair("a", r#"{"id":12345678901234567890}"#), "12345678901234567890"),

@@ -19,6 +19,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::try_join_all;
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use leaseflow_client::{Client, Operation, Value, new_id};
+use leaseflow_net::text;
 use leaseflow_protocol::Key;
 use leaseflow_protocol::limits::{
     IMPORT_BYTES_MAX, IMPORT_KEYS_MAX, VALUE_BYTES_CEILING, VALUE_BYTES_MAX,
@@ -109,7 +110,10 @@ fn open(path: &Path) -> Result<(impl BufRead + Send + use<>, ProgressBar)> {
     };
     let style = ProgressStyle::with_template(template)?;
     let progress = ProgressBar::new(bytes).with_style(style).with_message("0");
-    Ok((BufReader::with_capacity(READ_BUFFER_BYTES, progress.wrap_read(input)), progress))
+    Ok((
+        BufReader::with_capacity(READ_BUFFER_BYTES, text::decoded(progress.wrap_read(input))),
+        progress,
+    ))
 }
 
 fn deal(mut lines: Lines<impl BufRead>, mut partitions: Vec<Partition>) -> Result<(), BadLine> {

@@ -54,6 +54,25 @@ async fn a_wrong_file_is_explained_and_not_quoted() {
     start("worker", "cache-mb = 1").fails_saying("cannot set `cache-mb`");
     start("store", "create = true").fails_saying("cannot set `create`");
     start("worker", "insecure = \"false\"").fails_saying("true or false");
+    for (setting, cause) in [
+        ("cache_mib = 1", "`cache_mib` must be spelled `cache-mib`"),
+        ("cache-mib = \"1 GB\"", "`cache-mib` is not valid: invalid digit"),
+        ("cache-mib = 1.5", "`cache-mib` is not valid: it must be a whole number"),
+        ("lease-timeout-ms = 5.0", "`lease-timeout-ms` is not valid: 5 is not in 100.."),
+        ("cluster-id = 1e10", "`cluster-id` is not valid: it must be in quotes"),
+        ("listen = \"localhost\"", "`listen` is not valid"),
+        ("listen = [\"a\", \"b\"]", "`listen` takes one value"),
+        ("log-format = \"xml\"", "`log-format` is not valid: it must be one of text, json"),
+        ("log = \"a=b=c\"", "`log` is not valid"),
+    ] {
+        let text = format!("\u{feff}name = \"w\"\r\n\r\n{setting}\r\n");
+        let utf16: Vec<_> = text.encode_utf16().flat_map(u16::to_le_bytes).collect();
+        for bytes in [text.as_bytes(), &utf16] {
+            std::fs::write(place.path("node.toml"), bytes).unwrap();
+            leaseflow(&place.path(""), &["worker", "--config", "node.toml"])
+                .fails_saying(&format!("node.toml: line 3: {cause}"));
+        }
+    }
     let broken = start("worker", "name = \"w\"\nstore = \"postgres://me:hunter2@host/db");
     assert!(!broken.stderr.contains("hunter2"));
     broken.fails_saying("node.toml: line 2");

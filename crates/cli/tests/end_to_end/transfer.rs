@@ -64,6 +64,20 @@ async fn what_is_imported_is_exported() {
 }
 
 #[tokio::test]
+async fn a_file_from_windows_or_a_database_imports_as_a_clean_one_does() {
+    let test = TestCluster::start().await;
+    let text = "\u{feff}{\"key\":\"zoë\",\"value\":1200.00}\r\n".repeat(2);
+    let utf16: Vec<_> = text.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    for bytes in [text.as_bytes(), &utf16] {
+        let file = test.place.path("lines");
+        std::fs::write(&file, bytes).unwrap();
+        test.worker(0).command(&["import", file.to_str().unwrap()]).succeeds();
+        test.worker(1).run("collect", json!({"key": "zoë", "amount": 7})).await.result();
+        assert_eq!(export(test.worker(2)), [("zoë".to_owned(), json!(1207))].into());
+    }
+}
+
+#[tokio::test]
 async fn of_two_lines_with_one_key_the_later_wins() {
     let test = TestCluster::start().await;
     let lines: String = (0..60_000).map(|n| line(&format!("key-{}", n % 3000), n)).collect();

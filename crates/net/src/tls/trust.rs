@@ -3,9 +3,9 @@
 //! Sessions are never resumed, so every connection shows a certificate that is
 //! judged by the files as they are now.
 
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::{fs, io};
 
 use leaseflow_protocol::access::RevokedKeys;
 use ring::digest::{SHA256, digest};
@@ -22,6 +22,7 @@ use rustls::{CertificateError, ClientConfig, RootCertStore, ServerConfig};
 use x509_cert::Certificate;
 use x509_cert::der::Decode;
 
+use crate::text;
 use crate::tls::{AUTHORITIES_FILE, Error, NODE_FILE, NODE_NAME, REVOKED_FILE};
 
 /// One file, as it was at one moment.
@@ -157,7 +158,7 @@ fn dialing(roots: Arc<RootCertStore>, key: Option<Arc<SingleCertAndKey>>) -> Cli
 
 impl Pem {
     fn read(path: &Path) -> Result<Self, Error> {
-        Ok(Self { path: path.to_owned(), text: fs::read(path).map_err(Error::at(path))? })
+        Ok(Self { path: path.to_owned(), text: text::read(path).map_err(Error::at(path))? })
     }
 
     fn certificates(&self) -> Result<Vec<CertificateDer<'static>>, Error> {
