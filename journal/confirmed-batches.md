@@ -23,7 +23,16 @@ A batch that misses a key, such as a split counter's escrows, is held again unde
 
 ## Figures
 
-FIGURES
+Seconds, in alternate runs, with one worker and three store nodes and no TLS, on a machine that others kept very busy. "Far" is through a proxy with a round trip of 50 ms.
+
+| | `cab0d3a5`, load about 40 | 8 in flight, as before | `cab0d3a5`, load about 85 | 16 in flight, and 32 for a restore |
+|---|---|---|---|---|
+| Import 500,000 keys | 2.15, 1.15, 1.35 | 1.24, 1.06, 0.84 | 3.28, 3.29, 2.81 | 3.07, 1.81, 1.23 |
+| Import 100,000, far | 1.22, 1.15, 1.04 | 1.80, 1.75, 1.78 | 1.49, 1.44, 1.35 | 1.37, 1.29, 1.23 |
+| Restore 100,000, far | 1.78, 1.70 | 3.44, 3.35 | 2.37, 2.26 | 2.34, 2.39 |
+| Restore 100,000 | 0.55 | 0.46 | 0.65 | 0.74 |
+
+A batch no longer waits twice for the meta group, but takes a second round trip to its client. From far away that lost up to half of the speed, so more batches are now in flight.
 
 ## What it costs
 

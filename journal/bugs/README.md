@@ -198,3 +198,4 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [An id in quotes was another id](new-quoted-id-is-another-id.md)
 - [The Python client collapsed in a crowd, and leaked its loop under gevent](new-python-client-in-a-crowd.md)
 - [A timer with a used id was dropped in silence](new-timer-with-a-used-id.md)
+- [Files as people write them were misread, or refused with no cause](new-files-as-people-write-them.md)
