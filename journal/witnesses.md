@@ -13,6 +13,8 @@ In 2 runs of 21 that lost 500 payments. Yet every running worker had had answers
 - A node that has just started gives workers a second to connect, if a voter is silent.
 - A leader that lacks the entry does not serve that worker. If it is of the leader's own term, the leader was put back with its memory, and stops. Otherwise it logs an empty entry, which a leader that was merely deposed cannot commit. If it can, the write is lost, and workers start afresh.
 
+With real processes and payments flowing, 8 runs of 8 then waited for the third node, and lost none of about 2,800 payments each.
+
 ## Options
 
 | Option | Why not |

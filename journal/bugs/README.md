@@ -145,7 +145,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [A node with an old disk and a marker just as old voted at once, and acknowledged writes were lost](new-marker-as-old-as-its-disk.md). **Open in part.**
 - [A follower that lost power forgot that a write was committed, and it was lost in silence](new-follower-forgets-a-commit.md)
 - [The second round made a healthy node set its data aside](new-second-round-makes-a-fork.md)
-- [A leader that was put back sent a snapshot over the writes that it had lost](new-fork-in-a-dropped-log.md). **Open in part.**
+- [A leader that was put back sent a snapshot over the writes that it had lost](new-fork-in-a-dropped-log.md)
 - [One node that was put back made all three set their data aside](new-all-nodes-set-data-aside.md)
 - [A slow read that overlapped a purge was taken for corruption](new-read-races-a-purge.md)
 - [A log that was kept for a snapshot passed its bound, and stayed so](new-log-kept-for-a-snapshot.md). **Open in part.**

@@ -11,30 +11,35 @@ Both histories had the same ids, and the leader had no entries left to compare.
 
 ## Fix
 
-A leader [remembers what it has sent](../../crates/store/src/raft/peer/sent.rs) to each follower: the last id, and digests of what had no answer. That is put back with the rest of its memory.
-A follower that still has this leader's vote, and whose log ends with an entry of this term that it was never sent, has the other history. It sets its data aside, and workers start afresh.
-The vote matters, since a replica takes a later one before it copies entries from a peer. Logs are also compared before each snapshot, which could otherwise overtake a heartbeat.
+The follower that has the first history is silent in the second. So once a voter has been silent for half a second, and lacks a commit, its leader [logs that](../../crates/store/src/raft/replica/roll_call.rs),
+with digests of the entries since its last answer, and later logs its return. Each table [keeps the last such note](../../crates/store/src/machine/attendance.rs) for each node, so it outlasts trims, elections and restarts.
+A replica that is sent a snapshot [compares](../../crates/store/src/raft/peer/absence.rs) before it installs it.
+
+| Its log ends | In one history |
+|---|---|
+| Before the note | Its last entries agree with the digests |
+| After the note | It has the note in that place, and has committed no return since |
+
+Only what was really logged is compared, so no timing can make a healthy replica look forked.
+[A running worker](../witnesses.md) finds the same fork much sooner, but none may be left that saw those writes.
+
+Three other ways were tried or weighed:
+
+- **The leader remembered what it had sent** to each follower, in memory. That was the first fix. It told nothing after an election, and hashed each entry once more for each follower. It is gone.
+- **Every replica kept the digest of each entry** after dropping it. That took about 40 bytes an entry with no bound, or 3 GB a day at 1,000 entries a second, and a restart lost it.
+- **A chained digest** would not do, since the follower's log may end at any entry, and a table cannot keep one for each.
 
 ## Test
 
-In `crates/store/src/simulation/running_copies.rs`. Without the fix, `a_lost_write_is_noticed_though_a_resumed_leader_has_dropped_that_part_of_its_log` and
-`a_follower_with_more_than_it_was_sent_is_noticed_though_its_leader_has_dropped_that` saw no new incarnation.
-`no_snapshot_is_sent_over_a_fork` fails if logs are not compared before a snapshot.
-A healthy node sets its data aside in `a_follower_that_never_answered_for_its_last_entry_is_sent_a_snapshot_as_usual` if nothing is remembered, and in
-`a_follower_that_has_its_leaders_entries_from_a_peer_is_sent_a_snapshot_as_usual` if the vote is not checked.
+In `crates/store/src/simulation/running_copies.rs`. `a_lost_write_is_noticed_though_a_resumed_leader_has_dropped_it_and_been_replaced` was expected to fail until the note was logged.
+`a_follower_with_more_than_it_was_sent_is_noticed_though_its_leader_has_dropped_that` needs the check of the note's place, and
+`a_lost_write_is_noticed_though_its_follower_was_already_absent_when_the_copy_was_made` that of a return. Three that end in `is_sent_a_snapshot_as_usual` show that a healthy follower passes.
 
 ## What is left
 
-If the group holds an election before that follower is back, or the follower has taken a later vote, nobody can tell any more.
-`a_lost_write_is_noticed_though_a_resumed_leader_has_dropped_it_and_been_replaced` shows it, and is expected to fail: the fix above does not reach it.
-
-One fix was built, and not kept. Every replica kept the digest of each entry in memory, after dropping the entry, and any leader compared those.
-It found the fork after a handover to a node that had never stopped. But that test still failed, since its next leader has restarted, and so did one in which both other nodes restart.
-It also took about 40 bytes an entry with no bound, or 3 GB a day at 1,000 entries a second. With a bound, or on disk, it is only a longer log: the follower may stay away for longer still.
-
-A chained digest would not do either, since the follower's log may end at any entry, and a table cannot keep one for each.
-What was sent to a silent follower would have to be logged, and kept in the table. That was not built.
+A note takes time to log. The fork is missed if no worker that saw those writes is running, and also either of these happened: the follower was absent when the copy was made, and was back for under a tenth of a second;
+or every other replica restarted within half a second of the copy's going on, and it had logged over 16 entries by then.
 
 ## Cost
 
-A leader hashes each entry once more for each follower. A snapshot takes one more connection to begin.
+One entry of up to 20 KB in each group when a voter falls silent, and a small one when it is back. Each replica keeps 4,096 digests in memory, or 160 KB. A commit costs one hash less for each follower.

@@ -70,8 +70,7 @@ seen just what they would if it had crashed when it was copied. They must serve 
 A peer that is only late is the same case until it is heard, however short the delay: whatever time they wait for it, it may take longer. Here it has 200 ms, or more if it is known to be slow. Once they have
 committed something else, there are two histories with acknowledged writes, and one must go. That is then noticed if the peer knows that one of its entries was committed, knows of a later run, or has entries with the same ids as some that the leader still has.
 
-A snapshot has ids, and no digests. If the copy was the leader, went on in its term, and has dropped that part of its log by the time that the peer is back,
-[only that leader can tell](new-fork-in-a-dropped-log.md). After another election the loss [goes unnoticed](new-fork-in-a-dropped-log.md#what-is-left).
+If the copy was the leader, went on in its term, and has dropped that part of its log by the time that the peer is back, [its snapshot shows that](new-fork-in-a-dropped-log.md).
 
 What a peer has shown is kept in memory. If every replica that it was shown to restarts while it is down, that is the first case again.
 

@@ -12,11 +12,12 @@ use serde::{Deserialize, Serialize};
 use crate::codec::decode;
 use crate::compat::v19;
 use crate::consensus::LogId;
+use crate::fingerprint::Digests;
 use crate::membership::Membership;
 use crate::membership::Nodes;
 use crate::rebalance::key_range::{KeyRange, Place};
 use crate::rebalance::placement::Aim;
-use crate::shape::Group;
+use crate::shape::{Group, NodeIndex};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
@@ -24,6 +25,9 @@ pub(crate) enum Command {
     Step(Step),
     /// → [`Reply::Done`]
     Replay(Replay),
+    /// From a leader: this voter is back, or has fallen silent and may have no more than these
+    /// entries. See `machine::attendance`. → [`Reply::Done`]
+    Attendance(NodeIndex, Option<Digests>),
 }
 
 impl Command {
@@ -40,6 +44,7 @@ impl Command {
         match self {
             Self::Serve(request) => request.version(),
             Self::Step(_) | Self::Replay(_) => ClusterVersion::UNVERSIONED,
+            Self::Attendance(..) => ClusterVersion::BASE,
         }
     }
 

@@ -30,3 +30,35 @@ impl Fingerprint {
         Self { id: entry.log_id, digest }
     }
 }
+
+/// Many fingerprints in little room: each run of one leader's entries, by its first id.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Digests(Vec<(LogId, Vec<u32>)>);
+
+impl Digests {
+    /// The most entries that it is given. A leader logs about as many in a second.
+    pub(crate) const ENTRIES_MAX: usize = 4096;
+
+    pub(crate) fn of(entries: &[Fingerprint]) -> Self {
+        let runs = entries
+            .chunk_by(|one, next| next.id == LogId { index: one.id.index + 1, ..one.id })
+            .map(|run| (run[0].id, run.iter().map(|entry| entry.digest as u32).collect()));
+        Self(runs.collect())
+    }
+
+    pub(crate) fn is_within_bounds(&self) -> bool {
+        self.0.iter().map(|(_, run)| run.len().max(1)).sum::<usize>() <= Self::ENTRIES_MAX
+    }
+
+    /// Whether it has another entry under the same id.
+    pub(crate) fn contradict(&self, entry: &Fingerprint) -> bool {
+        self.0.iter().filter(|(first, _)| first.leader_id == entry.id.leader_id).any(
+            |(first, run)| {
+                let place = entry.id.index.checked_sub(first.index);
+                place
+                    .and_then(|it| run.get(it as usize))
+                    .is_some_and(|it| *it != entry.digest as u32)
+            },
+        )
+    }
+}

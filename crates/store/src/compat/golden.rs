@@ -11,7 +11,7 @@ use super::v19;
 use crate::codec::{decode, encode};
 use crate::command::Command;
 use crate::consensus::{Entry, Proposal};
-use crate::machine::{Applied, History, State};
+use crate::machine::{Applied, Attendance, History, State};
 use crate::raft::log::index::Index;
 use crate::rebalance::placement::PlacementMap;
 use crate::storage::{Header, Marks};
@@ -46,6 +46,7 @@ fn what_a_store_node_stores_keeps_its_bytes() {
         "Marks" => sample.encoded::<Marks>(),
         "Applied" => sample.encoded::<Applied>(),
         "History" => sample.encoded::<History>(),
+        "Attendance" => sample.encoded::<Attendance>(),
         "Row" => sample.encoded::<(bool, Stamp, Record)>(),
         other => panic!("{other} is not a stored type"),
     });

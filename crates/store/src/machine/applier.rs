@@ -5,14 +5,17 @@ use std::sync::Arc;
 
 use leaseflow_machines::{Directive, Epoch, Grants, Records};
 use leaseflow_protocol::FencingToken;
+use leaseflow_protocol::store::Reply;
 use leaseflow_protocol::version::ClusterVersion;
 
+use super::attendance::Attendance;
 use super::cache::{Cache, CacheBudget};
 use super::history::History;
 use super::records::Rows;
 use super::saved::{self, Applied, Saved};
 use super::state::{Effect, Query, Setting, Shard, State};
 use crate::command::{Command, Outcome};
+use crate::consensus::LogId;
 use crate::rebalance::key_range::KeyRange;
 use crate::shape::{Group, Shape};
 use crate::storage::Table;
@@ -28,6 +31,7 @@ pub(super) struct Applier {
     pub cache: Cache,
     pub applied: Applied,
     pub history: History,
+    pub attendance: Attendance,
     pub state: State,
     /// Set while this replica leads a record group in the epoch of `state`. Never saved.
     pub leader: Option<Leader>,
@@ -85,6 +89,7 @@ pub(super) struct Frozen {
     table: Arc<dyn Table>,
     applied: Applied,
     history: History,
+    attendance: Attendance,
     state: State,
     changes: Arc<Changes>,
 }
@@ -98,7 +103,7 @@ impl Applier {
         buffer_bytes_max: usize,
         budget: Arc<CacheBudget>,
     ) -> io::Result<Self> {
-        let Saved { applied, history, state } = Saved::read(table.clone())?;
+        let Saved { applied, history, attendance, state } = Saved::read(table.clone())?;
         let state = if state.is_empty() {
             State::first(shape, group)
         } else {
@@ -112,6 +117,7 @@ impl Applier {
             cache: Cache::new(table, slots.collect(), budget),
             applied,
             history,
+            attendance,
             state,
             leader: None,
             group,
@@ -174,7 +180,16 @@ impl Applier {
         records.apply_directive(&mut Grants::watch(grants, &mut self.cache), &directive)
     }
 
-    pub(super) fn apply(&mut self, command: &Command, wall_ms: u64, is_prepared: bool) -> Effect {
+    pub(super) fn apply(
+        &mut self,
+        command: &Command,
+        (id, wall_ms): (LogId, u64),
+        is_prepared: bool,
+    ) -> Effect {
+        if let Command::Attendance(node, missed) = command {
+            self.attendance.record(id, *node, missed.as_ref());
+            return Effect::Answer(Ok(Outcome::Reply(Reply::Done)));
+        }
         let setting = Setting { shape: self.shape, group: self.group, wall_ms, is_prepared };
         let grants = self.leader.as_mut().map(|leader| &mut leader.grants);
         self.state.apply(&mut Grants::watch(grants, &mut self.cache), command, setting)
@@ -196,6 +211,7 @@ impl Applier {
             table: self.cache.table.clone(),
             applied: self.applied.clone(),
             history: self.history.clone(),
+            attendance: self.attendance.clone(),
             state: self.state.clone(),
             changes: self.cache.buffer.freeze()?,
         })
@@ -205,7 +221,13 @@ impl Applier {
 impl Frozen {
     /// Returns the table.
     pub(super) fn write(self) -> io::Result<Arc<dyn Table>> {
-        let saved = saved::rows(self.table.as_ref(), &self.applied, &self.history, &self.state)?;
+        let saved = saved::rows(
+            self.table.as_ref(),
+            &self.applied,
+            &self.history,
+            &self.attendance,
+            &self.state,
+        )?;
         let saved = saved.iter().map(|(key, row)| (&**key, Change::Put(row)));
         self.table.write(&mut saved.chain(self.changes.sorted_from(Vec::new())))?;
         Ok(self.table)

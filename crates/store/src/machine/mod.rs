@@ -6,6 +6,7 @@
 //! only write-ahead log.
 
 mod applier;
+mod attendance;
 mod buffer;
 mod cache;
 mod history;
@@ -35,6 +36,7 @@ use openraft::{EntryPayload, RaftSnapshotBuilder};
 use tokio::sync::Mutex;
 
 use self::applier::Applier;
+pub(crate) use self::attendance::Attendance;
 pub(crate) use self::cache::CacheBudget;
 pub(crate) use self::history::History;
 use self::lock::Spinning;
@@ -46,7 +48,7 @@ use crate::codec::{MESSAGE_BYTES_MAX, encode};
 use crate::command::{Answer, Command};
 use crate::consensus::{Entry, LogId, Proposal, Types, epoch_of};
 use crate::rebalance::key_range::KeyRange;
-use crate::shape::{Group, Shape};
+use crate::shape::{Group, NodeIndex, Shape};
 use crate::storage::{Cursor, Table};
 use crate::threads::{background, blocking};
 
@@ -126,6 +128,16 @@ impl Machine {
         self.applier.lock().state.key_range.clone()
     }
 
+    /// With the last entry that it reflects.
+    pub(crate) async fn attendance(&self) -> (Attendance, Option<LogId>) {
+        self.between_entries(|it| (it.attendance.clone(), it.applied.last_log_id)).await
+    }
+
+    /// The entry that says that `node` has fallen silent, unless it has come back since.
+    pub(crate) fn absent_since(&self, node: NodeIndex) -> Option<LogId> {
+        self.applier.lock().attendance.absence_of(node).map(|(id, _)| id)
+    }
+
     pub(crate) fn history(&self) -> History {
         self.applier.lock().history.clone()
     }
@@ -157,7 +169,8 @@ impl Machine {
                     .clone()
                     .is_some_and(|directive| self.applier.lock().apply_directive(directive));
                 for command in commands {
-                    let effect = self.apply_command(command, version, wall_ms, is_prepared);
+                    let effect =
+                        self.apply_command(command, version, (entry.log_id, wall_ms), is_prepared);
                     let effect = effect.ok_or_else(malformed)?;
                     if is_awaited {
                         answers.push(self.answer(effect).await);
@@ -166,7 +179,9 @@ impl Machine {
             }
             EntryPayload::Blank => {}
             EntryPayload::Membership(membership) => {
-                self.applier.lock().applied.last_membership =
+                let mut applier = self.applier.lock();
+                applier.attendance.keep_digests_of(|node| membership.get_node(&node).is_some());
+                applier.applied.last_membership =
                     alias::StoredMembershipOf::<Types>::new(Some(entry.log_id), membership);
             }
         }
@@ -189,13 +204,13 @@ impl Machine {
         &self,
         command: &[u8],
         version: ClusterVersion,
-        wall_ms: u64,
+        logged: (LogId, u64),
         is_prepared: bool,
     ) -> Option<Effect> {
         let effect = match self.images_in(command) {
             Some(images) => self.apply_write_back(images).map(Effect::Answer),
             None => Command::decode(command, version)
-                .map(|command| self.applier.lock().apply(&command, wall_ms, is_prepared)),
+                .map(|command| self.applier.lock().apply(&command, logged, is_prepared)),
         };
         // The leaders of unversioned entries logged whatever they were sent.
         let is_refused = command.is_empty() || version == ClusterVersion::UNVERSIONED;

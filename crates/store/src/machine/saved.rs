@@ -7,6 +7,7 @@ use std::sync::Arc;
 use leaseflow_protocol::compat::stamped;
 use openraft::type_config::alias;
 
+use super::attendance::Attendance;
 use super::history::History;
 use super::state::State;
 use crate::codec::{decode, encode};
@@ -17,6 +18,7 @@ use crate::storage::{Cursor, Disk, Table};
 /// The first key of any table.
 const APPLIED_KEY: &[u8] = &[0];
 const HISTORY_KEY: &[u8] = &[0, 0];
+const ATTENDANCE_KEY: &[u8] = &[0, 1];
 const STATE_PREFIX: u8 = 1;
 /// The state is cut up, so that no row is too large for a message.
 const PART_BYTES: usize = 256 << 10;
@@ -27,6 +29,7 @@ pub(crate) type Applied = alias::SnapshotMetaOf<Types>;
 pub(crate) struct Saved {
     pub applied: Applied,
     pub history: History,
+    pub attendance: Attendance,
     /// Empty if it was never saved.
     pub state: Vec<u8>,
 }
@@ -36,11 +39,13 @@ impl Saved {
     pub(crate) fn read(table: Arc<dyn Table>) -> io::Result<Self> {
         let applied = table.get(APPLIED_KEY)?.map(|bytes| decode(&bytes)).transpose()?;
         let history = table.get(HISTORY_KEY)?.map(|bytes| decode(&bytes)).transpose()?;
+        let attendance = table.get(ATTENDANCE_KEY)?.map(|bytes| decode(&bytes)).transpose()?;
         let parts = (0..).map_while(|part| table.get(&part_key(part)).transpose());
         let state = parts.collect::<io::Result<Vec<_>>>()?.concat();
         Ok(Self {
             applied: applied.unwrap_or_default(),
             history: history.unwrap_or_default(),
+            attendance: attendance.unwrap_or_default(),
             state,
         })
     }
@@ -52,15 +57,19 @@ impl Saved {
     }
 }
 
-/// What saves `applied`, `history` and `state` in `table`, in order. An empty row deletes.
+/// What saves all these in `table`, in order. An empty row deletes.
 pub(super) fn rows(
     table: &dyn Table,
     applied: &Applied,
     history: &History,
+    attendance: &Attendance,
     state: &State,
 ) -> io::Result<Vec<(Vec<u8>, Vec<u8>)>> {
-    let mut rows =
-        vec![(APPLIED_KEY.to_vec(), encode(applied)), (HISTORY_KEY.to_vec(), encode(history))];
+    let mut rows = vec![
+        (APPLIED_KEY.to_vec(), encode(applied)),
+        (HISTORY_KEY.to_vec(), encode(history)),
+        (ATTENDANCE_KEY.to_vec(), encode(attendance)),
+    ];
     let state = stamped(state.version, state);
     let Parts(parts) = postcard::to_io(&state, Parts::default()).map_err(io::Error::other)?;
     let mut parts = parts.into_iter();

@@ -5,7 +5,7 @@ use leaseflow_protocol::store::{
     Incarnation, JournalRequest, MetaRequest, Reply, Request, Sequence,
 };
 
-use openraft::EntryPayload;
+use openraft::{EntryPayload, LogIdOptionExt};
 
 use super::disk::SimulatedDisk;
 use super::moves::rearrange;
@@ -343,15 +343,16 @@ fn a_crash_as_an_erased_replica_moves_back_does_not_make_a_disk_look_old() {
 }
 
 /// A simulation cannot put a process back. So node 1 is given what its leader, node 0, would have sent
-/// it after the copy was made: `rewrite` makes that of the one that it lacks. Node 1 is left stopped.
-pub(super) fn fork_node_1(mut world: World, rewrite: fn(&mut Vec<Entry>)) -> World {
+/// it after the copy was made: `rewrite` makes that of the two that it lacks, a write and the note of
+/// its own absence. Node 1 is left stopped.
+pub(super) fn fork_node_1(mut world: World, rewrite: impl Fn(&mut Vec<Entry>)) -> World {
     world.run_for(1000);
     world.kill(&[1]);
     call(&mut world, &[0], append(1)).unwrap();
     world.run_for(1000);
     let (leader, disk) = (world.nodes[0].disk.clone(), world.nodes[1].disk.clone());
-    let index = leader.header(JOURNALS).unwrap().last.unwrap().index;
-    let mut entries = leader.entries(JOURNALS, index..index + 1, usize::MAX).unwrap();
+    let [start, end] = [&disk, &leader].map(|it| it.header(JOURNALS).unwrap().last.next_index());
+    let mut entries = leader.entries(JOURNALS, start..end, usize::MAX).unwrap();
     rewrite(&mut entries);
     let last = entries.last().map(|entry| entry.log_id);
     let header = Header { last, ..disk.header(JOURNALS).unwrap() };
@@ -379,15 +380,18 @@ fn resume_a_leader(rewrite: fn(&mut Vec<Entry>)) -> [(bool, bool); 2] {
 #[test]
 fn a_leader_that_has_forgotten_what_it_sent_sets_its_data_aside() {
     let add_one = |entries: &mut Vec<Entry>| {
-        entries.push(entries[0].clone());
-        entries[1].log_id.index += 1;
+        entries.push(entries[1].clone());
+        entries[2].log_id.index += 1;
     };
     assert_eq!(resume_a_leader(add_one), [(true, true), (false, false)]);
 }
 
 #[test]
 fn a_follower_does_not_pass_other_entries_off_as_those_that_were_committed() {
-    let ends = resume_a_leader(|entries| entries[0].payload = EntryPayload::Blank);
+    let ends = resume_a_leader(|entries| {
+        entries.truncate(1);
+        entries[0].payload = EntryPayload::Blank;
+    });
     assert_eq!(ends, [(false, false), (true, false)]);
 }
 

@@ -19,6 +19,7 @@ use rand::{Rng, SeedableRng};
 use super::*;
 use crate::command::{Chunk, ClaimOutcome, Command, Step};
 use crate::machine::{Applied, Contents, Machine};
+use crate::membership::FIRST_LOG_ID;
 use crate::rebalance::key_range::Place;
 use crate::shape::Group;
 use crate::storage::rows::is_obsolete_row;
@@ -139,7 +140,11 @@ impl World {
         images.iter().for_each(|image| self.model.1.merge_record(&image.key, &image.record, true));
         let places = Place::of_slot(slot)..Place::of_slot(slot + 1);
         let chunk = Box::new(Chunk { places, images, records: Records::default() });
-        self.machine.applier.lock().apply(&Command::Step(Step::Adopt(chunk)), 0, false);
+        self.machine.applier.lock().apply(
+            &Command::Step(Step::Adopt(chunk)),
+            (FIRST_LOG_ID, 0),
+            false,
+        );
         self.keys.extend(keys);
     }
 
@@ -154,7 +159,7 @@ impl World {
         let request = RecordRequest::WriteBack(vec![image]);
         self.model.0.apply(&mut self.model.1, &request);
         let command = Command::Serve(Request::Records(Shard(0), request));
-        self.machine.applier.lock().apply(&command, 0, false);
+        self.machine.applier.lock().apply(&command, (FIRST_LOG_ID, 0), false);
     }
 
     fn write(&mut self, key: &Key) {

@@ -7,10 +7,10 @@ use openraft::LogIdOptionExt;
 
 use super::{Log, PAGE_BYTES};
 use crate::consensus::{Entry, LogId};
-use crate::fingerprint::Fingerprint;
+use crate::fingerprint::{Digests, Fingerprint};
 
 /// More than a leader logs without a quorum.
-const KEPT_MAX: usize = 16;
+const SHOWN_MAX: usize = 16;
 
 /// Oldest first. They are kept in memory, so that no election waits for a long entry to be read.
 #[derive(Default)]
@@ -18,7 +18,7 @@ pub(super) struct Latest(VecDeque<Fingerprint>);
 
 impl Latest {
     pub(super) fn push(&mut self, entry: &Entry) {
-        if self.0.len() == KEPT_MAX {
+        if self.0.len() == Digests::ENTRIES_MAX {
             self.0.pop_front();
         }
         self.0.push_back(Fingerprint::of(entry));
@@ -34,7 +34,7 @@ impl Log {
     pub(crate) fn read_fingerprints(&self) -> io::Result<()> {
         let (header, mut latest) = (self.header(), Latest::default());
         let end = header.last.next_index();
-        let mut next = header.purged.next_index().max(end.saturating_sub(KEPT_MAX as u64));
+        let mut next = header.purged.next_index().max(end.saturating_sub(SHOWN_MAX as u64));
         while next < end
             && let page @ [.., last] = &self.disk.entries(self.group, next..end, PAGE_BYTES)?[..]
         {
@@ -46,7 +46,14 @@ impl Log {
     }
 
     pub(crate) fn last_fingerprints(&self) -> Vec<Fingerprint> {
-        self.state.lock().fingerprints.0.iter().copied().collect()
+        let latest = &self.state.lock().fingerprints.0;
+        latest.range(latest.len().saturating_sub(SHOWN_MAX)..).copied().collect()
+    }
+
+    /// Of the entries after `last`, or as many of the latest as it has in memory.
+    pub(crate) fn digests_after(&self, last: Option<LogId>) -> Digests {
+        let latest = &self.state.lock().fingerprints.0;
+        Digests::of(&Vec::from_iter(latest.iter().filter(|it| Some(it.id) > last).copied()))
     }
 
     /// Of the last entry that is known to be committed, unless the log has gone far past that.

@@ -13,12 +13,12 @@ use leaseflow_protocol::compat::split_stamp;
 use openraft::LogIdOptionExt;
 use parking_lot::{Mutex, MutexGuard};
 
+use super::Peers;
 use super::validator::{Validator, check_term};
 use crate::consensus::Vote;
-use crate::machine::{Contents, Saved, Snapshot};
+use crate::machine::{Contents, Machine, Saved, Snapshot};
 use crate::net::{Connection, within};
 use crate::raft::Raft;
-use crate::raft::log::Log;
 use crate::storage::changes::Change;
 use crate::storage::{Cursor, Table};
 use crate::threads::blocking;
@@ -102,7 +102,7 @@ pub(crate) async fn receive(
     mut connection: Connection,
     staged: Arc<dyn Table>,
     raft: &Raft,
-    log: &Log,
+    (peers, machine): (&Peers, &Machine),
     validator: Validator,
 ) -> io::Result<()> {
     let vote: Vote = within(SILENCE_MAX, connection.receive()).await?;
@@ -125,7 +125,7 @@ pub(crate) async fn receive(
         .await?;
     }
     let table = staged.clone();
-    let Saved { applied: meta, history, state } =
+    let Saved { applied: meta, history, attendance, state } =
         blocking(move || table.flush().and_then(|()| Saved::read(table))).await?;
     validator
         .directory
@@ -133,11 +133,12 @@ pub(crate) async fn receive(
     let position = meta.last_log_id;
     validator.check(vote, position)?;
     history.ids().try_for_each(|id| validator.check(vote, Some(id)))?;
+    peers.compare_attendance(machine, &attendance, position).await?;
     let snapshot = Snapshot { meta, snapshot: Contents::Incoming(staged) };
     let response = raft.install_full_snapshot(vote, snapshot).await.map_err(io::Error::other)?;
     // openraft answers once the table is in place. The log and the marker must show it too.
     let marked = async {
-        while response.vote == vote && log.hard_state().await?.position < position {
+        while response.vote == vote && peers.log.hard_state().await?.position < position {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
         connection.send::<Notice>(&Some(response.vote)).await

@@ -11,6 +11,7 @@ mod longer_logs;
 mod moves;
 mod proposer;
 mod requests;
+mod roll_call;
 mod start;
 mod status;
 mod succession;
@@ -128,7 +129,6 @@ impl Replica {
                 fork: Arc::default(),
                 matched: Arc::default(),
                 second_round: Arc::default(),
-                sent: Arc::default(),
                 transfers: Arc::default(),
                 witnessed: Arc::default(),
                 me: context.identity.index,
@@ -195,6 +195,7 @@ impl Replica {
             failure = self.give_up_longer_logs(raft) => failure,
             failure = self.publish_placement(raft) => failure,
             failure = self.expose_fork(raft) => failure,
+            failure = self.call_the_roll(raft), if has_peers => failure,
             failure = self.judge_witnesses(raft) => failure,
             failure = self.raise_children() => failure,
             failure = self.drop_copies(raft) => failure,
@@ -271,14 +272,7 @@ impl Replica {
                 }
                 caller.send(&response).await
             }
-            (Service::Snapshot, Some(raft)) => {
-                let _alone = self.receiving_snapshot.try_lock().map_err(io::Error::other)?;
-                let (disk, group) = (self.context.disk.clone(), self.group);
-                let staged = blocking(move || disk.stage_table(group)).await?;
-                snapshot::receive(caller, staged, raft, &self.log, self.validator(raft)).await?;
-                self.context.metrics.snapshots_installed.inc();
-                Ok(())
-            }
+            (Service::Snapshot, Some(raft)) => self.receive_snapshot(caller, raft).await,
             (Service::TransferLeader, Some(raft)) => {
                 let request = caller.receive().await?;
                 if self.startup() != Startup::Voting || self.is_stopping() {
@@ -289,6 +283,16 @@ impl Replica {
                 caller.send(&response).await
             }
         }
+    }
+
+    async fn receive_snapshot(&self, caller: Connection, raft: &Raft) -> io::Result<()> {
+        let _alone = self.receiving_snapshot.try_lock().map_err(io::Error::other)?;
+        let (disk, group) = (self.context.disk.clone(), self.group);
+        let staged = blocking(move || disk.stage_table(group)).await?;
+        snapshot::receive(caller, staged, raft, (&self.peers, &self.machine), self.validator(raft))
+            .await?;
+        self.context.metrics.snapshots_installed.inc();
+        Ok(())
     }
 
     pub(crate) async fn claim(&self, claim: &Claim) -> io::Result<ClaimOutcome> {
