@@ -183,6 +183,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [A worker that was stopping dropped answers that it had yet to send](new-stopping-worker-drops-answers.md)
 - [A worker that could not write back to one shard kept its hot keys, and turned their work away](new-stuck-write-backs-keep-hot-keys.md)
 - [A node that had been suspended trusted a token that was revoked meanwhile](new-suspended-node-trusts-a-revoked-token.md)
+- [A worker that was cut off while idle said that it was ready](new-idle-worker-is-cut-off-and-ready.md)
 - [Two kinds of test assumed that a new cluster answers within 1.5 s](new-tests-assume-a-quick-start.md)
 - [A timer with more arguments than its workflow takes was set, and never ran](new-timer-over-its-arguments-limit.md)
 - [A power cut while the log compacted its rewritten entries could pass for damage](new-torn-rewrite-is-taken-for-damage.md)

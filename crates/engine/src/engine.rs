@@ -284,6 +284,7 @@ impl Engine {
     pub fn poll_actions(&mut self, now_ms: u64) -> impl Iterator<Item = Action> {
         self.current_at(now_ms);
         if let Some(current) = &mut self.current {
+            current.is_out_of_touch = self.membership.is_out_of_touch(self.now_ms, &self.config);
             current.poll(self.config.call_interval_ms, &mut self.actions);
         }
         let renewing = self.current.as_ref().map(|current| current as &dyn Renewing);
@@ -324,7 +325,7 @@ impl Engine {
         self.current.as_ref().map(Coordinator::tenure)
     }
 
-    /// Whether requests are taken.
+    /// Whether requests are taken, and nothing shows that they cannot commit.
     pub fn is_ready(&self) -> bool {
         self.current
             .as_ref()

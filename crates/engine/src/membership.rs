@@ -119,8 +119,11 @@ impl Membership {
 
     /// Since when the membership service has kept replying, which is `now_ms` if it has not.
     pub(crate) fn in_touch_since_ms(&self, now_ms: u64, config: &Config) -> u64 {
-        let lapses_ms = self.in_touch_ms.end + u64::from(config.profile.lease_timeout_ms);
-        if now_ms < lapses_ms { self.in_touch_ms.start } else { now_ms }
+        if self.is_out_of_touch(now_ms, config) { now_ms } else { self.in_touch_ms.start }
+    }
+
+    pub(crate) fn is_out_of_touch(&self, now_ms: u64, config: &Config) -> bool {
+        now_ms >= self.in_touch_ms.end + u64::from(config.profile.lease_timeout_ms)
     }
 
     /// The next call to the membership service. It does not wait for the last, which may be lost.

@@ -84,9 +84,10 @@ impl Shell {
 
     pub(crate) fn reason_not_ready(&self) -> Option<&'static str> {
         let Standing { view, tenure, ready, .. } = self.standing.borrow().clone();
+        let takes_tokens = self.keyring.as_ref().is_none_or(|it| it.good_tokens().is_some());
         if self.memory.is_closed() {
             Some("stopping")
-        } else if ready {
+        } else if ready && takes_tokens {
             None
         } else if tenure.is_some() && view.deployment > self.deployment.borrow().id {
             Some("loading the current deployment")

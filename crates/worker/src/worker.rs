@@ -231,3 +231,47 @@ async fn fall_quiet(shell: &Shell) {
         sleep(QUIET_MIN).await;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use leaseflow_machines::MemoryStore;
+    use leaseflow_net::tls::{Authority, Transport};
+    use leaseflow_protocol::store::{Layout, PendingReply, Unavailable};
+    use parking_lot::Mutex;
+
+    use super::*;
+
+    /// Gives the tokens only while its flag is set.
+    struct Withholding(Layout, Mutex<MemoryStore>, watch::Sender<bool>);
+
+    impl Store for Withholding {
+        fn layout(&self) -> &Layout {
+            &self.0
+        }
+
+        fn call(&self, request: Request) -> PendingReply {
+            if matches!(request, Request::Meta(MetaRequest::Tokens { .. })) && !*self.2.borrow() {
+                return Box::pin(std::future::ready(Err(Unavailable("withheld".into()))));
+            }
+            Box::pin(std::future::ready(self.1.lock().apply(request, 0)))
+        }
+    }
+
+    #[tokio::test]
+    async fn a_worker_that_cannot_check_tokens_is_not_ready() {
+        let (dir, layout) = (tempfile::tempdir().unwrap(), Layout::even(1));
+        let (authority, anywhere) = (Authority::at(dir.path()), "127.0.0.1:0".parse().unwrap());
+        authority.issue("a", &[], 1).unwrap();
+        let mut config = Config::new("a", "1", anywhere, anywhere);
+        config.transport = Transport::secured(&authority.node_dir("a")).unwrap();
+        let memory = Mutex::new(MemoryStore::new(layout.clone()));
+        let store = Arc::new(Withholding(layout, memory, watch::Sender::new(false)));
+        let worker = Worker::start(config, store.clone()).await.unwrap();
+        worker.ready().await;
+        assert_eq!(worker.shell.reason_not_ready(), Some("waiting for the store"));
+        store.2.send_replace(true);
+        while worker.shell.reason_not_ready().is_some() {
+            sleep(QUIET_MIN).await;
+        }
+    }
+}

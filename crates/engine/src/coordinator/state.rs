@@ -59,6 +59,8 @@ pub(crate) struct Coordinator {
     /// The peers that have been silent since before a trial append was answered, or a dial failed.
     pub(super) accused: Vec<Tenure>,
     pub(super) next_check_ms: u64,
+    /// The membership service has not replied for a lease.
+    pub(crate) is_out_of_touch: bool,
     /// The deployment that was current when the tenure began.
     pub(super) required: DeploymentId,
 }
@@ -110,6 +112,7 @@ impl Coordinator {
             trial_failed_ms: None,
             accused: Vec::new(),
             next_check_ms: 0,
+            is_out_of_touch: false,
             required,
         }
     }

@@ -16,6 +16,10 @@
 //! finds a peer silent makes the same append as a *check* of its own link, and accuses that peer only
 //! once it is answered. It serves meanwhile, and is stalled by it as by any append, for as long as the
 //! peer is silent. A silent peer that cannot even be dialled needs no check: that takes no large packet.
+//!
+//! A worker whose renewals have gone unanswered for a lease keeps making that check. If it is cut
+//! off, it is then stalled, and so not ready, though it had nothing to append. If only the
+//! membership service is down, it can still commit, and stays ready.
 
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::store::{JournalRequest, Reply, Request, Sequence, Unavailable};
@@ -61,7 +65,7 @@ impl Coordinator {
     pub(super) fn review_check(&mut self) {
         let (now_ms, (silent, _)) = (self.cx.now_ms, self.cx.peers.complaints());
         self.accused.retain(|tenure| silent.contains(tenure));
-        if self.accused.len() == silent.len() {
+        if self.accused.len() == silent.len() && !self.is_out_of_touch {
             self.trial.take_if(|trial| trial.is_check);
         } else if self.trial.is_none() && now_ms >= self.next_check_ms {
             self.set_trial(Some(Trial {

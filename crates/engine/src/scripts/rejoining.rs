@@ -26,6 +26,40 @@ fn any_response_ends_probation_even_if_every_pong_is_lost() {
     assert_eq!(world.run(A, "add", &["x"]), [1]);
 }
 
+#[test]
+fn a_worker_that_is_cut_off_while_idle_is_not_ready() {
+    let (mut world, links) = (World::new(), [Kind::Membership, Kind::Append, Kind::Other]);
+    links.into_iter().for_each(|kind| world.hold(A, kind));
+    world.wait(3000);
+    for _ in 0..60 {
+        assert!(!world.engine(A).is_ready());
+        world.wait(1000);
+    }
+    links.into_iter().for_each(|kind| world.release(A, kind));
+    world.wait(1000);
+    assert!(world.engine(A).is_ready());
+}
+
+#[test]
+fn nor_is_one_that_reaches_only_its_journal_and_has_been_sealed() {
+    let mut world = World::new();
+    world.hold(A, Kind::Membership);
+    world.wait(FAILOVER_MS + 1000);
+    assert!(!world.engine(A).is_ready());
+}
+
+/// Or a load balancer would turn an outage of the meta group into one of every key.
+#[test]
+fn idle_workers_stay_ready_while_only_the_membership_service_is_down() {
+    let mut world = World::new();
+    [A, B, C].into_iter().for_each(|worker| world.hold(worker, Kind::Membership));
+    for _ in 0..100 {
+        world.wait(100);
+        assert!(world.engine(A).is_ready());
+    }
+    assert_eq!(world.run(A, "add", &["x"]), [1]);
+}
+
 /// Its appends are lost until it has been fenced for that, and has begun another tenure.
 fn world_where_a_cannot_commit() -> World {
     let mut world = World::new();

@@ -11,7 +11,11 @@ fn with_a_stale_holder() -> World {
     let mut world = World::new();
     world.place(A, "x");
     world.hold(A, Kind::Membership);
+    // The check of its link is lost too, or that would tell it.
+    world.hold(A, Kind::Append);
     world.wait(FAILOVER_MS);
+    world.intercept_all(A, Kind::Append);
+    world.release(A, Kind::Append);
     assert_eq!(world.run(B, "add", &["x"]), [2]);
     world
 }
