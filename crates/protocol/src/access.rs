@@ -118,6 +118,23 @@ impl fmt::Display for Need<'_> {
     }
 }
 
+impl Scope {
+    /// Fails if it looks like a pattern or a list, which would match nothing. Parsing lets that
+    /// pass, since a token that is stored may have one.
+    pub fn check_is_exact(&self) -> Result<(), String> {
+        match self {
+            Self::Run(name) if name.contains(['*', '?', ',']) || name.trim() != name => {
+                Err(format!(
+                    "{:?} is not a scope; give the exact name of each workflow, as in \
+                 run:pay,run:refund, or `run` for all",
+                    self.to_string()
+                ))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
 impl FromStr for Scope {
     type Err = &'static str;
 
@@ -135,7 +152,8 @@ impl FromStr for Scope {
             (_, Some(workflow)) if !workflow.is_empty() => Self::Run(workflow.to_owned()),
             _ => {
                 return Err(
-                    "a scope is monitor, read, run:WORKFLOW, run, consume:TOPIC, consume, deploy or admin",
+                    "a scope is monitor, read, run:WORKFLOW, run, consume:TOPIC, consume, deploy or admin, \
+                     with the exact name of a workflow or a topic",
                 );
             }
         })

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use leaseflow_protocol::access::{
-    NewToken, TokenHash, TokenList, TokenSpec, TokenSpecs, wrong_or_revoked,
+    NewToken, Scope, TokenHash, TokenList, TokenSpec, TokenSpecs, wrong_or_revoked,
 };
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request, Store};
@@ -34,6 +34,7 @@ pub async fn create(
     if scopes.is_empty() {
         return refuse("a token needs at least one scope");
     }
+    scopes.iter().try_for_each(Scope::check_is_exact).or_else(refuse)?;
     let token = format!("{PREFIX}{}", hex::encode(rand::random::<[u8; 32]>()));
     let entry = (hash(&token), spec.clone());
     let mut list = read(store).await;
@@ -108,5 +109,20 @@ async fn ask(store: &dyn Store, request: MetaRequest) -> TokenList {
             return list;
         }
         tokio::time::sleep(RETRY_PAUSE).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use leaseflow_protocol::access::Need;
+
+    use super::*;
+
+    #[test]
+    fn a_stored_scope_with_a_star_still_loads_and_matches_nothing() {
+        let stored = postcard::to_stdvec(&("app", vec!["run:*", "run:pay*"])).unwrap();
+        let TokenSpec { scopes, .. } = postcard::from_bytes(&stored).unwrap();
+        assert_eq!(scopes.len(), 2);
+        assert!(!Need::Run("pay").is_met_by(&scopes) && !Need::Run("payout").is_met_by(&scopes));
     }
 }

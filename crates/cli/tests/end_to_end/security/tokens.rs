@@ -6,7 +6,7 @@ use reqwest::Method;
 use serde_json::json;
 
 use super::Secured;
-use crate::harness::eventually;
+use crate::harness::{Reply, eventually};
 
 fn run(workflow: &str, arguments: &str, id: &str) -> Operation {
     Operation::Run { workflow: workflow.into(), arguments: arguments.into(), id: Some(id.into()) }
@@ -129,4 +129,19 @@ async fn a_token_that_only_monitors_is_shown_no_keys_name() {
         is_hot.then_some(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_scope_is_no_pattern() {
+    let test = Secured::start().await;
+    for scopes in ["run:*", "read,run:pay*", "run:*.refund", "consume:*", "*", "run: pay"] {
+        test.operate(&["tokens", "create", "app", "--scopes", scopes]).fails_saying("exact name");
+    }
+    let api = test.api("worker-0", test.cluster.credentials().token.as_deref());
+    for scope in ["run:pay*", "run:pay,refund"] {
+        let spec = json!({ "name": "app", "scopes": [scope] }).to_string();
+        let reply = Reply::to(api.request(Method::POST, "/v1/tokens").body(spec)).await;
+        assert!(reply.message(400, "refused", "bad_request").contains("exact name"));
+    }
+    assert!(!test.operate(&["tokens", "list"]).succeeds().contains("app"));
 }
