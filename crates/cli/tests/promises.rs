@@ -86,6 +86,12 @@ async fn a_stale_holder_that_is_not_told() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_token_acts_once_its_revocation_has_returned() {
+    let faults = "pause-worker,stale-holder,worker-from-store,kill-worker,kill-store-leader";
+    promises_hold_across(faults, "--reboots never --tls").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_store_leader_killed_or_stopped() {
     others_take_over_in("kill-store-leader,pause-store-leader", "--reboots never").await;
 }

@@ -52,6 +52,7 @@ PARTS = {
     "postgres:outside": module("postgres"),
     "postgres:shards": module("postgres", "-shards 3 -rate 600 -id-window 60s"),
     "postgres:verify": program("verify --postgres 1"),
+    "postgres:tokens": program("verify --postgres 1 --tls --seconds 60"),
     "postgres:deposed": program("verify --postgres 1 --faults depose-primary"),
     **{f"probe:{name}": module("probes", name) for name in PROBES},
     "bench:paused-owner": module("bench", "paused-owner"),

@@ -73,6 +73,9 @@ pub struct Args {
     /// Start PostgreSQL as the store: this many shards, each a primary and two standbys
     #[arg(long, value_name = "SHARDS", conflicts_with = "stores")]
     postgres: Option<u8>,
+    /// Secure the cluster, and keep making tokens and revoking them while they are in use
+    #[arg(long, conflicts_with = "url")]
+    tls: bool,
     /// Added to each worker's command, such as "--lease-timeout-ms 200 --cache-mib 1"
     #[arg(long, value_delimiter = ' ', allow_hyphen_values = true, value_name = "FLAGS")]
     worker_flags: Vec<String>,

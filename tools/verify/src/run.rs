@@ -17,7 +17,7 @@ use rustix::process::{Resource, getrlimit};
 use crate::deploy::Deployer;
 use crate::faults::{Nemesis, Testbed};
 use crate::history::{Event, Recorder};
-use crate::load::{Bulk, Load, Posts};
+use crate::load::{Bulk, Guests, Load, Posts};
 use crate::workload::Mix;
 use crate::{Args, Report};
 
@@ -82,7 +82,7 @@ async fn start_unless_given(args: &Args, binary: &Path, dir: &Path) -> Result<Op
     let stores = usize::from(args.stores) + spare_stores;
     let base_port = args.base_port.unwrap_or(0);
     let spec = Spec::new(binary, dir.join("cluster"), workers, stores, base_port);
-    let spec = Spec { spare_stores, ..spec }.on_postgres(args.postgres);
+    let spec = Spec { spare_stores, secured: args.tls, ..spec }.on_postgres(args.postgres);
     Ok(Some(Testbed::start(Spec { worker_flags: args.worker_flags.clone(), ..spec }).await?))
 }
 
@@ -90,12 +90,15 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
     let binary = args.binary.clone().map_or_else(std::env::current_exe, Ok)?;
     let testbed = start_unless_given(args, &binary, dir).await?;
     let urls = testbed.as_ref().map_or_else(|| args.url.clone(), Testbed::worker_urls);
-    let deployer = &Deployer::new(&binary, dir, args.credentials.clone())?;
+    let own = testbed.as_ref().filter(|_| args.tls).map(Testbed::credentials);
+    let credentials = own.as_ref().unwrap_or(&args.credentials);
+    let deployer = &Deployer::new(&binary, dir, credentials.clone())?;
     deployer.deploy(&urls[0]).await?;
-    let load = &Load::new(&urls, &args.credentials, recorder.clone())?;
+    let load = &Load::new(&urls, credentials, recorder.clone())?;
     load.open_banks().await?;
-    let bulk = Bulk::new(&urls, &args.credentials, args.bulk_rate)?;
-    let posts = Posts::new(&urls, &args.credentials, args.post_rate)?;
+    let bulk = Bulk::new(&urls, credentials, args.bulk_rate)?;
+    let posts = Posts::new(&urls, credentials, args.post_rate)?;
+    let guests = Guests::new(&urls, own.as_ref(), recorder).await?;
 
     let mut mix = Mix::new(seed, urls.len());
     let random = StdRng::seed_from_u64(seed);
@@ -129,6 +132,7 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
         never = load.generate(&mut mix, args.rate) => never,
         never = bulk.generate(recorder) => never,
         never = posts.generate() => never,
+        never = guests.generate() => never,
     };
     if !recorder.note(harmed).await {
         load.give_up();
@@ -144,6 +148,7 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
         recorder.note(load.read_everything(&mix).await).await;
         recorder.note(bulk.read_everything().await).await;
         recorder.note(posts.drain().await).await;
+        recorder.note(guests.check_counts().await).await;
     }
     if let Some(nemesis) = nemesis.filter(|_| is_up) {
         nemesis.report_crashes(&[]).await;

@@ -4,7 +4,6 @@
 
 use anyhow::{Context, Result, ensure};
 use leaseflow_cluster::{Node, Role};
-use tokio::process::Command;
 use tokio::time::{Instant, sleep};
 
 use super::victims::names;
@@ -65,7 +64,7 @@ impl<'a> Nemesis<'a> {
 
         let index = stores.iter().position(|store| store.name == lost.name).unwrap_or_default();
         let addresses: Vec<_> = stores.iter().map(|store| store.peer_address.to_string()).collect();
-        let mut command = Command::new(&lost.command[0]);
+        let mut command = self.testbed.operator_command(lost);
         command.args(["go-on-without", &index.to_string(), "--accept-data-loss"]);
         command.args(["--stores", &addresses.join(",")]).kill_on_drop(true);
         // A node that is still starting does not hear the order.

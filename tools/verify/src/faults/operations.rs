@@ -9,7 +9,6 @@ use anyhow::{Context, Result, ensure};
 use leaseflow_cluster::{Node, Role};
 use rand::Rng;
 use rand::seq::SliceRandom;
-use tokio::process::Command;
 use tokio::time::{sleep, timeout};
 
 use super::victims::names;
@@ -111,7 +110,7 @@ impl<'a> Nemesis<'a> {
     async fn run_stores(&self, change: &str, arguments: Vec<String>) -> Result<()> {
         let stores = self.testbed.nodes(Role::Store);
         let addresses: Vec<_> = stores.iter().map(|store| store.peer_address.to_string()).collect();
-        let mut command = Command::new(&stores[0].command[0]);
+        let mut command = self.testbed.operator_command(stores[0]);
         command.args(["stores", change]).args(&arguments).args(["--stores", &addresses.join(",")]);
         let running = command.stdin(Stdio::null()).kill_on_drop(true).output();
         let late = || format!("`leaseflow stores {change}` took over {RECOVERY_TIMEOUT:?}");

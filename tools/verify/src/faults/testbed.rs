@@ -5,9 +5,10 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use leaseflow_client::Lease;
+use leaseflow_client::{Credentials, Lease};
 use leaseflow_cluster::{Cluster, Guard, Node, Role, Spec};
 use leaseflow_harness::Ports;
+use tokio::process::Command;
 
 use super::network::Network;
 
@@ -31,9 +32,24 @@ impl Testbed {
             .with_context(|| format!("{port_count} ports do not fit; pass a lower --base-port"))?;
         let network = Network::default();
         spec.router = network.router(spec.base_port + node_ports as u16);
-        let http = reqwest::Client::builder().no_proxy().timeout(QUESTION_TIMEOUT).build()?;
         let cluster = Cluster::up(&spec).await?.down_on_drop();
+        let http = cluster.credentials().http(&cluster.worker_urls()[0])?;
+        let http = http.timeout(QUESTION_TIMEOUT).build()?;
         Ok(Self { cluster, network, http, _ports: ports })
+    }
+
+    /// An administrator's, if the cluster is secured.
+    pub(crate) fn credentials(&self) -> Credentials {
+        self.cluster.credentials()
+    }
+
+    /// The `leaseflow` command of an operator who goes to the store's peer ports.
+    pub(super) fn operator_command(&self, store: &Node) -> Command {
+        let mut command = Command::new(&store.command[0]);
+        if self.credentials().ca.is_some() {
+            command.env("LEASEFLOW_TLS_DIR", self.cluster.operator_dir());
+        }
+        command
     }
 
     pub(crate) fn worker_urls(&self) -> Vec<String> {

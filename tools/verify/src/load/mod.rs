@@ -6,6 +6,7 @@
 
 mod bulk;
 mod caller;
+mod guests;
 mod posts;
 
 use std::sync::Arc;
@@ -23,6 +24,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, tim
 
 pub(crate) use self::bulk::Bulk;
 use self::caller::{Caller, Envelope};
+pub(crate) use self::guests::Guests;
 pub(crate) use self::posts::Posts;
 use crate::history::{Purpose, Recorder, Request};
 use crate::workload::{BANK_COUNT, HOT_KEYS, Job, Manner, Mix, Number, Step, Task};
