@@ -30,6 +30,7 @@ No sealing stops these, so they ask the store, and no longer go on if it is sile
 - A listing or a lookup asks after it has read.
 - An export asks after each page, and pages that are ready together share the question. Before, one that had begun ran to its end.
 - A change of the tokens replaces the very list in which it found its own token, so one that arrives late changes nothing.
+- A deploy, or a change of the id window, names its token, and the meta shard refuses it if that is off the list. A check by the worker alone leaves a gap between the check and the change.
 - Monitoring still goes on when the store is silent. But it is then shown no key's name, whatever its scopes.
 
 ## What went

@@ -91,7 +91,18 @@ impl Meta {
             self.membership.renew(renewal.clone());
         }
         self.membership.judge();
+        if self.is_by_a_revoked_token(&request) {
+            return Reply::Revoked;
+        }
         self.carry_out(request, wall_ms, digest_of)
+    }
+
+    /// Its worker checked the token, but may have been suspended since, and no seal stops this.
+    fn is_by_a_revoked_token(&self, request: &MetaRequest) -> bool {
+        let (MetaRequest::Deploy { by, .. } | MetaRequest::SetIdWindow { by, .. }) = request else {
+            return false;
+        };
+        by.is_some_and(|by| !self.tokens.has(&by))
     }
 
     fn carry_out(
@@ -139,7 +150,7 @@ impl Meta {
                 self.membership.retire(tenure);
                 Reply::Done
             }
-            MetaRequest::Deploy { code, nonce, note, replaces } => {
+            MetaRequest::Deploy { code, nonce, note, replaces, .. } => {
                 let current = self.deployments.front().map(|it| it.id).unwrap_or_default();
                 match self.deployments.iter().find(|known| known.nonce == nonce) {
                     Some(repeated) => Reply::Deployed(repeated.id),
@@ -161,7 +172,7 @@ impl Meta {
                 self.membership.end_snapshot(nonce);
                 Reply::Done
             }
-            MetaRequest::SetIdWindow { window, revision } => {
+            MetaRequest::SetIdWindow { window, revision, .. } => {
                 self.membership.set_id_window(window, revision);
                 Reply::View(self.view())
             }

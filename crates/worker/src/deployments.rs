@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use leaseflow_protocol::Value;
+use leaseflow_protocol::access::{TokenHash, wrong_or_revoked};
 use leaseflow_protocol::admin::Deployments;
 use leaseflow_protocol::membership::{DeploymentId, Note};
 use leaseflow_protocol::request::{Code, Problem};
@@ -110,12 +111,14 @@ pub(crate) async fn publish(
     code: Value,
     note: Note,
     replaces: Option<DeploymentId>,
+    by: Option<TokenHash>,
 ) -> Result<Option<DeploymentId>, Problem> {
     let request =
-        Request::Meta(MetaRequest::Deploy { code, nonce: rand::random(), note, replaces });
+        Request::Meta(MetaRequest::Deploy { code, nonce: rand::random(), note, replaces, by });
     let id = match shell.ask_store(request).await {
         Reply::Deployed(id) => id,
         Reply::Done => return Ok(None),
+        Reply::Revoked => return Err(wrong_or_revoked()),
         _ => return Err(misfit()),
     };
     // One that has been given up on can still commit, on the old code, until it is sealed.

@@ -1,6 +1,7 @@
 //! Changing how long ids are kept, for the whole cluster.
 
 use leaseflow_protocol::IdWindow;
+use leaseflow_protocol::access::{TokenHash, wrong_or_revoked};
 use leaseflow_protocol::request::Problem;
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 
@@ -13,9 +14,13 @@ pub(crate) async fn set(
     shell: &Shell,
     window: IdWindow,
     seen: Option<u64>,
+    by: Option<TokenHash>,
 ) -> Result<IdWindow, Problem> {
     let revision = shell.current_view().await?.revision.min(seen.unwrap_or(u64::MAX));
-    let request = Request::Meta(MetaRequest::SetIdWindow { window, revision });
-    let Reply::View(view) = shell.ask_store(request).await else { return Err(misfit()) };
-    rollout::complete(shell).await.map(|()| view.id_window)
+    let request = Request::Meta(MetaRequest::SetIdWindow { window, revision, by });
+    match shell.ask_store(request).await {
+        Reply::View(view) => rollout::complete(shell).await.map(|()| view.id_window),
+        Reply::Revoked => Err(wrong_or_revoked()),
+        _ => Err(misfit()),
+    }
 }

@@ -32,6 +32,7 @@ macro_rules! tests {
             meta::a_deployment_replaces_only_the_one_that_it_names,
             meta::deployments_are_listed_newest_first,
             meta::a_late_change_does_not_bring_a_revoked_token_back,
+            meta::a_revoked_token_changes_neither_the_code_nor_the_id_window,
             records::one_of_many_claimants_wins,
             records::a_key_is_free_once_its_holder_is_retired,
             records::every_earlier_holder_is_retired_at_once,

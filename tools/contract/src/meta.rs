@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use leaseflow_protocol::SnapshotEpoch;
-use leaseflow_protocol::Tenure;
 use leaseflow_protocol::access::{Scope, TokenList, TokenSpec};
 use leaseflow_protocol::membership::{DeploymentId, ExpiryReason, Note, Profile, Renewal, View};
 use leaseflow_protocol::store::{Incarnation, MetaRequest, Reply, Request, Store, Traces};
+use leaseflow_protocol::{IdWindow, Tenure};
 
 use crate::insist;
 
@@ -89,7 +89,13 @@ pub async fn a_deployment_happens_once(store: &dyn Store) {
     let deploy = |code: &str, nonce| {
         ask(
             store,
-            MetaRequest::Deploy { code: code.into(), nonce, note: Note::default(), replaces: None },
+            MetaRequest::Deploy {
+                code: code.into(),
+                nonce,
+                note: Note::default(),
+                replaces: None,
+                by: None,
+            },
         )
     };
     assert_eq!(deploy("old", 7).await, Reply::Deployed(DeploymentId(1)));
@@ -105,7 +111,7 @@ pub async fn a_deployment_happens_once(store: &dyn Store) {
 pub async fn a_deployment_replaces_only_the_one_that_it_names(store: &dyn Store) {
     let deploy = |nonce, replaces| {
         let (note, replaces) = (Note::default(), Some(DeploymentId(replaces)));
-        ask(store, MetaRequest::Deploy { code: "code".into(), nonce, note, replaces })
+        ask(store, MetaRequest::Deploy { code: "code".into(), nonce, note, replaces, by: None })
     };
     assert_eq!(deploy(7, 0).await, Reply::Deployed(DeploymentId(1)));
     assert_eq!(deploy(8, 0).await, Reply::Done);
@@ -117,7 +123,11 @@ pub async fn a_deployment_replaces_only_the_one_that_it_names(store: &dyn Store)
 pub async fn deployments_are_listed_newest_first(store: &dyn Store) {
     for (nonce, code) in (0..).zip(["one", "other", "one"]) {
         let note = Note { message: code.into(), ..Note::default() };
-        ask(store, MetaRequest::Deploy { code: code.into(), nonce, note, replaces: None }).await;
+        ask(
+            store,
+            MetaRequest::Deploy { code: code.into(), nonce, note, replaces: None, by: None },
+        )
+        .await;
     }
     let Reply::Deployments(listed) = ask(store, MetaRequest::Deployments).await else {
         panic!("not a list of deployments")
@@ -140,6 +150,30 @@ pub async fn a_late_change_does_not_bring_a_revoked_token_back(store: &dyn Store
     let since = |known| ask(store, MetaRequest::Tokens { known: Some(known) });
     assert_eq!(since(1).await, Reply::Tokens(without(2)));
     assert_eq!(since(2).await, Reply::Done);
+}
+
+/// Its worker may have sent it before the revocation, or have been suspended through that.
+pub async fn a_revoked_token_changes_neither_the_code_nor_the_id_window(store: &dyn Store) {
+    let (by, spec) = (Some([7; 32]), TokenSpec { name: "ci".into(), scopes: vec![Scope::Admin] });
+    let deploy = |nonce| {
+        let (code, note) = ("code".into(), Note::default());
+        ask(store, MetaRequest::Deploy { code, nonce, note, replaces: None, by })
+    };
+    let tenure = begin(store, "a", 1, LONG_LEASE_MS).await;
+    let list = TokenList { revision: 0, tokens: vec![([7; 32], spec)] };
+    ask(store, MetaRequest::ReplaceTokens(list)).await;
+    assert_eq!(deploy(1).await, Reply::Deployed(DeploymentId(1)));
+
+    let before = view(store).await.revision;
+    ask(store, MetaRequest::ReplaceTokens(TokenList { revision: 1, tokens: Vec::new() })).await;
+    let revoked = view(store).await;
+    assert!(revoked.revision > before && revoked.tokens_revision == 2);
+    assert_eq!(ask(store, MetaRequest::Heard(revoked.revision)).await, Reply::Behind(vec![tenure]));
+    assert_eq!(deploy(2).await, Reply::Revoked);
+    let window = IdWindow { length_ms: Some(60_000), horizon_ms: 5 };
+    let set = MetaRequest::SetIdWindow { window, revision: revoked.revision, by };
+    assert_eq!(ask(store, set).await, Reply::Revoked);
+    assert_eq!(view(store).await, revoked);
 }
 
 /// Nor is any retired. Afterwards they are numbered above all that another shard knew of.

@@ -19,7 +19,7 @@ impl World {
         let (length_ms, set_ms) = (self.dice.within(200..=2000), self.unix_ms());
         let window = IdWindow { length_ms: Some(length_ms), horizon_ms: set_ms - length_ms };
         let revision = self.store.meta().view().revision;
-        self.apply(Request::Meta(MetaRequest::SetIdWindow { window, revision }))?;
+        self.apply(Request::Meta(MetaRequest::SetIdWindow { window, revision, by: None }))?;
         self.clients.id_window_ms = Some(length_ms);
         // Only a worker that misses the horizon's moves can run a forgotten id again.
         if self.dice.chance(0.5) {

@@ -17,7 +17,7 @@ pub(super) const LONG_AFTER_MS: u64 = 1700;
 pub(super) fn with_a_window() -> World {
     let mut world = World::new();
     let window = IdWindow { length_ms: Some(WINDOW_MS), horizon_ms: world.now_ms - WINDOW_MS };
-    world.ask(Request::Meta(MetaRequest::SetIdWindow { window, revision: 0 }));
+    world.ask(Request::Meta(MetaRequest::SetIdWindow { window, revision: 0, by: None }));
     world.wait(300);
     world
 }
@@ -73,7 +73,7 @@ fn an_id_from_a_fast_clock_is_kept_until_its_own_time_has_passed() {
 fn an_id_is_not_kept_for_two_windows_once_the_window_is_enlarged() {
     let (mut world, length_ms) = (with_a_window(), 8000);
     let window = IdWindow { length_ms: Some(length_ms), horizon_ms: 0 };
-    world.ask(Request::Meta(MetaRequest::SetIdWindow { window, revision: u64::MAX }));
+    world.ask(Request::Meta(MetaRequest::SetIdWindow { window, revision: u64::MAX, by: None }));
     world.wait(300);
     assert_eq!(world.send(A, Some(world.now_ms)), Ok(false));
     world.wait(length_ms);

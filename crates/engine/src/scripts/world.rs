@@ -293,6 +293,7 @@ impl World {
             nonce: self.now_ms,
             note: Default::default(),
             replaces: None,
+            by: None,
         };
         let Reply::Deployed(id) = self.ask(Request::Meta(deploy)) else { unreachable!() };
         let loaders = self.engines.iter_mut().enumerate().filter(|(it, _)| Some(*it) != laggard);

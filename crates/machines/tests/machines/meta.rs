@@ -233,6 +233,7 @@ fn a_late_repeat_of_a_deploy_rolls_nothing_back() {
         nonce,
         note: Default::default(),
         replaces: None,
+        by: None,
     };
     for nonce in (1..=20).chain([1]) {
         assert_eq!(cluster.apply(deploy(nonce)), Reply::Deployed(DeploymentId(nonce)));
@@ -260,7 +261,7 @@ fn the_horizon_neither_leaps_nor_falls_with_the_wall_clock() {
     let mut cluster = Cluster::of(1);
     let set_ms = cluster.wall_ms - 10_000;
     let window = IdWindow { length_ms: Some(10_000), horizon_ms: set_ms };
-    cluster.apply(MetaRequest::SetIdWindow { window, revision: 0 });
+    cluster.apply(MetaRequest::SetIdWindow { window, revision: 0, by: None });
     let moved_ms = |cluster: &Cluster| cluster.meta.view().id_window.horizon_ms - set_ms;
 
     cluster.wall_ms += DAY_MS;
@@ -278,6 +279,7 @@ fn a_late_setting_of_the_id_window_does_not_undo_a_newer_one() {
     let setting = |cluster: &Cluster, length_ms, horizon_ms| MetaRequest::SetIdWindow {
         window: IdWindow { length_ms, horizon_ms },
         revision: cluster.meta.view().revision,
+        by: None,
     };
     let older = setting(&cluster, Some(1000), 7);
     cluster.apply(older.clone());

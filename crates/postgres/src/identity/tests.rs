@@ -38,12 +38,13 @@ fn any_request(meta: &Meta, draw: &mut impl FnMut(u64) -> u64) -> MetaRequest {
             nonce: draw(2000),
             note: Note::default(),
             replaces: (draw(2) == 0).then(|| DeploymentId(view.deployment.0 + draw(2))),
+            by: None,
         },
         11 => MetaRequest::HoldSnapshot { nonce: draw(2), is_stalled: draw(2) == 0 },
         12 => MetaRequest::EndSnapshot { nonce: draw(2) },
         13 => {
             let window = IdWindow { length_ms: Some(1000 + draw(1000)), horizon_ms: 0 };
-            MetaRequest::SetIdWindow { window, revision: view.revision }
+            MetaRequest::SetIdWindow { window, revision: view.revision, by: None }
         }
         14 => MetaRequest::ReplaceTokens(TokenList::default()),
         _ => MetaRequest::Renew(Renewal {

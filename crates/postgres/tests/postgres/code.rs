@@ -22,7 +22,8 @@ fn code(nonce: u64) -> Value {
 }
 
 async fn deploy(store: &PostgresStore, nonce: u64, replaces: Option<DeploymentId>) -> Reply {
-    let deploy = MetaRequest::Deploy { code: code(nonce), nonce, note: Note::default(), replaces };
+    let deploy =
+        MetaRequest::Deploy { code: code(nonce), nonce, note: Note::default(), replaces, by: None };
     insist(store, Request::Meta(deploy)).await
 }
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Incarnation, Shard, Succession, Traces, bounded};
-use crate::access::TokenList;
+use crate::access::{TokenHash, TokenList};
 use crate::admin::KeyPage;
 use crate::limits::KEY_BYTES_MAX;
 use crate::membership::{
@@ -54,6 +54,9 @@ pub enum MetaRequest {
         note: Note,
         /// For a compare-and-set: if another is current, nothing changes. → [`Reply::Done`]
         replaces: Option<DeploymentId>,
+        /// The token that asked. If it is off the list, nothing changes. → [`Reply::Revoked`]
+        #[serde(default)]
+        by: Option<TokenHash>,
     },
     /// → [`Reply::Code`]
     Code(DeploymentId),
@@ -78,6 +81,9 @@ pub enum MetaRequest {
         window: IdWindow,
         /// Of a view that the caller has seen. If the window was set since, nothing changes.
         revision: u64,
+        /// The token that asked. If it is off the list, nothing changes. → [`Reply::Revoked`]
+        #[serde(default)]
+        by: Option<TokenHash>,
     },
     /// → [`Reply::Tokens`], or [`Reply::Done`] if they have not changed
     Tokens {
@@ -390,6 +396,8 @@ pub enum Reply {
     TooLarge,
     /// The request has changed nothing.
     Refused(Problem),
+    /// The token that the request was made by is no longer good.
+    Revoked,
 }
 
 impl Reply {

@@ -166,7 +166,7 @@ fn renewals_do_not_wait_behind_a_deployments_code() {
     narrow(&["store-0"], &["client-3"]);
     finishes(&mut world, async |client| {
         let (code, note) = (incompressible(LARGE_BYTES), Default::default());
-        let deploy = MetaRequest::Deploy { code, nonce: 1, note, replaces: None };
+        let deploy = MetaRequest::Deploy { code, nonce: 1, note, replaces: None, by: None };
         insist(&client, Request::Meta(deploy)).await;
         let code = client.call(Request::Meta(MetaRequest::Code(DeploymentId(1))));
         tokio::select! {
@@ -182,7 +182,7 @@ fn code_that_is_arriving_is_not_fetched_again_from_a_new_leader() {
     let mut world = settled(64 << 20);
     finishes(&mut world, async |client| {
         let (code, note) = (incompressible(LARGE_BYTES), Default::default());
-        let deploy = MetaRequest::Deploy { code, nonce: 1, note, replaces: None };
+        let deploy = MetaRequest::Deploy { code, nonce: 1, note, replaces: None, by: None };
         insist(&client, Request::Meta(deploy)).await;
     });
     narrow(&["store-0", "store-1", "store-2"], &["client-4"]);

@@ -167,6 +167,7 @@ impl Workload {
             nonce,
             note: Default::default(),
             replaces: None,
+            by: None,
         };
         let reply = self.call(Request::Meta(deploy)).await?;
         let Reply::Deployed(id) = reply else { panic!("{reply:?}") };

@@ -78,6 +78,7 @@ async fn switch_to(
     let [author, message] = [options.author, options.message]
         .map(|text| text[..text.floor_char_boundary(NOTE_BYTES_MAX)].to_owned());
     let note = Note { author, message, token: call.caller.rights().token_name().map(String::from) };
+    let by = call.caller.token();
     let late = "the deployment has not reached every worker yet; see the status for who is behind";
     loop {
         let replaces = if options.allow_removing {
@@ -90,7 +91,8 @@ async fn switch_to(
         if seen.is_some() && replaces != seen {
             break;
         }
-        let publishing = deployments::publish(&call.shell, code.clone(), note.clone(), replaces);
+        let publishing =
+            deployments::publish(&call.shell, code.clone(), note.clone(), replaces, by);
         if let Some(deployment) = call.change(late, publishing).await? {
             return Ok(Json(Deployed { deployment, workflows }));
         } else if seen.is_some() {
@@ -141,7 +143,9 @@ pub(super) async fn set_id_window(call: Call, body: Body) -> Reply<IdWindow> {
     }
     let late = "the window has not reached every worker yet; check the status, and set it again";
     let seen = call.number(SEEN_REVISION_HEADER)?;
-    call.change(late, id_window::set(&call.shell, window, seen)).await.map(Json)
+    call.change(late, id_window::set(&call.shell, window, seen, call.caller.token()))
+        .await
+        .map(Json)
 }
 
 pub(super) async fn upgrade(call: Call) -> Reply<Upgrade> {

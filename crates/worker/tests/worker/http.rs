@@ -193,7 +193,7 @@ async fn a_worker_that_finds_the_store_again_does_not_give_the_id_window_from_be
     let (store, [node]) = cluster().await;
     store.down.store(true, SeqCst);
     let window = IdWindow { length_ms: Some(3_600_000), horizon_ms: 1 };
-    let set = MetaRequest::SetIdWindow { window, revision: u64::MAX };
+    let set = MetaRequest::SetIdWindow { window, revision: u64::MAX, by: None };
     store.memory.lock().apply(Request::Meta(set), 0).unwrap();
     let mending = async {
         // Time enough to be asked while it is cut off, on most machines.
