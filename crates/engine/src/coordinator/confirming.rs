@@ -12,7 +12,7 @@ use std::mem;
 use leaseflow_protocol::request::{Answer, Code, Nonce, Problem};
 
 use super::state::Coordinator;
-use crate::job::Origin;
+use crate::job::{Job, Origin};
 
 pub(super) const UNCONFIRMED: &str = "the batch was not confirmed while it had its keys";
 
@@ -36,11 +36,14 @@ impl Coordinator {
         }
     }
 
-    /// Frees the keys of batches that are out of time. Confirmed ones that were with them start over.
+    /// Frees the keys of batches that are out of time, or whose credential is revoked, since a
+    /// revocation would wait for as long as they asked. Confirmed ones that were with them start over.
     pub(super) fn review_held(&mut self) {
-        while let Some(mut held) =
-            self.scheduler.held.pop_late(|id| self.cx.now_ms >= self.jobs[id].deadline_ms)
-        {
+        while let Some(mut held) = self.scheduler.held.pop_late(|id| {
+            let Job { deadline_ms, task, .. } = &self.jobs[id];
+            self.cx.now_ms >= *deadline_ms
+                || self.cx.access.check(task.submission.bearer.as_ref()).is_err()
+        }) {
             for (id, _) in held.unconfirmed {
                 held.part.runs.retain(|run| run.job != id);
                 self.time_out(id);

@@ -12,14 +12,14 @@ use crate::Ticket;
 const TIMEOUT_MS: u32 = 500;
 pub(super) const PAST_TIMEOUT_MS: u64 = 600;
 
-fn import_of(key: &str) -> Operation {
+pub(super) fn import_of(key: &str) -> Operation {
     Operation::Import { id: key.into(), pairs: vec![(key.into(), "7".into())] }
 }
 
 impl World {
     /// From now on, only the script confirms batches.
     #[track_caller]
-    fn hold_batch(&mut self, worker: usize, batch: Operation, timeout_ms: u32) -> Nonce {
+    pub(super) fn hold_batch(&mut self, worker: usize, batch: Operation, timeout_ms: u32) -> Nonce {
         self.confirms = false;
         let ticket = self.submit_at(worker, batch, self.now_ms, timeout_ms);
         self.settle();

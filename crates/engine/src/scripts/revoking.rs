@@ -5,6 +5,7 @@ use leaseflow_protocol::access::{Bearer, GoodTokens, TokenList};
 use leaseflow_protocol::request::{Answer, Code, Operation};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 
+use super::imports::import_of;
 use super::packet::Kind;
 use super::world::World;
 use super::{A, B, C, FAILOVER_MS};
@@ -227,6 +228,16 @@ fn a_revocation_waits_for_no_call_that_has_yet_to_run_nor_for_anothers() {
     world.release(A, Kind::Claim);
     world.release(A, Kind::Append);
     assert_eq!(count_of(&mut world, "new"), 0);
+}
+
+#[test]
+fn a_batch_that_is_never_confirmed_holds_no_revocation_up() {
+    let mut world = secured(2000);
+    let nonce = world.hold_batch(A, import_of("a"), u32::MAX);
+    assert!(revoke(&mut world, &[A, B, C])(&mut world));
+    world.bearer = None;
+    world.confirm(A, nonce);
+    assert_eq!(count_of(&mut world, "a"), 1);
 }
 
 /// An open worker has none, and nor has one whose list is out of date.
