@@ -6,6 +6,7 @@
 //! machine tests a takeover just as a fast one does.
 
 mod catalogue;
+mod dialler;
 mod disk;
 mod disk_faults;
 mod failovers;

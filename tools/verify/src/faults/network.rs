@@ -25,6 +25,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::dialler;
+
 const CHUNK_BYTES: usize = 32 << 10;
 const HELLO_BYTES_MAX: u32 = 4 << 10;
 /// For each proxy. Every one takes a socket, and a node that is cut off dials without end.
@@ -112,7 +114,7 @@ impl Network {
 
 #[derive(Clone)]
 struct Proxy {
-    /// All workers reach a worker at one address, so there the caller's hello must tell.
+    /// All workers reach a worker at one address, so there the caller's hello must tell, or its socket.
     from: Option<String>,
     to: String,
     target: SocketAddr,
@@ -144,6 +146,7 @@ impl Proxy {
     async fn relay(self, mut caller: TcpStream) -> io::Result<()> {
         let (from, mut hello) = match &self.from {
             Some(from) => (from.clone(), Vec::new()),
+            None if speaks_tls(&caller).await? => (dialler::name(&caller).await?, Vec::new()),
             None => read_hello(&mut caller).await?,
         };
         let mut callee = self.get_through(&from, &mut caller, &mut hello).await?;
@@ -245,6 +248,13 @@ impl Proxy {
     async fn until(&self, condition: impl FnMut(&State) -> bool) -> io::Result<()> {
         self.state.clone().wait_for(condition).await.map(drop).map_err(io::Error::other)
     }
+}
+
+/// Whether it begins with a TLS handshake's record, which no hello's length looks like.
+async fn speaks_tls(caller: &TcpStream) -> io::Result<bool> {
+    let mut start = [0; 2];
+    caller.peek(&mut start).await?;
+    Ok(start == [0x16, 0x03])
 }
 
 /// The caller's name, and the frame that it was found in.
