@@ -49,6 +49,8 @@ pub enum Need<'a> {
     Monitor,
     /// See [`Scope::Read`].
     Read,
+    /// The same, to look an id up.
+    Outcome,
     /// The right to run this workflow.
     Run(&'a str),
     /// The right to consume this topic.
@@ -70,7 +72,8 @@ impl<'a> Need<'a> {
             Operation::Run { workflow, .. } | Operation::RunWith { workflow, .. } => {
                 Self::Run(workflow)
             }
-            Operation::Get { .. } | Operation::Outcome { .. } => Self::Read,
+            Operation::Get { .. } => Self::Read,
+            Operation::Outcome { .. } => Self::Outcome,
             Operation::Cancel { .. } => Self::Cancel,
             Operation::Import { .. }
             | Operation::Confirm(_)
@@ -86,7 +89,7 @@ impl<'a> Need<'a> {
         let is_met = match self {
             Self::Token => true,
             Self::Monitor => has(Scope::Monitor) || has(Scope::Read) || has(Scope::Deploy),
-            Self::Read => has(Scope::Read),
+            Self::Read | Self::Outcome => has(Scope::Read),
             Self::Run(workflow) => {
                 let names_it = |scope: &_| matches!(scope, Scope::Run(name) if name == workflow);
                 has(Scope::RunAny) || scopes.iter().any(names_it)
@@ -108,7 +111,7 @@ impl fmt::Display for Need<'_> {
         match self {
             Self::Token => write!(formatter, "any scope"),
             Self::Monitor => write!(formatter, "the scope monitor"),
-            Self::Read => write!(formatter, "the scope read"),
+            Self::Read | Self::Outcome => write!(formatter, "the scope read"),
             Self::Run(workflow) => write!(formatter, "the scope run:{workflow:.128}"),
             Self::Consume(topic) => write!(formatter, "the scope consume:{topic:.128}"),
             Self::Cancel | Self::DryRun => write!(formatter, "the scopes run and read"),

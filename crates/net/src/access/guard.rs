@@ -189,7 +189,7 @@ pub fn guard(
                     let has_id = head.headers.contains_key("idempotency-key");
                     // Another copy of it may have got past a node that could check.
                     if matches!(problem.code, Code::Unavailable | Code::Timeout)
-                        && (has_id || need == Need::Cancel)
+                        && (has_id || matches!(need, Need::Cancel | Need::Outcome))
                     {
                         return Failure::Unknown(problem).into_response();
                     }

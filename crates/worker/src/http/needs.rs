@@ -22,7 +22,7 @@ pub(super) fn of<'a>(head: &Parts, path: &'a str) -> Option<Need<'a>> {
         "/v1/workflows/{*name}" => Need::Run(path.strip_prefix("/v1/workflows/").unwrap_or(path)),
         "/v1/dry-runs/{*name}" => Need::DryRun,
         "/v1/dead-letters" if only_reads => Need::Read,
-        "/v1/outcomes/{*id}" if only_reads => Need::Read,
+        "/v1/outcomes/{*id}" if only_reads => Need::Outcome,
         "/v1/outcomes/{*id}" => Need::Cancel,
         "/v1/topics/{topic}/receive" | "/v1/topics/{topic}/ack" => {
             let named = path.strip_prefix("/v1/topics/").and_then(|rest| rest.rsplit_once('/'));
