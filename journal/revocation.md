@@ -33,6 +33,18 @@ No sealing stops these, so they ask the store, and no longer go on if it is sile
 - A deploy, or a change of the id window, names its token, and the meta shard refuses it if that is off the list. A check by the worker alone leaves a gap between the check and the change.
 - Monitoring still goes on when the store is silent. But it is then shown no key's name, whatever its scopes.
 
+## What it costs
+
+On 32 cores that other work kept busy, at 1,000 settles a second, the median with a token was 5.0 to 5.7 ms, and with a certificate 5.7 to 7.2, in three alternate runs.
+In a profile of a secured cluster at 15,000 a second, TLS and the checks of credentials were about 2% of the samples, not counting the kernel.
+rustls reads 4 KiB for each system call. A buffer under it may pay at high rates, and has not been tried.
+
+## What checking it found
+
+- A batch of an import that waits for its confirmation has its keys, and a timeout that its sender chose. It would have held the revocation up, so it is dropped.
+- `verify --tls` found that a worker which could not check a token said `refused` to a lookup of an id. That promises no effects, so it now says `unknown`.
+- `verify`'s proxies told workers apart by their hellos, which TLS hides. They now find the process that owns the socket.
+
 ## What went
 
 The executors' wait, the token parts of `Part`, the early answer for a job whose executor was waiting, and the batched connection's queue of unchecked calls.
