@@ -408,3 +408,18 @@ fn an_accusation_that_was_withdrawn_earns_grace_for_the_next() {
     cluster.pass(1000, &[1, 2, 3], &[1]);
     assert_eq!(cluster.failure_detector(), [(1, ExpiryReason::Unreachable)]);
 }
+
+#[test]
+fn a_revoked_token_changes_neither_code_nor_window_though_its_request_comes_late() {
+    let (mut meta, by) = (Meta::default(), Some([7; 32]));
+    let (code, note) = ("code".into(), Default::default());
+    let window = IdWindow { length_ms: Some(60_000), horizon_ms: 5 };
+    let before = meta.view();
+    for late in [
+        MetaRequest::Deploy { code, nonce: 1, note, replaces: None, by },
+        MetaRequest::SetIdWindow { window, revision: before.revision, by },
+    ] {
+        assert_eq!(meta.apply(late, 0), Reply::Revoked);
+    }
+    assert_eq!(meta.view(), before);
+}

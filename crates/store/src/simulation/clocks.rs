@@ -68,7 +68,7 @@ fn one_nodes_clock_takes_nothing_off_the_id_window() {
         let reply = call(&mut world, &[0, 1, 2], Request::Meta(request)).unwrap();
         (reply, world.sim.elapsed().as_millis() as u64)
     };
-    ask(MetaRequest::SetIdWindow { window, revision: 0 });
+    ask(MetaRequest::SetIdWindow { window, revision: 0, by: None });
     LEADS_MS.set([HOUR_MS, 0, 0]);
     (0..100).for_each(|_| drop(ask(MetaRequest::Clock)));
     let (Reply::View(view), now_ms) = ask(MetaRequest::View) else { panic!("it gave no view") };
