@@ -43,6 +43,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Large tables](large-tables.md): cold lookups, room for merges, and exports
 - [Listing keys by prefix](listing-keys.md)
 - [PostgreSQL as the store](postgresql-store.md)
+- [Upgrading in place, and one node at a time](upgrades.md)
 
 **The worker**
 

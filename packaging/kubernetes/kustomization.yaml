@@ -7,6 +7,7 @@ resources: [store.yaml, worker.yaml]
 images:
   - name: leaseflow
     newName: registry.example.com/leaseflow
+    # To change it on a running cluster, see ../../docs/operations/upgrading.md.
     newTag: 0.1.0
 
 configMapGenerator:

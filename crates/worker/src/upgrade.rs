@@ -26,17 +26,20 @@ pub(crate) async fn status(shell: &Shell) -> Result<Upgrade, Problem> {
 
 pub(crate) async fn finalize(shell: &Shell) -> Result<Upgrade, Problem> {
     let ask = |request| shell.ask_store(Request::Meta(request));
+    // What to say of an obstacle. A refusal promises that nothing has changed.
+    let mut code = Code::UpgradePending;
     loop {
         let upgrade @ Upgrade { version, target, .. } = status(shell).await?;
         if !upgrade.obstacles.is_empty() {
             let obstacles = upgrade.obstacles.join(". ");
             let message = format!("the cluster stays at version {version}: {obstacles}");
-            return Err(Problem::new(Code::UpgradePending, message));
+            return Err(Problem::new(code, message));
         }
         if version == target {
             rollout::complete(shell).await?;
             return Ok(upgrade);
         }
+        code = Code::Unavailable;
         match ask(MetaRequest::RaiseVersionFloor(target)).await {
             Reply::Done => match shell.store.raise_version(target).await {
                 // The membership service takes its version from the next entry that it logs.

@@ -123,7 +123,7 @@ async fn an_upgrade_rolls_can_be_undone_and_once_finalized_shuts_the_previous_re
     let worker = upgrading.test.cluster.node("worker-1").unwrap();
     worker.stop().unwrap();
     run_by(worker, OLD).start().await.unwrap();
-    let is_told = || worker.log_tail().contains("run a later release as its caller");
+    let is_told = || worker.log_tail().contains("run a later release as this process");
     eventually("a refusal", async || is_told().then_some(())).await;
 }
 

@@ -320,11 +320,12 @@ impl Connection {
                 return Ok(Err("it is a store node".to_owned()));
             }
             let name = format!("store node {}", me.index);
-            if let Err(refusal) = versions.may_meet(&name, oldest, "its caller") {
+            if let Err(refusal) = versions.may_meet(&name, oldest, "this process") {
                 return Ok(Err(refusal));
             }
             let hello @ Hello { newest, .. } = self.reader.greeting().await?;
-            if let Err(refusal) = versions.meet(&name, Versions { oldest, newest }, "its caller") {
+            if let Err(refusal) = versions.meet(&name, Versions { oldest, newest }, "this process")
+            {
                 return Ok(Err(refusal));
             }
             Ok(match hello {

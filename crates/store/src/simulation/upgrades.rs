@@ -294,7 +294,7 @@ fn once_it_is_finalized_the_previous_release_is_turned_away_and_told_what_to_do(
         old.dial(0, Purpose::Status).await.unwrap();
         client.raise_version(NEW).await.unwrap();
         let refusal = old.dial(0, Purpose::Status).await.err().unwrap().to_string();
-        assert!(refusal.contains("run a later release as its caller"), "{refusal}");
+        assert!(refusal.contains("run a later release as this process"), "{refusal}");
 
         // As over a connection from before.
         let ((name, url, peer_address), program) =
