@@ -16,7 +16,11 @@ export function draw({ overview, departed }) {
   ];
   workers.sort((one, other) => (one.state[0] === "good") - (other.state[0] === "good"));
   return [
-    card("Store nodes", hint(`The cluster is at version ${overview.version}`), storeTable(overview.stores)),
+    card(
+      "Store nodes",
+      hint(`The cluster is at version ${overview.version}`),
+      storeTable(overview.stores),
+    ),
     card(
       "Workers",
       hint("A request is answered where it enters, and runs where its keys are"),
