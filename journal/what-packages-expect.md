@@ -23,7 +23,9 @@ A counter cannot be told from a cache. So `@sapphire/snowflake` still repeats wi
 
 ## `crypto`
 
-The request's seed is not enough for a key: it has 64 bits, and the id of a timer shows it. A cluster-wide secret would need storing. But a request keeps its seed only within one process, so a secret of the process does, and nothing is stored or sent. The testbed fixes it.
+The request's seed is not enough for a key: it has 64 bits, and the id of a timer shows it. A cluster-wide secret would need storing.
+
+We first took a secret of the process, in the belief that a request keeps its seed only within one. It does not: a forwarded job carries its seed, so `keys` drew one value at the first worker and `run` another at the second. A key that was named after it was always missed, and the promise about reruns was false. Now each request has 16 random bytes of its own, which go with it and are never stored. The testbed's are zeros.
 
 ## The other globals
 

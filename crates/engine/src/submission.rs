@@ -8,7 +8,7 @@ use leaseflow_protocol::limits::{
 };
 use leaseflow_protocol::request::{Answer, Code, Mode, Operation, Problem};
 use leaseflow_protocol::restore::{self, Batch, Kind};
-use leaseflow_protocol::workflow::{Invocation, Runner};
+use leaseflow_protocol::workflow::{Invocation, Runner, Secret};
 use leaseflow_protocol::{Fingerprint, Key, Value, check_json, prefetch};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -37,6 +37,7 @@ pub struct Submission {
     /// The id's key comes first, if there is one.
     pub(crate) keys: Vec<Key>,
     pub(crate) priority: Priority,
+    pub(crate) secret: Secret,
     pub(crate) timeout_ms: u32,
     pub(crate) bearer: Option<Bearer>,
     /// See [`workflow_hash`].
@@ -49,12 +50,13 @@ pub struct Submission {
 
 impl Submission {
     /// Checks `operation`, and asks `runner` for a workflow's keys. That is
-    /// user code, so call this where a wait does no harm. `seed` is random.
+    /// user code, so call this where a wait does no harm. `seed` and `secret` are random.
     pub fn new(
         operation: Operation,
         timeout_ms: u32,
         now_unix_ms: u64,
         seed: u64,
+        secret: Secret,
         runner: &mut dyn Runner,
     ) -> Result<Self, Problem> {
         let size_bytes = operation.size_bytes();
@@ -74,7 +76,7 @@ impl Submission {
                 fingerprint = Some(Fingerprint::of(workflow, arguments).map_err(|error| {
                     Problem::new(Code::BadRequest, format!("the arguments are refused: {error}"))
                 })?);
-                keys = runner.keys(Invocation { workflow, arguments, now_unix_ms, seed });
+                keys = runner.keys(Invocation { workflow, arguments, now_unix_ms, seed, secret });
                 keys.retain(|key| key.encoded().len() <= 1 + KEY_BYTES_MAX);
                 keys.truncate(WORKFLOW_KEYS_CEILING);
             }
@@ -113,6 +115,7 @@ impl Submission {
             fingerprint,
             keys,
             priority,
+            secret,
             timeout_ms,
             bearer: None,
             workflow,

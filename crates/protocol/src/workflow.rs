@@ -1,5 +1,9 @@
 //! The boundary between the engine and user code.
 
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
 use crate::failure::Failure;
 use crate::limits::TOPIC_BYTES_MAX;
 use crate::membership::DeploymentId;
@@ -16,8 +20,21 @@ pub struct Invocation<'a> {
     pub arguments: &'a [u8],
     /// `tx.now`, and the only clock that the workflow sees.
     pub now_unix_ms: u64,
-    /// The source of all the workflow's randomness.
+    /// The source of `Math.random`. It is no secret, since the ids of timers and events show it.
     pub seed: u64,
+    /// With the seed and the time, the source of `crypto`'s values.
+    pub secret: Secret,
+}
+
+/// Random bytes that go with a request to whichever worker runs it, and are never stored or shown.
+/// The default is for what must be the same everywhere, and anybody can guess it.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Secret(pub [u8; 16]);
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Secret")
+    }
 }
 
 /// The transaction cannot go on, and knows why. User code must not be able to catch this.

@@ -10,7 +10,7 @@ use std::{env, fs};
 use foldhash::HashMap;
 use leaseflow_protocol::Value;
 use leaseflow_protocol::request::Outcome;
-use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop, Transaction};
+use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Secret, Stop, Transaction};
 use leaseflow_runtime::{Bundle, KeyPatterns, Limits, Sandbox, compile};
 use serde_json::json;
 
@@ -131,7 +131,13 @@ fn measure(bundle: &Bundle, workflows: &[&str], arguments: &[u8], entry: Entry) 
     let mut time_us = |calls: usize| {
         let started_us = cpu_time_us();
         for workflow in workflows.by_ref().take(calls) {
-            let invocation = Invocation { workflow, arguments, now_unix_ms: 1 << 40, seed: 1 };
+            let invocation = Invocation {
+                workflow,
+                arguments,
+                now_unix_ms: 1 << 40,
+                seed: 1,
+                secret: Secret::default(),
+            };
             match entry {
                 Entry::Keys => assert!(!sandbox.keys(invocation).is_empty()),
                 Entry::Patterns => {

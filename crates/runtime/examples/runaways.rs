@@ -6,7 +6,7 @@ use std::error::Error;
 use std::fs;
 use std::time::Instant;
 
-use leaseflow_protocol::workflow::{Invocation, Runner};
+use leaseflow_protocol::workflow::{Invocation, Runner, Secret};
 use leaseflow_runtime::{Limits, Sandbox, compile};
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -18,7 +18,13 @@ fn main() -> Result<(), Box<dyn Error>> {
         fs::write(&entry, format!("import {{ workflow }} from 'leaseflow'; {main}"))?;
         let mut sandbox = Sandbox::load(&compile(&entry)?, Limits::default())?;
         let started = Instant::now();
-        sandbox.keys(Invocation { workflow: "main", arguments: b"null", now_unix_ms: 0, seed: 0 });
+        sandbox.keys(Invocation {
+            workflow: "main",
+            arguments: b"null",
+            now_unix_ms: 0,
+            seed: 0,
+            secret: Secret::default(),
+        });
         println!("{:>5} ms  {attack}", started.elapsed().as_millis());
     }
     Ok(())

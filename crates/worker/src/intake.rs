@@ -7,6 +7,7 @@ use std::mem;
 
 use leaseflow_engine::Submission;
 use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
+use leaseflow_protocol::workflow::Secret;
 use parking_lot::MutexGuard;
 
 use crate::clock::unix_ms;
@@ -40,8 +41,9 @@ impl<'a> Intake<'a> {
         }
         let admitted = self.shell.quotas.lock().take(&operation);
         let submission = admitted.and_then(|()| {
-            let (now_unix_ms, seed) = (self.now_unix_ms, rand::random());
-            Submission::new(operation, responder.timeout_ms, now_unix_ms, seed, &mut *self.sandbox)
+            let (seed, secret, runner) =
+                (rand::random(), Secret(rand::random()), &mut *self.sandbox);
+            Submission::new(operation, responder.timeout_ms, self.now_unix_ms, seed, secret, runner)
                 .map(|submission| submission.on_behalf_of(responder.caller.bearer()))
                 .map_err(Answer::Refused)
         });

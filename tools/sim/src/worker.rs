@@ -12,6 +12,7 @@ use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 use leaseflow_protocol::membership::Profile;
 use leaseflow_protocol::request::{Nonce, Operation};
 use leaseflow_protocol::store::{Shard, Unavailable};
+use leaseflow_protocol::workflow::Secret;
 use tracing::debug;
 
 use crate::agenda::MS;
@@ -240,7 +241,14 @@ impl World {
             debug!("{now_us} worker {index} takes {input:?}");
             let mut submit = |call: usize, operation, timeout_ms, history: &mut History| {
                 let seed = self.dice.seed();
-                let submission = Submission::new(operation, timeout_ms, unix_ms, seed, history);
+                let submission = Submission::new(
+                    operation,
+                    timeout_ms,
+                    unix_ms,
+                    seed,
+                    Secret::default(),
+                    history,
+                );
                 let submission = submission.expect("every request is within the limits");
                 engine.handle_request(now_ms, Ticket(call as u64), submission);
             };

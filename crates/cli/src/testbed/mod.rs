@@ -50,10 +50,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
 fn load(file: &Path) -> Result<Sandbox> {
     let console: Console =
         Box::new(|line| drop(writeln!(io::stdout(), "{}", json!({"log": line}))));
-    let mut sandbox =
-        Sandbox::load_with_console(&compile(file)?, Limits::default(), Some(console))?;
-    sandbox.make_predictable();
-    Ok(sandbox)
+    Ok(Sandbox::load_with_console(&compile(file)?, Limits::default(), Some(console))?)
 }
 
 fn ask(testbed: &Testbed, question: Question) -> Result<Json> {

@@ -9,6 +9,7 @@ use leaseflow_machines::MemoryStore;
 use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 use leaseflow_protocol::membership::Profile;
 use leaseflow_protocol::store::Layout;
+use leaseflow_protocol::workflow::Secret;
 use leaseflow_runtime::Sandbox;
 
 pub(super) struct Solo {
@@ -42,7 +43,14 @@ impl Solo {
     pub(super) fn perform(&mut self, operation: Operation, now_unix_ms: u64) -> Answer {
         self.requests += 1;
         let (seed, runner) = (self.requests, &mut self.sandbox);
-        match Submission::new(operation, TIMEOUT_MS_DEFAULT, now_unix_ms, seed, runner) {
+        match Submission::new(
+            operation,
+            TIMEOUT_MS_DEFAULT,
+            now_unix_ms,
+            seed,
+            Secret::default(),
+            runner,
+        ) {
             Ok(submission) => self.engine.handle_request(self.now_ms, Ticket(seed), submission),
             Err(problem) => return Answer::Refused(problem),
         }

@@ -102,7 +102,8 @@ fn perform_as_named(
         Operation::Run { workflow, arguments, .. }
         | Operation::RunWith { workflow, arguments, .. } => {
             let Priority { unix_ms: now_unix_ms, seed } = submission.priority;
-            let invocation = Invocation { workflow, arguments, now_unix_ms, seed };
+            let invocation =
+                Invocation { workflow, arguments, now_unix_ms, seed, secret: submission.secret };
             if mode.as_deref() == Some(&Mode::DryRun) {
                 return dry_run(submission, invocation, transaction, runner);
             }

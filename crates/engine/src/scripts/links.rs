@@ -1,6 +1,7 @@
 //! Work and leases get round a broken link between two workers, and a slow link fences nobody.
 
 use leaseflow_protocol::request::{Answer, Operation};
+use leaseflow_protocol::workflow::Secret;
 
 use super::packet::Kind;
 use super::workflows::Workflows;
@@ -48,6 +49,14 @@ fn work_for_a_worker_that_is_only_slow_is_not_sent_through_others() {
     assert_eq!(world.count(Counter::Relayed), relayed);
     world.resume(A);
     assert_eq!(world.run(C, "read", &["hot"]), [23]);
+}
+
+#[test]
+fn a_forwarded_request_keeps_its_secret() {
+    let mut world = World::with(|config| config.rebalances = false);
+    (0..199).for_each(|_| drop(world.run(A, "add", &["hot"])));
+    let ticket = world.start(B, "add_and_draw", &["hot"]);
+    assert_eq!((world.result(ticket), world.count(Counter::Forwards)), (vec![ticket.0], 1));
 }
 
 #[test]
@@ -201,7 +210,8 @@ fn a_forward_that_no_worker_would_have_sent_is_refused() {
     let envelope = world.intercept(A, Kind::Pong);
     let (get, mut workflows) =
         (Operation::Get { key: "x".into() }, Workflows { are_deployed: true, runs: 0 });
-    let mut submission = Submission::new(get, 1000, world.now_ms, 0, &mut workflows).unwrap();
+    let mut submission =
+        Submission::new(get, 1000, world.now_ms, 0, Secret::default(), &mut workflows).unwrap();
     submission.operation = Operation::Queue("garbage".into());
     let (submission, entry) = (submission.into(), world.tenure(B));
     let task = Task { submission, discovered: Vec::new(), entry, hops: 1, restarts: 0 };

@@ -47,6 +47,9 @@ impl Runner for Workflows {
             "emit_to_undeclared" => {
                 keys.iter().map(|topic| transaction.emit(topic, "1".into()).map(|()| 0)).collect()
             }
+            "add_and_draw" => {
+                add(transaction, &keys[0]).map(|_| vec![invocation.secret.0[0].into()])
+            }
             "boast" => Ok(vec![u64::MAX; VALUE_BYTES_CEILING / 21]),
             "schedule_undeclared" => schedule(transaction, &keys).map(|()| Vec::new()),
             "bloat" => {

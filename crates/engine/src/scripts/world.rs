@@ -12,6 +12,7 @@ use leaseflow_protocol::store::{
     Groups, JournalRequest, Layout, MetaRequest, RecordGroup, RecordRequest, Reply, Request, Shard,
     Unavailable,
 };
+use leaseflow_protocol::workflow::Secret;
 use leaseflow_protocol::{Id, Key, Record, Space, Tenure, Value};
 
 use super::FAILOVER_MS;
@@ -177,6 +178,7 @@ impl World {
             timeout_ms,
             unix_ms,
             seed,
+            Secret([self.tickets as u8; 16]),
             &mut Workflows { are_deployed: true, runs: 0 },
         );
         let submission = submission.unwrap().on_behalf_of(self.bearer);
@@ -438,7 +440,9 @@ impl World {
                 Action::Answer(ticket, Answer::Held(nonce)) if self.confirms => {
                     let (confirm, now_ms) = (Operation::Confirm(nonce), self.now_ms);
                     let runner = &mut Workflows { are_deployed: true, runs: 0 };
-                    let submission = Submission::new(confirm, 10_000, now_ms, 0, runner).unwrap();
+                    let submission =
+                        Submission::new(confirm, 10_000, now_ms, 0, Secret::default(), runner)
+                            .unwrap();
                     self.engines[worker].handle_request(now_ms, ticket, submission);
                 }
                 Action::Answer(ticket, answer) => {

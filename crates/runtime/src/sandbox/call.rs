@@ -7,13 +7,13 @@ use std::cell::{Cell, RefCell};
 use std::mem::{self, ManuallyDrop};
 use std::ptr;
 
-use leaseflow_protocol::workflow::Transaction;
+use leaseflow_protocol::workflow::{Secret, Transaction};
 use leaseflow_protocol::{Key, Value};
 use rquickjs_sys as sys;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Console;
-use super::crypto::{Secret, Stream};
+use super::crypto::Stream;
 use super::loading::{Impurity, Loading};
 use super::quickjs::{Atom, Context, Handle, Items, Permanent, Thrown, quickjs};
 use crate::bundle::Bundle;
@@ -100,7 +100,7 @@ pub(super) struct Call<'a> {
     pub buffers: RefCell<&'a mut Buffers>,
     pub now_unix_ms: u64,
     pub seed: u64,
-    pub secret: &'a Secret,
+    pub secret: Secret,
     pub progress: Progress,
 }
 

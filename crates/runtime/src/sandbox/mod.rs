@@ -22,10 +22,9 @@ use std::{io, str};
 use leaseflow_protocol::Key;
 use leaseflow_protocol::limits::{KEY_BYTES_MAX, WORKFLOW_KEYS_MAX};
 use leaseflow_protocol::request::{Code, Outcome, Problem};
-use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Transaction};
+use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Secret, Transaction};
 
 use self::call::{Buffers, Call, Failure, Program, Progress, Report, lossy};
-use self::crypto::Secret;
 use self::json::Purpose;
 use self::load::{Workflow, Workflows};
 use self::loading::{Loading, Warming};
@@ -70,7 +69,6 @@ struct Guest {
     bundle: Bundle,
     console: Option<Console>,
     buffers: Buffers,
-    secret: Secret,
 }
 
 // SAFETY: its pointers lead only into its own machine, and between calls
@@ -99,12 +97,6 @@ impl Sandbox {
         };
         sandbox.guest.console = console;
         Ok(sandbox)
-    }
-
-    /// Makes `crypto` give the same values in every process, as unit tests want. Anybody can then
-    /// guess them.
-    pub fn make_predictable(&mut self) {
-        self.guest.secret = Secret::PUBLIC;
     }
 
     fn boot_showing(
@@ -165,7 +157,7 @@ impl Sandbox {
             buffers: RefCell::new(&mut buffers),
             now_unix_ms: 0,
             seed: 0,
-            secret: &Secret::PUBLIC,
+            secret: Secret::default(),
             progress: Progress::default(),
         };
         let allocator = machine.allocator();
@@ -183,8 +175,7 @@ impl Sandbox {
         if workflows.is_empty() {
             return Err(LoadError::NoWorkflows);
         }
-        let (bundle, secret) = (bundle.clone(), Secret::of_this_process());
-        let guest = Guest { machine, program, bundle, console: None, buffers, secret };
+        let guest = Guest { machine, program, bundle: bundle.clone(), console: None, buffers };
         Ok(Self { workflows, guest })
     }
 
@@ -229,7 +220,7 @@ impl Guest {
             buffers: RefCell::new(&mut self.buffers),
             now_unix_ms: invocation.now_unix_ms,
             seed: invocation.seed,
-            secret: &self.secret,
+            secret: invocation.secret,
             progress: Progress::default(),
         };
         let passed = self.machine.call(limits.cpu_ms, || {

@@ -2,9 +2,10 @@
 //!
 //! `sdk/typescript/test/globals.test.js` compares what they give with Node.
 
+use std::collections::HashSet;
 use std::process::Command;
 
-use leaseflow_protocol::workflow::{Ending, Invocation, Runner};
+use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Secret};
 use leaseflow_runtime::Sandbox;
 
 use crate::support::*;
@@ -35,18 +36,29 @@ fn crypto_gives_a_rerun_the_same_and_another_request_something_else() {
     assert_eq!(first, draw(&mut other, 1, 1));
 }
 
-/// The id of a timer shows its request's seed and time.
+/// A request that is forwarded is run by another process than the one that asked for its keys.
 #[test]
-fn crypto_cannot_be_worked_out_from_the_seed() {
+fn crypto_gives_a_request_the_same_in_another_process() {
     const CHILD: &str = "LEASEFLOW_TEST_PRINTS_A_DRAW";
     let drawn = format!("{:?}", draw(&mut load(&main_with(DRAW)), 1, 1));
     if std::env::var_os(CHILD).is_some() {
         return println!("{drawn}");
     }
     let mut another_process = Command::new(std::env::current_exe().unwrap());
-    another_process.env(CHILD, "1").args(["crypto_cannot_be_worked_out", "--nocapture"]);
+    another_process.env(CHILD, "1").args(["the_same_in_another_process", "--nocapture"]);
     let report = String::from_utf8(another_process.output().unwrap().stdout).unwrap();
-    assert!(report.contains("Committed") && !report.contains(&drawn), "{report}");
+    assert!(report.contains(&drawn), "{report}");
+}
+
+/// The id of a timer shows its request's seed and time.
+#[test]
+fn crypto_cannot_be_worked_out_from_the_seed() {
+    let (mut sandbox, mut drawn) = (load(&main_with(DRAW)), HashSet::new());
+    for bit in 0..u128::BITS {
+        let secret = Secret((1_u128 << bit).to_le_bytes());
+        let request = Invocation { secret, ..invocation("main", "null") };
+        assert!(drawn.insert(format!("{:?}", sandbox.run(request, &mut Keys::default()))));
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::fs;
 
 use leaseflow_protocol::Value;
 use leaseflow_protocol::request::Outcome;
-use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop, Transaction};
+use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Secret, Stop, Transaction};
 use leaseflow_runtime::{Bundle, CompileError, Limits, Sandbox, compile};
 
 /// It shares a line with what follows it, so that line numbers in tests are the source's own.
@@ -61,6 +61,7 @@ pub(crate) fn invocation<'a>(workflow: &'a str, arguments: &'a str) -> Invocatio
         arguments: arguments.as_bytes(),
         now_unix_ms: 1_800_000_000_000,
         seed: 7,
+        secret: Secret::default(),
     }
 }
 

@@ -7,10 +7,13 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use leaseflow_protocol::failure::DEAD_LETTERS;
+use leaseflow_protocol::request::Outcome;
 use leaseflow_protocol::store::{
     Layout, MetaRequest, PendingReply, RecordRequest, Request, Store, Unavailable,
 };
-use leaseflow_protocol::{Key, Space};
+use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Secret, Stop, Transaction};
+use leaseflow_protocol::{Key, Space, Value};
+use leaseflow_runtime::{Bundle, Limits, Sandbox};
 use reqwest::Method;
 use rustix::time::{ClockId, clock_gettime};
 use serde_json::Value as Json;
@@ -33,6 +36,10 @@ export const slow = workflow({
 });
 export const ring = workflow({ run: (tx) => tx.put("rung", true) });
 export const alarm = workflow({ run: (tx) => tx.schedule("ring", null, { atMs: 0 }) });
+export const draw = workflow({
+  run: (tx) => [tx.schedule("ring", null, { afterMs: 60_000 }), `${Math.random()}`, crypto.randomUUID()],
+});
+export const guess = workflow({ run: () => [`${Math.random()}`, crypto.randomUUID()] });
 export const plan = workflow({
   run(tx, count) { while (count--) tx.schedule("slow", count, { atMs: 0 }); },
 });
@@ -43,6 +50,41 @@ async fn start(store: Arc<dyn Store>) -> Node {
     node.worker.ready().await;
     node.client.deploy(bundle(WORKFLOWS), &Default::default()).await.unwrap();
     node
+}
+
+#[tokio::test]
+async fn the_id_of_a_timer_gives_away_math_random_but_not_crypto() {
+    struct NoKeys;
+    impl Transaction for NoKeys {
+        fn get(&mut self, _: &str) -> Result<Option<Value>, Stop> {
+            Err(Stop)
+        }
+
+        fn set(&mut self, _: &str, _: Option<Value>) -> Result<(), Stop> {
+            Err(Stop)
+        }
+    }
+    let strings = |outcome| match outcome {
+        Outcome::Committed { result } => serde_json::from_slice::<Vec<String>>(&result).unwrap(),
+        aborted => panic!("{aborted:?}"),
+    };
+    let node = start(TestStore::new()).await;
+    let drawn = strings(node.client.run("draw", "null").await.unwrap());
+
+    let timer: Vec<_> = drawn[0].split('-').collect();
+    let invocation = Invocation {
+        workflow: "guess",
+        arguments: b"null",
+        now_unix_ms: timer[1].parse().unwrap(),
+        seed: u64::from_str_radix(timer[2], 16).unwrap(),
+        secret: Secret::default(),
+    };
+    let code = Bundle::decode(&bundle(WORKFLOWS)).unwrap();
+    let ending = Sandbox::load(&code, Limits::default()).unwrap().run(invocation, &mut NoKeys);
+    let Ending::Finished(outcome) = ending else { panic!("{ending:?}") };
+    let guessed = strings(outcome);
+    assert_eq!(guessed[0], drawn[1]);
+    assert_ne!(guessed[1], drawn[2]);
 }
 
 /// This test's one thread is the worker's network thread, which renews its lease.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use leaseflow_protocol::Value;
 use leaseflow_protocol::request::{Answer, Code, Operation, Outcome, Problem};
-use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop, Transaction};
+use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Secret, Stop, Transaction};
 
 use super::check;
 use crate::Property;
@@ -41,8 +41,13 @@ impl History {
         else {
             panic!("only workflows are executed")
         };
-        let invocation =
-            Invocation { workflow: &workflow, arguments: &arguments, now_unix_ms: 0, seed: 0 };
+        let invocation = Invocation {
+            workflow: &workflow,
+            arguments: &arguments,
+            now_unix_ms: 0,
+            seed: 0,
+            secret: Secret::default(),
+        };
         let Ending::Finished(outcome) = self.run(invocation, keys) else { panic!("it stopped") };
         Answer::Decided { outcome, replayed: false }
     }

@@ -15,6 +15,7 @@ use std::rc::Rc;
 use leaseflow_engine::{Counter, Engine, Event, Host, Receive, Submission, Ticket};
 use leaseflow_protocol::request::{Answer, Operation, Outcome};
 use leaseflow_protocol::store::Shard;
+use leaseflow_protocol::workflow::Secret;
 use leaseflow_protocol::{Id, Key, Space};
 use tracing::debug;
 
@@ -202,7 +203,8 @@ impl World {
             debug!("{now_us} worker {index} asks itself {ticket:?}, {operation:?}");
             log.borrow_mut().notice_if_early(&operation, unix_ms, true_ms);
             let (seed, runner) = (self.dice.seed(), &mut self.history);
-            let submission = Submission::new(operation, timeout_ms, unix_ms, seed, runner);
+            let submission =
+                Submission::new(operation, timeout_ms, unix_ms, seed, Secret::default(), runner);
             engine.handle_request(now_ms, ticket, submission.expect("it is within the limits"));
         }
         let calls = host.calls.take();
