@@ -48,9 +48,9 @@ pub struct Limits {
     pub load_memory_bytes: usize,
     /// Whether a cluster has taken the bundle before. It then loads even if it seeds itself.
     pub is_accepted: bool,
-    /// Whether top-level code that would otherwise fail may have its locales and their options
-    /// ignored. Deployments are stored that were accepted when those always were.
-    pub load_may_ignore_locales: bool,
+    /// Whether top-level code that would otherwise fail may run with its locales ignored, and without
+    /// the web's globals. Deployments are stored that were accepted when all code ran so.
+    pub may_load_leniently: bool,
 }
 
 impl Default for Limits {
@@ -69,7 +69,7 @@ impl Default for Limits {
             load_cpu_ms: 2_000,
             load_memory_bytes: 64 << 20,
             is_accepted: false,
-            load_may_ignore_locales: false,
+            may_load_leniently: false,
         }
     }
 }
@@ -126,7 +126,7 @@ impl Limits {
             load_cpu_ms: self.load_cpu_ms.saturating_mul(ACCEPTED_CPU_FACTOR),
             load_memory_bytes: self.load_memory_bytes * ACCEPTED_MEMORY_FACTOR,
             is_accepted: true,
-            load_may_ignore_locales: true,
+            may_load_leniently: true,
             ..self
         }
     }

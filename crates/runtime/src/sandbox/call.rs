@@ -15,6 +15,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::Console;
 use super::crypto::Stream;
 use super::loading::{Impurity, Loading};
+use super::locale::LatestCollator;
 use super::quickjs::{Atom, Context, Handle, Items, Permanent, Thrown, quickjs};
 use crate::bundle::Bundle;
 use crate::limits::{Limit, Limits};
@@ -120,6 +121,7 @@ pub(super) struct Progress {
     /// Whether it has read the clock or drawn a random number, as another copy might not.
     pub is_impure: Cell<bool>,
     pub stream: Stream,
+    pub collator: LatestCollator,
     blocks_converted: Cell<usize>,
     random_draws: Cell<u64>,
 }

@@ -19,8 +19,10 @@ use crate::limits::{Limit, Limits};
 /// Calls whose innermost frames are in the same files are taken for repeats of each other.
 const FRAMES_COMPARED: usize = 16;
 const STACK_BYTES_MAX: usize = 64 << 10;
-/// These are under a great many others. The first tests `Math.random`, and the rest name symbols.
-const HARMLESS_DRAWERS: [&str; 3] = ["bignumber.js", "core-js", "core-js-pure"];
+/// These are under a great many others. The first tests `Math.random`, the second salts a hash
+/// table, and the rest name symbols and actions of their own.
+const HARMLESS_DRAWERS: [&str; 5] =
+    ["bignumber.js", "immutable", "core-js", "core-js-pure", "redux"];
 /// These time how often they wrap a function, whoever asks them to.
 const HARMLESS_CLOCK_READERS: [&str; 2] = ["lodash", "lodash-es"];
 
@@ -167,6 +169,15 @@ pub(super) fn allow(
         loading.allowed.borrow_mut().extend(name.filter(is_known).map(String::from));
     }
     Ok(context.undefined())
+}
+
+/// Whether top-level code is running, and is to be given what it was when it was accepted.
+pub(super) fn is_lenient(
+    call: &Call<'_>,
+    context: Context,
+    _: [&Handle; 2],
+) -> Result<Handle, Thrown> {
+    Ok(context.boolean(call.loading.is_some() && call.limits.may_load_leniently))
 }
 
 /// Says whether to make the trial of this number.

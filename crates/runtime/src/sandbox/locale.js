@@ -33,7 +33,7 @@
       try {
         return method.apply(this, values);
       } catch (error) {
-        if (host.ignoresLocales()) return ignoringLocales.apply(this, values);
+        if (host.isLenient()) return ignoringLocales.apply(this, values);
         throw error;
       }
     };
@@ -194,14 +194,31 @@
     return `${locale}${keywords} ${sensitivity} ${!!ignorePunctuation}`;
   };
 
+  // A sort gives the same arguments over and over, and to check them costs more than to compare.
+  let latest = { names: [], settings: collationOf() };
+
+  const isLatest = (locales, options) => {
+    if (locales !== latest.locales || typeof locales === "object") return false;
+    if (options === undefined) return latest.options === undefined;
+    if (!options || Object.getPrototypeOf(options) !== Object.prototype) return false;
+    const names = Object.getOwnPropertyNames(options);
+    for (let at = 0; at < names.length; at++) {
+      if (names[at] !== latest.names[at] || options[names[at]] !== latest.values[at]) return false;
+    }
+    return names.length === latest.names.length;
+  };
+
   replaceChecked(String.prototype, "localeCompare", function (other, locales, options) {
     const texts = [textOf(this), `${other}`];
-    const isUsual = locales === undefined && options === undefined;
-    if (!texts[0].isWellFormed() || !texts[1].isWellFormed()) {
-      refuse("ordering half of a surrogate pair", "use toWellFormed() first");
+    if (!isLatest(locales, options)) {
+      const settings = collationOf(locales, options);
+      const names = namesOf(options ?? null);
+      latest = { locales, options, settings, names, values: names.map((name) => options[name]) };
     }
-    const order = host.collate(texts, isUsual ? "en variant false" : collationOf(locales, options));
-    return order ?? refuse(`ordering in ${locales}`, "use en");
+    const order = host.collate(texts, latest.settings);
+    if (order !== undefined) return order;
+    if (texts.every((text) => text.isWellFormed())) refuse(`ordering in ${locales}`, "use en");
+    refuse("ordering half of a surrogate pair", "use toWellFormed() first");
   });
 
   for (const name of ["UpperCase", "LowerCase"]) {

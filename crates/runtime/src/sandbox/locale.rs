@@ -2,10 +2,12 @@
 //!
 //! Both tables are part of the program, so that no answer depends on the machine's own.
 
+use std::cell::RefCell;
+use std::cmp::Ordering;
 use std::str;
 
 use icu_collator::options::{AlternateHandling, CaseLevel, CollatorOptions, Strength};
-use icu_collator::{Collator, CollatorPreferences};
+use icu_collator::{Collator, CollatorBorrowed, CollatorPreferences};
 use icu_locale_core::Locale;
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
@@ -19,17 +21,24 @@ const NAME_BYTES_MAX: usize = 128;
 /// Texts are compared outside the call's memory, and without a pause.
 const COMPARED_BYTES_MAX: usize = ARGUMENTS_BYTES_MAX;
 
-/// Whether a built-in is to drop the arguments that it cannot obey, instead of throwing.
-pub(super) fn is_ignored(
-    call: &Call<'_>,
-    context: Context,
-    _: [&Handle; 2],
-) -> Result<Handle, Thrown> {
-    Ok(context.boolean(call.program.is_none() && call.limits.load_may_ignore_locales))
+/// The collator that a call last used, and its settings. To make one costs more than to compare.
+#[derive(Default)]
+pub(super) struct LatestCollator(RefCell<Option<Box<(Vec<u8>, CollatorBorrowed<'static>)>>>);
+
+impl LatestCollator {
+    fn compare(&self, settings: &[u8], one: &[u8], other: &[u8]) -> Option<Ordering> {
+        let mut latest = self.0.borrow_mut();
+        if latest.as_ref().is_none_or(|latest| latest.0 != settings) {
+            let (preferences, options) = collation(settings)?;
+            let collator = Collator::try_new(preferences, options).ok()?;
+            *latest = Some(Box::new((settings.to_owned(), collator)));
+        }
+        Some(latest.as_ref()?.1.compare(str::from_utf8(one).ok()?, str::from_utf8(other).ok()?))
+    }
 }
 
 /// Compares the two `texts`, by settings of the form "LOCALE SENSITIVITY IGNORES_PUNCTUATION".
-/// Gives `undefined` if those are not valid.
+/// Gives `undefined` if those are not valid, or a text has half of a surrogate pair.
 pub(super) fn collate(
     call: &Call<'_>,
     context: Context,
@@ -47,9 +56,7 @@ pub(super) fn collate(
         settings.append_to(text, NAME_BYTES_MAX);
         let (texts, settings) = text.split_at(one.bytes + other.bytes);
         let (one, other) = texts.split_at(one.bytes);
-        collation(settings)
-            .and_then(|(preferences, options)| Collator::try_new(preferences, options).ok())
-            .map(|collator| collator.compare_utf8(one, other))
+        call.progress.collator.compare(settings, one, other)
     };
     Ok(order.map_or(context.undefined(), |order| context.number((order as i8).into())))
 }

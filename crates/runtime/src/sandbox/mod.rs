@@ -88,7 +88,7 @@ impl Sandbox {
         limits: Limits,
         mut console: Option<Console>,
     ) -> Result<Self, LoadError> {
-        let strict = Limits { load_may_ignore_locales: false, ..limits };
+        let strict = Limits { may_load_leniently: false, ..limits };
         let mut sandbox = match Self::boot_showing(bundle, strict, console.as_mut()) {
             Err(LoadError::Failed(_)) if strict != limits => {
                 Self::boot_showing(bundle, limits, console.as_mut())?

@@ -38,6 +38,7 @@ host.listWorkflows = (module) => {
     return [name, definition, keys, run, JSON.stringify(definition.limits ?? {})];
   });
   warmSchemas();
+  defineWithheldGlobals();
   return rows;
 };
 

@@ -6,7 +6,7 @@ use std::collections::HashSet;
 use std::process::Command;
 
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Secret};
-use leaseflow_runtime::Sandbox;
+use leaseflow_runtime::{Limits, Sandbox};
 
 use crate::support::*;
 
@@ -105,5 +105,21 @@ fn the_lack_of_time_zones_in_intl_cannot_be_swallowed() {
         (format!("{polyfill} {in_tokyo}"), "9"),
     ] {
         assert_eq!(run_body(&body), committed(expected), "{body}");
+    }
+}
+
+/// Emscripten's output begins like this.
+#[test]
+fn a_stored_deployment_loads_though_the_new_globals_lead_its_top_level_astray() {
+    for astray in [
+        "typeof TextDecoder != 'undefined' && new TextDecoder('utf-16le')",
+        "typeof crypto != 'undefined' && crypto.subtle.digest",
+        "typeof self != 'undefined' && self.location.href",
+    ] {
+        let body = "return [found, URL, typeof TextDecoder, crypto.randomUUID().length]";
+        let source = format!("const found = {astray}; globalThis.URL ??= 1; {}", main_with(body));
+        assert!(Sandbox::load(&bundle(&source), Limits::default()).is_err());
+        let stored = Sandbox::load(&bundle(&source), Limits::default().once_accepted());
+        assert_eq!(run(&mut stored.unwrap(), "main"), committed(r#"[false,1,"function",36]"#));
     }
 }

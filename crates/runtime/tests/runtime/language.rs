@@ -50,6 +50,7 @@ fn regexp_has_the_parts_of_the_last_match() {
         r#"
         /(y+)/.test("yyyy-MM") && !/x/.test("") && [RegExp.$1, RegExp.$2, RegExp.rightContext]
         /(a)/.test("a") && [1234.5.toLocaleString(), RegExp.$1]
+        /(a)/.test("a") && (RegExp.$1 = RegExp.lastMatch = "", [RegExp.$1, RegExp.lastMatch])
         "#,
     );
 }

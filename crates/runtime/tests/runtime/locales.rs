@@ -3,6 +3,7 @@
 use leaseflow_protocol::workflow::Runner;
 use leaseflow_runtime::{Limits, Sandbox};
 
+use crate::node::assert_as_in_node;
 use crate::support::*;
 
 #[test]
@@ -79,4 +80,17 @@ fn a_top_level_that_catches_the_refusal_gets_it_on_every_load() {
         export const main = workflow({ run: () => label });";
     let mut stored = Sandbox::load(&bundle(source), Limits::default().once_accepted()).unwrap();
     assert_eq!(run(&mut stored, "main"), committed(r#""refused""#));
+}
+
+#[test]
+fn each_comparison_obeys_its_own_arguments() {
+    assert_as_in_node(
+        r#"
+        ["de", "sv", "sv", undefined, "sv"].map((locale) => "ä".localeCompare("z", locale))
+        ((it) => [true, false, true].map((numeric) => "10".localeCompare("9", "en", (it.numeric = numeric, it))))({})
+        ((list) => ["de", "sv"].map((locale) => "ä".localeCompare("z", (list[0] = locale, list))))([])
+        "#,
+    );
+    let half = run_body(r#""a".localeCompare("\ud83d")"#);
+    assert!(aborted_saying(&half, "exception", "half of a surrogate pair"), "{half:?}");
 }

@@ -5,12 +5,14 @@ use leaseflow_runtime::{Limits, LoadError, Sandbox};
 
 use crate::support::*;
 
-const PACKAGES: [(&str, &str); 7] = [
+const PACKAGES: [(&str, &str); 9] = [
     ("node_modules/@ids/seeded/index.js", "\nexport const origin = Math.random()"),
     ("node_modules/lazy/index.js", "export const draw = () => Math.random()"),
     ("node_modules/outer/index.js", "require('inner')"),
     ("node_modules/inner/index.js", "\n\nexports.start = Date.now()"),
     ("node_modules/bignumber.js/index.js", "export const draw = () => Math.random(); draw()"),
+    ("node_modules/immutable/index.js", "export const hashBase = Math.random()"),
+    ("node_modules/redux/index.js", "export const INIT = `@@redux/INIT${Math.random()}`"),
     ("node_modules/lodash/index.js", "exports.wrap = () => Date.now(); exports.wrap()"),
     ("lib/fixtures.ts", "export const all = Array.from({ length: 200_000 }, () => Math.random())"),
 ];
@@ -60,6 +62,7 @@ fn a_new_deployment_that_seeds_itself_fails_unless_that_is_allowed() {
 fn packages_whose_draws_are_known_to_be_harmless_load() {
     let top_level = "import 'bignumber.js'; import { wrap } from 'lodash'; wrap(); new Date(5)";
     load_with(top_level, Limits::default()).unwrap();
+    load_with("import 'immutable'; import 'redux'", Limits::default()).unwrap();
 }
 
 #[test]

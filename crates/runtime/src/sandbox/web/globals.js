@@ -1,8 +1,18 @@
 // What packages expect of the web's globals, besides `atob`, `btoa` and `DOMException`, which are
 // QuickJS's. A package that lacks one often swallows the error, and gives a wrong answer.
 
+// A stored deployment may have loaded only because it found none of them. Then they come after it.
+const withheldGlobals = new Map();
+
 function defineGlobal(name, value) {
-  Object.defineProperty(globalThis, name, { value, writable: true, configurable: true });
+  if (host.isLenient()) withheldGlobals.set(name, value);
+  else replace(globalThis, name, value);
+}
+
+function defineWithheldGlobals() {
+  for (const [name, value] of withheldGlobals) {
+    if (!(name in globalThis)) Reflect.set(globalThis, name, value);
+  }
 }
 
 // As on the web, its members are enumerable, and its instances have its name as their tag.
