@@ -79,3 +79,22 @@ seven differed, all in 2027, where our table is the newer.
 
 A stored deployment whose top level used a refused form would no longer load, and no worker could start. So one that was accepted is tried strictly, and only if that fails
 with the old behaviour at its top level. The other order would give a top level that catches the refusal another state than its trial had.
+
+## An independent check
+
+The patched interpreter was built alone with AddressSanitizer and UBSan, and compared with Node 20. Neither sanitizer reported anything.
+
+| Tried | Found |
+|---|---|
+| 12,000 generated regular expressions on short texts, with probing from the first word of the stack, and from the tenth | No difference |
+| 150,000 texts for `Date.parse`, 3,200 numbers in other bases, and 200 sorts with lying or throwing comparators | 55 differ. Those looked at are nonsense, such as `Jan2024-01-15`, or have an offset of millions of hours. |
+| 12,000 functions with defaults and `eval` | 29 differ, each a sloppy `eval` that declares a name. Modules are strict. |
+| Seven patterns with nested loops, on a million characters | `^(a\|.)*$` and `^(\w\|\d)*$` still pass the memory limit. The docs now say so. |
+
+Bundles that `cab0d3a5` had stored were rolled back to. Those that drew, read the clock or used a refused locale loaded. These did not, and would have kept every worker from serving:
+one that assigned to `RegExp.$1`, one that took apart the earlier text of `toLocaleDateString()`, and those that test for `crypto` or `self` and then expect more of it.
+So the second try at a stored deployment now has the earlier locale built-ins throughout, and none of the web's globals until it has loaded. It is not made after running out of time,
+since then one slow worker would come to another state than the rest. Two kinds can still fail to load: a top level that throws on a date that only the old parser read, and one that sorts a frozen array with a comparator that never gives 0.
+
+`localeCompare` had gone from 0.2 µs to 1.5, or 4.5 with a locale, so a sort of a few thousand names would pass the CPU limit. It made a collator and checked its arguments each time.
+Keeping the latest of both gives 0.7 to 1.3 µs, on a busy machine. A process that loads an empty module took 10 ms and 29 MB before the new built-ins, and 12 to 14 ms and 34 MB after.

@@ -17,6 +17,8 @@ The clock was nearly left out, since it was documented as 0. But a generator see
 
 Of about 70 packages tried, the check stopped four that it should (`bson`, `bson-objectid`, `chance` at the top level, and cuid2 2, whose counter and fingerprint are seeded) and three that it should not: `bignumber.js` tests how many bits `Math.random` has, `core-js` names symbols, and `lodash` times how often it wraps a function. They are under many others, cuid2 3 among them, so they are listed as harmless.
 
+An independent check of about 110 packages found two more that are harmless, `immutable` and `redux`. It left `mathjs` and `jsbn` stopped, since each seeds a generator from the clock. No other read the clock at load, nor did fixed dates in `moment`, `dayjs` or `date-fns`.
+
 A counter cannot be told from a cache. So `@sapphire/snowflake` still repeats within a millisecond, and the docs say so.
 
 **Warming could seed too.** A schema with `.default(createId)` was tried on `{}` at load, which started the generator, and the snapshot kept it. To throw from the draw would leave a pool half made. So the trials that drew are noted, and the bundle is loaded again without them, and a third time with no warming if others then draw.
@@ -25,7 +27,7 @@ A counter cannot be told from a cache. So `@sapphire/snowflake` still repeats wi
 
 The request's seed is not enough for a key: it has 64 bits, and the id of a timer shows it. A cluster-wide secret would need storing.
 
-We first took a secret of the process, in the belief that a request keeps its seed only within one. It does not: a forwarded job carries its seed, so `keys` drew one value at the first worker and `run` another at the second. A key that was named after it was always missed, and the promise about reruns was false. Now each request has 16 random bytes of its own, which go with it and are never stored. The testbed's are zeros.
+We first took a secret of the process, in the belief that a request keeps its seed only within one. It does not: a forwarded job carries its seed, so `keys` drew one value at the first worker and `run` another at the second. A key that was named after it was always missed, and the promise about reruns was false. Now each request has 16 random bytes of its own, which go with it and are never stored. The testbed's are zeros. With three workers and a hot key, 114 of 180 requests drew two values before, and none after.
 
 ## The other globals
 

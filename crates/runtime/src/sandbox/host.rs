@@ -43,7 +43,7 @@ const FUNCTIONS: [(&CStr, Function); 26] = [
     (c"refuse", refuse),
     (c"collate", locale::collate),
     (c"zoneOffset", locale::zone_offset),
-    (c"isLenient", loading::is_lenient),
+    (c"isLenient", |call, context, _| Ok(context.boolean(call.limits.may_load_leniently))),
     (c"now", |call, context, _| Ok(context.number(call.now(context)))),
     (c"random", |call, context, _| Ok(context.number(call.random(context)))),
     (c"isLogging", |call, context, _| Ok(context.number(u8::from(is_logging(call)).into()))),

@@ -171,15 +171,6 @@ pub(super) fn allow(
     Ok(context.undefined())
 }
 
-/// Whether top-level code is running, and is to be given what it was when it was accepted.
-pub(super) fn is_lenient(
-    call: &Call<'_>,
-    context: Context,
-    _: [&Handle; 2],
-) -> Result<Handle, Thrown> {
-    Ok(context.boolean(call.loading.is_some() && call.limits.may_load_leniently))
-}
-
 /// Says whether to make the trial of this number.
 pub(super) fn begin_trial(
     call: &Call<'_>,

@@ -30,12 +30,7 @@
 
   const replaceChecked = (target, name, method, ignoringLocales = target[name]) => {
     const checked = function (...values) {
-      try {
-        return method.apply(this, values);
-      } catch (error) {
-        if (host.isLenient()) return ignoringLocales.apply(this, values);
-        throw error;
-      }
+      return (isLenient ? ignoringLocales : method).apply(this, values);
     };
     Object.defineProperty(checked, "name", { value: name });
     replace(target, name, checked);

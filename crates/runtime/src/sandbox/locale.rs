@@ -23,17 +23,23 @@ const COMPARED_BYTES_MAX: usize = ARGUMENTS_BYTES_MAX;
 
 /// The collator that a call last used, and its settings. To make one costs more than to compare.
 #[derive(Default)]
-pub(super) struct LatestCollator(RefCell<Option<Box<(Vec<u8>, CollatorBorrowed<'static>)>>>);
+pub(super) struct LatestCollator(RefCell<Option<Box<Made>>>);
+
+struct Made {
+    settings: Vec<u8>,
+    collator: CollatorBorrowed<'static>,
+}
 
 impl LatestCollator {
     fn compare(&self, settings: &[u8], one: &[u8], other: &[u8]) -> Option<Ordering> {
         let mut latest = self.0.borrow_mut();
-        if latest.as_ref().is_none_or(|latest| latest.0 != settings) {
+        if latest.as_ref().is_none_or(|latest| latest.settings != settings) {
             let (preferences, options) = collation(settings)?;
             let collator = Collator::try_new(preferences, options).ok()?;
-            *latest = Some(Box::new((settings.to_owned(), collator)));
+            *latest = Some(Box::new(Made { settings: settings.to_owned(), collator }));
         }
-        Some(latest.as_ref()?.1.compare(str::from_utf8(one).ok()?, str::from_utf8(other).ok()?))
+        let (one, other) = (str::from_utf8(one).ok()?, str::from_utf8(other).ok()?);
+        Some(latest.as_ref()?.collator.compare(one, other))
     }
 }
 

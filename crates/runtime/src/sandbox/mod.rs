@@ -89,8 +89,10 @@ impl Sandbox {
         mut console: Option<Console>,
     ) -> Result<Self, LoadError> {
         let strict = Limits { may_load_leniently: false, ..limits };
+        // Any other failure is the same on every worker, so all come to the same state.
+        let too_slow = limits.while_loading().explain(Limit::Cpu);
         let mut sandbox = match Self::boot_showing(bundle, strict, console.as_mut()) {
-            Err(LoadError::Failed(_)) if strict != limits => {
+            Err(LoadError::Failed(why)) if strict != limits && !why.starts_with(&too_slow) => {
                 Self::boot_showing(bundle, limits, console.as_mut())?
             }
             booted => booted?,

@@ -6,6 +6,9 @@
 const { host } = globalThis;
 for (const name of ["host", "performance", "Atomics", "SharedArrayBuffer"]) delete globalThis[name];
 
+// See `Limits::may_load_leniently`. It lasts until the module has loaded.
+let isLenient = host.isLenient();
+
 const definitions = new WeakSet();
 
 export function workflow(definition) {
@@ -38,7 +41,7 @@ host.listWorkflows = (module) => {
     return [name, definition, keys, run, JSON.stringify(definition.limits ?? {})];
   });
   warmSchemas();
-  defineWithheldGlobals();
+  endLeniency();
   return rows;
 };
 

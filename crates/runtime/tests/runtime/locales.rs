@@ -94,3 +94,19 @@ fn each_comparison_obeys_its_own_arguments() {
     let half = run_body(r#""a".localeCompare("\ud83d")"#);
     assert!(aborted_saying(&half, "exception", "half of a surrogate pair"), "{half:?}");
 }
+
+#[test]
+fn a_stored_deployment_loads_though_its_top_level_takes_apart_the_earlier_text() {
+    let source = "const year = new Date(0).toLocaleDateString().split(' ')[3].trim();
+        export const main = workflow({ run: () => [year, new Date(0).toLocaleDateString()] });";
+    let mut stored = Sandbox::load(&bundle(source), Limits::default().once_accepted()).unwrap();
+    assert_eq!(run(&mut stored, "main"), committed(r#"["1970","1/1/1970"]"#));
+}
+
+#[test]
+fn a_load_that_runs_out_of_time_is_not_done_again_with_other_answers() {
+    let source = format!("while ('a'.localeCompare('B') < 0); {}", main_with(""));
+    let limits = Limits { load_cpu_ms: 200, ..Limits::default().once_accepted() };
+    let refusal = Sandbox::load(&bundle(&source), limits).err().unwrap().to_string();
+    assert!(refusal.contains("CPU limit"), "{refusal}");
+}

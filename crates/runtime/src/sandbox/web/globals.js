@@ -5,11 +5,12 @@
 const withheldGlobals = new Map();
 
 function defineGlobal(name, value) {
-  if (host.isLenient()) withheldGlobals.set(name, value);
+  if (isLenient) withheldGlobals.set(name, value);
   else replace(globalThis, name, value);
 }
 
-function defineWithheldGlobals() {
+function endLeniency() {
+  isLenient = false;
   for (const [name, value] of withheldGlobals) {
     if (!(name in globalThis)) Reflect.set(globalThis, name, value);
   }
