@@ -119,6 +119,10 @@ impl Engine {
         if let Some(current) = self.current_at(now_ms) {
             current.handle_peer_gone(tenure);
         }
+        // One that was stopped has retired its tenure by now.
+        if !self.membership.view.is_retired(tenure) {
+            self.membership.prompt();
+        }
     }
 
     /// No connection to `tenure`'s address could be made, so not even small packets get there.
@@ -190,7 +194,8 @@ impl Engine {
         }
     }
 
-    /// The worker is about to stop. Each hot key goes to another worker when it is next used.
+    /// The worker is about to stop. Each hot key goes to another worker when it is next used,
+    /// and the journal is kept short, since the cold keys will wait for its recovery.
     pub fn handle_leaving(&mut self, now_ms: u64) {
         if let Some(current) = self.current_at(now_ms) {
             current.leave();

@@ -45,6 +45,10 @@ pub(crate) struct Membership {
     pub nonce: u64,
     called_ms: Option<u64>,
     is_hurried: bool,
+    /// A worker has come or gone since the last call, and jobs may be waiting to hear of that.
+    is_prompted: bool,
+    /// Whether news was expected at the last poll.
+    awaited_view: bool,
     /// The snapshot that was last reported.
     snapshot: SnapshotEpoch,
     /// Whether the membership service has replied since the last call.
@@ -66,6 +70,8 @@ impl Membership {
             nonce: seed,
             called_ms: None,
             is_hurried: false,
+            is_prompted: false,
+            awaited_view: false,
             snapshot: SnapshotEpoch::default(),
             is_answered: true,
             in_touch_ms: 0..0,
@@ -112,6 +118,11 @@ impl Membership {
         self.is_hurried = true;
     }
 
+    /// Renews as soon as all workers could at once.
+    pub(crate) fn prompt(&mut self) {
+        self.is_prompted = true;
+    }
+
     pub(crate) fn handle_answer(&mut self, now_ms: u64, config: &Config) {
         self.is_answered = true;
         self.in_touch_ms = self.in_touch_since_ms(now_ms, config)..now_ms;
@@ -145,17 +156,20 @@ impl Membership {
             self.heeded = (revision, tokens_revision);
         }
         let (usual_ms, workers) = (config.renew_interval_ms(), self.view.members.len() as u64);
+        let early_ms = usual_ms.min(1000 * workers / EARLY_CALLS_PER_SECOND_MAX);
+        let awaits_view = current.is_none_or(Renewing::awaits_view);
+        self.is_prompted |= !mem::replace(&mut self.awaited_view, awaits_view) && awaits_view;
         let interval_ms = match self.is_answered {
             true if self.is_hurried => 0,
-            true if self.is_view_amiss || current.is_none_or(Renewing::awaits_view) => {
-                (1000 * workers / EARLY_CALLS_PER_SECOND_MAX).clamp(usual_ms / 4, usual_ms)
-            }
+            true if self.is_prompted => early_ms,
+            true if self.is_view_amiss || awaits_view => early_ms.max(usual_ms / 4),
             _ => usual_ms,
         };
         if self.called_ms.is_some_and(|called_ms| now_ms < called_ms + interval_ms) {
             return None;
         }
         (self.called_ms, self.is_hurried, self.is_answered) = (Some(now_ms), false, false);
+        self.is_prompted = false;
         let Some(current) = current else {
             let (profile, nonce) = (config.profile.clone(), self.nonce);
             return Some(MetaRequest::Begin { profile, nonce });

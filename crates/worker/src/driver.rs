@@ -113,7 +113,8 @@ impl Driver {
             }
             let began = Instant::now();
             if offload.measure(|| self.take_turn(&mut inputs)).is_break() {
-                return;
+                // Freeing a large cache would hold up the tenure's recovery, which may share this thread.
+                return drop(thread::Builder::new().spawn(move || drop(self.engine)));
             }
             // If the connections share this thread, they now write what it gave them, and read more.
             yield_now().await;

@@ -38,6 +38,7 @@ pub(super) struct Tail {
     /// What is before the checkpoint and not trimmed, and when it will be at the latest.
     trimmable_bytes: usize,
     trim_due_ms: Option<u64>,
+    pub trims_at_once: bool,
 }
 
 impl Tail {
@@ -88,7 +89,9 @@ impl Tail {
 
     /// Where to trim the journal through, if it is time to.
     pub(super) fn poll_trim(&mut self, now_ms: u64) -> Option<Sequence> {
-        let is_due = |due_ms: &mut u64| now_ms >= *due_ms || self.trimmable_bytes >= TRIM_BYTES;
+        let is_due = |due_ms: &mut u64| {
+            self.trims_at_once || now_ms >= *due_ms || self.trimmable_bytes >= TRIM_BYTES
+        };
         self.trim_due_ms.take_if(is_due)?;
         self.trimmable_bytes = 0;
         Some(self.checkpoint)

@@ -24,7 +24,7 @@ use leaseflow_protocol::{AfterImage, Key, Tenure};
 use super::journal::{Batch, image_bytes};
 use super::tail::Tail;
 use crate::calls::{CallId, RetriedCalls};
-use crate::config::Config;
+use crate::config::{Config, TICK_MS};
 use crate::ids::Map;
 
 /// While a group is behind, its calls grow to this.
@@ -94,6 +94,12 @@ impl WriteBack {
             stuck_bytes: 0,
             tail: Tail::default(),
         }
+    }
+
+    /// From now on, nothing waits to fill a call or to be trimmed.
+    pub(crate) fn leave(&mut self) {
+        self.delay_ms_max = self.delay_ms_max.min(TICK_MS);
+        self.tail.trims_at_once = true;
     }
 
     /// The last entry whose after-images are all in their records.

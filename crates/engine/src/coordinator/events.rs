@@ -55,6 +55,7 @@ impl Coordinator {
         cx.access.handle_view(view.tokens_revision);
         self.admission.window.share_among(view.live().count());
         self.leases.handle_view();
+        self.review_forwards();
     }
 
     pub(crate) fn handle_access(
@@ -162,6 +163,7 @@ impl Coordinator {
     }
 
     pub(crate) fn leave(&mut self) {
+        self.cx.commit.write_back.leave();
         for (worker, notice) in self.cx.placement.leave(&self.cx.view) {
             self.cx.send(worker, Message::Placement(notice));
         }

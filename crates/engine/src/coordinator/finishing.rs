@@ -203,6 +203,13 @@ impl Coordinator {
         is_late && matches!(job.phase, Phase::Queued) && self.admission.window.is_committing()
     }
 
+    /// A new view may show that the worker which has a job has ended.
+    pub(super) fn review_forwards(&mut self) {
+        for id in self.jobs.keys().collect::<Vec<_>>() {
+            self.review_forward(id);
+        }
+    }
+
     fn review_forward(&mut self, id: JobId) {
         let (job, cx) = (&mut self.jobs[id], &mut self.cx);
         let Phase::Forwarded { to, sent_ms, is_relayed } = job.phase else { return };

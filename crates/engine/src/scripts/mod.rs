@@ -27,6 +27,7 @@ mod pipeline;
 mod placement;
 mod quoted_ids;
 mod rejoining;
+mod restarts;
 mod retention;
 mod revoking;
 mod rules;

@@ -303,8 +303,14 @@ impl World {
         self.wait(1000);
     }
 
-    /// Kills the worker, and starts one with this name and no code in its place.
+    /// Like [`World::restart`], and waits until the one that was killed is recovered.
     pub(super) fn replace(&mut self, worker: usize, name: &str) {
+        self.restart(worker, name);
+        self.wait(FAILOVER_MS);
+    }
+
+    /// Kills the worker, and starts one with this name and no code in its place.
+    pub(super) fn restart(&mut self, worker: usize, name: &str) {
         let (name, url, peer_address) = (name.into(), String::new(), worker.to_string());
         let config = Config::new(Profile {
             name,
@@ -315,7 +321,6 @@ impl World {
         });
         self.engines[worker] = Engine::new(config, self.store.layout().clone(), self.now_ms);
         self.packets.retain(|packet| packet.worker != worker);
-        self.wait(FAILOVER_MS);
     }
 
     /// Whether the store's view says that some worker does not serve the latest deployment.

@@ -1,0 +1,89 @@
+//! A worker that is stopped, and one that starts, keep nobody waiting for a timer.
+
+use leaseflow_protocol::store::{JournalRequest, MetaRequest, Reply, Request, Sequence};
+
+use super::world::World;
+use super::{A, B, C};
+use crate::config::TICK_MS;
+use crate::{Redo, Ticket};
+
+/// Ends the worker's tenure as its shell does, and closes its port.
+fn stop(world: &mut World, worker: usize) {
+    let tenure = world.tenure(worker);
+    world.ask(Request::Meta(MetaRequest::Resign(tenure)));
+    let mut redo = Redo::recovery(tenure, world.layout().clone());
+    while let Some((call, request)) = redo.poll(0) {
+        redo.handle(0, call, Ok(world.ask(request)));
+    }
+    let now_ms = world.now_ms;
+    world.engine(B).handle_peer_gone(now_ms, tenure);
+}
+
+/// Makes one world for each tick between two renewals.
+fn at_every_phase(prepare: impl Fn(&mut World)) -> impl Iterator<Item = World> {
+    (0..200).step_by(TICK_MS as usize).map(move |phase_ms| {
+        let mut world = World::with(|config| config.rebalances = false);
+        prepare(&mut world);
+        world.wait(phase_ms);
+        world
+    })
+}
+
+/// Says how long that took, on the script's clock.
+fn await_answers(world: &mut World, tickets: &[Ticket]) -> u64 {
+    let began_ms = world.now_ms;
+    while tickets.iter().any(|ticket| world.answer(*ticket).is_none()) {
+        world.wait(TICK_MS);
+    }
+    world.now_ms - began_ms
+}
+
+#[test]
+fn a_stopped_workers_keys_and_work_are_taken_over_as_soon_as_its_port_closes() {
+    let prepare = |world: &mut World| {
+        world.place(A, "cold");
+        for worker in [A, B] {
+            for _ in 0..100 {
+                world.run(worker, "add", &["hot"]);
+                world.wait(10);
+            }
+        }
+    };
+    let waits_ms = at_every_phase(prepare).map(|mut world| {
+        assert_eq!(world.holder("hot"), Some(A));
+        world.pause(A);
+        let waiting = ["cold", "hot"].map(|key| world.submit(B, "add", &[key], Some(key)));
+        assert!(waiting.iter().all(|ticket| world.answer(*ticket).is_none()));
+        stop(&mut world, A);
+        let wait_ms = await_answers(&mut world, &waiting);
+        assert_eq!(waiting.map(|ticket| world.result(ticket)), [[2], [201]]);
+        wait_ms
+    });
+    assert_eq!(waits_ms.max(), Some(TICK_MS));
+}
+
+#[test]
+fn a_worker_that_has_just_joined_is_given_keys_at_once() {
+    let waits_ms = at_every_phase(|world| world.place(B, "x")).map(|mut world| {
+        world.restart(C, "new");
+        world.settle();
+        let ticket = world.start(C, "add", &["x"]);
+        let wait_ms = await_answers(&mut world, &[ticket]);
+        assert_eq!(world.result(ticket), [2]);
+        wait_ms
+    });
+    assert_eq!(waits_ms.max(), Some(TICK_MS));
+}
+
+#[test]
+fn a_worker_that_is_leaving_keeps_its_journal_empty() {
+    let mut world = World::with(|config| config.write_back_delay_ms_max = 10_000);
+    world.place(A, "x");
+    world.leave(A);
+    world.run(A, "add", &["x"]);
+    world.wait(2 * TICK_MS);
+    assert_eq!(world.stored("x"), 2);
+    let read = Request::Journal(world.tenure(A), JournalRequest::Read { after: Sequence(0) });
+    let reply = world.ask(read);
+    assert!(matches!(&reply, Reply::Entries { entries, .. } if entries.is_empty()), "{reply:?}");
+}
