@@ -120,6 +120,12 @@ async fn grow(args: &UpArgs) -> Result<()> {
         bail!("the cluster in {dir} was made without --tls; pass a new --dir");
     }
     check_replicas(&cluster, args)?;
+    if !cluster.change_program(&std::env::current_exe()?)? {
+        let running = cluster.spec.binary.display();
+        eprintln!(
+            "warning: the cluster in {dir} goes on with {running}; for this program, stop it first"
+        );
+    }
     cluster.grow(Role::Worker, args.workers.unwrap_or(0)).await?;
     cluster.grow(Role::Store, args.stores.unwrap_or(0)).await?;
     let (spec, shards) = (&cluster.spec, cluster.postgres_shards().count());

@@ -24,6 +24,7 @@ const READY_TIMEOUT: Duration = Duration::from_secs(120);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long the nodes of one role get to stop by themselves.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+const DEATH_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The nodes in one folder. Dropping this leaves them running.
 #[derive(Clone, Serialize, Deserialize)]
@@ -103,6 +104,24 @@ impl Cluster {
             self.nodes.insert(if role == Role::Worker { index } else { self.nodes.len() }, node);
         }
         self.save()
+    }
+
+    /// Has `program` run every node from now on, unless some are running another: two releases
+    /// may not be able to talk, and the later may change a folder for good. Says whether it does.
+    pub fn change_program(&mut self, program: &Path) -> Result<bool> {
+        if self.spec.binary == program {
+            return Ok(true);
+        }
+        // Those that have just been killed may still look alive.
+        let deadline = Instant::now() + DEATH_TIMEOUT;
+        if !self.nodes.iter().all(|node| node.is_postgres() || node.wait_until_gone(deadline)) {
+            return Ok(false);
+        }
+        self.spec.binary = program.to_owned();
+        for node in self.nodes.iter_mut().filter(|node| !node.is_postgres()) {
+            node.command[0] = program.display().to_string();
+        }
+        self.save().map(|()| true)
     }
 
     /// Workers first, then store nodes.

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::TcpStream;
+use std::path::Path;
 use std::process::Stdio;
 
 use leaseflow_cluster::{Cluster, Node, Role, Spec};
@@ -140,6 +141,27 @@ async fn up_does_not_take_another_cluster_on_its_ports_for_its_own() {
 #[tokio::test]
 async fn down_without_a_cluster_says_so() {
     cluster_down(&Place::new().await).fails_saying("cluster.json");
+}
+
+#[tokio::test]
+async fn a_cluster_that_is_down_comes_up_on_the_program_that_starts_it() {
+    let place = Place::new().await;
+    let earlier = place.path("earlier");
+    std::os::unix::fs::symlink(BINARY, &earlier).unwrap();
+    let spec = Spec::new(&earlier, place.path("here"), WORKERS, STORES, place.base_port);
+    let test = TestCluster::adopt(Cluster::up(&spec).await.unwrap(), place);
+    let all_run = |program: &Path| {
+        let is_run = |node: &Value| Path::new(node["command"][0].as_str().unwrap()) == program;
+        manifest(&test).iter().all(is_run)
+    };
+    test.cluster.node("store-0").unwrap().kill().unwrap();
+    cluster_up(&test.place).succeeds();
+    assert!(all_run(&earlier));
+
+    test.cluster.down().unwrap();
+    fs::remove_file(&earlier).unwrap();
+    cluster_up(&test.place).succeeds();
+    assert!(all_run(&fs::canonicalize(BINARY).unwrap()));
 }
 
 #[tokio::test]
