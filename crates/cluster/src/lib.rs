@@ -18,6 +18,7 @@ mod lock;
 mod node;
 mod ports;
 pub mod postgres;
+mod release;
 mod secrets;
 mod spec;
 
@@ -25,4 +26,5 @@ pub use cluster::{Cluster, Guard};
 pub use cores::Cores;
 pub use lock::ProcessLock;
 pub use node::{Node, Role, StoreKind};
+pub use release::Release;
 pub use spec::{Link, Router, Spec};

@@ -155,6 +155,9 @@ pub(crate) struct ClusterArgs {
     /// Added to each store node's command, and to each PostgreSQL server's
     #[arg(long, value_name = "FLAGS", allow_hyphen_values = true, value_delimiter = ' ')]
     pub(crate) store_flags: Vec<String>,
+    /// The release that `rolling-upgrade` starts on [default: this program, standing in for it]
+    #[arg(long, value_name = "PROGRAM", conflicts_with = "url")]
+    pub(crate) previous: Option<PathBuf>,
     /// Start the cluster with TLS and tokens
     #[arg(long, conflicts_with = "url")]
     pub(crate) tls: bool,

@@ -40,6 +40,8 @@ pub(crate) enum Scenario {
     RestartedStore,
     /// Two store nodes are frozen for 330 ms, ten times, while each id goes to two workers
     StalledStores,
+    /// Every node is restarted in turn on a later program, and the upgrade is finalized
+    RollingUpgrade,
     /// Transfers between random accounts at random workers, with no locality at all
     Uniform,
     /// The cost of a lease move, beside a local hit and a store read

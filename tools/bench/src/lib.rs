@@ -90,7 +90,10 @@ async fn run_once(
         System::Leaseflow => {
             let testbed = match kept.take() {
                 Some(testbed) => testbed,
-                None => Testbed::open(cluster, load.part, args.image()).await?,
+                None => {
+                    let release = testbed::first_release(scenario, cluster).await?;
+                    Testbed::open(cluster, &release, load.part, args.image()).await?
+                }
             };
             let report = scenario.run(load, &testbed).await.and_then(|it| publish(it, args));
             if let Err(error) = report {

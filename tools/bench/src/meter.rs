@@ -121,8 +121,19 @@ struct Watched {
     url: String,
     role: Role,
     last: Reading,
-    /// The CPU that its earlier processes used, if it is a store node that was restarted.
-    earlier_cpu_seconds: f64,
+    /// What its earlier processes had counted, if it was restarted.
+    earlier: Reading,
+}
+
+impl Watched {
+    fn record(&mut self, reading: Reading) {
+        let mut before = std::mem::replace(&mut self.last, reading);
+        // All the rest are counters, which fall only at a restart.
+        before.0[Metric::ResidentBytes as usize] = f64::NAN;
+        if (reading - before).0.iter().any(|change| *change < 0.0) {
+            self.earlier = self.earlier + before;
+        }
+    }
 }
 
 impl Meter {
@@ -138,7 +149,7 @@ impl Meter {
                 url: format!("{url}/metrics"),
                 role,
                 last: Reading::NONE,
-                earlier_cpu_seconds: 0.0,
+                earlier: Reading::NONE,
             }
         };
         let workers = worker_urls.iter().map(watch(Role::Worker));
@@ -167,15 +178,9 @@ impl Meter {
             let scrape =
                 async { http.get(&node.url).send().await?.error_for_status()?.text().await };
             if let Ok(text) = scrape.await {
-                let (before, cpu) = (node.last, Metric::StoreCpuSeconds);
-                node.last = Reading::parse(&text, node.role);
-                if node.last[cpu] < before[cpu] {
-                    node.earlier_cpu_seconds += before[cpu];
-                }
+                node.record(Reading::parse(&text, node.role));
             }
-            let mut reading = node.last;
-            reading.0[Metric::StoreCpuSeconds as usize] += node.earlier_cpu_seconds;
-            reading
+            node.earlier + node.last
         });
         join_all(scrapes).await.into_iter().fold(own, Reading::add)
     }

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use leaseflow_cluster::Cluster;
+use leaseflow_protocol::version::ClusterVersion;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
@@ -115,6 +116,25 @@ async fn the_books_balance_through_faults_of_the_store() {
     assert!(reports[0]["load"]["all"]["resent"].as_u64() > Some(0));
     assert!(reports[1]["load"]["findings"][3]["value"].as_f64() > Some(0.0));
     assert!(reports[2]["load"]["all"]["longest_ms"].as_f64().is_none_or(|ms| ms > 250.0));
+}
+
+#[tokio::test]
+async fn the_books_balance_through_a_rolling_upgrade() {
+    let place = Place::new().await;
+    let report = &bench(&place, "rolling-upgrade --tls --seconds 8 --workers 2")[0];
+    let findings = report["load"]["findings"].to_string();
+    let newest = ClusterVersion::NEWEST.0;
+    let going = format!("version {} to {newest}", newest - 1);
+    for stage in ["restarting store-2", "restarting worker-1", "finalizing", &going] {
+        assert!(findings.contains(stage), "{findings}");
+    }
+    assert!(report["books"]["receipts"].as_u64() > Some(0));
+    // The workers' counters started again from zero.
+    let course = report["load"]["course"].as_array().unwrap();
+    assert!(course.iter().all(|second| second["store_calls"].as_f64() >= Some(0.0)), "{course:?}");
+
+    let unfit = ["bench", "rolling-upgrade", "--previous", "/bin/false"];
+    leaseflow(&place.path(""), &unfit).fails_saying("has no `upgrade` command");
 }
 
 #[tokio::test]

@@ -123,7 +123,7 @@ pub(super) async fn stall(
     Ok((stretch, findings))
 }
 
-async fn blocking(node: &Node, action: fn(&Node) -> Result<()>) -> Result<()> {
+pub(super) async fn blocking(node: &Node, action: fn(&Node) -> Result<()>) -> Result<()> {
     let node = node.clone();
     spawn_blocking(move || action(&node)).await?
 }

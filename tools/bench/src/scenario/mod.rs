@@ -7,6 +7,7 @@ mod plans;
 mod promo;
 mod search;
 mod transfer;
+mod upgrade;
 
 use anyhow::{Result, ensure};
 
@@ -36,7 +37,10 @@ impl Scenario {
     pub(crate) fn check_fit(self, args: &Args) -> Result<()> {
         let has_event = self.is_storm()
             || self.hurts_the_store()
-            || matches!(self, Self::PausedOwner | Self::Overload | Self::HotKey);
+            || matches!(
+                self,
+                Self::PausedOwner | Self::Overload | Self::HotKey | Self::RollingUpgrade
+            );
         ensure!(
             !has_event || args.load.seconds.is_none_or(|seconds| seconds >= EVENTFUL_SECONDS_MIN),
             "{self} does not fit in under {EVENTFUL_SECONDS_MIN} s; pass more --seconds"
@@ -45,10 +49,18 @@ impl Scenario {
             self != Self::PausedOwner || args.cluster.url.is_none(),
             "{self} stops a worker's process, so it must start its own cluster; leave out --url"
         );
-        let ClusterArgs { url, postgres, stores, .. } = &args.cluster;
+        let ClusterArgs { url, postgres, stores, previous, .. } = &args.cluster;
         ensure!(
             !self.hurts_the_store() || url.is_none() && postgres.is_none() && *stores >= 3,
             "{self} must start three store nodes or more; leave out --url and --postgres"
+        );
+        ensure!(
+            self != Self::RollingUpgrade || url.is_none() && args.load.accounts_name().is_none(),
+            "{self} needs a new cluster for each run; leave out --url, --books and --images"
+        );
+        ensure!(
+            previous.is_none() || args.scenarios.contains(&Self::RollingUpgrade),
+            "only rolling-upgrade has a use for --previous; leave it out"
         );
         let has_transfers = matches!(
             self,
@@ -82,6 +94,7 @@ impl Scenario {
             Self::StormFlood,
             Self::Transfer,
             Self::KilledLeaderAndWorker,
+            Self::RollingUpgrade,
         ];
         ensure!(
             testbed.workers() > 1 || !needs_two.contains(&self),
@@ -168,6 +181,7 @@ impl Scenario {
                     }
                     Self::RestartedStore => faults::restart(workload, plan).await?,
                     Self::StalledStores => faults::stall(workload, plan).await?,
+                    Self::RollingUpgrade => upgrade::roll(workload, plan).await?,
                     Self::Spikes => {
                         let stretch = workload.run(plan).await?;
                         let findings = hot_key::spikes(&stretch);

@@ -105,7 +105,7 @@ impl<'a> Plans<'a> {
             || self.scenario.is_storm()
         {
             plan.event_s = event_start_s..event_start_s + self.shift_s();
-        } else if self.scenario.hurts_the_store() {
+        } else if self.scenario.hurts_the_store() || self.scenario == Scenario::RollingUpgrade {
             plan.event_s = event_start_s..event_start_s + 1;
         }
         match self.scenario {

@@ -13,12 +13,12 @@ mod parts;
 mod subject;
 
 use std::env;
-use std::path::{Path, PathBuf};
+use std::path::{self, Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow, ensure};
 use leaseflow_client::{Client, Credentials, Lease};
-use leaseflow_cluster::{Cluster, Cores, Guard, Node, Role, Spec};
+use leaseflow_cluster::{Cluster, Cores, Guard, Node, Release, Role, Spec};
 use leaseflow_harness::Ports;
 use tempfile::TempDir;
 use tokio::process::Command;
@@ -26,6 +26,7 @@ use tokio::process::Command;
 pub(crate) use self::clients::Clients;
 pub(crate) use self::consumers::Consumers;
 use crate::args::{ClusterArgs, LoadArgs};
+use crate::choices::Scenario;
 use crate::postgres_tuning;
 use crate::traffic::Share;
 
@@ -60,6 +61,7 @@ pub(crate) struct Testbed {
 impl Testbed {
     pub(crate) async fn open(
         args: &ClusterArgs,
+        release: &Release,
         part: Share,
         image: Option<PathBuf>,
     ) -> Result<Self> {
@@ -70,7 +72,8 @@ impl Testbed {
                 (discover_workers(url, &args.credentials).await?, args.store_urls.clone(), None)
             }
             None => {
-                let (cluster, ports, spec) = start(args, folder.path(), image.as_deref()).await?;
+                let (cluster, ports, spec) =
+                    start(args, release, folder.path(), image.as_deref()).await?;
                 spare_cores = spec.cores(None);
                 let stores = cluster.with_role(Role::Store).map(|node| node.url.clone()).collect();
                 (cluster.worker_urls(), stores, Some((cluster, ports)))
@@ -98,6 +101,10 @@ impl Testbed {
 
     pub(crate) fn workers(&self) -> usize {
         self.worker_urls.len()
+    }
+
+    pub(crate) fn client(&self) -> &Client {
+        &self.clients[0]
     }
 
     fn http(&self) -> Result<reqwest::ClientBuilder> {
@@ -166,8 +173,26 @@ impl Testbed {
     }
 }
 
+/// What the nodes are started with.
+pub(crate) async fn first_release(scenario: Scenario, args: &ClusterArgs) -> Result<Release> {
+    match (scenario, &args.previous) {
+        (Scenario::RollingUpgrade, Some(program)) => {
+            let (program, name) = (path::absolute(program)?, program.display());
+            let asked = Command::new(&program).args(["upgrade", "--help"]).output().await;
+            ensure!(
+                asked.with_context(|| format!("cannot run {name}"))?.status.success(),
+                "{name} has no `upgrade` command, so its nodes cannot be replaced one at a time"
+            );
+            Ok(Release::of(program))
+        }
+        (Scenario::RollingUpgrade, None) => Ok(Release::before(env::current_exe()?)),
+        _ => Ok(Release::of(env::current_exe()?)),
+    }
+}
+
 async fn start(
     args: &ClusterArgs,
+    release: &Release,
     folder: &Path,
     image: Option<&Path>,
 ) -> Result<(Guard, Ports, Spec)> {
@@ -187,6 +212,7 @@ async fn start(
         existing_store: image.map(|image| image::restore(image, &spec)).transpose()?,
         ..spec
     };
+    let spec = spec.run_by(release);
     let cluster = Cluster::up(&spec).await.map_err(|error| match image {
         Some(image) => {
             error.context(format!("if the store has changed, remove {}", image.display()))
