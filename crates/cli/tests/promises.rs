@@ -179,6 +179,18 @@ async fn growing_the_store_to_six_replacing_a_node_and_restarting_each_in_turn()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_upgrade_amid_faults_is_undone_and_then_finalized_through_crashes() {
+    let faults = "upgrade,kill-leader-and-worker,isolate-store-leader,pause-worker,old-disk";
+    others_take_over_in(faults, "--reboots sometimes").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn on_postgresql_an_upgrade_amid_faults_is_undone_and_then_finalized_through_crashes() {
+    let faults = "upgrade,kill-worker,pause-worker,restart-primary,promote-standby";
+    others_take_over_in(faults, "--postgres 2").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_crash_while_replicas_move() {
     others_take_over_in("crash-in-move", "--spare-stores 1").await;
 }

@@ -116,6 +116,10 @@ impl Args {
         self.faults.clone().unwrap_or_else(|| all.filter(|fault| self.allows(*fault)).collect())
     }
 
+    fn upgrades(&self) -> bool {
+        self.faults().contains(&Fault::Upgrade)
+    }
+
     fn allows(&self, fault: Fault) -> bool {
         fault.suits(if self.postgres.is_some() { StoreKind::Postgres } else { StoreKind::BuiltIn })
             && (self.spare_stores > 0 || !fault.needs_spares())

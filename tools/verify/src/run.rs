@@ -9,7 +9,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow, bail};
-use leaseflow_cluster::{Role, Spec};
+use leaseflow_cluster::{Release, Role, Spec};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rustix::process::{Resource, getrlimit};
@@ -83,7 +83,9 @@ async fn start_unless_given(args: &Args, binary: &Path, dir: &Path) -> Result<Op
     let base_port = args.base_port.unwrap_or(0);
     let spec = Spec::new(binary, dir.join("cluster"), workers, stores, base_port);
     let spec = Spec { spare_stores, secured: args.tls, ..spec }.on_postgres(args.postgres);
-    Ok(Some(Testbed::start(Spec { worker_flags: args.worker_flags.clone(), ..spec }).await?))
+    let spec = Spec { worker_flags: args.worker_flags.clone(), ..spec };
+    let release = if args.upgrades() { Release::before(binary) } else { Release::of(binary) };
+    Ok(Some(Testbed::start(spec.run_by(&release)).await?))
 }
 
 async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Result<()> {
@@ -110,6 +112,7 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
         args,
         random,
         corrupted: None,
+        is_upgrading: args.upgrades(),
         spread_for: args.stores.into(),
         spares: testbed
             .nodes(Role::Store)

@@ -83,6 +83,9 @@ pub enum Fault {
     GoOnWithout,
     /// Stop and start every node in turn, as for an upgrade
     RollingRestart,
+    /// Start on the previous release, and swap programs amid the other faults. Midway, upgrade every
+    /// node, undo that, finalize through crashes, and see that the previous release is refused
+    Upgrade,
     /// Grow the store onto all its spares but one, add groups, kill a leader, and replace it with that one
     ReshapeStore,
     /// Kill store nodes while one is being replaced, and then finish replacing it
@@ -110,7 +113,7 @@ impl Fault {
         match self {
             KillWorker | PauseWorker | IsolateWorker | DeafWorker | MuteWorker => true,
             WorkerFromStore | WorkerFromWorkers | BrokenLink => true,
-            RestartAll | CrashInRestart => true,
+            RestartAll | CrashInRestart | Upgrade => true,
             KillStandby | RestartPrimary | PromoteStandby | DeposePrimary => {
                 store == StoreKind::Postgres
             }
@@ -155,6 +158,7 @@ impl<'a> Nemesis<'a> {
             Fault::StaleBesideOld => self.stale_beside(Fault::OldDisk).await,
             Fault::GoOnWithout => self.go_on_without().await,
             Fault::RollingRestart => self.rolling_restart().await,
+            Fault::Upgrade => self.upgrade().await,
             Fault::ReshapeStore => self.reshape_store().await,
             Fault::CrashInMove => self.crash_in_move().await,
             Fault::CrashInSpread => self.crash_in_spread().await,

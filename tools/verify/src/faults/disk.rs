@@ -1,6 +1,7 @@
 //! What can happen to a store node's folder. The node must be dead, except to fill it.
 
 use std::fs::{self, File};
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -33,6 +34,16 @@ pub(super) fn keep_copy(dir: &Path) -> Result<()> {
 pub(super) fn roll_back(dir: &Path) -> Result<()> {
     wipe(dir)?;
     Ok(fs::rename(copy_of(dir), dir)?)
+}
+
+/// Of every name and byte in the folder.
+pub(super) fn digest(dir: &Path) -> Result<u64> {
+    let mut hasher = DefaultHasher::new();
+    for entry in WalkDir::new(dir).sort_by_file_name() {
+        let path = entry?.into_path();
+        (&path, path.is_file().then(|| fs::read(&path)).transpose()?).hash(&mut hasher);
+    }
+    Ok(hasher.finish())
 }
 
 fn copy_of(dir: &Path) -> PathBuf {

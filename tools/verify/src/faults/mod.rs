@@ -15,6 +15,7 @@ mod node_faults;
 mod operations;
 mod postgres;
 mod testbed;
+mod upgrades;
 mod victims;
 
 use std::sync::Arc;
@@ -54,6 +55,8 @@ pub(crate) struct Nemesis<'a> {
     pub spares: Vec<&'a Node>,
     /// How many nodes the store has groups for.
     pub spread_for: usize,
+    /// Whether the cluster started on the previous release, and may still go back to it.
+    pub is_upgrading: bool,
 }
 
 /// What a fault has done to the cluster.
@@ -82,6 +85,11 @@ impl Nemesis<'_> {
         ensure!(has_committed, "no job committed in {RECOVERY_TIMEOUT:?}, with no fault");
         while !faults.is_empty() {
             faults.shuffle(&mut self.random);
+            // Midway, so that some faults come before it and some after.
+            if let Some(place) = faults.iter().position(|fault| *fault == Fault::Upgrade) {
+                let middle = faults.len() / 2;
+                faults.swap(place, middle);
+            }
             for (place, &fault) in faults.iter().enumerate() {
                 // With no fault at all, a pass would say nothing of the promises.
                 let is_due = is_first_round && (is_each_due || place == 0);
@@ -115,7 +123,7 @@ impl Nemesis<'_> {
         let hold =
             Duration::from_secs(*self.args.hold_seconds.choose(&mut self.random).unwrap_or(&0));
         let began_us = self.recorder.now_us();
-        let Damage { description, victims, is_outage, beyond_repair, succession } =
+        let Damage { mut description, victims, is_outage, beyond_repair, succession } =
             self.inject(fault).await?;
         let held_until = Instant::now() + hold;
         eprintln!("{:7.1} s  {description}", began_us as f64 / 1e6);
@@ -127,6 +135,13 @@ impl Nemesis<'_> {
             Some(&worker) if !is_outage => Some(self.load.probe(worker, TAKEOVER_TIMEOUT).await),
             _ => None,
         };
+        self.report_crashes(&beyond_repair).await;
+        if self.is_upgrading
+            && let Some(swap) = self.swap_amid(&victims).await?
+        {
+            eprintln!("{:7.1} s  {swap}", self.recorder.now_us() as f64 / 1e6);
+            description = format!("{description}, {swap}");
+        }
         sleep_until(held_until).await;
 
         self.report_crashes(&beyond_repair).await;

@@ -78,7 +78,7 @@ impl<'a> Nemesis<'a> {
         Ok(Damage { description, ..Damage::default() })
     }
 
-    fn some_stores(&mut self) -> Vec<&'a Node> {
+    pub(super) fn some_stores(&mut self) -> Vec<&'a Node> {
         let mut stores = self.testbed.nodes(Role::Store);
         stores.shuffle(&mut self.random);
         stores.truncate(self.random.random_range(1..=stores.len()));

@@ -2,21 +2,45 @@
 //!
 //! It knows which nodes it has killed, so it can tell when one died by itself.
 
+use std::collections::HashMap;
+use std::fmt;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use leaseflow_client::{Credentials, Lease};
-use leaseflow_cluster::{Cluster, Guard, Node, Role, Spec};
+use leaseflow_cluster::{Cluster, Guard, Node, Release, Role, Spec};
 use leaseflow_harness::Ports;
+use parking_lot::Mutex;
 use tokio::process::Command;
 
 use super::network::Network;
 
 const QUESTION_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// Which release runs a node.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Program {
+    Previous,
+    Current,
+}
+
+impl Program {
+    pub(super) fn other(self) -> Self {
+        if self == Self::Previous { Self::Current } else { Self::Previous }
+    }
+}
+
+impl fmt::Display for Program {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str(if *self == Self::Previous { "the previous release" } else { "this release" })
+    }
+}
+
 pub(crate) struct Testbed {
     pub(super) cluster: Guard,
     pub(super) network: Network,
+    /// What nodes are started with from now on, by name. Any other runs as it did at first.
+    installed: Mutex<HashMap<String, Program>>,
     http: reqwest::Client,
     _ports: Option<Ports>,
 }
@@ -35,7 +59,7 @@ impl Testbed {
         let cluster = Cluster::up(&spec).await?.down_on_drop();
         let http = cluster.credentials().http(&cluster.worker_urls()[0])?;
         let http = http.timeout(QUESTION_TIMEOUT).build()?;
-        Ok(Self { cluster, network, http, _ports: ports })
+        Ok(Self { cluster, network, installed: Mutex::default(), http, _ports: ports })
     }
 
     /// An administrator's, if the cluster is secured.
@@ -111,9 +135,25 @@ impl Testbed {
     pub(super) async fn revive(&self, nodes: &[&Node]) -> Result<()> {
         for node in nodes {
             self.network.mark_running(&node.name);
-            node.start().await?;
+            let installed = self.installed.lock().get(&node.name).copied();
+            let binary = &self.cluster.spec.binary;
+            match installed {
+                Some(Program::Previous) => node.run_by(&Release::before(binary)).start().await?,
+                Some(Program::Current) => node.run_by(&Release::of(binary)).start().await?,
+                None => node.start().await?,
+            }
         }
         Ok(())
+    }
+
+    /// It takes effect at the node's next start.
+    pub(super) fn install(&self, node: &Node, program: Program) {
+        self.installed.lock().insert(node.name.clone(), program);
+    }
+
+    /// In a cluster that started on the previous release.
+    pub(super) fn program_of(&self, node: &Node) -> Program {
+        self.installed.lock().get(&node.name).copied().unwrap_or(Program::Previous)
     }
 
     /// The nodes that have died without being killed.
