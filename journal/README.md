@@ -44,6 +44,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Listing keys by prefix](listing-keys.md)
 - [PostgreSQL as the store](postgresql-store.md)
 - [Upgrading in place, and one node at a time](upgrades.md)
+- [What a rolling upgrade costs, and checking one from outside](rolling-upgrades.md)
 
 **The worker**
 
