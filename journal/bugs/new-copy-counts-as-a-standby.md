@@ -52,7 +52,6 @@ the same receiver has flushed it on the same timeline. Its connection was then i
 Roll calls run beside the calls, one for each server, so a silent standby delays nothing.
 
 A URL may name as many servers as the list and yet no standby: three proxies, or three servers of four when the tool lists only the fourth. Both show in the answers, and fall back on the second option.
-So does a standby that refuses the login, as one without TLS did in an older test. The worker warns, and keeps asking it.
 
 Two mistakes were found by `a_copy_that_stays_with_a_deposed_primary_confirms_nothing`. Answers were kept for each server, so a deposed primary's roll calls displaced its heir's. And after a change of timeline,
 `pg_stat_wal_receiver.conninfo` shows the setting as it was typed, with no fallback name, so no standby was known after any failover.
@@ -63,7 +62,21 @@ The tests are in `crates/postgres/tests/postgres/standbys.rs`. The one that was 
 The last statement of each call took 0.090 to 0.105 ms, and 0.096 to 0.111 before, in three alternate runs of `pgbench`. At 1,000 rides a second on two workers, 8,801 calls needed 16 more looks and 4 roll calls of standbys.
 Whole runs on a crowded machine showed nothing sure. In five pairs, the median was 11.0, 12.5, 18.8, 12.0 and 14.0 ms, against 5.8, 5.5, 10.8, 19.7 and 12.5 at `cab0d3a5`. With no look at the standbys at all it was 16.6 and 20.0.
 
+## An independent check
+
+Three more ways for a copy to confirm a commit alone, each with a test that failed:
+
+- **A standby that refused the login** made the worker fall back on the second option. Now it does not count, like a silent one. No worker could use it after a failover either.
+- **A standby that followed the other standby** answered a roll call for the copy's connection. Now one whose source is another server of the URL does not count.
+- **The second option was weaker than `cab0d3a5`.** After a restart of the primary the copy may connect first. It was then taken for the standby, and counted while the real one lagged. Now every connection of a name must have the commit again.
+
+A worker joins with one standby down, or by one service's name. With standbys that it can never reach, the URL must leave them out: to count a silent standby's name would bring the bug back.
+
+Nothing was added to a commit's path. At 500 rides a second, the servers' logs showed the same four statements in one round trip for each call, and 8 more looks in 9,864 calls, against none in 8,695 at `cab0d3a5`.
+In that one pair of runs the median was 5.9 ms against 11.1, so the earlier differences are within the machine's noise.
+
 ## What is left
 
 With a URL that names no standbys, a copy that comes while its standby is away is a replacement in all that a worker can see, as in [X5](exclusions.md#x5-on-postgresql-a-careless-failover-is-the-operators-to-prevent).
-So is a copy that follows the primary while the listed standby has been set to follow another standby: it has the log, and does not say from whom in terms that the primary knows.
+To remember each name's address would refuse every standby that comes back at a new one, as pods do.
+A copy also passes beside a listed standby that follows a server which is not the primary, and which the URL lacks or spells otherwise: that standby has the log, and does not say from whom in terms that the primary knows.

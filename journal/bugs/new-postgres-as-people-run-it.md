@@ -20,7 +20,9 @@ A flag with the primary's name would be wrong after a failover. To guess from a 
 by hand, with rustls's own signature algorithms, and never through an authority that limits names. All others are still rustls's to judge. Names are matched by libpq's rules.
 
 **Modes** are libpq's, with one exception. libpq ignores the name under `require`, and may ignore the authorities under weaker modes. Our docs had promised a full check whenever they are given, and that stays.
-Only `verify-ca` now skips the name, since that is what it asks for, and some services' certificates name no host.
+At first `verify-ca` skipped the name, and `require` with no file checked nothing, with a warning. Both broke what `cab0d3a5` promised, and an independent check took them back.
+Some services' certificates name no host, so `sslcheckname=0` skips the name, which no older URL can have said. `require` with no file trusts the system's authorities, or else channel binding if that is required: between them they cover the URLs that hosts hand out.
+`prefer` stays the default. It checks nothing, but it replaces plain text.
 
 **Parameters** are [parsed here](../../crates/postgres/src/parameters.rs), since the driver's parser cannot be told of others. One that asks for a check which we lack is refused.
 
@@ -31,6 +33,9 @@ Only `verify-ca` now skips the name, since that is what it asks for, and some se
 ## Test
 
 `crates/postgres/tests/postgres/tls.rs` gives each URL to `psql` too, and demands the same verdict. The list is in `standbys.rs`, and `a_silent_address_does_not_hide_a_names_others` is in `crates/net`.
+
+The independent check found one certificate that passed by hand and that libpq refuses: an authority's, whose key is only for signing certificates, shown as a server's. Forged, expired, too deep and name-limited chains were refused.
+Unlike libpq, and as before, rustls takes any certificate in the file for a root, whatever its dates or its issuer.
 
 ## Cost
 

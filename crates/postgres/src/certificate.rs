@@ -52,7 +52,7 @@ impl Trust {
         now: UnixTime,
         algorithms: Algorithms,
     ) -> bool {
-        if !is_fit(own, now) {
+        if !is_fit(own, now) || !may_serve(own) {
             return false;
         }
         if self.roots.contains(own) {
@@ -129,7 +129,8 @@ impl ServerCertVerifier for Verifier {
         if trust.checks_name && !names.iter().any(|name| stands_for(name, server)) {
             return Err(refusal(format!(
                 "its certificate is for {names:?}, and not for {host}; put one of those in the URL, \
-                 or give the certificate a subjectAltName, or use sslmode=verify-ca to check no name"
+                 or give the certificate a subjectAltName, or, if that authority vouches only for \
+                 this database's servers, say sslmode=verify-ca&sslcheckname=0"
             )));
         }
         Ok(ServerCertVerified::assertion())
@@ -198,6 +199,14 @@ fn limits_names(certificate: &Certificate) -> bool {
 
 fn is_authority(certificate: &Certificate) -> bool {
     matches!(certificate.tbs_certificate.get(), Ok(Some((_, BasicConstraints { ca: true, .. }))))
+}
+
+/// An authority's own key may be only for signing certificates.
+fn may_serve(certificate: &Certificate) -> bool {
+    let is_for_handshakes = |(_, uses): (_, KeyUsage)| {
+        uses.digital_signature() || uses.key_encipherment() || uses.key_agreement()
+    };
+    certificate.tbs_certificate.get().is_ok_and(|uses| uses.is_none_or(is_for_handshakes))
 }
 
 /// With so many other authorities `below` it.

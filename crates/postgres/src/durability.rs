@@ -36,7 +36,7 @@ pub(crate) const STANDING: &str = "select current_setting('fsync')::boolean as f
 const ROLL_CALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// Each starts a process on two servers.
 const ROLL_CALL_PAUSE: Duration = Duration::from_millis(100);
-/// A server that turns workers away is asked again even while commits go on.
+/// A server logs each login that it refuses.
 const REFUSED_PAUSE: Duration = Duration::from_secs(2);
 
 /// What the database must promise of a commit.
@@ -89,7 +89,7 @@ impl Standbys {
         }
         let names_all = named >= quorum.servers;
         // The spare name of a list that has the primary's is no standby's.
-        let is_outside = |name| roster.is_outside(start, name, list.quorum().is_some());
+        let is_outside = |name| list.quorum().is_some() && roster.is_outside(start, name);
         let unnamed =
             Vec::from_iter(senders.iter().filter(|sender| !names_all || is_outside(sender.name)));
         let mut reached = roster.count_unnamed(&unnamed, barrier);
@@ -97,13 +97,11 @@ impl Standbys {
             reached += roster.count_named(start, &senders, barrier);
         }
         let is_enough = reached >= quorum.awaited;
-        let mut asked = Vec::from_iter(roster.closed(start));
         if !is_enough && unnamed.len() < senders.len() {
-            asked.extend(roster.unaccounted(start, &senders));
-        }
-        for server in asked {
-            if let Some(turn) = roster.turn(start, server) {
-                self.begin_roll_call(server, primary, start, turn);
+            for server in roster.unaccounted(start, &senders) {
+                if let Some(turn) = roster.turn(start, server) {
+                    self.begin_roll_call(server, primary, start, turn);
+                }
             }
         }
         Ok(!is_enough)
@@ -127,11 +125,16 @@ impl Standbys {
     ) {
         let (login, roster) = (self.login.clone(), self.roster.clone());
         tokio::spawn(async move {
+            let others = Vec::from_iter(roster.lock().possible_standbys(start));
+            let others = others.into_iter().filter(|other| *other != primary.server);
+            let others = Vec::from_iter(others.map(|other| &login.servers[other]));
             let ask = |endpoint| {
-                let login = &login;
+                let (login, others) = (&login, &others);
                 async move {
                     let asked = in_time(login.open(endpoint)).await?;
-                    roll_call::ask(&asked.client, login.open(primary), start).await.map(Some)
+                    roll_call::ask(&asked.client, login.open(primary), start, others)
+                        .await
+                        .map(Some)
                 }
             };
             let late = Error::Unavailable("it is silent, or far behind".to_owned());

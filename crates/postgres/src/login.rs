@@ -21,7 +21,7 @@ use crate::transfer::{Link, Meter, in_time};
 /// One of the addresses of one of a URL's servers.
 #[derive(Clone, Copy)]
 pub(crate) struct Endpoint {
-    server: usize,
+    pub server: usize,
     pub address: SocketAddr,
 }
 

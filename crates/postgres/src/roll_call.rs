@@ -12,7 +12,7 @@ use tokio_postgres::{Client, Row};
 
 use crate::Error;
 use crate::login::Connection;
-use crate::parameters::Parameters;
+use crate::parameters::{Parameters, Server};
 use crate::roster::{Role, Start};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -22,7 +22,7 @@ const SET_UP: &str =
     "set default_transaction_isolation = 'read committed'; set synchronous_commit = local";
 const START: &str = "select pg_postmaster_start_time() where not pg_is_in_recovery()";
 /// `conninfo` lists every parameter unquoted, until a change of timeline leaves it as it was set.
-const RECEIVER: &str = "select pid, conninfo, \
+const RECEIVER: &str = "select pid, sender_host, sender_port, conninfo, \
     substring(conninfo from ' application_name=(.*?) fallback_application_name=') as listed_name, \
     coalesce(nullif(current_setting('cluster_name'), ''), 'walreceiver') as usual_name \
     from pg_stat_wal_receiver where status = 'streaming'";
@@ -36,10 +36,12 @@ const HAS_RECEIVED: &str = "select flushed_lsn >= $2 and received_tli = $3 \
     from pg_stat_wal_receiver where pid = $1 and received_tli <= $3";
 
 /// What `server` is to the primary that began at `start`. It goes on for as long as a standby lags.
+/// One that follows any of `standbys` gets the log too, but a connection of its name is then a copy's.
 pub(crate) async fn ask(
     server: &Client,
     primary: impl Future<Output = Result<Connection, Error>>,
     start: Start,
+    standbys: &[&Server],
 ) -> Result<Role, Error> {
     let stray = || Error::Unavailable("it does not follow this primary".to_owned());
     if let Some(own) = start_if_primary(server).await? {
@@ -47,6 +49,15 @@ pub(crate) async fn ask(
     }
     let receiver = server.query_typed(RECEIVER, &[]).await?.pop().ok_or_else(stray)?;
     let (pid, name): (i32, String) = (receiver.try_get("pid")?, name_of(&receiver)?);
+    let (host, port): (&str, i32) =
+        (receiver.try_get("sender_host")?, receiver.try_get("sender_port")?);
+    let is_source = |other: &&Server| {
+        i32::from(other.port) == port
+            && [&other.name, &other.host].iter().any(|name| name.eq_ignore_ascii_case(host))
+    };
+    if standbys.iter().any(is_source) {
+        return Err(Error::Unavailable(format!("it follows {host}:{port}, and not this primary")));
+    }
 
     let connection = primary.await?;
     let primary = &connection.client;

@@ -5,7 +5,7 @@
 //!
 //! - If the URL names all the shard's servers, a connection counts once a [roll call](crate::roll_call)
 //!   has shown that it is one of theirs.
-//! - If not, or if one of them turns workers away, it counts unless it has been seen at work beside an older one of its name.
+//! - If not, a name counts once all its connections have a commit, unless each has been seen at work beside an older one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -59,8 +59,6 @@ pub(crate) struct Sender<'a> {
 #[derive(Clone, PartialEq, Eq)]
 pub(crate) enum Role {
     Primary,
-    /// It turns this worker away, so it may be any standby that is not known.
-    Closed,
     /// Its connection is one of `among`, which are all that had its name.
     Standby {
         name: String,
@@ -100,9 +98,10 @@ impl Roster {
 
     pub(crate) fn record(&mut self, primary: Start, server: usize, outcome: Result<Role, Error>) {
         let answer = self.answers.entry((primary, server)).or_default();
-        if let (None, Err(Error::Refused(reason))) = (&answer.role, &outcome) {
-            tracing::warn!("{reason}; until that is mended, a copy could pass for it");
-            answer.role = Some(Role::Closed);
+        if let Err(refusal @ Error::Refused(_)) = &outcome
+            && answer.failure.as_ref() != Some(refusal)
+        {
+            tracing::warn!("{refusal}; until that is mended, it confirms no commit");
         }
         answer.failure = outcome.map(|role| answer.role = Some(role)).err();
     }
@@ -132,28 +131,31 @@ impl Roster {
         BTreeSet::from_iter(names).len()
     }
 
-    /// Whether no roll call can vouch for `name`, and none need. That is so if a server that may have it
-    /// is closed, or if the list `may_have_others` and all have answered to other names.
-    pub(crate) fn is_outside(&self, primary: Start, name: &str, may_have_others: bool) -> bool {
-        let has_it = |role: Option<&Role>| matches!(role, Some(Role::Standby { name: own, .. }) if own == name);
-        !self.roles(primary).any(has_it)
-            && (self.closed(primary).next().is_some()
-                || may_have_others && self.roles(primary).all(|role| role.is_some()))
+    /// Whether all the servers have answered, and none to `name`.
+    pub(crate) fn is_outside(&self, primary: Start, name: &str) -> bool {
+        self.roles(primary).all(|role| match role {
+            Some(Role::Primary) => true,
+            Some(Role::Standby { name: own, .. }) => own != name,
+            None => false,
+        })
     }
 
-    pub(crate) fn closed(&self, primary: Start) -> impl Iterator<Item = usize> {
+    /// The servers that have not shown themselves to be the primary.
+    pub(crate) fn possible_standbys(&self, primary: Start) -> impl Iterator<Item = usize> {
         let roles = self.roles(primary).enumerate();
-        roles.filter(|(_, role)| *role == Some(&Role::Closed)).map(|(server, _)| server)
+        roles.filter(|(_, role)| *role != Some(&Role::Primary)).map(|(server, _)| server)
     }
 
-    /// How many names have `barrier` at all of their `senders` that are not copies.
+    /// How many names have `barrier` at all of their `senders`, and have one that is no copy.
+    /// The rest must have it too, since a standby that connects after its copy is taken for one.
     pub(crate) fn count_unnamed(&mut self, senders: &[&Sender], barrier: Barrier) -> usize {
         self.note_copies(senders, barrier);
-        let mut names = BTreeMap::new();
-        for sender in senders.iter().filter(|sender| !self.is_copy(sender)) {
-            *names.entry(sender.name).or_insert(true) &= sender.flushed >= barrier.position;
+        let originals = senders.iter().filter(|sender| !self.is_copy(sender));
+        let mut names = BTreeSet::from_iter(originals.map(|sender| sender.name));
+        for behind in senders.iter().filter(|sender| sender.flushed < barrier.position) {
+            names.remove(behind.name);
         }
-        names.into_values().filter(|has_it| *has_it).count()
+        names.len()
     }
 
     /// The servers whose answer could make one more of `senders` count.
@@ -197,7 +199,7 @@ impl Roster {
             if self.copies.insert(newer.start) {
                 let name = newer.name;
                 tracing::warn!(
-                    "two servers follow PostgreSQL's primary as {name}; only the first counts"
+                    "two servers follow PostgreSQL's primary as {name}; the second cannot stand in for the first"
                 );
             }
             if newer.address != older.address {
@@ -246,10 +248,18 @@ mod tests {
     #[test]
     fn a_copy_is_known_by_its_address_though_it_connects_again_or_first() {
         let roster = &mut Roster::new(1);
-        assert_eq!(count(roster, 10, &[(1, 1, 10), (2, 2, 5)]), 1);
+        assert_eq!(count(roster, 10, &[(1, 1, 10), (2, 2, 10)]), 1);
         assert_eq!(count(roster, 20, &[(15, 2, 20)]), 0);
         assert_eq!(count(roster, 30, &[(15, 2, 30), (25, 1, 20)]), 0);
         assert_eq!(count(roster, 40, &[(25, 1, 40)]), 1);
+    }
+
+    /// After a restart of the primary, either may connect first.
+    #[test]
+    fn a_copy_that_is_older_than_its_standby_does_not_answer_for_both() {
+        let roster = &mut Roster::new(1);
+        assert_eq!(count(roster, 10, &[(1, 2, 10), (2, 1, 5)]), 0);
+        assert_eq!(count(roster, 10, &[(1, 2, 10), (2, 1, 10)]), 1);
     }
 
     #[test]

@@ -82,6 +82,8 @@ mod tests {
             assert!(!awaits_majority(standbys, "me"), "{standbys}");
         }
         assert!(!awaits_majority("", ""));
+        let both = StandbyList::parse("ANY 2 (a, b)", "").quorum();
+        assert_eq!(both, Some(Quorum { awaited: 2, servers: 3 }));
     }
 
     #[test]

@@ -1,12 +1,12 @@
 //! What libpq's `ssl` parameters ask of a connection.
 //!
-//! They mean what they do there, but that authorities to trust are never given in vain: with them a
-//! connection is always encrypted, and checked in full unless the mode is `verify-ca`.
+//! They mean what they do there, but that whoever demands encryption, or gives authorities to trust,
+//! gets a server that has proved who it is.
 
 use std::env;
 use std::fmt::Display;
 use std::path::PathBuf;
-use std::sync::{Arc, Once};
+use std::sync::Arc;
 
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -38,6 +38,8 @@ const MODES: [(&str, Mode); 6] = [
     ("verify-full", Mode::VerifyFull),
 ];
 
+const SWITCH: [(&str, bool); 2] = [("0", false), ("1", true)];
+
 #[derive(Clone)]
 pub(crate) struct Tls {
     pub connector: MakeRustlsConnect,
@@ -52,50 +54,57 @@ impl Tls {
         login: &mut tokio_postgres::Config,
     ) -> Result<Self, Error> {
         let mode = parameters.choose("sslmode", &MODES)?.unwrap_or(Mode::Prefer);
-        let trust = trust(parameters, mode)?;
-        let (first, fallback) = match mode {
-            _ if trust.is_some() => (SslMode::Require, None),
-            Mode::Disable => (SslMode::Disable, None),
-            Mode::Allow => (SslMode::Disable, Some(SslMode::Require)),
-            Mode::Prefer => (SslMode::Prefer, Some(SslMode::Disable)),
-            Mode::Require => {
-                static WARNING: Once = Once::new();
-                let advice = "sslmode=require checks no certificate; to have one checked, set \
-                              PGSSLROOTCERT to a file of authorities, or to `system`";
-                WARNING.call_once(|| tracing::warn!("{advice}"));
-                (SslMode::Require, None)
-            }
-            Mode::VerifyCa | Mode::VerifyFull => {
-                let advice = "to verify a server, set PGSSLROOTCERT to a file of the certificates \
-                              to trust, or to `system`";
-                return Err(Error::Refused(advice.to_owned()));
-            }
-        };
         let bindings = [
             ("disable", ChannelBinding::Disable),
             ("prefer", ChannelBinding::Prefer),
             ("require", ChannelBinding::Require),
         ];
         let binding = parameters.choose("channel_binding", &bindings)?;
+        let binding = binding.unwrap_or(ChannelBinding::Prefer);
+        let trust = trust(parameters, mode, binding)?;
+        let (first, fallback) = match mode {
+            _ if trust.is_some() => (SslMode::Require, None),
+            Mode::Disable => (SslMode::Disable, None),
+            Mode::Allow => (SslMode::Disable, Some(SslMode::Require)),
+            Mode::Prefer => (SslMode::Prefer, Some(SslMode::Disable)),
+            Mode::Require => (SslMode::Require, None),
+            Mode::VerifyCa | Mode::VerifyFull => {
+                let advice = "to verify a server, set PGSSLROOTCERT to a file of the certificates \
+                              to trust, or to `system`";
+                return Err(Error::Refused(advice.to_owned()));
+            }
+        };
         let ways = [("postgres", SslNegotiation::Postgres), ("direct", SslNegotiation::Direct)];
         let way = parameters.choose("sslnegotiation", &ways)?.unwrap_or(SslNegotiation::Postgres);
         if way == SslNegotiation::Direct && first != SslMode::Require {
             return Err(Error::Refused("sslnegotiation=direct needs sslmode=require".to_owned()));
         }
-        login.ssl_mode(first).ssl_negotiation(way);
-        login.channel_binding(binding.unwrap_or(ChannelBinding::Prefer));
+        login.ssl_mode(first).ssl_negotiation(way).channel_binding(binding);
         let config =
             client_config(parameters, trust, first != SslMode::Disable || fallback.is_some())?;
         Ok(Self { connector: MakeRustlsConnect::new(config), fallback })
     }
 }
 
-fn trust(parameters: &mut Parameters, mode: Mode) -> Result<Option<Trust>, Error> {
+fn trust(
+    parameters: &mut Parameters,
+    mode: Mode,
+    binding: ChannelBinding,
+) -> Result<Option<Trust>, Error> {
+    let checks_name = parameters.choose("sslcheckname", &SWITCH)?.unwrap_or(true);
     // One that is empty by mistake must not turn the check off.
     let named = parameters.take_even_if_empty("sslrootcert").map(PathBuf::from);
     let usual = || usual_file("root.crt").filter(|_| mode >= Mode::Require);
-    let Some(source) = named.or_else(usual) else { return Ok(None) };
+    // With channel binding, a server proves itself by the password.
+    let needs_proof = mode == Mode::Require && binding != ChannelBinding::Require;
+    let system = || needs_proof.then(|| "system".into());
+    let Some(source) = named.or_else(usual).or_else(system) else { return Ok(None) };
     let is_system = source.as_os_str() == "system";
+    // Anybody can have a public authority's certificate for some name.
+    if !checks_name && (is_system || mode != Mode::VerifyCa) {
+        let advice = "sslcheckname=0 needs sslmode=verify-ca, and a file of your own authorities";
+        return Err(Error::Refused(advice.to_owned()));
+    }
     let authorities = if is_system {
         Ok(rustls_native_certs::load_native_certs().certs)
     } else {
@@ -106,8 +115,6 @@ fn trust(parameters: &mut Parameters, mode: Mode) -> Result<Option<Trust>, Error
             "cannot use the root certificates {source:?}: {why}; check PGSSLROOTCERT and sslrootcert"
         ))
     };
-    // Anybody can have a public authority's certificate for some name.
-    let checks_name = mode != Mode::VerifyCa || is_system;
     let trust = Trust::new(authorities.map_err(|error| unusable(&error))?, checks_name);
     trust.map(Some).ok_or_else(|| unusable(&"there is no certificate in PEM form"))
 }
@@ -147,7 +154,7 @@ fn client_config(
             builder.with_client_cert_resolver(Arc::new(rustls::sign::SingleCertAndKey::from(own)))
         }
     };
-    config.enable_sni = parameters.choose("sslsni", &[("0", false), ("1", true)])?.unwrap_or(true);
+    config.enable_sni = parameters.choose("sslsni", &SWITCH)?.unwrap_or(true);
     config.alpn_protocols = vec![b"postgresql".to_vec()];
     Ok(config)
 }

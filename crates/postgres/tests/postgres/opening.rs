@@ -129,11 +129,16 @@ async fn with_root_certificates_only_a_server_that_they_vouch_for_is_used() {
     assert!(PostgresStore::connect(&right).await.is_err(), "it fell back to plain text");
 
     // A server takes only a key that is its own, and private.
-    let key = primary.dir.join("server.key");
-    fs::write(&key, own.signing_key.serialize_pem()).unwrap();
-    fs::set_permissions(&key, Permissions::from_mode(0o600)).unwrap();
-    chown(&key, Some(primary.dir.metadata().unwrap().uid()), None).unwrap();
-    servers.set("ssl", "on").await;
+    for server in servers.shard().standbys().chain([primary]) {
+        let key = server.dir.join("server.key");
+        fs::write(server.dir.join("server.crt"), own.cert.pem()).unwrap();
+        fs::write(&key, own.signing_key.serialize_pem()).unwrap();
+        fs::set_permissions(&key, Permissions::from_mode(0o600)).unwrap();
+        chown(&key, Some(server.dir.metadata().unwrap().uid()), None).unwrap();
+        server.sql("alter system set ssl = on").await.unwrap();
+        server.sql("select pg_reload_conf()").await.unwrap();
+        until(server, "select 1 where current_setting('ssl') = 'on'").await;
+    }
     insist(&open(&right).await.unwrap(), append(1)).await;
     assert!(PostgresStore::connect(&wrong).await.is_err());
 

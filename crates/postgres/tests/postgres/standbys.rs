@@ -1,5 +1,7 @@
 //! Which of the servers that follow a primary count as its standbys.
 
+use std::fs;
+
 use leaseflow_cluster::Node;
 use leaseflow_contract::insist;
 use leaseflow_harness::Shard;
@@ -69,6 +71,46 @@ async fn a_copy_does_not_take_over_from_the_standby_that_a_worker_found_it_besid
     copy.kill().unwrap();
     standbys[0].start().await.unwrap();
     insist(&store, append(2)).await;
+}
+
+#[tokio::test]
+async fn a_copy_does_not_pass_for_a_standby_that_turns_workers_away() {
+    let servers = Servers::for_shards(2).await;
+    let standbys: Vec<_> = servers.shard().standbys().collect();
+    let config = Config::new(vec![servers.database("shop").await]);
+    fs::write(standbys[0].dir.join("pg_hba.conf"), "host postgres all all trust\n").unwrap();
+    standbys[0].sql("select pg_reload_conf()").await.unwrap();
+    let store = open(&config).await.unwrap();
+    insist(&store, append(1)).await;
+    servers.shard().detach_standbys().await.unwrap();
+    stranger(&servers, &standbys[0].name).await;
+    until_following(&servers, 1).await;
+    let complaint = assert_confirms_nothing(&servers, &store).await;
+    assert!(complaint.contains("pg_hba.conf"), "{complaint}");
+}
+
+/// That standby gets the log all the same, for as long as the other is there.
+#[tokio::test]
+async fn a_copy_does_not_pass_for_a_standby_that_follows_the_other_standby() {
+    let servers = Servers::for_shards(2).await;
+    let standbys: Vec<_> = servers.shard().standbys().collect();
+    let (relay, last) = (standbys[0], standbys[1]);
+    last.sql(&format!("alter system set primary_conninfo = '{}'", relay.url)).await.unwrap();
+    last.sql("select pg_reload_conf()").await.unwrap();
+    until(relay, "select 1 from pg_stat_replication where state = 'streaming'").await;
+    stranger(&servers, &last.name).await;
+    until_following(&servers, 2).await;
+    let store = servers.connected(&append(1)).await;
+    relay.kill().unwrap();
+    until_following(&servers, 1).await;
+    assert_confirms_nothing(&servers, &store).await;
+}
+
+#[tokio::test]
+async fn a_worker_joins_while_one_standby_is_down() {
+    let servers = Servers::start().await;
+    servers.shard().standbys().next().unwrap().kill().unwrap();
+    insist(&servers.open().await, append(1)).await;
 }
 
 /// The heir's log passes the same positions, and the standby that follows it has the copy's name.

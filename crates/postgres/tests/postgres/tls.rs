@@ -71,11 +71,19 @@ impl Lab {
         self.0.set("application_name", &format!("{kind} {method}")).await;
     }
 
+    fn url(&self, user: &str, host: &str, query: &str) -> String {
+        let port = self.0.primary().peer_address.port();
+        format!("postgres://{user}@{host}:{port}/postgres?{}", query.replace('~', &self.path("")))
+    }
+
+    /// Gives the worker's refusal, if there is one, where libpq is no guide.
+    async fn refusal(&self, host: &str, query: &str) -> Option<String> {
+        open(&Config::new(vec![self.url("postgres", host, query)])).await.err()
+    }
+
     /// Gives the worker's refusal, if there is one, and checks that `psql` agrees.
     async fn judge(&self, user: &str, host: &str, query: &str) -> Option<String> {
-        let port = self.0.primary().peer_address.port();
-        let query = query.replace('~', &self.path(""));
-        let url = format!("postgres://{user}@{host}:{port}/postgres?{query}");
+        let url = self.url(user, host, query);
         let mut psql = Command::new(find_program("psql").unwrap());
         let theirs = psql.args(["-Xw", "--command=select", &url]).output().unwrap();
         let refusal = open(&Config::new(vec![url])).await.err();
@@ -153,18 +161,53 @@ async fn a_name_is_checked_as_libpq_checks_it() {
     for host in ["common.test", "db.test", "a.b.db.test", "127.0.0.2"] {
         assert_says(lab.judge("postgres", host, query).await, "its certificate is for");
     }
+}
+
+#[tokio::test]
+async fn a_host_may_end_in_a_dot() {
+    let lab = Lab::start().await;
+    lab.show("any", Some("root"), &["subjectAltName=DNS:db.test,DNS:*.db.test"], 30).await;
+    let query = "hostaddr=127.0.0.1&sslrootcert=~root.crt";
+    for host in ["db.test.", "a.db.test."] {
+        assert_eq!(lab.refusal(host, query).await, None);
+    }
+    assert_says(lab.refusal("other.test.", query).await, "its certificate is for");
+}
+
+#[tokio::test]
+async fn a_name_goes_unchecked_only_if_the_url_says_so() {
+    let lab = Lab::start().await;
     lab.show("project:instance", Some("root"), &["basicConstraints=CA:FALSE"], 30).await;
     lab.certify("other", "other", None, &[AUTHORITY], 30);
-    let authority = |root| format!("sslmode=verify-ca&sslrootcert=~{root}.crt");
-    assert_eq!(lab.judge("postgres", "localhost", &authority("root")).await, None);
-    assert_says(lab.judge("postgres", "localhost", &authority("other")).await, "no trusted");
+    let refusal = async |root: &str, more: &str| {
+        lab.refusal("localhost", &format!("sslmode=verify-ca&sslrootcert={root}{more}")).await
+    };
+    assert_says(refusal("~root.crt", "").await, "sslcheckname=0");
+    assert_eq!(refusal("~root.crt", "&sslcheckname=0").await, None);
+    assert_says(refusal("~other.crt", "&sslcheckname=0").await, "no trusted");
+    assert_says(refusal("system", "&sslcheckname=0").await, "your own authorities");
+}
+
+#[tokio::test]
+async fn a_server_is_verified_under_require_though_no_authority_is_given() {
+    let lab = Lab::start().await;
+    lab.show("localhost", None, &[LOCALHOST], 30).await;
+    assert_says(lab.refusal("localhost", "sslmode=require").await, "PGSSLROOTCERT");
+    assert_says(lab.refusal("localhost", "ssl=true").await, "PGSSLROOTCERT");
+}
+
+#[tokio::test]
+async fn a_key_that_is_only_for_signing_certificates_is_no_servers() {
+    let lab = Lab::start().await;
+    lab.show("localhost", Some("root"), &[AUTHORITY, "keyUsage=keyCertSign"], 30).await;
+    assert_says(lab.verify("localhost", "root").await, "no trusted authority");
 }
 
 #[tokio::test]
 async fn authorities_that_are_given_are_heeded_under_any_mode() {
     let lab = Lab::start().await;
     lab.show("elsewhere", Some("root"), &[], 30).await;
-    for mode in ["disable", "allow", "prefer", "require", "verify-full"] {
+    for mode in ["disable", "allow", "prefer", "require", "verify-ca", "verify-full"] {
         for root in [lab.path("root.crt"), lab.path("root.key"), String::new(), "system".into()] {
             let urls = vec![format!("{}?sslmode={mode}", lab.0.primary().url)];
             let defaults = [("sslrootcert".to_owned(), root.clone())].into();
@@ -178,11 +221,12 @@ async fn authorities_that_are_given_are_heeded_under_any_mode() {
 #[tokio::test]
 async fn each_mode_reaches_the_servers_that_it_does_in_libpq() {
     let lab = Lab::start().await;
-    assert_says(lab.judge("postgres", "localhost", "sslmode=require").await, "not support TLS");
-    lab.show("anybody", None, &[], 30).await;
-    for (kind, refused) in [("hostssl", "sslmode=disable"), ("hostnossl", "sslmode=require")] {
+    let require = "sslmode=require&sslrootcert=~root.crt";
+    assert_says(lab.judge("postgres", "localhost", require).await, "not support TLS");
+    lab.show("localhost", Some("root"), &[], 30).await;
+    for (kind, refused) in [("hostssl", "sslmode=disable"), ("hostnossl", require)] {
         lab.admit(kind, "trust").await;
-        for query in ["", "sslmode=disable", "sslmode=allow", "sslmode=prefer", "sslmode=require"] {
+        for query in ["", "sslmode=disable", "sslmode=allow", "sslmode=prefer", require] {
             assert_eq!(lab.judge("shop", "localhost", query).await.is_some(), query == refused);
         }
     }
@@ -209,7 +253,8 @@ async fn a_worker_logs_in_with_a_certificate_of_its_own() {
     lab.0.set("ssl_ca_file", "root.crt").await;
     lab.admit("hostssl", "cert").await;
     lab.certify("shop", "shop", Some("root"), &[], 30);
-    let query = "sslmode=require&sslcert=~shop.crt&sslkey=~shop.key";
-    assert_eq!(lab.judge("shop", "localhost", query).await, None);
-    assert_says(lab.judge("shop", "localhost", "sslmode=require").await, "client certificate");
+    let require = "sslmode=require&sslrootcert=~root.crt";
+    let query = format!("{require}&sslcert=~shop.crt&sslkey=~shop.key");
+    assert_eq!(lab.judge("shop", "localhost", &query).await, None);
+    assert_says(lab.judge("shop", "localhost", require).await, "client certificate");
 }
