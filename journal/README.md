@@ -35,6 +35,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Changing its nodes while it serves](membership.md)
 - [Moving slots to new groups](moving-slots.md)
 - [Making it fast](store-speed.md), and [where a quorum write's time goes](quorum-write.md)
+- [A commit in one round](one-round.md), and with a node down
 - [A path of their own for journals](journal-path.md): two logs, paced entries, and priorities
 - [Keeping its tables out of the way](pacing.md) of its log and its answers
 - [A row cache and a filter](row-cache.md), so that claims do not wait for RocksDB
