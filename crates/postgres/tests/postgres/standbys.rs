@@ -128,6 +128,9 @@ async fn a_copy_that_stays_with_a_deposed_primary_confirms_nothing() {
     until(deposed, "select 1 from pg_stat_replication where sync_state = 'quorum'").await;
     heir.sql("select pg_logical_emit_message(true, 'test', repeat('x', 1000000))").await.unwrap();
 
+    // Only the timeline can tell a worker that does not know the heir.
+    let unaware = deposed.url.replace('@', &format!("@{0},{0},", follower.peer_address));
+    assert!(PostgresStore::connect(&Config::new(vec![unaware])).await.is_err());
     for _ in 0..4 {
         insist(&store, append(2)).await;
     }
