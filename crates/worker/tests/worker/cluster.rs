@@ -311,7 +311,8 @@ async fn a_peer_is_told_that_its_long_message_is_arriving() {
     let peer = TcpStream::connect(&view.members[0].profile.peer_address).await.unwrap();
     let (source, mut sink) = peer.into_split();
     let (mut reader, mut hello) = (wire::Reader::new(source, 1 << 10), Vec::new());
-    wire::encode(&(13_u32, "test", "slow"), &mut hello);
+    wire::encode(&(view.version, "test", "slow"), &mut hello);
+    wire::encode(&view.version, &mut hello);
     sink.write_all(&hello).await.unwrap();
     reader.next::<Result<(), String>>().await.unwrap().unwrap();
 
