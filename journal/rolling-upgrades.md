@@ -9,8 +9,8 @@ is restarted on another program. All real timings here are from a shared 32-core
 Spacing them evenly would have been kinder to the store, whose groups take three seconds to return to a node.
 Its clients are those of every scenario: each request goes first to its city's worker, and to another if that is gone.
 
-**It could not be timed.** At 3,000 a second, the worst second *before* the upgrade had a p99 of 362, 700 and 5,177 ms in three runs. In two
-runs of five the machine was so short of CPU that requests ran out of their 10 s. The books balanced. So the goal is neither met nor missed here.
+**It could not be timed.** At 3,000 a second, the worst second *before* the upgrade had a p99 of 362, 700 and 5,177 ms in three runs. Of four
+runs at 20,000 or 40,000, three had requests that ran out of their 10 s even before it began, and so did one at 3,000 once it had. So the goal is neither met nor missed here.
 
 ## A worker's restart, on a script's clock
 
