@@ -23,9 +23,12 @@ A replica that is sent a snapshot [compares](../../crates/store/src/raft/peer/ab
 Only what was really logged is compared, so no timing can make a healthy replica look forked.
 [A running worker](../witnesses.md) finds the same fork much sooner, but none may be left that saw those writes.
 
-Three other ways were tried or weighed:
+A leader also [remembers what it has sent](../../crates/store/src/raft/peer/sent.rs) to each follower, which is put back with the rest of its memory. A follower that still has its vote, and an entry of this term that it was never sent, has the other history.
+That was the first fix, and tells nothing after an election. It was deleted when the note came, and restored when a check showed that a note alone misses a follower that was only just back:
+`a_lost_write_is_noticed_though_its_follower_was_back_too_briefly_for_that_to_be_logged`. Tests of the note now replace the leader first, so that each guard is tested alone.
 
-- **The leader remembered what it had sent** to each follower, in memory. That was the first fix. It told nothing after an election, and hashed each entry once more for each follower. It is gone.
+Two other ways were tried or weighed:
+
 - **Every replica kept the digest of each entry** after dropping it. That took about 40 bytes an entry with no bound, or 3 GB a day at 1,000 entries a second, and a restart lost it.
 - **A chained digest** would not do, since the follower's log may end at any entry, and a table cannot keep one for each.
 
@@ -37,9 +40,9 @@ In `crates/store/src/simulation/running_copies.rs`. `a_lost_write_is_noticed_tho
 
 ## What is left
 
-A note takes time to log. The fork is missed if no worker that saw those writes is running, and also either of these happened: the follower was absent when the copy was made, and was back for under a tenth of a second;
+A note takes time to log. The fork is missed if no worker that saw those writes is running, the group has held an election or the follower has taken a later vote, and also either of these happened: the follower was absent when the copy was made, and was back for under a tenth of a second;
 or every other replica restarted within half a second of the copy's going on, and it had logged over 16 entries by then.
 
 ## Cost
 
-One entry of up to 20 KB in each group when a voter falls silent, and a small one when it is back. Each replica keeps 4,096 digests in memory, or 160 KB. A commit costs one hash less for each follower.
+One entry of up to 20 KB in each group when a voter falls silent, and a small one when it is back. Each replica keeps 4,096 digests in memory, or 160 KB. A leader hashes each entry once more for each follower.

@@ -7,7 +7,8 @@
 //!   their place, the leader's replica stops. Nothing is lost.
 //! - Otherwise the follower's does. It is a former leader that was put back, or was heard too late.
 //!
-//! If the leader has dropped those entries, the follower [compares the snapshot](super::absence).
+//! Entries that the leader has dropped are compared with [what it has sent](super::sent). That tells
+//! nothing after an election, so the follower also [compares the snapshot](super::absence).
 //!
 //! Either way workers start afresh: see `replica::forks`.
 
@@ -23,6 +24,7 @@ use crate::consensus::LogId;
 use crate::fingerprint::Fingerprint;
 use crate::net::{Purpose, Service};
 use crate::shape::NodeIndex;
+use crate::startup::Report;
 
 /// What a forked replica may have that no other does.
 #[derive(Clone, Copy, PartialEq)]
@@ -100,8 +102,12 @@ impl Peers {
                 && header.hard_state().leadership() == Some(id.leader_id)
         };
         let forgotten = Some(last).filter(|last| is_own(last.id) && Some(last.id) > header.last);
-        let Some(wrong) = clash.or(forgotten) else { return Ok(()) };
         let is_dropped = Some(last.id) <= header.purged;
+        let wrong = match clash.or(forgotten) {
+            Some(wrong) => wrong,
+            None if is_dropped && is_own(last.id) && self.never_sent(follower, last).await? => last,
+            None => return Ok(()),
+        };
 
         if is_own(wrong.id) && !is_dropped && !self.has_committed_against(follower).await? {
             return Err(self.found_forgetful(&format!("store node {follower}")));
@@ -119,6 +125,17 @@ impl Peers {
             self.group
         );
         self.fork.found(reason, Stake::Nothing)
+    }
+
+    /// Whether `follower` can only have got this leader's `entry` from it, and yet did not.
+    async fn never_sent(&self, follower: NodeIndex, entry: &Fingerprint) -> io::Result<bool> {
+        if !self.sent.excludes(follower, entry) {
+            return Ok(false);
+        }
+        // It takes a later vote before it gets entries from any other replica.
+        let purpose = Purpose::Replica(self.group, Service::Report);
+        let report: Report = self.directory.ask(follower, purpose).await?;
+        Ok(report.hard_state.leadership() == Some(entry.id.leader_id))
     }
 
     /// Whether `follower` is seen to have another entry in place of the last that was committed here.

@@ -129,6 +129,7 @@ impl Replica {
                 fork: Arc::default(),
                 matched: Arc::default(),
                 second_round: Arc::default(),
+                sent: Arc::default(),
                 transfers: Arc::default(),
                 witnessed: Arc::default(),
                 me: context.identity.index,
