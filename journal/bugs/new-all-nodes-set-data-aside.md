@@ -36,3 +36,9 @@ and `damaged_data_stays_in_its_place_while_it_may_be_the_only_copy`.
 ## Cost
 
 A group with a stopped replica has one fewer to spare until an operator acts. A damaged node whose peer is down stays stopped, where it used to wait with an empty folder.
+
+## An independent check
+
+The scenario above lost no payment in 3 runs of 3 with real processes. New seeds found nothing: 900 that put a minority back, and 150 each of ordinary faults with and without witnesses.
+The check did find [a fork that a snapshot overwrote](new-fork-in-a-dropped-log.md), now mended. Since a stop is not saved, a fork that only its leader's memory showed is not found again
+once that leader has been replaced and the stopped node restarts. Workers have been told by then, but a snapshot takes the place of that replica's data.
