@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::counting::Step;
 
 /// A place in the one true order of events. No two events share one.
-pub(crate) type Moment = u64;
+pub(crate) type Moment = leaseflow_judge::Moment;
 
 /// Something that writes values: an index into `runs`, or into `requests`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

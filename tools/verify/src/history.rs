@@ -10,11 +10,11 @@ use std::path::Path;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
+use leaseflow_judge::Findings;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinHandle;
 
-use crate::check::anomaly::Findings;
 use crate::workload::{Job, Number};
 
 /// Events waiting for the disk. When it is full, the load waits.

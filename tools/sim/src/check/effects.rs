@@ -6,13 +6,16 @@
 
 use std::collections::BTreeMap;
 
+use leaseflow_judge::Fate;
+use leaseflow_judge::effects::fault_of_write;
 use leaseflow_protocol::Value;
 use leaseflow_protocol::request::{Answer, Operation, Outcome};
 
 use super::ids::Decisions;
+use super::verdict::violation;
 use crate::counting::COUNTERS;
 use crate::history::{Cell, History, Moment, Receipt, Writer};
-use crate::violation::{Checked, require, violated};
+use crate::violation::{Checked, violated};
 
 /// Something that needs a place in the serial order.
 #[derive(Debug)]
@@ -27,8 +30,8 @@ pub(super) struct Transaction<'a> {
     pub(super) ran: Moment,
     pub(super) reads: Vec<(&'a str, Option<&'a Value>)>,
     pub(super) writes: Vec<(&'a str, Option<&'a Value>)>,
-    /// The request that decided an id which this found undecided.
-    pub(super) precedes: Option<usize>,
+    /// An id that this found undecided, and the request that decided it.
+    pub(super) precedes: Option<(&'a str, usize)>,
 }
 
 struct Search<'a> {
@@ -71,7 +74,7 @@ pub(super) fn transactions<'a>(
                 search.found.push(Transaction { reads: vec![(key, value.as_ref())], ..lookup });
             }
             (Operation::Outcome { id }, Answer::Undecided) => {
-                let precedes = Some(decisions[id.name.as_str()].request);
+                let precedes = Some((id.name.as_str(), decisions[id.name.as_str()].request));
                 search.found.push(Transaction { precedes, ..lookup });
             }
             (_, Answer::Refused(_) | Answer::Unknown(_)) => {}
@@ -157,29 +160,38 @@ impl<'a> Search<'a> {
             Some(by @ Writer::Run(run)) => (self.history.runs[run].request, by),
             None => violated!(StrictSerializability, "nothing wrote {value:?} to {key}"),
         };
-        let seen = || format!("{key} showed the write of {writer:?}, for request {request}");
-        if let Writer::Run(run) = writer {
-            match self.history.runs[run].outcome {
-                None => violated!(StrictSerializability, "{}, which was stopped", seen()),
-                Some(Outcome::Aborted { .. }) => violated!(NoEffects, "{}, which aborted", seen()),
-                Some(Outcome::Committed { .. }) => {}
-            }
+        let effective = self.effective.get(&request).copied();
+        // Only the run of a request without an id can take effect with nobody told so.
+        let is_unheard = effective.is_none() && self.history.requests[request].id().is_none();
+        let is_repeat = effective != Some(writer) && !is_unheard;
+        if let Some((anomaly, fault)) = fault_of_write(self.fate(request, writer), is_repeat) {
+            let seen = format!("{key} showed {writer:?}, of request {request}, which {fault}");
+            return Err(violation(anomaly, &seen));
         }
-        let id = self.history.requests[request].id();
-        let outcome = match (id, self.told.get(&request)) {
-            (Some(id), _) => Some(self.decisions[id].outcome),
-            (None, Some(Answer::Decided { outcome, .. })) => Some(outcome),
-            (None, Some(Answer::Refused(_))) => violated!(NoEffects, "{}, though refused", seen()),
-            (None, _) => None,
-        };
-        let aborted = matches!(outcome, Some(Outcome::Aborted { .. }));
-        require!(!aborted, NoEffects, "{}, which ended as {outcome:?}", seen());
-        match (self.effective.get(&request), writer) {
-            (Some(effective), _) if *effective == writer => {}
-            (Some(other), _) => violated!(ExactlyOnce, "{}, as well as {other:?}", seen()),
-            (None, Writer::Run(run)) if id.is_none() => self.add_run(run, None),
-            (None, _) => violated!(ExactlyOnce, "{}, whose id went to another", seen()),
+        if let (true, Writer::Run(run)) = (is_unheard, writer) {
+            self.add_run(run, None);
         }
         Ok(())
+    }
+
+    /// By how the writer ended, and what clients were told. `None` if the engine stopped it.
+    fn fate(&self, request: usize, writer: Writer) -> Option<Fate> {
+        let ended = match writer {
+            Writer::Run(run) => Some(self.history.runs[run].outcome.as_ref()?),
+            Writer::Import(_) => None,
+        };
+        let told = match (self.history.requests[request].id(), self.told.get(&request)) {
+            (Some(id), _) => Some(self.decisions[id].outcome),
+            (None, Some(Answer::Decided { outcome, .. })) => Some(outcome),
+            (None, Some(Answer::Refused(_))) => return Some(Fate::NoEffects),
+            (None, _) => None,
+        };
+        Some(match (ended, told) {
+            (Some(Outcome::Aborted { .. }), _) | (_, Some(Outcome::Aborted { .. })) => {
+                Fate::NoEffects
+            }
+            (_, Some(Outcome::Committed { .. })) => Fate::Committed,
+            (_, None) => Fate::Unknown,
+        })
     }
 }

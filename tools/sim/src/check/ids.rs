@@ -1,11 +1,14 @@
-//! An id has one outcome, and everyone who asks is told the same.
+//! Which request won each id. To the judge, a job's number is its request's index.
 
 use std::collections::BTreeMap;
 
+use leaseflow_judge::ids::{self, Ask, Ids, Silence, Telling};
+use leaseflow_judge::{Findings, Number};
 use leaseflow_protocol::request::{Answer, Operation, Outcome};
 
+use super::verdict::verdict;
 use crate::history::{Call, History, Moment, Receipt};
-use crate::violation::{Checked, require, violated};
+use crate::violation::{Checked, violated};
 
 /// How an id ended.
 pub(super) struct Decision<'a> {
@@ -15,55 +18,54 @@ pub(super) struct Decision<'a> {
     pub(super) request: usize,
     /// When any client first heard the outcome.
     pub(super) known: Moment,
-    told_as_new: bool,
 }
 
 pub(super) type Decisions<'a> = BTreeMap<&'a str, Decision<'a>>;
 
 pub(super) fn decisions(history: &History) -> Checked<Decisions<'_>> {
-    let mut decisions = Decisions::new();
-    for (call, at, answer) in history.answers() {
-        let operation = &history.requests[call.request];
-        let Some(id) = operation.id() else { continue };
-        let (outcome, is_new) = match answer {
-            Answer::Decided { outcome, replayed } => (outcome, !replayed),
-            Answer::IdReused { original } => (original, false),
-            Answer::Refused(_) if !matches!(operation, Operation::Outcome { .. }) => {
-                violated!(NoEffects, "{id} got {answer:?}, though another copy may commit")
+    let (mut ids, mut findings) = <(Ids<_, _>, Findings)>::default();
+    let mut winners = BTreeMap::new();
+    for id in history.requests.iter().filter_map(Operation::id) {
+        ids.observe_silence(id, Silence::Unknown, &mut findings);
+    }
+    for (call, known, answer) in history.answers() {
+        let Some(id) = history.requests[call.request].id() else { continue };
+        let ask = ask_of(history, call.request);
+        let (outcome, telling) = match answer {
+            Answer::Decided { outcome, replayed: false } => (outcome, Telling::Original),
+            Answer::Decided { outcome, replayed: true } => (outcome, Telling::Replay),
+            Answer::IdReused { original } => (original, Telling::Reused),
+            Answer::Refused(problem) if ask != Ask::Lookup => {
+                ids.observe_silence(id, Silence::Refused(&problem.message), &mut findings);
+                continue;
             }
+            // A lookup that finds no outcome gets a place in the serial order, which says more.
             _ => continue,
         };
-        if !decisions.contains_key(id) {
-            let request = winner(history, id, outcome)?;
-            decisions.insert(id, Decision { outcome, request, known: at, told_as_new: false });
+        if !winners.contains_key(id) {
+            winners.insert(id, winner(history, id, outcome)?);
         }
-        let decision = decisions.get_mut(id).expect("inserted above");
-        let first = decision.outcome;
-        require!(first == outcome, ExactlyOnce, "{id} ended as both {first:?} and {outcome:?}");
-        require!(!(is_new && decision.told_as_new), ExactlyOnce, "{id} was decided twice");
-        let is_winner = call.request == decision.request;
-        require!(is_winner || !is_new, ExactlyOnce, "{operation:?} did not decide {id}");
-        decision.told_as_new |= is_new;
-        decision.known = decision.known.min(at);
-
-        let winner = &history.requests[decision.request];
-        let is_reuse = has_arguments(operation) && has_arguments(winner) && operation != winner;
-        let told_of_reuse = matches!(answer, Answer::IdReused { .. });
-        require!(is_reuse == told_of_reuse, ExactlyOnce, "{operation:?} got {answer:?}");
+        let told = ids::Decision { outcome, author: Some(ask_of(history, winners[id])), known };
+        ids.observe_outcome(id, (ask, telling), told, &mut findings);
     }
-    for operation in &history.requests {
-        if let Some(id) = operation.id() {
-            require!(decisions.contains_key(id), Progress, "{id} never got an outcome");
-        }
-    }
-    Ok(decisions)
+    ids.check(|request| history.requests[request as usize].id(), &mut findings);
+    verdict(&findings)?;
+    let decided = winners.into_iter().filter_map(|(id, request)| {
+        let ids::Decision { outcome, known, .. } = *ids.decision(id)?;
+        Some((id, Decision { outcome, request, known }))
+    });
+    Ok(decided.collect())
 }
 
-fn has_arguments(operation: &Operation) -> bool {
-    matches!(operation, Operation::Run { .. } | Operation::Import { .. })
+fn ask_of(history: &History, request: usize) -> Ask {
+    match history.requests[request] {
+        Operation::Outcome { .. } => Ask::Lookup,
+        Operation::Cancel { .. } => Ask::Cancel,
+        _ => Ask::Run(request as Number),
+    }
 }
 
-/// The request that `outcome` came from, which must have been sent with this id.
+/// The request that `outcome` came from.
 fn winner(history: &History, id: &str, outcome: &Outcome) -> Checked<usize> {
     let sent = |is_wanted: fn(&Operation) -> bool| {
         let calls = history.calls.iter().filter(|call| {
@@ -80,7 +82,7 @@ fn winner(history: &History, id: &str, outcome: &Outcome) -> Checked<usize> {
         (None, Outcome::Committed { .. }) => sent(|sent| matches!(sent, Operation::Import { .. })),
         (None, Outcome::Aborted { .. }) => sent(|sent| matches!(sent, Operation::Cancel { .. })),
     };
-    match request.filter(|request| history.requests[*request].id() == Some(id)) {
+    match request {
         Some(request) => Ok(request),
         None => violated!(ExactlyOnce, "no request with the id {id} could end as {outcome:?}"),
     }

@@ -1,7 +1,8 @@
-//! Judging a finished [`History`] against the promises, from outside.
+//! Reads a finished [`History`] to [the judge](leaseflow_judge), which has the rules.
 //!
 //! [`ids`] finds each id's one outcome, [`effects`] finds the transactions that
-//! took effect, and [`order`] looks for an order that explains them. [`counters`]
+//! took effect, and [`order`] says which saw which. Two checks need to know when
+//! each workflow ran, which no client can, so their rules are here: [`counters`]
 //! replays those that count, and [`snapshots`] judges what backups read.
 
 mod counters;
@@ -11,11 +12,15 @@ mod order;
 mod snapshots;
 #[cfg(test)]
 mod tests;
+mod verdict;
 
+use leaseflow_judge::bank::check_audit;
+use leaseflow_judge::{Findings, Number};
 use leaseflow_protocol::request::{Answer, Operation};
 
+pub(crate) use self::verdict::verdict;
 use crate::history::{History, Receipt};
-use crate::violation::{Checked, require};
+use crate::violation::Checked;
 use crate::workflows::{Arguments, OPENING_BALANCE, Program};
 
 /// Every id that was sent must have been given a final answer by now.
@@ -32,16 +37,17 @@ pub(crate) fn check(history: &History) -> Checked {
 
 /// Strict serializability implies this, so it is also a check on the checks.
 fn check_audits(history: &History) -> Checked {
+    let mut findings = Findings::default();
     for (call, _, answer) in history.answers() {
         if let Operation::Run { arguments, .. } = &history.requests[call.request]
             && let Answer::Decided { outcome, .. } = answer
             && let Program::Audit { accounts } = Arguments::parse(arguments).program
-            && let Some(Receipt { run, numbers }) = Receipt::of(outcome)
+            && let Some(Receipt { numbers, .. }) = Receipt::of(outcome)
         {
-            let total: u64 = numbers.iter().map(|number| number.unwrap_or(OPENING_BALANCE)).sum();
-            let opened = OPENING_BALANCE * accounts.len() as u64;
-            require!(total == opened, StrictSerializability, "run {run} found {total} of {opened}");
+            let balances = numbers.iter().map(|number| number.unwrap_or(OPENING_BALANCE) as i64);
+            let opened = OPENING_BALANCE as i64 * accounts.len() as i64;
+            check_audit(call.request as Number, &Vec::from_iter(balances), opened, &mut findings);
         }
     }
-    Ok(())
+    verdict(&findings)
 }

@@ -1,103 +1,87 @@
-//! Checks a history against the five promises.
+//! Reads a history to [the judge](leaseflow_judge), which has the rules.
 //!
 //! Calls are taken one at a time and in any order, and each is reduced to a few
-//! words, so that hours of history fit in memory. Nothing is reported that a
-//! correct cluster could have done: a request whose fate is unknown may have
-//! taken effect at any time after it was sent, or never.
+//! words, so that hours of history fit in memory.
 
-pub(crate) mod anomaly;
-mod bank;
-mod bulk;
-mod counters;
-mod cycles;
-mod ids;
-mod lists;
 mod posts;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
 
+pub use leaseflow_judge::Promise;
+use leaseflow_judge::bank::{Books, check_audit};
+pub(crate) use leaseflow_judge::bulk::BulkLedger;
+use leaseflow_judge::counters::{Count, Counters};
+use leaseflow_judge::ids::{Ask, Decision, Ids, Silence, Telling};
+use leaseflow_judge::lists::{Glimpse, Lists};
+use leaseflow_judge::order::{Order, Read};
+pub(crate) use leaseflow_judge::{Anomaly, Findings};
+use leaseflow_judge::{Fate, Jobs};
 use serde::Deserialize;
 
-pub use self::anomaly::Promise;
-pub(crate) use self::anomaly::{Anomaly, Findings};
-pub(crate) use self::bulk::BulkLedger;
 pub(crate) use self::posts::{Notice, PostLedger};
 use crate::history::{Call, Outcome, Purpose, Reply, Request};
-use crate::workload::{ListTail, Number, ON_PURPOSE, Testimony};
+use crate::workload::{BANK_CENTS, ListTail, Number, ON_PURPOSE, Testimony};
 
-/// The time of something that has not been seen to happen.
-const NEVER_US: u64 = u64::MAX;
-
-/// What is known of one job, from all the calls about it.
-#[derive(Clone, Copy)]
-struct Transaction {
-    id: Option<Number>,
-    fate: Fate,
-    append_count: usize,
-    /// It took effect after its first copy was sent...
-    sent_us: u64,
-    /// ...and before anybody first heard of its outcome.
-    known_us: u64,
-}
-
-impl Default for Transaction {
-    fn default() -> Self {
-        Self {
-            id: None,
-            fate: Fate::Unknown,
-            append_count: 0,
-            sent_us: NEVER_US,
-            known_us: NEVER_US,
-        }
-    }
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Fate {
-    Unknown,
-    Committed,
-    NoEffects,
-}
-
-type Transactions = BTreeMap<Number, Transaction>;
+const CANCELLED: &str = "cancelled";
 
 #[derive(Default)]
 pub(crate) struct Checker {
-    transactions: Transactions,
-    ids: ids::Ids,
-    lists: lists::Lists,
-    bank: bank::Bank,
-    counters: counters::Counters,
+    jobs: Jobs,
+    /// The id of each job that has one.
+    sent_under: BTreeMap<Number, Number>,
+    /// An outcome is kept as its digest and the fate that it gives.
+    ids: Ids<Number, (u64, Fate)>,
+    lists: Lists,
+    books: Books,
+    counters: Counters,
     findings: Findings,
 }
 
 impl Checker {
     pub(crate) fn observe(&mut self, call: &Call) {
         if let Request::Run { .. } | Request::Get { .. } = call.request {
-            let transaction = self.transactions.entry(call.number).or_default();
-            transaction.id = call.request.id();
-            transaction.sent_us = transaction.sent_us.min(call.sent_us);
-            if let Request::Run { job, .. } = &call.request {
-                transaction.append_count = job.append_count();
+            let known = self.jobs.entry(call.number).or_default();
+            known.sent = known.sent.min(call.sent_us);
+            if let Request::Run { id, job } = &call.request {
+                known.append_count = job.append_count();
+                self.sent_under.extend(id.map(|id| (call.number, id)));
             }
         }
-        match call.request.id() {
-            Some(id) => self.observe_with_id(id, call),
-            None => self.observe_without_id(call),
+        match call.request {
+            Request::Run { id: Some(id), .. } => self.observe_id(id, Ask::Run(call.number), call),
+            Request::Outcome { id } => self.observe_id(id, Ask::Lookup, call),
+            Request::Cancel { id } => self.observe_id(id, Ask::Cancel, call),
+            Request::Run { id: None, .. } | Request::Get { .. } => self.observe_without_id(call),
         }
     }
 
-    fn observe_with_id(&mut self, id: Number, call: &Call) {
-        let (Reply::Decided { outcome, .. } | Reply::IdReused(outcome)) = &call.reply else {
-            return self.ids.observe_no_outcome(id, call, &mut self.findings);
+    fn observe_id(&mut self, id: Number, ask: Ask, call: &Call) {
+        let mut silent = |silence| self.ids.observe_silence(id, silence, &mut self.findings);
+        let (outcome, telling) = match &call.reply {
+            Reply::Decided { outcome, replayed: false } => (outcome, Telling::Original),
+            Reply::Decided { outcome, replayed: true } => (outcome, Telling::Replay),
+            Reply::IdReused(outcome) => (outcome, Telling::Reused),
+            Reply::Unknown(_) => return silent(Silence::Unknown),
+            Reply::Undecided if ask == Ask::Lookup => {
+                return silent(Silence::Undecided(call.sent_us));
+            }
+            Reply::Refused(code) => return silent(Silence::Refused(code)),
+            _ => return silent(Silence::Senseless),
         };
         let testimony = self.testimony(call, outcome);
-        let author = testimony.as_ref().map(|testimony| testimony.number);
-        let is_news = self.ids.observe_outcome(id, call, outcome, author, &mut self.findings);
+        let author = match outcome {
+            Outcome::Aborted { code, .. } if code == CANCELLED => Some(Ask::Cancel),
+            _ => testimony.as_ref().map(|testimony| Ask::Run(testimony.number)),
+        };
+        let (mut digest, fate) = (DefaultHasher::new(), fate_of(outcome));
+        outcome.hash(&mut digest);
+        let told = Decision { outcome: (digest.finish(), fate), author, known: call.answered_us };
+        let is_news = self.ids.observe_outcome(id, (ask, telling), told, &mut self.findings);
         if is_news && let Some(testimony) = testimony {
-            self.hear(&testimony, Fate::of(outcome), call);
+            self.hear(&testimony, fate, call);
         }
     }
 
@@ -106,7 +90,7 @@ impl Checker {
             (_, Reply::Unknown(_)) => return,
             (_, Reply::Refused(_)) => (Fate::NoEffects, None),
             (Request::Run { .. }, Reply::Decided { outcome, .. }) => {
-                (Fate::of(outcome), self.testimony(call, outcome))
+                (fate_of(outcome), self.testimony(call, outcome))
             }
             (Request::Get { key }, Reply::Found(value)) => {
                 let glimpse = value.as_ref().map_or(Ok(ListTail::default()), ListTail::deserialize);
@@ -116,9 +100,8 @@ impl Checker {
             }
             _ => return self.garbage(call),
         };
-        let transaction = self.transactions.entry(call.number).or_default();
-        transaction.fate = fate;
-        transaction.known_us = call.answered_us;
+        let job = self.jobs.entry(call.number).or_default();
+        (job.fate, job.known) = (fate, call.answered_us);
         match testimony {
             Some(testimony) if testimony.number != call.number => self.garbage(call),
             Some(testimony) => self.hear(&testimony, fate, call),
@@ -132,7 +115,7 @@ impl Checker {
             Outcome::Committed { result } => Testimony::deserialize(result).ok(),
             Outcome::Aborted { code, message } => match code.as_str() {
                 ON_PURPOSE => serde_json::from_str(message).ok(),
-                "cancelled" | "limit_exceeded" => return None,
+                CANCELLED | "limit_exceeded" => return None,
                 _ => None,
             },
         };
@@ -147,9 +130,37 @@ impl Checker {
         // A lookup at the end may be the first news of an old job, which read what was there then.
         let is_lookup = matches!(call.request, Request::Outcome { .. });
         let is_final = call.purpose == Purpose::Final && !is_lookup;
-        self.lists.observe(testimony, fate, is_final, &mut self.findings);
-        self.counters.observe(testimony, is_final);
-        self.bank.observe(testimony, is_final, &mut self.findings);
+        let job = testimony.number;
+        for (key, ListTail { length, tail, appended }) in &testimony.lists {
+            let read = Read { reader: job, length: *length };
+            let appended = if fate == Fate::Committed { usize::from(*appended) } else { 0 };
+            self.lists.observe(key, Glimpse { read, tail, appended, is_final }, &mut self.findings);
+        }
+        for (key, count) in &testimony.counts {
+            let count = Count { change: count.change, found: count.found };
+            self.counters.observe(key, job, count, is_final);
+        }
+        for (account, &cents) in &testimony.changes {
+            self.books.observe_change(account, cents.into());
+        }
+        if let Some(balances) = &testimony.balances {
+            self.hear_audit(job, balances, is_final);
+        }
+    }
+
+    fn hear_audit(&mut self, job: Number, balances: &BTreeMap<String, i32>, is_final: bool) {
+        let cents: Vec<i64> = balances.values().map(|&cents| cents.into()).collect();
+        check_audit(job, &cents, BANK_CENTS, &mut self.findings);
+        for (account, cents) in balances.keys().zip(cents) {
+            // A transfer deletes the account that it empties.
+            if cents <= 0 {
+                let explanation = format!("job {job} saw {account} with {cents} cents");
+                self.findings.add(Anomaly::Unbalanced, &[job], explanation);
+            }
+            if is_final {
+                self.books.observe_final(account, cents);
+            }
+        }
     }
 
     fn garbage(&mut self, call: &Call) {
@@ -159,28 +170,38 @@ impl Checker {
 
     /// Takes what was found while the load ran.
     pub(crate) fn include(&mut self, found: Findings) {
-        for (anomaly, found) in found.0 {
-            let finding = self.findings.0.entry(anomaly).or_default();
-            finding.count += found.count;
-            finding.examples.extend(found.examples);
-        }
+        self.findings.include(found);
     }
 
     pub(crate) fn finish(mut self) -> Findings {
-        self.ids.settle(&mut self.transactions, &mut self.findings);
-        self.lists.check(&self.transactions, &mut self.findings);
-        self.bank.check(&mut self.findings);
-        self.counters.check(&self.transactions, &mut self.findings);
-        cycles::check(&self.transactions, self.lists.dependencies(), &mut self.findings);
+        self.ids.check(|job| self.sent_under.get(&job).copied(), &mut self.findings);
+        self.settle();
+        let mut order = Order::new(&self.jobs);
+        self.lists.check(&self.jobs, &mut order, &mut self.findings);
+        self.books.check(&mut self.findings);
+        self.counters.check(&self.jobs, &mut self.findings);
+        order.check(&mut self.findings);
         self.findings
+    }
+
+    /// Gives each job that was sent under an id the fate that the id's outcome implies.
+    fn settle(&mut self) {
+        for (&number, &id) in &self.sent_under {
+            let job = self.jobs.entry(number).or_default();
+            match self.ids.decision(id) {
+                Some(decision) if decision.author == Some(Ask::Run(number)) => {
+                    (job.fate, job.known) = (decision.outcome.1, decision.known);
+                }
+                Some(_) => job.fate = Fate::NoEffects,
+                None => {}
+            }
+        }
     }
 }
 
-impl Fate {
-    fn of(outcome: &Outcome) -> Self {
-        match outcome {
-            Outcome::Committed { .. } => Self::Committed,
-            Outcome::Aborted { .. } => Self::NoEffects,
-        }
+fn fate_of(outcome: &Outcome) -> Fate {
+    match outcome {
+        Outcome::Committed { .. } => Fate::Committed,
+        Outcome::Aborted { .. } => Fate::NoEffects,
     }
 }

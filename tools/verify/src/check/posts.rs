@@ -4,12 +4,11 @@
 //! The timer counts its own runs in a key, and emits what it found. So a post that commits has
 //! just two events, each with one id, and one that aborts has none.
 
-use std::collections::BTreeMap;
 use std::time::Instant;
 
+use leaseflow_judge::events::Events;
+use leaseflow_judge::{Anomaly, Findings};
 use serde::Deserialize;
-
-use super::{Anomaly, Findings};
 
 /// An event's value.
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -21,71 +20,53 @@ pub(crate) struct Notice {
     late_ms: i64,
 }
 
-#[derive(Default)]
-struct Delivered {
-    id: String,
-    /// A consumer has tried to acknowledge it, and so it need not come again.
-    is_released: bool,
-    acknowledged: Option<Instant>,
+/// Which event it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Origin {
+    post: u64,
+    runs: u32,
 }
 
 #[derive(Default)]
 pub(crate) struct PostLedger {
-    has_committed: BTreeMap<u64, bool>,
-    /// By post and runs.
-    delivered: BTreeMap<(u64, u32), Delivered>,
+    events: Events<Origin, Instant>,
     pub findings: Findings,
 }
 
 impl PostLedger {
     pub(crate) fn observe_outcome(&mut self, post: u64, has_committed: bool) {
-        self.has_committed.insert(post, has_committed);
+        for runs in [0, 1] {
+            self.events.observe_emission(Origin { post, runs }, has_committed);
+        }
     }
 
     /// `asked` is when the consumer sent the call that was answered with this.
     pub(crate) fn observe_delivery(&mut self, id: &str, notice: Notice, asked: Instant) {
         let Notice { post, runs, late_ms } = notice;
-        let first = || Delivered { id: id.to_owned(), ..Delivered::default() };
-        let known = self.delivered.entry((post, runs)).or_insert_with(first);
-        let (anomaly, what) = if known.id != id {
-            (Anomaly::Duplicate, format!("it came before as {}", known.id))
-        } else if runs > 1 {
-            (Anomaly::Duplicate, "its timer ran again".to_owned())
+        self.events.observe_delivery(Origin { post, runs }, id, asked, &mut self.findings);
+        let (anomaly, what) = if runs > 1 {
+            (Anomaly::Duplicate, "again")
         } else if late_ms < 0 {
-            (Anomaly::Garbage, "its timer ran early".to_owned())
-        } else if known.acknowledged.is_some_and(|acknowledged| acknowledged < asked) {
-            (Anomaly::LostWrite, "it came after it was acknowledged".to_owned())
+            (Anomaly::Garbage, "early")
         } else {
             return;
         };
-        self.findings.add(anomaly, &[], format!("event {id} is {notice:?}, but {what}"));
+        self.findings.add(anomaly, &[], format!("event {id} is {notice:?}: its timer ran {what}"));
     }
 
     /// A consumer is about to acknowledge it, or at `acknowledged` heard that it had.
     pub(crate) fn observe_release(&mut self, notice: Notice, acknowledged: Option<Instant>) {
-        let known = self.delivered.entry((notice.post, notice.runs)).or_default();
-        (known.is_released, known.acknowledged) = (true, known.acknowledged.or(acknowledged));
+        self.events.observe_release(Origin { post: notice.post, runs: notice.runs }, acknowledged);
     }
 
-    /// The events that must still come, by post and runs.
-    pub(crate) fn owed(&self) -> impl Iterator<Item = (u64, u32)> {
-        let committed = self.has_committed.iter().filter(|(_, has_committed)| **has_committed);
-        (committed.flat_map(|(post, _)| [(*post, 0), (*post, 1)]))
-            .filter(|event| !self.delivered.get(event).is_some_and(|known| known.is_released))
+    /// The events that must still come.
+    pub(crate) fn owed(&self) -> impl Iterator<Item = Origin> {
+        self.events.owed()
     }
 
     /// Once consumers have waited as long as they will.
     pub(crate) fn finish(&mut self) {
-        for (post, runs) in self.owed().collect::<Vec<_>>() {
-            let what = if runs == 0 { "event" } else { "timer" };
-            self.findings.add(Anomaly::LostWrite, &[], format!("post {post} lost its {what}"));
-        }
-        for ((post, _), Delivered { id, .. }) in &self.delivered {
-            if self.has_committed.get(post) == Some(&false) {
-                let explanation = format!("event {id} comes from post {post}, which aborted");
-                self.findings.add(Anomaly::AbortedRead, &[], explanation);
-            }
-        }
+        self.events.check(&mut self.findings);
     }
 }
 

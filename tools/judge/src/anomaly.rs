@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::workload::Number;
+use crate::job::Number;
 
 /// One fault often causes thousands of anomalies, and the first few tell the story.
 const EXAMPLES_PER_ANOMALY_MAX: usize = 2;
@@ -44,8 +44,9 @@ impl fmt::Display for Promise {
     }
 }
 
+/// Saved histories and reports show these names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Anomaly {
+pub enum Anomaly {
     /// An acknowledged append is missing from the final read.
     LostWrite,
     /// Two acknowledged appends took the same place in a list.
@@ -80,7 +81,7 @@ pub(crate) enum Anomaly {
 
 impl Anomaly {
     /// Where a client cannot tell which of several promises failed, all are named.
-    pub(crate) fn breaks(self) -> &'static [Promise] {
+    pub fn breaks(self) -> &'static [Promise] {
         use Promise::*;
         match self {
             Self::LostWrite => &[Durable],
@@ -99,24 +100,29 @@ impl Anomaly {
 
 /// One case of an anomaly.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Example {
+pub struct Example {
+    /// What was seen.
     pub explanation: String,
     /// The jobs whose calls prove it.
     pub jobs: Vec<Number>,
 }
 
+/// Every case of one anomaly.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Finding {
+pub struct Finding {
+    /// How many there are.
     pub count: u64,
+    /// The first few.
     pub examples: Vec<Example>,
 }
 
 /// All that is wrong with a history.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Findings(pub BTreeMap<Anomaly, Finding>);
+pub struct Findings(pub BTreeMap<Anomaly, Finding>);
 
 impl Findings {
-    pub(crate) fn add(&mut self, anomaly: Anomaly, jobs: &[Number], explanation: String) {
+    /// Notes one case.
+    pub fn add(&mut self, anomaly: Anomaly, jobs: &[Number], explanation: String) {
         let finding = self.0.entry(anomaly).or_default();
         finding.count += 1;
         if finding.examples.len() < EXAMPLES_PER_ANOMALY_MAX {
@@ -124,7 +130,17 @@ impl Findings {
         }
     }
 
-    pub(crate) fn against(&self, promise: Promise) -> impl Iterator<Item = Anomaly> {
+    /// Notes all that was found elsewhere.
+    pub fn include(&mut self, other: Self) {
+        for (anomaly, found) in other.0 {
+            let finding = self.0.entry(anomaly).or_default();
+            finding.count += found.count;
+            finding.examples.extend(found.examples);
+        }
+    }
+
+    /// The anomalies found that break `promise`.
+    pub fn against(&self, promise: Promise) -> impl Iterator<Item = Anomaly> {
         self.0.keys().copied().filter(move |anomaly| anomaly.breaks().contains(&promise))
     }
 }

@@ -6,27 +6,37 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Anomaly, Fate, Findings, Transaction, Transactions};
-use crate::workload::{Count, Number, Testimony};
+use crate::anomaly::{Anomaly, Findings};
+use crate::job::{Fate, Job, Jobs, Moment, Number};
 
+/// What a job did to a counter.
+#[derive(Clone, Copy, Debug)]
+pub struct Count {
+    /// What it added, or took if that is negative.
+    pub change: i64,
+    /// The count before that, if it was read, or a take came up short.
+    pub found: Option<i64>,
+}
+
+/// All that was done to each counter.
 #[derive(Default)]
-pub(super) struct Counters {
+pub struct Counters {
     by_key: BTreeMap<String, Vec<(Number, Count)>>,
     final_reads: BTreeSet<Number>,
 }
 
 impl Counters {
-    pub(super) fn observe(&mut self, testimony: &Testimony, is_final: bool) {
-        for (key, count) in &testimony.counts {
-            self.by_key.entry(key.clone()).or_default().push((testimony.number, *count));
-            self.final_reads.extend(is_final.then_some(testimony.number));
-        }
+    /// `is_final` says that every write had ended.
+    pub fn observe(&mut self, key: &str, job: Number, count: Count, is_final: bool) {
+        self.by_key.entry(key.to_owned()).or_default().push((job, count));
+        self.final_reads.extend(is_final.then_some(job));
     }
 
-    pub(super) fn check(&self, transactions: &Transactions, findings: &mut Findings) {
+    /// Once every job's fate is settled.
+    pub fn check(&self, jobs: &Jobs, findings: &mut Findings) {
         for (key, counts) in &self.by_key {
             let jobs: Vec<_> = (counts.iter())
-                .filter_map(|(number, count)| Some((*number, transactions.get(number)?, count)))
+                .filter_map(|(number, count)| Some((*number, jobs.get(number)?, count)))
                 .collect();
             let changes = || jobs.iter().map(|(_, job, count)| (*job, effect(job, count)));
             let added = Flow::new(changes().map(|(job, change)| (job, change.max(0))));
@@ -56,35 +66,34 @@ impl Counters {
 }
 
 /// Every job that changes a counter has an id, so its fate is known in the end.
-fn effect(job: &Transaction, count: &Count) -> i128 {
+fn effect(job: &Job, count: &Count) -> i128 {
     if job.fate == Fate::Committed { count.change.into() } else { 0 }
 }
 
 /// All that went into a counter, or all that came out, as running totals over time.
 struct Flow {
-    sent: Vec<(u64, i128)>,
-    known: Vec<(u64, i128)>,
+    sent: Vec<(Moment, i128)>,
+    known: Vec<(Moment, i128)>,
 }
 
 impl Flow {
-    fn new<'a>(amounts: impl Iterator<Item = (&'a Transaction, i128)>) -> Self {
-        let both =
-            |(job, amount): (&Transaction, _)| ((job.sent_us, amount), (job.known_us, amount));
+    fn new<'a>(amounts: impl Iterator<Item = (&'a Job, i128)>) -> Self {
+        let both = |(job, amount): (&Job, _)| ((job.sent, amount), (job.known, amount));
         let (sent, known) = amounts.map(both).unzip();
         Self { sent: accumulate(sent), known: accumulate(known) }
     }
 
-    fn surely_before(&self, job: &Transaction) -> i128 {
-        total(&self.known, |known_us| known_us < job.sent_us)
+    fn surely_before(&self, job: &Job) -> i128 {
+        total(&self.known, |known| known < job.sent)
     }
 
     /// This includes the job's own amount.
-    fn maybe_before(&self, job: &Transaction) -> i128 {
-        total(&self.sent, |sent_us| sent_us <= job.known_us)
+    fn maybe_before(&self, job: &Job) -> i128 {
+        total(&self.sent, |sent| sent <= job.known)
     }
 }
 
-fn accumulate(mut amounts: Vec<(u64, i128)>) -> Vec<(u64, i128)> {
+fn accumulate(mut amounts: Vec<(Moment, i128)>) -> Vec<(Moment, i128)> {
     amounts.sort_unstable();
     for index in 1..amounts.len() {
         amounts[index].1 += amounts[index - 1].1;
@@ -92,7 +101,7 @@ fn accumulate(mut amounts: Vec<(u64, i128)>) -> Vec<(u64, i128)> {
     amounts
 }
 
-fn total(totals: &[(u64, i128)], counts: impl Fn(u64) -> bool) -> i128 {
-    let end = totals.partition_point(|(at_us, _)| counts(*at_us));
+fn total(totals: &[(Moment, i128)], counts: impl Fn(Moment) -> bool) -> i128 {
+    let end = totals.partition_point(|(at, _)| counts(*at));
     totals[..end].last().map_or(0, |(_, total)| *total)
 }

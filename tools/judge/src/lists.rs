@@ -6,15 +6,30 @@
 
 use std::collections::BTreeMap;
 
-use super::cycles::{Dependency, Reason};
-use super::{Anomaly, Fate, Findings, Transactions};
-use crate::workload::{ListTail, Number, Testimony};
+use crate::anomaly::{Anomaly, Findings};
+use crate::effects::fault_of_write;
+use crate::job::{Jobs, Number};
+use crate::order::{Order, Read};
 
 /// Far beyond any run. It keeps a corrupt length from exhausting memory.
 const LIST_LENGTH_MAX: usize = 1 << 27;
 
+/// The end of a list, as one job found it.
+#[derive(Clone, Copy, Debug)]
+pub struct Glimpse<'a> {
+    /// The job, and the length that it found.
+    pub read: Read,
+    /// The last elements.
+    pub tail: &'a [Number],
+    /// How often the job then appended to it, if that committed.
+    pub appended: usize,
+    /// Whether every write had ended.
+    pub is_final: bool,
+}
+
+/// Every list, as far as it has been seen.
 #[derive(Default)]
-pub(super) struct Lists(BTreeMap<String, List>);
+pub struct Lists(BTreeMap<String, List>);
 
 #[derive(Default)]
 struct List {
@@ -34,42 +49,28 @@ struct Element {
     witness: Number,
 }
 
-#[derive(Clone, Copy)]
-struct Read {
-    reader: Number,
-    length: u32,
-}
-
 impl Lists {
-    pub(super) fn observe(
-        &mut self,
-        testimony: &Testimony,
-        fate: Fate,
-        is_final: bool,
-        findings: &mut Findings,
-    ) {
-        let job = testimony.number;
-        for (key, ListTail { length, tail, appended }) in &testimony.lists {
-            let read = Read { reader: job, length: *length };
-            let length = *length as usize;
-            if length > LIST_LENGTH_MAX || tail.len() > length || (tail.is_empty() && length > 0) {
-                findings.add(Anomaly::Garbage, &[job], format!("job {job} saw a malformed {key}"));
-                continue;
-            }
-            let list = self.0.entry(key.clone()).or_default();
-            list.reads.push(read);
-            if is_final {
-                list.final_read = Some(read);
-            }
-            let appended = if fate == Fate::Committed { usize::from(*appended) } else { 0 };
-            let writers = tail.iter().copied().chain(std::iter::repeat_n(job, appended));
-            for (position, writer) in (length - tail.len()..).zip(writers) {
-                list.place(position, Element { writer, witness: job });
-            }
+    /// Glimpses may come in any order.
+    pub fn observe(&mut self, key: &str, glimpse: Glimpse<'_>, findings: &mut Findings) {
+        let Glimpse { read, tail, appended, is_final } = glimpse;
+        let (job, length) = (read.reader, read.length as usize);
+        if length > LIST_LENGTH_MAX || tail.len() > length || (tail.is_empty() && length > 0) {
+            let explanation = format!("job {job} saw a malformed {key}");
+            return findings.add(Anomaly::Garbage, &[job], explanation);
+        }
+        let list = self.0.entry(key.to_owned()).or_default();
+        list.reads.push(read);
+        if is_final {
+            list.final_read = Some(read);
+        }
+        let writers = tail.iter().copied().chain(std::iter::repeat_n(job, appended));
+        for (position, writer) in (length - tail.len()..).zip(writers) {
+            list.place(position, Element { writer, witness: job });
         }
     }
 
-    pub(super) fn check(&self, transactions: &Transactions, findings: &mut Findings) {
+    /// Once every job's fate is settled. What the lists say of the order is added to `order`.
+    pub fn check<'a>(&'a self, jobs: &Jobs, order: &mut Order<'a>, findings: &mut Findings) {
         let mut append_counts = BTreeMap::<Number, usize>::new();
         for (key, list) in &self.0 {
             list.check_rivals(key, findings);
@@ -79,27 +80,16 @@ impl Lists {
             {
                 let append_count = append_counts.entry(writer).or_default();
                 *append_count += 1;
-                let (anomaly, fault) = match transactions.get(&writer) {
-                    None => (Anomaly::Garbage, "was never sent"),
-                    Some(job) if job.fate == Fate::NoEffects => {
-                        (Anomaly::AbortedRead, "was to have no effects")
-                    }
-                    Some(job) if *append_count > job.append_count => {
-                        (Anomaly::Duplicate, "has more elements than one run of it appends")
-                    }
-                    Some(_) => continue,
-                };
-                let explanation = format!("job {witness} saw job {writer} in {key}, which {fault}");
-                findings.add(anomaly, &[writer, witness], explanation);
+                let job = jobs.get(&writer);
+                let is_repeat = job.is_some_and(|job| *append_count > job.append_count);
+                if let Some((anomaly, fault)) = fault_of_write(job.map(|job| job.fate), is_repeat) {
+                    let seen = format!("job {witness} saw job {writer} in {key}, which {fault}");
+                    findings.add(anomaly, &[writer, witness], seen);
+                }
             }
+            let writers = list.elements.iter().map(|element| element.map(|it| it.writer));
+            order.add_key(key, &writers.collect::<Vec<_>>(), &list.reads);
         }
-    }
-
-    pub(super) fn dependencies(&self) -> impl Iterator<Item = Dependency<'_>> {
-        self.0.iter().flat_map(|(key, list)| {
-            let orders = list.orders().filter(|(earlier, later, _)| earlier != later);
-            orders.map(|(earlier, later, reason)| Dependency { earlier, later, reason, key })
-        })
     }
 }
 
@@ -153,19 +143,6 @@ impl List {
             );
             findings.add(anomaly, &[writer, witness, reader], explanation);
         }
-    }
-
-    fn orders(&self) -> impl Iterator<Item = (Number, Number, Reason)> {
-        let writers = |from: usize| self.elements[from..].iter().flatten().map(|next| next.writer);
-        let appends = writers(0).zip(writers(0).skip(1));
-        let reads = self.reads.iter().flat_map(move |&Read { reader, length }| {
-            let length = length as usize;
-            let seen = self.elements[..length].last().copied().flatten();
-            let seen = seen.map(|element| (element.writer, reader, Reason::Saw));
-            let missed = writers(length).next().map(|writer| (reader, writer, Reason::Missed));
-            seen.into_iter().chain(missed)
-        });
-        appends.map(|(earlier, later)| (earlier, later, Reason::Followed)).chain(reads)
     }
 }
 

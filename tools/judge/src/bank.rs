@@ -5,43 +5,39 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Anomaly, Findings};
-use crate::workload::{BANK_CENTS, Testimony};
+use crate::anomaly::{Anomaly, Findings};
+use crate::job::Number;
 
+/// An audit reads every account of one bank, and must find all of its `cents`.
+pub fn check_audit(job: Number, balances: &[i64], cents: i64, findings: &mut Findings) {
+    if balances.iter().sum::<i64>() != cents {
+        let explanation = format!("a bank holds {cents} cents, but job {job} saw {balances:?}");
+        findings.add(Anomaly::Unbalanced, &[job], explanation);
+    }
+}
+
+/// The books of every bank. An account's name is its bank's, a slash, and its own.
 #[derive(Default)]
-pub(super) struct Bank {
+pub struct Books {
     /// The sum of the committed changes to each account.
     ledger: BTreeMap<String, i64>,
     /// The accounts that exist at the end.
     final_balances: BTreeMap<String, i64>,
 }
 
-impl Bank {
-    pub(super) fn observe(
-        &mut self,
-        testimony: &Testimony,
-        is_final: bool,
-        findings: &mut Findings,
-    ) {
-        for (account, &cents) in &testimony.changes {
-            *self.ledger.entry(account.clone()).or_default() += i64::from(cents);
-        }
-        let Some(balances) = &testimony.balances else { return };
-        let total: i64 = balances.values().copied().map(i64::from).sum();
-        if total != BANK_CENTS || balances.values().any(|&cents| cents <= 0) {
-            let explanation = format!(
-                "a bank holds {BANK_CENTS} cents, and no empty account, but job {} saw {balances:?}",
-                testimony.number
-            );
-            findings.add(Anomaly::Unbalanced, &[testimony.number], explanation);
-        }
-        if is_final {
-            let balances = balances.iter().map(|(account, &cents)| (account.clone(), cents.into()));
-            self.final_balances.extend(balances);
-        }
+impl Books {
+    /// A committed transfer added `cents` to the account.
+    pub fn observe_change(&mut self, account: &str, cents: i64) {
+        *self.ledger.entry(account.to_owned()).or_default() += cents;
     }
 
-    pub(super) fn check(&self, findings: &mut Findings) {
+    /// An audit found this in the account, once every write had ended.
+    pub fn observe_final(&mut self, account: &str, cents: i64) {
+        self.final_balances.insert(account.to_owned(), cents);
+    }
+
+    /// Once all have been observed.
+    pub fn check(&self, findings: &mut Findings) {
         let accounts: BTreeSet<_> = self.ledger.keys().chain(self.final_balances.keys()).collect();
         let audited: BTreeSet<_> = self.final_balances.keys().map(|name| bank_of(name)).collect();
         for account in accounts {

@@ -1,18 +1,20 @@
-//! Checks the bulk load as its answers arrive, in memory that does not grow with time.
+//! Checks a bulk load as its answers arrive, in memory that does not grow with time.
 //!
 //! Each account counts the jobs that have written it, and each job reports the count that it
 //! found, which is its *place*. Every job has an id, and is retried until it has an outcome. So
 //! the places of an account must be 0, 1, 2 and so on, each taken once, and in an order that
-//! agrees with real time. Unlike [`cycles`](super::cycles), this looks at one key at a time.
+//! agrees with real time. Unlike [`order`](crate::order), this looks at one key at a time.
 
 use std::collections::BTreeSet;
 
-use super::{Anomaly, Findings};
+use crate::anomaly::{Anomaly, Findings};
 
-pub(crate) struct BulkLedger {
+/// The places taken in each account.
+pub struct BulkLedger {
     accounts: Vec<Account>,
     /// Accounts and places that are taken, while an earlier place is not yet known to be.
     early: BTreeSet<(u32, u32)>,
+    /// All that has been wrong so far.
     pub findings: Findings,
 }
 
@@ -25,18 +27,19 @@ struct Account {
 }
 
 impl BulkLedger {
-    pub(crate) fn new(account_count: u32) -> Self {
+    /// No account has been written yet.
+    pub fn new(account_count: u32) -> Self {
         let accounts = vec![Account::default(); account_count as usize];
         Self { accounts, early: BTreeSet::new(), findings: Findings::default() }
     }
 
     /// The first place that a job may take, if it is sent now.
-    pub(crate) fn first_place(&self, account: u32) -> u32 {
+    pub fn first_place(&self, account: u32) -> u32 {
         self.accounts[account as usize].end
     }
 
     /// Takes a commit, once.
-    pub(crate) fn observe(&mut self, job: u64, account: u32, first_place: u32, place: u32) {
+    pub fn observe(&mut self, job: u64, account: u32, first_place: u32, place: u32) {
         let Account { next, end } = &mut self.accounts[account as usize];
         let took = || format!("bulk job {job} took place {place} of account {account}");
         if place < *next || self.early.contains(&(account, place)) {
@@ -54,7 +57,7 @@ impl BulkLedger {
     }
 
     /// Takes an account's count, once every job has its outcome.
-    pub(crate) fn observe_final(&mut self, account: u32, count: u32) {
+    pub fn observe_final(&mut self, account: u32, count: u32) {
         let Account { next, end } = self.accounts[account as usize];
         if count < end {
             let explanation = format!("bulk account {account} ends with {count} of {end} writes");
