@@ -18,6 +18,17 @@ that is just when a draft's client has an `unknown` to settle. Without the copy,
 **The cost.** A run with a bare id does nothing new. One with quotes claims one more key. So does a lookup or a cancel of an undecided id, which
 therefore waits if either key's group is out.
 
-**What is left.** A *run* under the bare spelling does not see an outcome that was stored with quotes, until a lookup or a cancel has.
+**Checked** on a folder of `cab0d3a5` with seven ids in quotes. Retries, lookups and cancels by both releases' three SDKs, in frames and in HTTP, and retries by both
+programs' `run`, ran nothing again. Nor did 300 new ids that each raced in three spellings. But a bare cancel said `cancelled` of a timer that waited
+in quotes, which then ran. A lookup or a cancel is now made under the twin's name if only that is in use, and the outcome is copied afterwards.
+
+**What is left.** A *run* or a `tx.schedule` under the bare spelling does not see what was stored with quotes, until a lookup or a cancel has found an outcome.
+So a client that changes its spelling between tries can pay twice, as it could before. Ways to close that, none of them built:
+
+| Way | Verdict |
+|---|---|
+| Each worker scans for names with quotes as it starts, and reads both keys unless it found none | Every start puts a page before every group's writes. One that starts while a group is out reads both keys until it is back. |
+| Copy the outcomes in the background | The retries come in the first seconds, before it has ended. |
+| A flag in the view, set by the upgrade and by a restore, and cleared once a sweep has copied them all | Exact, and free for other clusters. It takes a new meta request, and a restore that waits for every worker to heed the flag. |
 
 **Tests.** `scripts/quoted_ids.rs` in the engine.

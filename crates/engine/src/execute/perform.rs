@@ -10,7 +10,7 @@ use leaseflow_protocol::{Id, IdWindow, Space, Tenure, Value};
 
 use super::dry_run::Effects;
 use super::failure::record_if_failure;
-use super::quoted_ids::{adopt_quoted_outcome, stored_name};
+use super::quoted_ids::{adopt_outcome, stored_name, used_twin};
 use super::restore;
 use super::transaction::Transaction;
 use crate::decision::Decision;
@@ -52,15 +52,24 @@ pub(super) fn perform(
 ) -> Result<Answer, Stop> {
     let spelled = submission.operation.id().unwrap_or_default();
     let name = stored_name(spelled, transaction)?;
-    if let Operation::Outcome { id } | Operation::Cancel { id } = &submission.operation {
-        adopt_quoted_outcome(&name, date_ms(id, submission, view), transaction)?;
+    if let Operation::Outcome { id } | Operation::Cancel { id } = &submission.operation
+        && let Some(twin) = used_twin(&name, transaction)?
+    {
+        let of_twin = renamed(submission, &twin);
+        let answer = perform_as_named(&of_twin, (tenure, view), transaction, runner)?;
+        adopt_outcome((&name, &twin), date_ms(id, submission, view), transaction)?;
+        return Ok(answer);
     }
     if name.len() == spelled.len() {
         return perform_as_named(submission, (tenure, view), transaction, runner);
     }
+    perform_as_named(&renamed(submission, &name), (tenure, view), transaction, runner)
+}
+
+fn renamed(submission: &Submission, name: &str) -> Submission {
     let mut renamed = submission.clone();
-    renamed.operation.dated_id_mut().into_iter().for_each(|id| id.name = name.to_string());
-    perform_as_named(&renamed, (tenure, view), transaction, runner)
+    renamed.operation.dated_id_mut().into_iter().for_each(|id| id.name = name.to_owned());
+    renamed
 }
 
 fn perform_as_named(

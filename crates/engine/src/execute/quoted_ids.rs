@@ -24,17 +24,26 @@ pub(crate) fn stored_name<'a>(
     Ok(if is_kept_as_spelled { spelled.into() } else { name })
 }
 
-/// For a lookup or a cancel, which must not say that the id never ran if it did in quotes. It takes
-/// that outcome over, so that a later run finds it too.
-pub(super) fn adopt_quoted_outcome(
+/// For a lookup or a cancel, which must not say that the id never ran if it did in quotes, or will:
+/// the name with quotes, if only that has an outcome or a timer.
+pub(super) fn used_twin(
     name: &str,
+    transaction: &mut Transaction<'_>,
+) -> Result<Option<String>, Stop> {
+    let twin = quoted(name);
+    let is_used = is_id(&twin)
+        && transaction.read(Space::Id, name)?.is_none()
+        && transaction.read(Space::Id, &twin)?.is_some();
+    Ok(is_used.then_some(twin))
+}
+
+/// Copies any outcome of `twin` to `name`, so that a later run finds it too.
+pub(super) fn adopt_outcome(
+    (name, twin): (&str, &str),
     date_ms: u64,
     transaction: &mut Transaction<'_>,
 ) -> Result<(), Stop> {
-    let twin = quoted(name);
-    if is_id(&twin)
-        && transaction.read(Space::Id, name)?.is_none()
-        && let Some(stored) = transaction.read(Space::Id, &twin)?
+    if let Some(stored) = transaction.read(Space::Id, twin)?
         && !is_placeholder(&stored)
         && let Some((old_ms, decision)) = split_date(&stored)
     {

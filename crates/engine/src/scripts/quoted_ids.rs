@@ -86,6 +86,21 @@ fn two_spellings_that_were_each_stored_keep_their_outcomes() {
 }
 
 #[test]
+fn a_bare_cancel_stops_a_timer_that_waits_in_quotes() {
+    let world = RefCell::new(World::new());
+    let [a, b, c] = workers(&world);
+    a.plant(r#""due""#, PLACEHOLDER[..].into());
+    assert_eq!(b.ask(Operation::Outcome { id: b.id("due") }), Answer::Undecided);
+    let cancelled = b.ask(Operation::Cancel { id: b.id("due") });
+    let Answer::Decided { outcome, replayed: false } = cancelled else { panic!("{cancelled:?}") };
+    for name in [r#""due""#, "due"] {
+        let stored = Answer::Decided { outcome: outcome.clone(), replayed: true };
+        let (workflow, arguments, id) = ("add".into(), r#"["x"]"#.into(), Some(c.id(name)));
+        assert_eq!(c.ask(Operation::Run { workflow, arguments, id }), stored);
+    }
+}
+
+#[test]
 fn a_timer_that_waits_under_a_name_with_quotes_is_decided_there() {
     let world = RefCell::new(World::new());
     let [a, b, _] = workers(&world);
