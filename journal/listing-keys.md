@@ -56,6 +56,9 @@ A store group answers reads in the order of its log, so write-backs and logged c
 
 The rest showed no gain, and was dropped. At 15,000 a second or less, from one closed-loop client, sixteen listings cost a tenth to a half with or without either.
 
+One page that the store never answered then held up all of that worker's listings, for as long as its caller cared to wait. So a turn lasts a second at most.
+And four listings that waited for a record group kept out `deployments` and `upgrade status`, which need none. Those now have a limit of their own.
+
 ## Left open
 
 The line still grows with the number of workers that are asked. Under load one listing got only 4 to 24 pages a second, even among 5,000 keys, probably because each page sorts its group's write buffer. The cure is to read pages off the path that applies entries.

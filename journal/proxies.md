@@ -30,3 +30,9 @@ It goes on trying the upgrade, so that a passing fault does not leave a client s
 
 Whichever side closes an idle connection may meet a request, so that must be the side that sends them. Balancers keep theirs for up to a quarter
 of an hour by default, so a worker now waits 20 minutes and not 5. No limit at all would let a client that leaks connections fill the port.
+
+## Checked
+
+Through a proxy that tidies and lowers paths, passes no `Upgrade` and drops `Leaseflow-Target`, the three SDKs and the commands gave the right answer for twelve odd keys and six ids.
+Against `cab0d3a5`, a twin is refused as `not_found`, and no SDK takes that for an absent key or outcome. The dashboard's test fails if every name goes in the path.
+A `GET` of the twin of a cancel, as a redirect can make it, answered about the id `NAME/cancel`. It is now refused.

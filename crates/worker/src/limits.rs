@@ -69,6 +69,8 @@ pub(crate) struct ConcurrencyLimits {
     pub(crate) trial_loads: Arc<Semaphore>,
     pub(crate) exports: Arc<Semaphore>,
     pub(crate) lease_lookups: Arc<Semaphore>,
+    /// Of deployments and of versions. They are not listings, which wait for every record group.
+    pub(crate) reports: Arc<Semaphore>,
     pub(crate) listings: Arc<Semaphore>,
     /// Those of them that are at the store, where every record group's writes wait behind each.
     pub(crate) pages: Arc<Semaphore>,
@@ -85,6 +87,7 @@ impl ConcurrencyLimits {
             trial_loads: limit(2),
             exports: limit(4),
             lease_lookups: limit(64),
+            reports: limit(4),
             listings: limit(4),
             pages: limit(1),
             dials: limit(64),

@@ -8,6 +8,8 @@
 
 use std::collections::BTreeMap;
 use std::mem;
+use std::pin::pin;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use leaseflow_engine::{Host, Split};
@@ -16,6 +18,7 @@ use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 use leaseflow_protocol::request::{Answer, Operation, Problem};
 use leaseflow_protocol::store::{Listing, RecordRequest, Reply, Request};
 use leaseflow_protocol::{Key, Value};
+use tokio::time::timeout;
 
 use crate::clock::unix_ms;
 use crate::records;
@@ -28,6 +31,8 @@ const SPARE_KEYS: u16 = 16;
 const VALUES_BYTES_MAX: usize = 1 << 20;
 /// Bounds the store's replies, whatever the values' sizes.
 const READ_KEYS_MAX: usize = 128;
+/// A page that the store takes longer over no longer keeps the next waiting.
+const TURN_MAX: Duration = Duration::from_secs(1);
 
 pub(crate) async fn page(shell: &Shell, query: KeyQuery) -> Result<KeyPage, Problem> {
     let KeyQuery { prefix, start, limit, reverse, .. } = query;
@@ -48,8 +53,15 @@ pub(crate) async fn page(shell: &Shell, query: KeyQuery) -> Result<KeyPage, Prob
         Reply::Keys(page) => Ok(page),
         _ => Err(misfit()),
     };
-    let _turn = shell.limits.pages.acquire().await.expect("it is never closed");
-    Ok(KeyPage::merge(try_join_all(shards.map(ask)).await?, limit.into(), reverse))
+    let turn = shell.limits.pages.acquire().await.expect("it is never closed");
+    let mut pages = pin!(try_join_all(shards.map(ask)));
+    let in_turn = timeout(TURN_MAX, &mut pages).await;
+    drop(turn);
+    let pages = match in_turn {
+        Ok(pages) => pages,
+        Err(_) => pages.await,
+    };
+    Ok(KeyPage::merge(pages?, limit.into(), reverse))
 }
 
 /// One for each key that is left in `page`, which loses those deleted since and any that do not fit.

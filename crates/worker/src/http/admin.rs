@@ -104,7 +104,7 @@ async fn switch_to(
 }
 
 pub(super) async fn deployments(call: Call) -> Reply<Deployments> {
-    let _permit = call.acquire(&call.shell.limits.listings).await?;
+    let _permit = call.acquire(&call.shell.limits.reports).await?;
     Ok(Json(call.ask(deployments::list(&call.shell)).await?))
 }
 
@@ -149,7 +149,7 @@ pub(super) async fn set_id_window(call: Call, body: Body) -> Reply<IdWindow> {
 }
 
 pub(super) async fn upgrade(call: Call) -> Reply<Upgrade> {
-    let _permit = call.acquire(&call.shell.limits.listings).await?;
+    let _permit = call.acquire(&call.shell.limits.reports).await?;
     Ok(Json(call.ask(upgrade::status(&call.shell)).await?))
 }
 

@@ -9,7 +9,7 @@
 
 use std::collections::HashSet;
 
-use axum::http::{Request, Uri};
+use axum::http::{Method, Request, Uri};
 use leaseflow_protocol::admin::TARGET_HEADER;
 use leaseflow_protocol::request::{Code, Problem};
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, percent_encode};
@@ -35,6 +35,10 @@ pub(super) fn resolve<B>(request: &mut Request<B>) -> Result<(), Problem> {
     }
     let twin = request.uri().path().strip_prefix("/v1/by-name/");
     if let Some(twin) = twin.filter(|twin| BY_NAME.contains(twin)) {
+        // Its original would be a lookup of the id NAME/cancel.
+        if twin == "outcomes/cancel" && request.method() != Method::POST {
+            return Err(malformed("a cancel must be a POST; check that no proxy redirects it"));
+        }
         *request.uri_mut() = original(twin, request.uri().query().unwrap_or_default())?;
     }
     Ok(())
@@ -76,7 +80,7 @@ mod tests {
     use super::*;
 
     fn resolved(sent: Option<&str>, received: &str) -> Result<String, Code> {
-        let mut request = Request::get(received).body(()).unwrap();
+        let mut request = Request::post(received).body(()).unwrap();
         if let Some(sent) = sent {
             request.headers_mut().insert(TARGET_HEADER, sent.parse().unwrap());
         }

@@ -297,6 +297,47 @@ async fn listings_put_one_page_at_a_time_before_the_stores_writes() {
     assert_eq!(store.listing_calls_max.load(SeqCst), store.layout().shards().len());
 }
 
+#[tokio::test]
+async fn a_listing_that_is_stuck_holds_up_no_other() {
+    let (store, [node]) = cluster().await;
+    let other = async {
+        eventually(async || store.stuck_listings.load(SeqCst) > 0).await;
+        node.get("/v1/keys").await
+    };
+    tokio::select! {
+        _ = list_for_ever(&node) => panic!("it was not stuck"),
+        page = other => assert_eq!(page.status, 200, "{}", page.text),
+    }
+}
+
+#[tokio::test]
+async fn listings_that_wait_for_the_records_hold_up_no_call_that_needs_none() {
+    let (store, [node]) = cluster().await;
+    let others = async {
+        eventually(async || store.stuck_listings.load(SeqCst) > 0).await;
+        for path in ["/v1/deployments", "/v1/upgrade"] {
+            assert_eq!(node.get(path).await.status, 200, "{path}");
+        }
+    };
+    tokio::select! {
+        _ = join_all((0..16).map(|_| list_for_ever(&node))) => panic!("they were not stuck"),
+        () = others => {}
+    }
+}
+
+async fn list_for_ever(node: &Node) {
+    let patience = [("leaseflow-timeout-ms", "3600000")];
+    node.call(reqwest::Method::GET, "/v1/keys?prefix=stuck", &patience, "").await;
+}
+
+#[tokio::test]
+async fn a_cancel_that_comes_as_a_get_says_nothing_of_another_id() {
+    let (_store, [node]) = cluster().await;
+    node.run("add", "a/cancel", r#"["x"]"#).await;
+    let answer = node.get("/v1/by-name/outcomes/cancel?name=a").await;
+    assert_eq!(answer.summary(), "400 refused bad_request");
+}
+
 /// A store that wraps another gets a default, which would hide all progress.
 #[tokio::test]
 async fn the_engine_watches_the_progress_of_the_store_itself() {

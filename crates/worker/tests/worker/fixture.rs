@@ -56,6 +56,8 @@ pub(crate) struct TestStore {
     /// Each unanswered call for a listing holds a clone.
     listing: Arc<()>,
     pub(crate) listing_calls_max: AtomicUsize,
+    /// Calls to list the prefix `stuck`, which are never answered.
+    pub(crate) stuck_listings: AtomicUsize,
 }
 
 impl TestStore {
@@ -75,6 +77,7 @@ impl TestStore {
             is_progress_watched: AtomicBool::new(false),
             listing: Arc::default(),
             listing_calls_max: AtomicUsize::new(0),
+            stuck_listings: AtomicUsize::new(0),
         })
     }
 
@@ -108,6 +111,11 @@ impl Store for TestStore {
         };
         let is_write_back = matches!(request, Request::Records(_, RecordRequest::WriteBack(_)));
         let is_listing = matches!(request, Request::Records(_, RecordRequest::List(_)));
+        if matches!(&request, Request::Records(_, RecordRequest::List(it)) if it.prefix == "stuck")
+        {
+            self.stuck_listings.fetch_add(1, Ordering::SeqCst);
+            return Box::pin(std::future::pending());
+        }
         let listing = is_listing.then(|| self.listing.clone());
         self.listing_calls_max.fetch_max(Arc::strong_count(&self.listing) - 1, Ordering::SeqCst);
         let mut is_slow = self.records_slow.subscribe();
