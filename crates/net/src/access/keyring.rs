@@ -75,9 +75,13 @@ impl Keyring {
     pub async fn follow(&self, store: &dyn Store) -> Infallible {
         loop {
             let mut asking = pin!(self.ask(store));
-            if timeout(SILENCE_MAX, &mut asking).await.is_err() {
-                self.known.send_modify(|known| known.is_store_silent = true);
-                asking.await;
+            tokio::select! {
+                biased;
+                () = &mut asking => {}
+                () = stay_awake_for(SILENCE_MAX) => {
+                    self.known.send_modify(|known| known.is_store_silent = true);
+                    asking.await;
+                }
             }
             let resting = async {
                 sleep(REFRESH_PAUSE).await;
@@ -140,7 +144,7 @@ impl Keyring {
 
     /// The same, but it fails as soon as the store is known to be silent.
     pub(crate) async fn catch_up_unless_silent(&self) -> Result<(), Problem> {
-        self.next_copy(&self.needed, 2 * SILENCE_MAX, |known| known.is_store_silent).await
+        self.next_copy(&self.needed, Duration::MAX, |known| known.is_store_silent).await
     }
 
     async fn next_copy(
@@ -166,6 +170,15 @@ impl Keyring {
 
     pub(crate) fn rights(&self, hash: &TokenHash) -> Rights {
         self.known.borrow().rights(hash)
+    }
+}
+
+/// Sleeps in steps, of which a suspension takes only one. Otherwise a node that woke would find the
+/// store silent, just when it is likeliest to have missed a revocation.
+async fn stay_awake_for(time: Duration) {
+    const STEPS: u32 = 10;
+    for _ in 0..STEPS {
+        sleep(time / STEPS).await;
     }
 }
 
@@ -325,6 +338,22 @@ mod tests {
             *store.1.lock().unwrap() = None;
             std::thread::sleep(TRUSTED_FOR);
             assert!(!may_read(keyring, hash).await);
+        })
+        .await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_does_not_take_its_own_suspension_for_the_silence_of_the_store() {
+        with_root(async |store, keyring, hash| {
+            tokens::revoke(store, "root", None).await.unwrap();
+            // The question that is out meanwhile is lost, and so must be asked again on waking.
+            let memory = store.1.lock().unwrap().take();
+            let mut before = pin!(keyring.catch_up_unless_silent());
+            assert!(timeout(ROUND_TRIP / 2, &mut before).await.is_err());
+            tokio::time::advance(TRUSTED_FOR).await;
+            *store.1.lock().unwrap() = memory;
+            assert_eq!(tokio::join!(before, keyring.catch_up_unless_silent()), (Ok(()), Ok(())));
+            assert!(!keyring.rights(&hash).allow(Need::Monitor));
         })
         .await;
     }
