@@ -30,7 +30,7 @@ No sealing stops these, so they ask the store, and no longer go on if it is sile
 - A listing or a lookup asks after it has read.
 - An export asks after each page, and pages that are ready together share the question. Before, one that had begun ran to its end.
 - A change of the tokens replaces the very list in which it found its own token, so one that arrives late changes nothing.
-- A deploy, or a change of the id window, names its token, and the meta shard refuses it if that is off the list. A check by the worker alone leaves a gap between the check and the change.
+- A deploy, a change of the id window, or the finalizing of an upgrade, names its token, and the meta shard refuses it if that is off the list. A check by the worker alone leaves a gap between the check and the change.
 - Monitoring still goes on when the store is silent. But it is then shown no key's name, whatever its scopes.
 
 ## What it costs
@@ -44,6 +44,12 @@ rustls reads 4 KiB for each system call. A buffer under it may pay at high rates
 - A batch of an import that waits for its confirmation has its keys, and a timeout that its sender chose. It would have held the revocation up, so it is dropped.
 - `verify --tls` found that a worker which could not check a token said `refused` to a lookup of an id. That promises no effects, so it now says `unknown`.
 - `verify`'s proxies told workers apart by their hellos, which TLS hides. They now find the process that owns the socket.
+
+A second check kept ten kinds of call going at three workers, on both stores, and stopped one or two of them with SIGSTOP through a revocation. No key changed after it had returned, in about 2 s,
+nor after the repeat of one that had timed out. Tokens that `cab0d3a5` stored worked, and could be revoked. It found two holes:
+
+- A node that woke with a question out took its own suspension for the store's silence, and so let the token monitor, in 11 tries of 20. The half second is now counted in steps, of which a suspension takes one.
+- `upgrade finalize` was checked by its worker alone, so one that was suspended in the middle could shut the previous release out afterwards.
 
 ## What went
 

@@ -70,3 +70,9 @@ Three store nodes and two workers on one machine, killed under load two seconds 
 | 2,000,000 | 3.72, 3.95, 2.35, 3.78, 2.16, 1.36 | 3.05, 2.44, 3.31 |
 
 The upgrade costs what a restart does, within that noise. Both take about twice as long with ten times the keys, and some runs nearly three times. The likely cause is the log that the import left to replay, which is bounded, but that was not measured.
+
+## What checking it found
+
+- A worker was killed after `finalize` had raised the floor and before the version rose, on each store. The cluster served, and a second `finalize` ended the job.
+- A worker of `cab0d3a5` was left running while another migrated PostgreSQL's tables. It stopped at the first new entry of the meta log, was fenced within a lease, and no commit was lost.
+- The digests of versions 20 and 21 met none of the rules that came with them. They now have floors, refused workers and revoked tokens.

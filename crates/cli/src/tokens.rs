@@ -14,7 +14,8 @@ pub(crate) enum Command {
     Create {
         /// For people, and to revoke it by.
         name: String,
-        /// What it allows, separated by commas: monitor, read, run:WORKFLOW, run, deploy, admin.
+        /// What it allows, separated by commas: monitor, read, run:WORKFLOW, run, consume:TOPIC,
+        /// consume, deploy, admin.
         #[arg(long, value_delimiter = ',', required = true)]
         scopes: Vec<Scope>,
         #[command(flatten)]

@@ -99,7 +99,10 @@ impl Meta {
 
     /// Its worker checked the token, but may have been suspended since, and no seal stops this.
     fn is_by_a_revoked_token(&self, request: &MetaRequest) -> bool {
-        let (MetaRequest::Deploy { by, .. } | MetaRequest::SetIdWindow { by, .. }) = request else {
+        let (MetaRequest::Deploy { by, .. }
+        | MetaRequest::SetIdWindow { by, .. }
+        | MetaRequest::RaiseVersionFloor { by, .. }) = request
+        else {
             return false;
         };
         by.is_some_and(|by| !self.tokens.has(&by))
@@ -113,7 +116,7 @@ impl Meta {
     ) -> Reply {
         match request {
             MetaRequest::Begin { profile, nonce } => self.begin(profile, nonce),
-            MetaRequest::RaiseVersionFloor(floor) => self
+            MetaRequest::RaiseVersionFloor { floor, .. } => self
                 .membership
                 .raise_version_floor(floor)
                 .map_or_else(Reply::Refused, |()| Reply::Done),

@@ -9,6 +9,7 @@
 
 use std::time::Duration;
 
+use leaseflow_protocol::access::{TokenHash, wrong_or_revoked};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 use leaseflow_protocol::upgrade::Upgrade;
@@ -24,7 +25,7 @@ pub(crate) async fn status(shell: &Shell) -> Result<Upgrade, Problem> {
     Ok(Upgrade::of(&view?, &stores))
 }
 
-pub(crate) async fn finalize(shell: &Shell) -> Result<Upgrade, Problem> {
+pub(crate) async fn finalize(shell: &Shell, by: Option<TokenHash>) -> Result<Upgrade, Problem> {
     let ask = |request| shell.ask_store(Request::Meta(request));
     // What to say of an obstacle. A refusal promises that nothing has changed.
     let mut code = Code::UpgradePending;
@@ -40,7 +41,7 @@ pub(crate) async fn finalize(shell: &Shell) -> Result<Upgrade, Problem> {
             return Ok(upgrade);
         }
         code = Code::Unavailable;
-        match ask(MetaRequest::RaiseVersionFloor(target)).await {
+        match ask(MetaRequest::RaiseVersionFloor { floor: target, by }).await {
             Reply::Done => match shell.store.raise_version(target).await {
                 // The membership service takes its version from the next entry that it logs.
                 Ok(()) => drop(ask(MetaRequest::Clock).await),
@@ -48,6 +49,7 @@ pub(crate) async fn finalize(shell: &Shell) -> Result<Upgrade, Problem> {
             },
             // A tenure of the previous release has yet to be recovered, or has just begun.
             Reply::Refused(_) => {}
+            Reply::Revoked => return Err(wrong_or_revoked()),
             _ => return Err(misfit()),
         }
         sleep(RETRY_PAUSE).await;

@@ -25,7 +25,17 @@ fn begin(meta: &mut Meta, name: &str, oldest: u32, newest: u32) -> Result<Tenure
 }
 
 fn raise_floor(meta: &mut Meta) -> bool {
-    meta.apply(MetaRequest::RaiseVersionFloor(ClusterVersion(21)), 0) == Reply::Done
+    meta.apply(MetaRequest::RaiseVersionFloor { floor: ClusterVersion(21), by: None }, 0)
+        == Reply::Done
+}
+
+#[test]
+fn a_revoked_token_finalizes_no_upgrade_though_its_request_comes_late() {
+    let mut meta = at_version_20();
+    begin(&mut meta, "new", 20, 21).unwrap();
+    let late = MetaRequest::RaiseVersionFloor { floor: ClusterVersion(21), by: Some([7; 32]) };
+    assert_eq!(meta.apply(late, 0), Reply::Revoked);
+    begin(&mut meta, "old", 20, 20).unwrap();
 }
 
 #[test]

@@ -3,12 +3,12 @@
 //! and nor must the tables that the migrations start from.
 
 use leaseflow_machines::Meta;
-use leaseflow_protocol::access::TokenList;
+use leaseflow_protocol::access::{Scope, TokenList, TokenSpec};
 use leaseflow_protocol::compat::v19;
 use leaseflow_protocol::membership::{DeploymentId, Note, Profile, Renewal, Stall};
 use leaseflow_protocol::self_describing::convert;
 use leaseflow_protocol::store::MetaRequest;
-use leaseflow_protocol::version::ClusterVersion;
+use leaseflow_protocol::version::{ClusterVersion, Program, Versions};
 use leaseflow_protocol::{IdWindow, Tenure};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -21,13 +21,14 @@ fn any_request(meta: &Meta, draw: &mut impl FnMut(u64) -> u64) -> MetaRequest {
     let tenure = member(draw(5)).unwrap_or(Tenure(0));
     match draw(40) {
         0..3 => {
-            let (name, url, peer_address) = (String::new(), String::new(), draw(5).to_string());
+            let (address, oldest) = (draw(5), meta.version());
+            let newest = ClusterVersion(oldest.0 + u32::from(address > 0));
             let profile = Profile {
-                name,
-                url,
-                peer_address,
+                name: String::new(),
+                url: String::new(),
+                peer_address: address.to_string(),
                 lease_timeout_ms: 1000,
-                program: Default::default(),
+                program: Program::speaking(Versions { oldest, newest }),
             };
             MetaRequest::Begin { profile, nonce: draw(2) }
         }
@@ -59,6 +60,27 @@ fn any_request(meta: &Meta, draw: &mut impl FnMut(u64) -> u64) -> MetaRequest {
     }
 }
 
+/// One that meets the rules which came with cluster versions.
+fn any_versioned_request(meta: &Meta, draw: &mut impl FnMut(u64) -> u64) -> MetaRequest {
+    let (view, hash) = (meta.view(), [draw(2) as u8; 32]);
+    let by = Some(hash);
+    match draw(4) {
+        0 => MetaRequest::RaiseVersionFloor { floor: ClusterVersion(view.version.0 + 1), by },
+        1 => {
+            let (code, note) = ("code".into(), Note::default());
+            MetaRequest::Deploy { code, nonce: draw(2000), note, replaces: None, by }
+        }
+        2 => {
+            let window = IdWindow { length_ms: Some(1000 + draw(1000)), horizon_ms: 0 };
+            MetaRequest::SetIdWindow { window, revision: view.revision, by }
+        }
+        _ => {
+            let tokens = vec![(hash, TokenSpec { name: "a".into(), scopes: vec![Scope::Admin] })];
+            MetaRequest::ReplaceTokens(TokenList { revision: view.tokens_revision, tokens })
+        }
+    }
+}
+
 /// Of the tables, and of the state after each of many requests.
 fn digest_of_rules(version: ClusterVersion) -> String {
     let mut digest = Xxh3::new();
@@ -75,6 +97,10 @@ fn digest_of_rules(version: ClusterVersion) -> String {
     meta.enter(version);
     for _ in 0..20_000 {
         wall_ms += if draw(20) == 0 { draw(1000) } else { draw(50) };
+        if version >= ClusterVersion::BASE && draw(20) == 0 {
+            meta.apply(any_versioned_request(&meta, &mut draw), wall_ms);
+            digest.update(&meta.view().version_floor.0.to_le_bytes());
+        }
         let request = any_request(&meta, &mut draw);
         meta.apply(request.clone().shortened(version), wall_ms);
         let as_of_old: (v19::MetaRequest, v19::Meta) = convert(&(request, &meta)).unwrap();
@@ -85,10 +111,11 @@ fn digest_of_rules(version: ClusterVersion) -> String {
 
 #[test]
 fn the_first_tables_and_the_meta_shards_rules_in_each_version_never_change() {
-    let digests = [(19, "fb0606692b717ff5"), (20, "8a774687b5a9e09e"), (21, "8a774687b5a9e09e")];
+    let digests = [(19, "fb0606692b717ff5"), (20, "f448b30581b56e54"), (21, "f66f76bcd5f3e126")];
     assert_eq!(ClusterVersion(digests[digests.len() - 1].0), ClusterVersion::NEWEST);
-    for (version, digest) in digests {
-        let advice = "add a migration or a cluster version, and leave the earlier ones as they are";
-        assert_eq!(digest_of_rules(ClusterVersion(version)), digest, "{version}: {advice}");
-    }
+    assert_eq!(
+        digests.map(|(version, _)| digest_of_rules(ClusterVersion(version))),
+        digests.map(|(_, digest)| digest),
+        "add a migration or a cluster version, and leave the earlier ones as they are"
+    );
 }

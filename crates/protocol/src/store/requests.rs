@@ -120,7 +120,12 @@ pub enum MetaRequest {
     CompleteSuccession(Succession),
     /// Shuts out, for good, workers that speak only earlier versions. → [`Reply::Done`], or
     /// [`Reply::Refused`] while any is a member
-    RaiseVersionFloor(ClusterVersion),
+    RaiseVersionFloor {
+        /// The first version that is still let in.
+        floor: ClusterVersion,
+        /// The token that asked. If it is off the list, nothing changes. → [`Reply::Revoked`]
+        by: Option<TokenHash>,
+    },
     /// As [`Self::Renew`]. Only [`Self::shortened`] makes one.
     Heartbeat(Heartbeat),
 }
@@ -140,7 +145,7 @@ impl MetaRequest {
     pub fn version(&self) -> ClusterVersion {
         match self {
             Self::Heartbeat(_) => ClusterVersion::HEARTBEATS,
-            Self::RaiseVersionFloor(_) => ClusterVersion::BASE,
+            Self::RaiseVersionFloor { .. } => ClusterVersion::BASE,
             _ => ClusterVersion::UNVERSIONED,
         }
     }

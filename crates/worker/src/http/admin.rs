@@ -155,7 +155,7 @@ pub(super) async fn upgrade(call: Call) -> Reply<Upgrade> {
 
 pub(super) async fn finalize_upgrade(call: Call) -> Reply<Upgrade> {
     let late = "the upgrade is not finalized yet; see `leaseflow upgrade status`, and run it again";
-    call.change(late, upgrade::finalize(&call.shell)).await.map(Json)
+    call.change(late, upgrade::finalize(&call.shell, call.caller.token())).await.map(Json)
 }
 
 pub(super) async fn create_token(call: Call, body: Body) -> Reply<NewToken> {
