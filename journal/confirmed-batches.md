@@ -42,3 +42,16 @@ A batch no longer waits twice for the meta group, but takes a second round trip 
 - The simulator also found a confirmation refused, with no fault, by a worker that had yet to hear of the nonce's tenure. It is now forwarded unless that tenure has ended.
 
 The simulator checks that each import is ordered before everything that began after its last confirmation was sent. The planted bugs are `batch-runs-unconfirmed` and `old-nonce-confirms-a-batch-again`.
+
+## Narrow links
+
+A later check imported 60,000 short values through a proxy that all connections shared, while it read 50 of their keys a second. Two things went wrong.
+A confirmation queued behind the other batches, with its keys held. And each of 16 short batches was timed as if it had the link to itself, so its client gave up on it, and it then held its keys for nobody.
+Confirmations now have a connection of their own, and a batch is timed with those that are ahead of it.
+
+| Seconds for the import, and for the slowest read | `cab0d3a5` | Before | A second connection alone | Both |
+|---|---|---|---|---|
+| 4 Mbit/s | 8.9, 0.15 | 16.7, 1.8 | 15.9, 2.1 | 8.7, 0.01 |
+| 1.2 Mbit/s | 34, 0.08 | 117, 10 | | 28, 0.04 |
+
+Ctrl-C on a fast link left up to 7% of the keys waiting, for 1.2 s at most. An import whose address passed to another cluster halfway said so, and one that moved to another worker succeeded.

@@ -144,21 +144,28 @@ impl Client {
     /// answer, cannot safely be repeated, or runs out of time.
     pub async fn submit(&self, operation: Operation) -> Answer {
         let deadline = Instant::now() + self.timeout;
-        let mut patience = self.first_patience(&operation);
+        let crossing = operation.is_bulk().then(|| self.pace.begin(operation.size_bytes()));
+        let mut patience = match &crossing {
+            Some(crossing) => ATTEMPT_TIMEOUT_FIRST + crossing.time().min(self.timeout / 2),
+            None if operation.is_repeatable() => ATTEMPT_TIMEOUT_FIRST,
+            None => self.timeout,
+        };
         let mut pause = PAUSE_FIRST;
         let (mut may_have_run, mut overloads) = (false, 0);
         loop {
             let index = (self.preferred.load(Ordering::Relaxed) + overloads / OVERLOAD_TRIES)
                 % self.pool.connections().len();
             let timeout = patience.min(deadline.saturating_duration_since(Instant::now()));
-            let began = operation.is_bulk().then(Instant::now);
+            let timed = crossing.as_ref().map(|crossing| (crossing, Instant::now()));
             let answer = self.call_and_confirm(index, operation.clone(), timeout).await;
-            match (began, &answer) {
-                (Some(_), Answer::Unknown(Problem { code: Code::Timeout, .. })) => {
-                    self.pace.back_off();
+            match (timed, &answer) {
+                (Some((crossing, _)), Answer::Unknown(Problem { code: Code::Timeout, .. })) => {
+                    crossing.back_off();
                 }
-                (Some(began), Answer::Decided { .. } | Answer::Found(_)) if !may_have_run => {
-                    self.pace.record_first_try(operation.size_bytes(), began.elapsed());
+                (Some((crossing, began)), Answer::Decided { .. } | Answer::Found(_))
+                    if !may_have_run =>
+                {
+                    crossing.record_first_try(began.elapsed());
                 }
                 _ => {}
             }
@@ -219,20 +226,11 @@ impl Client {
         let mut answer = self.pool.call(index, operation, timeout).await;
         while let Answer::Held(nonce) = answer {
             let left = timeout.saturating_sub(began.elapsed());
-            answer = self.pool.call(index, Operation::Confirm(nonce), left).await;
+            // Its keys are held meanwhile, and on a narrow link other batches take seconds to pass.
+            let express = self.pool.connections()[index].express();
+            answer = express.call(Operation::Confirm(nonce), left).await;
         }
         answer
-    }
-
-    fn first_patience(&self, operation: &Operation) -> Duration {
-        if operation.is_bulk() {
-            let crossing = self.pace.time_for(operation.size_bytes());
-            ATTEMPT_TIMEOUT_FIRST + crossing.min(self.timeout / 2)
-        } else if operation.is_repeatable() {
-            ATTEMPT_TIMEOUT_FIRST
-        } else {
-            self.timeout
-        }
     }
 
     /// Requests that fail together move the preference only once.

@@ -48,6 +48,7 @@ struct Shared {
     table: Mutex<Table>,
     has_unsent: Notify,
     routes: OnceLock<Arc<Routes>>,
+    express: OnceLock<Connection>,
     /// When the first request expired, of those since the worker last spoke.
     overdue_since: Mutex<Option<Instant>>,
 }
@@ -96,6 +97,7 @@ impl Connection {
             table: Mutex::default(),
             has_unsent: Notify::new(),
             routes: OnceLock::new(),
+            express: OnceLock::new(),
             overdue_since: Mutex::default(),
         });
         let running = Running(shared.clone());
@@ -116,6 +118,11 @@ impl Connection {
 
     pub(crate) fn report_advice_to(&self, routes: &Arc<Routes>) {
         self.shared.routes.get_or_init(|| routes.clone());
+    }
+
+    /// A second connection to the same worker, for short calls that must not wait behind long ones.
+    pub(crate) fn express(&self) -> &Self {
+        self.shared.express.get_or_init(|| Self::spawn(self.shared.endpoint.clone(), None))
     }
 
     pub(crate) fn endpoint(&self) -> &Endpoint {

@@ -7,7 +7,9 @@ use leaseflow_client::{
     Answer, Client, Code, Connection, Download, Error, Operation, Outcome, Problem,
 };
 use leaseflow_net::wire::{Reader, Writer};
+use leaseflow_protocol::Tenure;
 use leaseflow_protocol::batch::{Call, FRAME_BYTES_MAX, Return, UPGRADE};
+use leaseflow_protocol::request::Nonce;
 use leaseflow_protocol::restore::Step;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
@@ -199,6 +201,34 @@ async fn nor_does_a_refusal_that_lasts_until_the_deadline() {
     drop((worker, line));
     let answer = answer.await.unwrap();
     assert!(matches!(answer, Answer::Unknown(_)), "{answer:?}");
+}
+
+/// On a narrow link it would wait behind megabytes, and its keys would be held meanwhile.
+#[tokio::test]
+async fn a_confirmation_does_not_queue_behind_other_batches() {
+    let worker = Puppet::new().await;
+    let (client, mut batches) = worker.client(&[]).await;
+    let load = |id: &str| {
+        let pairs = vec![("key".to_owned(), vec![b'1'; 1_000_000].into())];
+        client.load(Operation::Import { id: id.into(), pairs })
+    };
+    let answering = async {
+        let nonce = Nonce { tenure: Tenure(1), number: 1, seed: 1 };
+        let first = batches.call().await;
+        batches.answer(&first, Answer::Held(nonce)).await;
+        // The second batch is never read.
+        let mut line = worker.accept().await;
+        let confirmation = line.call().await;
+        assert_eq!(confirmation.operation, Operation::Confirm(nonce));
+        line.answer(&confirmation, committed("null")).await;
+        std::future::pending().await
+    };
+    tokio::select! {
+        biased;
+        first = load("first") => first.unwrap(),
+        second = load("second") => panic!("{second:?}"),
+        () = answering => {}
+    }
 }
 
 /// Or a few frozen workers would use up all of its time, before it came to one that is sound.
