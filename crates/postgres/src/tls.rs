@@ -5,10 +5,11 @@
 
 use std::env;
 use std::fmt::Display;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustls::pki_types::pem::PemObject;
+use leaseflow_net::text;
+use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::version::{TLS12, TLS13};
 use rustls::{ClientConfig, SupportedProtocolVersion};
@@ -108,7 +109,7 @@ fn trust(
     let authorities = if is_system {
         Ok(rustls_native_certs::load_native_certs().certs)
     } else {
-        CertificateDer::pem_file_iter(&source).and_then(Iterator::collect)
+        certificates_in(&source)
     };
     let unusable = |why: &dyn Display| {
         Error::Refused(format!(
@@ -117,6 +118,10 @@ fn trust(
     };
     let trust = Trust::new(authorities.map_err(|error| unusable(&error))?, checks_name);
     trust.map(Some).ok_or_else(|| unusable(&"there is no certificate in PEM form"))
+}
+
+fn certificates_in(file: &Path) -> Result<Vec<CertificateDer<'static>>, pem::Error> {
+    CertificateDer::pem_slice_iter(&text::read(file).map_err(pem::Error::Io)?).collect()
 }
 
 fn client_config(
@@ -143,10 +148,10 @@ fn client_config(
                      PEM files, the key with no passphrase"
                 ))
             };
-            let certificates = CertificateDer::pem_file_iter(&chain).and_then(Iterator::collect);
-            let certificates = certificates.map_err(|error| unusable(&error))?;
-            let key = PrivateKeyDer::from_pem_file(key.as_ref().unwrap_or(&chain));
-            let key = key.map_err(|error| unusable(&error))?;
+            let certificates = certificates_in(&chain).map_err(|error| unusable(&error))?;
+            let key =
+                text::read(key.as_ref().unwrap_or(&chain)).map_err(|error| unusable(&error))?;
+            let key = PrivateKeyDer::from_pem_slice(&key).map_err(|error| unusable(&error))?;
             // The usual way would parse the certificate, and refuse one of version 1.
             let signer = builder.crypto_provider().key_provider.load_private_key(key);
             let signer = signer.map_err(|error| unusable(&error))?;

@@ -196,3 +196,17 @@ fn a_damaged_key_is_not_quoted() {
     let error = Transport::secured(&dir).unwrap_err().to_string();
     assert!(error.contains("node.pem: it has no private key;"), "{error}");
 }
+
+#[tokio::test]
+async fn certificates_may_be_saved_as_windows_does() {
+    let (authority, _dir) = authority();
+    let (plain, saved) = (issue(&authority, "plain"), issue(&authority, "saved"));
+    let windows = |file| {
+        let text = fs::read_to_string(saved.join(file)).unwrap().replace('\n', "\r\n");
+        format!("\u{feff}{text}")
+    };
+    let utf16: Vec<_> = windows(NODE_FILE).encode_utf16().flat_map(u16::to_le_bytes).collect();
+    fs::write(saved.join(NODE_FILE), utf16).unwrap();
+    fs::write(saved.join(AUTHORITIES_FILE), windows(AUTHORITIES_FILE)).unwrap();
+    assert!(carries(&mut link(&node(&saved), &node(&plain)).await).await);
+}

@@ -258,3 +258,18 @@ async fn a_worker_logs_in_with_a_certificate_of_its_own() {
     assert_eq!(lab.judge("shop", "localhost", &query).await, None);
     assert_says(lab.judge("shop", "localhost", require).await, "client certificate");
 }
+
+#[tokio::test]
+async fn certificates_and_keys_may_begin_with_a_byte_order_mark() {
+    let lab = Lab::start().await;
+    lab.show("localhost", Some("root"), &[], 30).await;
+    lab.0.set("ssl_ca_file", "root.crt").await;
+    lab.admit("hostssl", "cert").await;
+    lab.certify("shop", "shop", Some("root"), &[], 30);
+    for file in ["root.crt", "shop.crt", "shop.key"].map(|file| lab.path(file)) {
+        let text = fs::read_to_string(&file).unwrap().replace('\n', "\r\n");
+        fs::write(file, format!("\u{feff}{text}")).unwrap();
+    }
+    let query = "sslmode=verify-full&sslrootcert=~root.crt&sslcert=~shop.crt&sslkey=~shop.key";
+    assert_eq!(lab.judge("shop", "localhost", query).await, None);
+}
