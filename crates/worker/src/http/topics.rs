@@ -14,9 +14,10 @@ use axum::response::{IntoResponse, Response};
 use futures::stream;
 use leaseflow_engine::{Event, Receive};
 use leaseflow_protocol::limits::{ARGUMENTS_BYTES_MAX, EVENTS_PER_CALL_MAX};
+use leaseflow_protocol::number::whole_number;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::workflow::is_topic;
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer, de};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::call::{Call, malformed};
@@ -35,9 +36,19 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(25);
 #[derive(Deserialize)]
 #[serde(default, deny_unknown_fields, rename_all = "camelCase")]
 struct Receiving {
+    #[serde(deserialize_with = "whole")]
     max: u64,
+    #[serde(deserialize_with = "whole")]
     wait_ms: u64,
+    #[serde(deserialize_with = "whole")]
     lease_ms: u64,
+}
+
+/// Many languages write 1.5 * 1000 as `1500.0`.
+fn whole<'de, D: Deserializer<'de>>(source: D) -> Result<u64, D::Error> {
+    let text = serde_json::Number::deserialize(source)?.to_string();
+    let number = whole_number(&text).and_then(|number| number.try_into().ok());
+    number.ok_or_else(|| de::Error::custom(format!("{text} is not a whole number, from 0 up")))
 }
 
 impl Default for Receiving {

@@ -121,6 +121,17 @@ async fn has_event(node: &Node) -> bool {
     response.await.text.contains("news")
 }
 
+#[tokio::test]
+async fn a_receives_whole_numbers_may_be_spelled_in_any_way() {
+    let node = start(TestStore::new()).await;
+    post(&node).await;
+    let receive = |body| node.call(Method::POST, "/v1/topics/topic/receive", &[], body);
+    for body in [r#"{"max":1.5}"#, r#"{"waitMs":-1.0}"#] {
+        assert!(receive(body).await.text.contains("not a whole number"));
+    }
+    assert!(receive(r#"{"max":10.0,"waitMs":3e4,"leaseMs":1500.00}"#).await.text.contains("news"));
+}
+
 /// With one thread, the worker sees the request only once its socket has been closed.
 #[tokio::test]
 async fn events_do_not_stay_leased_to_a_caller_that_has_gone() {
