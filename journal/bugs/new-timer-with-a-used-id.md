@@ -21,3 +21,5 @@ An old placeholder has no fingerprint, and its timer is in a chunk that the id d
 ## Test
 
 `a_timers_id_stands_for_one_workflow_whether_it_waits_has_run_or_was_cancelled` in `crates/engine/src/scripts/timers.rs`, and `a_timer_with_a_used_id_throws_unless_it_is_a_repeat_which_no_dry_run_lists` in `crates/cli/tests/end_to_end/failures.rs`.
+
+A later check tried an id in quotes, `1.0` for `1`, no arguments, and dry runs after an early run. All held. It kept the refusal of a client's other run: that is the same lost timer, with the two uses in the other order.
