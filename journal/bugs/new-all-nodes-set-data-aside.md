@@ -24,7 +24,7 @@ The note is renamed as its folder is set aside. One that is found while the othe
 Options that were not taken:
 
 - **Setting one replica aside.** A tier's groups share a log, so its entries would have to be copied out, and the copy could not simply be put back.
-- **Saving that a replica has stopped.** To keep that replica's history would then take a second command to undo it. A restart finds the fork again instead, and costs the workers another start.
+- **Saving that a replica has stopped.** It seemed that keeping that replica's history would take a second command, and that a restart would find the fork again. [Both were wrong](#the-stop-is-saved).
 - **Waiting for a damaged log's last entry**, and not its last commit. After a power cut a leader often has an entry that nobody else does, and the store would stay down for it.
 
 ## Test
@@ -40,5 +40,25 @@ A group with a stopped replica has one fewer to spare until an operator acts. A 
 ## An independent check
 
 The scenario above lost no payment in 3 runs of 3 with real processes. New seeds found nothing: 900 that put a minority back, and 150 each of ordinary faults with and without witnesses.
-The check did find [a fork that a snapshot overwrote](new-fork-in-a-dropped-log.md), now mended. Since a stop is not saved, a fork that only its leader's memory showed is not found again
-once that leader has been replaced and the stopped node restarts. Workers have been told by then, but a snapshot takes the place of that replica's data.
+The check did find [a fork that a snapshot overwrote](new-fork-in-a-dropped-log.md), now mended. By reading, it also found the hole below.
+
+## The stop is saved
+
+A fork that only its leader's memory showed was not found again once that leader had been replaced and the stopped node had restarted. A snapshot then took the place of that replica's data.
+Any other fork was found anew at each restart, and made workers start afresh each time. The simulation showed both.
+
+A replica now saves its stop under a key of its own beside its log's header, so it is erased or set aside with the log. It is written when a replica stops and read when one opens, and no commit touches it.
+It is saved before workers are told, and again after, so a crash between loses neither. A stop with no writes at stake is not saved.
+
+A replica that opens with a stop starts no Raft and gives no report, just as before the restart. It asks for the others' reports, and lifts the stop once each has an empty log, or is silent and has been given up on.
+Emptying the others is how the runbook keeps one node's history, so that needs no new command. The usual startup check follows.
+
+Options that were not taken:
+
+- **Lifting it at `go-on-without` for any other node.** That is also said of a node that is merely dead, while the other history lives on.
+- **Reporting while stopped.** Its log may be the longest, and the others would take it for a floor that they cannot reach.
+- **A field in the header.** Every commit writes that, and its layout is frozen.
+
+`go-on-without` for the stopped node is still only in memory. If that node restarts before it has set its data aside, the operator says it again, as its status asks.
+
+The tests are `a_stop_outlasts_an_election_and_a_restart_until_its_node_is_given_up_on`, `a_stop_ends_for_good_once_every_other_replica_is_emptied` and `a_stopped_replica_makes_workers_start_afresh_only_once`, in `simulation/running_copies.rs`.

@@ -14,7 +14,7 @@ use crate::consensus::{Entry, Proposal};
 use crate::machine::{Applied, Attendance, History, State};
 use crate::raft::log::index::Index;
 use crate::rebalance::placement::PlacementMap;
-use crate::storage::{Header, Marks};
+use crate::storage::{Header, Marks, Stop};
 
 /// A type that can gain fields is not written as it once was. But it must read the same.
 fn converted<Old, T>(sample: &Sample) -> Vec<u8>
@@ -47,6 +47,7 @@ fn what_a_store_node_stores_keeps_its_bytes() {
         "Applied" => sample.encoded::<Applied>(),
         "History" => sample.encoded::<History>(),
         "Attendance" => sample.encoded::<Attendance>(),
+        "Stop" => sample.encoded::<Stop>(),
         "Row" => sample.encoded::<(bool, Stamp, Record)>(),
         other => panic!("{other} is not a stored type"),
     });

@@ -22,7 +22,7 @@ use crate::rebalance::creation::Creation;
 use crate::rebalance::placement::PlacementMap;
 use crate::shape::{Group, Identity};
 use crate::storage::rows::is_obsolete_row;
-use crate::storage::{Cursor, Disk, Header, LogWrite, Marker, Marks, Sorted, Table, Visit};
+use crate::storage::{Cursor, Disk, Header, LogWrite, Marker, Marks, Sorted, Stop, Table, Visit};
 
 type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
 
@@ -32,6 +32,7 @@ pub(super) struct Durable {
     logs: BTreeMap<Group, (Header, BTreeMap<u64, Entry>)>,
     indexes: BTreeMap<Group, Index>,
     tables: BTreeMap<Group, Rows>,
+    stops: BTreeMap<Group, Option<Stop>>,
     pub placement: PlacementMap,
 }
 
@@ -209,6 +210,16 @@ impl Disk for SimulatedDisk {
         state.durable.tables.remove(&group);
         state.durable.logs.remove(&group);
         state.durable.indexes.remove(&group);
+        state.durable.stops.remove(&group);
+        Ok(())
+    }
+
+    fn stop(&self, group: Group) -> io::Result<Option<Stop>> {
+        Ok(self.state().durable.stops.get(&group).cloned().flatten())
+    }
+
+    fn save_stop(&self, group: Group, stop: Option<&Stop>) -> io::Result<()> {
+        self.writable()?.durable.stops.insert(group, stop.cloned());
         Ok(())
     }
 

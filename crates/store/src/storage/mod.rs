@@ -62,6 +62,12 @@ pub(crate) trait Disk: Send + Sync + 'static {
     /// Deletes a group's table and then its log, neither of which is open.
     fn erase(&self, group: Group) -> io::Result<()>;
 
+    /// Why the group's replica has stopped, if it has. That is erased with its log.
+    fn stop(&self, group: Group) -> io::Result<Option<Stop>>;
+
+    /// May block its thread.
+    fn save_stop(&self, group: Group, stop: Option<&Stop>) -> io::Result<()>;
+
     /// The placement map that was last saved, or an empty one.
     fn placement(&self) -> PlacementMap;
 
@@ -73,6 +79,14 @@ pub(crate) trait Disk: Send + Sync + 'static {
 
     /// Where it had set data aside, and not yet made up for that, when it was opened.
     fn set_aside(&self) -> &[PathBuf];
+}
+
+/// The note of a replica that has stopped, since its log is not its group's.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Stop {
+    pub reason: String,
+    /// Whether workers have been made to start afresh.
+    pub is_told: bool,
 }
 
 /// The last entry of each log that has any.

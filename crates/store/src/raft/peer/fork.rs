@@ -25,6 +25,7 @@ use crate::fingerprint::Fingerprint;
 use crate::net::{Purpose, Service};
 use crate::shape::NodeIndex;
 use crate::startup::Report;
+use crate::storage::Stop;
 
 /// What a forked replica may have that no other does.
 #[derive(Clone, Copy, PartialEq)]
@@ -37,15 +38,34 @@ pub(crate) enum Stake {
 }
 
 /// Whether one replica's log has been found not to be its group's. It then takes no further part.
-#[derive(Default)]
 pub(crate) struct Fork {
     finding: SetOnce<(String, Stake)>,
+    /// What an earlier run found. Raft does not start until that is lifted.
+    saved: Option<Stop>,
+    is_lifted: AtomicBool,
     /// Whether workers have been made to start afresh.
     is_told: AtomicBool,
     is_given_up: AtomicBool,
 }
 
 impl Fork {
+    pub(crate) fn new(saved: Option<Stop>) -> Self {
+        let (finding, is_lifted, is_told, is_given_up) = Default::default();
+        Self { finding, saved, is_lifted, is_told, is_given_up }
+    }
+
+    /// The stop from an earlier run, for as long as it holds.
+    pub(crate) fn saved(&self) -> Option<&Stop> {
+        self.saved.as_ref().filter(|_| !self.is_lifted.load(Ordering::Relaxed))
+    }
+
+    /// Nothing that was said or done about that stop counts for the next.
+    pub(crate) fn lift(&self) {
+        self.is_told.store(false, Ordering::Relaxed);
+        self.is_lifted.store(true, Ordering::Relaxed);
+        self.is_given_up.store(false, Ordering::Relaxed);
+    }
+
     pub(crate) fn found(&self, reason: String, stake: Stake) -> io::Error {
         self.finding.set((reason.clone(), stake)).ok();
         io::Error::other(reason)
@@ -56,11 +76,13 @@ impl Fork {
     }
 
     pub(crate) fn reason(&self) -> Option<&str> {
-        self.finding.get().map(|(reason, _)| reason.as_str())
+        let found = self.finding.get().map(|(reason, _)| reason.as_str());
+        found.or_else(|| Some(&self.saved()?.reason))
     }
 
+    /// For while Raft runs.
     pub(crate) fn check(&self) -> io::Result<()> {
-        self.reason().map_or(Ok(()), |reason| Err(io::Error::other(reason)))
+        self.finding.get().map_or(Ok(()), |(reason, _)| Err(io::Error::other(reason.as_str())))
     }
 
     pub(crate) fn record_told(&self) {
@@ -74,9 +96,9 @@ impl Fork {
 
     /// Whether one has been found, workers have been told, and nobody wants this replica's log.
     pub(crate) fn is_settled(&self) -> bool {
-        let is_given_up = self.is_given_up.load(Ordering::Relaxed);
+        let is_unwanted = self.finding.get().is_some_and(|(_, stake)| *stake != Stake::Writes);
         self.is_told.load(Ordering::Relaxed)
-            && self.finding.get().is_some_and(|(_, stake)| is_given_up || *stake != Stake::Writes)
+            && (is_unwanted || self.is_given_up.load(Ordering::Relaxed))
     }
 }
 

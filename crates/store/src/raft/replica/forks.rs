@@ -6,6 +6,9 @@
 //!
 //! A replica whose log is contradicted stops, and keeps its data, which may be the only copy of its
 //! history. The node's other replicas go on. What becomes of that data is for `host::forks` to say.
+//!
+//! The stop is saved, since what showed the fork may be gone by the next start. It lasts until the
+//! node's data is set aside, or the other history is.
 
 use std::convert::Infallible;
 use std::io;
@@ -17,11 +20,13 @@ use tokio::time::sleep;
 use super::Replica;
 use crate::consensus::LogId;
 use crate::fingerprint::Fingerprint;
-use crate::membership::Membership;
+use crate::membership::{FIRST_LOG_ID, Membership};
 use crate::net::Connection;
 use crate::raft::peer::fork::{Fork, Stake};
 use crate::raft::{Raft, leader_in_touch};
 use crate::shape::Group;
+use crate::storage::Stop;
+use crate::threads::blocking;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// Its followers may hear of the move a round of gossip sooner, and fall silent. A leader that was
@@ -51,18 +56,67 @@ impl Replica {
         }
         self.machine.end_leading();
         context.epochs.set(self.group, None);
-        if stake != Stake::AbandonedWrites {
-            tracing::error!(
-                group = %self.group,
-                reason = fork.reason(),
-                "this group has had two histories, and acknowledged writes may be lost, so workers \
-                 will start afresh; this replica has stopped, and keeps its data"
-            );
-            context.begin_incarnation().await?;
-            context.exchange_placements(&context.other_nodes()).await?;
+        match stake {
+            Stake::Writes => self.announce_stop().await?,
+            Stake::Nothing => self.tell_workers().await?,
+            Stake::AbandonedWrites => {}
         }
         fork.record_told();
         std::future::pending().await
+    }
+
+    /// Returns once no stop from an earlier run holds.
+    pub(super) async fn stay_stopped(&self) -> io::Result<()> {
+        let (group, fork) = (self.group, self.fork());
+        let Some(Stop { reason, is_told }) = fork.saved() else { return Ok(()) };
+        if *is_told {
+            tracing::error!(%group, reason, "this replica is still stopped, and keeps its data");
+        } else {
+            self.announce_stop().await?;
+        }
+        fork.record_told();
+        while !self.has_the_only_history().await {
+            sleep(CHECK_INTERVAL).await;
+        }
+        tracing::warn!(%group, "no other replica has a history now, so this one takes part again");
+        self.save_stop(None).await?;
+        fork.lift();
+        Ok(())
+    }
+
+    /// Whether every other replica has been emptied, or else is silent and has been given up on.
+    async fn has_the_only_history(&self) -> bool {
+        let mut others = self.context.directory.membership(self.group).nodes();
+        others.remove(&self.context.identity.index);
+        let reports = self.ask_for_reports(&others).await;
+        others.iter().all(|node| match reports.get(node) {
+            Some(report) => report.hard_state.position <= Some(FIRST_LOG_ID),
+            None => self.context.run.given_up.lock().contains(node),
+        })
+    }
+
+    /// In this order, so that a crash loses neither the stop nor the news of it.
+    async fn announce_stop(&self) -> io::Result<()> {
+        let stop = |is_told| self.fork().reason().map(|it| Stop { reason: it.into(), is_told });
+        self.save_stop(stop(false)).await?;
+        self.tell_workers().await?;
+        self.save_stop(stop(true)).await
+    }
+
+    async fn save_stop(&self, stop: Option<Stop>) -> io::Result<()> {
+        let (disk, group) = (self.context.disk.clone(), self.group);
+        blocking(move || disk.save_stop(group, stop.as_ref())).await
+    }
+
+    async fn tell_workers(&self) -> io::Result<()> {
+        tracing::error!(
+            group = %self.group,
+            reason = self.fork().reason(),
+            "this group has had two histories, and acknowledged writes may be lost, so workers \
+             will start afresh; this replica has stopped, and keeps its data"
+        );
+        self.context.begin_incarnation().await?;
+        self.context.exchange_placements(&self.context.other_nodes()).await.map(drop)
     }
 
     pub(crate) fn fork(&self) -> &Fork {

@@ -45,6 +45,7 @@ use crate::raft::Raft;
 use crate::raft::context::Context;
 use crate::raft::log::Log;
 use crate::raft::peer::deference::Extent;
+use crate::raft::peer::fork::Fork;
 use crate::raft::peer::validator::Validator;
 use crate::raft::peer::{Peers, append, excerpt, snapshot};
 use crate::rebalance::key_range::KeyRange;
@@ -126,7 +127,7 @@ impl Replica {
             peers: Peers {
                 directory: context.directory.clone(),
                 group,
-                fork: Arc::default(),
+                fork: Arc::new(Fork::new(context.disk.stop(group)?)),
                 matched: Arc::default(),
                 second_round: Arc::default(),
                 sent: Arc::default(),
@@ -167,6 +168,7 @@ impl Replica {
 
     /// Runs until the disk or Raft fails.
     pub(crate) async fn run(&self) -> io::Result<Infallible> {
+        self.stay_stopped().await?;
         let stake = tokio::select! {
             biased;
             stake = self.peers.fork.wait() => stake,
@@ -208,9 +210,12 @@ impl Replica {
     /// A replica that has moved away only reports. Its log may not show the move, and with others
     /// like it, it could otherwise be a second group.
     pub(crate) async fn serve(&self, mut caller: Connection, service: Service) -> io::Result<()> {
-        if matches!(service, Service::Extent) && self.peers.fork.reason().is_some() {
-            // No election is to wait for its log.
-            return caller.send(&Extent::default()).await;
+        if let Some(reason) = self.peers.fork.reason() {
+            return match service {
+                // No election is to wait for its log.
+                Service::Extent => caller.send(&Extent::default()).await,
+                _ => Err(io::Error::other(reason)),
+            };
         }
         tokio::select! {
             biased;

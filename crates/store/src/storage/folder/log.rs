@@ -24,7 +24,7 @@ use crate::config::NodeConfig;
 use crate::consensus::Entry;
 use crate::raft::log::index::Index;
 use crate::shape::{Group, Tier};
-use crate::storage::{Header, LogWrite};
+use crate::storage::{Header, LogWrite, Stop};
 
 pub(super) const DIRECTORY: &str = "log";
 const FILE_BYTES_MAX: u64 = 32 << 20;
@@ -32,6 +32,7 @@ const PURGE_ROUNDS_MAX: usize = 10;
 const VERIFY_BYTES: usize = 4 << 20;
 const HEADER_KEY: &[u8] = b"header";
 const INDEX_KEY: &[u8] = b"index";
+const STOP_KEY: &[u8] = b"stop";
 /// A region that no group has.
 const SYNC_REGION: u64 = u64::MAX;
 
@@ -180,6 +181,20 @@ impl Logs {
                 }
             }
             Ok(())
+        })
+    }
+
+    pub(super) fn stop(&self, group: Group) -> io::Result<Option<Stop>> {
+        self.engine.get(region(group), STOP_KEY).map(|bytes| decode(&bytes)).transpose()
+    }
+
+    pub(super) fn save_stop(&self, group: Group, stop: Option<&Stop>) -> io::Result<()> {
+        self.write(|batch| match stop {
+            Some(stop) => batch.put(region(group), STOP_KEY.into(), crate::codec::encode(stop)),
+            None => {
+                batch.delete(region(group), STOP_KEY.into());
+                Ok(())
+            }
         })
     }
 

@@ -6,7 +6,7 @@ use super::shortages::append;
 use super::*;
 use crate::shape::Group;
 use crate::storage::changes::Change;
-use crate::storage::{Disk, Table};
+use crate::storage::{Disk, Stop, Table};
 
 const GROUP: Group = Group::Meta;
 
@@ -42,6 +42,22 @@ fn a_table_that_has_lost_its_mark_is_left_as_it_is() -> io::Result<()> {
     }
     File::create(home.join("0/adopted"))?;
     assert!(folder.open()?.open_table(GROUP)?.get(b"key")?.is_some());
+    Ok(())
+}
+
+#[test]
+fn a_stop_is_kept_until_it_is_lifted_or_its_replica_is_erased() -> io::Result<()> {
+    let scratch = tempfile::tempdir()?;
+    let mut folder = folder_in(scratch.path());
+    let stop = Stop { reason: "a test".into(), is_told: true };
+    let ends: [fn(&OpenFolder) -> io::Result<()>; 2] =
+        [|disk| disk.save_stop(GROUP, None), |disk| disk.erase(GROUP)];
+    for end in ends {
+        folder.open()?.save_stop(GROUP, Some(&stop))?;
+        assert_eq!(folder.open()?.stop(GROUP)?.map(|it| it.reason), Some(stop.reason.clone()));
+        end(&*folder.open()?)?;
+        assert!(folder.open()?.stop(GROUP)?.is_none());
+    }
     Ok(())
 }
 

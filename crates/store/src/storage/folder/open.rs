@@ -18,7 +18,7 @@ use crate::consensus::Entry;
 use crate::raft::log::index::Index;
 use crate::rebalance::placement::PlacementMap;
 use crate::shape::{Group, Identity, Tier};
-use crate::storage::{Disk, Header, LogWrite, Table};
+use crate::storage::{Disk, Header, LogWrite, Stop, Table};
 
 pub(crate) struct OpenFolder {
     data: PathBuf,
@@ -116,6 +116,14 @@ impl Disk for OpenFolder {
     fn erase(&self, group: Group) -> io::Result<()> {
         self.tables.erase(group)?;
         self.logs_of(group).erase(group)
+    }
+
+    fn stop(&self, group: Group) -> io::Result<Option<Stop>> {
+        self.logs_of(group).stop(group)
+    }
+
+    fn save_stop(&self, group: Group, stop: Option<&Stop>) -> io::Result<()> {
+        self.logs_of(group).save_stop(group, stop)
     }
 
     fn placement(&self) -> PlacementMap {
