@@ -55,3 +55,5 @@ Confirmations now have a connection of their own, and a batch is timed with thos
 | 1.2 Mbit/s | 34, 0.08 | 117, 10 | | 28, 0.04 |
 
 Ctrl-C on a fast link left up to 7% of the keys waiting, for 1.2 s at most. An import whose address passed to another cluster halfway said so, and one that moved to another worker succeeded.
+
+The simulator's stall under endless kills was partly real. A batch was held ahead of older jobs for its keys, so an import that was killed and begun again five times a second kept a payment waiting for all 12 s of that. Those jobs now go first.

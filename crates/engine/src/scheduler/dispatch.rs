@@ -197,13 +197,19 @@ impl Scheduler {
     ) {
         let is_eligible = |job| self.runaways.is_suspect(&jobs[job].task.submission) == of_suspects;
         let jobs_max = self.jobs_within(BATCH_MS_MAX, cx);
-        let batch =
+        let mut batch =
             self.queue.choose(leases, Target::IdleExecutors, jobs_max, is_eligible, cx.now_ms);
         if batch.is_empty() {
             return;
         }
-        if has_bulk(jobs, &batch) {
-            return self.hold_bulk(cx, leases, jobs, batch);
+        match batch.iter().position(|job| jobs[*job].is_bulk()) {
+            Some(0) => return self.hold_bulk(cx, leases, jobs, batch),
+            // Those before it go first, or one hold after another could keep their keys for ever.
+            Some(first) => {
+                batch.drain(first..).for_each(|job| self.queue.push(job, &jobs[job]));
+                self.has_news = true;
+            }
+            None => {}
         }
         self.has_news |= batch.len() == jobs_max;
         let parts_max = if of_suspects { 1 } else { self.idle().count() };
@@ -238,7 +244,7 @@ impl Scheduler {
         let jobs_max = self.jobs_within(FOLLOWING_MS_MAX, cx);
         let batch = self.queue.choose(leases, target, jobs_max, is_eligible, cx.now_ms);
         // Its keys must come back before they can be held for it, so the chain ends here.
-        if has_bulk(jobs, &batch) {
+        if batch.iter().any(|job| jobs[*job].is_bulk()) {
             batch.into_iter().for_each(|job| self.queue.push(job, &jobs[job]));
             (self.has_news, self.executors[executor].follow_at_jobs) = (true, None);
             return;
@@ -358,8 +364,4 @@ impl Scheduler {
             journaled_bytes_max: share_bytes.min(cx.config.entry_bytes_max),
         }
     }
-}
-
-fn has_bulk(jobs: &Jobs, batch: &[JobId]) -> bool {
-    batch.iter().any(|job| jobs[*job].is_bulk())
 }

@@ -125,3 +125,16 @@ fn a_batch_gets_its_turn_at_a_key_whose_chain_never_ends() {
     }
     assert!(matches!(world.answer(batch), Some(Answer::Decided { .. })));
 }
+
+/// Or an import that is killed again and again would keep a key from everybody.
+#[test]
+fn a_batch_does_not_overtake_a_payment_that_waits_for_the_same_key() {
+    let mut world = World::new();
+    world.hold_import(A, "wallet");
+    let payment = world.start(A, "add", &["wallet"]);
+    world.wait(100);
+    let pairs = vec![("wallet".into(), "7".into())];
+    world.submit_operation(A, Operation::Import { id: "next".into(), pairs });
+    world.wait(PAST_TIMEOUT_MS);
+    assert_eq!(world.result(payment), [1]);
+}
