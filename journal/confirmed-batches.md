@@ -57,3 +57,4 @@ Confirmations now have a connection of their own, and a batch is timed with thos
 Ctrl-C on a fast link left up to 7% of the keys waiting, for 1.2 s at most. An import whose address passed to another cluster halfway said so, and one that moved to another worker succeeded.
 
 The simulator's stall under endless kills was partly real. A batch was held ahead of older jobs for its keys, so an import that was killed and begun again five times a second kept a payment waiting for all 12 s of that. Those jobs now go first.
+Seed 357 then showed that held batches filled the admission window, and so delayed other keys. They are now excused from it.
