@@ -62,7 +62,7 @@ impl Database {
                 (self.login.label(server), opening.await)
             });
         }
-        let (mut reasons, mut refusal, mut have_all_answered) = (Vec::new(), None, true);
+        let (mut reasons, mut refusals, mut have_all_answered) = (Vec::new(), Vec::new(), true);
         while let Some((server, opened)) = attempts.next().await {
             match opened.map_err(|error| error.at(&server)) {
                 Ok(Some(session)) => return Ok(session),
@@ -73,13 +73,17 @@ impl Database {
                 }
                 Err(refused) => {
                     reasons.push(refused.to_string());
-                    refusal = Some(refused);
+                    refusals.push(refused.to_string());
                 }
             }
         }
         reasons.sort();
-        let refusal = refusal.filter(|_| have_all_answered);
-        Err(refusal.unwrap_or_else(|| Error::Unavailable(reasons.join("; "))))
+        // Each is given, since a standby that lags may refuse for another reason than its primary.
+        refusals.sort();
+        Err(match have_all_answered && !refusals.is_empty() {
+            true => Error::Refused(refusals.join("; ")),
+            false => Error::Unavailable(reasons.join("; ")),
+        })
     }
 
     async fn connect_to(&self, endpoint: Endpoint) -> Result<Option<Session>, Error> {

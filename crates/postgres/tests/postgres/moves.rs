@@ -383,6 +383,17 @@ async fn a_marked_copy_is_only_a_drills_until_the_mark_is_taken_off() {
     succeed(&as_worker(&[copy]).await, Tenure(19)).await;
 }
 
+#[tokio::test]
+async fn a_standby_that_lags_does_not_hide_why_its_primary_refuses() {
+    let servers = Servers::start().await;
+    for standby in &servers.cluster.nodes()[1..] {
+        standby.sql("select pg_wal_replay_pause()").await.unwrap();
+    }
+    let config = drill_config(&[&servers.database("live").await]);
+    assert_refused(&config, MARK).await;
+    assert_refused(&config, "does not exist").await;
+}
+
 /// But for the marks, it sees just what a drill with copies of all the disks does.
 #[tokio::test]
 async fn a_drill_with_copied_disks_is_refused_a_live_shard_at_a_server_that_no_worker_has_known() {
