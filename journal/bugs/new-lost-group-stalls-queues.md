@@ -16,7 +16,7 @@ A queue is made of ordinary keys, and each hashes to a shard of its own, so ever
 
 ## Fix
 
-A worker [takes a shard for lost](../../crates/engine/src/coordinator/outages.rs) when it has answered no claim, or taken no write-back, for two seconds. The second matters: on real
+A worker [takes a shard for lost](../../crates/engine/src/health/suspects.rs) when it has answered no claim, or taken no write-back, for two seconds. The second matters: on real
 processes a leader with no majority went on granting keys to the workers that it knew, and they went on making chunks that no new worker could reach. Then:
 
 - A new chunk keeps its name, and so its events their ids, but goes under [a spare key](../../crates/engine/src/queues/sites.rs) in a shard that answers. Its pointer says which. An

@@ -10,7 +10,7 @@ use crate::commit::Append;
 use crate::execute::Part;
 use crate::ids::Ticket;
 use crate::leases::ClaimCall;
-use crate::message::Envelope;
+use crate::peers::Envelope;
 
 /// One thing for the shell to do.
 #[derive(Debug)]
@@ -56,4 +56,10 @@ pub(crate) enum OwnPurpose {
     Recheck(RecordGroup),
     /// Of an ended sharer's journal.
     Seal(Tenure),
+}
+
+impl OwnPurpose {
+    pub(crate) fn call(self, tenure: Tenure, request: Request) -> Action {
+        Action::Store(Call(Purpose::Own(tenure, self)), request)
+    }
 }

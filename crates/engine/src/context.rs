@@ -6,17 +6,12 @@ use leaseflow_protocol::Tenure;
 use leaseflow_protocol::membership::{DeploymentId, View};
 use leaseflow_protocol::store::{Groups, Layout};
 
-use crate::access::Access;
-use crate::barrier::Barrier;
 use crate::calls::Pace;
-use crate::commit::Commit;
+use crate::commit::{Barrier, Commit, Snapshots};
 use crate::config::Config;
-use crate::leases::Seals;
-use crate::message::Message;
-use crate::outage::Outage;
-use crate::peers::Peers;
+use crate::health::{Health, Outage};
+use crate::peers::{Message, Peers};
 use crate::placement::Placement;
-use crate::snapshots::Snapshots;
 use crate::stats::Stats;
 
 /// One tenure's surroundings, and its lower parts, none of which knows of the others' users.
@@ -25,9 +20,7 @@ pub(crate) struct Context {
     pub config: Config,
     pub layout: Layout,
     pub groups: Groups,
-    pub outage: Arc<Outage>,
     pub view: Arc<View>,
-    pub access: Access,
     pub now_ms: u64,
     pub pace: Pace,
     pub stats: Stats,
@@ -35,11 +28,15 @@ pub(crate) struct Context {
     pub snapshots: Snapshots,
     pub deployments: Barrier<DeploymentId>,
     pub peers: Peers,
-    pub seals: Seals,
+    pub health: Health,
     pub placement: Placement,
 }
 
 impl Context {
+    pub(crate) fn outage(&self) -> &Arc<Outage> {
+        self.health.suspects.outage()
+    }
+
     pub(crate) fn send(&mut self, to: Tenure, message: Message) {
         self.peers.send(to, message, &self.view, self.now_ms);
     }

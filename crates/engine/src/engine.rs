@@ -16,12 +16,12 @@ use leaseflow_protocol::{Key, Record, Tenure, prefetch};
 use crate::action::{Action, Call, OwnPurpose, Purpose};
 use crate::admission::Quotas;
 use crate::config::{Config, TICK_MS};
-use crate::coordinator::{Coordinator, TRIAL_MS_MAX};
+use crate::coordinator::Coordinator;
 use crate::execute::Executed;
+use crate::health::{Outage, TRIAL_MS_MAX};
 use crate::ids::Ticket;
 use crate::membership::{Membership, Renewing};
-use crate::message::Envelope;
-use crate::outage::Outage;
+use crate::peers::Envelope;
 use crate::recovery::{Forgetting, Recoveries};
 use crate::stats::{Counter, Gauges, Stats};
 use crate::submission::Submission;
@@ -289,8 +289,8 @@ impl Engine {
     pub fn poll_actions(&mut self, now_ms: u64) -> impl Iterator<Item = Action> {
         self.current_at(now_ms);
         if let Some(current) = &mut self.current {
-            current.is_out_of_touch = self.membership.is_out_of_touch(self.now_ms, &self.config);
-            current.poll(self.config.call_interval_ms, &mut self.actions);
+            let is_out_of_touch = self.membership.is_out_of_touch(self.now_ms, &self.config);
+            current.poll(self.config.call_interval_ms, is_out_of_touch, &mut self.actions);
         }
         let renewing = self.current.as_ref().map(|current| current as &dyn Renewing);
         let mut call = |purpose, request| self.actions.push(Action::Store(Call(purpose), request));

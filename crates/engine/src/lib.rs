@@ -28,10 +28,8 @@
 //!
 //! Comments cite the safety rules by their numbers in `docs/architecture.md`.
 
-mod access;
 mod action;
 mod admission;
-mod barrier;
 mod calls;
 mod commit;
 mod config;
@@ -40,13 +38,10 @@ mod coordinator;
 mod decision;
 mod engine;
 mod execute;
-mod heat;
+mod health;
 mod ids;
-mod job;
 mod leases;
 mod membership;
-mod message;
-mod outage;
 mod peers;
 mod placement;
 mod queues;
@@ -54,7 +49,6 @@ mod recovery;
 mod scheduler;
 #[cfg(test)]
 mod scripts;
-mod snapshots;
 mod stats;
 mod submission;
 
@@ -66,7 +60,7 @@ pub use config::Config;
 pub use engine::Engine;
 pub use execute::{Executed, Part, Split};
 pub use ids::Ticket;
-pub use message::Envelope;
+pub use peers::Envelope;
 pub use queues::{
     Event, Host, Queues, Receive, Waiting, batches_of_queues, is_backed_up, is_outbox, messages_in,
 };

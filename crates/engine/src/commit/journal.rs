@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 use crate::calls::{Backoff, Pace};
 use crate::config::Config;
 use crate::ids::{JobId, Map, Slot};
-use crate::message::Message;
+use crate::peers::Message;
 
 /// Answers and grants queue behind full entries, so new work stops when this many have no
 /// place in the pipeline.

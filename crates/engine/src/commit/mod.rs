@@ -10,18 +10,22 @@
 //!   trimmed  <=  written back  <=  durable  <=  sent  <  open
 //! ```
 
+mod barrier;
 mod journal;
 mod scan;
+mod snapshots;
 mod tail;
 mod write_back;
 
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::store::Groups;
 
+pub(crate) use self::barrier::Barrier;
 pub use self::journal::Entry;
 use self::journal::Journal;
 pub(crate) use self::journal::{Append, Waiter, image_bytes};
 pub use self::scan::Scan;
+pub(crate) use self::snapshots::Snapshots;
 use self::tail::Carry;
 use self::write_back::WriteBack;
 pub(crate) use self::write_back::{CALL_BYTES_MAX, CALL_KEYS_MAX};

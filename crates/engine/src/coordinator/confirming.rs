@@ -12,7 +12,7 @@ use std::mem;
 use leaseflow_protocol::request::{Answer, Code, Nonce, Problem};
 
 use super::state::Coordinator;
-use crate::job::{Job, Origin};
+use crate::scheduler::{Job, Origin};
 
 pub(super) const UNCONFIRMED: &str = "the batch was not confirmed while it had its keys";
 
@@ -44,7 +44,7 @@ impl Coordinator {
         while let Some(mut held) = self.scheduler.held.pop_late(|id| {
             let Job { deadline_ms, task, .. } = &self.jobs[id];
             self.cx.now_ms >= *deadline_ms
-                || self.cx.access.check(task.submission.bearer.as_ref()).is_err()
+                || self.access.check(task.submission.bearer.as_ref()).is_err()
         }) {
             for (id, _) in held.unconfirmed {
                 held.part.runs.retain(|run| run.job != id);

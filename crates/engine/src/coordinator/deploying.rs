@@ -25,8 +25,7 @@ impl Coordinator {
             // No older code has run. And until it has reported some, others take it to run none.
             cx.deployments.durable = deployment;
         }
-        cx.deployments.enter(deployment, &mut cx.commit);
-        self.cx.placement.loads.lacks_code = !self.has_code();
+        cx.deployments.enter(deployment, &mut cx.commit.journal);
     }
 
     pub(crate) fn has_code(&self) -> bool {

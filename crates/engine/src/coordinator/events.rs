@@ -9,12 +9,12 @@ use leaseflow_protocol::request::Code;
 use leaseflow_protocol::store::{JournalRequest, Reply, Request, Unavailable};
 
 use super::state::Coordinator;
-use crate::action::{Action, Call, OwnPurpose, Purpose};
+use crate::action::{Action, OwnPurpose};
 use crate::commit::{Append, Waiter};
 use crate::config::TICK_MS;
 use crate::leases::Event;
 use crate::membership::Renewing;
-use crate::message::{Envelope, Message};
+use crate::peers::{Envelope, Message};
 use crate::stats::{Counter, Stats};
 
 /// A busy worker asks this many others how they are doing, which is the power of two choices.
@@ -49,12 +49,12 @@ impl Coordinator {
                 cx.send(other.tenure, Message::Ping(cx.now_ms));
             }
         }
-        cx.snapshots.enter(view.snapshot, &mut cx.commit);
+        cx.snapshots.enter(view.snapshot, &mut cx.commit.journal);
         cx.peers.handle_view(&view, cx.now_ms);
-        cx.seals.handle_view(&view);
-        cx.access.handle_view(view.tokens_revision);
+        cx.health.cuts.forget_ended(&view);
+        self.access.handle_view(view.tokens_revision);
         self.admission.window.share_among(view.live().count());
-        self.leases.handle_view();
+        self.leases.handle_view(&view);
         self.review_forwards();
     }
 
@@ -63,12 +63,12 @@ impl Coordinator {
         tokens: Option<Arc<GoodTokens>>,
         keys: Arc<RevokedKeys>,
     ) {
-        self.cx.access.handle_lists(tokens, keys);
+        self.access.handle_lists(tokens, keys);
     }
 
     pub(crate) fn handle_peer(&mut self, envelope: Envelope) {
         let (Envelope { from, load, snapshot, message, .. }, cx) = (envelope, &mut self.cx);
-        cx.snapshots.enter(snapshot, &mut cx.commit);
+        cx.snapshots.enter(snapshot, &mut cx.commit.journal);
         cx.placement.loads.handle_report(from, load, cx.now_ms);
         let Some((from, message)) = cx.peers.receive(from, message, &cx.view, cx.now_ms) else {
             return;
@@ -90,11 +90,9 @@ impl Coordinator {
             Message::Answer(job, answer) => self.handle_answer(job, answer),
             Message::Placement(notice) => cx.placement.handle_notice(from, notice, cx.now_ms),
             Message::Probe(group, keys) => self.handle_probe(from, group, keys),
-            Message::Reached(group) => cx.placement.loads.handle_reached(from, group, cx.now_ms),
+            Message::Reached(group) => cx.health.cuts.handle_reached(from, group, cx.now_ms),
             Message::Time => self.begin_timing(from),
-            Message::Timed(took_ms) => {
-                cx.placement.loads.slowness.handle_timed(from, took_ms, cx.now_ms)
-            }
+            Message::Timed(took_ms) => cx.health.slowness.handle_timed(from, took_ms, cx.now_ms),
             Message::Relayed { .. } | Message::Ping(_) | Message::Pong(_) => {}
         }
     }
@@ -109,21 +107,23 @@ impl Coordinator {
 
     pub(crate) fn handle_journal_progress(&mut self) {
         self.cx.commit.journal.handle_progress(self.cx.now_ms);
-        self.excuse_check();
+        self.cx.health.trials.handle_progress(self.cx.now_ms);
     }
 
     pub(crate) fn handle_store(&mut self, purpose: OwnPurpose, reply: Result<Reply, Unavailable>) {
         let cx = &mut self.cx;
         if reply.is_err() {
-            self.failed_ms = cx.now_ms;
+            cx.health.trials.failed_ms = cx.now_ms;
         }
         match purpose {
             OwnPurpose::Append(append) => self.handle_appended(append, reply),
             OwnPurpose::Trial => self.handle_trial(reply),
             OwnPurpose::Claim(call) => self.leases.handle_claimed(cx, call, reply),
             OwnPurpose::Probe(asker, group) => self.handle_probed(asker, group, reply.is_ok()),
-            OwnPurpose::Recheck(group) => self.handle_rechecked(group, reply.is_ok()),
-            OwnPurpose::Seal(sharer) => cx.seals.handle_reply(sharer, reply),
+            OwnPurpose::Recheck(group) => {
+                cx.health.suspects.handle_read(group, reply.is_ok(), cx.now_ms)
+            }
+            OwnPurpose::Seal(sharer) => self.leases.seals.handle_reply(sharer, reply),
             OwnPurpose::WriteBack(call) => {
                 cx.commit.write_back.handle_reply(call, reply == Ok(Reply::Done), cx.now_ms)
             }
@@ -146,7 +146,7 @@ impl Coordinator {
         }
         while let Some(waiters) = self.cx.commit.pop_durable(self.cx.now_ms) {
             let took_ms = self.cx.commit.journal.latency_ms();
-            self.cx.placement.loads.slowness.record_commit(took_ms, self.cx.now_ms);
+            self.cx.health.slowness.record_commit(took_ms, self.cx.now_ms);
             for waiter in waiters {
                 match waiter {
                     Waiter::Answer(job) => self.answer_committed(job),
@@ -164,13 +164,19 @@ impl Coordinator {
 
     pub(crate) fn leave(&mut self) {
         self.cx.commit.write_back.leave();
-        for (worker, notice) in self.cx.placement.leave(&self.cx.view) {
+        for (worker, notice) in self.cx.placement.leave(&self.cx.view, &self.cx.health) {
             self.cx.send(worker, Message::Placement(notice));
         }
     }
 
     /// Parts come first, and then the calls that jobs wait for, so that the shell starts those soonest.
-    pub(crate) fn poll(&mut self, call_interval_ms: u64, actions: &mut Vec<Action>) {
+    pub(crate) fn poll(
+        &mut self,
+        call_interval_ms: u64,
+        is_out_of_touch: bool,
+        actions: &mut Vec<Action>,
+    ) {
+        self.cx.health.trials.is_out_of_touch = is_out_of_touch;
         if self.cx.now_ms / TICK_MS > self.ticked_ms / TICK_MS {
             self.tick();
         }
@@ -186,16 +192,19 @@ impl Coordinator {
         }
         self.ask_for_confirmations();
         actions.extend(self.scheduler.drain_parts().map(Action::Execute));
-        actions.extend(self.poll_trial());
-        while let Some(sharer) = self.cx.seals.poll() {
-            let call = Call(Purpose::Own(self.cx.tenure, OwnPurpose::Seal(sharer)));
-            actions.push(Action::Store(call, Request::Journal(sharer, JournalRequest::Seal)));
-        }
 
         let cx = &mut self.cx;
-        let (tenure, now_ms, earlier) = (cx.tenure, cx.now_ms, actions.len());
+        let (tenure, now_ms) = (cx.tenure, cx.now_ms);
+        let call = |purpose: OwnPurpose, request| purpose.call(tenure, request);
+        if let Some(append) = cx.health.trials.poll(now_ms) {
+            actions.push(call(OwnPurpose::Trial, Request::Journal(tenure, append)));
+        }
+        while let Some(sharer) = self.leases.seals.poll() {
+            let seal = Request::Journal(sharer, JournalRequest::Seal);
+            actions.push(call(OwnPurpose::Seal(sharer), seal));
+        }
+        let earlier = actions.len();
         cx.pace.interval_ms = call_interval_ms;
-        let call = |purpose, request| Action::Store(Call(Purpose::Own(tenure, purpose)), request);
         self.leases.poll_claims(cx, |claim, request| {
             actions.push(call(OwnPurpose::Claim(claim), request))
         });
@@ -222,9 +231,10 @@ impl Coordinator {
     }
 
     fn flush(&mut self, actions: &mut Vec<Action>) {
+        let is_unfit = !self.has_code() || self.cx.health.is_unfit();
         let cx = &mut self.cx;
         let (from, load, snapshot) =
-            (cx.tenure, cx.placement.loads.own(cx.now_ms), cx.snapshots.entered());
+            (cx.tenure, cx.placement.loads.own(is_unfit, cx.now_ms), cx.snapshots.entered());
         for (to, message) in cx.peers.drain() {
             cx.stats.count(Counter::PeerMessages);
             cx.stats.add(Counter::Relayed, usize::from(matches!(message, Message::Relayed { .. })));
@@ -244,14 +254,18 @@ impl Coordinator {
         self.review_admission();
         self.review_placement();
         self.cx.peers.tick(&self.cx.view, self.admission.window.overdue_ms(), now_ms);
-        self.review_check();
+        let journal_ms = self.cx.commit.journal.stalled_since_ms();
+        self.cx.health.trials.tick(&self.cx.peers.silent(), journal_ms, now_ms);
         self.scheduler.tick(now_ms);
         self.ticked_ms = now_ms;
     }
 
     fn review_placement(&mut self) {
         let cx = &mut self.cx;
-        let Some(notices) = cx.placement.review(cx.now_ms, &cx.config, &cx.view) else { return };
+        let Some(notices) = cx.placement.review(cx.now_ms, &cx.config, &cx.view, &mut cx.health)
+        else {
+            return;
+        };
         notices
             .into_iter()
             .for_each(|(worker, notice)| cx.send(worker, Message::Placement(notice)));
@@ -260,10 +274,10 @@ impl Coordinator {
                 self.cx.send(other, Message::Ping(self.cx.now_ms));
             }
         }
-        if self.cx.placement.seeks_successors() {
+        if self.cx.placement.seeks_successors(&self.cx.health) {
             self.ask_for_probes(&self.some_others());
         }
-        if self.cx.config.rebalances && self.cx.placement.seeks_timings() {
+        if self.cx.config.rebalances && self.cx.placement.seeks_timings(&self.cx.health) {
             self.ask_for_timings(&self.some_others());
         }
     }

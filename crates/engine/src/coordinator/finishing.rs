@@ -11,11 +11,11 @@ use crate::admission::TOO_SLOW;
 use crate::commit::Waiter;
 use crate::execute::{Part, RunEnd};
 use crate::ids::{JobId, Ticket};
-use crate::job::{Job, Origin, Phase};
 use crate::leases::Stage;
 use crate::membership::Renewing;
-use crate::message::Message;
+use crate::peers::Message;
 use crate::placement::HottestKey;
+use crate::scheduler::{Job, Origin, Phase};
 use crate::stats::Counter;
 use crate::submission::Submission;
 
@@ -53,7 +53,7 @@ impl Coordinator {
         let open = self.cx.commit.journal.open_sequence();
         assert_eq!(open, entry, "rule 10: answers are in the entry that has their writes");
         self.leases.check_in(&mut self.cx, part.cells, part.snapshot);
-        self.cx.deployments.end_part(part.deployment, &mut self.cx.commit);
+        self.cx.deployments.end_part(part.deployment, &mut self.cx.commit.journal);
         for (job, end) in unfinished {
             match end {
                 RunEnd::Missed(wants) => self.rerun(job, wants),
@@ -79,7 +79,7 @@ impl Coordinator {
     /// The job is gone if its time ran out.
     pub(super) fn answer_committed(&mut self, id: JobId) {
         let Some(mut job) = self.remove(id) else {
-            return self.cx.access.handle_overdue_commit(id);
+            return self.access.handle_overdue_commit(id);
         };
         let Phase::Committing(mut answer) = mem::replace(&mut job.phase, Phase::Queued) else {
             unreachable!("a job that waits for the journal has run");
@@ -153,7 +153,7 @@ impl Coordinator {
             let has_begun =
                 stage == Some(Stage::Running) || matches!(job.phase, Phase::Committing(_));
             if !has_begun
-                && let Err(problem) = self.cx.access.check(job.task.submission.bearer.as_ref())
+                && let Err(problem) = self.access.check(job.task.submission.bearer.as_ref())
             {
                 self.give_up(id, problem.code, &problem.message);
                 continue;
@@ -188,7 +188,7 @@ impl Coordinator {
             }
         }
         let bearers = self.jobs.values().filter_map(|job| job.task.submission.bearer.as_ref());
-        self.cx.access.review(bearers);
+        self.access.review(bearers);
     }
 
     /// Whether a job that has not run has too little time left for the work ahead of it. A stall is
@@ -240,7 +240,7 @@ impl Coordinator {
     pub(super) fn give_up(&mut self, id: JobId, code: Code, message: &str) {
         let job = self.remove(id).expect("a job is answered once");
         if matches!(job.phase, Phase::Committing(_)) {
-            self.cx.access.handle_overdue(id, job.task.submission.bearer);
+            self.access.handle_overdue(id, job.task.submission.bearer);
         }
         let answer = if job.is_in_doubt() {
             Answer::Unknown(Problem::new(code, message))

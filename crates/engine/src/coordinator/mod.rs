@@ -9,18 +9,16 @@
 //! ```
 //!
 //! [`events`] takes what the shell reports, [`routing`] brings a job to its keys, and [`finishing`]
-//! takes it from its run to its answer.
+//! takes it from its run to its answer. [`watching`] keeps `health` informed.
 
+mod access;
 mod confirming;
 mod deploying;
 mod events;
 mod finishing;
-mod outages;
 mod parking;
-mod probing;
 mod routing;
 mod state;
-mod trial;
+mod watching;
 
 pub(crate) use self::state::Coordinator;
-pub(crate) use self::trial::TRIAL_MS_MAX;

@@ -19,15 +19,10 @@ use crate::stats::Counter;
 /// A part is large if it would take this share of a full entry.
 const LARGE_SHARE: usize = 4;
 
-pub(super) struct Parked {
-    part: Part,
-    since_ms: u64,
-}
-
 impl Coordinator {
     pub(crate) fn handle_executed(&mut self, part: Part) {
         if self.should_park(&part) {
-            self.parked.push_back(Parked { part, since_ms: self.cx.now_ms });
+            self.parked.push_back((part, self.cx.now_ms));
         } else {
             self.take_back(part);
         }
@@ -47,7 +42,7 @@ impl Coordinator {
 
     pub(super) fn review_parked(&mut self) {
         for _ in 0..self.parked.len() {
-            let Parked { mut part, since_ms } = self.parked.pop_front().expect("they were counted");
+            let (mut part, since_ms) = self.parked.pop_front().expect("they were counted");
             let is_over = |id: JobId| self.cx.now_ms >= self.jobs[id].deadline_ms;
             let is_late = |id: JobId| is_over(id) || self.is_too_late(&self.jobs[id]);
             let answered = part.runs.iter().filter(|run| matches!(run.end, RunEnd::Answered(_)));
@@ -58,7 +53,7 @@ impl Coordinator {
             } else if self.cx.commit.journal.is_full()
                 && !part.runs.iter().any(|run| is_over(run.job))
             {
-                self.parked.push_back(Parked { part, since_ms });
+                self.parked.push_back((part, since_ms));
                 continue;
             }
             // Or its workflows would be taken for slow.

@@ -13,15 +13,17 @@ use super::state::Coordinator;
 use crate::admission::{Arrival, Place};
 use crate::execute::Want;
 use crate::ids::{JobId, Set, Ticket};
-use crate::job::{Job, Jobs, Origin, Phase};
 use crate::leases::{GatherRequest, Stage};
-use crate::message::{Message, Task};
+use crate::peers::{Message, Task};
 use crate::placement::{HottestKey, Weight};
+use crate::scheduler::{Job, Jobs, Origin, Phase};
 use crate::stats::Counter;
 use crate::submission::Submission;
 
 /// A job escalates after this many hops and restarts together.
 const DETOURS_MAX: u8 = 4;
+/// If every group is only very slow, each is lost in turn, and a job must in the end wait for one.
+const DIVERSIONS_MAX: u8 = 2;
 /// However many its restarts, a job that is stuck keeps its other keys no longer than this.
 const PATIENCE_MS_MAX: u64 = 1280;
 /// How many keys a job goes on gathering that earlier runs touched, and its last did not.
@@ -62,7 +64,7 @@ impl Coordinator {
     }
 
     fn admit(&mut self, origin: Origin, timeout_ms: u32, task: Task) {
-        if let Err(problem) = self.cx.access.check(task.submission.bearer.as_ref()) {
+        if let Err(problem) = self.access.check(task.submission.bearer.as_ref()) {
             return self.reply(origin, task.submission.not_run(problem.code, &problem.message));
         }
         if let Operation::Confirm(nonce) = task.submission.operation
@@ -179,7 +181,7 @@ impl Coordinator {
         // written again and again, which adds nothing to what waits.
         let is_stuck = |(key, _): (&Key, _)| {
             cx.commit.write_back.is_stuck(cx.groups.group_of(key))
-                && !(key.space() == Space::Queue && cx.outage.covers(key))
+                && !(key.space() == Space::Queue && cx.outage().covers(key))
         };
         if cx.commit.is_full_for_stuck_shards(cx.view.members.len())
             && task.wants(&cx.placement).any(is_stuck)
@@ -313,6 +315,29 @@ impl Coordinator {
         let job = &mut self.jobs[id];
         (job.task.discovered, job.reserves) = (wants, true);
         self.start_over(id);
+    }
+
+    /// Whether the job waits for a key in a lost group that another run might do without: one of
+    /// a queue's, or the id that was made up for a timer.
+    pub(super) fn should_divert(&self, id: JobId) -> bool {
+        let (job, outage) = (&self.jobs[id], self.cx.outage());
+        let is_optional = |key: &Key| match key.space() {
+            Space::Queue => true,
+            Space::Id => !job.task.submission.keys.contains(key),
+            Space::User | Space::Escrow => false,
+        };
+        !outage.lost().is_empty()
+            && job.diversions < DIVERSIONS_MAX
+            && self.leases.missing_keys(id).any(|key| outage.covers(key) && is_optional(key))
+    }
+
+    /// Runs the job again without those keys. It misses any that it still needs.
+    pub(super) fn divert(&mut self, id: JobId) {
+        self.cx.stats.count(Counter::Diversions);
+        let job = &mut self.jobs[id];
+        job.diversions += 1;
+        job.task.discovered.retain(|want| !self.cx.outage().covers(&want.key));
+        self.route(id);
     }
 
     /// For a job that is in a fight for its keys.

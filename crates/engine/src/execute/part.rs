@@ -21,7 +21,7 @@ use super::neighbours::Neighbours;
 use super::perform::{passed_a_limit, perform};
 use super::reconnaissance::{Chain, reconnoitre, sequence_among};
 use super::transaction::Transaction;
-use crate::outage::Outage;
+use crate::health::Outage;
 use crate::submission::Submission;
 
 /// An import has many more keys than a workflow, and may make no larger an entry with their

@@ -15,7 +15,7 @@ use leaseflow_protocol::workflow::Runner;
 use super::cell::{Cell, Run, RunEnd, SequenceHint};
 use super::perform::{passed_a_limit, perform};
 use super::transaction::Transaction;
-use crate::outage::Outage;
+use crate::health::Outage;
 
 pub(super) fn sequence_among<'a>(cells: &'a [Cell], indexes: &[usize]) -> Option<&'a SequenceHint> {
     indexes.iter().find_map(|index| cells[*index].sequence_hint.as_deref())

@@ -16,8 +16,8 @@ use smallvec::{SmallVec, smallvec};
 
 use super::cell::{Cell, IMAGE_OVERHEAD_BYTES, SequenceHint, Want};
 use super::split::Owner;
+use crate::health::Outage;
 use crate::ids::{Map, Set};
-use crate::outage::Outage;
 
 /// A run with no more keys than this allocates nothing here.
 const USUAL_KEYS: usize = 10;

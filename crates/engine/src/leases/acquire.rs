@@ -17,7 +17,7 @@ use super::table::{Event, Leases};
 use crate::commit::Waiter;
 use crate::context::Context;
 use crate::ids::{Attempt, Slot};
-use crate::message::{Grant, LeaseReply, LeaseRequest, Message};
+use crate::peers::{Grant, LeaseReply, LeaseRequest, Message};
 use crate::placement::{Terms, Weight};
 use crate::stats::Counter;
 
@@ -258,7 +258,7 @@ impl Leases {
     pub(super) fn adopt(&mut self, cx: &mut Context, slot: Slot, record: Record, has_asked: bool) {
         assert_ne!(self.cache[slot].lease, Lease::Held, "a held key is not adopted again");
         assert!(record.token > self.cache[slot].record.token, "rule 7: a token is adopted once");
-        cx.snapshots.enter_that_of(&record, &mut cx.commit);
+        cx.snapshots.enter_that_of(&record, &mut cx.commit.journal);
         self.cache.update(slot, |cached| *cached = record);
         self.end_attempt(slot);
         self.announce(cx, slot, has_asked);

@@ -9,7 +9,7 @@ use super::table::{Leases, Need, Stage, next_version};
 use crate::context::Context;
 use crate::execute::{Cell, Counting, Owner, Split};
 use crate::ids::{JobId, Slot};
-use crate::message::{Message, Task};
+use crate::peers::{Message, Task};
 use crate::placement::Role;
 
 /// The most passes of the clock hand that frequent use can earn a key.
@@ -176,7 +176,7 @@ impl Leases {
             self.check_in_cell(cx, cell, snapshot);
         }
         assert!(cx.commit.journal.open_sequence() == open, "rule 10: a part is in one entry");
-        cx.snapshots.end_part(snapshot, &mut cx.commit);
+        cx.snapshots.end_part(snapshot, &mut cx.commit.journal);
         cx.commit.journal.boundary();
         // These may be let go, which journals their values, but in any entry.
         for unwritten in cells.iter_mut().filter(|cell| cell.writable && cell.writes == 0) {

@@ -22,7 +22,7 @@ use super::entry::Entry;
 use super::table::Leases;
 use crate::context::Context;
 use crate::ids::Slot;
-use crate::message::LeaseRequest;
+use crate::peers::LeaseRequest;
 use crate::placement::{Disposition, Weight};
 
 /// A key is hot, whatever its history, once this many local jobs wait for it,

@@ -8,10 +8,9 @@ use leaseflow_protocol::store::Sequence;
 use leaseflow_protocol::{FencingToken, Key, Record, Space, Stamp, Tenure};
 
 use crate::execute::SequenceHint;
-use crate::heat::Heat;
 use crate::ids::{Attempt, JobId};
-use crate::message::{Grant, LeaseRequest};
-use crate::placement::{Role, Terms};
+use crate::peers::{Grant, LeaseRequest};
+use crate::placement::{Heat, Role, Terms};
 use crate::queues;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -94,7 +94,7 @@ impl Leases {
     pub(super) fn release(&mut self, cx: &mut Context, slot: Slot) {
         cx.stats.count(Counter::Releases);
         self.pass(cx, slot, None);
-        cx.placement.handle_departure(&self.cache[slot].key, None, cx.now_ms);
+        cx.placement.handle_departure(&self.cache[slot].key, None, &cx.health, cx.now_ms);
     }
 
     /// A key is forgotten only when all that we journaled about it is written

@@ -17,7 +17,7 @@ use super::entry::{Lease, User};
 use super::table::{Event, Leases, LockRequest, Need, Stage};
 use crate::context::Context;
 use crate::ids::{JobId, Slot};
-use crate::message::Task;
+use crate::peers::Task;
 use crate::placement::{Terms, Weight};
 
 /// What a job asks of a round of gathering.
@@ -84,11 +84,12 @@ impl Leases {
     /// The places of the declared keys that are not waited for. A queue's step does what it can
     /// without those of a lost shard.
     fn passed_over(&self, cx: &Context, task: &Task) -> Vec<usize> {
-        if cx.outage.lost().is_empty() {
+        if cx.outage().lost().is_empty() {
             return Vec::new();
         }
-        let is_lost =
-            |key: &Key| key.space() == Space::Queue && cx.outage.covers(key) && !self.can_read(key);
+        let is_lost = |key: &Key| {
+            key.space() == Space::Queue && cx.outage().covers(key) && !self.can_read(key)
+        };
         let keys = &task.submission.keys;
         (0..keys.len()).filter(|place| is_lost(&keys[*place])).collect()
     }

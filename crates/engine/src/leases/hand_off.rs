@@ -19,10 +19,9 @@ use super::entry::{Entry, QueuedRequest};
 use super::table::{Leases, Stage};
 use crate::commit::Waiter;
 use crate::context::Context;
-use crate::heat::Heat;
 use crate::ids::{Priority, Slot};
-use crate::message::{Grant, LeaseReply, LeaseRequest, Message};
-use crate::placement::{Disposition, Reason, Terms, Weight};
+use crate::peers::{Grant, LeaseReply, LeaseRequest, Message};
+use crate::placement::{Disposition, Heat, Reason, Terms, Weight};
 use crate::stats::Counter;
 
 /// About how long a release takes to reach its record under load.
@@ -172,7 +171,12 @@ impl Leases {
             requests.push(self.begin_return(cx, slot, terms));
         } else {
             heat = mem::replace(&mut entry.heat, Heat::new(0.0, cx.now_ms)).uses(cx.now_ms);
-            usage = cx.placement.handle_departure(&entry.key, Some(request.from), cx.now_ms);
+            usage = cx.placement.handle_departure(
+                &entry.key,
+                Some(request.from),
+                &cx.health,
+                cx.now_ms,
+            );
             match usage {
                 Some((_, Reason::Affinity)) => cx.stats.count(Counter::AffinityMoves),
                 Some((_, Reason::Shed)) => cx.stats.count(Counter::Sheds),

@@ -46,5 +46,4 @@ mod table;
 
 pub(crate) use self::claims::ClaimCall;
 pub(crate) use self::gather::GatherRequest;
-pub(crate) use self::seals::Seals;
 pub(crate) use self::table::{Event, Leases, Stage};

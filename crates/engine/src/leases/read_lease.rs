@@ -15,7 +15,7 @@ use super::entry::{Lease, Revocation, Step};
 use super::table::{Leases, next_version};
 use crate::context::Context;
 use crate::ids::Slot;
-use crate::message::{LeaseReply, LeaseRequest, Message};
+use crate::peers::{LeaseReply, LeaseRequest, Message};
 use crate::stats::Counter;
 
 impl Leases {
@@ -60,7 +60,7 @@ impl Leases {
             cx.stats.count(Counter::StaleGrants);
             return self.resume(slot, Step::ToAsk);
         }
-        cx.snapshots.enter_that_of(&record, &mut cx.commit);
+        cx.snapshots.enter_that_of(&record, &mut cx.commit.journal);
         self.cache.take_read_lease(slot, record);
         self.end_attempt(slot);
         cx.placement.handle_arrival(&self.cache[slot].key, None, cx.now_ms);
@@ -122,7 +122,7 @@ impl Leases {
         let Some(mut revocation) = self.cache[slot].contention_mut().revocation.take() else {
             return;
         };
-        let is_fenced = |sharer| cx.view.is_retired(sharer) || cx.seals.is_confirmed(sharer);
+        let is_fenced = |sharer| cx.view.is_retired(sharer) || self.seals.is_confirmed(sharer);
         revocation.pending.retain(|sharer| *sharer != cx.tenure && !is_fenced(*sharer));
         if revocation.pending.is_empty() {
             self.set_sharers(cx, slot, Box::default());
@@ -134,7 +134,7 @@ impl Leases {
             let (key, stamp) = (self.cache[slot].key.clone(), self.cache[slot].record.stamp());
             for sharer in &revocation.pending {
                 if cx.view.has_ended(*sharer) {
-                    cx.seals.want(*sharer);
+                    self.seals.want(*sharer);
                 }
                 // Ahead of its read lease it would void that, and a stream of writers starve a
                 // reader.

@@ -2,6 +2,8 @@
 
 use std::cmp::Reverse;
 
+use leaseflow_protocol::membership::View;
+
 use super::entry::Lease;
 use super::table::Leases;
 use crate::context::Context;
@@ -36,7 +38,8 @@ impl Leases {
     }
 
     /// Every key that waits for another worker has a timer, and that worker may have ended.
-    pub(crate) fn handle_view(&mut self) {
+    pub(crate) fn handle_view(&mut self, view: &View) {
+        self.seals.handle_view(view);
         let waiting: Vec<Slot> = self.timers.iter().map(|Reverse((_, slot))| *slot).collect();
         waiting.into_iter().for_each(|slot| self.wake(slot));
     }
@@ -56,7 +59,7 @@ impl Leases {
             cut_off_from.sort_unstable();
             cut_off_from.dedup();
         }
-        cx.placement.loads.cut_off_from = cut_off_from;
+        cx.health.cuts.groups = cut_off_from;
         // These can wait, and would keep new work from starting.
         if !cx.commit.journal.is_full() {
             self.evict_idle(cx, elapsed_ms);

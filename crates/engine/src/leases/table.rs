@@ -11,10 +11,11 @@ use smallvec::SmallVec;
 use super::cache::Cache;
 use super::claims::Claims;
 use super::entry::{Entry, Lease, Quantum};
+use super::seals::Seals;
 use crate::commit::Waiter;
 use crate::context::Context;
 use crate::ids::{JobId, Priority, Slot};
-use crate::message::Message;
+use crate::peers::Message;
 use crate::placement::Weight;
 
 /// This tenure's, as `outboxes` keeps track of them.
@@ -41,6 +42,7 @@ pub(crate) struct Leases {
     pub(super) youngest: Priority,
     pub(super) events: VecDeque<Event>,
     pub(super) outboxes: Outboxes,
+    pub seals: Seals,
 }
 
 /// News of a job, for whoever is in charge of it.
@@ -104,6 +106,7 @@ impl Leases {
             youngest: Priority::default(),
             events: VecDeque::new(),
             outboxes: Outboxes::default(),
+            seals: Seals::default(),
         }
     }
 

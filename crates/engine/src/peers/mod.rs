@@ -9,16 +9,17 @@
 //! A detour doubles its messages, and congestion makes links look broken. So, as with a retry
 //! budget, only a small share of a worker's links may have one.
 
-mod reach;
+mod message;
 
 use std::mem;
 
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::membership::View;
 
-use self::reach::Reach;
+pub use self::message::Envelope;
+pub(crate) use self::message::{Grant, LeaseReply, LeaseRequest, Message, Task};
+use crate::health::Reach;
 use crate::ids::Map;
-use crate::message::Message;
 
 /// Messages that may wait for the membership service to tell us where their receivers are.
 const PARKED_MAX: usize = 4096;
@@ -70,9 +71,13 @@ impl Peers {
         !self.parked.is_empty() || self.reach.gone().next().is_some()
     }
 
-    /// The tenures that do not answer us directly, and those that are gone.
-    pub(crate) fn complaints(&self) -> (Vec<Tenure>, Vec<Tenure>) {
-        (self.reach.silent().filter(|_| !self.on_probation).collect(), self.reach.gone().collect())
+    /// The tenures that do not answer us directly.
+    pub(crate) fn silent(&self) -> Vec<Tenure> {
+        self.reach.silent().filter(|_| !self.on_probation).collect()
+    }
+
+    pub(crate) fn gone(&self) -> Vec<Tenure> {
+        self.reach.gone().collect()
     }
 
     /// Whether `tenure` does not answer by any path.

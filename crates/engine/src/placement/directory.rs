@@ -3,13 +3,14 @@
 use leaseflow_protocol::{Key, Space, Tenure};
 use serde::{Deserialize, Serialize};
 
+use super::heat::Heat;
 use super::load::Loads;
 use super::retention::Retention;
 use super::splitting::Splitting;
 use super::usage::{Reason, Terms, Usage, Weight};
 use crate::config::Config;
 use crate::execute::{Counting, Owner, Split};
-use crate::heat::Heat;
+use crate::health::Health;
 use crate::ids::Map;
 
 /// What one worker's placement tells another's.
@@ -226,10 +227,11 @@ impl Placement {
         &mut self,
         key: &Key,
         to: Option<Tenure>,
+        health: &Health,
         now_ms: u64,
     ) -> Option<(Usage, Reason)> {
         let Resident { mut usage, invited, is_shed, .. } = self.residents.remove(key)?;
-        if is_shed && self.loads.slowness.is_outpaced() {
+        if is_shed && health.slowness.is_outpaced() {
             usage.record_slow_move();
         }
         self.handle_hint(key.clone(), to?, usage.weight(), now_ms);

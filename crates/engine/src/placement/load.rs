@@ -4,10 +4,7 @@ use std::collections::BTreeMap;
 use std::mem;
 
 use leaseflow_protocol::Tenure;
-use leaseflow_protocol::store::RecordGroup;
 use serde::{Deserialize, Serialize};
-
-use super::slowness::Slowness;
 
 /// A worker whose workflows wait this long for an executor, on average, is busy.
 const BUSY_WAIT_MS: f32 = 1.0;
@@ -38,34 +35,14 @@ pub(crate) struct Loads {
     busy_reviews: u32,
     pub(super) busy_until_ms: u64,
     pub(super) is_leaving: bool,
-    pub(crate) lacks_code: bool,
-    /// It has yet to show that it can commit.
-    pub(crate) is_on_trial: bool,
-    /// It can commit, but cannot claim these groups' keys, or write any more of them back.
-    /// Work on a hot key needs new ids at least.
-    pub(crate) cut_off_from: Vec<RecordGroup>,
-    /// When another worker last said that it could reach one of those.
-    reached_ms: BTreeMap<(Tenure, RecordGroup), u64>,
-    pub(crate) slowness: Slowness,
     others: BTreeMap<Tenure, (Load, u64)>,
 }
 
 impl Loads {
-    pub(crate) fn own(&self, now_ms: u64) -> Load {
+    pub(crate) fn own(&self, is_unfit: bool, now_ms: u64) -> Load {
         let is_busy = self.is_leaving || self.busy_reviews > 0 || now_ms < self.busy_until_ms;
         let runs = if self.is_leaving { f32::INFINITY } else { self.runs_per_second };
-        Load {
-            runs_per_second: runs as u32,
-            is_busy,
-            is_unfit: self.lacks_code
-                || self.is_on_trial
-                || self.is_cut_off()
-                || self.slowness.is_outpaced(),
-        }
-    }
-
-    pub(super) fn is_cut_off(&self) -> bool {
-        !self.cut_off_from.is_empty()
+        Load { runs_per_second: runs as u32, is_busy, is_unfit }
     }
 
     pub(crate) fn record_run(&mut self, waited_ms: u64) {
@@ -82,19 +59,6 @@ impl Loads {
         self.others.insert(worker, (load, now_ms));
     }
 
-    pub(crate) fn handle_reached(&mut self, worker: Tenure, group: RecordGroup, now_ms: u64) {
-        if self.cut_off_from.contains(&group) {
-            self.reached_ms.insert((worker, group), now_ms);
-        }
-    }
-
-    /// Whether `worker` has lately reached every group that this one cannot.
-    pub(super) fn is_better_connected(&self, worker: Tenure, now_ms: u64) -> bool {
-        self.cut_off_from.iter().all(|group| {
-            self.reached_ms.get(&(worker, *group)).is_some_and(|ms| now_ms < ms + NEWS_MS_MAX)
-        })
-    }
-
     /// Whether it would help to hear how other workers are doing.
     pub(crate) fn seeks_relief(&self) -> bool {
         self.busy_reviews + 1 >= BUSY_REVIEWS_MIN
@@ -106,7 +70,6 @@ impl Loads {
         let is_busy = waited_ms as f32 >= BUSY_WAIT_MS * runs.max(1.0);
         self.busy_reviews = if is_busy { self.busy_reviews.saturating_add(1) } else { 0 };
         self.others.retain(|tenure, _| !has_ended(*tenure));
-        self.reached_ms.retain(|(tenure, _), _| !has_ended(*tenure));
     }
 
     pub(super) fn is_busy(&self, worker: Tenure) -> bool {

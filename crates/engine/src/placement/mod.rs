@@ -9,15 +9,16 @@
 
 mod directory;
 mod escrows;
+mod heat;
 mod load;
 mod report;
 mod retention;
 mod review;
-mod slowness;
 mod splitting;
 mod usage;
 
 pub(crate) use self::directory::{Disposition, HottestKey, Notice, Placement};
+pub(crate) use self::heat::Heat;
 pub(crate) use self::load::Load;
 pub(crate) use self::retention::Role;
 pub(crate) use self::usage::{Reason, Terms, Usage, Weight};

@@ -7,8 +7,8 @@
 
 use leaseflow_protocol::Key;
 
+use super::heat::Heat;
 use crate::config::Config;
-use crate::heat::Heat;
 
 /// To find out what becomes of kept keys, one in this many is kept regardless,
 const SAMPLED_ONE_IN: u64 = 64;

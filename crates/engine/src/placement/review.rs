@@ -8,9 +8,9 @@ use leaseflow_protocol::membership::View;
 use leaseflow_protocol::{Key, Tenure};
 
 use super::directory::{Notice, Placement, Resident};
-use super::slowness::SPELL_MS_MIN;
 use super::usage::{Reason, Weight};
 use crate::config::Config;
+use crate::health::{Health, SPELL_MS_MIN};
 
 const REVIEW_INTERVAL_MS: u64 = 500;
 /// A hint that its holder has not repeated for this long is dropped.
@@ -37,6 +37,7 @@ impl Placement {
         now_ms: u64,
         config: &Config,
         view: &View,
+        health: &mut Health,
     ) -> Option<Vec<(Tenure, Notice)>> {
         let elapsed_ms = now_ms - self.reviewed_ms;
         if elapsed_ms < REVIEW_INTERVAL_MS {
@@ -47,41 +48,41 @@ impl Placement {
         self.forget_idle_escrows(now_ms);
         self.residents.retain(|_, resident| resident.usage.decay(elapsed_ms));
         self.loads.review(elapsed_ms, |tenure| view.has_ended(tenure));
-        self.loads.slowness.review(now_ms);
-        if self.loads.is_leaving || self.loads.is_cut_off() {
-            self.shed_all(view);
+        health.slowness.review(now_ms);
+        if self.loads.is_leaving || health.cuts.is_cut_off() {
+            self.shed_all(view, health);
         } else if config.rebalances {
-            self.invite(now_ms, config, view);
+            self.invite(now_ms, config, view, health);
         }
         Some(self.hints_to_send().chain(self.reminders(view)).collect())
     }
 
     /// From now on every hot key is shed, and none is offered here. Gives the hints to send.
-    pub(crate) fn leave(&mut self, view: &View) -> Vec<(Tenure, Notice)> {
+    pub(crate) fn leave(&mut self, view: &View, health: &Health) -> Vec<(Tenure, Notice)> {
         self.loads.is_leaving = true;
-        self.shed_all(view);
+        self.shed_all(view, health);
         self.hints_to_send().collect()
     }
 
     /// Whether it has hot keys that it would shed to a worker which can reach more of the store.
-    pub(crate) fn seeks_successors(&self) -> bool {
-        self.loads.is_cut_off() && !self.residents.is_empty()
+    pub(crate) fn seeks_successors(&self, health: &Health) -> bool {
+        health.cuts.is_cut_off() && !self.residents.is_empty()
     }
 
     /// Whether it has hot keys that it would shed to a faster worker, or must keep them from coming back.
-    pub(crate) fn seeks_timings(&self) -> bool {
-        let slowness = &self.loads.slowness;
+    pub(crate) fn seeks_timings(&self, health: &Health) -> bool {
+        let slowness = &health.slowness;
         slowness.spell_ms() >= SPELL_MS_MIN
             && (!self.residents.is_empty() || slowness.is_outpaced())
     }
 
-    fn shed_all(&mut self, view: &View) {
+    fn shed_all(&mut self, view: &View, health: &Health) {
         let others = view
             .live()
             .map(|member| member.tenure)
             .filter(|other| *other != self.tenure && self.loads.can_run(*other, self.reviewed_ms))
             .filter(|other| {
-                self.loads.is_leaving || self.loads.is_better_connected(*other, self.reviewed_ms)
+                self.loads.is_leaving || health.cuts.is_better_connected(*other, self.reviewed_ms)
             });
         let (busy, roomy): (Vec<_>, Vec<_>) = others.partition(|other| self.loads.is_busy(*other));
         let successors = if roomy.is_empty() { busy } else { roomy };
@@ -90,19 +91,19 @@ impl Placement {
 
     /// One for all keys. Work that needs two would otherwise go to and fro over the slow link while
     /// they move, and end by fetching them back.
-    fn faster_successor(&self, now_ms: u64, view: &View) -> Option<Tenure> {
+    fn faster_successor(&self, now_ms: u64, view: &View, health: &Health) -> Option<Tenure> {
         let is_fit = |it: &Tenure| !view.has_ended(*it) && self.loads.can_run(*it, now_ms);
         let is_invited =
             |other| self.residents.values().any(|it| it.is_shed && it.invited == Some(other));
-        let faster = self.loads.slowness.faster().filter(is_fit);
+        let faster = health.slowness.faster().filter(is_fit);
         faster.min_by_key(|other| (!is_invited(*other), self.loads.is_busy(*other)))
     }
 
-    fn invite(&mut self, now_ms: u64, config: &Config, view: &View) {
+    fn invite(&mut self, now_ms: u64, config: &Config, view: &View, health: &Health) {
         let mut hottest_keys = Vec::new();
-        let faster = self.faster_successor(now_ms, view);
+        let faster = self.faster_successor(now_ms, view, health);
         for (key, resident) in &mut self.residents {
-            if faster.is_some() && self.loads.slowness.spell_ms() >= resident.usage.patience_ms() {
+            if faster.is_some() && health.slowness.spell_ms() >= resident.usage.patience_ms() {
                 resident.shed(key, faster.as_slice());
                 continue;
             }

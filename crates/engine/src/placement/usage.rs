@@ -3,8 +3,8 @@
 use leaseflow_protocol::Tenure;
 use serde::{Deserialize, Serialize};
 
-use super::slowness::SPELL_MS_MIN;
-use crate::heat::{HOT_USES, decay_factor, per_second};
+use super::heat::{HOT_USES, decay_factor, per_second};
+use crate::health::SPELL_MS_MIN;
 use crate::ids::Priority;
 
 /// A key stays hot down to this count, so that it does not flicker.

@@ -25,7 +25,7 @@ use super::sites::Site;
 use super::steps::Step;
 use super::timers::Late;
 use crate::engine::Engine;
-use crate::outage::Outage;
+use crate::health::Outage;
 use crate::stats::Stats;
 
 pub(super) const RETRY_PAUSE_MS: u64 = 50;

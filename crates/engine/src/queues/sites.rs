@@ -18,7 +18,7 @@ use super::format::{Message, Names, chunk_key};
 use super::index::Name;
 use super::steps::read;
 use crate::execute::Transaction;
-use crate::outage::Outage;
+use crate::health::Outage;
 
 /// Each costs a claim when an id is acknowledged twice. With all of their groups lost, queues wait.
 const SPARES: usize = 4;

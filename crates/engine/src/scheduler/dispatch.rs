@@ -8,13 +8,13 @@ use std::sync::Arc;
 use super::executors::{Executor, Pace};
 use super::graph::Graph;
 use super::held::{Held, NO_EXECUTOR};
+use super::job::{Job, Jobs};
 use super::queue::{Queue, Target};
 use super::runaways::{RUNAWAY_MS_MIN, Runaways};
 use crate::config::Config;
 use crate::context::Context;
 use crate::execute::{Part, Run, RunEnd};
 use crate::ids::JobId;
-use crate::job::{Job, Jobs};
 use crate::leases::{Leases, Stage};
 use crate::stats::Counter;
 
@@ -356,7 +356,7 @@ impl Scheduler {
             keeps_before_images: !cx.view.has_snapshot_ended(snapshot),
             deployment: cx.deployments.begin_part(),
             view: Arc::clone(&cx.view),
-            outage: Arc::clone(&cx.outage),
+            outage: Arc::clone(cx.outage()),
             runs,
             cells,
             cell_indexes,

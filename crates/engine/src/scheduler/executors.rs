@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use crate::execute::{Carry, Part, RunEnd};
-use crate::heat::Heat;
+use crate::placement::Heat;
 
 /// A workflow is taken to need at most this many runs, so that its first misses alone
 /// do not make it seem endless.

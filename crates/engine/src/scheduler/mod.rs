@@ -17,7 +17,9 @@ mod dispatch;
 mod executors;
 mod graph;
 mod held;
+mod job;
 mod queue;
 mod runaways;
 
 pub(crate) use self::dispatch::Scheduler;
+pub(crate) use self::job::{Job, Jobs, Origin, Phase};

@@ -9,8 +9,8 @@
 
 use std::mem;
 
+use super::job::Job;
 use crate::ids::{JobId, Map, Priority, Slot};
-use crate::job::Job;
 use crate::leases::{Leases, Stage};
 
 /// Beyond this many, jobs that are set aside get no promises, and are only checked for the one key

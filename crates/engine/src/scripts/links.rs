@@ -9,7 +9,7 @@ use super::world::World;
 use super::{A, B, C, FAILOVER_MS};
 use crate::config::TICK_MS;
 use crate::ids::JobId;
-use crate::message::{Message, Task};
+use crate::peers::{Message, Task};
 use crate::{Counter, Submission};
 
 #[test]

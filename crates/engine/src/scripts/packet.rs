@@ -8,7 +8,7 @@ use leaseflow_protocol::store::{
     Groups, JournalRequest, RecordGroup, RecordRequest, Reply, Request, Shard,
 };
 
-use crate::message::{LeaseReply, Message};
+use crate::peers::{LeaseReply, Message};
 use crate::{Call, Envelope, Executed};
 
 /// What a script can hold up.

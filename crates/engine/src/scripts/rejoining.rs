@@ -8,7 +8,7 @@ use super::packet::Kind;
 use super::world::World;
 use super::{A, B, C, FAILOVER_MS};
 use crate::Counter;
-use crate::message::Message;
+use crate::peers::Message;
 
 #[test]
 fn any_response_ends_probation_even_if_every_pong_is_lost() {

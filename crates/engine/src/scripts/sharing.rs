@@ -6,7 +6,7 @@ use leaseflow_protocol::request::Answer;
 use super::packet::Kind;
 use super::world::World;
 use super::{A, B, C, FAILOVER_MS};
-use crate::message::Message;
+use crate::peers::Message;
 use crate::placement::{Notice, Weight};
 use crate::{Counter, Ticket};
 

@@ -35,7 +35,7 @@ struct Probe {
 }
 
 #[derive(Default)]
-pub(super) struct Reach {
+pub(crate) struct Reach {
     /// The tenures that owe us a response.
     probes: BTreeMap<Tenure, Probe>,
     /// The tenures that have ever given one.
@@ -44,7 +44,7 @@ pub(super) struct Reach {
 
 impl Reach {
     /// Starts pinging `tenure`, unless it responds soon.
-    pub(super) fn expect(&mut self, tenure: Tenure, now_ms: u64) {
+    pub(crate) fn expect(&mut self, tenure: Tenure, now_ms: u64) {
         self.probes.entry(tenure).or_insert(Probe {
             owed_since_ms: now_ms,
             asked_ms: now_ms,
@@ -54,14 +54,14 @@ impl Reach {
         });
     }
 
-    pub(super) fn handle_response(&mut self, tenure: Tenure) {
+    pub(crate) fn handle_response(&mut self, tenure: Tenure) {
         if self.probes.remove(&tenure).is_some() {
             self.reached.insert(tenure);
         }
     }
 
     /// Its pings, or their answers, are only behind a long message.
-    pub(super) fn handle_progress(&mut self, tenure: Tenure, now_ms: u64) {
+    pub(crate) fn handle_progress(&mut self, tenure: Tenure, now_ms: u64) {
         if let Some(probe) = self.probes.get_mut(&tenure)
             && probe.relay.is_none()
             && now_ms <= probe.owed_since_ms + EXCUSED_MS_MAX
@@ -70,7 +70,7 @@ impl Reach {
         }
     }
 
-    pub(super) fn handle_relayed_pong(
+    pub(crate) fn handle_relayed_pong(
         &mut self,
         tenure: Tenure,
         relay: Tenure,
@@ -85,25 +85,25 @@ impl Reach {
         }
     }
 
-    pub(super) fn relay_to(&self, tenure: Tenure) -> Option<Tenure> {
+    pub(crate) fn relay_to(&self, tenure: Tenure) -> Option<Tenure> {
         self.probes.get(&tenure)?.relay.map(|(relay, _)| relay)
     }
 
-    pub(super) fn handle_refusal(&mut self, tenure: Tenure, now_ms: u64) {
+    pub(crate) fn handle_refusal(&mut self, tenure: Tenure, now_ms: u64) {
         self.expect(tenure, now_ms);
         self.probes.entry(tenure).and_modify(|probe| probe.refused = true);
     }
 
     /// Whether `tenure` has responded, or is being pinged until it does.
-    pub(super) fn has_tried(&self, tenure: Tenure) -> bool {
+    pub(crate) fn has_tried(&self, tenure: Tenure) -> bool {
         self.has_reached(tenure) || self.probes.contains_key(&tenure)
     }
 
-    pub(super) fn has_reached(&self, tenure: Tenure) -> bool {
+    pub(crate) fn has_reached(&self, tenure: Tenure) -> bool {
         self.reached.contains(&tenure)
     }
 
-    pub(super) fn forget_ended(&mut self, view: &View) {
+    pub(crate) fn forget_ended(&mut self, view: &View) {
         self.probes.retain(|tenure, _| !view.has_ended(*tenure));
         for probe in self.probes.values_mut() {
             probe.relay.take_if(|(relay, _)| view.has_ended(*relay));
@@ -112,7 +112,7 @@ impl Reach {
     }
 
     /// The tenure to ping at this tick, and how many pings it has ignored.
-    pub(super) fn poll_ping(&mut self, overdue_ms: u64, now_ms: u64) -> Option<(Tenure, u32)> {
+    pub(crate) fn poll_ping(&mut self, overdue_ms: u64, now_ms: u64) -> Option<(Tenure, u32)> {
         let interval_ms = overdue_ms.max(PING_INTERVAL_MS_MIN);
         let due = self.probes.iter_mut().filter(|(_, it)| it.asked_ms + interval_ms <= now_ms);
         let (tenure, probe) = due.min_by_key(|(_, probe)| probe.asked_ms)?;
@@ -124,20 +124,20 @@ impl Reach {
     }
 
     /// Whether it has ignored a ping, which is too little to complain of.
-    pub(super) fn is_quiet(&self, tenure: Tenure) -> bool {
+    pub(crate) fn is_quiet(&self, tenure: Tenure) -> bool {
         self.probes.get(&tenure).is_some_and(|probe| probe.pings > 1)
     }
 
-    pub(super) fn silent(&self) -> impl Iterator<Item = Tenure> {
+    pub(crate) fn silent(&self) -> impl Iterator<Item = Tenure> {
         self.those(|probe| probe.pings > PINGS_IGNORED_MAX)
     }
 
     /// Those that answer only through a relay.
-    pub(super) fn relayed(&self) -> impl Iterator<Item = Tenure> {
+    pub(crate) fn relayed(&self) -> impl Iterator<Item = Tenure> {
         self.those(|probe| probe.relay.is_some())
     }
 
-    pub(super) fn gone(&self) -> impl Iterator<Item = Tenure> {
+    pub(crate) fn gone(&self) -> impl Iterator<Item = Tenure> {
         self.those(|probe| probe.refused)
     }
 

@@ -14,7 +14,7 @@ use leaseflow_protocol::Tenure;
 /// A commit that takes this long is slow.
 const SLOW_MS: u64 = 200;
 /// For how long all must be, before a key moves. That outlasts a failover.
-pub(super) const SPELL_MS_MIN: u64 = 3000;
+pub(crate) const SPELL_MS_MIN: u64 = 3000;
 /// Another worker must be this many times as fast as the fastest of them.
 const FASTER_TIMES_MIN: u64 = 4;
 /// A timing, here or there, is believed for this long.
@@ -57,7 +57,7 @@ impl Slowness {
         }
     }
 
-    pub(super) fn review(&mut self, now_ms: u64) {
+    pub(crate) fn review(&mut self, now_ms: u64) {
         self.0.take_if(|spell| now_ms >= spell.latest_ms + TIMING_MS_MAX);
         if let Some(spell) = &mut self.0 {
             spell.faster.retain(|_, heard_ms| now_ms < *heard_ms + TIMING_MS_MAX);
@@ -65,16 +65,16 @@ impl Slowness {
     }
 
     /// From the first slow commit to the latest. So a stall, whose commits end together, is short.
-    pub(super) fn spell_ms(&self) -> u64 {
+    pub(crate) fn spell_ms(&self) -> u64 {
         self.0.as_ref().map_or(0, |spell| spell.latest_ms - spell.began_ms)
     }
 
     /// In order of tenure.
-    pub(super) fn faster(&self) -> impl Iterator<Item = Tenure> {
+    pub(crate) fn faster(&self) -> impl Iterator<Item = Tenure> {
         self.0.iter().flat_map(|spell| spell.faster.keys().copied())
     }
 
-    pub(super) fn is_outpaced(&self) -> bool {
+    pub(crate) fn is_outpaced(&self) -> bool {
         self.faster().next().is_some()
     }
 }

@@ -22,11 +22,9 @@
 //! membership service is down, it can still commit, and stays ready.
 
 use leaseflow_protocol::Tenure;
-use leaseflow_protocol::store::{JournalRequest, Reply, Request, Sequence, Unavailable};
+use leaseflow_protocol::membership::Stall;
+use leaseflow_protocol::store::{JournalRequest, Sequence};
 use xxhash_rust::xxh3::xxh3_64;
-
-use super::state::Coordinator;
-use crate::action::{Action, Call, OwnPurpose, Purpose};
 
 /// After this long the worker serves anyway. Every worker may have the same fault, and small
 /// commits may get through.
@@ -41,7 +39,7 @@ const CHECK_EXCUSED_MS_MAX: u64 = 30_000;
 /// The most that the membership service gives a tenure whose calls fail, grace period included.
 const FAILING_LEASES_MAX: u64 = 5;
 
-pub(super) struct Trial {
+struct Trial {
     began_ms: u64,
     ends_ms: u64,
     /// `None` while an append is out.
@@ -51,101 +49,110 @@ pub(super) struct Trial {
     excused_ms: u64,
 }
 
-impl Coordinator {
-    pub(crate) fn begin_trial(&mut self, ends_ms: u64) {
-        let began_ms = self.cx.now_ms;
-        let next_ms = Some(began_ms);
-        self.set_trial(Some(Trial { began_ms, ends_ms, next_ms, is_check: false, excused_ms: 0 }));
+/// Wherever it is given `journal_ms`, that is since when the journal's own appends have not got on.
+#[derive(Default)]
+pub(crate) struct Trials {
+    trial: Option<Trial>,
+    /// When a trial ran out unanswered.
+    trial_failed_ms: Option<u64>,
+    /// The peers that have been silent since before a trial append was answered, or a dial failed.
+    accused: Vec<Tenure>,
+    next_check_ms: u64,
+    /// When a call to the store last got no reply.
+    pub failed_ms: u64,
+    /// The membership service has not replied for a lease.
+    pub is_out_of_touch: bool,
+}
+
+impl Trials {
+    pub(crate) fn begin(&mut self, ends_ms: u64, now_ms: u64) {
+        let (began_ms, next_ms) = (now_ms, Some(now_ms));
+        self.trial = Some(Trial { began_ms, ends_ms, next_ms, is_check: false, excused_ms: 0 });
     }
 
-    pub(super) fn is_on_trial(&self) -> bool {
+    pub(crate) fn is_on_trial(&self) -> bool {
         self.trial.as_ref().is_some_and(|trial| !trial.is_check)
     }
 
-    pub(super) fn review_check(&mut self) {
-        let (now_ms, (silent, _)) = (self.cx.now_ms, self.cx.peers.complaints());
+    pub(crate) fn tick(&mut self, silent: &[Tenure], journal_ms: Option<u64>, now_ms: u64) {
         self.accused.retain(|tenure| silent.contains(tenure));
         if self.accused.len() == silent.len() && !self.is_out_of_touch {
             self.trial.take_if(|trial| trial.is_check);
         } else if self.trial.is_none() && now_ms >= self.next_check_ms {
-            self.set_trial(Some(Trial {
+            self.trial = Some(Trial {
                 began_ms: now_ms,
                 ends_ms: u64::MAX,
                 next_ms: Some(now_ms),
                 is_check: true,
                 excused_ms: now_ms + CHECK_EXCUSED_MS_MAX,
-            }));
+            });
         }
         // It may be behind an entry that is slow to cross, which speaks for itself.
-        if self.cx.commit.journal.stalled_since_ms().is_some()
-            && let Some(check) = self.trial.as_mut().filter(|trial| trial.is_check)
-        {
+        if let Some(check) = self.trial.as_mut().filter(|it| it.is_check && journal_ms.is_some()) {
             check.began_ms = now_ms;
         }
     }
 
-    pub(crate) fn accuse_if_silent(&mut self, tenure: Tenure) {
-        let (silent, _) = self.cx.peers.complaints();
-        if silent.contains(&tenure) && !self.accused.contains(&tenure) {
+    pub(crate) fn accuse_if_among(&mut self, tenure: Tenure, silent: &[Tenure]) {
+        if silent.contains(&tenure) && !self.accuses(tenure) {
             self.accused.push(tenure);
         }
     }
 
-    pub(super) fn excuse_check(&mut self) {
-        if let Some(check) = self.trial.as_mut().filter(|it| self.cx.now_ms < it.excused_ms) {
-            check.began_ms = self.cx.now_ms;
+    pub(crate) fn accuses(&self, tenure: Tenure) -> bool {
+        self.accused.contains(&tenure)
+    }
+
+    pub(crate) fn handle_progress(&mut self, now_ms: u64) {
+        if let Some(check) = self.trial.as_mut().filter(|it| now_ms < it.excused_ms) {
+            check.began_ms = now_ms;
         }
     }
 
     /// Since when an append of any kind has not got on.
-    pub(super) fn stalled_since_ms(&self) -> Option<u64> {
-        let trial_ms = self.trial.as_ref().map(|trial| trial.began_ms);
-        trial_ms.into_iter().chain(self.cx.commit.journal.stalled_since_ms()).min()
+    fn stalled_since_ms(&self, journal_ms: Option<u64>) -> Option<u64> {
+        self.trial.iter().map(|trial| trial.began_ms).chain(journal_ms).min()
     }
 
-    /// An append has got no reply. Renewals have had theirs since `in_touch_since_ms`.
-    pub(crate) fn resign_if_unable_to_commit(&mut self, in_touch_since_ms: u64) {
-        let Some(stalled_ms) = self.stalled_since_ms().filter(|_| !self.is_on_trial()) else {
-            return;
-        };
+    pub(crate) fn stall(
+        &self,
+        journal_ms: Option<u64>,
+        lease_ms: u64,
+        now_ms: u64,
+    ) -> Option<Stall> {
+        let since_ms = self.stalled_since_ms(journal_ms).filter(|it| now_ms > it + lease_ms / 4)?;
+        Some(if self.failed_ms > since_ms { Stall::Failing } else { Stall::Waiting })
+    }
+
+    /// When to end the tenure if appends still fail. Renewals have had replies since `in_touch_ms`.
+    pub(crate) fn resigns_ms(
+        &self,
+        journal_ms: Option<u64>,
+        in_touch_ms: u64,
+        lease_ms: u64,
+    ) -> Option<u64> {
+        let stalled_ms = self.stalled_since_ms(journal_ms).filter(|_| !self.is_on_trial())?;
         let is_known = self.trial_failed_ms.is_some_and(|it| stalled_ms < it + TRIAL_MS_MAX);
         let leases = if is_known { 1 } else { FAILING_LEASES_MAX };
-        let patience_ms = leases * u64::from(self.cx.config.profile.lease_timeout_ms);
-        if !self.is_sealed && self.cx.now_ms >= stalled_ms.max(in_touch_since_ms) + patience_ms {
-            tracing::warn!("the store takes renewals but no journal entry; starting a new tenure");
-            self.is_sealed = true;
-        }
+        Some(stalled_ms.max(in_touch_ms) + leases * lease_ms)
     }
 
-    fn set_trial(&mut self, trial: Option<Trial>) {
-        self.trial = trial;
-        self.cx.placement.loads.is_on_trial = self.is_on_trial();
-    }
-
-    pub(super) fn poll_trial(&mut self) -> Option<Action> {
-        let (trial, tenure, now_ms) = (self.trial.as_mut()?, self.cx.tenure, self.cx.now_ms);
-        if now_ms >= trial.ends_ms {
+    pub(crate) fn poll(&mut self, now_ms: u64) -> Option<JournalRequest> {
+        if self.trial.take_if(|trial| now_ms >= trial.ends_ms).is_some() {
             self.trial_failed_ms = Some(now_ms);
-            self.set_trial(None);
-            return None;
         }
-        trial.next_ms.take_if(|next_ms| *next_ms <= now_ms)?;
+        self.trial.as_mut()?.next_ms.take_if(|next_ms| *next_ms <= now_ms)?;
         // The store's client compresses entries.
         let noise = (0..TRIAL_BYTES).map(|place| xxh3_64(&place.to_le_bytes()) as u8);
         let entry = Vec::from_iter(noise).into();
-        let append = JournalRequest::Append { sequence: Sequence::default(), entry };
-        let call = Call(Purpose::Own(tenure, OwnPurpose::Trial));
-        Some(Action::Store(call, Request::Journal(tenure, append)))
+        Some(JournalRequest::Append { sequence: Sequence::default(), entry })
     }
 
-    pub(super) fn handle_trial(&mut self, reply: Result<Reply, Unavailable>) {
-        if let Ok(Reply::Journal { sealed, .. }) = reply {
-            self.is_sealed |= sealed;
-            (self.accused, _) = self.cx.peers.complaints();
-            self.next_check_ms = self.cx.now_ms + CHECK_PAUSE_MS;
-            self.set_trial(None);
-        } else if let Some(trial) = &mut self.trial {
-            trial.next_ms = Some(self.cx.now_ms + TRIAL_PAUSE_MS);
-        }
+    pub(crate) fn handle_answer(&mut self, silent: Vec<Tenure>, now_ms: u64) {
+        (self.trial, self.accused, self.next_check_ms) = (None, silent, now_ms + CHECK_PAUSE_MS);
+    }
+
+    pub(crate) fn handle_failure(&mut self, now_ms: u64) {
+        self.trial.iter_mut().for_each(|trial| trial.next_ms = Some(now_ms + TRIAL_PAUSE_MS));
     }
 }

@@ -11,8 +11,8 @@
 
 use leaseflow_protocol::{Record, SnapshotEpoch};
 
-use crate::barrier::Barrier;
-use crate::commit::{Commit, Waiter};
+use super::journal::{Journal, Waiter};
+use crate::commit::Barrier;
 
 pub(crate) type Snapshots = Barrier<SnapshotEpoch>;
 
@@ -23,9 +23,9 @@ impl From<SnapshotEpoch> for Waiter {
 }
 
 impl Snapshots {
-    pub(crate) fn enter_that_of(&mut self, record: &Record, commit: &mut Commit) {
+    pub(crate) fn enter_that_of(&mut self, record: &Record, journal: &mut Journal) {
         if let Some(before_image) = record.before_image() {
-            self.enter(before_image.snapshot, commit);
+            self.enter(before_image.snapshot, journal);
         }
     }
 }

@@ -6,7 +6,7 @@ use slotmap::DenseSlotMap;
 
 use crate::admission::Place;
 use crate::ids::{JobId, Priority, Ticket};
-use crate::message::Task;
+use crate::peers::Task;
 
 pub(crate) type Jobs = DenseSlotMap<JobId, Job>;
 

@@ -3,7 +3,7 @@
 //! A tenure *enters* an epoch between two parts. Parts that are still out from before it are
 //! stragglers. Once the last of those is in the journal, a marker follows it there.
 
-use crate::commit::{Commit, Waiter};
+use super::journal::{Journal, Waiter};
 
 #[derive(Default)]
 pub(crate) struct Barrier<Epoch> {
@@ -25,10 +25,10 @@ impl<Epoch: Copy + Ord + Into<Waiter>> Barrier<Epoch> {
         self.entered
     }
 
-    pub(crate) fn enter(&mut self, epoch: Epoch, commit: &mut Commit) {
+    pub(crate) fn enter(&mut self, epoch: Epoch, journal: &mut Journal) {
         if epoch > self.entered {
             (self.entered, self.stragglers) = (epoch, self.parts_running);
-            self.mark_unless_straggling(commit);
+            self.mark_unless_straggling(journal);
         }
     }
 
@@ -39,17 +39,17 @@ impl<Epoch: Copy + Ord + Into<Waiter>> Barrier<Epoch> {
     }
 
     /// Notes that a part which was dispatched in `epoch` is in the journal.
-    pub(crate) fn end_part(&mut self, epoch: Epoch, commit: &mut Commit) {
+    pub(crate) fn end_part(&mut self, epoch: Epoch, journal: &mut Journal) {
         self.parts_running -= 1;
         if epoch < self.entered {
             self.stragglers -= 1;
-            self.mark_unless_straggling(commit);
+            self.mark_unless_straggling(journal);
         }
     }
 
-    fn mark_unless_straggling(&mut self, commit: &mut Commit) {
+    fn mark_unless_straggling(&mut self, journal: &mut Journal) {
         if self.stragglers == 0 {
-            commit.journal.hold(self.entered.into());
+            journal.hold(self.entered.into());
         }
     }
 }
