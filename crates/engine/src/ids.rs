@@ -11,9 +11,9 @@ slotmap::new_key_type! {
     pub(crate) struct JobId;
 }
 
-/// A key's place in the cache. It is stable while anything is going on around the key.
+/// Names a key's line in the cache. It is stable while anything is going on around the key.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Slot(pub u32);
+pub(crate) struct LineId(pub u32);
 
 /// One try at acquiring one key. A tenure never reuses a number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -37,7 +37,7 @@ pub(crate) struct Arrival {
 
 /// How one job is counted.
 #[derive(Debug)]
-pub(crate) struct Place {
+pub(crate) struct Seat {
     flow: usize,
     entry: Tenure,
     bytes: usize,
@@ -134,7 +134,7 @@ impl Admission {
         }
     }
 
-    /// Gives the request a place, or the reason why not. `run_delay_ms` says how long so many jobs
+    /// Gives the request a seat, or the reason why not. `run_delay_ms` says how long so many jobs
     /// would wait for the executors, and `argument_hash` how to tell others with the same hottest
     /// key.
     pub(crate) fn admit(
@@ -143,7 +143,7 @@ impl Admission {
         run_delay_ms: impl FnOnce(usize) -> f32,
         argument_hash: impl FnOnce() -> Option<ArgumentHash>,
         now_ms: u64,
-    ) -> Result<Place, &'static str> {
+    ) -> Result<Seat, &'static str> {
         let Arrival { entry, bytes, timeout_ms, .. } = *arrival;
         let index = self.flow_of(arrival, now_ms);
         let flow = &mut self.flows[index];
@@ -173,10 +173,10 @@ impl Admission {
         }
         flow.bytes += bytes;
         self.bytes += bytes;
-        let mut place =
-            Place { flow: index, entry, bytes, admitted_ms: now_ms, state: State::Excused };
-        self.set_state(&mut place, State::Waiting);
-        Ok(place)
+        let mut seat =
+            Seat { flow: index, entry, bytes, admitted_ms: now_ms, state: State::Excused };
+        self.set_state(&mut seat, State::Waiting);
+        Ok(seat)
     }
 
     fn flow_of(&mut self, arrival: &Arrival, now_ms: u64) -> usize {
@@ -213,19 +213,19 @@ impl Admission {
         unreachable!("there is always room for the shared flow")
     }
 
-    /// Moves a job to the place that it has been given in another flow.
-    pub(crate) fn transfer(&mut self, place: &mut Place, new: Place) {
-        let admitted_ms = place.admitted_ms;
-        self.remove(&mut mem::replace(place, Place { admitted_ms, ..new }));
+    /// Moves a job to the seat that it has been given in another flow.
+    pub(crate) fn transfer(&mut self, seat: &mut Seat, new: Seat) {
+        let admitted_ms = seat.admitted_ms;
+        self.remove(&mut mem::replace(seat, Seat { admitted_ms, ..new }));
     }
 
-    fn set_state(&mut self, place: &mut Place, state: State) {
-        let old = mem::replace(&mut place.state, state);
+    fn set_state(&mut self, seat: &mut Seat, state: State) {
+        let old = mem::replace(&mut seat.state, state);
         if old == state {
             return;
         }
         assert_ne!(old, State::Finished, "a job that is over is not counted again");
-        let flow = &mut self.flows[place.flow];
+        let flow = &mut self.flows[seat.flow];
         let started = |state| usize::from(state == State::Started);
         flow.started = flow.started + started(state) - started(old);
         self.started = self.started + started(state) - started(old);
@@ -235,8 +235,8 @@ impl Admission {
         flow.committing = flow.committing + committing(state) - committing(old);
         self.committing = self.committing + committing(state) - committing(old);
         flow.codel.record_length(flow.jobs);
-        if place.entry != self.tenure && counted(state) != counted(old) {
-            let jobs = flow.forwarded_by.entry(place.entry).or_default();
+        if seat.entry != self.tenure && counted(state) != counted(old) {
+            let jobs = flow.forwarded_by.entry(seat.entry).or_default();
             *jobs = *jobs + counted(state) - counted(old);
         }
     }
@@ -246,15 +246,15 @@ impl Admission {
     }
 
     /// Whether a new job may start at once. If not, it is queued until [`Self::poll`] gives it.
-    pub(crate) fn try_start(&mut self, id: JobId, place: &Place, is_store_behind: bool) -> bool {
-        let flow = &self.flows[place.flow];
+    pub(crate) fn try_start(&mut self, id: JobId, seat: &Seat, is_store_behind: bool) -> bool {
+        let flow = &self.flows[seat.flow];
         if !is_store_behind && !flow.is_listed && self.has_room_in_window(flow) {
             return true;
         }
-        let flow = &mut self.flows[place.flow];
+        let flow = &mut self.flows[seat.flow];
         flow.queue.push_back(id);
         if !mem::replace(&mut flow.is_listed, true) {
-            self.turns.push_back(place.flow);
+            self.turns.push_back(seat.flow);
         }
         false
     }
@@ -276,13 +276,13 @@ impl Admission {
     }
 
     /// Notes that a job has begun a round of gathering.
-    pub(crate) fn start(&mut self, place: &mut Place) {
-        self.set_state(place, State::Started);
+    pub(crate) fn start(&mut self, seat: &mut Seat) {
+        self.set_state(seat, State::Started);
     }
 
     /// A job's start tag: after the rest of its flow, and no earlier than what is running now.
-    pub(crate) fn tag(&mut self, place: &Place, virtual_time: u64) -> u64 {
-        let flow = &mut self.flows[place.flow];
+    pub(crate) fn tag(&mut self, seat: &Seat, virtual_time: u64) -> u64 {
+        let flow = &mut self.flows[seat.flow];
         let tag = flow.next_tag.max(virtual_time);
         flow.next_tag = tag + 1;
         tag
@@ -295,41 +295,41 @@ impl Admission {
     }
 
     /// Notes that a job is queued, or has been forwarded.
-    pub(crate) fn wait(&mut self, place: &mut Place) {
-        self.set_state(place, State::Waiting);
+    pub(crate) fn wait(&mut self, seat: &mut Seat) {
+        self.set_state(seat, State::Waiting);
     }
 
     /// Notes that a job's keys are slow to come.
-    pub(crate) fn excuse(&mut self, place: &mut Place) {
-        self.set_state(place, State::Excused);
+    pub(crate) fn excuse(&mut self, seat: &mut Seat) {
+        self.set_state(seat, State::Excused);
     }
 
     /// Notes that a job has run, and would have taken `service_ms` with no other in its way.
-    pub(crate) fn finish(&mut self, place: &mut Place, service_ms: f32, now_ms: u64) {
-        let latency_ms = (now_ms - place.admitted_ms) as f32;
+    pub(crate) fn finish(&mut self, seat: &mut Seat, service_ms: f32, now_ms: u64) {
+        let latency_ms = (now_ms - seat.admitted_ms) as f32;
         let service_ms = service_ms.min(latency_ms);
         // An excused job was counted only for the first part of that.
-        let counted_ms = if place.state == State::Excused {
+        let counted_ms = if seat.state == State::Excused {
             service_ms.min(self.delay_target_ms)
         } else {
             service_ms
         };
-        self.flows[place.flow].codel.record_finish(latency_ms - service_ms, counted_ms);
-        self.set_state(place, State::Committing);
+        self.flows[seat.flow].codel.record_finish(latency_ms - service_ms, counted_ms);
+        self.set_state(seat, State::Committing);
     }
 
     /// Notes that the worker that a job was forwarded to had no room for it.
-    pub(crate) fn back_off(&mut self, place: &mut Place) {
-        self.set_state(place, State::Finished);
-        let flow = &mut self.flows[place.flow];
+    pub(crate) fn back_off(&mut self, seat: &mut Seat) {
+        self.set_state(seat, State::Finished);
+        let flow = &mut self.flows[seat.flow];
         flow.codel.back_off(flow.jobs);
     }
 
     /// Notes that a job has been answered.
-    pub(crate) fn remove(&mut self, place: &mut Place) {
-        self.set_state(place, State::Finished);
-        self.flows[place.flow].bytes -= place.bytes;
-        self.bytes -= place.bytes;
+    pub(crate) fn remove(&mut self, seat: &mut Seat) {
+        self.set_state(seat, State::Finished);
+        self.flows[seat.flow].bytes -= seat.bytes;
+        self.bytes -= seat.bytes;
     }
 
     /// Gives the queued jobs to refuse, and why. Some may have ended meanwhile.

@@ -18,6 +18,6 @@ mod flows;
 mod quotas;
 mod window;
 
-pub(crate) use self::flows::{Admission, Arrival, Place};
+pub(crate) use self::flows::{Admission, Arrival, Seat};
 pub use self::quotas::Quotas;
 pub(crate) use self::quotas::TOO_SLOW;

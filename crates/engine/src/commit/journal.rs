@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::calls::{Backoff, Pace};
 use crate::config::Config;
-use crate::ids::{JobId, Map, Slot};
+use crate::ids::{JobId, LineId, Map};
 use crate::peers::Message;
 
 /// Answers and grants queue behind full entries, so new work stops when this many have no
@@ -82,7 +82,7 @@ pub(crate) enum Waiter {
         commits: u64,
     },
     /// A key to reconcile again, which is how a grant comes to be sent.
-    Key(Slot),
+    Key(LineId),
     Snapshot(SnapshotEpoch),
     Deployment(DeploymentId),
 }

@@ -20,7 +20,7 @@ impl Coordinator {
     pub(super) fn ask_for_confirmations(&mut self) {
         for (id, nonce) in self.scheduler.held.take_untold() {
             // Or a few whose clients have gone would fill the window, and hold up other keys.
-            self.admission.excuse(&mut self.jobs[id].place);
+            self.admission.excuse(&mut self.jobs[id].seat);
             let origin = mem::replace(&mut self.jobs[id].origin, Origin::Nobody);
             self.reply(origin, Answer::Held(nonce));
         }

@@ -67,7 +67,7 @@ impl Coordinator {
         let (job, cx) = (&mut self.jobs[id], &mut self.cx);
         let (began_ms, round_ms) = self.leases.round(id);
         self.admission.window.record_round(began_ms, round_ms);
-        self.admission.finish(&mut job.place, round_ms as f32 + run_ms, cx.now_ms);
+        self.admission.finish(&mut job.seat, round_ms as f32 + run_ms, cx.now_ms);
         self.leases.record_uses(cx, id, &job.task);
         job.crossed_workers |= self.leases.let_go(id);
         cx.stats.count(Counter::Finished);
@@ -105,10 +105,10 @@ impl Coordinator {
         let cx = &self.cx;
         if !answer.is_overloaded() {
             // Whether its wait there was too long is for that worker to judge.
-            self.admission.finish(&mut job.place, f32::INFINITY, cx.now_ms);
+            self.admission.finish(&mut job.seat, f32::INFINITY, cx.now_ms);
         } else if job.deadline_ms > cx.now_ms + 2 * cx.config.delay_target_ms {
             // A job in a great hurry is refused by a holder that has room for all others.
-            self.admission.back_off(&mut job.place);
+            self.admission.back_off(&mut job.seat);
         }
         let job = self.remove(id).expect("it was just found");
         if let (Origin::Client(ticket), Answer::Decided { .. }) = (job.origin, &answer) {
@@ -178,9 +178,9 @@ impl Coordinator {
                     let job = &mut self.jobs[id];
                     // One that has missed before may be taking turns with others, which is a queue.
                     if job.task.discovered.is_empty() {
-                        self.admission.excuse(&mut job.place);
+                        self.admission.excuse(&mut job.seat);
                     } else {
-                        self.admission.wait(&mut job.place);
+                        self.admission.wait(&mut job.seat);
                     }
                 }
                 (Phase::Forwarded { .. }, _) => self.review_forward(id),
@@ -255,7 +255,7 @@ impl Coordinator {
         if matches!(job.phase, Phase::Started) {
             self.leases.let_go(id);
         }
-        self.admission.remove(&mut job.place);
+        self.admission.remove(&mut job.seat);
         Some(job)
     }
 

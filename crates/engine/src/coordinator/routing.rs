@@ -10,7 +10,7 @@ use leaseflow_protocol::{Key, Space, Tenure};
 
 use super::confirming::UNCONFIRMED;
 use super::state::Coordinator;
-use crate::admission::{Arrival, Place};
+use crate::admission::{Arrival, Seat};
 use crate::execute::Want;
 use crate::ids::{JobId, Set, Ticket};
 use crate::leases::{GatherRequest, Stage};
@@ -73,8 +73,8 @@ impl Coordinator {
             return self.confirm(origin, nonce);
         }
         let hottest = self.hottest_key_of(&task);
-        let place = match self.seek_place(&task, hottest.as_ref(), timeout_ms) {
-            Ok(place) => place,
+        let seat = match self.seek_seat(&task, hottest.as_ref(), timeout_ms) {
+            Ok(seat) => seat,
             Err(reason) => {
                 return self.reply(origin, task.submission.not_run(Code::Overloaded, reason));
             }
@@ -84,7 +84,7 @@ impl Coordinator {
             task,
             origin,
             deadline_ms: self.cx.now_ms + u64::from(timeout_ms),
-            place,
+            seat,
             phase: Phase::Queued,
             tag: None,
             patience_ms: self.cx.config.patience_ms,
@@ -105,12 +105,12 @@ impl Coordinator {
         placement.hottest(task.wants(placement).map(|(key, _)| key))
     }
 
-    fn seek_place(
+    fn seek_seat(
         &mut self,
         task: &Task,
         hottest: Option<&HottestKey>,
         timeout_ms: u32,
-    ) -> Result<Place, &'static str> {
+    ) -> Result<Seat, &'static str> {
         let (Submission { operation, workflow, bytes, .. }, now_ms) =
             (&*task.submission, self.cx.now_ms);
         let arrival = Arrival {
@@ -127,8 +127,8 @@ impl Coordinator {
             _ => None,
         };
         let run_delay_ms = |jobs| self.scheduler.expected_delay_ms(jobs, now_ms);
-        let place = self.admission.admit(&arrival, run_delay_ms, argument_hash, now_ms);
-        place.inspect_err(|_| self.cx.stats.count(Counter::Overloaded))
+        let seat = self.admission.admit(&arrival, run_delay_ms, argument_hash, now_ms);
+        seat.inspect_err(|_| self.cx.stats.count(Counter::Overloaded))
     }
 
     /// Routes a job again. If it has turned out to have a hot key, it moves to that key's flow.
@@ -137,8 +137,8 @@ impl Coordinator {
         let hottest = self.hottest_key_of(&job.task);
         if hottest.is_some() && !job.has_hot_key {
             let task = job.task.clone();
-            match self.seek_place(&task, hottest.as_ref(), task.submission.timeout_ms) {
-                Ok(place) => self.admission.transfer(&mut self.jobs[id].place, place),
+            match self.seek_seat(&task, hottest.as_ref(), task.submission.timeout_ms) {
+                Ok(seat) => self.admission.transfer(&mut self.jobs[id].seat, seat),
                 Err(reason) => return self.give_up(id, Code::Overloaded, reason),
             }
             let job = &mut self.jobs[id];
@@ -193,15 +193,15 @@ impl Coordinator {
         let job = &mut self.jobs[id];
         if only.is_some() {
             job.has_turn = false;
-            self.admission.excuse(&mut job.place);
-        } else if job.has_turn || self.admission.try_start(id, &job.place, is_store_behind) {
+            self.admission.excuse(&mut job.seat);
+        } else if job.has_turn || self.admission.try_start(id, &job.seat, is_store_behind) {
             job.has_turn = true;
-            self.admission.start(&mut job.place);
+            self.admission.start(&mut job.seat);
         } else {
             self.cx.stats.count(Counter::Queued);
             job.crossed_workers |= self.leases.let_go(id);
             job.phase = Phase::Queued;
-            return self.admission.wait(&mut job.place);
+            return self.admission.wait(&mut job.seat);
         }
         job.phase = Phase::Started;
         let wanted =
@@ -214,7 +214,7 @@ impl Coordinator {
 
     fn schedule(&mut self, id: JobId) {
         let (job, virtual_time) = (&mut self.jobs[id], self.scheduler.virtual_time());
-        job.tag.get_or_insert_with(|| self.admission.tag(&job.place, virtual_time));
+        job.tag.get_or_insert_with(|| self.admission.tag(&job.seat, virtual_time));
         self.leases.prefetch_keys_of(id);
         self.scheduler.push(id, job);
     }
@@ -258,7 +258,7 @@ impl Coordinator {
         else {
             return;
         };
-        self.admission.start(&mut job.place);
+        self.admission.start(&mut job.seat);
         self.schedule(id);
     }
 
@@ -268,7 +268,7 @@ impl Coordinator {
         job.phase =
             Phase::Forwarded { to, sent_ms: cx.now_ms, is_relayed: cx.peers.is_relayed(to) };
         job.has_turn = false;
-        self.admission.wait(&mut job.place);
+        self.admission.wait(&mut job.seat);
         let task = Task { hops: job.task.hops.saturating_add(1), ..job.task.clone() };
         let timeout_ms = job.deadline_ms.saturating_sub(cx.now_ms) as u32;
         let number = cx.peers.next_forward();

@@ -8,7 +8,7 @@ use leaseflow_protocol::{Key, Value};
 use serde::{Deserialize, Serialize};
 
 use super::split::Owner;
-use crate::ids::{JobId, Slot};
+use crate::ids::{JobId, LineId};
 use crate::submission::Submission;
 
 /// The most that an after-image of a write takes besides its key and its values.
@@ -43,7 +43,7 @@ pub(crate) enum RunEnd {
 /// One key, for the length of one part.
 #[derive(Clone, Debug)]
 pub(crate) struct Cell {
-    pub slot: Slot,
+    pub line_id: LineId,
     pub key: Key,
     pub value: Option<Value>,
     pub writable: bool,

@@ -12,7 +12,7 @@ use proptest::prelude::*;
 use super::counter::ESCROWS_MAX;
 use super::transaction::Transaction;
 use super::{Cell, Counting, Owner, Split};
-use crate::ids::Slot;
+use crate::ids::LineId;
 
 const COUNTERS: [&str; 2] = ["fees", "budget"];
 /// Each miss teaches a run something, and there is only so much to learn.
@@ -94,7 +94,7 @@ impl workflow::Transaction for Keys {
 
 fn cell(key: Key, value: Option<Value>) -> Cell {
     Cell {
-        slot: Slot::default(),
+        line_id: LineId::default(),
         key,
         value,
         writable: true,

@@ -12,11 +12,11 @@
 
 use leaseflow_protocol::{Key, Record, Stamp, Tenure};
 
-use super::entry::{Acquisition, Lease, Step};
+use super::line::{Acquisition, AttemptState, Lease};
 use super::table::{Event, Leases};
 use crate::commit::Waiter;
 use crate::context::Context;
-use crate::ids::{Attempt, Slot};
+use crate::ids::{Attempt, LineId};
 use crate::peers::{Grant, LeaseReply, LeaseRequest, Message};
 use crate::placement::{Terms, Weight};
 use crate::stats::Counter;
@@ -27,50 +27,54 @@ const BACKOFFS_MAX: u32 = 2;
 
 impl Leases {
     /// Starts an attempt on a key that is not held, or adds to the terms of the one in progress.
-    pub(super) fn want(&mut self, cx: &mut Context, slot: Slot, terms: Terms) {
-        let entry = &self.cache[slot];
-        if entry.record.stamp() == Stamp::default() && entry.acquisition().is_none() {
-            return self.claim_unknown(cx, slot);
+    pub(super) fn want(&mut self, cx: &mut Context, line_id: LineId, terms: Terms) {
+        let line = &self.cache[line_id];
+        if line.record.stamp() == Stamp::default() && line.acquisition().is_none() {
+            return self.claim_unknown(cx, line_id);
         }
-        let acquisition = self.begin_attempt(cx, slot);
+        let acquisition = self.begin_attempt(cx, line_id);
         acquisition.terms = Some(acquisition.terms.map_or(terms, |others| others.merge(terms)));
-        self.mark_dirty(slot);
+        self.mark_dirty(line_id);
     }
 
-    pub(super) fn begin_attempt(&mut self, cx: &mut Context, slot: Slot) -> &mut Acquisition {
-        if self.cache[slot].acquisition().is_none() {
+    pub(super) fn begin_attempt(&mut self, cx: &mut Context, line_id: LineId) -> &mut Acquisition {
+        if self.cache[line_id].acquisition().is_none() {
             // Our own handoff must be durable before we pass it on (rule 5).
-            if !self.is_durable(cx, slot) {
-                cx.commit.journal.hold(Waiter::Key(slot));
+            if !self.is_durable(cx, line_id) {
+                cx.commit.journal.hold(Waiter::Key(line_id));
             }
             self.attempts += 1;
-            let entry = &mut self.cache[slot];
-            assert_ne!(entry.lease, Lease::Held, "a held key has no attempt");
-            entry.contention_mut().acquisition = Some(Box::new(Acquisition {
+            let line = &mut self.cache[line_id];
+            assert_ne!(line.lease, Lease::Held, "a held key has no attempt");
+            line.contention_mut().acquisition = Some(Box::new(Acquisition {
                 attempt: Attempt(self.attempts),
-                last_known: entry.record.clone(),
+                last_known: line.record.clone(),
                 hint: None,
                 terms: None,
                 backoffs: 0,
-                step: if entry.awaits_first_claim { Step::Claiming } else { Step::ToAsk },
+                state: if line.awaits_first_claim {
+                    AttemptState::Claiming
+                } else {
+                    AttemptState::ToAsk
+                },
                 revoked: Stamp::default(),
             }));
         }
-        self.acquisition(slot)
+        self.acquisition(line_id)
     }
 
     /// Starts the attempt that gets a lent key back, whose request goes with the grant.
     pub(super) fn begin_return(
         &mut self,
         cx: &mut Context,
-        slot: Slot,
+        line_id: LineId,
         terms: Terms,
     ) -> LeaseRequest {
         let until_ms = cx.now_ms + cx.config.peer_timeout_ms;
-        self.wake_at(cx, until_ms, slot);
-        let acquisition = self.begin_attempt(cx, slot);
-        (acquisition.terms, acquisition.step) =
-            (Some(terms), Step::Asking { sent: terms, until_ms });
+        self.wake_at(cx, until_ms, line_id);
+        let acquisition = self.begin_attempt(cx, line_id);
+        (acquisition.terms, acquisition.state) =
+            (Some(terms), AttemptState::Asking { sent: terms, until_ms });
         LeaseRequest {
             from: cx.tenure,
             attempt: acquisition.attempt,
@@ -79,36 +83,40 @@ impl Leases {
         }
     }
 
-    pub(super) fn end_attempt(&mut self, slot: Slot) {
-        let entry = &mut self.cache[slot];
-        entry.awaits_first_claim = false;
-        if let Some(contention) = entry.if_contended() {
+    pub(super) fn end_attempt(&mut self, line_id: LineId) {
+        let line = &mut self.cache[line_id];
+        line.awaits_first_claim = false;
+        if let Some(contention) = line.if_contended() {
             contention.acquisition = None;
         }
     }
 
-    pub(super) fn acquisition(&mut self, slot: Slot) -> &mut Acquisition {
-        self.cache[slot].contention_mut().acquisition.as_mut().expect("an attempt is in progress")
+    pub(super) fn acquisition(&mut self, line_id: LineId) -> &mut Acquisition {
+        self.cache[line_id]
+            .contention_mut()
+            .acquisition
+            .as_mut()
+            .expect("an attempt is in progress")
     }
 
-    pub(super) fn is_in_progress(&self, slot: Slot, attempt: Attempt) -> bool {
-        let current = self.cache.get(slot).and_then(|entry| entry.acquisition());
+    pub(super) fn is_in_progress(&self, line_id: LineId, attempt: Attempt) -> bool {
+        let current = self.cache.get(line_id).and_then(|line| line.acquisition());
         current.is_some_and(|current| current.attempt == attempt)
     }
 
     /// Whether a reply is to the attempt in progress, the only kind that counts (rule 6).
-    pub(super) fn is_current(&self, cx: &mut Context, slot: Slot, attempt: Attempt) -> bool {
-        let is_current = self.is_in_progress(slot, attempt);
+    pub(super) fn is_current(&self, cx: &mut Context, line_id: LineId, attempt: Attempt) -> bool {
+        let is_current = self.is_in_progress(line_id, attempt);
         cx.stats.add(Counter::StaleGrants, usize::from(!is_current));
         is_current
     }
 
     /// Takes an attempt's next step: asks a live holder, waits for an ended one to be retired, or
     /// else claims.
-    pub(super) fn reconcile_acquisition(&mut self, cx: &mut Context, slot: Slot) {
+    pub(super) fn reconcile_acquisition(&mut self, cx: &mut Context, line_id: LineId) {
         // Nothing is sent until our own handoff of the key, if any, is durable (rule 5).
         let Some(acquisition) =
-            self.cache[slot].acquisition().filter(|_| self.is_durable(cx, slot))
+            self.cache[line_id].acquisition().filter(|_| self.is_durable(cx, line_id))
         else {
             return;
         };
@@ -117,47 +125,51 @@ impl Leases {
         let live_holder = holder.filter(|holder| !cx.view.has_ended(*holder));
         let is_recovering =
             live_holder.is_none() && holder.is_some_and(|holder| !cx.view.is_retired(holder));
-        match (acquisition.step, live_holder.zip(acquisition.terms)) {
-            (Step::Claiming, _) => {}
-            (Step::Asking { until_ms, .. }, Some(_)) if cx.now_ms >= until_ms => {
+        match (acquisition.state, live_holder.zip(acquisition.terms)) {
+            (AttemptState::Claiming, _) => {}
+            (AttemptState::Asking { until_ms, .. }, Some(_)) if cx.now_ms >= until_ms => {
                 cx.stats.count(Counter::LeaseRequestsTimedOut);
-                self.acquisition(slot).backoffs = BACKOFFS_MAX.min(acquisition.backoffs + 1);
-                self.claim(cx, slot);
+                self.acquisition(line_id).backoffs = BACKOFFS_MAX.min(acquisition.backoffs + 1);
+                self.claim(cx, line_id);
             }
-            (Step::Asking { sent, until_ms }, Some((_, terms))) if sent == terms => {
-                self.wake_at(cx, until_ms, slot)
+            (AttemptState::Asking { sent, until_ms }, Some((_, terms))) if sent == terms => {
+                self.wake_at(cx, until_ms, line_id)
             }
-            (Step::ToAsk | Step::Asking { .. }, Some((holder, terms))) => {
-                self.send_request(cx, slot, holder, terms)
+            (AttemptState::ToAsk | AttemptState::Asking { .. }, Some((holder, terms))) => {
+                self.send_request(cx, line_id, holder, terms)
             }
-            (Step::ToAsk | Step::Asking { .. }, None) if is_recovering => {
+            (AttemptState::ToAsk | AttemptState::Asking { .. }, None) if is_recovering => {
                 let until_ms = cx.now_ms + cx.config.peer_timeout_ms;
-                let acquisition = self.acquisition(slot);
+                let acquisition = self.acquisition(line_id);
                 // The next holder has not been slow.
-                (acquisition.step, acquisition.backoffs) =
-                    (Step::AwaitingRetirement { until_ms }, 0);
-                self.wake_at(cx, until_ms, slot);
+                (acquisition.state, acquisition.backoffs) =
+                    (AttemptState::AwaitingRetirement { until_ms }, 0);
+                self.wake_at(cx, until_ms, line_id);
             }
-            (Step::AwaitingRetirement { until_ms }, _) if is_recovering && cx.now_ms < until_ms => {
-                self.wake_at(cx, until_ms, slot);
+            (AttemptState::AwaitingRetirement { until_ms }, _)
+                if is_recovering && cx.now_ms < until_ms =>
+            {
+                self.wake_at(cx, until_ms, line_id);
             }
-            (Step::ToClaim { at_ms }, _) if cx.now_ms < at_ms => self.wake_at(cx, at_ms, slot),
-            _ => self.claim(cx, slot),
+            (AttemptState::ToClaim { at_ms }, _) if cx.now_ms < at_ms => {
+                self.wake_at(cx, at_ms, line_id)
+            }
+            _ => self.claim(cx, line_id),
         }
     }
 
-    fn send_request(&mut self, cx: &mut Context, slot: Slot, holder: Tenure, terms: Terms) {
-        let acquisition = self.acquisition(slot);
-        let until_ms = match acquisition.step {
-            Step::Asking { until_ms, .. } => until_ms,
+    fn send_request(&mut self, cx: &mut Context, line_id: LineId, holder: Tenure, terms: Terms) {
+        let acquisition = self.acquisition(line_id);
+        let until_ms = match acquisition.state {
+            AttemptState::Asking { until_ms, .. } => until_ms,
             _ => cx.now_ms + (cx.config.peer_timeout_ms << acquisition.backoffs),
         };
-        acquisition.step = Step::Asking { sent: terms, until_ms };
+        acquisition.state = AttemptState::Asking { sent: terms, until_ms };
         let token = acquisition.hint.map_or(acquisition.last_known.token, |(_, token)| token);
         let request = LeaseRequest { from: cx.tenure, attempt: acquisition.attempt, token, terms };
         cx.stats.count(Counter::LeaseRequests);
-        cx.send(holder, Message::LeaseRequest(self.cache[slot].key.clone(), request));
-        self.wake_at(cx, until_ms, slot);
+        cx.send(holder, Message::LeaseRequest(self.cache[line_id].key.clone(), request));
+        self.wake_at(cx, until_ms, line_id);
     }
 
     pub(crate) fn handle_lease_reply(
@@ -176,73 +188,75 @@ impl Leases {
                 .drain(..)
                 .for_each(|request| self.handle_lease_request(cx, key, request));
         }
-        let Some(slot) = self.cache.find(key) else { return cx.stats.count(Counter::StaleGrants) };
-        if !self.is_current(cx, slot, attempt) {
+        let Some(line_id) = self.cache.find(key) else {
+            return cx.stats.count(Counter::StaleGrants);
+        };
+        if !self.is_current(cx, line_id, attempt) {
             return;
         }
         match reply {
-            LeaseReply::Grant(grant) if self.may_adopt(cx, slot, &grant.record) => {
-                self.handle_grant(cx, slot, grant)
+            LeaseReply::Grant(grant) if self.may_adopt(cx, line_id, &grant.record) => {
+                self.handle_grant(cx, line_id, grant)
             }
             LeaseReply::Grant(_) => cx.stats.count(Counter::StaleGrants),
-            LeaseReply::ReadLease(record) => self.handle_read_lease(cx, slot, record),
+            LeaseReply::ReadLease(record) => self.handle_read_lease(cx, line_id, record),
             LeaseReply::Moved(record) => {
-                self.acquisition(slot).hint = None;
-                let step = if self.follow(slot, record) {
-                    Step::ToAsk
+                self.acquisition(line_id).hint = None;
+                let state = if self.follow(line_id, record) {
+                    AttemptState::ToAsk
                 } else {
-                    Step::ToClaim { at_ms: 0 }
+                    AttemptState::ToClaim { at_ms: 0 }
                 };
-                self.resume(slot, step);
+                self.resume(line_id, state);
             }
-            LeaseReply::Stay(weight) => self.handle_stay(cx, slot, from, weight),
+            LeaseReply::Stay(weight) => self.handle_stay(cx, line_id, from, weight),
         }
-        self.mark_dirty(slot);
+        self.mark_dirty(line_id);
     }
 
     /// Moves on after a lease request's reply, unless the attempt has already done so.
-    pub(super) fn resume(&mut self, slot: Slot, step: Step) {
-        let acquisition = self.acquisition(slot);
-        if matches!(acquisition.step, Step::Asking { .. }) {
-            acquisition.step = step;
+    pub(super) fn resume(&mut self, line_id: LineId, state: AttemptState) {
+        let acquisition = self.acquisition(line_id);
+        if matches!(acquisition.state, AttemptState::Asking { .. }) {
+            acquisition.state = state;
         }
     }
 
-    fn handle_grant(&mut self, cx: &mut Context, slot: Slot, grant: Grant) {
+    fn handle_grant(&mut self, cx: &mut Context, line_id: LineId, grant: Grant) {
         let Grant { record, heat, usage, .. } = grant;
-        let entry = &mut self.cache[slot];
-        assert!(entry.acquisition().is_some(), "rule 6: a grant counts only during an attempt");
-        entry.heat.add(heat, cx.now_ms);
-        if !entry.is_borrowed() {
-            cx.placement.handle_arrival(&entry.key, usage, cx.now_ms);
+        let line = &mut self.cache[line_id];
+        assert!(line.acquisition().is_some(), "rule 6: a grant counts only during an attempt");
+        line.heat.add(heat, cx.now_ms);
+        if !line.is_borrowed() {
+            cx.placement.handle_arrival(&line.key, usage, cx.now_ms);
         }
-        self.adopt(cx, slot, record, true);
+        self.adopt(cx, line_id, record, true);
     }
 
     /// Sends the holder those jobs that would rather travel. Any others ask again.
-    fn handle_stay(&mut self, cx: &mut Context, slot: Slot, holder: Tenure, weight: Weight) {
-        let entry = &self.cache[slot];
+    fn handle_stay(&mut self, cx: &mut Context, line_id: LineId, holder: Tenure, weight: Weight) {
+        let line = &self.cache[line_id];
         if weight.is_escalated() {
             cx.stats.count(Counter::Escalations);
         } else {
-            cx.placement.handle_hint(entry.key.clone(), holder, weight, cx.now_ms);
+            cx.placement.handle_route(line.key.clone(), holder, weight, cx.now_ms);
         }
         let travels = |hottest: Weight| {
             weight.beats(holder, hottest, cx.tenure)
                 && hottest.is_escalated() == weight.is_escalated()
         };
-        let waiting = entry.users().filter(|user| user.awaiting).map(|user| user.job);
+        let waiting = line.users().filter(|user| user.awaiting).map(|user| user.job);
         for job in waiting.filter(|job| travels(self.jobs[*job].hottest)).collect::<Vec<_>>() {
             self.let_go(job);
             self.events.push_back(Event::Redirected(job, holder));
         }
-        self.acquisition(slot).terms = self.awaited_terms(slot);
-        self.resume(slot, Step::ToAsk);
+        self.acquisition(line_id).terms = self.awaited_terms(line_id);
+        self.resume(line_id, AttemptState::ToAsk);
     }
 
     /// Takes `record` as the last known if it is newer, and says whether the key has moved.
-    pub(super) fn follow(&mut self, slot: Slot, record: Record) -> bool {
-        let last_known = &mut self.acquisition(slot).last_known;
+    pub(super) fn follow(&mut self, line_id: LineId, record: Record) -> bool {
+        let last_known = &mut self.acquisition(line_id).last_known;
         let has_moved = record.token > last_known.token;
         if record.stamp() > last_known.stamp() {
             *last_known = record;
@@ -251,20 +265,26 @@ impl Leases {
     }
 
     /// A token that we have handed away is never adopted again (rule 7).
-    pub(super) fn may_adopt(&self, cx: &Context, slot: Slot, record: &Record) -> bool {
-        record.holder == Some(cx.tenure) && record.token > self.cache[slot].record.token
+    pub(super) fn may_adopt(&self, cx: &Context, line_id: LineId, record: &Record) -> bool {
+        record.holder == Some(cx.tenure) && record.token > self.cache[line_id].record.token
     }
 
-    pub(super) fn adopt(&mut self, cx: &mut Context, slot: Slot, record: Record, has_asked: bool) {
-        assert_ne!(self.cache[slot].lease, Lease::Held, "a held key is not adopted again");
-        assert!(record.token > self.cache[slot].record.token, "rule 7: a token is adopted once");
+    pub(super) fn adopt(
+        &mut self,
+        cx: &mut Context,
+        line_id: LineId,
+        record: Record,
+        has_asked: bool,
+    ) {
+        assert_ne!(self.cache[line_id].lease, Lease::Held, "a held key is not adopted again");
+        assert!(record.token > self.cache[line_id].record.token, "rule 7: a token is adopted once");
         cx.snapshots.enter_that_of(&record, &mut cx.commit.journal);
-        self.cache.update(slot, |cached| *cached = record);
-        self.end_attempt(slot);
-        self.announce(cx, slot, has_asked);
-        let entry = &self.cache[slot];
-        if !entry.is_writable() && entry.users().any(|user| user.awaiting) {
-            self.begin_revocation(cx, slot);
+        self.cache.update(line_id, |cached| *cached = record);
+        self.end_attempt(line_id);
+        self.announce(cx, line_id, has_asked);
+        let line = &self.cache[line_id];
+        if !line.is_writable() && line.users().any(|user| user.awaiting) {
+            self.begin_revocation(cx, line_id);
         }
     }
 }

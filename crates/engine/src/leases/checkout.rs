@@ -8,7 +8,7 @@ use leaseflow_protocol::{BeforeImage, SnapshotEpoch, Space, Tenure, Version};
 use super::table::{Leases, Need, Stage, next_version};
 use crate::context::Context;
 use crate::execute::{Cell, Counting, Owner, Split};
-use crate::ids::{JobId, Slot};
+use crate::ids::{JobId, LineId};
 use crate::peers::{Message, Task};
 use crate::placement::Role;
 
@@ -20,7 +20,7 @@ const SEQUENCE_MEMORY_MS: u64 = 1000;
 /// How one of a job's keys stands.
 #[derive(Clone, Copy)]
 pub(crate) struct KeyState {
-    pub slot: Slot,
+    pub line_id: LineId,
     /// It is here, with the lease that the job needs.
     pub is_usable: bool,
     pub is_writable: bool,
@@ -32,29 +32,29 @@ pub(crate) struct KeyState {
 
 impl Leases {
     pub(crate) fn keys_of(&self, job: JobId) -> impl Iterator<Item = KeyState> {
-        self.jobs[job].needs.iter().map(|&Need { slot, exclusive }| {
-            let entry = &self.cache[slot];
+        self.jobs[job].needs.iter().map(|&Need { line_id, exclusive }| {
+            let line = &self.cache[line_id];
             KeyState {
-                slot,
-                is_usable: entry.is_usable(exclusive),
-                is_writable: entry.is_writable(),
-                executor: (entry.running > 0).then_some(entry.executor.into()),
-                is_asked_for: !entry.requests().is_empty(),
+                line_id,
+                is_usable: line.is_usable(exclusive),
+                is_writable: line.is_writable(),
+                executor: (line.running > 0).then_some(line.executor.into()),
+                is_asked_for: !line.requests().is_empty(),
             }
         })
     }
 
     pub(crate) fn prefetch_keys_of(&self, job: JobId) {
         let needs = self.jobs.get(job).into_iter().flat_map(|request| &request.needs);
-        self.cache.prefetch(needs.map(|need| need.slot));
+        self.cache.prefetch(needs.map(|need| need.line_id));
     }
 
     pub(crate) fn key_count(&self, job: JobId) -> usize {
         self.jobs[job].needs.len()
     }
 
-    pub(crate) fn is_running(&self, slot: Slot) -> bool {
-        self.cache.get(slot).is_some_and(|entry| entry.running > 0)
+    pub(crate) fn is_running(&self, line_id: LineId) -> bool {
+        self.cache.get(line_id).is_some_and(|line| line.running > 0)
     }
 
     /// Adds the job's keys to a part's `cells` unless they are there, and their places to `indexes`.
@@ -68,10 +68,10 @@ impl Leases {
     ) {
         self.jobs[job].stage = Stage::Running;
         for place in 0..self.jobs[job].needs.len() {
-            let Need { slot, exclusive } = self.jobs[job].needs[place];
-            let is_usable = self.cache[slot].is_usable(exclusive);
+            let Need { line_id, exclusive } = self.jobs[job].needs[place];
+            let is_usable = self.cache[line_id].is_usable(exclusive);
             assert!(is_usable, "a job runs only with the leases that it needs");
-            indexes.push(self.check_out_key(cx, slot, executor, cells));
+            indexes.push(self.check_out_key(cx, line_id, executor, cells));
         }
     }
 
@@ -80,37 +80,37 @@ impl Leases {
     pub(super) fn check_out_key(
         &mut self,
         cx: &Context,
-        slot: Slot,
+        line_id: LineId,
         executor: usize,
         cells: &mut Vec<Cell>,
     ) -> usize {
-        let entry = &mut self.cache[slot];
-        if cells.get(entry.cell as usize).is_some_and(|cell| cell.slot == slot) {
-            return entry.cell as usize;
+        let line = &mut self.cache[line_id];
+        if cells.get(line.cell as usize).is_some_and(|cell| cell.line_id == line_id) {
+            return line.cell as usize;
         }
         let (writable, carried_from) =
-            (entry.is_writable(), (entry.running > 0).then_some(entry.cell));
+            (line.is_writable(), (line.running > 0).then_some(line.cell));
         if writable {
-            let is_free = entry.running == 0 || usize::from(entry.executor) == executor;
+            let is_free = line.running == 0 || usize::from(line.executor) == executor;
             assert!(is_free, "two executors never have one key that they may write");
-            (entry.running, entry.executor) = (entry.running + 1, executor as u16);
+            (line.running, line.executor) = (line.running + 1, executor as u16);
         }
-        let kept_at = entry.record.before_image().map(|it| it.snapshot);
+        let kept_at = line.record.before_image().map(|it| it.snapshot);
         assert!(kept_at <= Some(cx.snapshots.entered()), "rule 13: its epoch has been entered");
-        entry.cell = cells.len() as u32;
-        let sequence_hint = entry.if_contended().and_then(|contention| {
+        line.cell = cells.len() as u32;
+        let sequence_hint = line.if_contended().and_then(|contention| {
             contention.sequence_hint.take_if(|(_, until_ms)| cx.now_ms >= *until_ms);
             contention.sequence_hint.clone().map(|(sequence_hint, _)| sequence_hint)
         });
-        let value = entry.record.value.clone();
-        let is_contended = entry.key.space() == Space::User
-            && (cx.placement.is_contended(&entry.key, cx.now_ms)
-                || entry.is_borrowed() && value.as_deref().is_some_and(Split::is_split));
+        let value = line.record.value.clone();
+        let is_contended = line.key.space() == Space::User
+            && (cx.placement.is_contended(&line.key, cx.now_ms)
+                || line.is_borrowed() && value.as_deref().is_some_and(Split::is_split));
         let (record_bytes, value_bytes) =
-            (entry.record.value_bytes(), value.as_ref().map_or(0, |value| value.len()));
+            (line.record.value_bytes(), value.as_ref().map_or(0, |value| value.len()));
         cells.push(Cell {
-            slot,
-            key: entry.key.clone(),
+            line_id,
+            key: line.key.clone(),
             value,
             original: None,
             writable,
@@ -128,7 +128,7 @@ impl Leases {
 
     /// The worker that should have an escrow of a contended key, going by a use of it from `entry`.
     pub(crate) fn escrow_owner(&self, cx: &Context, cell: &Cell, entry: Tenure) -> Option<Owner> {
-        let worker = if self.cache[cell.slot].is_borrowed() {
+        let worker = if self.cache[cell.line_id].is_borrowed() {
             cx.tenure
         } else {
             Some(entry).filter(|entry| cx.placement.is_regular(&cell.key, *entry))?
@@ -142,19 +142,19 @@ impl Leases {
         for (need, role) in
             request.needs.iter().zip(Role::all(task.submission.shape, request.needs.len()))
         {
-            let entry = &mut self.cache[need.slot];
-            if !entry.can_be_hot() {
+            let line = &mut self.cache[need.line_id];
+            if !line.can_be_hot() {
                 continue;
             }
-            entry.heat.add(1.0, cx.now_ms);
-            if entry.credit > 0 && !entry.heat.is_hot(cx.now_ms) {
-                cx.placement.retention.record_reuse(entry.role);
+            line.heat.add(1.0, cx.now_ms);
+            if line.credit > 0 && !line.heat.is_hot(cx.now_ms) {
+                cx.placement.retention.record_reuse(line.role);
             }
-            (entry.credit, entry.role) = ((entry.credit + 1).min(CREDIT_MAX), role);
-            if entry.is_at_home() {
+            (line.credit, line.role) = ((line.credit + 1).min(CREDIT_MAX), role);
+            if line.is_at_home() {
                 cx.placement.record_use(
-                    &entry.key,
-                    &entry.heat,
+                    &line.key,
+                    &line.heat,
                     task.entry,
                     request.hottest,
                     cx.now_ms,
@@ -186,24 +186,24 @@ impl Leases {
     }
 
     fn check_in_cell(&mut self, cx: &mut Context, cell: &mut Cell, snapshot: SnapshotEpoch) {
-        let entry = &mut self.cache[cell.slot];
-        assert!(entry.is_writable() && entry.running > 0, "a key stays writable while it is out");
-        entry.running -= 1;
+        let line = &mut self.cache[cell.line_id];
+        assert!(line.is_writable() && line.running > 0, "a key stays writable while it is out");
+        line.running -= 1;
         if let Some(sequence_hint) = cell.sequence_hint.take().filter(|_| cell.is_sequence_news) {
-            entry.contention_mut().sequence_hint =
+            line.contention_mut().sequence_hint =
                 Some((sequence_hint, cx.now_ms + SEQUENCE_MEMORY_MS));
         }
-        let is_newborn = entry.record.version == Version(0) && cell.writes > 0;
-        let is_done_with = entry.is_idle()
+        let is_newborn = line.record.version == Version(0) && cell.writes > 0;
+        let is_done_with = line.is_idle()
             && match cell.key.space() {
                 Space::Id => true,
                 Space::User => {
-                    let is_first_use = entry.credit == 1 && !entry.heat.is_hot(cx.now_ms);
+                    let is_first_use = line.credit == 1 && !line.heat.is_hot(cx.now_ms);
                     is_first_use
                         && !cx
                             .placement
                             .retention
-                            .keeps(&cell.key, entry.role, is_newborn, cx.now_ms)
+                            .keeps(&cell.key, line.role, is_newborn, cx.now_ms)
                 }
                 Space::Escrow | Space::Queue => false,
             };
@@ -216,15 +216,15 @@ impl Leases {
                 cx.now_ms,
             );
         }
-        if entry.contention().is_some() || cell.value.is_none() {
-            self.mark_dirty(cell.slot);
+        if line.contention().is_some() || cell.value.is_none() {
+            self.mark_dirty(cell.line_id);
         }
         if cell.writes > 0 {
             self.notice_if_outbox(cx, cell);
             self.write(cx, cell, snapshot, is_done_with);
         }
         if is_done_with {
-            self.release(cx, cell.slot);
+            self.release(cx, cell.line_id);
         }
     }
 
@@ -236,10 +236,9 @@ impl Leases {
         snapshot: SnapshotEpoch,
         is_done_with: bool,
     ) {
-        let (slot, value) = (cell.slot, cell.value.take());
-        let entry = &self.cache[slot];
-        if let Some(event) =
-            Split::event(&cell.key, entry.record.value.as_deref(), value.as_deref())
+        let (line_id, value) = (cell.line_id, cell.value.take());
+        let line = &self.cache[line_id];
+        if let Some(event) = Split::event(&cell.key, line.record.value.as_deref(), value.as_deref())
         {
             cx.stats.count(event);
         }
@@ -249,13 +248,13 @@ impl Leases {
             cx.send(escrow_owner, Message::Placement(offer));
         }
         let is_rewrite =
-            entry.journaled_at > cx.commit.write_back.through() || entry.heat.is_hot(cx.now_ms);
+            line.journaled_at > cx.commit.write_back.through() || line.heat.is_hot(cx.now_ms);
         let needs_before_image = !cx.view.has_snapshot_ended(snapshot)
-            && entry
+            && line
                 .record
                 .before_image()
                 .is_none_or(|before_image| before_image.snapshot != snapshot);
-        self.cache.update(slot, |record| {
+        self.cache.update(line_id, |record| {
             let old = std::mem::replace(&mut record.value, value);
             if needs_before_image {
                 record.set_before_image(Some(BeforeImage { snapshot, value: old }));
@@ -265,8 +264,8 @@ impl Leases {
         if is_done_with {
             return;
         }
-        let (image, journal) = (self.change(cx, slot, |_| {}), &mut cx.commit.journal);
-        self.cache[slot].journaled_at =
+        let (image, journal) = (self.change(cx, line_id, |_| {}), &mut cx.commit.journal);
+        self.cache[line_id].journaled_at =
             if is_rewrite { journal.push_rewrite(image) } else { journal.push(image) };
     }
 }

@@ -10,11 +10,11 @@ use leaseflow_protocol::store::{Claimed, RecordGroup, RecordRequest, Reply, Requ
 use leaseflow_protocol::{AfterImage, Key, Stamp};
 
 use super::claims::{ClaimCall, Wanted};
-use super::entry::Step;
+use super::line::AttemptState;
 use super::table::Leases;
 use crate::calls::RETRY_PAUSE_MS;
 use crate::context::Context;
-use crate::ids::Slot;
+use crate::ids::LineId;
 use crate::stats::Counter;
 
 /// A claim's reply carries values, and so may its request. This keeps both to a few megabytes.
@@ -22,21 +22,22 @@ const CLAIM_KEYS_MAX: usize = 128;
 
 impl Leases {
     /// Claims a key that nothing is known about.
-    pub(super) fn claim_unknown(&mut self, cx: &Context, slot: Slot) {
-        let entry = &mut self.cache[slot];
-        if !entry.awaits_first_claim {
-            entry.awaits_first_claim = true;
-            self.claims.push(cx.groups.group_of(&entry.key), (slot, None));
+    pub(super) fn claim_unknown(&mut self, cx: &Context, line_id: LineId) {
+        let line = &mut self.cache[line_id];
+        if !line.awaits_first_claim {
+            line.awaits_first_claim = true;
+            self.claims.push(cx.groups.group_of(&line.key), (line_id, None));
         }
     }
 
     /// Makes a claim the next step of the attempt in progress.
-    pub(super) fn claim(&mut self, cx: &Context, slot: Slot) {
-        let terms = self.awaited_terms(slot);
-        let acquisition = self.acquisition(slot);
-        (acquisition.terms, acquisition.step, acquisition.hint) = (terms, Step::Claiming, None);
+    pub(super) fn claim(&mut self, cx: &Context, line_id: LineId) {
+        let terms = self.awaited_terms(line_id);
+        let acquisition = self.acquisition(line_id);
+        (acquisition.terms, acquisition.state, acquisition.hint) =
+            (terms, AttemptState::Claiming, None);
         let attempt = acquisition.attempt;
-        self.claims.push(cx.groups.group_of(&self.cache[slot].key), (slot, Some(attempt)));
+        self.claims.push(cx.groups.group_of(&self.cache[line_id].key), (line_id, Some(attempt)));
     }
 
     pub(crate) fn oldest_claim_ms(&self, group: RecordGroup) -> Option<u64> {
@@ -45,8 +46,8 @@ impl Leases {
 
     /// A call's worth of the keys that `group` has yet to answer for.
     pub(crate) fn unanswered_keys(&self, group: RecordGroup) -> Vec<Key> {
-        let entries = self.claims.unanswered(group).filter_map(|slot| self.cache.get(slot));
-        let keys: BTreeSet<_> = entries.take(CLAIM_KEYS_MAX).map(|entry| &entry.key).collect();
+        let lines = self.claims.unanswered(group).filter_map(|line_id| self.cache.get(line_id));
+        let keys: BTreeSet<_> = lines.take(CLAIM_KEYS_MAX).map(|line| &line.key).collect();
         keys.into_iter().cloned().collect()
     }
 
@@ -74,21 +75,21 @@ impl Leases {
         let (mut batch, mut keys, mut known) =
             (Vec::with_capacity(count), Vec::with_capacity(count), Vec::new());
         while batch.len() < count
-            && let Some(wanted @ (slot, _)) = self.claims.pop(group)
+            && let Some(wanted @ (line_id, _)) = self.claims.pop(group)
         {
             if !self.is_still_wanted(wanted) {
                 continue;
             }
-            let entry = &self.cache[slot];
-            if let Some(last_known) = entry
+            let line = &self.cache[line_id];
+            if let Some(last_known) = line
                 .acquisition()
                 .map(|it| &it.last_known)
                 .filter(|it| it.stamp() > Stamp::default())
             {
-                assert!(self.is_durable(cx, slot), "rule 5: only a durable record is passed on");
-                known.push(AfterImage { key: entry.key.clone(), record: last_known.clone() });
+                assert!(self.is_durable(cx, line_id), "rule 5: only a durable record is passed on");
+                known.push(AfterImage { key: line.key.clone(), record: last_known.clone() });
             }
-            keys.push(entry.key.clone());
+            keys.push(line.key.clone());
             batch.push(wanted);
         }
         cx.stats.add(Counter::Claims, keys.len());
@@ -97,16 +98,16 @@ impl Leases {
     }
 
     /// Whether to send a claim that has been waiting. If nobody wants the key, its attempt ends.
-    fn is_still_wanted(&mut self, (slot, attempt): Wanted) -> bool {
-        if attempt.is_some_and(|attempt| !self.is_in_progress(slot, attempt)) {
+    fn is_still_wanted(&mut self, (line_id, attempt): Wanted) -> bool {
+        if attempt.is_some_and(|attempt| !self.is_in_progress(line_id, attempt)) {
             return false;
         }
-        let entry = &mut self.cache[slot];
-        if entry.users().any(|user| user.awaiting) || !entry.requests().is_empty() {
+        let line = &mut self.cache[line_id];
+        if line.users().any(|user| user.awaiting) || !line.requests().is_empty() {
             return true;
         }
-        self.end_attempt(slot);
-        self.mark_dirty(slot);
+        self.end_attempt(line_id);
+        self.mark_dirty(line_id);
         false
     }
 
@@ -121,45 +122,46 @@ impl Leases {
             _ => None,
         };
         let batch = self.claims.finish(call, answers.is_some(), cx.now_ms);
-        self.cache.prefetch(batch.iter().map(|(slot, _)| *slot));
+        self.cache.prefetch(batch.iter().map(|(line_id, _)| *line_id));
         let answers = answers.into_iter().flatten().map(Some).chain(iter::repeat(None));
-        for ((slot, attempt), answer) in batch.into_iter().zip(answers) {
+        for ((line_id, attempt), answer) in batch.into_iter().zip(answers) {
             // Only its reply can end a first claim, so that is always for the attempt in progress.
-            if attempt.is_none_or(|attempt| self.is_current(cx, slot, attempt)) {
-                self.handle_claimed_key(cx, slot, answer);
+            if attempt.is_none_or(|attempt| self.is_current(cx, line_id, attempt)) {
+                self.handle_claimed_key(cx, line_id, answer);
             }
         }
     }
 
-    fn handle_claimed_key(&mut self, cx: &mut Context, slot: Slot, answer: Option<Claimed>) {
+    fn handle_claimed_key(&mut self, cx: &mut Context, line_id: LineId, answer: Option<Claimed>) {
         let answer = match answer {
-            Some(Claimed::Record(record)) if self.may_adopt(cx, slot, &record) => {
-                cx.placement.handle_claim(&self.cache[slot].key, cx.now_ms);
-                return self.adopt(cx, slot, record, false);
+            Some(Claimed::Record(record)) if self.may_adopt(cx, line_id, &record) => {
+                cx.placement.handle_claim(&self.cache[line_id].key, cx.now_ms);
+                return self.adopt(cx, line_id, record, false);
             }
             answer => answer,
         };
-        if self.cache[slot].awaits_first_claim {
-            self.begin_attempt(cx, slot).terms = self.awaited_terms(slot);
-            self.cache[slot].awaits_first_claim = false;
+        if self.cache[line_id].awaits_first_claim {
+            self.begin_attempt(cx, line_id).terms = self.awaited_terms(line_id);
+            self.cache[line_id].awaits_first_claim = false;
         }
-        self.mark_dirty(slot);
+        self.mark_dirty(line_id);
         let can_be_asked = |holder| holder != cx.tenure && !cx.view.is_retired(holder);
         match answer {
             Some(Claimed::Record(record)) if record.holder.is_some_and(can_be_asked) => {
-                self.follow(slot, record);
+                self.follow(line_id, record);
             }
             Some(Claimed::Hint { holder, token }) if can_be_asked(holder) => {
-                self.acquisition(slot).hint = Some((holder, token));
+                self.acquisition(line_id).hint = Some((holder, token));
             }
             // The store is granting nothing just now, or has not heard of a retirement, or shows
             // us under a token that we have handed away (rule 7).
             _ => {
-                self.acquisition(slot).step = Step::ToClaim { at_ms: cx.now_ms + RETRY_PAUSE_MS };
+                self.acquisition(line_id).state =
+                    AttemptState::ToClaim { at_ms: cx.now_ms + RETRY_PAUSE_MS };
                 return;
             }
         }
-        self.acquisition(slot).step = Step::ToAsk;
-        self.redirect_all_requests(cx, slot);
+        self.acquisition(line_id).state = AttemptState::ToAsk;
+        self.redirect_all_requests(cx, line_id);
     }
 }

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use leaseflow_protocol::store::{Groups, RecordGroup};
 
 use crate::calls::{Backoff, Pace};
-use crate::ids::{Attempt, Slot};
+use crate::ids::{Attempt, LineId};
 
 /// A group that has not answered for this long is failing over, rather than behind.
 const STALL_MS: u64 = 100;
@@ -18,7 +18,7 @@ const CUT_OFF_MS: u64 = 2000;
 const CUT_OFF_MEMORY_MS: u64 = 30_000;
 
 /// One key of a claim. It has no attempt's number if this is its first claim.
-pub(super) type Wanted = (Slot, Option<Attempt>);
+pub(super) type Wanted = (LineId, Option<Attempt>);
 
 /// Names one call.
 #[derive(Clone, Copy, Debug)]
@@ -91,9 +91,9 @@ impl Claims {
     }
 
     /// Those in flight come first.
-    pub(super) fn unanswered(&self, group: RecordGroup) -> impl Iterator<Item = Slot> {
+    pub(super) fn unanswered(&self, group: RecordGroup) -> impl Iterator<Item = LineId> {
         let Queue { calls, unsent, .. } = &self.queues[usize::from(group.0)];
-        calls.iter().flat_map(|call| &call.batch).chain(unsent).map(|(slot, _)| *slot)
+        calls.iter().flat_map(|call| &call.batch).chain(unsent).map(|(line_id, _)| *line_id)
     }
 
     pub(super) fn tick(&mut self, now_ms: u64) {

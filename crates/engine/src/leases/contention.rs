@@ -10,7 +10,7 @@
 //! **Fights are ended by moving the work.** When jobs at several workers each want several of the
 //! same keys, every worker has some of the keys and hardly a job has all of its own. The oldest always
 //! finishes, but that is about one job for each trip that the keys make. So a job that has been
-//! forwarded or restarted a few times *escalates*: it stops following hints. Where escalated jobs at
+//! forwarded or restarted a few times *escalates*: it stops following routes. Where escalated jobs at
 //! two workers want one key, the jobs and the key go to the older tenure, for good. That order
 //! needs no agreement and has no cycles, so all who fight end up in one place, where batches settle
 //! them.
@@ -18,10 +18,10 @@
 //! It takes two to fight. Only a job's own troubles make it escalate, and it only borrows a hot key
 //! whose own jobs have none. Otherwise one slow worker could draw in the work of the whole cluster.
 
-use super::entry::Entry;
+use super::line::Line;
 use super::table::Leases;
 use crate::context::Context;
-use crate::ids::Slot;
+use crate::ids::LineId;
 use crate::peers::LeaseRequest;
 use crate::placement::{Disposition, Weight};
 
@@ -39,15 +39,14 @@ fn backlog_jobs_min(cx: &Context) -> usize {
 
 impl Leases {
     /// Tells placement of the queue for a held key, if there is one.
-    pub(super) fn count_waiters(&self, cx: &mut Context, slot: Slot) {
-        let entry = &self.cache[slot];
-        let workers = entry.requests().len();
-        let is_queued_for =
-            entry.user_count() >= WAITING_JOBS_MIN || workers >= WAITING_WORKERS_MIN;
-        if is_queued_for && entry.is_at_home() && entry.can_be_hot() {
-            let writers = entry.requests().iter().filter(|it| it.request.terms.exclusive).count();
+    pub(super) fn count_waiters(&self, cx: &mut Context, line_id: LineId) {
+        let line = &self.cache[line_id];
+        let workers = line.requests().len();
+        let is_queued_for = line.user_count() >= WAITING_JOBS_MIN || workers >= WAITING_WORKERS_MIN;
+        if is_queued_for && line.is_at_home() && line.can_be_hot() {
+            let writers = line.requests().iter().filter(|it| it.request.terms.exclusive).count();
             cx.placement.record_waiters(
-                &entry.key,
+                &line.key,
                 workers,
                 writers >= WAITING_WORKERS_MIN,
                 cx.now_ms,
@@ -56,16 +55,21 @@ impl Leases {
     }
 
     /// What to do about a lease request for a held key.
-    pub(super) fn decide(&self, cx: &Context, slot: Slot, request: &LeaseRequest) -> Disposition {
-        let entry = &self.cache[slot];
-        let disposition = cx.placement.decide(&entry.key, request.from, request.terms);
+    pub(super) fn decide(
+        &self,
+        cx: &Context,
+        line_id: LineId,
+        request: &LeaseRequest,
+    ) -> Disposition {
+        let line = &self.cache[line_id];
+        let disposition = cx.placement.decide(&line.key, request.from, request.terms);
         if !request.terms.hottest.is_escalated() {
             let would_leave = matches!(disposition, Disposition::Lend | Disposition::Give);
-            let backlog = would_leave.then(|| self.weight_of_backlog(cx, entry, request)).flatten();
+            let backlog = would_leave.then(|| self.weight_of_backlog(cx, line, request)).flatten();
             return backlog.map_or(disposition, Disposition::Stay);
         }
         let own = Weight::escalated_at(cx.tenure);
-        let is_fought_over = entry.users().any(|user| self.jobs[user.job].hottest == own);
+        let is_fought_over = line.users().any(|user| self.jobs[user.job].hottest == own);
         match disposition {
             _ if is_fought_over && own > request.terms.hottest => Disposition::Stay(own),
             Disposition::Lend if is_fought_over => Disposition::Give,
@@ -79,14 +83,14 @@ impl Leases {
     fn weight_of_backlog(
         &self,
         cx: &Context,
-        entry: &Entry,
+        line: &Line,
         request: &LeaseRequest,
     ) -> Option<Weight> {
-        if entry.user_count() < backlog_jobs_min(cx) {
+        if line.user_count() < backlog_jobs_min(cx) {
             return None;
         }
         let hottest_keys =
-            entry.users().take(backlog_jobs_min(cx)).map(|user| self.jobs[user.job].hottest);
+            line.users().take(backlog_jobs_min(cx)).map(|user| self.jobs[user.job].hottest);
         let weight =
             hottest_keys.filter(|hottest| hottest.is_of_hot_key()).max()?.times(WEIGHT_FACTOR);
         (weight > request.terms.hottest && !request.terms.is_lender).then_some(weight)

@@ -7,10 +7,10 @@
 use leaseflow_protocol::Space;
 use leaseflow_protocol::store::Groups;
 
-use super::entry::{Entry, Lease};
+use super::line::{Lease, Line};
 use super::table::Leases;
 use crate::context::Context;
-use crate::ids::Slot;
+use crate::ids::LineId;
 use crate::stats::Counter;
 
 const FORGOTTEN_PER_POLL_MAX: usize = 1024;
@@ -25,9 +25,9 @@ impl Leases {
             if self.cache.resident_bytes() <= cx.config.cache_bytes_max {
                 break;
             }
-            let Some(slot) = self.cache.advance_hand() else { continue };
-            match &mut self.cache[slot].credit {
-                0 => self.evict(cx, slot),
+            let Some(line_id) = self.cache.advance_hand() else { continue };
+            match &mut self.cache[line_id].credit {
+                0 => self.evict(cx, line_id),
                 credit => *credit -= 1,
             }
         }
@@ -38,10 +38,10 @@ impl Leases {
         let (timeout_ms, circumference) = (cx.config.idle_timeout_ms, self.cache.circumference());
         let steps = (2 * circumference as u64 * elapsed_ms).div_ceil(timeout_ms.max(1).into());
         for _ in 0..(steps as usize).min(circumference).min(STEPS_PER_POLL_MAX) {
-            if let Some(slot) = self.cache.advance_hand()
-                && self.cache[slot].heat.idle_ms(cx.now_ms) >= timeout_ms
+            if let Some(line_id) = self.cache.advance_hand()
+                && self.cache[line_id].heat.idle_ms(cx.now_ms) >= timeout_ms
             {
-                self.evict(cx, slot);
+                self.evict(cx, line_id);
             }
         }
     }
@@ -53,59 +53,59 @@ impl Leases {
             if budget == 0 || !cx.placement.retention.step() {
                 break;
             }
-            if let Some(slot) = self.cache.advance_hand()
-                && let Entry { key, role, heat, .. } = &self.cache[slot]
+            if let Some(line_id) = self.cache.advance_hand()
+                && let Line { key, role, heat, .. } = &self.cache[line_id]
                 && !heat.is_hot(cx.now_ms)
                 && cx.placement.retention.sweeps(key, *role, cx.now_ms)
             {
-                self.evict(cx, slot);
+                self.evict(cx, line_id);
                 budget -= 1;
             }
         }
     }
 
-    fn evict(&mut self, cx: &mut Context, slot: Slot) {
+    fn evict(&mut self, cx: &mut Context, line_id: LineId) {
         // It could not be forgotten, nor claimed again, and its value would fill the journal.
-        if cx.commit.write_back.is_stuck(cx.groups.group_of(&self.cache[slot].key)) {
+        if cx.commit.write_back.is_stuck(cx.groups.group_of(&self.cache[line_id].key)) {
             return;
         }
         cx.stats.count(Counter::Evictions);
-        if self.cache[slot].lease == Lease::Held {
-            self.release(cx, slot);
+        if self.cache[line_id].lease == Lease::Held {
+            self.release(cx, line_id);
             cx.commit.journal.boundary_after_release();
         } else {
-            self.cache.drop_read_lease(slot);
+            self.cache.drop_read_lease(line_id);
         }
-        self.forget_if_done(cx, slot);
+        self.forget_if_done(cx, line_id);
     }
 
     /// An id is seldom used again, and a key with no value would leave a record for good. So
     /// neither is kept once it is idle, though it may never have been used at all.
-    pub(super) fn release_if_useless(&mut self, cx: &mut Context, slot: Slot) {
-        let entry = &self.cache[slot];
-        let is_empty = entry.record.value.is_none() && !entry.heat.is_hot(cx.now_ms);
-        if entry.is_writable() && entry.is_idle() && (is_empty || entry.key.space() == Space::Id) {
-            self.release(cx, slot);
+    pub(super) fn release_if_useless(&mut self, cx: &mut Context, line_id: LineId) {
+        let line = &self.cache[line_id];
+        let is_empty = line.record.value.is_none() && !line.heat.is_hot(cx.now_ms);
+        if line.is_writable() && line.is_idle() && (is_empty || line.key.space() == Space::Id) {
+            self.release(cx, line_id);
             cx.commit.journal.boundary_after_release();
         }
     }
 
     /// Hands a held key to nobody.
-    pub(super) fn release(&mut self, cx: &mut Context, slot: Slot) {
+    pub(super) fn release(&mut self, cx: &mut Context, line_id: LineId) {
         cx.stats.count(Counter::Releases);
-        self.pass(cx, slot, None);
-        cx.placement.handle_departure(&self.cache[slot].key, None, &cx.health, cx.now_ms);
+        self.pass(cx, line_id, None);
+        cx.placement.handle_departure(&self.cache[line_id].key, None, &cx.health, cx.now_ms);
     }
 
     /// A key is forgotten only when all that we journaled about it is written
     /// back (rule 8), and never during an attempt to acquire it (rule 9).
-    pub(super) fn forget_if_done(&mut self, cx: &Context, slot: Slot) {
-        let entry = &mut self.cache[slot];
-        let written_back = cx.commit.write_back.through_for(cx.groups.group_of(&entry.key));
-        let is_written_back = entry.journaled_at <= written_back;
-        entry.shrink_if_idle();
-        if entry.is_at_rest() && entry.lease == Lease::None && is_written_back {
-            self.cache.remove(slot, written_back);
+    pub(super) fn forget_if_done(&mut self, cx: &Context, line_id: LineId) {
+        let line = &mut self.cache[line_id];
+        let written_back = cx.commit.write_back.through_for(cx.groups.group_of(&line.key));
+        let is_written_back = line.journaled_at <= written_back;
+        line.shrink_if_idle();
+        if line.is_at_rest() && line.lease == Lease::None && is_written_back {
+            self.cache.remove(line_id, written_back);
         }
     }
 
@@ -114,9 +114,9 @@ impl Leases {
         let mut departed: Vec<_> = self.departed.drain(..).flatten().collect();
         departed.sort_by_key(|(at, _)| *at);
         self.departed.resize_with(groups.all().len(), Default::default);
-        for (at, slot) in departed {
-            if let Some(entry) = self.cache.get(slot) {
-                self.departed[usize::from(groups.group_of(&entry.key).0)].push_back((at, slot));
+        for (at, line_id) in departed {
+            if let Some(line) = self.cache.get(line_id) {
+                self.departed[usize::from(groups.group_of(&line.key).0)].push_back((at, line_id));
             }
         }
     }
@@ -128,13 +128,13 @@ impl Leases {
             let due = self.departed[place].iter().take(budget).take_while(|(at, _)| *at <= through);
             let count = due.clone().count();
             if count > 0 {
-                self.cache.prefetch_removal(due.map(|(_, slot)| *slot));
+                self.cache.prefetch_removal(due.map(|(_, line_id)| *line_id));
             }
             budget -= count;
             for _ in 0..count {
-                let (_, slot) = self.departed[place].pop_front().expect("it was just counted");
-                if self.cache.get(slot).is_some() {
-                    self.forget_if_done(cx, slot);
+                let (_, line_id) = self.departed[place].pop_front().expect("it was just counted");
+                if self.cache.get(line_id).is_some() {
+                    self.forget_if_done(cx, line_id);
                 }
             }
         }

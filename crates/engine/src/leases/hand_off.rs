@@ -15,11 +15,11 @@ use std::mem;
 
 use leaseflow_protocol::{Key, Record};
 
-use super::entry::{Entry, QueuedRequest};
+use super::line::{Line, QueuedRequest};
 use super::table::{Leases, Stage};
 use crate::commit::Waiter;
 use crate::context::Context;
-use crate::ids::{Priority, Slot};
+use crate::ids::{LineId, Priority};
 use crate::peers::{Grant, LeaseReply, LeaseRequest, Message};
 use crate::placement::{Disposition, Heat, Reason, Terms, Weight};
 use crate::stats::Counter;
@@ -34,15 +34,15 @@ impl Leases {
         key: &Key,
         request: LeaseRequest,
     ) {
-        let slot = self.cache.find_or_insert(key, cx.now_ms);
-        self.queue_request(cx, slot, request);
-        self.mark_dirty(slot);
+        let line_id = self.cache.find_or_insert(key, cx.now_ms);
+        self.queue_request(cx, line_id, request);
+        self.mark_dirty(line_id);
     }
 
     /// Keeps the latest request from each tenure.
-    fn queue_request(&mut self, cx: &Context, slot: Slot, request: LeaseRequest) {
+    fn queue_request(&mut self, cx: &Context, line_id: LineId, request: LeaseRequest) {
         let mut quantum = self.quantum(cx);
-        let requests = &mut self.cache[slot].contention_mut().requests;
+        let requests = &mut self.cache[line_id].contention_mut().requests;
         if let Some(place) = requests.iter().position(|queued| queued.request.from == request.from)
         {
             if requests[place].request.attempt.0 > request.attempt.0 {
@@ -57,28 +57,29 @@ impl Leases {
     }
 
     /// Answers the requests for a held key, as far as local jobs allow.
-    pub(super) fn serve_requests(&mut self, cx: &mut Context, slot: Slot) {
-        if self.cache[slot].requests().is_empty() {
+    pub(super) fn serve_requests(&mut self, cx: &mut Context, line_id: LineId) {
+        if self.cache[line_id].requests().is_empty() {
             return;
         }
-        self.count_waiters(cx, slot);
-        self.count_sharers(cx, slot);
-        let mut requests = mem::take(&mut self.cache[slot].contention_mut().requests).into_iter();
+        self.count_waiters(cx, line_id);
+        self.count_sharers(cx, line_id);
+        let mut requests =
+            mem::take(&mut self.cache[line_id].contention_mut().requests).into_iter();
         let mut waiting = Vec::new();
         while let Some(queued @ QueuedRequest { request, .. }) = requests.next() {
-            match self.decide(cx, slot, &request) {
+            match self.decide(cx, line_id, &request) {
                 _ if cx.view.has_ended(request.from) => {}
                 Disposition::Stay(weight) => {
                     cx.stats.count(Counter::Stays);
-                    let reply = self.reply_to(slot, request, LeaseReply::Stay(weight));
+                    let reply = self.reply_to(line_id, request, LeaseReply::Stay(weight));
                     cx.send(request.from, reply);
                 }
                 disposition
-                    if !waiting.is_empty() || self.is_pinned(cx, slot, queued, disposition) =>
+                    if !waiting.is_empty() || self.is_pinned(cx, line_id, queued, disposition) =>
                 {
                     waiting.push(queued)
                 }
-                Disposition::ReadLease => self.grant_read_lease(cx, slot, request),
+                Disposition::ReadLease => self.grant_read_lease(cx, line_id, request),
                 disposition => {
                     let mut requests: Vec<LeaseRequest> =
                         requests.map(|queued| queued.request).collect();
@@ -89,11 +90,11 @@ impl Leases {
                             Some(lender) => (mem::replace(lender, request), Disposition::Give),
                             None => (request, disposition),
                         };
-                    return self.hand_off(cx, slot, request, disposition, requests);
+                    return self.hand_off(cx, line_id, request, disposition, requests);
                 }
             }
         }
-        self.cache[slot].contention_mut().requests = waiting;
+        self.cache[line_id].contention_mut().requests = waiting;
     }
 
     /// Whether this is the request by which a key's home gets back what it lent us.
@@ -106,19 +107,19 @@ impl Leases {
     fn is_pinned(
         &mut self,
         cx: &Context,
-        slot: Slot,
+        line_id: LineId,
         queued: QueuedRequest,
         disposition: Disposition,
     ) -> bool {
-        let entry = &self.cache[slot];
+        let line = &self.cache[line_id];
         let is_read_lease = disposition == Disposition::ReadLease;
-        if entry.running > 0
-            || is_read_lease && entry.contention().is_some_and(|it| it.revocation.is_some())
+        if line.running > 0
+            || is_read_lease && line.contention().is_some_and(|it| it.revocation.is_some())
         {
             return true;
         }
         let mut pinned_until_ms = 0;
-        for user in entry.users().filter(|user| user.exclusive || !is_read_lease) {
+        for user in line.users().filter(|user| user.exclusive || !is_read_lease) {
             let request = &self.jobs[user.job];
             let is_older = (request.priority, cx.tenure) < queued.request.rank();
             match request.stage {
@@ -136,7 +137,7 @@ impl Leases {
         }
         let is_pinned = pinned_until_ms > cx.now_ms;
         if is_pinned {
-            self.wake_at(cx, pinned_until_ms, slot);
+            self.wake_at(cx, pinned_until_ms, line_id);
         }
         is_pinned
     }
@@ -146,37 +147,33 @@ impl Leases {
     fn hand_off(
         &mut self,
         cx: &mut Context,
-        slot: Slot,
+        line_id: LineId,
         request: LeaseRequest,
         disposition: Disposition,
         mut requests: Vec<LeaseRequest>,
     ) {
         cx.stats.count(Counter::Handoffs);
-        let entry = &self.cache[slot];
-        if Self::was_kept(cx, entry) && !request.terms.is_lender {
-            cx.placement.retention.record_loss(entry.role, self.cache.circumference());
+        let line = &self.cache[line_id];
+        if Self::was_kept(cx, line) && !request.terms.is_lender {
+            cx.placement.retention.record_loss(line.role, self.cache.circumference());
         }
-        self.pass(cx, slot, Some(request.from));
-        let entry = &mut self.cache[slot];
+        self.pass(cx, line_id, Some(request.from));
+        let line = &mut self.cache[line_id];
         let (mut heat, mut usage) = (0.0, None);
         if disposition == Disposition::Lend {
             cx.stats.count(Counter::Loans);
-            entry.contention_mut().lent_ms = Some(cx.now_ms);
-            cx.placement.handle_loan(&entry.key);
+            line.contention_mut().lent_ms = Some(cx.now_ms);
+            cx.placement.handle_loan(&line.key);
             // The borrower's workflows come first, and no later ones.
             let unix_ms = self.youngest.unix_ms.max(request.terms.priority.unix_ms);
             let priority = Priority { unix_ms, seed: u64::MAX };
             let terms =
                 Terms { priority, hottest: Weight::FIXED, exclusive: true, is_lender: true };
-            requests.push(self.begin_return(cx, slot, terms));
+            requests.push(self.begin_return(cx, line_id, terms));
         } else {
-            heat = mem::replace(&mut entry.heat, Heat::new(0.0, cx.now_ms)).uses(cx.now_ms);
-            usage = cx.placement.handle_departure(
-                &entry.key,
-                Some(request.from),
-                &cx.health,
-                cx.now_ms,
-            );
+            heat = mem::replace(&mut line.heat, Heat::new(0.0, cx.now_ms)).uses(cx.now_ms);
+            usage =
+                cx.placement.handle_departure(&line.key, Some(request.from), &cx.health, cx.now_ms);
             match usage {
                 Some((_, Reason::Affinity)) => cx.stats.count(Counter::AffinityMoves),
                 Some((_, Reason::Shed)) => cx.stats.count(Counter::Sheds),
@@ -184,13 +181,13 @@ impl Leases {
             }
         }
         // Those that waited for a revocation now wait for the key.
-        if let Some(terms) = self.awaited_terms(slot) {
-            self.want(cx, slot, terms);
+        if let Some(terms) = self.awaited_terms(line_id) {
+            self.want(cx, line_id, terms);
         }
-        let grant = Grant { record: self.cache[slot].record.clone(), requests, heat, usage };
-        assert!(!self.is_durable(cx, slot), "rule 3: a grant waits for its own handoff");
-        self.cache[slot].contention_mut().grant = Some(Box::new((request, grant)));
-        cx.commit.journal.hold(Waiter::Key(slot));
+        let grant = Grant { record: self.cache[line_id].record.clone(), requests, heat, usage };
+        assert!(!self.is_durable(cx, line_id), "rule 3: a grant waits for its own handoff");
+        self.cache[line_id].contention_mut().grant = Some(Box::new((request, grant)));
+        cx.commit.journal.hold(Waiter::Key(line_id));
         cx.commit.journal.boundary();
     }
 
@@ -198,59 +195,65 @@ impl Leases {
     ///
     /// The requests that came meanwhile go with it. Redirected, they would reach the next holder
     /// just behind the key, and a crowd could chase it for ever with no holder ever seeing a queue.
-    pub(super) fn reconcile_grant(&mut self, cx: &mut Context, slot: Slot) -> bool {
-        let is_durable = self.is_durable(cx, slot);
-        let contention = self.cache[slot].contention_mut();
+    pub(super) fn reconcile_grant(&mut self, cx: &mut Context, line_id: LineId) -> bool {
+        let is_durable = self.is_durable(cx, line_id);
+        let contention = self.cache[line_id].contention_mut();
         let Some(waiting) = contention.grant.take_if(|_| is_durable) else {
             return contention.grant.is_none();
         };
         let (request, mut grant) = *waiting;
         grant.requests.extend(contention.requests.drain(..).map(|queued| queued.request));
-        cx.send(request.from, self.reply_to(slot, request, LeaseReply::Grant(grant)));
+        cx.send(request.from, self.reply_to(line_id, request, LeaseReply::Grant(grant)));
         true
     }
 
     /// Whether a key is here only because it was kept. One that is asked for sooner was wanted in
     /// two places at once, and would have had to be asked for even if it had been let go.
-    fn was_kept(cx: &Context, entry: &Entry) -> bool {
-        entry.credit > 0
-            && !entry.heat.is_hot(cx.now_ms)
-            && entry.heat.idle_ms(cx.now_ms) > KEPT_MS_MIN
+    fn was_kept(cx: &Context, line: &Line) -> bool {
+        line.credit > 0
+            && !line.heat.is_hot(cx.now_ms)
+            && line.heat.idle_ms(cx.now_ms) > KEPT_MS_MIN
     }
 
     /// Answers the requests for a key that is not held. An asker who knows of a
     /// later token than we do may be right that it names us: a grant may be on
     /// its way, or lost. That request waits until we have found out.
-    pub(super) fn redirect_requests(&mut self, cx: &mut Context, slot: Slot) {
-        let known = self.last_known(slot).token;
-        let requests = &mut self.cache[slot].contention_mut().requests;
+    pub(super) fn redirect_requests(&mut self, cx: &mut Context, line_id: LineId) {
+        let known = self.last_known(line_id).token;
+        let requests = &mut self.cache[line_id].contention_mut().requests;
         let behind: Vec<_> =
             requests.extract_if(.., |queued| queued.request.token <= known).collect();
         if !requests.is_empty() {
-            self.begin_attempt(cx, slot);
+            self.begin_attempt(cx, line_id);
         }
-        behind.into_iter().for_each(|queued| self.redirect(cx, slot, queued.request));
+        behind.into_iter().for_each(|queued| self.redirect(cx, line_id, queued.request));
     }
 
     /// For when the store has just said that the key is not ours.
-    pub(super) fn redirect_all_requests(&mut self, cx: &mut Context, slot: Slot) {
-        for queued in mem::take(&mut self.cache[slot].contention_mut().requests) {
-            self.redirect(cx, slot, queued.request);
+    pub(super) fn redirect_all_requests(&mut self, cx: &mut Context, line_id: LineId) {
+        for queued in mem::take(&mut self.cache[line_id].contention_mut().requests) {
+            self.redirect(cx, line_id, queued.request);
         }
     }
 
-    fn redirect(&mut self, cx: &mut Context, slot: Slot, request: LeaseRequest) {
+    fn redirect(&mut self, cx: &mut Context, line_id: LineId, request: LeaseRequest) {
         cx.stats.count(Counter::LeaseRequestsRedirected);
-        let moved = self.reply_to(slot, request, LeaseReply::Moved(self.last_known(slot).clone()));
-        self.send_once_durable(cx, slot, request.from, moved);
+        let moved =
+            self.reply_to(line_id, request, LeaseReply::Moved(self.last_known(line_id).clone()));
+        self.send_once_durable(cx, line_id, request.from, moved);
     }
 
-    fn last_known(&self, slot: Slot) -> &Record {
-        let entry = &self.cache[slot];
-        entry.acquisition().map_or(&entry.record, |acquisition| &acquisition.last_known)
+    fn last_known(&self, line_id: LineId) -> &Record {
+        let line = &self.cache[line_id];
+        line.acquisition().map_or(&line.record, |acquisition| &acquisition.last_known)
     }
 
-    pub(super) fn reply_to(&self, slot: Slot, request: LeaseRequest, reply: LeaseReply) -> Message {
-        Message::Reply(self.cache[slot].key.clone(), request.attempt, Box::new(reply))
+    pub(super) fn reply_to(
+        &self,
+        line_id: LineId,
+        request: LeaseRequest,
+        reply: LeaseReply,
+    ) -> Message {
+        Message::Reply(self.cache[line_id].key.clone(), request.attempt, Box::new(reply))
     }
 }

@@ -1,8 +1,8 @@
-//! From a key's hash to its slot in the cache.
+//! From a key's hash to its line in the cache.
 
 use leaseflow_protocol::prefetch;
 
-use crate::ids::Slot;
+use crate::ids::LineId;
 
 /// It is split so that growing never stalls the engine for long.
 const TABLES: usize = 256;
@@ -22,16 +22,16 @@ impl Index {
         prefetch(self.0[table_of(hash)].start(hash));
     }
 
-    /// The slots whose keys may have this hash. There is seldom more than one.
-    pub(super) fn candidates(&self, hash: u64) -> impl Iterator<Item = Slot> {
-        self.0[table_of(hash)].candidates(hash).map(Slot)
+    /// The lines whose keys may have this hash. There is seldom more than one.
+    pub(super) fn candidates(&self, hash: u64) -> impl Iterator<Item = LineId> {
+        self.0[table_of(hash)].candidates(hash).map(LineId)
     }
 
-    pub(super) fn insert(&mut self, hash: u64, slot: Slot) {
-        self.0[table_of(hash)].insert(hash, slot.0);
+    pub(super) fn insert(&mut self, hash: u64, line_id: LineId) {
+        self.0[table_of(hash)].insert(hash, line_id.0);
     }
 
-    pub(super) fn remove(&mut self, hash: u64, slot: Slot) {
-        self.0[table_of(hash)].remove(hash, slot.0);
+    pub(super) fn remove(&mut self, hash: u64, line_id: LineId) {
+        self.0[table_of(hash)].remove(hash, line_id.0);
     }
 }

@@ -12,15 +12,15 @@
 //!   unknown ── claim or grant ──▶ held ── handoff ──▶ departed ── written back ──▶ unknown
 //! ```
 //!
-//! - An entry's record is the last that this tenure adopted or journaled. It names this tenure
+//! - A line's record is the last that this tenure adopted or journaled. It names this tenure
 //!   exactly when the key is held, and its fencing token only rises (rule 7).
 //! - Only a held key is written or journaled, and none leaves while an executor has it.
-//! - An entry is forgotten only when all about it is written back, and no attempt is in progress
+//! - A line is forgotten only when all about it is written back, and no attempt is in progress
 //!   (rules 8 and 9).
 //! - Nothing that tells of a record leaves before that record is durable (rule 3).
 //!
 //! Most keys, such as ids and receipts, are claimed, used by one job and let go. That path touches
-//! one cache entry and allocates nothing. All else about a key is made when it is first contended.
+//! one [`line`](mod@line) and allocates nothing. All else about a key is made when it is first contended.
 //!
 //! The logic is level-triggered. An event changes some state and marks the key dirty. Each dirty
 //! key is then [`reconcile`]d, which looks at how things stand and does what they call for. So
@@ -32,11 +32,11 @@ mod checkout;
 mod claim;
 mod claims;
 mod contention;
-mod entry;
 mod evict;
 mod gather;
 mod hand_off;
 mod index;
+mod line;
 mod outboxes;
 mod pages;
 mod read_lease;

@@ -23,13 +23,13 @@ impl Leases {
         cells: &mut Vec<Cell>,
     ) -> Option<usize> {
         let mut emptiest = None;
-        for slot in self.outboxes.keys.iter().filter_map(|key| self.cache.find(key)) {
-            let entry = &self.cache[slot];
-            let bytes = entry.record.value_bytes();
-            let is_in_open_entry = entry.journaled_at == cx.commit.journal.open_sequence();
+        for line_id in self.outboxes.keys.iter().filter_map(|key| self.cache.find(key)) {
+            let line = &self.cache[line_id];
+            let bytes = line.record.value_bytes();
+            let is_in_open_entry = line.journaled_at == cx.commit.journal.open_sequence();
             let bytes = if is_in_open_entry && bytes <= REUSED_BYTES_MAX { 0 } else { bytes };
-            if entry.is_writable() && entry.is_idle() && emptiest.is_none_or(|(it, _)| bytes < it) {
-                emptiest = Some((bytes, slot));
+            if line.is_writable() && line.is_idle() && emptiest.is_none_or(|(it, _)| bytes < it) {
+                emptiest = Some((bytes, line_id));
                 if bytes <= SMALL_BYTES_MAX {
                     break;
                 }

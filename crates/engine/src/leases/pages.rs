@@ -1,6 +1,6 @@
-//! A slab whose entries never move, since it grows by a page at a time.
+//! A slab whose items never move, since it grows by a page at a time.
 //!
-//! One that grew by copying would stall the engine for as long as millions of entries take. And
+//! One that grew by copying would stall the engine for as long as millions of items take. And
 //! one that chained its free places through their own memory would miss the processor's cache at
 //! each insert, with no way to ask for the next in good time.
 
@@ -8,7 +8,7 @@ use std::ops::{Index, IndexMut};
 
 use leaseflow_protocol::prefetch;
 
-const PAGE_ENTRIES: usize = 1 << 12;
+const PAGE_ITEMS: usize = 1 << 12;
 /// A free place is prefetched this many inserts before it is used.
 const PREFETCH_DISTANCE: usize = 12;
 
@@ -34,11 +34,11 @@ impl<T> Pages<T> {
     }
 
     fn at(&self, place: u32) -> Option<&Option<T>> {
-        self.pages.get(place as usize / PAGE_ENTRIES)?.get(place as usize % PAGE_ENTRIES)
+        self.pages.get(place as usize / PAGE_ITEMS)?.get(place as usize % PAGE_ITEMS)
     }
 
     fn at_mut(&mut self, place: u32) -> &mut Option<T> {
-        &mut self.pages[place as usize / PAGE_ENTRIES][place as usize % PAGE_ENTRIES]
+        &mut self.pages[place as usize / PAGE_ITEMS][place as usize % PAGE_ITEMS]
     }
 
     pub(super) fn get(&self, place: u32) -> Option<&T> {
@@ -50,25 +50,25 @@ impl<T> Pages<T> {
         self.at(place).into_iter().for_each(prefetch);
     }
 
-    /// Gives the entry's place.
-    pub(super) fn insert(&mut self, entry: T) -> u32 {
+    /// Gives the item's place.
+    pub(super) fn insert(&mut self, item: T) -> u32 {
         if let Some(place) = self.free.pop() {
             self.free.iter().nth_back(PREFETCH_DISTANCE).inspect(|later| self.prefetch(**later));
-            *self.at_mut(place) = Some(entry);
+            *self.at_mut(place) = Some(item);
             return place;
         }
         let place = self.capacity;
-        if place.is_multiple_of(PAGE_ENTRIES) {
-            self.pages.push(Vec::with_capacity(PAGE_ENTRIES));
+        if place.is_multiple_of(PAGE_ITEMS) {
+            self.pages.push(Vec::with_capacity(PAGE_ITEMS));
         }
-        self.pages[place / PAGE_ENTRIES].push(Some(entry));
+        self.pages[place / PAGE_ITEMS].push(Some(item));
         self.capacity += 1;
         u32::try_from(place).expect("memory runs out before places do")
     }
 
     pub(super) fn remove(&mut self, place: u32) -> T {
         self.free.push(place);
-        self.at_mut(place).take().expect("an entry is removed once")
+        self.at_mut(place).take().expect("an item is removed once")
     }
 }
 
@@ -94,17 +94,17 @@ mod tests {
 
     #[test]
     fn places_are_kept_and_then_reused_before_a_page_is_added() {
-        let count = 2 * PAGE_ENTRIES;
+        let count = 2 * PAGE_ITEMS;
         let mut pages = Pages::new();
-        let mut places: Vec<u32> = (0..count).map(|entry| pages.insert(entry)).collect();
-        for entry in (0..count).step_by(7) {
-            assert_eq!(pages.remove(places[entry]), entry);
-            assert_eq!(pages.get(places[entry]), None);
+        let mut places: Vec<u32> = (0..count).map(|item| pages.insert(item)).collect();
+        for item in (0..count).step_by(7) {
+            assert_eq!(pages.remove(places[item]), item);
+            assert_eq!(pages.get(places[item]), None);
         }
-        for entry in (0..count).step_by(7) {
-            places[entry] = pages.insert(entry);
+        for item in (0..count).step_by(7) {
+            places[item] = pages.insert(item);
         }
         assert_eq!((pages.len(), pages.capacity()), (count, count));
-        assert!(places.iter().enumerate().all(|(entry, place)| pages[*place] == entry));
+        assert!(places.iter().enumerate().all(|(item, place)| pages[*place] == item));
     }
 }

@@ -4,52 +4,53 @@ use std::cmp::Reverse;
 
 use leaseflow_protocol::membership::View;
 
-use super::entry::Lease;
+use super::line::Lease;
 use super::table::Leases;
 use crate::context::Context;
-use crate::ids::Slot;
+use crate::ids::LineId;
 
 impl Leases {
     /// Reconciles dirty keys until there is none.
     pub(crate) fn reconcile(&mut self, cx: &mut Context) {
-        while let Some(slot) = self.dirty.pop_front() {
-            self.reconcile_key(cx, slot);
+        while let Some(line_id) = self.dirty.pop_front() {
+            self.reconcile_key(cx, line_id);
         }
     }
 
-    fn reconcile_key(&mut self, cx: &mut Context, slot: Slot) {
-        let entry = &mut self.cache[slot];
-        entry.is_dirty = false;
-        match (entry.contention().is_some(), entry.lease) {
+    fn reconcile_key(&mut self, cx: &mut Context, line_id: LineId) {
+        let line = &mut self.cache[line_id];
+        line.is_dirty = false;
+        match (line.contention().is_some(), line.lease) {
             (false, _) => {}
             (true, Lease::Held) => {
-                self.reconcile_revocation(cx, slot);
-                self.serve_requests(cx, slot);
+                self.reconcile_revocation(cx, line_id);
+                self.serve_requests(cx, line_id);
             }
             (true, _) => {
-                if self.reconcile_grant(cx, slot) {
-                    self.redirect_requests(cx, slot);
+                if self.reconcile_grant(cx, line_id) {
+                    self.redirect_requests(cx, line_id);
                 }
-                self.reconcile_acquisition(cx, slot);
+                self.reconcile_acquisition(cx, line_id);
             }
         }
-        self.release_if_useless(cx, slot);
-        self.forget_if_done(cx, slot);
+        self.release_if_useless(cx, line_id);
+        self.forget_if_done(cx, line_id);
     }
 
     /// Every key that waits for another worker has a timer, and that worker may have ended.
     pub(crate) fn handle_view(&mut self, view: &View) {
         self.seals.handle_view(view);
-        let waiting: Vec<Slot> = self.timers.iter().map(|Reverse((_, slot))| *slot).collect();
-        waiting.into_iter().for_each(|slot| self.wake(slot));
+        let waiting: Vec<LineId> =
+            self.timers.iter().map(|Reverse((_, line_id))| *line_id).collect();
+        waiting.into_iter().for_each(|line_id| self.wake(line_id));
     }
 
     pub(crate) fn tick(&mut self, cx: &mut Context, elapsed_ms: u64) {
-        while let Some(&Reverse((wake_ms, slot))) = self.timers.peek()
+        while let Some(&Reverse((wake_ms, line_id))) = self.timers.peek()
             && wake_ms <= cx.now_ms
         {
             self.timers.pop();
-            self.wake(slot);
+            self.wake(line_id);
         }
         self.claims.tick(cx.now_ms);
         let mut cut_off_from = self.claims.cut_off_from(cx.now_ms);

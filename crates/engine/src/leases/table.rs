@@ -10,11 +10,11 @@ use smallvec::SmallVec;
 
 use super::cache::Cache;
 use super::claims::Claims;
-use super::entry::{Entry, Lease, Quantum};
+use super::line::{Lease, Line, Quantum};
 use super::seals::Seals;
 use crate::commit::Waiter;
 use crate::context::Context;
-use crate::ids::{JobId, Priority, Slot};
+use crate::ids::{JobId, LineId, Priority};
 use crate::peers::Message;
 use crate::placement::Weight;
 
@@ -31,10 +31,10 @@ pub(crate) struct Leases {
     pub(super) cache: Cache,
     pub(super) jobs: SecondaryMap<JobId, LockRequest>,
     pub(super) claims: Claims,
-    pub(super) dirty: VecDeque<Slot>,
-    pub(super) timers: BinaryHeap<Reverse<(u64, Slot)>>,
+    pub(super) dirty: VecDeque<LineId>,
+    pub(super) timers: BinaryHeap<Reverse<(u64, LineId)>>,
     /// Keys that were given away, by group, to be forgotten once that is written back.
-    pub(super) departed: Vec<VecDeque<(Sequence, Slot)>>,
+    pub(super) departed: Vec<VecDeque<(Sequence, LineId)>>,
     pub(super) attempts: u64,
     /// How many jobs have become ready so far.
     pub(super) turns: u64,
@@ -58,7 +58,7 @@ pub(super) struct LockRequest {
     pub priority: Priority,
     /// The weight of the hottest key that keeps it at this worker.
     pub hottest: Weight,
-    /// The entries that list it as a user.
+    /// The lines that list it as a user.
     pub needs: SmallVec<[Need; 8]>,
     /// The first of those is its own id. Others, as of timers that it sets, decide nothing for it.
     pub has_own_id: bool,
@@ -72,7 +72,7 @@ pub(super) struct LockRequest {
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Need {
-    pub slot: Slot,
+    pub line_id: LineId,
     pub exclusive: bool,
 }
 
@@ -133,26 +133,26 @@ impl Leases {
     }
 
     /// Has the key reconciled before the next event, or in this poll.
-    pub(super) fn mark_dirty(&mut self, slot: Slot) {
-        let entry = &mut self.cache[slot];
-        if !entry.is_dirty {
-            entry.is_dirty = true;
-            self.dirty.push_back(slot);
+    pub(super) fn mark_dirty(&mut self, line_id: LineId) {
+        let line = &mut self.cache[line_id];
+        if !line.is_dirty {
+            line.is_dirty = true;
+            self.dirty.push_back(line_id);
         }
     }
 
-    /// For a slot that may have been emptied, or filled with another key, since it was noted.
-    pub(crate) fn wake(&mut self, slot: Slot) {
-        if self.cache.get(slot).is_some_and(|entry| entry.contention().is_some()) {
-            self.mark_dirty(slot);
+    /// For a line that may have been emptied, or filled with another key, since it was noted.
+    pub(crate) fn wake(&mut self, line_id: LineId) {
+        if self.cache.get(line_id).is_some_and(|line| line.contention().is_some()) {
+            self.mark_dirty(line_id);
         }
     }
 
-    pub(super) fn wake_at(&mut self, cx: &Context, wake_ms: u64, slot: Slot) {
-        let next_ms = &mut self.cache[slot].contention_mut().wake_ms;
+    pub(super) fn wake_at(&mut self, cx: &Context, wake_ms: u64, line_id: LineId) {
+        let next_ms = &mut self.cache[line_id].contention_mut().wake_ms;
         if next_ms.is_none_or(|next_ms| next_ms <= cx.now_ms || wake_ms < next_ms) {
             *next_ms = Some(wake_ms);
-            self.timers.push(Reverse((wake_ms, slot)));
+            self.timers.push(Reverse((wake_ms, line_id)));
         }
     }
 
@@ -160,12 +160,12 @@ impl Leases {
     pub(super) fn change(
         &mut self,
         cx: &Context,
-        slot: Slot,
+        line_id: LineId,
         change: impl FnOnce(&mut Record),
     ) -> AfterImage {
-        assert_eq!(self.cache[slot].lease, Lease::Held, "only a held key is changed");
-        let before = self.cache[slot].record.stamp();
-        self.cache.update(slot, |record| {
+        assert_eq!(self.cache[line_id].lease, Lease::Held, "only a held key is changed");
+        let before = self.cache[line_id].record.stamp();
+        self.cache.update(line_id, |record| {
             if record
                 .before_image()
                 .is_some_and(|before_image| cx.view.has_snapshot_ended(before_image.snapshot))
@@ -174,48 +174,48 @@ impl Leases {
             }
             change(record);
         });
-        let entry = &self.cache[slot];
-        assert!(entry.record.stamp() >= before, "a key's stamp never falls");
-        AfterImage { key: entry.key.clone(), record: entry.record.clone() }
+        let line = &self.cache[line_id];
+        assert!(line.record.stamp() >= before, "a key's stamp never falls");
+        AfterImage { key: line.key.clone(), record: line.record.clone() }
     }
 
     pub(super) fn journal(
         &mut self,
         cx: &mut Context,
-        slot: Slot,
+        line_id: LineId,
         change: impl FnOnce(&mut Record),
     ) {
-        let image = self.change(cx, slot, change);
-        self.cache[slot].journaled_at = cx.commit.journal.push(image);
+        let image = self.change(cx, line_id, change);
+        self.cache[line_id].journaled_at = cx.commit.journal.push(image);
     }
 
     /// Journals that a held key goes to `holder`, or to nobody.
-    pub(super) fn pass(&mut self, cx: &mut Context, slot: Slot, holder: Option<Tenure>) {
-        let entry = &mut self.cache[slot];
-        assert_eq!(entry.running, 0, "a key does not leave while an executor has it");
+    pub(super) fn pass(&mut self, cx: &mut Context, line_id: LineId, holder: Option<Tenure>) {
+        let line = &mut self.cache[line_id];
+        assert_eq!(line.running, 0, "a key does not leave while an executor has it");
         assert_ne!(holder, Some(cx.tenure), "a key is not handed to its holder");
-        entry.credit = 0;
-        if let Some(contention) = entry.if_contended() {
+        line.credit = 0;
+        if let Some(contention) = line.if_contended() {
             contention.revocation = None;
         }
-        self.journal(cx, slot, |record| record.pass_to(holder));
-        let Entry { key, journaled_at, .. } = &self.cache[slot];
-        self.departed[usize::from(cx.groups.group_of(key).0)].push_back((*journaled_at, slot));
+        self.journal(cx, line_id, |record| record.pass_to(holder));
+        let Line { key, journaled_at, .. } = &self.cache[line_id];
+        self.departed[usize::from(cx.groups.group_of(key).0)].push_back((*journaled_at, line_id));
     }
 
-    pub(super) fn is_durable(&self, cx: &Context, slot: Slot) -> bool {
-        self.cache[slot].journaled_at <= cx.commit.journal.durable()
+    pub(super) fn is_durable(&self, cx: &Context, line_id: LineId) -> bool {
+        self.cache[line_id].journaled_at <= cx.commit.journal.durable()
     }
 
     /// Sends a message behind all that has been journaled about the key (rule 3).
     pub(super) fn send_once_durable(
         &self,
         cx: &mut Context,
-        slot: Slot,
+        line_id: LineId,
         to: Tenure,
         message: Message,
     ) {
-        if self.is_durable(cx, slot) {
+        if self.is_durable(cx, line_id) {
             cx.send(to, message);
         } else {
             cx.commit.journal.hold(Waiter::Send(to, Box::new(message)));

@@ -17,7 +17,7 @@ use crate::ids::Map;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Notice {
     /// Where to send work: these keys of mine have this weight, or are no longer hot.
-    Hints(Vec<(Key, Weight)>),
+    Routes(Vec<(Key, Weight)>),
     /// You have an escrow of this counter, so work that only counts with it need not come here.
     Escrow(Key),
 }
@@ -59,7 +59,7 @@ pub(super) struct Resident {
     pub(super) reason: Reason,
 }
 
-pub(super) struct Hint {
+pub(super) struct Route {
     pub(super) holder: Tenure,
     pub(super) weight: Weight,
     pub(super) heard_ms: u64,
@@ -73,7 +73,7 @@ pub(crate) struct Placement {
     /// The hot keys whose home is here, even while they are on loan.
     pub(super) residents: Map<Key, Resident>,
     /// The hot keys whose home is elsewhere.
-    pub(super) hints: Map<Key, Hint>,
+    pub(super) routes: Map<Key, Route>,
     pub(super) owner: Owner,
     /// This worker's escrows of split counters, by counter.
     pub(super) escrows: Map<Key, Escrow>,
@@ -83,7 +83,7 @@ pub(crate) struct Placement {
 
 impl Placement {
     pub(crate) fn new(tenure: Tenure, config: &Config, now_ms: u64) -> Self {
-        let (residents, hints, escrows, loads) = Default::default();
+        let (residents, routes, escrows, loads) = Default::default();
         let (hot_keys_max, owner) = (config.hot_keys_max, Owner::named(&config.profile.name));
         Self {
             retention: Retention::new(config),
@@ -91,7 +91,7 @@ impl Placement {
             hot_keys_max,
             uses_per_write_min: config.uses_per_write_min as f32,
             residents,
-            hints,
+            routes,
             owner,
             escrows,
             loads,
@@ -109,7 +109,7 @@ impl Placement {
                 let home = invited.filter(|_| *is_shed).unwrap_or(self.tenure);
                 Some((key, home, usage.weight()))
             }
-            None => self.hints.get(key).map(|hint| (key, hint.holder, hint.weight)),
+            None => self.routes.get(key).map(|route| (key, route.holder, route.weight)),
         });
         let (key, home, weight) = hottest_keys.max_by_key(|(.., weight)| *weight)?;
         (weight > Weight::COLD).then(|| HottestKey { key: key.clone(), home, weight })
@@ -147,10 +147,10 @@ impl Placement {
     /// Notes that a key has come from the store. If it was hot at a worker that has
     /// died, it has that weight here at once, or it would bounce just when most wait for it.
     pub(crate) fn handle_claim(&mut self, key: &Key, now_ms: u64) {
-        if let Some(hint) = self.hints.remove(key) {
+        if let Some(route) = self.routes.remove(key) {
             self.settle_in(
                 key,
-                Usage::new(self.tenure).inheriting(hint.weight),
+                Usage::new(self.tenure).inheriting(route.weight),
                 Reason::Inherited,
                 now_ms,
             );
@@ -216,7 +216,7 @@ impl Placement {
         usage: Option<(Usage, Reason)>,
         now_ms: u64,
     ) {
-        self.hints.remove(key);
+        self.routes.remove(key);
         if let Some((usage, reason)) = usage {
             self.settle_in(key, usage, reason, now_ms);
         }
@@ -234,7 +234,7 @@ impl Placement {
         if is_shed && health.slowness.is_outpaced() {
             usage.record_slow_move();
         }
-        self.handle_hint(key.clone(), to?, usage.weight(), now_ms);
+        self.handle_route(key.clone(), to?, usage.weight(), now_ms);
         let reason = match (invited == to, is_shed) {
             (true, true) => Reason::Shed,
             (true, false) => Reason::Affinity,
@@ -251,18 +251,18 @@ impl Placement {
 
     pub(crate) fn handle_notice(&mut self, from: Tenure, notice: Notice, now_ms: u64) {
         match notice {
-            Notice::Hints(hints) => hints
+            Notice::Routes(routes) => routes
                 .into_iter()
-                .for_each(|(key, weight)| self.handle_hint(key, from, weight, now_ms)),
+                .for_each(|(key, weight)| self.handle_route(key, from, weight, now_ms)),
             Notice::Escrow(counter) => self.handle_escrow(counter, now_ms),
         }
     }
 
-    pub(crate) fn handle_hint(&mut self, key: Key, holder: Tenure, weight: Weight, now_ms: u64) {
+    pub(crate) fn handle_route(&mut self, key: Key, holder: Tenure, weight: Weight, now_ms: u64) {
         if weight <= Weight::COLD {
-            self.hints.remove(&key);
-        } else if self.hints.len() < self.hot_keys_max || self.hints.contains_key(&key) {
-            self.hints.insert(key, Hint { holder, weight, heard_ms: now_ms });
+            self.routes.remove(&key);
+        } else if self.routes.len() < self.hot_keys_max || self.routes.contains_key(&key) {
+            self.routes.insert(key, Route { holder, weight, heard_ms: now_ms });
         }
     }
 

@@ -13,8 +13,8 @@ use crate::config::Config;
 use crate::health::{Health, SPELL_MS_MIN};
 
 const REVIEW_INTERVAL_MS: u64 = 500;
-/// A hint that its holder has not repeated for this long is dropped.
-const HINT_LIFETIME_MS: u64 = 10_000;
+/// A route that its holder has not repeated for this long is dropped.
+const ROUTE_LIFETIME_MS: u64 = 10_000;
 /// A worker that shed keys counts as busy for this long, or they would come straight back.
 const SHED_MEMORY_MS: u64 = 30_000;
 
@@ -31,7 +31,7 @@ impl Resident {
 
 impl Placement {
     /// Now and then, ages the statistics and chooses the keys that should move.
-    /// Gives the hints to send, to those workers alone that use the keys.
+    /// Gives the routes to send, to those workers alone that use the keys.
     pub(crate) fn review(
         &mut self,
         now_ms: u64,
@@ -44,7 +44,7 @@ impl Placement {
             return None;
         }
         self.reviewed_ms = now_ms;
-        self.hints.retain(|_, hint| now_ms < hint.heard_ms + HINT_LIFETIME_MS);
+        self.routes.retain(|_, route| now_ms < route.heard_ms + ROUTE_LIFETIME_MS);
         self.forget_idle_escrows(now_ms);
         self.residents.retain(|_, resident| resident.usage.decay(elapsed_ms));
         self.loads.review(elapsed_ms, |tenure| view.has_ended(tenure));
@@ -54,14 +54,14 @@ impl Placement {
         } else if config.rebalances {
             self.invite(now_ms, config, view, health);
         }
-        Some(self.hints_to_send().chain(self.reminders(view)).collect())
+        Some(self.routes_to_send().chain(self.reminders(view)).collect())
     }
 
-    /// From now on every hot key is shed, and none is offered here. Gives the hints to send.
+    /// From now on every hot key is shed, and none is offered here. Gives the routes to send.
     pub(crate) fn leave(&mut self, view: &View, health: &Health) -> Vec<(Tenure, Notice)> {
         self.loads.is_leaving = true;
         self.shed_all(view, health);
-        self.hints_to_send().collect()
+        self.routes_to_send().collect()
     }
 
     /// Whether it has hot keys that it would shed to a worker which can reach more of the store.
@@ -139,18 +139,18 @@ impl Placement {
 
     /// A worker that has used a key only once is not told. In a large cluster most have, and
     /// every worker would be writing to every other.
-    fn hints_to_send(&self) -> impl Iterator<Item = (Tenure, Notice)> + use<> {
-        let mut hints = BTreeMap::<_, Vec<_>>::new();
+    fn routes_to_send(&self) -> impl Iterator<Item = (Tenure, Notice)> + use<> {
+        let mut routes = BTreeMap::<_, Vec<_>>::new();
         for (key, Resident { usage, invited, .. }) in &self.residents {
             let is_told = |(worker, uses): &(Tenure, f32)| {
                 *worker != self.tenure && (*uses > 1.0 || self.loads.is_leaving)
             };
             for (worker, _) in usage.by_entry().filter(is_told) {
-                // A worker with no hint asks for the key, which is how it accepts an invitation.
+                // A worker with no route asks for the key, which is how it accepts an invitation.
                 let weight = if *invited == Some(worker) { Weight::COLD } else { usage.weight() };
-                hints.entry(worker).or_default().push((key.clone(), weight));
+                routes.entry(worker).or_default().push((key.clone(), weight));
             }
         }
-        hints.into_iter().map(|(worker, hints)| (worker, Notice::Hints(hints)))
+        routes.into_iter().map(|(worker, routes)| (worker, Notice::Routes(routes)))
     }
 }

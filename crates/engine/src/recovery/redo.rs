@@ -31,7 +31,7 @@ const REPORT_PAUSE_MIN_MS: u64 = 250;
 const REPORT_PAUSE_MAX_MS: u64 = 2000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Step {
+enum RedoState {
     Sealing,
     Reading,
     WritingBack {
@@ -50,7 +50,7 @@ pub struct Redo {
     layout: Layout,
     groups: Groups,
     retires: bool,
-    step: Step,
+    state: RedoState,
     scan: Scan,
     /// The newest after-image about each key, of those read so far.
     images: Map<Key, Record>,
@@ -67,15 +67,20 @@ impl Redo {
     /// Leaves the tenure undisturbed.
     pub fn new(tenure: Tenure, layout: Layout) -> Self {
         let first = JournalRequest::Read { after: Sequence::default() };
-        Self::starting_with(first, Step::Reading, tenure, layout)
+        Self::starting_with(first, RedoState::Reading, tenure, layout)
     }
 
     /// Seals the journal first, and retires the tenure afterwards.
     pub fn recovery(tenure: Tenure, layout: Layout) -> Self {
-        Self::starting_with(JournalRequest::Seal, Step::Sealing, tenure, layout)
+        Self::starting_with(JournalRequest::Seal, RedoState::Sealing, tenure, layout)
     }
 
-    fn starting_with(first: JournalRequest, step: Step, tenure: Tenure, layout: Layout) -> Self {
+    fn starting_with(
+        first: JournalRequest,
+        state: RedoState,
+        tenure: Tenure,
+        layout: Layout,
+    ) -> Self {
         // One call at a time to each group. Groups do not wait for each other.
         let mut calls = RetriedCalls::new(1);
         calls.push(Request::Journal(tenure, first));
@@ -83,8 +88,8 @@ impl Redo {
             tenure,
             groups: Groups::unsplit(&layout),
             layout,
-            retires: step == Step::Sealing,
-            step,
+            retires: state == RedoState::Sealing,
+            state,
             scan: Scan::default(),
             images: Map::default(),
             calls,
@@ -101,7 +106,7 @@ impl Redo {
             return;
         }
         self.groups = groups.clone();
-        if matches!(self.step, Step::WritingBack { .. }) {
+        if matches!(self.state, RedoState::WritingBack { .. }) {
             for request in self.calls.take_all() {
                 if let Request::Records(_, RecordRequest::WriteBack(images)) = request {
                     self.images.extend(images.into_iter().map(|it| (it.key, it.record)));
@@ -122,7 +127,7 @@ impl Redo {
     }
 
     fn poll_report(&mut self, now_ms: u64) -> Option<(CallId, Request)> {
-        if !self.retires || !matches!(self.step, Step::WritingBack { .. }) {
+        if !self.retires || !matches!(self.state, RedoState::WritingBack { .. }) {
             return None;
         }
         if now_ms >= *self.report_at_ms.get_or_insert(now_ms + self.report_pause_ms) {
@@ -163,11 +168,11 @@ impl Redo {
         if let Some(group) = call.group {
             self.retire_if_written_back(self.groups.shard_of(group));
         }
-        if let Step::WritingBack { end } = self.step
+        if let RedoState::WritingBack { end } = self.state
             && self.calls.is_empty()
             && self.retires
         {
-            self.step = Step::Leaving;
+            self.state = RedoState::Leaving;
             self.calls.push(Request::Journal(self.tenure, JournalRequest::Trim { through: end }));
             self.calls.push(Request::Meta(MetaRequest::Retire(self.tenure)));
         }
@@ -176,9 +181,9 @@ impl Redo {
     /// `None` if the reply is of no use. That includes an entry in a newer
     /// format, which must be left for a worker that can read it.
     fn advance(&mut self, reply: Reply) -> Option<()> {
-        match (self.step, reply) {
-            (Step::Sealing, Reply::Journal { sealed: true, .. }) => self.read_on(),
-            (Step::Reading, Reply::Entries { entries, end }) => {
+        match (self.state, reply) {
+            (RedoState::Sealing, Reply::Journal { sealed: true, .. }) => self.read_on(),
+            (RedoState::Reading, Reply::Entries { entries, end }) => {
                 for AfterImage { key, record } in self.scan.take(&entries, end)? {
                     let newest = self.images.entry(key).or_default();
                     if record.stamp() > newest.stamp() {
@@ -187,7 +192,7 @@ impl Redo {
                 }
                 self.read_on();
             }
-            (Step::WritingBack { .. } | Step::Leaving, Reply::Done) => {}
+            (RedoState::WritingBack { .. } | RedoState::Leaving, Reply::Done) => {}
             _ => return None,
         }
         Some(())
@@ -195,11 +200,11 @@ impl Redo {
 
     fn read_on(&mut self) {
         if let Some(read) = self.scan.request() {
-            self.step = Step::Reading;
+            self.state = RedoState::Reading;
             self.calls.push(Request::Journal(self.tenure, read));
             return;
         }
-        self.step = Step::WritingBack { end: self.scan.position() };
+        self.state = RedoState::WritingBack { end: self.scan.position() };
         self.write_back();
     }
 

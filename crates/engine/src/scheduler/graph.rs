@@ -6,13 +6,13 @@
 
 use std::cmp::Reverse;
 
-use crate::ids::{Map, Slot};
+use crate::ids::{LineId, Map};
 
 #[derive(Default)]
 pub(crate) struct Graph {
     /// For each workflow, an earlier one in its group, or itself if it is the first.
     parents: Vec<usize>,
-    last_writer: Map<Slot, usize>,
+    last_writer: Map<LineId, usize>,
 }
 
 impl Graph {
@@ -21,7 +21,7 @@ impl Graph {
     }
 
     /// Adds the next workflow, with the keys that it may write.
-    pub(crate) fn add(&mut self, keys: impl Iterator<Item = Slot>) {
+    pub(crate) fn add(&mut self, keys: impl Iterator<Item = LineId>) {
         let node = self.parents.len();
         self.parents.push(node);
         for key in keys {

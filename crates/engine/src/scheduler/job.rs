@@ -4,7 +4,7 @@ use leaseflow_protocol::Tenure;
 use leaseflow_protocol::request::{Answer, Code};
 use slotmap::DenseSlotMap;
 
-use crate::admission::Place;
+use crate::admission::Seat;
 use crate::ids::{JobId, Priority, Ticket};
 use crate::peers::Task;
 
@@ -24,7 +24,7 @@ pub(crate) struct Job {
     pub task: Task,
     pub origin: Origin,
     pub deadline_ms: u64,
-    pub place: Place,
+    pub seat: Seat,
     pub phase: Phase,
     /// Its start tag in the scheduler's fair queue, from when it first came there.
     pub tag: Option<u64>,

@@ -10,7 +10,7 @@
 use std::mem;
 
 use super::job::Job;
-use crate::ids::{JobId, Map, Priority, Slot};
+use crate::ids::{JobId, LineId, Map, Priority};
 use crate::leases::{Leases, Stage};
 
 /// Beyond this many, jobs that are set aside get no promises, and are only checked for the one key
@@ -22,7 +22,7 @@ type Rank = (u64, Priority, JobId);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Item {
     rank: Rank,
-    blocker: Option<Slot>,
+    blocker: Option<LineId>,
 }
 
 /// Whom a batch is for.
@@ -40,7 +40,7 @@ pub(super) enum Target {
 enum Readiness {
     Gone,
     Preempted,
-    Blocked(Option<Slot>),
+    Blocked(Option<LineId>),
     PassedOver,
     Runnable,
 }
@@ -50,7 +50,7 @@ pub(super) struct Queue {
     unexamined: Vec<Item>,
     set_aside: Vec<Item>,
     /// The first of those jobs for each of their keys.
-    promised: Map<Slot, Rank>,
+    promised: Map<LineId, Rank>,
     spare: Vec<Item>,
     /// Jobs that turned out to have lost a key.
     pub preempted: Vec<JobId>,
@@ -72,8 +72,8 @@ impl Queue {
         self.unexamined.push(Item { rank: (tag, job.priority(), id), blocker: None });
     }
 
-    pub(super) fn is_any_promised(&self, mut slots: impl Iterator<Item = Slot>) -> bool {
-        !self.promised.is_empty() && slots.any(|slot| self.promised.contains_key(&slot))
+    pub(super) fn is_any_promised(&self, mut line_ids: impl Iterator<Item = LineId>) -> bool {
+        !self.promised.is_empty() && line_ids.any(|line_id| self.promised.contains_key(&line_id))
     }
 
     /// Has the jobs that were set aside looked at again.
@@ -98,11 +98,12 @@ impl Queue {
         for item @ Item { rank: rank @ (.., job), .. } in items.drain(..) {
             let readiness = match item.blocker {
                 _ if batch.len() == jobs_max => Readiness::PassedOver,
-                Some(slot)
+                Some(line_id)
                     if self.set_aside.len() >= PROMISES_MAX
-                        && (leases.is_running(slot) || self.is_promised_before(slot, rank)) =>
+                        && (leases.is_running(line_id)
+                            || self.is_promised_before(line_id, rank)) =>
                 {
-                    Readiness::Blocked(Some(slot))
+                    Readiness::Blocked(Some(line_id))
                 }
                 _ => self.judge(leases, rank, target, &is_eligible, now_ms),
             };
@@ -114,8 +115,8 @@ impl Queue {
                 Readiness::Blocked(blocker) => {
                     if self.set_aside.len() < PROMISES_MAX || blocker.is_none() {
                         self.promise(leases, rank);
-                    } else if let Some(slot) = blocker {
-                        self.promised.entry(slot).or_insert(rank);
+                    } else if let Some(line_id) = blocker {
+                        self.promised.entry(line_id).or_insert(rank);
                     }
                     self.set_aside.push(Item { rank, blocker });
                 }
@@ -150,11 +151,12 @@ impl Queue {
                 && matches!(target, Target::Following { executor, .. } if key.executor == Some(executor));
             follows |= may_follow;
             if key.executor.is_some() && !may_follow
-                || key.is_writable && self.is_promised_before(key.slot, rank)
+                || key.is_writable && self.is_promised_before(key.line_id, rank)
             {
                 // Of several, the one that others wait for will hold it up longest.
-                blocker =
-                    blocker.filter(|_| !self.promised.contains_key(&key.slot)).or(Some(key.slot));
+                blocker = blocker
+                    .filter(|_| !self.promised.contains_key(&key.line_id))
+                    .or(Some(key.line_id));
             }
         }
         let is_bystander = matches!(target, Target::Following { others_before_ms, .. }
@@ -167,14 +169,14 @@ impl Queue {
         }
     }
 
-    fn is_promised_before(&self, slot: Slot, rank: Rank) -> bool {
+    fn is_promised_before(&self, line_id: LineId, rank: Rank) -> bool {
         !self.promised.is_empty()
-            && self.promised.get(&slot).is_some_and(|promised| *promised < rank)
+            && self.promised.get(&line_id).is_some_and(|promised| *promised < rank)
     }
 
     fn promise(&mut self, leases: &Leases, rank: Rank) {
         for key in leases.keys_of(rank.2).filter(|key| key.is_writable) {
-            let promised = self.promised.entry(key.slot).or_insert(rank);
+            let promised = self.promised.entry(key.line_id).or_insert(rank);
             *promised = rank.min(*promised);
         }
     }

@@ -207,12 +207,10 @@ fn a_sharer_of_a_hot_key_goes_on_working_when_its_home_dies() {
     let read_lease = world.intercept(B, Kind::ReadLease);
     world.inject(read_lease.clone());
     // From before the key was read-mostly, when work was sent to it.
-    world.inject(
-        read_lease.carrying(Message::Placement(Notice::Hints(vec![(
-            Key::user("tariff"),
-            Weight::of(100),
-        )]))),
-    );
+    world.inject(read_lease.carrying(Message::Placement(Notice::Routes(vec![(
+        Key::user("tariff"),
+        Weight::of(100),
+    )]))));
     world.pause(A);
     world.wait(FAILOVER_MS);
     let reruns = world.count(Counter::Reruns);

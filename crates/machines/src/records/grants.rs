@@ -91,7 +91,7 @@ pub struct Grants {
     epoch: Epoch,
     limits: GrantLimits,
     /// From number `oldest` on. `None` where a grant has left.
-    queue: VecDeque<Option<Grant>>,
+    queue: VecDeque<Option<SoftGrant>>,
     oldest: u64,
     /// The low bits of the numbers of those in `queue`. A key may have several.
     by_key: Index,
@@ -105,7 +105,7 @@ pub struct Grants {
 }
 
 #[derive(Clone, Debug)]
-struct Grant {
+struct SoftGrant {
     image: AfterImage,
     granted_ms: u64,
 }
@@ -243,7 +243,7 @@ impl Grants {
         let image = AfterImage { key: key.clone(), record: record.clone() };
         self.contents_bytes += contents_bytes(&image);
         let number = self.next();
-        self.queue.push_back(Some(Grant { image, granted_ms: now_ms }));
+        self.queue.push_back(Some(SoftGrant { image, granted_ms: now_ms }));
         self.by_key.insert(key.stable_hash(), number as u32);
         SoftAnswer::Granted(record)
     }
@@ -300,7 +300,7 @@ impl Grants {
     pub fn poll_upkeep(&mut self, records: &Records, now_ms: u64) -> Option<Directive> {
         assert_eq!(records.epoch, self.epoch, "a table outlived its epoch");
         assert!(self.leaving.is_empty(), "the last upkeep is unfinished");
-        while let Some(Some(Grant { image, .. })) = self.queue.front()
+        while let Some(Some(SoftGrant { image, .. })) = self.queue.front()
             && image.record.holder.is_some_and(|taker| records.is_retired(taker))
         {
             self.remove(self.oldest);
@@ -335,7 +335,7 @@ impl Grants {
     }
 
     fn overdue(&self, now_ms: u64) -> Vec<AfterImage> {
-        let is_due = |grant: &Grant| now_ms >= grant.granted_ms + self.limits.persist_after_ms;
+        let is_due = |grant: &SoftGrant| now_ms >= grant.granted_ms + self.limits.persist_after_ms;
         let mut room_bytes = (self.limits.bytes_max / 2 + 1).min(PERSISTED_BYTES_MAX);
         let due = self.queue.iter().flatten().take_while(|grant| {
             let has_room = room_bytes > 0;
@@ -373,7 +373,7 @@ impl Grants {
 
     fn numbers_of<'a>(&'a self, key: &'a Key) -> impl Iterator<Item = (u64, &'a AfterImage)> {
         self.places_of(key).filter_map(move |place| {
-            let Grant { image, .. } = self.queue[place].as_ref().expect("it is indexed");
+            let SoftGrant { image, .. } = self.queue[place].as_ref().expect("it is indexed");
             (image.key == *key).then_some((self.oldest + place as u64, image))
         })
     }
@@ -397,7 +397,7 @@ impl Grants {
     }
 }
 
-const SLOT_BYTES: usize = size_of::<Option<Grant>>();
+const SLOT_BYTES: usize = size_of::<Option<SoftGrant>>();
 
 fn contents_bytes(image: &AfterImage) -> usize {
     image.key.allocated_bytes() + image.record.value_bytes()

@@ -1,4 +1,4 @@
-//! All that a tenure knows about one key.
+//! A *line* of the cache: all that a tenure knows about one key.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -22,7 +22,7 @@ pub(super) enum Lease {
 }
 
 #[derive(Debug)]
-pub(super) struct Entry {
+pub(super) struct Line {
     pub key: Key,
     /// These two are changed only through the cache, which keeps them in step and counts the bytes.
     pub record: Record,
@@ -100,14 +100,14 @@ pub(super) struct Acquisition {
     pub hint: Option<(Tenure, FencingToken)>,
     /// `None` if the key is wanted only to answer other workers' requests.
     pub terms: Option<Terms>,
-    pub step: Step,
+    pub state: AttemptState,
     pub backoffs: u32,
     /// A read lease with this stamp or an older one has been revoked.
     pub revoked: Stamp,
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(super) enum Step {
+pub(super) enum AttemptState {
     ToAsk,
     Asking {
         sent: Terms,
@@ -130,7 +130,7 @@ pub(super) struct Revocation {
     pub send_at_ms: u64,
 }
 
-impl Entry {
+impl Line {
     pub(super) fn new(key: Key, now_ms: u64) -> Self {
         Self {
             key,
@@ -253,7 +253,7 @@ impl Entry {
             })
     }
 
-    /// Whether nothing at all refers to its slot, so that it may be evicted or forgotten.
+    /// Whether nothing at all refers to it, so that it may be evicted or forgotten.
     pub(super) fn is_at_rest(&self) -> bool {
         self.is_idle() && !self.is_dirty
     }
