@@ -14,14 +14,14 @@
 //! | Module | Is |
 //! |---|---|
 //! | `engine` | The interface: one worker, across its tenures |
-//! | `coordinator` | One tenure. It takes each request through the parts below. |
+//! | `coordinator` | One tenure. It checks each request's credential, and takes it through the parts below. |
 //! | `admission` | Which requests start, wait or are refused: fair queueing with CoDel |
 //! | `scheduler` | Which of the ready ones run next, and on which executor |
 //! | `leases` | The cache and the lock table, and getting and giving keys |
-//! | `commit` | Group commit to the journal, and write-back |
-//! | `access` | Whose credentials are honoured, and when a revocation is in force |
-//! | `peers` | Messages to other workers, and who can be reached |
+//! | `commit` | Group commit to the journal, write-back, and barriers for snapshots and deploys |
+//! | `peers` | What workers say to each other, and the way round a broken link |
 //! | `placement` | Advice on where keys and work should meet |
+//! | `health` | Who is sick: another worker, a record group, or this worker's way to the store |
 //! | `execute` | Running workflows on copies of their keys, on any thread |
 //! | `queues` | Events and timers: what a run posts, and the clients of the engine that deliver that |
 //! | `recovery`, `membership` | Other tenures' journals, and our own heartbeats. They outlast a tenure. |

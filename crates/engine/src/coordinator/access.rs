@@ -61,6 +61,8 @@ impl Access {
 
     /// `bearers` are those of all the tenure's jobs.
     pub(crate) fn review<'a>(&mut self, mut bearers: impl Iterator<Item = &'a Bearer>) {
+        let is_new_enough = self.tokens.iter().all(|tokens| tokens.revision >= self.enforced);
+        assert!(is_new_enough, "rule 17: a tenure goes by no list older than it has enforced");
         let is_good = |bearer: &Bearer| self.check(Some(bearer)).is_ok();
         if self.enforced < self.oldest_allowed
             && self.overdue.values().all(is_good)

@@ -131,7 +131,7 @@ impl Coordinator {
     }
 
     pub(crate) fn take_written_outboxes(&mut self) -> u64 {
-        self.leases.take_written_outboxes()
+        self.leases.outboxes.take_written()
     }
 
     pub(crate) fn outage(&self) -> &Arc<Outage> {

@@ -75,9 +75,19 @@ impl Leases {
         }
     }
 
+    /// Adds an outbox to a part's `cells`, if one is free, and gives its place.
+    pub(crate) fn check_out_outbox(
+        &mut self,
+        cx: &Context,
+        executor: usize,
+        cells: &mut Vec<Cell>,
+    ) -> Option<usize> {
+        Some(self.check_out_key(cx, self.outboxes.choose(cx, &self.cache)?, executor, cells))
+    }
+
     /// Gives the key's place in `cells`.
     #[inline]
-    pub(super) fn check_out_key(
+    fn check_out_key(
         &mut self,
         cx: &Context,
         line_id: LineId,
@@ -220,7 +230,7 @@ impl Leases {
             self.mark_dirty(cell.line_id);
         }
         if cell.writes > 0 {
-            self.notice_if_outbox(cx, cell);
+            self.outboxes.notice_write(cx, cell);
             self.write(cx, cell, snapshot, is_done_with);
         }
         if is_done_with {

@@ -111,28 +111,21 @@ impl Leases {
 
     pub(crate) fn regroup(&mut self, groups: &Groups) {
         self.claims.regroup(groups);
-        let mut departed: Vec<_> = self.departed.drain(..).flatten().collect();
-        departed.sort_by_key(|(at, _)| *at);
-        self.departed.resize_with(groups.all().len(), Default::default);
-        for (at, line_id) in departed {
-            if let Some(line) = self.cache.get(line_id) {
-                self.departed[usize::from(groups.group_of(&line.key).0)].push_back((at, line_id));
-            }
-        }
+        self.departed.regroup(groups, &self.cache);
     }
 
     pub(crate) fn forget_departed(&mut self, cx: &Context) {
         let mut budget = FORGOTTEN_PER_POLL_MAX;
-        for (place, group) in cx.groups.all().enumerate() {
+        for group in cx.groups.all() {
             let through = cx.commit.write_back.through_for(group);
-            let due = self.departed[place].iter().take(budget).take_while(|(at, _)| *at <= through);
-            let count = due.clone().count();
+            let due = || self.departed.due(group, through).take(budget);
+            let count = due().count();
             if count > 0 {
-                self.cache.prefetch_removal(due.map(|(_, line_id)| *line_id));
+                self.cache.prefetch_removal(due());
             }
             budget -= count;
             for _ in 0..count {
-                let (_, line_id) = self.departed[place].pop_front().expect("it was just counted");
+                let line_id = self.departed.pop(group);
                 if self.cache.get(line_id).is_some() {
                     self.forget_if_done(cx, line_id);
                 }

@@ -32,6 +32,7 @@ mod checkout;
 mod claim;
 mod claims;
 mod contention;
+mod departed;
 mod evict;
 mod gather;
 mod hand_off;

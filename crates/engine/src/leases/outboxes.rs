@@ -3,9 +3,12 @@
 //! No job waits for it, so it joins no chains. This is only for speed: a run with no outbox
 //! gathers one as it would any key. Until a run has done that, parts are given none.
 
-use super::table::Leases;
+use leaseflow_protocol::Key;
+
+use super::cache::Cache;
 use crate::context::Context;
 use crate::execute::Cell;
+use crate::ids::LineId;
 use crate::queues::{OUTBOXES, outbox_key, outbox_of};
 
 /// An outbox is journaled whole each time, so above this an emptier one is looked for.
@@ -14,17 +17,21 @@ const SMALL_BYTES_MAX: usize = 1 << 10;
 /// Otherwise a slow journal would make outboxes larger, and they the journal slower.
 const REUSED_BYTES_MAX: usize = 64 << 10;
 
-impl Leases {
-    /// Adds an outbox that nobody is using to a part's `cells`, if one is here, and gives its place.
-    pub(crate) fn check_out_outbox(
-        &mut self,
-        cx: &Context,
-        executor: usize,
-        cells: &mut Vec<Cell>,
-    ) -> Option<usize> {
+/// This tenure's.
+#[derive(Default)]
+pub(crate) struct Outboxes {
+    /// Empty until one has been written.
+    keys: Vec<Key>,
+    /// A bit for each that has been written since this was last taken.
+    written: u64,
+}
+
+impl Outboxes {
+    /// One that is here, and that nobody is using.
+    pub(super) fn choose(&self, cx: &Context, cache: &Cache) -> Option<LineId> {
         let mut emptiest = None;
-        for line_id in self.outboxes.keys.iter().filter_map(|key| self.cache.find(key)) {
-            let line = &self.cache[line_id];
+        for line_id in self.keys.iter().filter_map(|key| cache.find(key)) {
+            let line = &cache[line_id];
             let bytes = line.record.value_bytes();
             let is_in_open_entry = line.journaled_at == cx.commit.journal.open_sequence();
             let bytes = if is_in_open_entry && bytes <= REUSED_BYTES_MAX { 0 } else { bytes };
@@ -35,19 +42,19 @@ impl Leases {
                 }
             }
         }
-        Some(self.check_out_key(cx, emptiest?.1, executor, cells))
+        Some(emptiest?.1)
     }
 
-    pub(super) fn notice_if_outbox(&mut self, cx: &Context, cell: &Cell) {
+    pub(super) fn notice_write(&mut self, cx: &Context, cell: &Cell) {
         let Some(number) = outbox_of(&cell.key, cx.tenure) else { return };
         let has_posts = cell.value.as_ref().is_some_and(|value| value.len() > 1);
-        self.outboxes.written |= u64::from(has_posts) << number;
-        if self.outboxes.keys.is_empty() {
-            self.outboxes.keys = (0..OUTBOXES).map(|it| outbox_key(cx.tenure, it)).collect();
+        self.written |= u64::from(has_posts) << number;
+        if self.keys.is_empty() {
+            self.keys = (0..OUTBOXES).map(|it| outbox_key(cx.tenure, it)).collect();
         }
     }
 
-    pub(crate) fn take_written_outboxes(&mut self) -> u64 {
-        std::mem::take(&mut self.outboxes.written)
+    pub(crate) fn take_written(&mut self) -> u64 {
+        std::mem::take(&mut self.written)
     }
 }

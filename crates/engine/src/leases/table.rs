@@ -3,14 +3,16 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
-use leaseflow_protocol::store::{Groups, Sequence};
+use leaseflow_protocol::store::Groups;
 use leaseflow_protocol::{AfterImage, Key, Record, Tenure};
 use slotmap::SecondaryMap;
 use smallvec::SmallVec;
 
 use super::cache::Cache;
 use super::claims::Claims;
+use super::departed::Departed;
 use super::line::{Lease, Line, Quantum};
+use super::outboxes::Outboxes;
 use super::seals::Seals;
 use crate::commit::Waiter;
 use crate::context::Context;
@@ -18,30 +20,20 @@ use crate::ids::{JobId, LineId, Priority};
 use crate::peers::Message;
 use crate::placement::Weight;
 
-/// This tenure's, as `outboxes` keeps track of them.
-#[derive(Default)]
-pub(super) struct Outboxes {
-    /// Empty until one has been written.
-    pub keys: Vec<Key>,
-    /// A bit for each that has been written since this was last taken.
-    pub written: u64,
-}
-
 pub(crate) struct Leases {
     pub(super) cache: Cache,
     pub(super) jobs: SecondaryMap<JobId, LockRequest>,
     pub(super) claims: Claims,
     pub(super) dirty: VecDeque<LineId>,
     pub(super) timers: BinaryHeap<Reverse<(u64, LineId)>>,
-    /// Keys that were given away, by group, to be forgotten once that is written back.
-    pub(super) departed: Vec<VecDeque<(Sequence, LineId)>>,
+    pub(super) departed: Departed,
     pub(super) attempts: u64,
     /// How many jobs have become ready so far.
     pub(super) turns: u64,
     /// The priority of the youngest job so far.
     pub(super) youngest: Priority,
     pub(super) events: VecDeque<Event>,
-    pub(super) outboxes: Outboxes,
+    pub outboxes: Outboxes,
     pub seals: Seals,
 }
 
@@ -100,7 +92,7 @@ impl Leases {
             claims: Claims::new(groups),
             dirty: VecDeque::new(),
             timers: BinaryHeap::new(),
-            departed: groups.all().map(|_| VecDeque::new()).collect(),
+            departed: Departed::new(groups),
             attempts: 0,
             turns: 0,
             youngest: Priority::default(),
@@ -200,7 +192,7 @@ impl Leases {
         }
         self.journal(cx, line_id, |record| record.pass_to(holder));
         let Line { key, journaled_at, .. } = &self.cache[line_id];
-        self.departed[usize::from(cx.groups.group_of(key).0)].push_back((*journaled_at, line_id));
+        self.departed.push(cx.groups.group_of(key), *journaled_at, line_id);
     }
 
     pub(super) fn is_durable(&self, cx: &Context, line_id: LineId) -> bool {
