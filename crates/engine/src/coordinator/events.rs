@@ -154,7 +154,7 @@ impl Coordinator {
                     Waiter::Timing { asker, asked_ms, commits } => {
                         self.go_on_timing(asker, asked_ms, commits)
                     }
-                    Waiter::Key(line_id) => self.leases.wake(line_id),
+                    Waiter::Key(line) => self.leases.wake(line),
                     Waiter::Snapshot(snapshot) => self.cx.snapshots.durable = snapshot,
                     Waiter::Deployment(deployment) => self.cx.deployments.durable = deployment,
                 }

@@ -43,7 +43,7 @@ pub(crate) enum RunEnd {
 /// One key, for the length of one part.
 #[derive(Clone, Debug)]
 pub(crate) struct Cell {
-    pub line_id: LineId,
+    pub line: LineId,
     pub key: Key,
     pub value: Option<Value>,
     pub writable: bool,

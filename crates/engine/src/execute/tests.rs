@@ -94,7 +94,7 @@ impl workflow::Transaction for Keys {
 
 fn cell(key: Key, value: Option<Value>) -> Cell {
     Cell {
-        line_id: LineId::default(),
+        line: LineId::default(),
         key,
         value,
         writable: true,

@@ -27,32 +27,32 @@ const BACKOFFS_MAX: u32 = 2;
 
 impl Leases {
     /// Starts an attempt on a key that is not held, or adds to the terms of the one in progress.
-    pub(super) fn want(&mut self, cx: &mut Context, line_id: LineId, terms: Terms) {
-        let line = &self.cache[line_id];
-        if line.record.stamp() == Stamp::default() && line.acquisition().is_none() {
-            return self.claim_unknown(cx, line_id);
+    pub(super) fn want(&mut self, cx: &mut Context, line: LineId, terms: Terms) {
+        let cached = &self.cache[line];
+        if cached.record.stamp() == Stamp::default() && cached.acquisition().is_none() {
+            return self.claim_unknown(cx, line);
         }
-        let acquisition = self.begin_attempt(cx, line_id);
+        let acquisition = self.begin_attempt(cx, line);
         acquisition.terms = Some(acquisition.terms.map_or(terms, |others| others.merge(terms)));
-        self.mark_dirty(line_id);
+        self.mark_dirty(line);
     }
 
-    pub(super) fn begin_attempt(&mut self, cx: &mut Context, line_id: LineId) -> &mut Acquisition {
-        if self.cache[line_id].acquisition().is_none() {
+    pub(super) fn begin_attempt(&mut self, cx: &mut Context, line: LineId) -> &mut Acquisition {
+        if self.cache[line].acquisition().is_none() {
             // Our own handoff must be durable before we pass it on (rule 5).
-            if !self.is_durable(cx, line_id) {
-                cx.commit.journal.hold(Waiter::Key(line_id));
+            if !self.is_durable(cx, line) {
+                cx.commit.journal.hold(Waiter::Key(line));
             }
             self.attempts += 1;
-            let line = &mut self.cache[line_id];
-            assert_ne!(line.lease, Lease::Held, "a held key has no attempt");
-            line.contention_mut().acquisition = Some(Box::new(Acquisition {
+            let cached = &mut self.cache[line];
+            assert_ne!(cached.lease, Lease::Held, "a held key has no attempt");
+            cached.contention_mut().acquisition = Some(Box::new(Acquisition {
                 attempt: Attempt(self.attempts),
-                last_known: line.record.clone(),
+                last_known: cached.record.clone(),
                 hint: None,
                 terms: None,
                 backoffs: 0,
-                state: if line.awaits_first_claim {
+                state: if cached.awaits_first_claim {
                     AttemptState::Claiming
                 } else {
                     AttemptState::ToAsk
@@ -60,19 +60,19 @@ impl Leases {
                 revoked: Stamp::default(),
             }));
         }
-        self.acquisition(line_id)
+        self.acquisition(line)
     }
 
     /// Starts the attempt that gets a lent key back, whose request goes with the grant.
     pub(super) fn begin_return(
         &mut self,
         cx: &mut Context,
-        line_id: LineId,
+        line: LineId,
         terms: Terms,
     ) -> LeaseRequest {
         let until_ms = cx.now_ms + cx.config.peer_timeout_ms;
-        self.wake_at(cx, until_ms, line_id);
-        let acquisition = self.begin_attempt(cx, line_id);
+        self.wake_at(cx, until_ms, line);
+        let acquisition = self.begin_attempt(cx, line);
         (acquisition.terms, acquisition.state) =
             (Some(terms), AttemptState::Asking { sent: terms, until_ms });
         LeaseRequest {
@@ -83,40 +83,36 @@ impl Leases {
         }
     }
 
-    pub(super) fn end_attempt(&mut self, line_id: LineId) {
-        let line = &mut self.cache[line_id];
-        line.awaits_first_claim = false;
-        if let Some(contention) = line.if_contended() {
+    pub(super) fn end_attempt(&mut self, line: LineId) {
+        let cached = &mut self.cache[line];
+        cached.awaits_first_claim = false;
+        if let Some(contention) = cached.if_contended() {
             contention.acquisition = None;
         }
     }
 
-    pub(super) fn acquisition(&mut self, line_id: LineId) -> &mut Acquisition {
-        self.cache[line_id]
-            .contention_mut()
-            .acquisition
-            .as_mut()
-            .expect("an attempt is in progress")
+    pub(super) fn acquisition(&mut self, line: LineId) -> &mut Acquisition {
+        self.cache[line].contention_mut().acquisition.as_mut().expect("an attempt is in progress")
     }
 
-    pub(super) fn is_in_progress(&self, line_id: LineId, attempt: Attempt) -> bool {
-        let current = self.cache.get(line_id).and_then(|line| line.acquisition());
+    pub(super) fn is_in_progress(&self, line: LineId, attempt: Attempt) -> bool {
+        let current = self.cache.get(line).and_then(|cached| cached.acquisition());
         current.is_some_and(|current| current.attempt == attempt)
     }
 
     /// Whether a reply is to the attempt in progress, the only kind that counts (rule 6).
-    pub(super) fn is_current(&self, cx: &mut Context, line_id: LineId, attempt: Attempt) -> bool {
-        let is_current = self.is_in_progress(line_id, attempt);
+    pub(super) fn is_current(&self, cx: &mut Context, line: LineId, attempt: Attempt) -> bool {
+        let is_current = self.is_in_progress(line, attempt);
         cx.stats.add(Counter::StaleGrants, usize::from(!is_current));
         is_current
     }
 
     /// Takes an attempt's next step: asks a live holder, waits for an ended one to be retired, or
     /// else claims.
-    pub(super) fn reconcile_acquisition(&mut self, cx: &mut Context, line_id: LineId) {
+    pub(super) fn reconcile_acquisition(&mut self, cx: &mut Context, line: LineId) {
         // Nothing is sent until our own handoff of the key, if any, is durable (rule 5).
         let Some(acquisition) =
-            self.cache[line_id].acquisition().filter(|_| self.is_durable(cx, line_id))
+            self.cache[line].acquisition().filter(|_| self.is_durable(cx, line))
         else {
             return;
         };
@@ -129,37 +125,37 @@ impl Leases {
             (AttemptState::Claiming, _) => {}
             (AttemptState::Asking { until_ms, .. }, Some(_)) if cx.now_ms >= until_ms => {
                 cx.stats.count(Counter::LeaseRequestsTimedOut);
-                self.acquisition(line_id).backoffs = BACKOFFS_MAX.min(acquisition.backoffs + 1);
-                self.claim(cx, line_id);
+                self.acquisition(line).backoffs = BACKOFFS_MAX.min(acquisition.backoffs + 1);
+                self.claim(cx, line);
             }
             (AttemptState::Asking { sent, until_ms }, Some((_, terms))) if sent == terms => {
-                self.wake_at(cx, until_ms, line_id)
+                self.wake_at(cx, until_ms, line)
             }
             (AttemptState::ToAsk | AttemptState::Asking { .. }, Some((holder, terms))) => {
-                self.send_request(cx, line_id, holder, terms)
+                self.send_request(cx, line, holder, terms)
             }
             (AttemptState::ToAsk | AttemptState::Asking { .. }, None) if is_recovering => {
                 let until_ms = cx.now_ms + cx.config.peer_timeout_ms;
-                let acquisition = self.acquisition(line_id);
+                let acquisition = self.acquisition(line);
                 // The next holder has not been slow.
                 (acquisition.state, acquisition.backoffs) =
                     (AttemptState::AwaitingRetirement { until_ms }, 0);
-                self.wake_at(cx, until_ms, line_id);
+                self.wake_at(cx, until_ms, line);
             }
             (AttemptState::AwaitingRetirement { until_ms }, _)
                 if is_recovering && cx.now_ms < until_ms =>
             {
-                self.wake_at(cx, until_ms, line_id);
+                self.wake_at(cx, until_ms, line);
             }
             (AttemptState::ToClaim { at_ms }, _) if cx.now_ms < at_ms => {
-                self.wake_at(cx, at_ms, line_id)
+                self.wake_at(cx, at_ms, line)
             }
-            _ => self.claim(cx, line_id),
+            _ => self.claim(cx, line),
         }
     }
 
-    fn send_request(&mut self, cx: &mut Context, line_id: LineId, holder: Tenure, terms: Terms) {
-        let acquisition = self.acquisition(line_id);
+    fn send_request(&mut self, cx: &mut Context, line: LineId, holder: Tenure, terms: Terms) {
+        let acquisition = self.acquisition(line);
         let until_ms = match acquisition.state {
             AttemptState::Asking { until_ms, .. } => until_ms,
             _ => cx.now_ms + (cx.config.peer_timeout_ms << acquisition.backoffs),
@@ -168,8 +164,8 @@ impl Leases {
         let token = acquisition.hint.map_or(acquisition.last_known.token, |(_, token)| token);
         let request = LeaseRequest { from: cx.tenure, attempt: acquisition.attempt, token, terms };
         cx.stats.count(Counter::LeaseRequests);
-        cx.send(holder, Message::LeaseRequest(self.cache[line_id].key.clone(), request));
-        self.wake_at(cx, until_ms, line_id);
+        cx.send(holder, Message::LeaseRequest(self.cache[line].key.clone(), request));
+        self.wake_at(cx, until_ms, line);
     }
 
     pub(crate) fn handle_lease_reply(
@@ -188,75 +184,75 @@ impl Leases {
                 .drain(..)
                 .for_each(|request| self.handle_lease_request(cx, key, request));
         }
-        let Some(line_id) = self.cache.find(key) else {
+        let Some(line) = self.cache.find(key) else {
             return cx.stats.count(Counter::StaleGrants);
         };
-        if !self.is_current(cx, line_id, attempt) {
+        if !self.is_current(cx, line, attempt) {
             return;
         }
         match reply {
-            LeaseReply::Grant(grant) if self.may_adopt(cx, line_id, &grant.record) => {
-                self.handle_grant(cx, line_id, grant)
+            LeaseReply::Grant(grant) if self.may_adopt(cx, line, &grant.record) => {
+                self.handle_grant(cx, line, grant)
             }
             LeaseReply::Grant(_) => cx.stats.count(Counter::StaleGrants),
-            LeaseReply::ReadLease(record) => self.handle_read_lease(cx, line_id, record),
+            LeaseReply::ReadLease(record) => self.handle_read_lease(cx, line, record),
             LeaseReply::Moved(record) => {
-                self.acquisition(line_id).hint = None;
-                let state = if self.follow(line_id, record) {
+                self.acquisition(line).hint = None;
+                let state = if self.follow(line, record) {
                     AttemptState::ToAsk
                 } else {
                     AttemptState::ToClaim { at_ms: 0 }
                 };
-                self.resume(line_id, state);
+                self.resume(line, state);
             }
-            LeaseReply::Stay(weight) => self.handle_stay(cx, line_id, from, weight),
+            LeaseReply::Stay(weight) => self.handle_stay(cx, line, from, weight),
         }
-        self.mark_dirty(line_id);
+        self.mark_dirty(line);
     }
 
     /// Moves on after a lease request's reply, unless the attempt has already done so.
-    pub(super) fn resume(&mut self, line_id: LineId, state: AttemptState) {
-        let acquisition = self.acquisition(line_id);
+    pub(super) fn resume(&mut self, line: LineId, state: AttemptState) {
+        let acquisition = self.acquisition(line);
         if matches!(acquisition.state, AttemptState::Asking { .. }) {
             acquisition.state = state;
         }
     }
 
-    fn handle_grant(&mut self, cx: &mut Context, line_id: LineId, grant: Grant) {
+    fn handle_grant(&mut self, cx: &mut Context, line: LineId, grant: Grant) {
         let Grant { record, heat, usage, .. } = grant;
-        let line = &mut self.cache[line_id];
-        assert!(line.acquisition().is_some(), "rule 6: a grant counts only during an attempt");
-        line.heat.add(heat, cx.now_ms);
-        if !line.is_borrowed() {
-            cx.placement.handle_arrival(&line.key, usage, cx.now_ms);
+        let cached = &mut self.cache[line];
+        assert!(cached.acquisition().is_some(), "rule 6: a grant counts only during an attempt");
+        cached.heat.add(heat, cx.now_ms);
+        if !cached.is_borrowed() {
+            cx.placement.handle_arrival(&cached.key, usage, cx.now_ms);
         }
-        self.adopt(cx, line_id, record, true);
+        self.adopt(cx, line, record, true);
     }
 
     /// Sends the holder those jobs that would rather travel. Any others ask again.
-    fn handle_stay(&mut self, cx: &mut Context, line_id: LineId, holder: Tenure, weight: Weight) {
-        let line = &self.cache[line_id];
+    fn handle_stay(&mut self, cx: &mut Context, line: LineId, holder: Tenure, weight: Weight) {
+        let cached = &self.cache[line];
         if weight.is_escalated() {
             cx.stats.count(Counter::Escalations);
         } else {
-            cx.placement.handle_route(line.key.clone(), holder, weight, cx.now_ms);
+            cx.placement.handle_route(cached.key.clone(), holder, weight, cx.now_ms);
         }
         let travels = |hottest: Weight| {
             weight.beats(holder, hottest, cx.tenure)
                 && hottest.is_escalated() == weight.is_escalated()
         };
-        let waiting = line.users().filter(|user| user.awaiting).map(|user| user.job);
+        let waiting = cached.users().filter(|user| user.awaiting).map(|user| user.job);
         for job in waiting.filter(|job| travels(self.jobs[*job].hottest)).collect::<Vec<_>>() {
             self.let_go(job);
             self.events.push_back(Event::Redirected(job, holder));
         }
-        self.acquisition(line_id).terms = self.awaited_terms(line_id);
-        self.resume(line_id, AttemptState::ToAsk);
+        self.acquisition(line).terms = self.awaited_terms(line);
+        self.resume(line, AttemptState::ToAsk);
     }
 
     /// Takes `record` as the last known if it is newer, and says whether the key has moved.
-    pub(super) fn follow(&mut self, line_id: LineId, record: Record) -> bool {
-        let last_known = &mut self.acquisition(line_id).last_known;
+    pub(super) fn follow(&mut self, line: LineId, record: Record) -> bool {
+        let last_known = &mut self.acquisition(line).last_known;
         let has_moved = record.token > last_known.token;
         if record.stamp() > last_known.stamp() {
             *last_known = record;
@@ -265,26 +261,26 @@ impl Leases {
     }
 
     /// A token that we have handed away is never adopted again (rule 7).
-    pub(super) fn may_adopt(&self, cx: &Context, line_id: LineId, record: &Record) -> bool {
-        record.holder == Some(cx.tenure) && record.token > self.cache[line_id].record.token
+    pub(super) fn may_adopt(&self, cx: &Context, line: LineId, record: &Record) -> bool {
+        record.holder == Some(cx.tenure) && record.token > self.cache[line].record.token
     }
 
     pub(super) fn adopt(
         &mut self,
         cx: &mut Context,
-        line_id: LineId,
+        line: LineId,
         record: Record,
         has_asked: bool,
     ) {
-        assert_ne!(self.cache[line_id].lease, Lease::Held, "a held key is not adopted again");
-        assert!(record.token > self.cache[line_id].record.token, "rule 7: a token is adopted once");
+        assert_ne!(self.cache[line].lease, Lease::Held, "a held key is not adopted again");
+        assert!(record.token > self.cache[line].record.token, "rule 7: a token is adopted once");
         cx.snapshots.enter_that_of(&record, &mut cx.commit.journal);
-        self.cache.update(line_id, |cached| *cached = record);
-        self.end_attempt(line_id);
-        self.announce(cx, line_id, has_asked);
-        let line = &self.cache[line_id];
-        if !line.is_writable() && line.users().any(|user| user.awaiting) {
-            self.begin_revocation(cx, line_id);
+        self.cache.update(line, |cached| *cached = record);
+        self.end_attempt(line);
+        self.announce(cx, line, has_asked);
+        let cached = &self.cache[line];
+        if !cached.is_writable() && cached.users().any(|user| user.awaiting) {
+            self.begin_revocation(cx, line);
         }
     }
 }

@@ -16,16 +16,16 @@ use crate::ids::LineId;
 /// A key's line, and its share of an index that has just grown and of the tables left behind.
 const LINE_BYTES: usize = size_of::<Line>() + 32;
 
-fn resident_bytes(line: &Line) -> usize {
-    if line.lease == Lease::None {
+fn resident_bytes(cached: &Line) -> usize {
+    if cached.lease == Lease::None {
         return 0;
     }
     let value_bytes =
         |value: Option<&Value>| value.map_or(0, |it| rounded_up(it.allocated_bytes()));
     LINE_BYTES
-        + rounded_up(line.key.allocated_bytes())
-        + value_bytes(line.record.value.as_ref())
-        + value_bytes(line.record.before_image().and_then(|it| it.value.as_ref()))
+        + rounded_up(cached.key.allocated_bytes())
+        + value_bytes(cached.record.value.as_ref())
+        + value_bytes(cached.record.before_image().and_then(|it| it.value.as_ref()))
 }
 
 /// What an allocation really takes. The allocator's sizes come in four steps to each doubling.
@@ -57,76 +57,77 @@ impl Cache {
         self.resident_bytes
     }
 
-    pub(super) fn get(&self, line_id: LineId) -> Option<&Line> {
-        self.lines.get(line_id.0)
+    pub(super) fn get(&self, line: LineId) -> Option<&Line> {
+        self.lines.get(line.0)
     }
 
     pub(super) fn find(&self, key: &Key) -> Option<LineId> {
-        self.index.candidates(key.stable_hash()).find(|line_id| self[*line_id].key == *key)
+        self.index.candidates(key.stable_hash()).find(|line| self[*line].key == *key)
     }
 
     /// Prefetches all that finding these keys will read.
     pub(super) fn prefetch_keys<'a>(&self, keys: impl Iterator<Item = &'a Key> + Clone) {
         keys.clone().for_each(|key| self.index.prefetch(key.stable_hash()));
-        let line_ids = keys.flat_map(|key| self.index.candidates(key.stable_hash()));
-        self.prefetch(line_ids);
+        let lines = keys.flat_map(|key| self.index.candidates(key.stable_hash()));
+        self.prefetch(lines);
     }
 
-    pub(super) fn prefetch(&self, line_ids: impl Iterator<Item = LineId>) {
-        line_ids.for_each(|line_id| self.lines.prefetch(line_id.0));
+    pub(super) fn prefetch(&self, lines: impl Iterator<Item = LineId>) {
+        lines.for_each(|line| self.lines.prefetch(line.0));
     }
 
     /// Prefetches all that removing these lines will touch.
-    pub(super) fn prefetch_removal(&self, line_ids: impl Iterator<Item = LineId> + Clone) {
-        self.prefetch(line_ids.clone());
-        for line in line_ids.filter_map(|line_id| self.get(line_id)) {
-            self.index.prefetch(line.key.stable_hash());
-            line.record.value.as_deref().and_then(<[u8]>::first).into_iter().for_each(prefetch);
+    pub(super) fn prefetch_removal(&self, lines: impl Iterator<Item = LineId> + Clone) {
+        self.prefetch(lines.clone());
+        for cached in lines.filter_map(|line| self.get(line)) {
+            self.index.prefetch(cached.key.stable_hash());
+            cached.record.value.as_deref().and_then(<[u8]>::first).into_iter().for_each(prefetch);
         }
     }
 
     pub(super) fn find_or_insert(&mut self, key: &Key, now_ms: u64) -> LineId {
-        if let Some(line_id) = self.find(key) {
-            return line_id;
+        if let Some(line) = self.find(key) {
+            return line;
         }
-        let line_id = LineId(self.lines.insert(Line::new(key.clone(), now_ms)));
-        self.index.insert(key.stable_hash(), line_id);
-        line_id
+        let line = LineId(self.lines.insert(Line::new(key.clone(), now_ms)));
+        self.index.insert(key.stable_hash(), line);
+        line
     }
 
-    pub(super) fn remove(&mut self, line_id: LineId, written_back: Sequence) {
-        let line = self.lines.remove(line_id.0);
-        assert_eq!(line.lease, Lease::None, "a lease is given up before it is forgotten");
-        assert!(line.journaled_at <= written_back, "rule 8: its record is up to date");
-        assert!(line.is_idle(), "rule 9: no attempt or job refers to it");
-        self.index.remove(line.key.stable_hash(), line_id);
+    pub(super) fn remove(&mut self, line: LineId, written_back: Sequence) {
+        let cached = self.lines.remove(line.0);
+        assert_eq!(cached.lease, Lease::None, "a lease is given up before it is forgotten");
+        assert!(cached.journaled_at <= written_back, "rule 8: its record is up to date");
+        assert!(cached.is_idle(), "rule 9: no attempt or job refers to it");
+        self.index.remove(cached.key.stable_hash(), line);
     }
 
     /// Changes a record. The key is held afterwards if the record names us.
-    pub(super) fn update(&mut self, line_id: LineId, change: impl FnOnce(&mut Record)) {
+    pub(super) fn update(&mut self, line: LineId, change: impl FnOnce(&mut Record)) {
         let tenure = self.tenure;
-        self.account(line_id, |line| {
-            change(&mut line.record);
-            line.lease = if line.record.holder == Some(tenure) { Lease::Held } else { Lease::None };
+        self.account(line, |cached| {
+            change(&mut cached.record);
+            cached.lease =
+                if cached.record.holder == Some(tenure) { Lease::Held } else { Lease::None };
         });
     }
 
     /// Starts reading a key that another tenure holds.
-    pub(super) fn take_read_lease(&mut self, line_id: LineId, record: Record) {
-        self.account(line_id, |line| (line.record, line.lease) = (record, Lease::Shared));
+    pub(super) fn take_read_lease(&mut self, line: LineId, record: Record) {
+        self.account(line, |cached| (cached.record, cached.lease) = (record, Lease::Shared));
     }
 
-    pub(super) fn drop_read_lease(&mut self, line_id: LineId) {
-        if self[line_id].lease == Lease::Shared {
-            self.account(line_id, |line| line.lease = Lease::None);
+    pub(super) fn drop_read_lease(&mut self, line: LineId) {
+        if self[line].lease == Lease::Shared {
+            self.account(line, |cached| cached.lease = Lease::None);
         }
     }
 
-    fn account(&mut self, line_id: LineId, change: impl FnOnce(&mut Line)) {
-        let line = &mut self.lines[line_id.0];
-        self.resident_bytes -= resident_bytes(line);
-        change(line);
-        self.resident_bytes += resident_bytes(line);
+    fn account(&mut self, line: LineId, change: impl FnOnce(&mut Line)) {
+        let cached = &mut self.lines[line.0];
+        self.resident_bytes -= resident_bytes(cached);
+        change(cached);
+        self.resident_bytes += resident_bytes(cached);
     }
 
     /// How many steps take the clock hand all the way round.
@@ -137,8 +138,8 @@ impl Cache {
     /// Moves the clock hand one step, and gives the lease there if nobody is using it.
     pub(super) fn advance_hand(&mut self) -> Option<LineId> {
         self.hand = (self.hand + 1) % self.circumference().max(1);
-        let line = self.lines.get(self.hand as u32)?;
-        (line.lease != Lease::None && line.is_at_rest()).then_some(LineId(self.hand as u32))
+        let cached = self.lines.get(self.hand as u32)?;
+        (cached.lease != Lease::None && cached.is_at_rest()).then_some(LineId(self.hand as u32))
     }
 }
 
@@ -146,14 +147,14 @@ impl ops::Index<LineId> for Cache {
     type Output = Line;
 
     #[inline]
-    fn index(&self, line_id: LineId) -> &Line {
-        &self.lines[line_id.0]
+    fn index(&self, line: LineId) -> &Line {
+        &self.lines[line.0]
     }
 }
 
 impl ops::IndexMut<LineId> for Cache {
     #[inline]
-    fn index_mut(&mut self, line_id: LineId) -> &mut Line {
-        &mut self.lines[line_id.0]
+    fn index_mut(&mut self, line: LineId) -> &mut Line {
+        &mut self.lines[line.0]
     }
 }

@@ -20,7 +20,7 @@ const SEQUENCE_MEMORY_MS: u64 = 1000;
 /// How one of a job's keys stands.
 #[derive(Clone, Copy)]
 pub(crate) struct KeyState {
-    pub line_id: LineId,
+    pub line: LineId,
     /// It is here, with the lease that the job needs.
     pub is_usable: bool,
     pub is_writable: bool,
@@ -32,29 +32,29 @@ pub(crate) struct KeyState {
 
 impl Leases {
     pub(crate) fn keys_of(&self, job: JobId) -> impl Iterator<Item = KeyState> {
-        self.jobs[job].needs.iter().map(|&Need { line_id, exclusive }| {
-            let line = &self.cache[line_id];
+        self.jobs[job].needs.iter().map(|&Need { line, exclusive }| {
+            let cached = &self.cache[line];
             KeyState {
-                line_id,
-                is_usable: line.is_usable(exclusive),
-                is_writable: line.is_writable(),
-                executor: (line.running > 0).then_some(line.executor.into()),
-                is_asked_for: !line.requests().is_empty(),
+                line,
+                is_usable: cached.is_usable(exclusive),
+                is_writable: cached.is_writable(),
+                executor: (cached.running > 0).then_some(cached.executor.into()),
+                is_asked_for: !cached.requests().is_empty(),
             }
         })
     }
 
     pub(crate) fn prefetch_keys_of(&self, job: JobId) {
         let needs = self.jobs.get(job).into_iter().flat_map(|request| &request.needs);
-        self.cache.prefetch(needs.map(|need| need.line_id));
+        self.cache.prefetch(needs.map(|need| need.line));
     }
 
     pub(crate) fn key_count(&self, job: JobId) -> usize {
         self.jobs[job].needs.len()
     }
 
-    pub(crate) fn is_running(&self, line_id: LineId) -> bool {
-        self.cache.get(line_id).is_some_and(|line| line.running > 0)
+    pub(crate) fn is_running(&self, line: LineId) -> bool {
+        self.cache.get(line).is_some_and(|cached| cached.running > 0)
     }
 
     /// Adds the job's keys to a part's `cells` unless they are there, and their places to `indexes`.
@@ -68,10 +68,10 @@ impl Leases {
     ) {
         self.jobs[job].stage = Stage::Running;
         for place in 0..self.jobs[job].needs.len() {
-            let Need { line_id, exclusive } = self.jobs[job].needs[place];
-            let is_usable = self.cache[line_id].is_usable(exclusive);
+            let Need { line, exclusive } = self.jobs[job].needs[place];
+            let is_usable = self.cache[line].is_usable(exclusive);
             assert!(is_usable, "a job runs only with the leases that it needs");
-            indexes.push(self.check_out_key(cx, line_id, executor, cells));
+            indexes.push(self.check_out_key(cx, line, executor, cells));
         }
     }
 
@@ -90,37 +90,37 @@ impl Leases {
     fn check_out_key(
         &mut self,
         cx: &Context,
-        line_id: LineId,
+        line: LineId,
         executor: usize,
         cells: &mut Vec<Cell>,
     ) -> usize {
-        let line = &mut self.cache[line_id];
-        if cells.get(line.cell as usize).is_some_and(|cell| cell.line_id == line_id) {
-            return line.cell as usize;
+        let cached = &mut self.cache[line];
+        if cells.get(cached.cell as usize).is_some_and(|cell| cell.line == line) {
+            return cached.cell as usize;
         }
         let (writable, carried_from) =
-            (line.is_writable(), (line.running > 0).then_some(line.cell));
+            (cached.is_writable(), (cached.running > 0).then_some(cached.cell));
         if writable {
-            let is_free = line.running == 0 || usize::from(line.executor) == executor;
+            let is_free = cached.running == 0 || usize::from(cached.executor) == executor;
             assert!(is_free, "two executors never have one key that they may write");
-            (line.running, line.executor) = (line.running + 1, executor as u16);
+            (cached.running, cached.executor) = (cached.running + 1, executor as u16);
         }
-        let kept_at = line.record.before_image().map(|it| it.snapshot);
+        let kept_at = cached.record.before_image().map(|it| it.snapshot);
         assert!(kept_at <= Some(cx.snapshots.entered()), "rule 13: its epoch has been entered");
-        line.cell = cells.len() as u32;
-        let sequence_hint = line.if_contended().and_then(|contention| {
+        cached.cell = cells.len() as u32;
+        let sequence_hint = cached.if_contended().and_then(|contention| {
             contention.sequence_hint.take_if(|(_, until_ms)| cx.now_ms >= *until_ms);
             contention.sequence_hint.clone().map(|(sequence_hint, _)| sequence_hint)
         });
-        let value = line.record.value.clone();
-        let is_contended = line.key.space() == Space::User
-            && (cx.placement.is_contended(&line.key, cx.now_ms)
-                || line.is_borrowed() && value.as_deref().is_some_and(Split::is_split));
+        let value = cached.record.value.clone();
+        let is_contended = cached.key.space() == Space::User
+            && (cx.placement.is_contended(&cached.key, cx.now_ms)
+                || cached.is_borrowed() && value.as_deref().is_some_and(Split::is_split));
         let (record_bytes, value_bytes) =
-            (line.record.value_bytes(), value.as_ref().map_or(0, |value| value.len()));
+            (cached.record.value_bytes(), value.as_ref().map_or(0, |value| value.len()));
         cells.push(Cell {
-            line_id,
-            key: line.key.clone(),
+            line,
+            key: cached.key.clone(),
             value,
             original: None,
             writable,
@@ -138,7 +138,7 @@ impl Leases {
 
     /// The worker that should have an escrow of a contended key, going by a use of it from `entry`.
     pub(crate) fn escrow_owner(&self, cx: &Context, cell: &Cell, entry: Tenure) -> Option<Owner> {
-        let worker = if self.cache[cell.line_id].is_borrowed() {
+        let worker = if self.cache[cell.line].is_borrowed() {
             cx.tenure
         } else {
             Some(entry).filter(|entry| cx.placement.is_regular(&cell.key, *entry))?
@@ -152,19 +152,19 @@ impl Leases {
         for (need, role) in
             request.needs.iter().zip(Role::all(task.submission.shape, request.needs.len()))
         {
-            let line = &mut self.cache[need.line_id];
-            if !line.can_be_hot() {
+            let cached = &mut self.cache[need.line];
+            if !cached.can_be_hot() {
                 continue;
             }
-            line.heat.add(1.0, cx.now_ms);
-            if line.credit > 0 && !line.heat.is_hot(cx.now_ms) {
-                cx.placement.retention.record_reuse(line.role);
+            cached.heat.add(1.0, cx.now_ms);
+            if cached.credit > 0 && !cached.heat.is_hot(cx.now_ms) {
+                cx.placement.retention.record_reuse(cached.role);
             }
-            (line.credit, line.role) = ((line.credit + 1).min(CREDIT_MAX), role);
-            if line.is_at_home() {
+            (cached.credit, cached.role) = ((cached.credit + 1).min(CREDIT_MAX), role);
+            if cached.is_at_home() {
                 cx.placement.record_use(
-                    &line.key,
-                    &line.heat,
+                    &cached.key,
+                    &cached.heat,
                     task.entry,
                     request.hottest,
                     cx.now_ms,
@@ -196,24 +196,26 @@ impl Leases {
     }
 
     fn check_in_cell(&mut self, cx: &mut Context, cell: &mut Cell, snapshot: SnapshotEpoch) {
-        let line = &mut self.cache[cell.line_id];
-        assert!(line.is_writable() && line.running > 0, "a key stays writable while it is out");
-        line.running -= 1;
+        let cached = &mut self.cache[cell.line];
+        assert!(cached.is_writable() && cached.running > 0, "a key stays writable while it is out");
+        cached.running -= 1;
         if let Some(sequence_hint) = cell.sequence_hint.take().filter(|_| cell.is_sequence_news) {
-            line.contention_mut().sequence_hint =
+            cached.contention_mut().sequence_hint =
                 Some((sequence_hint, cx.now_ms + SEQUENCE_MEMORY_MS));
         }
-        let is_newborn = line.record.version == Version(0) && cell.writes > 0;
-        let is_done_with = line.is_idle()
+        let is_newborn = cached.record.version == Version(0) && cell.writes > 0;
+        let is_done_with = cached.is_idle()
             && match cell.key.space() {
                 Space::Id => true,
                 Space::User => {
-                    let is_first_use = line.credit == 1 && !line.heat.is_hot(cx.now_ms);
+                    let is_first_use = cached.credit == 1 && !cached.heat.is_hot(cx.now_ms);
                     is_first_use
-                        && !cx
-                            .placement
-                            .retention
-                            .keeps(&cell.key, line.role, is_newborn, cx.now_ms)
+                        && !cx.placement.retention.keeps(
+                            &cell.key,
+                            cached.role,
+                            is_newborn,
+                            cx.now_ms,
+                        )
                 }
                 Space::Escrow | Space::Queue => false,
             };
@@ -226,15 +228,15 @@ impl Leases {
                 cx.now_ms,
             );
         }
-        if line.contention().is_some() || cell.value.is_none() {
-            self.mark_dirty(cell.line_id);
+        if cached.contention().is_some() || cell.value.is_none() {
+            self.mark_dirty(cell.line);
         }
         if cell.writes > 0 {
             self.outboxes.notice_write(cx, cell);
             self.write(cx, cell, snapshot, is_done_with);
         }
         if is_done_with {
-            self.release(cx, cell.line_id);
+            self.release(cx, cell.line);
         }
     }
 
@@ -246,9 +248,10 @@ impl Leases {
         snapshot: SnapshotEpoch,
         is_done_with: bool,
     ) {
-        let (line_id, value) = (cell.line_id, cell.value.take());
-        let line = &self.cache[line_id];
-        if let Some(event) = Split::event(&cell.key, line.record.value.as_deref(), value.as_deref())
+        let (line, value) = (cell.line, cell.value.take());
+        let cached = &self.cache[line];
+        if let Some(event) =
+            Split::event(&cell.key, cached.record.value.as_deref(), value.as_deref())
         {
             cx.stats.count(event);
         }
@@ -258,13 +261,13 @@ impl Leases {
             cx.send(escrow_owner, Message::Placement(offer));
         }
         let is_rewrite =
-            line.journaled_at > cx.commit.write_back.through() || line.heat.is_hot(cx.now_ms);
+            cached.journaled_at > cx.commit.write_back.through() || cached.heat.is_hot(cx.now_ms);
         let needs_before_image = !cx.view.has_snapshot_ended(snapshot)
-            && line
+            && cached
                 .record
                 .before_image()
                 .is_none_or(|before_image| before_image.snapshot != snapshot);
-        self.cache.update(line_id, |record| {
+        self.cache.update(line, |record| {
             let old = std::mem::replace(&mut record.value, value);
             if needs_before_image {
                 record.set_before_image(Some(BeforeImage { snapshot, value: old }));
@@ -274,8 +277,8 @@ impl Leases {
         if is_done_with {
             return;
         }
-        let (image, journal) = (self.change(cx, line_id, |_| {}), &mut cx.commit.journal);
-        self.cache[line_id].journaled_at =
+        let (image, journal) = (self.change(cx, line, |_| {}), &mut cx.commit.journal);
+        self.cache[line].journaled_at =
             if is_rewrite { journal.push_rewrite(image) } else { journal.push(image) };
     }
 }

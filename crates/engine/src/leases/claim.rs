@@ -22,22 +22,22 @@ const CLAIM_KEYS_MAX: usize = 128;
 
 impl Leases {
     /// Claims a key that nothing is known about.
-    pub(super) fn claim_unknown(&mut self, cx: &Context, line_id: LineId) {
-        let line = &mut self.cache[line_id];
-        if !line.awaits_first_claim {
-            line.awaits_first_claim = true;
-            self.claims.push(cx.groups.group_of(&line.key), (line_id, None));
+    pub(super) fn claim_unknown(&mut self, cx: &Context, line: LineId) {
+        let cached = &mut self.cache[line];
+        if !cached.awaits_first_claim {
+            cached.awaits_first_claim = true;
+            self.claims.push(cx.groups.group_of(&cached.key), (line, None));
         }
     }
 
     /// Makes a claim the next step of the attempt in progress.
-    pub(super) fn claim(&mut self, cx: &Context, line_id: LineId) {
-        let terms = self.awaited_terms(line_id);
-        let acquisition = self.acquisition(line_id);
+    pub(super) fn claim(&mut self, cx: &Context, line: LineId) {
+        let terms = self.awaited_terms(line);
+        let acquisition = self.acquisition(line);
         (acquisition.terms, acquisition.state, acquisition.hint) =
             (terms, AttemptState::Claiming, None);
         let attempt = acquisition.attempt;
-        self.claims.push(cx.groups.group_of(&self.cache[line_id].key), (line_id, Some(attempt)));
+        self.claims.push(cx.groups.group_of(&self.cache[line].key), (line, Some(attempt)));
     }
 
     pub(crate) fn oldest_claim_ms(&self, group: RecordGroup) -> Option<u64> {
@@ -46,8 +46,8 @@ impl Leases {
 
     /// A call's worth of the keys that `group` has yet to answer for.
     pub(crate) fn unanswered_keys(&self, group: RecordGroup) -> Vec<Key> {
-        let lines = self.claims.unanswered(group).filter_map(|line_id| self.cache.get(line_id));
-        let keys: BTreeSet<_> = lines.take(CLAIM_KEYS_MAX).map(|line| &line.key).collect();
+        let cached = self.claims.unanswered(group).filter_map(|line| self.cache.get(line));
+        let keys: BTreeSet<_> = cached.take(CLAIM_KEYS_MAX).map(|cached| &cached.key).collect();
         keys.into_iter().cloned().collect()
     }
 
@@ -75,21 +75,21 @@ impl Leases {
         let (mut batch, mut keys, mut known) =
             (Vec::with_capacity(count), Vec::with_capacity(count), Vec::new());
         while batch.len() < count
-            && let Some(wanted @ (line_id, _)) = self.claims.pop(group)
+            && let Some(wanted @ (line, _)) = self.claims.pop(group)
         {
             if !self.is_still_wanted(wanted) {
                 continue;
             }
-            let line = &self.cache[line_id];
-            if let Some(last_known) = line
+            let cached = &self.cache[line];
+            if let Some(last_known) = cached
                 .acquisition()
                 .map(|it| &it.last_known)
                 .filter(|it| it.stamp() > Stamp::default())
             {
-                assert!(self.is_durable(cx, line_id), "rule 5: only a durable record is passed on");
-                known.push(AfterImage { key: line.key.clone(), record: last_known.clone() });
+                assert!(self.is_durable(cx, line), "rule 5: only a durable record is passed on");
+                known.push(AfterImage { key: cached.key.clone(), record: last_known.clone() });
             }
-            keys.push(line.key.clone());
+            keys.push(cached.key.clone());
             batch.push(wanted);
         }
         cx.stats.add(Counter::Claims, keys.len());
@@ -98,16 +98,16 @@ impl Leases {
     }
 
     /// Whether to send a claim that has been waiting. If nobody wants the key, its attempt ends.
-    fn is_still_wanted(&mut self, (line_id, attempt): Wanted) -> bool {
-        if attempt.is_some_and(|attempt| !self.is_in_progress(line_id, attempt)) {
+    fn is_still_wanted(&mut self, (line, attempt): Wanted) -> bool {
+        if attempt.is_some_and(|attempt| !self.is_in_progress(line, attempt)) {
             return false;
         }
-        let line = &mut self.cache[line_id];
-        if line.users().any(|user| user.awaiting) || !line.requests().is_empty() {
+        let cached = &mut self.cache[line];
+        if cached.users().any(|user| user.awaiting) || !cached.requests().is_empty() {
             return true;
         }
-        self.end_attempt(line_id);
-        self.mark_dirty(line_id);
+        self.end_attempt(line);
+        self.mark_dirty(line);
         false
     }
 
@@ -122,46 +122,46 @@ impl Leases {
             _ => None,
         };
         let batch = self.claims.finish(call, answers.is_some(), cx.now_ms);
-        self.cache.prefetch(batch.iter().map(|(line_id, _)| *line_id));
+        self.cache.prefetch(batch.iter().map(|(line, _)| *line));
         let answers = answers.into_iter().flatten().map(Some).chain(iter::repeat(None));
-        for ((line_id, attempt), answer) in batch.into_iter().zip(answers) {
+        for ((line, attempt), answer) in batch.into_iter().zip(answers) {
             // Only its reply can end a first claim, so that is always for the attempt in progress.
-            if attempt.is_none_or(|attempt| self.is_current(cx, line_id, attempt)) {
-                self.handle_claimed_key(cx, line_id, answer);
+            if attempt.is_none_or(|attempt| self.is_current(cx, line, attempt)) {
+                self.handle_claimed_key(cx, line, answer);
             }
         }
     }
 
-    fn handle_claimed_key(&mut self, cx: &mut Context, line_id: LineId, answer: Option<Claimed>) {
+    fn handle_claimed_key(&mut self, cx: &mut Context, line: LineId, answer: Option<Claimed>) {
         let answer = match answer {
-            Some(Claimed::Record(record)) if self.may_adopt(cx, line_id, &record) => {
-                cx.placement.handle_claim(&self.cache[line_id].key, cx.now_ms);
-                return self.adopt(cx, line_id, record, false);
+            Some(Claimed::Record(record)) if self.may_adopt(cx, line, &record) => {
+                cx.placement.handle_claim(&self.cache[line].key, cx.now_ms);
+                return self.adopt(cx, line, record, false);
             }
             answer => answer,
         };
-        if self.cache[line_id].awaits_first_claim {
-            self.begin_attempt(cx, line_id).terms = self.awaited_terms(line_id);
-            self.cache[line_id].awaits_first_claim = false;
+        if self.cache[line].awaits_first_claim {
+            self.begin_attempt(cx, line).terms = self.awaited_terms(line);
+            self.cache[line].awaits_first_claim = false;
         }
-        self.mark_dirty(line_id);
+        self.mark_dirty(line);
         let can_be_asked = |holder| holder != cx.tenure && !cx.view.is_retired(holder);
         match answer {
             Some(Claimed::Record(record)) if record.holder.is_some_and(can_be_asked) => {
-                self.follow(line_id, record);
+                self.follow(line, record);
             }
             Some(Claimed::Hint { holder, token }) if can_be_asked(holder) => {
-                self.acquisition(line_id).hint = Some((holder, token));
+                self.acquisition(line).hint = Some((holder, token));
             }
             // The store is granting nothing just now, or has not heard of a retirement, or shows
             // us under a token that we have handed away (rule 7).
             _ => {
-                self.acquisition(line_id).state =
+                self.acquisition(line).state =
                     AttemptState::ToClaim { at_ms: cx.now_ms + RETRY_PAUSE_MS };
                 return;
             }
         }
-        self.acquisition(line_id).state = AttemptState::ToAsk;
-        self.redirect_all_requests(cx, line_id);
+        self.acquisition(line).state = AttemptState::ToAsk;
+        self.redirect_all_requests(cx, line);
     }
 }

@@ -93,7 +93,7 @@ impl Claims {
     /// Those in flight come first.
     pub(super) fn unanswered(&self, group: RecordGroup) -> impl Iterator<Item = LineId> {
         let Queue { calls, unsent, .. } = &self.queues[usize::from(group.0)];
-        calls.iter().flat_map(|call| &call.batch).chain(unsent).map(|(line_id, _)| *line_id)
+        calls.iter().flat_map(|call| &call.batch).chain(unsent).map(|(line, _)| *line)
     }
 
     pub(super) fn tick(&mut self, now_ms: u64) {

@@ -39,14 +39,15 @@ fn backlog_jobs_min(cx: &Context) -> usize {
 
 impl Leases {
     /// Tells placement of the queue for a held key, if there is one.
-    pub(super) fn count_waiters(&self, cx: &mut Context, line_id: LineId) {
-        let line = &self.cache[line_id];
-        let workers = line.requests().len();
-        let is_queued_for = line.user_count() >= WAITING_JOBS_MIN || workers >= WAITING_WORKERS_MIN;
-        if is_queued_for && line.is_at_home() && line.can_be_hot() {
-            let writers = line.requests().iter().filter(|it| it.request.terms.exclusive).count();
+    pub(super) fn count_waiters(&self, cx: &mut Context, line: LineId) {
+        let cached = &self.cache[line];
+        let workers = cached.requests().len();
+        let is_queued_for =
+            cached.user_count() >= WAITING_JOBS_MIN || workers >= WAITING_WORKERS_MIN;
+        if is_queued_for && cached.is_at_home() && cached.can_be_hot() {
+            let writers = cached.requests().iter().filter(|it| it.request.terms.exclusive).count();
             cx.placement.record_waiters(
-                &line.key,
+                &cached.key,
                 workers,
                 writers >= WAITING_WORKERS_MIN,
                 cx.now_ms,
@@ -55,21 +56,17 @@ impl Leases {
     }
 
     /// What to do about a lease request for a held key.
-    pub(super) fn decide(
-        &self,
-        cx: &Context,
-        line_id: LineId,
-        request: &LeaseRequest,
-    ) -> Disposition {
-        let line = &self.cache[line_id];
-        let disposition = cx.placement.decide(&line.key, request.from, request.terms);
+    pub(super) fn decide(&self, cx: &Context, line: LineId, request: &LeaseRequest) -> Disposition {
+        let cached = &self.cache[line];
+        let disposition = cx.placement.decide(&cached.key, request.from, request.terms);
         if !request.terms.hottest.is_escalated() {
             let would_leave = matches!(disposition, Disposition::Lend | Disposition::Give);
-            let backlog = would_leave.then(|| self.weight_of_backlog(cx, line, request)).flatten();
+            let backlog =
+                would_leave.then(|| self.weight_of_backlog(cx, cached, request)).flatten();
             return backlog.map_or(disposition, Disposition::Stay);
         }
         let own = Weight::escalated_at(cx.tenure);
-        let is_fought_over = line.users().any(|user| self.jobs[user.job].hottest == own);
+        let is_fought_over = cached.users().any(|user| self.jobs[user.job].hottest == own);
         match disposition {
             _ if is_fought_over && own > request.terms.hottest => Disposition::Stay(own),
             Disposition::Lend if is_fought_over => Disposition::Give,
@@ -83,14 +80,14 @@ impl Leases {
     fn weight_of_backlog(
         &self,
         cx: &Context,
-        line: &Line,
+        cached: &Line,
         request: &LeaseRequest,
     ) -> Option<Weight> {
-        if line.user_count() < backlog_jobs_min(cx) {
+        if cached.user_count() < backlog_jobs_min(cx) {
             return None;
         }
         let hottest_keys =
-            line.users().take(backlog_jobs_min(cx)).map(|user| self.jobs[user.job].hottest);
+            cached.users().take(backlog_jobs_min(cx)).map(|user| self.jobs[user.job].hottest);
         let weight =
             hottest_keys.filter(|hottest| hottest.is_of_hot_key()).max()?.times(WEIGHT_FACTOR);
         (weight > request.terms.hottest && !request.terms.is_lender).then_some(weight)

@@ -15,17 +15,17 @@ impl Departed {
         Self(groups.all().map(|_| VecDeque::new()).collect())
     }
 
-    pub(super) fn push(&mut self, group: RecordGroup, at: Sequence, line_id: LineId) {
-        self.0[usize::from(group.0)].push_back((at, line_id));
+    pub(super) fn push(&mut self, group: RecordGroup, at: Sequence, line: LineId) {
+        self.0[usize::from(group.0)].push_back((at, line));
     }
 
     pub(super) fn regroup(&mut self, groups: &Groups, cache: &Cache) {
         let mut all: Vec<_> = self.0.drain(..).flatten().collect();
         all.sort_by_key(|(at, _)| *at);
         *self = Self::new(groups);
-        for (at, line_id) in all {
-            if let Some(line) = cache.get(line_id) {
-                self.push(groups.group_of(&line.key), at, line_id);
+        for (at, line) in all {
+            if let Some(cached) = cache.get(line) {
+                self.push(groups.group_of(&cached.key), at, line);
             }
         }
     }

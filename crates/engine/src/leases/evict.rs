@@ -25,9 +25,9 @@ impl Leases {
             if self.cache.resident_bytes() <= cx.config.cache_bytes_max {
                 break;
             }
-            let Some(line_id) = self.cache.advance_hand() else { continue };
-            match &mut self.cache[line_id].credit {
-                0 => self.evict(cx, line_id),
+            let Some(line) = self.cache.advance_hand() else { continue };
+            match &mut self.cache[line].credit {
+                0 => self.evict(cx, line),
                 credit => *credit -= 1,
             }
         }
@@ -38,10 +38,10 @@ impl Leases {
         let (timeout_ms, circumference) = (cx.config.idle_timeout_ms, self.cache.circumference());
         let steps = (2 * circumference as u64 * elapsed_ms).div_ceil(timeout_ms.max(1).into());
         for _ in 0..(steps as usize).min(circumference).min(STEPS_PER_POLL_MAX) {
-            if let Some(line_id) = self.cache.advance_hand()
-                && self.cache[line_id].heat.idle_ms(cx.now_ms) >= timeout_ms
+            if let Some(line) = self.cache.advance_hand()
+                && self.cache[line].heat.idle_ms(cx.now_ms) >= timeout_ms
             {
-                self.evict(cx, line_id);
+                self.evict(cx, line);
             }
         }
     }
@@ -53,59 +53,60 @@ impl Leases {
             if budget == 0 || !cx.placement.retention.step() {
                 break;
             }
-            if let Some(line_id) = self.cache.advance_hand()
-                && let Line { key, role, heat, .. } = &self.cache[line_id]
+            if let Some(line) = self.cache.advance_hand()
+                && let Line { key, role, heat, .. } = &self.cache[line]
                 && !heat.is_hot(cx.now_ms)
                 && cx.placement.retention.sweeps(key, *role, cx.now_ms)
             {
-                self.evict(cx, line_id);
+                self.evict(cx, line);
                 budget -= 1;
             }
         }
     }
 
-    fn evict(&mut self, cx: &mut Context, line_id: LineId) {
+    fn evict(&mut self, cx: &mut Context, line: LineId) {
         // It could not be forgotten, nor claimed again, and its value would fill the journal.
-        if cx.commit.write_back.is_stuck(cx.groups.group_of(&self.cache[line_id].key)) {
+        if cx.commit.write_back.is_stuck(cx.groups.group_of(&self.cache[line].key)) {
             return;
         }
         cx.stats.count(Counter::Evictions);
-        if self.cache[line_id].lease == Lease::Held {
-            self.release(cx, line_id);
+        if self.cache[line].lease == Lease::Held {
+            self.release(cx, line);
             cx.commit.journal.boundary_after_release();
         } else {
-            self.cache.drop_read_lease(line_id);
+            self.cache.drop_read_lease(line);
         }
-        self.forget_if_done(cx, line_id);
+        self.forget_if_done(cx, line);
     }
 
     /// An id is seldom used again, and a key with no value would leave a record for good. So
     /// neither is kept once it is idle, though it may never have been used at all.
-    pub(super) fn release_if_useless(&mut self, cx: &mut Context, line_id: LineId) {
-        let line = &self.cache[line_id];
-        let is_empty = line.record.value.is_none() && !line.heat.is_hot(cx.now_ms);
-        if line.is_writable() && line.is_idle() && (is_empty || line.key.space() == Space::Id) {
-            self.release(cx, line_id);
+    pub(super) fn release_if_useless(&mut self, cx: &mut Context, line: LineId) {
+        let cached = &self.cache[line];
+        let is_empty = cached.record.value.is_none() && !cached.heat.is_hot(cx.now_ms);
+        if cached.is_writable() && cached.is_idle() && (is_empty || cached.key.space() == Space::Id)
+        {
+            self.release(cx, line);
             cx.commit.journal.boundary_after_release();
         }
     }
 
     /// Hands a held key to nobody.
-    pub(super) fn release(&mut self, cx: &mut Context, line_id: LineId) {
+    pub(super) fn release(&mut self, cx: &mut Context, line: LineId) {
         cx.stats.count(Counter::Releases);
-        self.pass(cx, line_id, None);
-        cx.placement.handle_departure(&self.cache[line_id].key, None, &cx.health, cx.now_ms);
+        self.pass(cx, line, None);
+        cx.placement.handle_departure(&self.cache[line].key, None, &cx.health, cx.now_ms);
     }
 
     /// A key is forgotten only when all that we journaled about it is written
     /// back (rule 8), and never during an attempt to acquire it (rule 9).
-    pub(super) fn forget_if_done(&mut self, cx: &Context, line_id: LineId) {
-        let line = &mut self.cache[line_id];
-        let written_back = cx.commit.write_back.through_for(cx.groups.group_of(&line.key));
-        let is_written_back = line.journaled_at <= written_back;
-        line.shrink_if_idle();
-        if line.is_at_rest() && line.lease == Lease::None && is_written_back {
-            self.cache.remove(line_id, written_back);
+    pub(super) fn forget_if_done(&mut self, cx: &Context, line: LineId) {
+        let cached = &mut self.cache[line];
+        let written_back = cx.commit.write_back.through_for(cx.groups.group_of(&cached.key));
+        let is_written_back = cached.journaled_at <= written_back;
+        cached.shrink_if_idle();
+        if cached.is_at_rest() && cached.lease == Lease::None && is_written_back {
+            self.cache.remove(line, written_back);
         }
     }
 
@@ -125,9 +126,9 @@ impl Leases {
             }
             budget -= count;
             for _ in 0..count {
-                let line_id = self.departed.pop(group);
-                if self.cache.get(line_id).is_some() {
-                    self.forget_if_done(cx, line_id);
+                let line = self.departed.pop(group);
+                if self.cache.get(line).is_some() {
+                    self.forget_if_done(cx, line);
                 }
             }
         }

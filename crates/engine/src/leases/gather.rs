@@ -61,17 +61,17 @@ impl Leases {
             has_asked,
         };
         let (mut awaited, is_replay) = (0, self.is_replay(&request));
-        for Need { line_id, exclusive } in request.needs.iter().copied().filter(|_| !is_replay) {
-            let line = &mut self.cache[line_id];
-            if line.is_usable(exclusive) {
+        for Need { line, exclusive } in request.needs.iter().copied().filter(|_| !is_replay) {
+            let cached = &mut self.cache[line];
+            if cached.is_usable(exclusive) {
                 continue;
             }
             awaited += 1;
-            line.last_user_mut().expect("it was just enlisted").awaiting = true;
-            if line.lease == Lease::Held {
-                self.begin_revocation(cx, line_id);
+            cached.last_user_mut().expect("it was just enlisted").awaiting = true;
+            if cached.lease == Lease::Held {
+                self.begin_revocation(cx, line);
             } else {
-                self.want(cx, line_id, request.terms(exclusive));
+                self.want(cx, line, request.terms(exclusive));
             }
         }
         request.stage = Stage::Gathering { awaited, pins_until_ms: cx.now_ms + patience_ms };
@@ -96,8 +96,8 @@ impl Leases {
 
     /// Those of a gathering job's keys that are not here.
     pub(crate) fn missing_keys(&self, job: JobId) -> impl Iterator<Item = &Key> {
-        let lines = self.jobs[job].needs.iter().map(|need| &self.cache[need.line_id]);
-        lines.filter(|line| line.lease == Lease::None).map(|line| &line.key)
+        let cached = self.jobs[job].needs.iter().map(|need| &self.cache[need.line]);
+        cached.filter(|cached| cached.lease == Lease::None).map(|cached| &cached.key)
     }
 
     /// Lists the job as a user of each of its keys, once.
@@ -109,16 +109,16 @@ impl Leases {
     ) -> SmallVec<[Need; 8]> {
         let mut needs = SmallVec::<[Need; 8]>::new();
         for (key, exclusive) in wants {
-            let line_id = self.cache.find_or_insert(key, now_ms);
-            let line = &mut self.cache[line_id];
-            match line.last_user_mut().filter(|user| user.job == job) {
+            let line = self.cache.find_or_insert(key, now_ms);
+            let cached = &mut self.cache[line];
+            match cached.last_user_mut().filter(|user| user.job == job) {
                 None => {
-                    line.add_user(User { job, exclusive, awaiting: false });
-                    needs.push(Need { line_id, exclusive });
+                    cached.add_user(User { job, exclusive, awaiting: false });
+                    needs.push(Need { line, exclusive });
                 }
                 Some(user) if exclusive => {
                     user.exclusive = true;
-                    let need = needs.iter_mut().find(|need| need.line_id == line_id);
+                    let need = needs.iter_mut().find(|need| need.line == line);
                     need.expect("it has been enlisted").exclusive = true;
                 }
                 Some(_) => {}
@@ -128,22 +128,22 @@ impl Leases {
     }
 
     fn is_replay(&self, request: &LockRequest) -> bool {
-        request.has_own_id && self.cache[request.needs[0].line_id].is_decided_id()
+        request.has_own_id && self.cache[request.needs[0].line].is_decided_id()
     }
 
     /// The terms that would satisfy every job that awaits the key, if any does.
-    pub(super) fn awaited_terms(&self, line_id: LineId) -> Option<Terms> {
-        let users = self.cache[line_id].users().filter(|user| user.awaiting);
+    pub(super) fn awaited_terms(&self, line: LineId) -> Option<Terms> {
+        let users = self.cache[line].users().filter(|user| user.awaiting);
         users.map(|user| self.jobs[user.job].terms(user.exclusive)).reduce(Terms::merge)
     }
 
     /// Tells the jobs that await the key that it has come, or become writable.
-    pub(super) fn announce(&mut self, cx: &Context, line_id: LineId, has_asked: bool) {
-        let line = &mut self.cache[line_id];
-        let (is_writable, is_decided) = (line.is_writable(), line.is_decided_id());
+    pub(super) fn announce(&mut self, cx: &Context, line: LineId, has_asked: bool) {
+        let cached = &mut self.cache[line];
+        let (is_writable, is_decided) = (cached.is_writable(), cached.is_decided_id());
         let mut complete = SmallVec::<[JobId; 4]>::new();
         for user in
-            line.users_mut().filter(|user| user.awaiting && (is_writable || !user.exclusive))
+            cached.users_mut().filter(|user| user.awaiting && (is_writable || !user.exclusive))
         {
             user.awaiting = false;
             let request = &mut self.jobs[user.job];
@@ -152,27 +152,25 @@ impl Leases {
                 unreachable!("only a gathering job awaits a key");
             };
             *awaited -= 1;
-            if *awaited == 0
-                || is_decided && request.has_own_id && request.needs[0].line_id == line_id
-            {
+            if *awaited == 0 || is_decided && request.has_own_id && request.needs[0].line == line {
                 complete.push(user.job);
             }
         }
         complete.into_iter().for_each(|job| self.make_ready(cx, job));
         // Those who were waiting get their turn before the key moves on.
         let mut quantum = self.quantum(cx);
-        let line = &mut self.cache[line_id];
-        if let Some(contention) = line.if_contended() {
+        let cached = &mut self.cache[line];
+        if let Some(contention) = cached.if_contended() {
             // After a loan it is at home for as long as it was away, so that both ends get on.
             if let Some(away_ms) = contention.lent_ms.take().map(|lent_ms| cx.now_ms - lent_ms) {
                 let home_ms = away_ms.min(cx.config.peer_timeout_ms / 2);
                 quantum.until_ms = quantum.until_ms.max(cx.now_ms + home_ms);
             }
             contention.requests.iter_mut().for_each(|request| request.quantum = quantum);
-        } else if line.user_count() > 0 {
+        } else if cached.user_count() > 0 {
             return;
         }
-        self.mark_dirty(line_id);
+        self.mark_dirty(line);
     }
 
     /// Ends a round. Whether the keys are all still here is checked when the job's turn comes.
@@ -182,7 +180,7 @@ impl Leases {
             let needs = &mut self.jobs[job].needs;
             needs[0].exclusive = false;
             let others: SmallVec<[Need; 8]> = needs.drain(1..).collect();
-            others.into_iter().for_each(|need| self.delist(job, need.line_id));
+            others.into_iter().for_each(|need| self.delist(job, need.line));
         }
         self.turns += 1;
         let request = &mut self.jobs[job];
@@ -207,16 +205,16 @@ impl Leases {
     /// Takes the job off its keys' lists, if it is on them. Says whether it has asked for any.
     pub(crate) fn let_go(&mut self, job: JobId) -> bool {
         let Some(request) = self.jobs.remove(job) else { return false };
-        request.needs.iter().for_each(|need| self.delist(job, need.line_id));
+        request.needs.iter().for_each(|need| self.delist(job, need.line));
         request.has_asked
     }
 
-    fn delist(&mut self, job: JobId, line_id: LineId) {
-        let line = &mut self.cache[line_id];
-        line.remove_user(job);
+    fn delist(&mut self, job: JobId, line: LineId) {
+        let cached = &mut self.cache[line];
+        cached.remove_user(job);
         // A key that an executor has is looked at when it is checked in.
-        if line.running == 0 {
-            self.mark_dirty(line_id);
+        if cached.running == 0 {
+            self.mark_dirty(line);
         }
     }
 }

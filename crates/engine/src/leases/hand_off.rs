@@ -34,15 +34,15 @@ impl Leases {
         key: &Key,
         request: LeaseRequest,
     ) {
-        let line_id = self.cache.find_or_insert(key, cx.now_ms);
-        self.queue_request(cx, line_id, request);
-        self.mark_dirty(line_id);
+        let line = self.cache.find_or_insert(key, cx.now_ms);
+        self.queue_request(cx, line, request);
+        self.mark_dirty(line);
     }
 
     /// Keeps the latest request from each tenure.
-    fn queue_request(&mut self, cx: &Context, line_id: LineId, request: LeaseRequest) {
+    fn queue_request(&mut self, cx: &Context, line: LineId, request: LeaseRequest) {
         let mut quantum = self.quantum(cx);
-        let requests = &mut self.cache[line_id].contention_mut().requests;
+        let requests = &mut self.cache[line].contention_mut().requests;
         if let Some(place) = requests.iter().position(|queued| queued.request.from == request.from)
         {
             if requests[place].request.attempt.0 > request.attempt.0 {
@@ -57,29 +57,28 @@ impl Leases {
     }
 
     /// Answers the requests for a held key, as far as local jobs allow.
-    pub(super) fn serve_requests(&mut self, cx: &mut Context, line_id: LineId) {
-        if self.cache[line_id].requests().is_empty() {
+    pub(super) fn serve_requests(&mut self, cx: &mut Context, line: LineId) {
+        if self.cache[line].requests().is_empty() {
             return;
         }
-        self.count_waiters(cx, line_id);
-        self.count_sharers(cx, line_id);
-        let mut requests =
-            mem::take(&mut self.cache[line_id].contention_mut().requests).into_iter();
+        self.count_waiters(cx, line);
+        self.count_sharers(cx, line);
+        let mut requests = mem::take(&mut self.cache[line].contention_mut().requests).into_iter();
         let mut waiting = Vec::new();
         while let Some(queued @ QueuedRequest { request, .. }) = requests.next() {
-            match self.decide(cx, line_id, &request) {
+            match self.decide(cx, line, &request) {
                 _ if cx.view.has_ended(request.from) => {}
                 Disposition::Stay(weight) => {
                     cx.stats.count(Counter::Stays);
-                    let reply = self.reply_to(line_id, request, LeaseReply::Stay(weight));
+                    let reply = self.reply_to(line, request, LeaseReply::Stay(weight));
                     cx.send(request.from, reply);
                 }
                 disposition
-                    if !waiting.is_empty() || self.is_pinned(cx, line_id, queued, disposition) =>
+                    if !waiting.is_empty() || self.is_pinned(cx, line, queued, disposition) =>
                 {
                     waiting.push(queued)
                 }
-                Disposition::ReadLease => self.grant_read_lease(cx, line_id, request),
+                Disposition::ReadLease => self.grant_read_lease(cx, line, request),
                 disposition => {
                     let mut requests: Vec<LeaseRequest> =
                         requests.map(|queued| queued.request).collect();
@@ -90,11 +89,11 @@ impl Leases {
                             Some(lender) => (mem::replace(lender, request), Disposition::Give),
                             None => (request, disposition),
                         };
-                    return self.hand_off(cx, line_id, request, disposition, requests);
+                    return self.hand_off(cx, line, request, disposition, requests);
                 }
             }
         }
-        self.cache[line_id].contention_mut().requests = waiting;
+        self.cache[line].contention_mut().requests = waiting;
     }
 
     /// Whether this is the request by which a key's home gets back what it lent us.
@@ -107,19 +106,19 @@ impl Leases {
     fn is_pinned(
         &mut self,
         cx: &Context,
-        line_id: LineId,
+        line: LineId,
         queued: QueuedRequest,
         disposition: Disposition,
     ) -> bool {
-        let line = &self.cache[line_id];
+        let cached = &self.cache[line];
         let is_read_lease = disposition == Disposition::ReadLease;
-        if line.running > 0
-            || is_read_lease && line.contention().is_some_and(|it| it.revocation.is_some())
+        if cached.running > 0
+            || is_read_lease && cached.contention().is_some_and(|it| it.revocation.is_some())
         {
             return true;
         }
         let mut pinned_until_ms = 0;
-        for user in line.users().filter(|user| user.exclusive || !is_read_lease) {
+        for user in cached.users().filter(|user| user.exclusive || !is_read_lease) {
             let request = &self.jobs[user.job];
             let is_older = (request.priority, cx.tenure) < queued.request.rank();
             match request.stage {
@@ -137,7 +136,7 @@ impl Leases {
         }
         let is_pinned = pinned_until_ms > cx.now_ms;
         if is_pinned {
-            self.wake_at(cx, pinned_until_ms, line_id);
+            self.wake_at(cx, pinned_until_ms, line);
         }
         is_pinned
     }
@@ -147,33 +146,37 @@ impl Leases {
     fn hand_off(
         &mut self,
         cx: &mut Context,
-        line_id: LineId,
+        line: LineId,
         request: LeaseRequest,
         disposition: Disposition,
         mut requests: Vec<LeaseRequest>,
     ) {
         cx.stats.count(Counter::Handoffs);
-        let line = &self.cache[line_id];
-        if Self::was_kept(cx, line) && !request.terms.is_lender {
-            cx.placement.retention.record_loss(line.role, self.cache.circumference());
+        let cached = &self.cache[line];
+        if Self::was_kept(cx, cached) && !request.terms.is_lender {
+            cx.placement.retention.record_loss(cached.role, self.cache.circumference());
         }
-        self.pass(cx, line_id, Some(request.from));
-        let line = &mut self.cache[line_id];
+        self.pass(cx, line, Some(request.from));
+        let cached = &mut self.cache[line];
         let (mut heat, mut usage) = (0.0, None);
         if disposition == Disposition::Lend {
             cx.stats.count(Counter::Loans);
-            line.contention_mut().lent_ms = Some(cx.now_ms);
-            cx.placement.handle_loan(&line.key);
+            cached.contention_mut().lent_ms = Some(cx.now_ms);
+            cx.placement.handle_loan(&cached.key);
             // The borrower's workflows come first, and no later ones.
             let unix_ms = self.youngest.unix_ms.max(request.terms.priority.unix_ms);
             let priority = Priority { unix_ms, seed: u64::MAX };
             let terms =
                 Terms { priority, hottest: Weight::FIXED, exclusive: true, is_lender: true };
-            requests.push(self.begin_return(cx, line_id, terms));
+            requests.push(self.begin_return(cx, line, terms));
         } else {
-            heat = mem::replace(&mut line.heat, Heat::new(0.0, cx.now_ms)).uses(cx.now_ms);
-            usage =
-                cx.placement.handle_departure(&line.key, Some(request.from), &cx.health, cx.now_ms);
+            heat = mem::replace(&mut cached.heat, Heat::new(0.0, cx.now_ms)).uses(cx.now_ms);
+            usage = cx.placement.handle_departure(
+                &cached.key,
+                Some(request.from),
+                &cx.health,
+                cx.now_ms,
+            );
             match usage {
                 Some((_, Reason::Affinity)) => cx.stats.count(Counter::AffinityMoves),
                 Some((_, Reason::Shed)) => cx.stats.count(Counter::Sheds),
@@ -181,13 +184,13 @@ impl Leases {
             }
         }
         // Those that waited for a revocation now wait for the key.
-        if let Some(terms) = self.awaited_terms(line_id) {
-            self.want(cx, line_id, terms);
+        if let Some(terms) = self.awaited_terms(line) {
+            self.want(cx, line, terms);
         }
-        let grant = Grant { record: self.cache[line_id].record.clone(), requests, heat, usage };
-        assert!(!self.is_durable(cx, line_id), "rule 3: a grant waits for its own handoff");
-        self.cache[line_id].contention_mut().grant = Some(Box::new((request, grant)));
-        cx.commit.journal.hold(Waiter::Key(line_id));
+        let grant = Grant { record: self.cache[line].record.clone(), requests, heat, usage };
+        assert!(!self.is_durable(cx, line), "rule 3: a grant waits for its own handoff");
+        self.cache[line].contention_mut().grant = Some(Box::new((request, grant)));
+        cx.commit.journal.hold(Waiter::Key(line));
         cx.commit.journal.boundary();
     }
 
@@ -195,65 +198,64 @@ impl Leases {
     ///
     /// The requests that came meanwhile go with it. Redirected, they would reach the next holder
     /// just behind the key, and a crowd could chase it for ever with no holder ever seeing a queue.
-    pub(super) fn reconcile_grant(&mut self, cx: &mut Context, line_id: LineId) -> bool {
-        let is_durable = self.is_durable(cx, line_id);
-        let contention = self.cache[line_id].contention_mut();
+    pub(super) fn reconcile_grant(&mut self, cx: &mut Context, line: LineId) -> bool {
+        let is_durable = self.is_durable(cx, line);
+        let contention = self.cache[line].contention_mut();
         let Some(waiting) = contention.grant.take_if(|_| is_durable) else {
             return contention.grant.is_none();
         };
         let (request, mut grant) = *waiting;
         grant.requests.extend(contention.requests.drain(..).map(|queued| queued.request));
-        cx.send(request.from, self.reply_to(line_id, request, LeaseReply::Grant(grant)));
+        cx.send(request.from, self.reply_to(line, request, LeaseReply::Grant(grant)));
         true
     }
 
     /// Whether a key is here only because it was kept. One that is asked for sooner was wanted in
     /// two places at once, and would have had to be asked for even if it had been let go.
-    fn was_kept(cx: &Context, line: &Line) -> bool {
-        line.credit > 0
-            && !line.heat.is_hot(cx.now_ms)
-            && line.heat.idle_ms(cx.now_ms) > KEPT_MS_MIN
+    fn was_kept(cx: &Context, cached: &Line) -> bool {
+        cached.credit > 0
+            && !cached.heat.is_hot(cx.now_ms)
+            && cached.heat.idle_ms(cx.now_ms) > KEPT_MS_MIN
     }
 
     /// Answers the requests for a key that is not held. An asker who knows of a
     /// later token than we do may be right that it names us: a grant may be on
     /// its way, or lost. That request waits until we have found out.
-    pub(super) fn redirect_requests(&mut self, cx: &mut Context, line_id: LineId) {
-        let known = self.last_known(line_id).token;
-        let requests = &mut self.cache[line_id].contention_mut().requests;
+    pub(super) fn redirect_requests(&mut self, cx: &mut Context, line: LineId) {
+        let known = self.last_known(line).token;
+        let requests = &mut self.cache[line].contention_mut().requests;
         let behind: Vec<_> =
             requests.extract_if(.., |queued| queued.request.token <= known).collect();
         if !requests.is_empty() {
-            self.begin_attempt(cx, line_id);
+            self.begin_attempt(cx, line);
         }
-        behind.into_iter().for_each(|queued| self.redirect(cx, line_id, queued.request));
+        behind.into_iter().for_each(|queued| self.redirect(cx, line, queued.request));
     }
 
     /// For when the store has just said that the key is not ours.
-    pub(super) fn redirect_all_requests(&mut self, cx: &mut Context, line_id: LineId) {
-        for queued in mem::take(&mut self.cache[line_id].contention_mut().requests) {
-            self.redirect(cx, line_id, queued.request);
+    pub(super) fn redirect_all_requests(&mut self, cx: &mut Context, line: LineId) {
+        for queued in mem::take(&mut self.cache[line].contention_mut().requests) {
+            self.redirect(cx, line, queued.request);
         }
     }
 
-    fn redirect(&mut self, cx: &mut Context, line_id: LineId, request: LeaseRequest) {
+    fn redirect(&mut self, cx: &mut Context, line: LineId, request: LeaseRequest) {
         cx.stats.count(Counter::LeaseRequestsRedirected);
-        let moved =
-            self.reply_to(line_id, request, LeaseReply::Moved(self.last_known(line_id).clone()));
-        self.send_once_durable(cx, line_id, request.from, moved);
+        let moved = self.reply_to(line, request, LeaseReply::Moved(self.last_known(line).clone()));
+        self.send_once_durable(cx, line, request.from, moved);
     }
 
-    fn last_known(&self, line_id: LineId) -> &Record {
-        let line = &self.cache[line_id];
-        line.acquisition().map_or(&line.record, |acquisition| &acquisition.last_known)
+    fn last_known(&self, line: LineId) -> &Record {
+        let cached = &self.cache[line];
+        cached.acquisition().map_or(&cached.record, |acquisition| &acquisition.last_known)
     }
 
     pub(super) fn reply_to(
         &self,
-        line_id: LineId,
+        line: LineId,
         request: LeaseRequest,
         reply: LeaseReply,
     ) -> Message {
-        Message::Reply(self.cache[line_id].key.clone(), request.attempt, Box::new(reply))
+        Message::Reply(self.cache[line].key.clone(), request.attempt, Box::new(reply))
     }
 }

@@ -27,11 +27,11 @@ impl Index {
         self.0[table_of(hash)].candidates(hash).map(LineId)
     }
 
-    pub(super) fn insert(&mut self, hash: u64, line_id: LineId) {
-        self.0[table_of(hash)].insert(hash, line_id.0);
+    pub(super) fn insert(&mut self, hash: u64, line: LineId) {
+        self.0[table_of(hash)].insert(hash, line.0);
     }
 
-    pub(super) fn remove(&mut self, hash: u64, line_id: LineId) {
-        self.0[table_of(hash)].remove(hash, line_id.0);
+    pub(super) fn remove(&mut self, hash: u64, line: LineId) {
+        self.0[table_of(hash)].remove(hash, line.0);
     }
 }

@@ -30,13 +30,14 @@ impl Outboxes {
     /// One that is here, and that nobody is using.
     pub(super) fn choose(&self, cx: &Context, cache: &Cache) -> Option<LineId> {
         let mut emptiest = None;
-        for line_id in self.keys.iter().filter_map(|key| cache.find(key)) {
-            let line = &cache[line_id];
-            let bytes = line.record.value_bytes();
-            let is_in_open_entry = line.journaled_at == cx.commit.journal.open_sequence();
+        for line in self.keys.iter().filter_map(|key| cache.find(key)) {
+            let cached = &cache[line];
+            let bytes = cached.record.value_bytes();
+            let is_in_open_entry = cached.journaled_at == cx.commit.journal.open_sequence();
             let bytes = if is_in_open_entry && bytes <= REUSED_BYTES_MAX { 0 } else { bytes };
-            if line.is_writable() && line.is_idle() && emptiest.is_none_or(|(it, _)| bytes < it) {
-                emptiest = Some((bytes, line_id));
+            if cached.is_writable() && cached.is_idle() && emptiest.is_none_or(|(it, _)| bytes < it)
+            {
+                emptiest = Some((bytes, line));
                 if bytes <= SMALL_BYTES_MAX {
                     break;
                 }

@@ -20,21 +20,18 @@ use crate::stats::Counter;
 
 impl Leases {
     pub(crate) fn read_lease_of(&self, key: &Key) -> Option<&Record> {
-        let line = &self.cache[self.cache.find(key)?];
-        (line.lease == Lease::Shared).then_some(&line.record)
+        let cached = &self.cache[self.cache.find(key)?];
+        (cached.lease == Lease::Shared).then_some(&cached.record)
     }
 
     /// Whether a job that only reads the key need not wait for it.
     pub(crate) fn can_read(&self, key: &Key) -> bool {
-        self.cache.find(key).is_some_and(|line_id| self.cache[line_id].is_usable(false))
+        self.cache.find(key).is_some_and(|line| self.cache[line].is_usable(false))
     }
 
-    fn set_sharers(&mut self, cx: &mut Context, line_id: LineId, sharers: Box<[Tenure]>) {
-        assert_eq!(
-            self.cache[line_id].running, 0,
-            "sharers do not change while a key may be written"
-        );
-        self.journal(cx, line_id, |record| {
+    fn set_sharers(&mut self, cx: &mut Context, line: LineId, sharers: Box<[Tenure]>) {
+        assert_eq!(self.cache[line].running, 0, "sharers do not change while a key may be written");
+        self.journal(cx, line, |record| {
             record.set_sharers(sharers);
             next_version(record);
         });
@@ -43,41 +40,38 @@ impl Leases {
     pub(super) fn grant_read_lease(
         &mut self,
         cx: &mut Context,
-        line_id: LineId,
+        line: LineId,
         request: LeaseRequest,
     ) {
         cx.stats.count(Counter::ReadLeases);
-        let sharers = self.cache[line_id].record.sharers();
+        let sharers = self.cache[line].record.sharers();
         // The reply waits for an append either way (rule 2). If each repeat of a request added to a
         // journal that is behind, they could come faster than it catches up.
-        if self.is_durable(cx, line_id) || !sharers.contains(&request.from) {
+        if self.is_durable(cx, line) || !sharers.contains(&request.from) {
             let stays = |other: &Tenure| *other != request.from && !cx.view.is_retired(*other);
             let sharers = sharers.iter().copied().filter(stays).chain([request.from]).collect();
-            self.set_sharers(cx, line_id, sharers);
+            self.set_sharers(cx, line, sharers);
         }
-        let read_lease = self.reply_to(
-            line_id,
-            request,
-            LeaseReply::ReadLease(self.cache[line_id].record.clone()),
-        );
-        self.send_once_durable(cx, line_id, request.from, read_lease);
+        let read_lease =
+            self.reply_to(line, request, LeaseReply::ReadLease(self.cache[line].record.clone()));
+        self.send_once_durable(cx, line, request.from, read_lease);
         cx.commit.journal.boundary();
     }
 
     /// Takes a read lease that answers the attempt in progress.
-    pub(super) fn handle_read_lease(&mut self, cx: &mut Context, line_id: LineId, record: Record) {
-        let acquisition = self.begin_attempt(cx, line_id);
+    pub(super) fn handle_read_lease(&mut self, cx: &mut Context, line: LineId, record: Record) {
+        let acquisition = self.begin_attempt(cx, line);
         if record.stamp() <= acquisition.revoked || record.holder == Some(cx.tenure) {
             cx.stats.count(Counter::StaleGrants);
-            return self.resume(line_id, AttemptState::ToAsk);
+            return self.resume(line, AttemptState::ToAsk);
         }
         cx.snapshots.enter_that_of(&record, &mut cx.commit.journal);
-        self.cache.take_read_lease(line_id, record);
-        self.end_attempt(line_id);
-        cx.placement.handle_arrival(&self.cache[line_id].key, None, cx.now_ms);
-        self.announce(cx, line_id, true);
-        if let Some(terms) = self.awaited_terms(line_id) {
-            self.want(cx, line_id, terms);
+        self.cache.take_read_lease(line, record);
+        self.end_attempt(line);
+        cx.placement.handle_arrival(&self.cache[line].key, None, cx.now_ms);
+        self.announce(cx, line, true);
+        if let Some(terms) = self.awaited_terms(line) {
+            self.want(cx, line, terms);
         }
     }
 
@@ -90,71 +84,69 @@ impl Leases {
         key: Key,
         stamp: Stamp,
     ) {
-        if let Some(line_id) = self.cache.find(&key) {
-            self.cache.drop_read_lease(line_id);
-            if let Some(acquisition) = &mut self.cache[line_id].contention_mut().acquisition {
+        if let Some(line) = self.cache.find(&key) {
+            self.cache.drop_read_lease(line);
+            if let Some(acquisition) = &mut self.cache[line].contention_mut().acquisition {
                 acquisition.revoked = acquisition.revoked.max(stamp);
             }
-            self.mark_dirty(line_id);
+            self.mark_dirty(line);
         }
         cx.send(holder, Message::Released(key, stamp));
     }
 
     /// Tells placement that a key is being read elsewhere, which it cannot see from here.
-    pub(super) fn count_sharers(&mut self, cx: &mut Context, line_id: LineId) {
-        let line = &self.cache[line_id];
-        let sharers = line.record.sharers().len();
-        if sharers > 0 && line.is_at_home() {
-            cx.placement.record_sharers(&line.key, sharers, cx.now_ms);
+    pub(super) fn count_sharers(&mut self, cx: &mut Context, line: LineId) {
+        let cached = &self.cache[line];
+        let sharers = cached.record.sharers().len();
+        if sharers > 0 && cached.is_at_home() {
+            cx.placement.record_sharers(&cached.key, sharers, cx.now_ms);
         }
     }
 
-    pub(super) fn begin_revocation(&mut self, cx: &mut Context, line_id: LineId) {
-        self.count_sharers(cx, line_id);
-        let line = &mut self.cache[line_id];
-        if line.contention_mut().revocation.is_none() {
+    pub(super) fn begin_revocation(&mut self, cx: &mut Context, line: LineId) {
+        self.count_sharers(cx, line);
+        let cached = &mut self.cache[line];
+        if cached.contention_mut().revocation.is_none() {
             cx.stats.count(Counter::Revocations);
-            let pending = line.record.sharers().to_vec();
-            line.contention_mut().revocation = Some(Revocation { pending, send_at_ms: 0 });
+            let pending = cached.record.sharers().to_vec();
+            cached.contention_mut().revocation = Some(Revocation { pending, send_at_ms: 0 });
         }
-        self.mark_dirty(line_id);
+        self.mark_dirty(line);
     }
 
     pub(crate) fn handle_released(&mut self, sharer: Tenure, key: &Key, stamp: Stamp) {
-        let line_id =
-            self.cache.find(key).filter(|line_id| self.cache[*line_id].record.stamp() == stamp);
-        let Some(line_id) = line_id else { return };
-        if let Some(revocation) = &mut self.cache[line_id].contention_mut().revocation {
+        let line = self.cache.find(key).filter(|line| self.cache[*line].record.stamp() == stamp);
+        let Some(line) = line else { return };
+        if let Some(revocation) = &mut self.cache[line].contention_mut().revocation {
             revocation.pending.retain(|pending| *pending != sharer);
         }
-        self.mark_dirty(line_id);
+        self.mark_dirty(line);
     }
 
-    pub(super) fn reconcile_revocation(&mut self, cx: &mut Context, line_id: LineId) {
-        let Some(mut revocation) = self.cache[line_id].contention_mut().revocation.take() else {
+    pub(super) fn reconcile_revocation(&mut self, cx: &mut Context, line: LineId) {
+        let Some(mut revocation) = self.cache[line].contention_mut().revocation.take() else {
             return;
         };
         let is_fenced = |sharer| cx.view.is_retired(sharer) || self.seals.is_confirmed(sharer);
         revocation.pending.retain(|sharer| *sharer != cx.tenure && !is_fenced(*sharer));
         if revocation.pending.is_empty() {
-            self.set_sharers(cx, line_id, Box::default());
+            self.set_sharers(cx, line, Box::default());
             cx.commit.journal.boundary();
-            return self.announce(cx, line_id, true);
+            return self.announce(cx, line, true);
         }
         if cx.now_ms >= revocation.send_at_ms {
             revocation.send_at_ms = cx.now_ms + cx.config.peer_timeout_ms;
-            let (key, stamp) =
-                (self.cache[line_id].key.clone(), self.cache[line_id].record.stamp());
+            let (key, stamp) = (self.cache[line].key.clone(), self.cache[line].record.stamp());
             for sharer in &revocation.pending {
                 if cx.view.has_ended(*sharer) {
                     self.seals.want(*sharer);
                 }
                 // Ahead of its read lease it would void that, and a stream of writers starve a
                 // reader.
-                self.send_once_durable(cx, line_id, *sharer, Message::Revoke(key.clone(), stamp));
+                self.send_once_durable(cx, line, *sharer, Message::Revoke(key.clone(), stamp));
             }
         }
-        self.wake_at(cx, revocation.send_at_ms, line_id);
-        self.cache[line_id].contention_mut().revocation = Some(revocation);
+        self.wake_at(cx, revocation.send_at_ms, line);
+        self.cache[line].contention_mut().revocation = Some(revocation);
     }
 }

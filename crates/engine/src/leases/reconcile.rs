@@ -12,45 +12,44 @@ use crate::ids::LineId;
 impl Leases {
     /// Reconciles dirty keys until there is none.
     pub(crate) fn reconcile(&mut self, cx: &mut Context) {
-        while let Some(line_id) = self.dirty.pop_front() {
-            self.reconcile_key(cx, line_id);
+        while let Some(line) = self.dirty.pop_front() {
+            self.reconcile_key(cx, line);
         }
     }
 
-    fn reconcile_key(&mut self, cx: &mut Context, line_id: LineId) {
-        let line = &mut self.cache[line_id];
-        line.is_dirty = false;
-        match (line.contention().is_some(), line.lease) {
+    fn reconcile_key(&mut self, cx: &mut Context, line: LineId) {
+        let cached = &mut self.cache[line];
+        cached.is_dirty = false;
+        match (cached.contention().is_some(), cached.lease) {
             (false, _) => {}
             (true, Lease::Held) => {
-                self.reconcile_revocation(cx, line_id);
-                self.serve_requests(cx, line_id);
+                self.reconcile_revocation(cx, line);
+                self.serve_requests(cx, line);
             }
             (true, _) => {
-                if self.reconcile_grant(cx, line_id) {
-                    self.redirect_requests(cx, line_id);
+                if self.reconcile_grant(cx, line) {
+                    self.redirect_requests(cx, line);
                 }
-                self.reconcile_acquisition(cx, line_id);
+                self.reconcile_acquisition(cx, line);
             }
         }
-        self.release_if_useless(cx, line_id);
-        self.forget_if_done(cx, line_id);
+        self.release_if_useless(cx, line);
+        self.forget_if_done(cx, line);
     }
 
     /// Every key that waits for another worker has a timer, and that worker may have ended.
     pub(crate) fn handle_view(&mut self, view: &View) {
         self.seals.handle_view(view);
-        let waiting: Vec<LineId> =
-            self.timers.iter().map(|Reverse((_, line_id))| *line_id).collect();
-        waiting.into_iter().for_each(|line_id| self.wake(line_id));
+        let waiting: Vec<LineId> = self.timers.iter().map(|Reverse((_, line))| *line).collect();
+        waiting.into_iter().for_each(|line| self.wake(line));
     }
 
     pub(crate) fn tick(&mut self, cx: &mut Context, elapsed_ms: u64) {
-        while let Some(&Reverse((wake_ms, line_id))) = self.timers.peek()
+        while let Some(&Reverse((wake_ms, line))) = self.timers.peek()
             && wake_ms <= cx.now_ms
         {
             self.timers.pop();
-            self.wake(line_id);
+            self.wake(line);
         }
         self.claims.tick(cx.now_ms);
         let mut cut_off_from = self.claims.cut_off_from(cx.now_ms);

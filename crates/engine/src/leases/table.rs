@@ -64,7 +64,7 @@ pub(super) struct LockRequest {
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Need {
-    pub line_id: LineId,
+    pub line: LineId,
     pub exclusive: bool,
 }
 
@@ -125,26 +125,26 @@ impl Leases {
     }
 
     /// Has the key reconciled before the next event, or in this poll.
-    pub(super) fn mark_dirty(&mut self, line_id: LineId) {
-        let line = &mut self.cache[line_id];
-        if !line.is_dirty {
-            line.is_dirty = true;
-            self.dirty.push_back(line_id);
+    pub(super) fn mark_dirty(&mut self, line: LineId) {
+        let cached = &mut self.cache[line];
+        if !cached.is_dirty {
+            cached.is_dirty = true;
+            self.dirty.push_back(line);
         }
     }
 
     /// For a line that may have been emptied, or filled with another key, since it was noted.
-    pub(crate) fn wake(&mut self, line_id: LineId) {
-        if self.cache.get(line_id).is_some_and(|line| line.contention().is_some()) {
-            self.mark_dirty(line_id);
+    pub(crate) fn wake(&mut self, line: LineId) {
+        if self.cache.get(line).is_some_and(|cached| cached.contention().is_some()) {
+            self.mark_dirty(line);
         }
     }
 
-    pub(super) fn wake_at(&mut self, cx: &Context, wake_ms: u64, line_id: LineId) {
-        let next_ms = &mut self.cache[line_id].contention_mut().wake_ms;
+    pub(super) fn wake_at(&mut self, cx: &Context, wake_ms: u64, line: LineId) {
+        let next_ms = &mut self.cache[line].contention_mut().wake_ms;
         if next_ms.is_none_or(|next_ms| next_ms <= cx.now_ms || wake_ms < next_ms) {
             *next_ms = Some(wake_ms);
-            self.timers.push(Reverse((wake_ms, line_id)));
+            self.timers.push(Reverse((wake_ms, line)));
         }
     }
 
@@ -152,12 +152,12 @@ impl Leases {
     pub(super) fn change(
         &mut self,
         cx: &Context,
-        line_id: LineId,
+        line: LineId,
         change: impl FnOnce(&mut Record),
     ) -> AfterImage {
-        assert_eq!(self.cache[line_id].lease, Lease::Held, "only a held key is changed");
-        let before = self.cache[line_id].record.stamp();
-        self.cache.update(line_id, |record| {
+        assert_eq!(self.cache[line].lease, Lease::Held, "only a held key is changed");
+        let before = self.cache[line].record.stamp();
+        self.cache.update(line, |record| {
             if record
                 .before_image()
                 .is_some_and(|before_image| cx.view.has_snapshot_ended(before_image.snapshot))
@@ -166,48 +166,48 @@ impl Leases {
             }
             change(record);
         });
-        let line = &self.cache[line_id];
-        assert!(line.record.stamp() >= before, "a key's stamp never falls");
-        AfterImage { key: line.key.clone(), record: line.record.clone() }
+        let cached = &self.cache[line];
+        assert!(cached.record.stamp() >= before, "a key's stamp never falls");
+        AfterImage { key: cached.key.clone(), record: cached.record.clone() }
     }
 
     pub(super) fn journal(
         &mut self,
         cx: &mut Context,
-        line_id: LineId,
+        line: LineId,
         change: impl FnOnce(&mut Record),
     ) {
-        let image = self.change(cx, line_id, change);
-        self.cache[line_id].journaled_at = cx.commit.journal.push(image);
+        let image = self.change(cx, line, change);
+        self.cache[line].journaled_at = cx.commit.journal.push(image);
     }
 
     /// Journals that a held key goes to `holder`, or to nobody.
-    pub(super) fn pass(&mut self, cx: &mut Context, line_id: LineId, holder: Option<Tenure>) {
-        let line = &mut self.cache[line_id];
-        assert_eq!(line.running, 0, "a key does not leave while an executor has it");
+    pub(super) fn pass(&mut self, cx: &mut Context, line: LineId, holder: Option<Tenure>) {
+        let cached = &mut self.cache[line];
+        assert_eq!(cached.running, 0, "a key does not leave while an executor has it");
         assert_ne!(holder, Some(cx.tenure), "a key is not handed to its holder");
-        line.credit = 0;
-        if let Some(contention) = line.if_contended() {
+        cached.credit = 0;
+        if let Some(contention) = cached.if_contended() {
             contention.revocation = None;
         }
-        self.journal(cx, line_id, |record| record.pass_to(holder));
-        let Line { key, journaled_at, .. } = &self.cache[line_id];
-        self.departed.push(cx.groups.group_of(key), *journaled_at, line_id);
+        self.journal(cx, line, |record| record.pass_to(holder));
+        let Line { key, journaled_at, .. } = &self.cache[line];
+        self.departed.push(cx.groups.group_of(key), *journaled_at, line);
     }
 
-    pub(super) fn is_durable(&self, cx: &Context, line_id: LineId) -> bool {
-        self.cache[line_id].journaled_at <= cx.commit.journal.durable()
+    pub(super) fn is_durable(&self, cx: &Context, line: LineId) -> bool {
+        self.cache[line].journaled_at <= cx.commit.journal.durable()
     }
 
     /// Sends a message behind all that has been journaled about the key (rule 3).
     pub(super) fn send_once_durable(
         &self,
         cx: &mut Context,
-        line_id: LineId,
+        line: LineId,
         to: Tenure,
         message: Message,
     ) {
-        if self.is_durable(cx, line_id) {
+        if self.is_durable(cx, line) {
             cx.send(to, message);
         } else {
             cx.commit.journal.hold(Waiter::Send(to, Box::new(message)));

@@ -67,20 +67,15 @@ impl Redo {
     /// Leaves the tenure undisturbed.
     pub fn new(tenure: Tenure, layout: Layout) -> Self {
         let first = JournalRequest::Read { after: Sequence::default() };
-        Self::starting_with(first, RedoState::Reading, tenure, layout)
+        Self::starting(first, RedoState::Reading, tenure, layout)
     }
 
     /// Seals the journal first, and retires the tenure afterwards.
     pub fn recovery(tenure: Tenure, layout: Layout) -> Self {
-        Self::starting_with(JournalRequest::Seal, RedoState::Sealing, tenure, layout)
+        Self::starting(JournalRequest::Seal, RedoState::Sealing, tenure, layout)
     }
 
-    fn starting_with(
-        first: JournalRequest,
-        state: RedoState,
-        tenure: Tenure,
-        layout: Layout,
-    ) -> Self {
+    fn starting(first: JournalRequest, state: RedoState, tenure: Tenure, layout: Layout) -> Self {
         // One call at a time to each group. Groups do not wait for each other.
         let mut calls = RetriedCalls::new(1);
         calls.push(Request::Journal(tenure, first));

@@ -120,7 +120,7 @@ impl Scheduler {
                 self.runaways.record(&run.submission, cx.now_ms);
             }
         }
-        if self.queue.is_any_promised(part.cells.iter().map(|cell| cell.line_id)) {
+        if self.queue.is_any_promised(part.cells.iter().map(|cell| cell.line)) {
             self.queue.reconsider();
         }
         (self.has_news, self.patient_until_ms) = (true, 0);
@@ -269,8 +269,7 @@ impl Scheduler {
             return vec![batch];
         }
         for job in &batch {
-            self.graph
-                .add(leases.keys_of(*job).filter(|key| key.is_writable).map(|key| key.line_id));
+            self.graph.add(leases.keys_of(*job).filter(|key| key.is_writable).map(|key| key.line));
         }
         let jobs_of = |part: Vec<usize>| part.into_iter().map(|node| batch[node]).collect();
         self.graph.split(parts_max).into_iter().map(jobs_of).collect()

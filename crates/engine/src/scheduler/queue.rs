@@ -72,8 +72,8 @@ impl Queue {
         self.unexamined.push(Item { rank: (tag, job.priority(), id), blocker: None });
     }
 
-    pub(super) fn is_any_promised(&self, mut line_ids: impl Iterator<Item = LineId>) -> bool {
-        !self.promised.is_empty() && line_ids.any(|line_id| self.promised.contains_key(&line_id))
+    pub(super) fn is_any_promised(&self, mut lines: impl Iterator<Item = LineId>) -> bool {
+        !self.promised.is_empty() && lines.any(|line| self.promised.contains_key(&line))
     }
 
     /// Has the jobs that were set aside looked at again.
@@ -98,12 +98,11 @@ impl Queue {
         for item @ Item { rank: rank @ (.., job), .. } in items.drain(..) {
             let readiness = match item.blocker {
                 _ if batch.len() == jobs_max => Readiness::PassedOver,
-                Some(line_id)
+                Some(line)
                     if self.set_aside.len() >= PROMISES_MAX
-                        && (leases.is_running(line_id)
-                            || self.is_promised_before(line_id, rank)) =>
+                        && (leases.is_running(line) || self.is_promised_before(line, rank)) =>
                 {
-                    Readiness::Blocked(Some(line_id))
+                    Readiness::Blocked(Some(line))
                 }
                 _ => self.judge(leases, rank, target, &is_eligible, now_ms),
             };
@@ -115,8 +114,8 @@ impl Queue {
                 Readiness::Blocked(blocker) => {
                     if self.set_aside.len() < PROMISES_MAX || blocker.is_none() {
                         self.promise(leases, rank);
-                    } else if let Some(line_id) = blocker {
-                        self.promised.entry(line_id).or_insert(rank);
+                    } else if let Some(line) = blocker {
+                        self.promised.entry(line).or_insert(rank);
                     }
                     self.set_aside.push(Item { rank, blocker });
                 }
@@ -151,12 +150,11 @@ impl Queue {
                 && matches!(target, Target::Following { executor, .. } if key.executor == Some(executor));
             follows |= may_follow;
             if key.executor.is_some() && !may_follow
-                || key.is_writable && self.is_promised_before(key.line_id, rank)
+                || key.is_writable && self.is_promised_before(key.line, rank)
             {
                 // Of several, the one that others wait for will hold it up longest.
-                blocker = blocker
-                    .filter(|_| !self.promised.contains_key(&key.line_id))
-                    .or(Some(key.line_id));
+                blocker =
+                    blocker.filter(|_| !self.promised.contains_key(&key.line)).or(Some(key.line));
             }
         }
         let is_bystander = matches!(target, Target::Following { others_before_ms, .. }
@@ -169,14 +167,14 @@ impl Queue {
         }
     }
 
-    fn is_promised_before(&self, line_id: LineId, rank: Rank) -> bool {
+    fn is_promised_before(&self, line: LineId, rank: Rank) -> bool {
         !self.promised.is_empty()
-            && self.promised.get(&line_id).is_some_and(|promised| *promised < rank)
+            && self.promised.get(&line).is_some_and(|promised| *promised < rank)
     }
 
     fn promise(&mut self, leases: &Leases, rank: Rank) {
         for key in leases.keys_of(rank.2).filter(|key| key.is_writable) {
-            let promised = self.promised.entry(key.line_id).or_insert(rank);
+            let promised = self.promised.entry(key.line).or_insert(rank);
             *promised = rank.min(*promised);
         }
     }
