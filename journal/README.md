@@ -85,6 +85,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [A model check](model.md) of the lease protocol
 - [Seeded simulation](simulation.md)
 - [Checking the promises from outside](verify.md)
+- [One judge](one-judge.md) for the simulator and `verify`, and what stays apart
 - [Separate machines](separate-machines.md): power loss, partitions and scale
 - [A machine that is short of CPU](starvation.md): a false alarm, and timeouts that grow
 - [The baseline](baseline.md) that later versions are measured against
