@@ -18,7 +18,7 @@ an outbox's passes end, and so towards the ids of the events behind them. `--che
 ## Test
 
 `a_backup_passes_its_check_only_if_it_can_be_restored` in `crates/cli/tests/end_to_end/restore.rs`. Without the fix: `1120012 bytes is over the limit of 1048576`.
-The events' ids are checked in `crates/engine/src/queues/sorting.rs`.
+The events' ids are checked in `crates/engine/src/layers/queues/sorting.rs`.
 
 ## Cost
 

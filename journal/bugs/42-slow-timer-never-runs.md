@@ -33,7 +33,7 @@ client's request timed out with no fault. Two fixes to the removal of a batch ea
 It was a congestion collapse. A worker that managed 50 jobs a second began on 512 timers at once. Each claimed its keys, ran out of time, and cost journal
 space to give them back, so in one try of 8 s only 7 were decided. The steps that removed those timed out too, and they came again.
 
-[A worker's batches](../../crates/engine/src/queues/batch_size.rs) now begin at 16 timers. They double while the steps that lease and remove them take under
+[A worker's batches](../../crates/engine/src/relay/batch_size.rs) now begin at 16 timers. They double while the steps that lease and remove them take under
 750 ms together, and halve when those fail or take twice that. How long the timers themselves take does not count, or a few that wait for a lost key would
 hold back all the rest. A removal that fails is tried again 16 at a time. None of the 300 variants fails now, nor of 300 more, and tries with no outcome fell from 11,000 a variant to 2,600.
 

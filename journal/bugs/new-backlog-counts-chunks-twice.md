@@ -33,7 +33,7 @@ expected to fail now give the index what a list gives it: `chunks_that_were_park
 
 ## Test
 
-`chunks_that_are_linked_again_after_they_have_spilled_count_once` in `crates/engine/src/queues/index.rs` has the repeats.
+`chunks_that_are_linked_again_after_they_have_spilled_count_once` in `crates/engine/src/layers/queues/index.rs` has the repeats.
 `events_that_are_leased_from_a_long_queue_count_once` in `crates/engine/src/scripts/events.rs` counted too many without the fix.
 
 ## Cost

@@ -19,9 +19,9 @@ A queue is made of ordinary keys, and each hashes to a shard of its own, so ever
 A worker [takes a shard for lost](../../crates/engine/src/health/suspects.rs) when it has answered no claim, or taken no write-back, for two seconds. The second matters: on real
 processes a leader with no majority went on granting keys to the workers that it knew, and they went on making chunks that no new worker could reach. Then:
 
-- A new chunk keeps its name, and so its events their ids, but goes under [a spare key](../../crates/engine/src/queues/sites.rs) in a shard that answers. Its pointer says which. An
+- A new chunk keeps its name, and so its events their ids, but goes under [a spare key](../../crates/engine/src/layers/queues/sites.rs) in a shard that answers. Its pointer says which. An
   acknowledgement looks at its own key and then at the spares, and succeeds only if it finds the chunk or has seen them all. A restore puts it under its own key.
-- The registry, the directory and [a tenure's list](../../crates/engine/src/queues/lists.rs) have spares too. New pages and made-up timer ids get names in other shards.
+- The registry, the directory and [a tenure's list](../../crates/engine/src/layers/queues/lists.rs) have spares too. New pages and made-up timer ids get names in other shards.
 - Steps pass over the outboxes, chunks and pages that are there, and never take them for empty. One that was already waiting is run again without them.
 - Links to a lost index are tried for 100 ms, and parked in keys of their own once there are many. They come back when that index answers, whatever else is still lost.
 - A `receive` that waits for a page there is tried up to three times, by when the loss is known. Before, one or two were `unknown`, and the scripts allowed that. Now they allow none.

@@ -4,7 +4,7 @@
 //! and then as of a moment before that. None takes effect after its call has ended.
 
 use leaseflow_protocol::request::import_batches;
-use leaseflow_protocol::restore::{Mark, Step};
+use leaseflow_protocol::restore::{Mark, RestoreStep};
 
 use crate::client::{decided, failure};
 use crate::{Answer, Client, Code, Error, Operation, Outcome, Problem, Value, new_id};
@@ -29,7 +29,7 @@ impl Client {
     }
 
     /// Takes one step in the restore of a backup, and gives the cluster's mark, if it has one.
-    pub async fn restore(&self, step: Step) -> Result<Option<Mark>, Error> {
+    pub async fn restore(&self, step: RestoreStep) -> Result<Option<Mark>, Error> {
         match self.submit(Operation::RestoreStep(step)).await {
             Answer::Found(None) => Ok(None),
             Answer::Found(Some(mark)) => {

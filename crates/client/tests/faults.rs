@@ -10,7 +10,7 @@ use leaseflow_net::wire::{Reader, Writer};
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::batch::{Call, FRAME_BYTES_MAX, Return, UPGRADE};
 use leaseflow_protocol::request::Nonce;
-use leaseflow_protocol::restore::Step;
+use leaseflow_protocol::restore::RestoreStep;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -196,7 +196,7 @@ async fn nor_does_a_refusal_that_lasts_until_the_deadline() {
     let (client, mut line) = worker.client(&[]).await;
     let client = client.with_timeout(Duration::from_secs(2));
     let answer =
-        tokio::spawn(async move { client.submit(Operation::RestoreStep(Step::Read)).await });
+        tokio::spawn(async move { client.submit(Operation::RestoreStep(RestoreStep::Read)).await });
     line.call().await;
     drop((worker, line));
     let answer = answer.await.unwrap();

@@ -13,6 +13,7 @@
 //!
 //! | Module | Is |
 //! |---|---|
+//! | `relay` | The clients of the engine that deliver events and run timers |
 //! | `engine` | The interface: one worker, across its tenures |
 //! | `coordinator` | One tenure. It checks each request's credential, and takes it through the parts below. |
 //! | `admission` | Which requests start, wait or are refused: fair queueing with CoDel |
@@ -21,9 +22,10 @@
 //! | `commit` | Group commit to the journal, write-back, and barriers for snapshots and deploys |
 //! | `peers` | What workers say to each other, and the way round a broken link |
 //! | `placement` | Advice on where keys and work should meet |
-//! | `health` | Who is sick: another worker, a record group, or this worker's way to the store |
 //! | `execute` | Running workflows on copies of their keys, on any thread |
-//! | `queues` | Events and timers: what a run posts, and the clients of the engine that deliver that |
+//! | `layers` | Counters and queues, made of plain keys |
+//! | `transaction` | One run's reads and writes, which is all that a layer sees |
+//! | `health` | Who is sick: another worker, a record group, or this worker's way to the store |
 //! | `recovery`, `membership` | Other tenures' journals, and our own heartbeats. They outlast a tenure. |
 //!
 //! Comments cite the safety rules by their numbers in `docs/architecture.md`.
@@ -31,6 +33,7 @@
 mod action;
 mod admission;
 mod calls;
+mod command;
 mod commit;
 mod config;
 mod context;
@@ -40,30 +43,33 @@ mod engine;
 mod execute;
 mod health;
 mod ids;
+mod layers;
 mod leases;
 mod membership;
 mod peers;
 mod placement;
-mod queues;
 mod recovery;
+mod relay;
 mod scheduler;
 #[cfg(test)]
 mod scripts;
 mod stats;
 mod submission;
+mod transaction;
 
 pub use action::{Action, Call};
 pub use admission::Quotas;
 pub use calls::CallId;
+pub use command::Command;
 pub use commit::{Entry, Scan};
 pub use config::Config;
 pub use engine::Engine;
-pub use execute::{Executed, Part, Split};
+pub use execute::{Executed, Part};
 pub use ids::Ticket;
+pub use layers::counters::Split;
+pub use layers::queues::{Waiting, batches_of_queues, is_backed_up, is_outbox, messages_in};
 pub use peers::Envelope;
-pub use queues::{
-    Event, Host, Queues, Receive, Waiting, batches_of_queues, is_backed_up, is_outbox, messages_in,
-};
 pub use recovery::Redo;
+pub use relay::{Event, Host, Queues, Receive};
 pub use stats::{Counter, Gauges, Stats};
 pub use submission::{Submission, check_restorable};

@@ -1,4 +1,4 @@
-//! A client's request, checked and ready for the engine.
+//! A command, checked and ready for the engine.
 
 use leaseflow_protocol::access::Bearer;
 use leaseflow_protocol::id::{is_id, is_placeholder, unquoted};
@@ -6,17 +6,17 @@ use leaseflow_protocol::limits::{
     ARGUMENTS_BYTES_MAX, ID_BYTES_MAX, IMPORT_BYTES_MAX, IMPORT_KEYS_MAX, KEY_BYTES_MAX,
     VALUE_BYTES_CEILING, WORKFLOW_KEYS_CEILING,
 };
-use leaseflow_protocol::request::{Answer, Code, Mode, Operation, Problem};
-use leaseflow_protocol::restore::{self, Batch, Kind};
+use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
+use leaseflow_protocol::restore::{Batch, Kind, MARK, RestoreStep};
 use leaseflow_protocol::workflow::{Invocation, Runner, Secret};
-use leaseflow_protocol::{Fingerprint, Key, Value, check_json, prefetch};
+use leaseflow_protocol::{Fingerprint, Key, Space, Value, check_json, prefetch};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::command::Command::{self, Client};
 use crate::decision::Decision;
-use crate::execute::keys_of_restore;
 use crate::ids::Priority;
-use crate::queues::{self, Step};
+use crate::layers::queues::{self, QueueStep, Sender};
 
 /// An id dated further ahead than this is surely a mistake, and would outstay the window.
 const FIRST_SENT_LEAD_MS_MAX: u64 = 24 * 3600 * 1000;
@@ -26,12 +26,10 @@ const MEMBERS_MAX: usize = 16;
 const JOB_OVERHEAD_BYTES: usize = 512;
 const KEY_OVERHEAD_BYTES: usize = 192;
 
-/// An [`Operation`] that is within the limits, with the keys that it is expected to touch.
+/// A [`Command`] that is within the limits, with the keys that it is expected to touch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submission {
-    /// Never [`Operation::RunWith`], which becomes a plain run and a `mode`.
-    pub(crate) operation: Operation,
-    pub(crate) mode: Option<Box<Mode>>,
+    pub(crate) command: Command,
     /// What a later request with the same id must match.
     pub(crate) fingerprint: Option<Fingerprint>,
     /// The id's key comes first, if there is one.
@@ -49,56 +47,49 @@ pub struct Submission {
 }
 
 impl Submission {
-    /// Checks `operation`, and asks `runner` for a workflow's keys. That is
+    /// Checks `command`, and asks `runner` for a workflow's keys. That is
     /// user code, so call this where a wait does no harm. `seed` and `secret` are random.
     pub fn new(
-        operation: Operation,
+        command: impl Into<Command>,
         timeout_ms: u32,
         now_unix_ms: u64,
         seed: u64,
         secret: Secret,
         runner: &mut dyn Runner,
     ) -> Result<Self, Problem> {
-        let size_bytes = operation.size_bytes();
-        let (operation, mode) = match operation {
-            Operation::RunWith { workflow, arguments, id, mode } => {
-                (Operation::Run { workflow, arguments, id }, Some(Box::new(mode)))
-            }
-            plain => (plain, None),
-        };
-        check_contents(&operation)?;
+        let command = command.into();
+        check_contents(&command)?;
         let (mut keys, mut fingerprint) = (Vec::new(), None);
-        match &operation {
-            Operation::Run { workflow, arguments, .. }
-            | Operation::RunWith { workflow, arguments, .. } => {
-                check_size("the workflow's name", workflow.len(), KEY_BYTES_MAX)?;
-                check_size("the arguments", arguments.len(), ARGUMENTS_BYTES_MAX)?;
-                fingerprint = Some(Fingerprint::of(workflow, arguments).map_err(|error| {
-                    Problem::new(Code::BadRequest, format!("the arguments are refused: {error}"))
-                })?);
-                keys = runner.keys(Invocation { workflow, arguments, now_unix_ms, seed, secret });
-                keys.retain(|key| key.encoded().len() <= 1 + KEY_BYTES_MAX);
-                keys.truncate(WORKFLOW_KEYS_CEILING);
-            }
-            Operation::Get { key } => {
+        if let Some((workflow, arguments)) = command.call() {
+            check_size("the workflow's name", workflow.len(), KEY_BYTES_MAX)?;
+            check_size("the arguments", arguments.len(), ARGUMENTS_BYTES_MAX)?;
+            fingerprint = Some(Fingerprint::of(workflow, arguments).map_err(|error| {
+                Problem::new(Code::BadRequest, format!("the arguments are refused: {error}"))
+            })?);
+            keys = runner.keys(Invocation { workflow, arguments, now_unix_ms, seed, secret });
+            keys.retain(|key| key.encoded().len() <= 1 + KEY_BYTES_MAX);
+            keys.truncate(WORKFLOW_KEYS_CEILING);
+        }
+        match &command {
+            Client(Operation::Get { key }) => {
                 check_size("the key", key.len(), KEY_BYTES_MAX)?;
                 keys.push(Key::user(key));
             }
-            Operation::Import { pairs, .. } => {
+            Client(Operation::Import { pairs, .. }) => {
                 fingerprint = Some(Fingerprint::of_pairs(pairs));
                 keys.extend(pairs.iter().map(|(name, _)| Key::user(name)));
             }
-            Operation::Restore { pairs, .. } => {
+            Client(Operation::Restore { pairs, .. }) => {
                 fingerprint = Some(Fingerprint::of_pairs(pairs));
                 keys.extend(pairs.iter().map(|(name, _)| Key::id(name)));
             }
-            Operation::RestoreStep(step) => keys = keys_of_restore(step),
-            Operation::Queue(step) => {
-                keys = Step::decode(step).ok_or_else(|| damaged("the step"))?.keys();
+            Client(Operation::RestoreStep(step)) => keys = keys_of_restore(step),
+            Command::Queue(step) => {
+                keys = QueueStep::decode(step).ok_or_else(|| damaged("the step"))?.keys();
             }
-            Operation::Cancel { .. } | Operation::Outcome { .. } | Operation::Confirm(_) => {}
+            _ => {}
         }
-        if let Some(id) = operation.id() {
+        if let Some(id) = command.id() {
             keys.insert(0, Key::id(id));
             let name = unquoted(id);
             keys.extend((name.len() < id.len()).then(|| Key::id(&name)));
@@ -106,12 +97,11 @@ impl Submission {
         let priority = Priority { unix_ms: now_unix_ms, seed };
         let key_bytes: usize =
             keys.iter().map(|key| key.encoded().len() + KEY_OVERHEAD_BYTES).sum();
-        let bytes = (JOB_OVERHEAD_BYTES + size_bytes + key_bytes) as u32;
-        let workflow = workflow_hash(&operation);
-        let shape = shape_hash(workflow, &operation);
+        let bytes = (JOB_OVERHEAD_BYTES + command.size_bytes() + key_bytes) as u32;
+        let workflow = workflow_hash(&command);
+        let shape = shape_hash(workflow, &command);
         Ok(Self {
-            operation,
-            mode,
+            command,
             fingerprint,
             keys,
             priority,
@@ -129,34 +119,40 @@ impl Submission {
         Self { bearer, ..self }
     }
 
-    /// What the client asked for.
-    pub fn operation(&self) -> &Operation {
-        &self.operation
+    /// What was asked for.
+    pub fn command(&self) -> &Command {
+        &self.command
+    }
+
+    pub(crate) fn sender(&self) -> Sender<'_> {
+        let is_due_timer = matches!(self.command, Command::Timer(..));
+        let (priority, fingerprint) = (self.priority, self.fingerprint);
+        Sender { priority, id: self.command.id(), fingerprint, is_due_timer }
     }
 
     /// For one that comes from another worker. Running it takes for granted what `new` checked.
     pub(crate) fn check_again(&self) -> Result<(), Problem> {
-        match &self.operation {
-            Operation::Queue(step) if Step::decode(step).is_none() => Err(damaged("the step")),
-            operation => check_contents(operation),
+        match &self.command {
+            Command::Queue(step) if QueueStep::decode(step).is_none() => Err(damaged("the step")),
+            command => check_contents(command),
         }
     }
 
     /// Prefetches what it points to.
     pub(crate) fn prefetch(&self) {
         prefetch(&self.keys[..]);
-        if let Operation::Run { workflow, arguments, id } = &self.operation {
-            prefetch(workflow.as_str());
+        if let Some((workflow, arguments)) = self.command.call() {
+            prefetch(workflow);
             prefetch(&arguments[..]);
-            id.iter().for_each(|id| prefetch(id.name.as_str()));
+            self.command.id().into_iter().for_each(prefetch);
         }
     }
 
     /// For a cluster with an id window. Only a lookup may leave the time out.
     pub(crate) fn check_first_sent(&self) -> Result<(), Problem> {
         let latest_ms = self.priority.unix_ms.saturating_add(FIRST_SENT_LEAD_MS_MAX);
-        let message = match self.operation.dated_id().map(|id| id.first_sent_ms) {
-            Some(None) if !matches!(self.operation, Operation::Outcome { .. }) => {
+        let message = match self.command.dated_id().map(|id| id.first_sent_ms) {
+            Some(None) if !matches!(self.command, Client(Operation::Outcome { .. })) => {
                 "this cluster has an id window; with each id, send the time that it was \
                  first sent (Leaseflow-First-Sent, or --first-sent)"
             }
@@ -170,41 +166,50 @@ impl Submission {
 
     /// The answer when this copy certainly has not run. With an id, another may have.
     pub(crate) fn not_run(&self, code: Code, message: &str) -> Answer {
-        Answer::turned_away(self.operation.id().is_some(), Problem::new(code, message))
+        Answer::turned_away(self.command.id().is_some(), Problem::new(code, message))
     }
 }
 
-/// Tells workflows apart, and the operations that run none, where a collision does no harm.
-pub(crate) fn workflow_hash(operation: &Operation) -> u64 {
-    match operation {
-        Operation::Run { workflow, .. } | Operation::RunWith { workflow, .. } => {
-            xxh3_64(workflow.as_bytes())
-        }
-        Operation::Get { .. } | Operation::Outcome { .. } | Operation::Cancel { .. } => 1,
-        Operation::Import { .. } | Operation::Restore { .. } | Operation::RestoreStep(_) => 2,
-        Operation::Queue(_) => 3,
-        Operation::Confirm(_) => 4,
+/// Those that are known before it runs.
+fn keys_of_restore(step: &RestoreStep) -> Vec<Key> {
+    let mut keys = vec![Key::new(Space::Queue, MARK)];
+    if let RestoreStep::Load { batch: Batch { kind, pairs }, .. } = step
+        && let Some(space) = kind.space()
+    {
+        keys.extend(pairs.iter().map(|(name, _)| Key::new(space, name)));
+    }
+    keys
+}
+
+/// Tells workflows apart, and the commands that run none, where a collision does no harm.
+pub(crate) fn workflow_hash(command: &Command) -> u64 {
+    match (command.call(), command) {
+        (Some((workflow, _)), _) => xxh3_64(workflow.as_bytes()),
+        _ if command.is_bulk() => 2,
+        (_, Command::Queue(_)) => 3,
+        (_, Client(Operation::Confirm(_))) => 4,
+        _ => 1,
     }
 }
 
 /// Tells a workflow's requests apart by about how many members their arguments have. An optional
 /// one may bring a key, and then the same place in `keys` is not the same kind of key.
-fn shape_hash(workflow: u64, operation: &Operation) -> u16 {
-    let Operation::Run { arguments, .. } = operation else { return workflow as u16 };
+fn shape_hash(workflow: u64, command: &Command) -> u16 {
+    let Some((_, arguments)) = command.call() else { return workflow as u16 };
     let members = arguments.windows(2).filter(|pair| pair == b"\":").take(MEMBERS_MAX).count();
     xxh3_64_with_seed(&[members as u8], workflow) as u16
 }
 
 /// Checks all that would be stored just as it came.
-fn check_contents(operation: &Operation) -> Result<(), Problem> {
-    operation.id().map(check_id).transpose()?;
-    match operation {
-        Operation::Import { pairs, .. } => check_import(pairs),
-        Operation::Restore { pairs, .. } => {
+fn check_contents(command: &Command) -> Result<(), Problem> {
+    command.id().map(check_id).transpose()?;
+    match command {
+        Client(Operation::Import { pairs, .. }) => check_import(pairs),
+        Client(Operation::Restore { pairs, .. }) => {
             check_batch(pairs)?;
             pairs.iter().try_for_each(|(id, outcome)| check_outcome(id, outcome))
         }
-        Operation::RestoreStep(restore::Step::Load { batch, .. }) => check_restorable(batch),
+        Client(Operation::RestoreStep(RestoreStep::Load { batch, .. })) => check_restorable(batch),
         _ => Ok(()),
     }
 }

@@ -79,7 +79,7 @@ impl<'a> Need<'a> {
             | Operation::Confirm(_)
             | Operation::Restore { .. }
             | Operation::RestoreStep(_)
-            | Operation::Queue(_) => Self::Admin,
+            | Operation::Unused(_) => Self::Admin,
         }
     }
 

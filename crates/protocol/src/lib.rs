@@ -21,11 +21,13 @@ pub mod membership;
 pub mod number;
 pub mod overview;
 mod prefetch;
+mod problem;
 mod record;
 pub mod request;
 pub mod restore;
 pub mod self_describing;
 pub mod store;
+mod tag;
 pub mod upgrade;
 mod value;
 pub mod version;
@@ -39,4 +41,5 @@ pub use prefetch::{Lines, prefetch};
 pub use record::{
     AfterImage, BeforeImage, Extras, FencingToken, Record, SnapshotEpoch, Stamp, Tenure, Version,
 };
+pub use tag::Tag;
 pub use value::Value;

@@ -5,9 +5,11 @@
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{IMPORT_BYTES_MAX, IMPORT_KEYS_MAX};
-use crate::{Id, Tenure, Value, restore};
+pub use crate::problem::{Code, Problem};
+use crate::restore::{Batch, RestoreStep};
+use crate::{Id, Tenure, Value};
 
-/// One strictly serializable transaction.
+/// One strictly serializable transaction, of all the kinds that a client may send.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Operation {
     /// Runs a deployed workflow.
@@ -49,10 +51,9 @@ pub enum Operation {
         pairs: Vec<(String, Value)>,
     },
     /// One step in the restore of a backup. Answered by [`Answer::Found`].
-    RestoreStep(restore::Step),
-    /// One step in the delivery of events and timers, which only a worker itself asks for.
-    /// Answered by [`Answer::Found`].
-    Queue(Value),
+    RestoreStep(RestoreStep),
+    /// Only keeps the numbers of those after it, which are on the wire.
+    Unused(Never),
     /// [`Operation::Run`], in a way that few requests need.
     RunWith {
         /// The name that it is exported under.
@@ -68,6 +69,10 @@ pub enum Operation {
     /// Any worker takes it.
     Confirm(Nonce),
 }
+
+/// It has no values, so none can be made or decoded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Never {}
 
 /// Names one time that a batch has held its keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,14 +90,12 @@ pub struct Nonce {
 pub enum Mode {
     /// If it fails, this W3C `traceparent` is logged with it. One that is malformed is ignored.
     Traced(String),
-    /// It is a timer that has come due, which only a worker itself may say.
-    Timer,
-    /// It has no effects and no id. Answered by [`Answer::Found`], with JSON that says what it
-    /// would have done. Only HTTP offers it, since that may be longer than a frame.
-    DryRun,
 }
 
 impl Operation {
+    /// What [`Self::size_bytes`] allows for each operation, and for each pair.
+    pub const OVERHEAD_BYTES: usize = 64;
+
     /// The client's id, if the operation has one.
     pub fn id(&self) -> Option<&str> {
         self.dated_id().map(|id| id.name.as_str())
@@ -102,7 +105,7 @@ impl Operation {
     pub fn dated_id(&self) -> Option<&Id> {
         match self {
             Self::Run { id, .. } | Self::RunWith { id, .. } => id.as_ref(),
-            Self::Get { .. } | Self::Queue(_) | Self::RestoreStep(_) | Self::Confirm(_) => None,
+            Self::Get { .. } | Self::Unused(_) | Self::RestoreStep(_) | Self::Confirm(_) => None,
             Self::Outcome { id }
             | Self::Cancel { id }
             | Self::Import { id, .. }
@@ -124,10 +127,7 @@ impl Operation {
 
     /// Whether running it twice is as good as running it once.
     pub fn is_repeatable(&self) -> bool {
-        !matches!(
-            self,
-            Self::Run { id: None, .. } | Self::RunWith { id: None, .. } | Self::Queue(_)
-        )
+        !matches!(self, Self::Run { id: None, .. } | Self::RunWith { id: None, .. })
     }
 
     /// Whether it is a batch of an import or a restore. Nobody can look one up or cancel it once its
@@ -136,35 +136,27 @@ impl Operation {
         matches!(self, Self::Import { .. } | Self::Restore { .. } | Self::RestoreStep(_))
     }
 
-    /// Whether it is of a kind that no client may put in a batch.
-    pub fn is_internal(&self) -> bool {
-        matches!(self, Self::Queue(_) | Self::RunWith { mode: Mode::Timer | Mode::DryRun, .. })
-    }
-
     /// About what it takes up in a queue, and no less than it takes up in a frame.
     pub fn size_bytes(&self) -> usize {
-        const OVERHEAD_BYTES: usize = 64;
         let bytes_of = |pairs: &[(String, Value)]| -> usize {
-            pairs.iter().map(|(key, value)| OVERHEAD_BYTES + key.len() + value.len()).sum()
+            pairs.iter().map(|(key, value)| Self::OVERHEAD_BYTES + key.len() + value.len()).sum()
         };
         let contents = match self {
             Self::RunWith { workflow, arguments, mode: Mode::Traced(parent), .. } => {
                 workflow.len() + arguments.len() + parent.len()
             }
-            Self::Run { workflow, arguments, .. } | Self::RunWith { workflow, arguments, .. } => {
-                workflow.len() + arguments.len()
-            }
+            Self::Run { workflow, arguments, .. } => workflow.len() + arguments.len(),
             Self::Get { key } => key.len(),
-            Self::Queue(step) => step.len(),
             Self::Outcome { .. } | Self::Cancel { .. } => 0,
             Self::Import { pairs, .. }
             | Self::Restore { pairs, .. }
-            | Self::RestoreStep(restore::Step::Load {
-                batch: restore::Batch { pairs, .. }, ..
-            }) => bytes_of(pairs),
+            | Self::RestoreStep(RestoreStep::Load { batch: Batch { pairs, .. }, .. }) => {
+                bytes_of(pairs)
+            }
             Self::RestoreStep(_) | Self::Confirm(_) => 0,
+            Self::Unused(never) => match *never {},
         };
-        OVERHEAD_BYTES + contents + self.id().map_or(0, str::len)
+        Self::OVERHEAD_BYTES + contents + self.id().map_or(0, str::len)
     }
 }
 
@@ -263,53 +255,20 @@ impl Answer {
     }
 }
 
-/// Why a request has no outcome.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Problem {
-    /// For programs.
-    pub code: Code,
-    /// For people: what happened, and what to do.
-    pub message: String,
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-impl Problem {
-    /// A problem of kind `code`.
-    pub fn new(code: Code, message: impl Into<String>) -> Self {
-        Self { code, message: message.into() }
+    #[test]
+    fn operations_keep_their_numbers_and_the_unused_ones_do_not_decode() {
+        let decode = |bytes| postcard::from_bytes::<Operation>(bytes).ok();
+        let (workflow, arguments, mode) = ("w".into(), "1".into(), Mode::Traced("t".into()));
+        let traced = Operation::RunWith { workflow, arguments, id: None, mode };
+        assert_eq!(decode(b"\x08\x01w\x011\x00\x00\x01t"), Some(traced));
+        let nonce = Nonce { tenure: Tenure(1), number: 2, seed: 3 };
+        assert_eq!(decode(b"\x09\x01\x02\x03"), Some(Operation::Confirm(nonce)));
+        for bytes in [&b"\x07\x00"[..], b"\x08\x01w\x011\x00\x01", b"\x08\x01w\x011\x00\x02"] {
+            assert_eq!(decode(bytes), None);
+        }
     }
-
-    /// What [`Answer::IdReused`] says, without the first outcome.
-    pub fn id_reused() -> Self {
-        Self::new(Code::IdReused, "the id was first used with another workflow or other arguments")
-    }
-}
-
-/// The kinds of [`Problem`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Code {
-    /// The request is malformed.
-    BadRequest,
-    /// The request is larger than the limits allow.
-    TooLarge,
-    /// The deployment exports no such workflow.
-    UnknownWorkflow,
-    /// The worker has more work than it can finish in time.
-    Overloaded,
-    /// The worker, the store or a key's holder cannot be reached.
-    Unavailable,
-    /// The request's time ran out.
-    Timeout,
-    /// The id was first sent before the id window. Whether it once took effect is no longer known.
-    IdExpired,
-    /// The token is missing, wrong or revoked.
-    Unauthenticated,
-    /// The caller may not do this.
-    Forbidden,
-    /// What [`Answer::IdReused`] says, to a caller that may not read the first outcome.
-    IdReused,
-    /// The workflow's schema does not accept the arguments.
-    InvalidArguments,
-    /// It needs a later [cluster version](crate::version), or that cannot be raised yet.
-    UpgradePending,
 }

@@ -8,10 +8,10 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Value;
 use crate::membership::DeploymentId;
+use crate::{Space, Value};
 
-/// The mark's name in [`Space::Queue`](crate::Space::Queue), which no workflow can reach. Backups
+/// The mark's name in [`Space::Queue`], which no workflow can reach. Backups
 /// leave it out.
 pub const MARK: &str = "restore";
 /// How far a batch may be ahead of the first that is missing.
@@ -20,7 +20,7 @@ pub const BATCHES_AHEAD_MAX: u16 = 256;
 /// One transaction. A backup is named by its [nonce](crate::backup::Ending::nonce), and a step
 /// for any but the mark's changes nothing. Each is answered with the mark as it then stands.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Step {
+pub enum RestoreStep {
     /// Changes nothing.
     Read,
     /// Opens a restore, unless one has done anything here.
@@ -68,6 +68,17 @@ pub enum Kind {
     Markers,
     /// Events and timers. Those that are due may run as soon as they are loaded.
     Chunks,
+}
+
+impl Kind {
+    /// Where its names go, unless the queues decide that.
+    pub fn space(self) -> Option<Space> {
+        match self {
+            Self::Keys => Some(Space::User),
+            Self::Ids => Some(Space::Id),
+            Self::Markers | Self::Chunks => None,
+        }
+    }
 }
 
 /// How far a restore has got.

@@ -16,7 +16,7 @@ use std::sync::OnceLock;
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
-use crate::request::{Code, Problem};
+use crate::problem::{Code, Problem};
 
 /// What a cluster may store and send. Each feature that changes that has a constant here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Display)]

@@ -173,15 +173,14 @@ impl Driver {
                 let message = "this worker is loading the current deployment; try another";
                 for (submission, responder) in submissions {
                     let problem = Problem::new(Code::Unavailable, message);
-                    let answer =
-                        Answer::turned_away(submission.operation().id().is_some(), problem);
+                    let answer = Answer::turned_away(submission.command().id().is_some(), problem);
                     responder.send(answer, None, &self.shell);
                 }
             }
             Input::Submissions(submissions) => {
                 engine.prefetch(submissions.iter().map(|(submission, _)| submission));
                 for (submission, responder) in submissions {
-                    let slot = self.tally.slot_of(submission.operation());
+                    let slot = self.tally.slot_of(submission.command());
                     let ticket = Ticket(self.requests.insert((responder, slot)) as u64);
                     engine.handle_request(now_ms, ticket, submission);
                 }

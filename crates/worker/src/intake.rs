@@ -5,14 +5,14 @@
 
 use std::mem;
 
-use leaseflow_engine::Submission;
-use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
+use leaseflow_engine::{Command, Submission};
+use leaseflow_protocol::request::Answer;
 use leaseflow_protocol::workflow::Secret;
 use parking_lot::MutexGuard;
 
 use crate::clock::unix_ms;
 use crate::inbox::Input;
-use crate::responder::{ReplyTo, Responder};
+use crate::responder::Responder;
 use crate::sandboxes::Loaded;
 use crate::shell::Shell;
 
@@ -34,16 +34,12 @@ impl<'a> Intake<'a> {
         Self { shell, sandbox, now_unix_ms, submissions: Vec::new() }
     }
 
-    pub(crate) fn submit(&mut self, operation: Operation, responder: Responder) {
-        if operation.is_internal() && matches!(responder.reply_to, ReplyTo::Batch { .. }) {
-            let problem = Problem::new(Code::Forbidden, "the batched protocol does not offer this");
-            return responder.send(Answer::Refused(problem), None, self.shell);
-        }
-        let admitted = self.shell.quotas.lock().take(&operation);
+    pub(crate) fn submit(&mut self, command: Command, responder: Responder) {
+        let admitted = self.shell.quotas.lock().take(&command);
         let submission = admitted.and_then(|()| {
             let (seed, secret, runner) =
                 (rand::random(), Secret(rand::random()), &mut *self.sandbox);
-            Submission::new(operation, responder.timeout_ms, self.now_unix_ms, seed, secret, runner)
+            Submission::new(command, responder.timeout_ms, self.now_unix_ms, seed, secret, runner)
                 .map(|submission| submission.on_behalf_of(responder.caller.bearer()))
                 .map_err(Answer::Refused)
         });

@@ -105,7 +105,7 @@ async fn read(shell: &Shell, names: &[String]) -> Result<BTreeMap<Key, Option<Va
 
 /// A split counter's records lag by different amounts, so their sum may be a count that never was.
 async fn count(shell: &Shell, name: &str) -> Result<Option<Value>, Problem> {
-    let get = vec![Operation::Get { key: name.to_owned() }];
+    let get = vec![Operation::Get { key: name.to_owned() }.into()];
     match shell.host().perform(get, unix_ms(), TIMEOUT_MS_DEFAULT).await.pop() {
         Some(Answer::Found(value)) => Ok(value),
         Some(Answer::Refused(problem) | Answer::Unknown(problem)) => Err(problem),

@@ -4,9 +4,9 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use leaseflow_engine::Host;
+use leaseflow_engine::{Command, Host};
 use leaseflow_net::access::Caller;
-use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
+use leaseflow_protocol::request::{Answer, Code, Problem};
 use leaseflow_protocol::store::{Reply, Request};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
@@ -44,28 +44,28 @@ async fn watch_backlog(shell: Arc<Shell>) {
     }
 }
 
-/// Where an operation's answer will come, or why it was not submitted.
+/// Where a command's answer will come, or why it was not submitted.
 type Pending = Result<oneshot::Receiver<Answer>, Problem>;
 
-/// Submits operations for one time slice. `keys` is user code, so a whole batch could take longer
+/// Submits commands for one time slice. `keys` is user code, so a whole batch could take longer
 /// than the worker's lease, and any that it leaves no time for are not submitted.
 fn submit_slice(
     OnBehalf { shell, caller }: &OnBehalf<'_>,
-    operations: &mut impl Iterator<Item = Operation>,
+    commands: &mut impl Iterator<Item = Command>,
     (unix_ms, deadline): (u64, Instant),
     pending: &mut Vec<Pending>,
 ) {
     let (began, mut intake) = (Instant::now(), Intake::at(shell, unix_ms));
-    let mut submit = |operation: Operation| {
+    let mut submit = |command: Command| {
         let received = Instant::now();
         let timeout_ms = deadline.saturating_duration_since(received).as_millis() as u32;
         if timeout_ms == 0 {
             return Err(Problem::new(Code::Timeout, "those before it took all the time allowed"));
         }
-        let reservation = shell.memory.reserve(operation.size_bytes())?;
+        let reservation = shell.memory.reserve(command.size_bytes())?;
         let (sender, receiver) = oneshot::channel();
-        let reply_to = match operation {
-            Operation::Queue(_) => ReplyTo::Step(sender),
+        let reply_to = match command {
+            Command::Queue(_) => ReplyTo::Step(sender),
             _ => ReplyTo::Http(sender),
         };
         let responder = Responder {
@@ -76,11 +76,11 @@ fn submit_slice(
             caller: caller.clone(),
             may_read: true,
         };
-        intake.submit(operation, responder);
+        intake.submit(command, responder);
         Ok(receiver)
     };
-    for operation in operations {
-        pending.push(submit(operation));
+    for command in commands {
+        pending.push(submit(command));
         if began.elapsed() >= TIME_SLICE {
             break;
         }
@@ -109,17 +109,12 @@ impl Host for OnBehalf<'_> {
         steady_ms()
     }
 
-    async fn perform(
-        &self,
-        operations: Vec<Operation>,
-        unix_ms: u64,
-        timeout_ms: u32,
-    ) -> Vec<Answer> {
+    async fn perform(&self, commands: Vec<Command>, unix_ms: u64, timeout_ms: u32) -> Vec<Answer> {
         let deadline = Instant::now() + Duration::from_millis(timeout_ms.into());
-        let (mut operations, mut receivers) = (operations.into_iter(), Vec::new());
+        let (mut commands, mut receivers) = (commands.into_iter(), Vec::new());
         loop {
-            submit_slice(self, &mut operations, (unix_ms, deadline), &mut receivers);
-            if operations.len() == 0 {
+            submit_slice(self, &mut commands, (unix_ms, deadline), &mut receivers);
+            if commands.len() == 0 {
                 break;
             }
             tokio::task::yield_now().await;

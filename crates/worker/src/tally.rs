@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use foldhash::HashMap;
+use leaseflow_engine::Command;
 use leaseflow_protocol::failure::FAILURE_CODES;
 use leaseflow_protocol::overview::{LatestAbort, WorkflowCounts};
-use leaseflow_protocol::request::{Answer, Operation, Outcome};
+use leaseflow_protocol::request::{Answer, Outcome};
 use slotmap::{SlotMap, new_key_type};
 
 use crate::clock::unix_ms;
@@ -64,8 +65,8 @@ impl Tally {
         }
     }
 
-    pub(crate) fn slot_of(&self, operation: &Operation) -> WorkflowSlot {
-        let Operation::Run { workflow, .. } = operation else { return WorkflowSlot::default() };
+    pub(crate) fn slot_of(&self, command: &Command) -> WorkflowSlot {
+        let Some((workflow, _)) = command.call() else { return WorkflowSlot::default() };
         self.slots.get(workflow).copied().unwrap_or_default()
     }
 
@@ -152,14 +153,14 @@ fn clip(text: &str, bytes_max: usize) -> &str {
 
 #[cfg(test)]
 mod tests {
+    use leaseflow_protocol::request::Operation;
+
     use super::*;
 
     fn slot(tally: &Tally, workflow: &str) -> WorkflowSlot {
-        tally.slot_of(&Operation::Run {
-            workflow: workflow.into(),
-            arguments: "0".into(),
-            id: None,
-        })
+        tally.slot_of(
+            &Operation::Run { workflow: workflow.into(), arguments: "0".into(), id: None }.into(),
+        )
     }
 
     fn abort(code: &str) -> Answer {

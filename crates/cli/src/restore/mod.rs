@@ -21,7 +21,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 use leaseflow_client::{Client, Error};
 use leaseflow_protocol::membership::{Deployment, DeploymentId};
-use leaseflow_protocol::restore::{BATCHES_AHEAD_MAX, Batch, Kind, Mark, Stage, Step};
+use leaseflow_protocol::restore::{BATCHES_AHEAD_MAX, Batch, Kind, Mark, RestoreStep, Stage};
 
 use self::contents::Batches;
 pub(crate) use self::contents::Contents;
@@ -85,9 +85,9 @@ pub(crate) async fn run(args: Args) -> Result<()> {
 }
 
 async fn abandon(client: &Client) -> Result<()> {
-    let mut mark = client.restore(Step::Read).await?;
+    let mut mark = client.restore(RestoreStep::Read).await?;
     while let Some(Mark { nonce, .. }) = mark.clone().filter(Mark::is_open) {
-        mark = client.restore(Step::Reach { nonce, stage: Stage::Abandoned }).await?;
+        mark = client.restore(RestoreStep::Reach { nonce, stage: Stage::Abandoned }).await?;
     }
     match mark.map(|mark| mark.stage) {
         Some(Stage::Abandoned) => eprintln!(
@@ -122,7 +122,7 @@ fn from_the_start(mut file: &File) -> Result<Batches<impl Read>> {
 /// Gives this backup's mark, if the cluster is fit for it. If not, nothing is changed.
 async fn begin(client: &Client, file: &File, nonce: u64) -> Result<Mark> {
     loop {
-        let mark = client.restore(Step::Read).await?;
+        let mark = client.restore(RestoreStep::Read).await?;
         match &mark {
             Some(mark) if mark.stage == Stage::Abandoned => bail!(ABANDONED),
             Some(mark) if mark.nonce != nonce && !mark.is_blank() => bail!(HAS_OTHER),
@@ -131,9 +131,9 @@ async fn begin(client: &Client, file: &File, nonce: u64) -> Result<Mark> {
         }
         if unused::is_unused(client, file, mark.as_ref()).await? {
             let deployment = id_of(&latest(client).await?);
-            return take_step(client, nonce, Step::Begin { nonce, deployment }).await;
+            return take_step(client, nonce, RestoreStep::Begin { nonce, deployment }).await;
         }
-        if client.restore(Step::Read).await? == mark {
+        if client.restore(RestoreStep::Read).await? == mark {
             ensure!(
                 mark.is_none_or(|mark| mark.is_blank()),
                 "this cluster has data from use since this restore stopped; restore into a new one"
@@ -144,7 +144,7 @@ async fn begin(client: &Client, file: &File, nonce: u64) -> Result<Mark> {
     }
 }
 
-async fn take_step(client: &Client, nonce: u64, step: Step) -> Result<Mark> {
+async fn take_step(client: &Client, nonce: u64, step: RestoreStep) -> Result<Mark> {
     own_mark(client.restore(step).await?, nonce)
 }
 
@@ -204,7 +204,7 @@ impl Restore {
     /// Gives the stage that it is then at, which another run may have taken further.
     async fn reach(&self, stage: Stage) -> Result<Stage> {
         let nonce = self.mark.nonce;
-        Ok(take_step(&self.client, nonce, Step::Reach { nonce, stage }).await?.stage)
+        Ok(take_step(&self.client, nonce, RestoreStep::Reach { nonce, stage }).await?.stage)
     }
 
     async fn deploy(&self) -> Result<()> {
@@ -247,7 +247,7 @@ impl Restore {
             let shown =
                 if matches!(batch.kind, Kind::Keys | Kind::Ids) { batch.pairs.len() } else { 0 };
             if !self.mark.has(number) {
-                let step = Step::Load { nonce, number, batch: batch.clone() };
+                let step = RestoreStep::Load { nonce, number, batch: batch.clone() };
                 let attempt = async || self.client.restore(step.clone()).await;
                 own_mark(self.window.send(&batch.pairs, attempt).await?, nonce)?;
             }

@@ -5,7 +5,7 @@ use std::cell::{Cell, RefCell};
 use anyhow::{Result, anyhow, bail};
 use futures::FutureExt;
 use leaseflow_client::{Answer, Operation, Problem};
-use leaseflow_engine::{Event, Host, Queues, Receive};
+use leaseflow_engine::{Command, Event, Host, Queues, Receive};
 use leaseflow_protocol::limits::EVENTS_PER_CALL_MAX;
 use leaseflow_protocol::store::{Reply, Request};
 
@@ -28,7 +28,7 @@ impl Testbed {
 
     /// `now_unix_ms` is what a workflow sees as `tx.now`.
     pub(super) fn run(&self, operation: Operation, now_unix_ms: u64) -> Answer {
-        let answer = self.solo.borrow_mut().perform(operation, now_unix_ms);
+        let answer = self.solo.borrow_mut().perform(operation.into(), now_unix_ms);
         self.flush();
         answer
     }
@@ -78,9 +78,9 @@ impl Host for Testbed {
         self.unix_ms.get()
     }
 
-    async fn perform(&self, operations: Vec<Operation>, unix_ms: u64, _: u32) -> Vec<Answer> {
+    async fn perform(&self, commands: Vec<Command>, unix_ms: u64, _: u32) -> Vec<Answer> {
         let mut solo = self.solo.borrow_mut();
-        operations.into_iter().map(|operation| solo.perform(operation, unix_ms)).collect()
+        commands.into_iter().map(|command| solo.perform(command, unix_ms)).collect()
     }
 
     /// With no other tenure to look after, all that is ever asked is the time.

@@ -4,7 +4,7 @@
 //! or run into a timeout, however slow its machine.
 
 use leaseflow_client::{Answer, Operation};
-use leaseflow_engine::{Action, Config, Engine, Submission, Ticket};
+use leaseflow_engine::{Action, Command, Config, Engine, Submission, Ticket};
 use leaseflow_machines::MemoryStore;
 use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 use leaseflow_protocol::membership::Profile;
@@ -40,11 +40,11 @@ impl Solo {
     }
 
     /// `now_unix_ms` is what a workflow sees as `tx.now`.
-    pub(super) fn perform(&mut self, operation: Operation, now_unix_ms: u64) -> Answer {
+    pub(super) fn perform(&mut self, command: Command, now_unix_ms: u64) -> Answer {
         self.requests += 1;
         let (seed, runner) = (self.requests, &mut self.sandbox);
         match Submission::new(
-            operation,
+            command,
             TIMEOUT_MS_DEFAULT,
             now_unix_ms,
             seed,
@@ -57,7 +57,7 @@ impl Solo {
         loop {
             match self.step() {
                 Some(Answer::Held(nonce)) => {
-                    return self.perform(Operation::Confirm(nonce), now_unix_ms);
+                    return self.perform(Operation::Confirm(nonce).into(), now_unix_ms);
                 }
                 Some(answer) => return answer,
                 None => {}

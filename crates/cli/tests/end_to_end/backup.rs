@@ -9,7 +9,7 @@ use futures::future::join_all;
 use leaseflow_cluster::{Cluster, Guard, Spec};
 use leaseflow_harness::Ports;
 use leaseflow_protocol::backup::{Reader, Section};
-use leaseflow_protocol::restore::{Batch, Kind, Step};
+use leaseflow_protocol::restore::{Batch, Kind, RestoreStep};
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -129,9 +129,9 @@ async fn a_restore_harms_no_data_and_goes_on_where_it_stopped() {
         }
     };
     let client = leaseflow_client::Client::connect([&restored.url]).await.unwrap();
-    client.restore(Step::Begin { nonce, deployment: Default::default() }).await.unwrap();
+    client.restore(RestoreStep::Begin { nonce, deployment: Default::default() }).await.unwrap();
     let batch = Batch { kind: Kind::Keys, pairs };
-    client.restore(Step::Load { nonce, number: 0, batch }).await.unwrap();
+    client.restore(RestoreStep::Load { nonce, number: 0, batch }).await.unwrap();
 
     restored.command(&["restore", &file]).succeeds();
     assert_eq!(restored.command(&["export"]).succeeds().lines().count(), 5000);

@@ -5,8 +5,9 @@
 //! told by their [`ArgumentHash`]. This only saves work: the engine still judges all that get past.
 
 use leaseflow_protocol::advice::{ArgumentHash, argument_hashes};
-use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
+use leaseflow_protocol::request::{Answer, Code, Problem};
 
+use crate::command::Command;
 use crate::ids::Map;
 use crate::submission::workflow_hash;
 
@@ -40,9 +41,9 @@ impl Quotas {
         self.by_classifier.values().map(|quota| quota.refused).sum()
     }
 
-    /// Takes up room for `operation`, or gives the answer that turns it away.
-    pub fn take(&mut self, operation: &Operation) -> Result<(), Answer> {
-        let Some(classifier) = self.classifier_of(operation) else { return Ok(()) };
+    /// Takes up room for `command`, or gives the answer that turns it away.
+    pub fn take(&mut self, command: &Command) -> Result<(), Answer> {
+        let Some(classifier) = self.classifier_of(command) else { return Ok(()) };
         let Some(quota) = self.by_classifier.get_mut(&classifier) else { return Ok(()) };
         if let Some(left) = quota.left.checked_sub(1) {
             quota.left = left;
@@ -54,22 +55,18 @@ impl Quotas {
         } else {
             WORKER_IS_FULL
         };
-        Err(Answer::turned_away(operation.id().is_some(), Problem::new(Code::Overloaded, reason)))
+        Err(Answer::turned_away(command.id().is_some(), Problem::new(Code::Overloaded, reason)))
     }
 
-    fn classifier_of(&self, operation: &Operation) -> Option<Classifier> {
+    fn classifier_of(&self, command: &Command) -> Option<Classifier> {
         if self.by_classifier.is_empty() {
             return None;
         }
-        let by_argument = match operation {
-            Operation::Run { workflow, arguments, .. }
-            | Operation::RunWith { workflow, arguments, .. } => {
-                argument_hashes(workflow, arguments)
-                    .map(|(argument_hash, _)| Classifier::ArgumentHash(argument_hash))
-                    .find(|classifier| self.by_classifier.contains_key(classifier))
-            }
-            _ => None,
-        };
-        by_argument.or_else(|| Some(Classifier::Workflow(workflow_hash(operation))))
+        let by_argument = command.call().and_then(|(workflow, arguments)| {
+            argument_hashes(workflow, arguments)
+                .map(|(argument_hash, _)| Classifier::ArgumentHash(argument_hash))
+                .find(|classifier| self.by_classifier.contains_key(classifier))
+        });
+        by_argument.or_else(|| Some(Classifier::Workflow(workflow_hash(command))))
     }
 }

@@ -3,7 +3,7 @@
 use std::mem;
 
 use leaseflow_protocol::advice::Advice;
-use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
+use leaseflow_protocol::request::{Answer, Code, Problem};
 
 use super::state::Coordinator;
 use crate::action::Action;
@@ -88,7 +88,7 @@ impl Coordinator {
         // Another copy may be at a worker whose older code takes these arguments.
         if let Answer::Refused(Problem { code: Code::InvalidArguments | Code::TooLarge, message }) =
             &answer
-            && job.task.submission.operation.id().is_some()
+            && job.task.submission.command.id().is_some()
             && self.cx.view.is_deploying()
         {
             let message = format!("{message}; but a deploy is under way, so ask again");
@@ -119,11 +119,8 @@ impl Coordinator {
 
     /// Where a forwarded job's client could have sent it.
     fn advice(&self, job: &Job) -> Option<Advice> {
-        let Submission { operation: Operation::Run { workflow, arguments, .. }, keys, .. } =
-            &*job.task.submission
-        else {
-            return None;
-        };
+        let Submission { command, keys, .. } = &*job.task.submission;
+        let (workflow, arguments) = command.call()?;
         let HottestKey { key, home, weight } =
             self.cx.placement.hottest(keys.iter()).filter(|it| !it.weight.is_counter)?;
         let url = &self.cx.view.member(home)?.profile.url;
@@ -220,7 +217,7 @@ impl Coordinator {
         if !has_ended && !is_late && !is_lost {
             return;
         }
-        if job.task.submission.operation.is_repeatable() {
+        if job.task.submission.command.is_repeatable() {
             cx.stats.count(Counter::ForwardsRepeated);
             job.has_copies = true;
             // Routed afresh, it might take keys from the copy that is only slow.

@@ -7,7 +7,7 @@
 //! One whose jobs have become too late is thrown away, and they are refused. That is safe because it
 //! is its executor's only part: no other has seen what it wrote.
 
-use leaseflow_protocol::request::{Code, Operation};
+use leaseflow_protocol::request::Code;
 
 use super::finishing::LAST_SHARE;
 use super::state::Coordinator;
@@ -35,7 +35,7 @@ impl Coordinator {
             && (self.cx.commit.journal.is_full() || !self.parked.is_empty())
             && self.scheduler.is_alone(part)
             && part.runs.iter().all(|run| {
-                matches!(run.submission.operation, Operation::Run { .. })
+                run.submission.command.call().is_some()
                     && took_ms < u64::from(run.submission.timeout_ms / LAST_SHARE)
             })
     }

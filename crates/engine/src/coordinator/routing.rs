@@ -11,7 +11,7 @@ use leaseflow_protocol::{Key, Space, Tenure};
 use super::confirming::UNCONFIRMED;
 use super::state::Coordinator;
 use crate::admission::{Arrival, Seat};
-use crate::execute::Want;
+use crate::command::Command::Client;
 use crate::ids::{JobId, Set, Ticket};
 use crate::leases::{GatherRequest, Stage};
 use crate::peers::{Message, Task};
@@ -19,6 +19,7 @@ use crate::placement::{HottestKey, Weight};
 use crate::scheduler::{Job, Jobs, Origin, Phase};
 use crate::stats::Counter;
 use crate::submission::Submission;
+use crate::transaction::Want;
 
 /// A job escalates after this many hops and restarts together.
 const DETOURS_MAX: u8 = 4;
@@ -67,7 +68,7 @@ impl Coordinator {
         if let Err(problem) = self.access.check(task.submission.bearer.as_ref()) {
             return self.reply(origin, task.submission.not_run(problem.code, &problem.message));
         }
-        if let Operation::Confirm(nonce) = task.submission.operation
+        if let Client(Operation::Confirm(nonce)) = task.submission.command
             && nonce.tenure == self.cx.tenure
         {
             return self.confirm(origin, nonce);
@@ -111,7 +112,7 @@ impl Coordinator {
         hottest: Option<&HottestKey>,
         timeout_ms: u32,
     ) -> Result<Seat, &'static str> {
-        let (Submission { operation, workflow, bytes, .. }, now_ms) =
+        let (Submission { command, workflow, bytes, .. }, now_ms) =
             (&*task.submission, self.cx.now_ms);
         let arrival = Arrival {
             hottest: hottest.map(|hottest| hottest.key.stable_hash()),
@@ -120,11 +121,9 @@ impl Coordinator {
             bytes: *bytes as usize,
             timeout_ms,
         };
-        let argument_hash = || match operation {
-            Operation::Run { workflow, arguments, .. } => {
-                ArgumentHash::to(hottest?.key.name(), workflow, arguments)
-            }
-            _ => None,
+        let argument_hash = || {
+            let (workflow, arguments) = command.call()?;
+            ArgumentHash::to(hottest?.key.name(), workflow, arguments)
         };
         let run_delay_ms = |jobs| self.scheduler.expected_delay_ms(jobs, now_ms);
         let seat = self.admission.admit(&arrival, run_delay_ms, argument_hash, now_ms);
@@ -151,10 +150,10 @@ impl Coordinator {
     fn route_by(&mut self, id: JobId, hottest: Option<HottestKey>) {
         let (task, cx) = (&self.jobs[id].task, &self.cx);
         let mut only = None;
-        let weight = match (&task.submission.operation, &hottest) {
-            (operation, _) if operation.is_bulk() => Weight::FIXED,
+        let weight = match (&task.submission.command, &hottest) {
+            (command, _) if command.is_bulk() => Weight::FIXED,
             // A balancer may send it to any worker.
-            (&Operation::Confirm(Nonce { tenure, .. }), _) => {
+            (&Client(Operation::Confirm(Nonce { tenure, .. })), _) => {
                 return match cx.view.has_ended(tenure) {
                     true => self.give_up(id, Code::Unavailable, UNCONFIRMED),
                     false => self.forward(id, tenure),
@@ -174,7 +173,7 @@ impl Coordinator {
             (_, Some(HottestKey { home, .. })) if *home != cx.tenure => {
                 return self.forward(id, *home);
             }
-            (Operation::Get { .. } | Operation::Outcome { .. }, _) => Weight::NONE,
+            (Client(Operation::Get { .. } | Operation::Outcome { .. }), _) => Weight::NONE,
             (_, hottest) => hottest.as_ref().map_or(Weight::COLD, |hottest| hottest.weight),
         };
         // Queues make no new keys in a group that they avoid. The few that they have there are

@@ -3,11 +3,12 @@
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::failure::{DEAD_LETTERS, FAILURE_CODES, Failure, is_traceparent};
 use leaseflow_protocol::request::{Mode, Operation, Outcome};
-use leaseflow_protocol::workflow::{Runner, Transaction as _};
+use leaseflow_protocol::workflow::Runner;
 
-use super::transaction::Transaction;
-use crate::queues::Posting;
+use crate::command::Command;
+use crate::layers::queues::Posting;
 use crate::submission::Submission;
+use crate::transaction::Transaction;
 
 /// For an abort whose writes have been discarded. If it is a failure, tells the runner, and
 /// posts a dead letter for its id. Says whether there was room for that.
@@ -18,8 +19,8 @@ pub(super) fn record_if_failure(
     transaction: &mut Transaction<'_>,
     runner: &mut dyn Runner,
 ) -> bool {
-    let (Operation::Run { workflow, arguments, id }, Outcome::Aborted { code, message }) =
-        (&submission.operation, outcome)
+    let (Some((workflow, arguments)), Outcome::Aborted { code, message }) =
+        (submission.command.call(), outcome)
     else {
         return true;
     };
@@ -27,14 +28,19 @@ pub(super) fn record_if_failure(
         return true;
     }
     let Some((deployment, stack)) = runner.backtrace() else { return true };
-    let traceparent = match submission.mode.as_deref() {
-        Some(Mode::Traced(parent)) if is_traceparent(parent) => Some(parent.clone()),
+    let traceparent = match &submission.command {
+        Command::Client(Operation::RunWith { mode: Mode::Traced(parent), .. })
+            if is_traceparent(parent) =>
+        {
+            Some(parent.clone())
+        }
         _ => None,
     };
+    let id = submission.command.id();
     let failure = Failure {
         unix_ms: submission.priority.unix_ms,
-        id: id.as_ref().map(|id| id.name.clone()),
-        workflow: workflow.clone(),
+        id: id.map(str::to_owned),
+        workflow: workflow.to_owned(),
         deployment,
         code: code.clone(),
         message: message.clone(),
@@ -43,10 +49,10 @@ pub(super) fn record_if_failure(
         arguments: None,
     };
     if id.is_some() {
-        let mut posting = Posting::new(transaction, submission);
-        let emitted = posting.emit(DEAD_LETTERS, failure.to_event(arguments));
+        let mut posting = Posting::new(submission.sender());
+        let emitted = posting.emit(transaction, DEAD_LETTERS, failure.to_event(arguments));
         // It stops only if it has missed an outbox, and so will run again.
-        if emitted.and_then(|()| posting.finish(tenure)) == Ok(false) {
+        if emitted.and_then(|()| posting.finish(transaction, tenure)) == Ok(false) {
             return false;
         }
     }

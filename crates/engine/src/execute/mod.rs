@@ -3,9 +3,16 @@
 //! A part carries copies of its keys' values, so it shares nothing with the engine. Its workflows
 //! run in order, each on the results of the last. A run that touches a key which was not gathered
 //! has no effects, and says what it wanted.
+//!
+//! | Module | Is |
+//! |---|---|
+//! | `part`, `run` | The runs, one after another |
+//! | `neighbours`, `reconnaissance` | Finding the keys that they missed |
+//! | `perform` | What each kind of command does |
+//! | `api` | What a workflow's calls do, through the [layers](crate::layers) |
+//! | `dry_run`, `failure`, `quoted_ids`, `restore` | The rarer cases of those |
 
-mod cell;
-mod counter;
+mod api;
 mod dry_run;
 mod failure;
 mod neighbours;
@@ -14,16 +21,10 @@ mod perform;
 mod quoted_ids;
 mod reconnaissance;
 mod restore;
-mod split;
+mod run;
 #[cfg(test)]
 mod tests;
-mod transaction;
 
-pub(crate) use self::cell::{Cell, Counting, Run, RunEnd, SequenceHint, Want};
 pub(crate) use self::part::Carry;
 pub use self::part::{Executed, Part};
-pub(crate) use self::quoted_ids::stored_name;
-pub(crate) use self::restore::{keys_of_restore, may_lack_events};
-pub(crate) use self::split::Owner;
-pub use self::split::Split;
-pub(crate) use self::transaction::Transaction;
+pub(crate) use self::run::{Run, RunEnd};

@@ -7,8 +7,8 @@
 
 use leaseflow_protocol::Key;
 
-use super::cell::{Cell, Want};
 use crate::ids::{Map, Set};
+use crate::transaction::{Cell, Want};
 
 /// Each cell's index by its key. It is filled at a part's first miss, since most have none.
 #[derive(Default)]

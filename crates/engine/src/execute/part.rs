@@ -16,13 +16,15 @@ use leaseflow_protocol::request::{Answer, Code, Operation, Outcome};
 use leaseflow_protocol::workflow::Runner;
 use leaseflow_protocol::{SnapshotEpoch, Tenure, Value, prefetch};
 
-use super::cell::{Cell, Run, RunEnd};
 use super::neighbours::Neighbours;
 use super::perform::{passed_a_limit, perform};
 use super::reconnaissance::{Chain, reconnoitre, sequence_among};
-use super::transaction::Transaction;
+use super::run::{Run, RunEnd};
+use crate::command::Command;
 use crate::health::Outage;
+use crate::layers::counters::Counters;
 use crate::submission::Submission;
+use crate::transaction::{Cell, Transaction};
 
 /// An import has many more keys than a workflow, and may make no larger an entry with their
 /// before-images.
@@ -171,12 +173,12 @@ impl Part {
                 continue;
             }
             let mut indexes = Cow::Borrowed(indexes);
+            let counters = Counters::new(run.escrow_owner, Some(&self.view));
             run.end = loop {
-                let mut transaction = Transaction::new(&mut self.cells, &indexes, run.escrow_owner)
+                let mut transaction = Transaction::new(&mut self.cells, &indexes)
                     .speculating(run.speculates, None)
-                    .among(&self.view)
                     .during(&self.outage);
-                let answer = perform(&run.submission, setting, &mut transaction, runner);
+                let answer = perform(&run.submission, setting, &counters, &mut transaction, runner);
                 run.has_passed_a_limit |= answer.as_ref().is_ok_and(passed_a_limit);
                 match answer {
                     Ok(answer) if !transaction.has_missed() => {
@@ -229,7 +231,7 @@ fn refuse_batch(
 ) -> Option<Answer> {
     let reason = "this batch replaces too much to run during a backup or an export; \
                   try again when that has ended";
-    let is_import = matches!(submission.operation, Operation::Import { .. });
+    let is_import = matches!(submission.command, Command::Client(Operation::Import { .. }));
     (is_import && before_image_bytes() > IMPORT_RECORD_BYTES_MAX)
         .then(|| submission.not_run(Code::Overloaded, reason))
 }

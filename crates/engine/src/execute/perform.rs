@@ -1,22 +1,25 @@
-//! What each kind of operation does to its keys.
+//! What each kind of command does to its keys.
 
 use std::ops::ControlFlow;
 
 use leaseflow_protocol::id::{encode_date, is_placeholder, pinned};
 use leaseflow_protocol::membership::View;
-use leaseflow_protocol::request::{Answer, Code, Mode, Operation, Outcome, Problem};
+use leaseflow_protocol::request::{Answer, Code, Operation, Outcome, Problem};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop};
 use leaseflow_protocol::{Id, IdWindow, Space, Tenure, Value};
 
+use super::api::Api;
 use super::dry_run::Effects;
 use super::failure::record_if_failure;
 use super::quoted_ids::{adopt_outcome, stored_name, used_twin};
 use super::restore;
-use super::transaction::Transaction;
+use crate::command::Command::{self, Client};
 use crate::decision::Decision;
 use crate::ids::Priority;
-use crate::queues::{Posting, Step, is_timer, with_pin};
+use crate::layers::counters::{Counters, read_whole, replace};
+use crate::layers::queues::{QueueStep, with_pin};
 use crate::submission::Submission;
+use crate::transaction::Transaction;
 
 const LIMIT_EXCEEDED: &str = "limit_exceeded";
 /// Enough that the usual outcome is encoded with one allocation.
@@ -35,10 +38,10 @@ fn date_ms(id: &Id, submission: &Submission, view: &View) -> u64 {
 }
 
 /// The answer for an id with no outcome, if it may have had one that is forgotten (rule 14).
-fn refuse_if_expired(operation: &Operation, window: IdWindow) -> Option<Answer> {
-    let id = operation.dated_id().filter(|id| window.has_expired(id))?;
+fn refuse_if_expired(command: &Command, window: IdWindow) -> Option<Answer> {
+    let id = command.dated_id().filter(|id| window.has_expired(id))?;
     let is_plain_lookup =
-        matches!(operation, Operation::Outcome { .. }) && id.first_sent_ms.is_none();
+        matches!(command, Client(Operation::Outcome { .. })) && id.first_sent_ms.is_none();
     let message = "this id was first sent before the id window, so its outcome is no longer \
                    known; if it is new, check the sender's clock";
     (!is_plain_lookup).then(|| Answer::Refused(Problem::new(Code::IdExpired, message)))
@@ -47,85 +50,96 @@ fn refuse_if_expired(operation: &Operation, window: IdWindow) -> Option<Answer> 
 pub(super) fn perform(
     submission: &Submission,
     (tenure, view): (Tenure, &View),
+    counters: &Counters<'_>,
     transaction: &mut Transaction<'_>,
     runner: &mut dyn Runner,
 ) -> Result<Answer, Stop> {
-    let spelled = submission.operation.id().unwrap_or_default();
+    let spelled = submission.command.id().unwrap_or_default();
     let name = stored_name(spelled, transaction)?;
-    if let Operation::Outcome { id } | Operation::Cancel { id } = &submission.operation
+    if let Client(Operation::Outcome { id } | Operation::Cancel { id }) = &submission.command
         && let Some(twin) = used_twin(&name, transaction)?
     {
         let of_twin = renamed(submission, &twin);
-        let answer = perform_as_named(&of_twin, (tenure, view), transaction, runner)?;
+        let answer = perform_as_named(&of_twin, (tenure, view), counters, transaction, runner)?;
         adopt_outcome((&name, &twin), date_ms(id, submission, view), transaction)?;
         return Ok(answer);
     }
     if name.len() == spelled.len() {
-        return perform_as_named(submission, (tenure, view), transaction, runner);
+        return perform_as_named(submission, (tenure, view), counters, transaction, runner);
     }
-    perform_as_named(&renamed(submission, &name), (tenure, view), transaction, runner)
+    perform_as_named(&renamed(submission, &name), (tenure, view), counters, transaction, runner)
 }
 
 fn renamed(submission: &Submission, name: &str) -> Submission {
     let mut renamed = submission.clone();
-    renamed.operation.dated_id_mut().into_iter().for_each(|id| id.name = name.to_owned());
+    renamed.command.dated_id_mut().into_iter().for_each(|id| id.name = name.to_owned());
     renamed
 }
 
 fn perform_as_named(
     submission: &Submission,
     (tenure, view): (Tenure, &View),
+    counters: &Counters<'_>,
     transaction: &mut Transaction<'_>,
     runner: &mut dyn Runner,
 ) -> Result<Answer, Stop> {
-    let Submission { operation, mode, fingerprint, .. } = submission;
-    let stored = operation.id().map(|id| transaction.read(Space::Id, id)).transpose()?.flatten();
+    let Submission { command, fingerprint, .. } = submission;
+    let stored = command.id().map(|id| transaction.read(Space::Id, id)).transpose()?.flatten();
     let fingerprint = match Decision::fingerprint_if_open(stored.as_deref(), *fingerprint) {
         ControlFlow::Continue(fingerprint) => fingerprint,
         ControlFlow::Break(answer) => return Ok(answer),
     };
-    if let Some(refusal) = refuse_if_expired(operation, view.id_window) {
+    if let Some(refusal) = refuse_if_expired(command, view.id_window) {
         return Ok(refusal);
     }
     let mut has_room = true;
-    let outcome = match operation {
-        Operation::Queue(step) => {
-            let step = Step::decode(step).expect("a submission has been checked");
-            let reply = step.run(transaction, submission.priority, view)?;
+    let outcome = match command {
+        Command::Queue(step) => {
+            let step = QueueStep::decode(step).expect("a submission has been checked");
+            let reply = step.perform(transaction, submission.priority, view)?;
             return Ok(Answer::Found(Some(reply)));
         }
-        Operation::Get { key } => return Ok(Answer::Found(transaction.read_whole(key)?)),
-        Operation::Outcome { .. } => return Ok(Answer::Undecided),
-        Operation::Cancel { .. } => {
+        Client(Operation::Get { key }) => return Ok(Answer::Found(read_whole(transaction, key)?)),
+        Client(Operation::Outcome { .. }) => return Ok(Answer::Undecided),
+        Client(Operation::Cancel { .. }) => {
             aborted("cancelled", "the id was cancelled before it ran".into())
         }
-        Operation::Confirm(_) => unreachable!("the coordinator takes it, and makes no run of it"),
-        Operation::Import { pairs, .. } => {
-            pairs.iter().for_each(|(name, value)| transaction.replace(name, Some(value.clone())));
+        Client(Operation::Confirm(_)) => {
+            unreachable!("the coordinator takes it, and makes no run of it")
+        }
+        Client(Operation::Import { pairs, .. }) => {
+            pairs.iter().for_each(|(name, value)| replace(transaction, name, Some(value.clone())));
             loaded()
         }
-        Operation::Restore { pairs, .. } => restore_ids(transaction, pairs).map(|()| loaded())?,
-        Operation::RestoreStep(step) => {
+        Client(Operation::Restore { pairs, .. }) => {
+            restore_ids(transaction, pairs).map(|()| loaded())?
+        }
+        Client(Operation::RestoreStep(step)) => {
             return restore::perform(step, submission, tenure, transaction);
         }
-        Operation::Run { workflow, arguments, .. }
-        | Operation::RunWith { workflow, arguments, .. } => {
+        Client(
+            Operation::Run { workflow, arguments, .. }
+            | Operation::RunWith { workflow, arguments, .. },
+        )
+        | Command::Timer(workflow, arguments, _)
+        | Command::DryRun(workflow, arguments) => {
             let Priority { unix_ms: now_unix_ms, seed } = submission.priority;
             let invocation =
                 Invocation { workflow, arguments, now_unix_ms, seed, secret: submission.secret };
-            if mode.as_deref() == Some(&Mode::DryRun) {
-                return dry_run(submission, invocation, transaction, runner);
+            if let Command::DryRun(..) = command {
+                return dry_run(submission, invocation, counters, transaction, runner);
             }
-            let mut posting = Posting::new(transaction, submission);
-            let ending = runner.run(invocation, &mut posting);
+            let mut api = Api::new(transaction, counters, submission.sender());
+            let ending = runner.run(invocation, &mut api);
             if matches!(ending, Ending::Finished(Outcome::Committed { .. })) {
-                has_room = posting.finish(tenure)?;
+                has_room = api.finish(tenure)?;
             }
             match outcome_of(ending, workflow, transaction)? {
                 Ok(outcome) => outcome,
                 Err(problem) => return Ok(Answer::Refused(problem)),
             }
         }
+        Client(Operation::Unused(never)) => match *never {},
     };
     if matches!(outcome, Outcome::Aborted { .. }) {
         transaction.discard_writes();
@@ -136,12 +150,22 @@ fn perform_as_named(
         let reason = "events and timers are made faster than they can be queued; slow down";
         return Ok(submission.not_run(Code::Overloaded, reason));
     }
-    let decision = Decision { fingerprint, outcome };
-    if let Some(id) = operation.dated_id() {
+    decide(Decision { fingerprint, outcome }, submission, view, transaction)
+}
+
+/// Stores the decision under the id, if there is one.
+fn decide(
+    decision: Decision,
+    submission: &Submission,
+    view: &View,
+    transaction: &mut Transaction<'_>,
+) -> Result<Answer, Stop> {
+    if let Some(id) = submission.command.dated_id() {
         assert!(!view.id_window.has_expired(id), "rule 14: an expired id gets no new outcome");
         // Whoever decides a timer's id, the outcome must last until that timer has left its queue.
         let date_ms = date_ms(id, submission, view);
-        let date_ms = if is_timer(submission, transaction)? { pinned(date_ms) } else { date_ms };
+        let date_ms =
+            if submission.sender().is_timer(transaction)? { pinned(date_ms) } else { date_ms };
         store_decision(transaction, id, date_ms, &decision);
     }
     Ok(Answer::Decided { outcome: decision.outcome, replayed: false })
@@ -150,12 +174,13 @@ fn perform_as_named(
 fn dry_run(
     submission: &Submission,
     invocation: Invocation<'_>,
+    counters: &Counters<'_>,
     transaction: &mut Transaction<'_>,
     runner: &mut dyn Runner,
 ) -> Result<Answer, Stop> {
     let mut effects = Effects::default();
-    let mut posting = Posting::new(transaction, submission);
-    let ending = runner.run(invocation, &mut effects.of(&mut posting));
+    let mut api = Api::new(transaction, counters, submission.sender());
+    let ending = runner.run(invocation, &mut effects.of(&mut api));
     transaction.discard_writes();
     let outcome = outcome_of(ending, invocation.workflow, transaction)?;
     Ok(outcome.map_or_else(Answer::Refused, |it| Answer::Found(Some(effects.describe(&it)))))

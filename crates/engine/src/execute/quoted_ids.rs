@@ -11,10 +11,10 @@ use leaseflow_protocol::id::{encode_date, is_id, is_placeholder, quoted, split_d
 use leaseflow_protocol::id::{unpinned, unquoted};
 use leaseflow_protocol::workflow::Stop;
 
-use super::transaction::Transaction;
+use crate::transaction::Transaction;
 
 /// The name of the key that decides the id that is `spelled` so.
-pub(crate) fn stored_name<'a>(
+pub(super) fn stored_name<'a>(
     spelled: &'a str,
     transaction: &mut Transaction<'_>,
 ) -> Result<Cow<'a, str>, Stop> {

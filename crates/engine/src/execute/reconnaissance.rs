@@ -12,10 +12,11 @@ use leaseflow_protocol::Tenure;
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::workflow::Runner;
 
-use super::cell::{Cell, Run, RunEnd, SequenceHint};
 use super::perform::{passed_a_limit, perform};
-use super::transaction::Transaction;
+use super::run::{Run, RunEnd};
 use crate::health::Outage;
+use crate::layers::counters::Counters;
+use crate::transaction::{Cell, SequenceHint, Transaction};
 
 pub(super) fn sequence_among<'a>(cells: &'a [Cell], indexes: &[usize]) -> Option<&'a SequenceHint> {
     indexes.iter().find_map(|index| cells[*index].sequence_hint.as_deref())
@@ -39,10 +40,10 @@ pub(super) fn reconnoitre(
             return;
         }
         let sequence_hint = sequence_among(cells, &indexes);
-        let mut transaction = Transaction::new(&mut copies, &indexes, run.escrow_owner)
-            .speculating(true, sequence_hint)
-            .during(outage);
-        let answer = perform(&run.submission, setting, &mut transaction, runner);
+        let mut transaction =
+            Transaction::new(&mut copies, &indexes).speculating(true, sequence_hint).during(outage);
+        let counters = Counters::new(run.escrow_owner, None);
+        let answer = perform(&run.submission, setting, &counters, &mut transaction, runner);
         if answer.as_ref().is_ok_and(passed_a_limit) {
             // A wrong guess may be what made it endless.
             return;

@@ -4,49 +4,20 @@
 //! cluster is fit to be restored into at all is for the command to find out.
 
 use leaseflow_protocol::request::{Answer, Code, Problem};
-use leaseflow_protocol::restore::{Batch, Kind, MARK, Mark, Step};
+use leaseflow_protocol::restore::{Batch, MARK, Mark, RestoreStep};
 use leaseflow_protocol::workflow::Stop;
-use leaseflow_protocol::{Key, Space, Tenure};
+use leaseflow_protocol::{Space, Tenure};
 
-use super::transaction::Transaction;
-use crate::queues;
+use crate::layers::queues;
 use crate::submission::Submission;
-
-/// Those that are known before it runs.
-pub(crate) fn keys_of_restore(step: &Step) -> Vec<Key> {
-    let mut keys = vec![Key::new(Space::Queue, MARK)];
-    if let Step::Load { batch: Batch { kind, pairs }, .. } = step
-        && let Some(space) = space_of(*kind)
-    {
-        keys.extend(pairs.iter().map(|(name, _)| Key::new(space, name)));
-    }
-    keys
-}
-
-/// Unless the queues decide where it goes.
-fn space_of(kind: Kind) -> Option<Space> {
-    match kind {
-        Kind::Keys => Some(Space::User),
-        Kind::Ids => Some(Space::Id),
-        Kind::Markers | Kind::Chunks => None,
-    }
-}
-
-/// Whether a restore may have events still to add.
-pub(crate) fn may_lack_events(transaction: &mut Transaction<'_>) -> Result<bool, Stop> {
-    if !transaction.can_reach(&Key::new(Space::Queue, MARK)) {
-        return Ok(true);
-    }
-    let mark = transaction.read(Space::Queue, MARK)?.as_deref().map(decode);
-    Ok(mark.is_some_and(|mark| mark.is_open()))
-}
+use crate::transaction::Transaction;
 
 fn decode(stored: &[u8]) -> Mark {
     Mark::decode(stored).expect("only this module writes it")
 }
 
 pub(super) fn perform(
-    step: &Step,
+    step: &RestoreStep,
     submission: &Submission,
     tenure: Tenure,
     transaction: &mut Transaction<'_>,
@@ -54,10 +25,12 @@ pub(super) fn perform(
     let stored = transaction.read(Space::Queue, MARK)?;
     let mark = stored.as_deref().map(decode);
     let mark = match (step, mark) {
-        (Step::Begin { nonce, deployment }, mark) if mark.as_ref().is_none_or(Mark::is_blank) => {
+        (RestoreStep::Begin { nonce, deployment }, mark)
+            if mark.as_ref().is_none_or(Mark::is_blank) =>
+        {
             Mark::new(*nonce, *deployment)
         }
-        (Step::Load { nonce, number, batch }, Some(mut mark))
+        (RestoreStep::Load { nonce, number, batch }, Some(mut mark))
             if mark.nonce == *nonce && mark.is_open() && !mark.has(*number) =>
         {
             if !mark.add(*number) {
@@ -69,7 +42,7 @@ pub(super) fn perform(
             }
             mark
         }
-        (Step::Reach { nonce, stage }, Some(mut mark))
+        (RestoreStep::Reach { nonce, stage }, Some(mut mark))
             if mark.nonce == *nonce && mark.is_open() =>
         {
             mark.stage = mark.stage.max(*stage);
@@ -89,7 +62,7 @@ fn load(
     tenure: Tenure,
     transaction: &mut Transaction<'_>,
 ) -> Result<Option<Answer>, Stop> {
-    let Some(space) = space_of(*kind) else {
+    let Some(space) = kind.space() else {
         let has_room = queues::restore(transaction, tenure, submission.priority, pairs)?;
         let reason = "the events and timers that are loaded have yet to be queued";
         return Ok((!has_room).then(|| submission.not_run(Code::Overloaded, reason)));

@@ -9,17 +9,18 @@ use leaseflow_protocol::{Key, Space, Value};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
-use super::counter::ESCROWS_MAX;
-use super::transaction::Transaction;
-use super::{Cell, Counting, Owner, Split};
-use crate::ids::LineId;
+use super::api::Api;
+use crate::ids::{LineId, Priority};
+use crate::layers::counters::{Counters, ESCROWS_MAX, Owner, Split, merge};
+use crate::layers::queues::Sender;
+use crate::transaction::{Cell, Counting, Transaction};
 
 const COUNTERS: [&str; 2] = ["fees", "budget"];
 /// Each miss teaches a run something, and there is only so much to learn.
 const RUNS_MAX: usize = 16;
 
 #[derive(Clone, Debug)]
-enum Step {
+enum Call {
     Add(u64),
     Take(u64),
     Get,
@@ -30,7 +31,7 @@ enum Step {
 struct Turn {
     worker: u8,
     escrow_owner: u8,
-    steps: Vec<(&'static str, Step)>,
+    calls: Vec<(&'static str, Call)>,
     /// For each counter, whether its key and this worker's escrow are gathered at first.
     hints: [(bool, bool); 2],
     is_contended: bool,
@@ -46,35 +47,35 @@ fn turn() -> impl Strategy<Value = Turn> {
         6 => amount(24).prop_map(|count| Some(count.to_string())),
         1 => prop::option::of(prop::sample::select(&["-7", "1.5", "{}"]).prop_map(String::from)),
     ];
-    let step = prop_oneof![
-        6 => amount(22).prop_map(Step::Add),
-        12 => amount(16).prop_map(Step::Take),
-        1 => Just(Step::Get),
-        1 => value.prop_map(Step::Set),
+    let call = prop_oneof![
+        6 => amount(22).prop_map(Call::Add),
+        12 => amount(16).prop_map(Call::Take),
+        1 => Just(Call::Get),
+        1 => value.prop_map(Call::Set),
     ];
-    let steps = vec((prop::sample::select(&COUNTERS), step), 1..5);
+    let calls = vec((prop::sample::select(&COUNTERS), call), 1..5);
     (
         [0..4_u8, 0..4],
-        steps,
+        calls,
         any::<[(bool, bool); 2]>(),
         any::<bool>(),
         [prop::bool::weighted(0.2); 2],
     )
-        .prop_map(|([worker, escrow_owner], steps, hints, is_contended, [aborts, folds])| {
-            Turn { worker, escrow_owner, steps, hints, is_contended, aborts, folds }
+        .prop_map(|([worker, escrow_owner], calls, hints, is_contended, [aborts, folds])| {
+            Turn { worker, escrow_owner, calls, hints, is_contended, aborts, folds }
         })
 }
 
 type Seen = Vec<Result<Option<Value>, NotACounter>>;
 
 fn perform(turn: &Turn, keys: &mut dyn workflow::Transaction) -> Result<Seen, Stop> {
-    let step = |(key, step): &(&str, Step)| match step {
-        Step::Add(amount) => Ok(keys.add(key, *amount)?.map(|()| None)),
-        Step::Take(amount) => Ok(keys.take(key, *amount)?.map(|got| Some(got.to_string().into()))),
-        Step::Get => keys.get(key).map(Ok),
-        Step::Set(value) => keys.set(key, value.clone().map(Value::from)).map(|()| Ok(None)),
+    let call = |(key, call): &(&str, Call)| match call {
+        Call::Add(amount) => Ok(keys.add(key, *amount)?.map(|()| None)),
+        Call::Take(amount) => Ok(keys.take(key, *amount)?.map(|got| Some(got.to_string().into()))),
+        Call::Get => keys.get(key).map(Ok),
+        Call::Set(value) => keys.set(key, value.clone().map(Value::from)).map(|()| Ok(None)),
     };
-    turn.steps.iter().map(step).collect()
+    turn.calls.iter().map(call).collect()
 }
 
 /// As a transaction it has the trait's own `add` and `take`, which define them.
@@ -135,11 +136,11 @@ impl Keys {
             };
             let mut cells: Vec<Cell> = gathered.iter().map(cell).collect();
             let indexes: Vec<usize> = (0..cells.len()).collect();
-            let mut transaction = Transaction::new(&mut cells, &indexes, Some(escrow_owner));
-            if turn.folds {
-                transaction = transaction.among(&nobody);
-            }
-            let seen = perform(turn, &mut transaction);
+            let mut transaction = Transaction::new(&mut cells, &indexes);
+            let counters = Counters::new(Some(escrow_owner), turn.folds.then_some(&nobody));
+            let priority = Priority { unix_ms: 0, seed: 0 };
+            let sender = Sender { priority, id: None, fingerprint: None, is_due_timer: false };
+            let seen = perform(turn, &mut Api::new(&mut transaction, &counters, sender));
             if seen.is_ok() && turn.aborts {
                 transaction.discard_writes();
             }
@@ -197,16 +198,16 @@ fn one_workflow_can_merge_as_many_escrows_as_the_limits_allow() {
     let mut cells: Vec<Cell> = counters.iter().map(whole).collect();
     let indexes: Vec<usize> = (0..WORKFLOW_KEYS_MAX * (1 + ESCROWS_MAX)).collect();
 
-    let mut transaction = Transaction::new(&mut cells, &indexes[..counters.len()], None);
-    counters.iter().for_each(|counter| assert_eq!(transaction.merge(counter), Err(Stop)));
+    let mut transaction = Transaction::new(&mut cells, &indexes[..counters.len()]);
+    counters.iter().for_each(|counter| assert_eq!(merge(&mut transaction, counter), Err(Stop)));
     let found = transaction.wants().into_iter().skip(counters.len());
     cells.extend(found.rev().map(|want| cell(want.key, Some("1".into()))));
 
-    let mut transaction = Transaction::new(&mut cells, &indexes, None);
+    let mut transaction = Transaction::new(&mut cells, &indexes);
     let total = Value::from((7 + ESCROWS_MAX).to_string());
-    counters.iter().for_each(|it| assert_eq!(transaction.merge(it), Ok(Some(total.clone()))));
+    counters.iter().for_each(|it| assert_eq!(merge(&mut transaction, it), Ok(Some(total.clone()))));
     assert!(!transaction.has_missed());
-    counters.iter().for_each(|it| drop(transaction.merge(it)));
+    counters.iter().for_each(|it| drop(merge(&mut transaction, it)));
     assert_eq!(transaction.chores, counters.len(), "only the merges are not the workflow's work");
 }
 
@@ -219,8 +220,8 @@ fn an_import_can_replace_any_counters_within_one_entry() {
     cells.extend(owners.clone().map(escrow));
     for (owner, index) in owners.zip(1..) {
         let indexes = [0, index];
-        let mut transaction = Transaction::new(&mut cells, &indexes, Some(owner));
-        assert_eq!(transaction.count(&name, 1), Ok(Ok(1)));
+        let mut transaction = Transaction::new(&mut cells, &indexes);
+        assert_eq!(Counters::new(Some(owner), None).count(&mut transaction, &name, 1), Ok(Ok(1)));
         transaction.commit();
     }
     let escrows = Split::decode(cells[0].value.as_ref().unwrap()).unwrap().escrows(&name);

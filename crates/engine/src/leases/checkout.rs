@@ -7,10 +7,11 @@ use leaseflow_protocol::{BeforeImage, SnapshotEpoch, Space, Tenure, Version};
 
 use super::table::{Leases, Need, Stage, next_version};
 use crate::context::Context;
-use crate::execute::{Cell, Counting, Owner, Split};
 use crate::ids::{JobId, LineId};
+use crate::layers::counters::{Owner, Split};
 use crate::peers::{Message, Task};
 use crate::placement::Role;
+use crate::transaction::{Cell, Counting};
 
 /// The most passes of the clock hand that frequent use can earn a key.
 const CREDIT_MAX: u8 = 3;

@@ -49,7 +49,7 @@ impl Leases {
         let (priority, round_began_ms) = (task.submission.priority, cx.now_ms);
         self.youngest = self.youngest.max(priority);
         let stage = Stage::Running;
-        let has_own_id = task.submission.operation.id().is_some() && only.is_none();
+        let has_own_id = task.submission.command.id().is_some() && only.is_none();
         let mut request = LockRequest {
             priority,
             hottest,

@@ -7,11 +7,11 @@ use leaseflow_protocol::id::is_placeholder;
 use leaseflow_protocol::store::Sequence;
 use leaseflow_protocol::{FencingToken, Key, Record, Space, Stamp, Tenure};
 
-use crate::execute::SequenceHint;
 use crate::ids::{Attempt, JobId};
+use crate::layers::queues;
 use crate::peers::{Grant, LeaseRequest};
 use crate::placement::{Heat, Role, Terms};
-use crate::queues;
+use crate::transaction::SequenceHint;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Lease {

@@ -7,9 +7,9 @@ use leaseflow_protocol::Key;
 
 use super::cache::Cache;
 use crate::context::Context;
-use crate::execute::Cell;
 use crate::ids::LineId;
-use crate::queues::{OUTBOXES, outbox_key, outbox_of};
+use crate::layers::queues::{OUTBOXES, outbox_key, outbox_of};
+use crate::transaction::Cell;
 
 /// An outbox is journaled whole each time, so above this an emptier one is looked for.
 const SMALL_BYTES_MAX: usize = 1 << 10;

@@ -7,10 +7,10 @@ use leaseflow_protocol::store::RecordGroup;
 use leaseflow_protocol::{FencingToken, Key, Record, SnapshotEpoch, Stamp, Tenure, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::execute::Want;
 use crate::ids::{Attempt, JobId, Priority};
 use crate::placement::{Load, Notice, Placement, Reason, Terms, Usage, Weight};
 use crate::submission::Submission;
+use crate::transaction::Want;
 
 /// A message from one tenure to another. The shell looks only at the addresses.
 #[derive(Clone, Debug, Serialize, Deserialize)]

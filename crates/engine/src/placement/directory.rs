@@ -9,9 +9,10 @@ use super::retention::Retention;
 use super::splitting::Splitting;
 use super::usage::{Reason, Terms, Usage, Weight};
 use crate::config::Config;
-use crate::execute::{Counting, Owner, Split};
 use crate::health::Health;
 use crate::ids::Map;
+use crate::layers::counters::{Owner, Split};
+use crate::transaction::Counting;
 
 /// What one worker's placement tells another's.
 #[derive(Clone, Debug, Serialize, Deserialize)]

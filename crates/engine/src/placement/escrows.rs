@@ -11,7 +11,7 @@ use leaseflow_protocol::{Key, Space, Tenure};
 
 use super::directory::{Escrow, Notice, Placement};
 use super::heat::Heat;
-use crate::execute::Owner;
+use crate::layers::counters::Owner;
 
 /// A key is contended when it has this spread over workers.
 const CONTENDED_WORKERS_MIN: f32 = 1.5;

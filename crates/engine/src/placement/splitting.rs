@@ -1,6 +1,6 @@
 //! Backing off from splitting a counter whose whole count is often wanted.
 
-use crate::execute::{Owner, Split};
+use crate::layers::counters::{Owner, Split};
 
 /// A counter stays whole for a while after its count was wanted, in case it is wanted again.
 const WHOLE_MS_MIN: u64 = 100;

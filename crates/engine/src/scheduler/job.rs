@@ -62,7 +62,7 @@ impl Job {
     }
 
     pub(crate) fn is_bulk(&self) -> bool {
-        self.task.submission.operation.is_bulk()
+        self.task.submission.command.is_bulk()
     }
 
     /// A refusal promises that the request never takes effect, which one copy cannot say for all.

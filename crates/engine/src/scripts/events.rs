@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::request::Operation;
-use leaseflow_protocol::restore::{Batch, Stage, Step};
+use leaseflow_protocol::restore::{Batch, RestoreStep, Stage};
 
 use super::host::{Worker, finish, workers};
 use super::world::World;
@@ -192,16 +192,16 @@ fn an_event_that_a_restore_has_yet_to_load_is_not_said_to_be_acknowledged() {
     let [a, b, _] = workers(&world);
     let restore = |step| drop(a.ask(Operation::RestoreStep(step)));
     let acknowledge = || finish(b.queues.acknowledge(&b, "topic", &ids));
-    restore(Step::Begin { nonce: 1, deployment: DeploymentId(0) });
+    restore(RestoreStep::Begin { nonce: 1, deployment: DeploymentId(0) });
     for stage in [Stage::Loading, Stage::Loaded, Stage::Deployed] {
-        restore(Step::Reach { nonce: 1, stage });
+        restore(RestoreStep::Reach { nonce: 1, stage });
         assert!(acknowledge().is_err(), "it would be delivered afterwards");
     }
     for (number, batch) in (0..).zip(batches) {
-        restore(Step::Load { nonce: 1, number, batch });
+        restore(RestoreStep::Load { nonce: 1, number, batch });
     }
     acknowledge().unwrap();
-    restore(Step::Reach { nonce: 1, stage: Stage::Ended });
+    restore(RestoreStep::Reach { nonce: 1, stage: Stage::Ended });
     acknowledge().unwrap();
     assert!(a.receive(1).is_empty());
 }
@@ -212,11 +212,11 @@ fn a_restore_that_is_abandoned_holds_no_acknowledgement_up_and_loads_no_more() {
     let world = RefCell::new(World::new());
     let [a, b, _] = workers(&world);
     let restore = |step| drop(a.ask(Operation::RestoreStep(step)));
-    restore(Step::Begin { nonce: 1, deployment: DeploymentId(0) });
-    restore(Step::Reach { nonce: 1, stage: Stage::Abandoned });
+    restore(RestoreStep::Begin { nonce: 1, deployment: DeploymentId(0) });
+    restore(RestoreStep::Reach { nonce: 1, stage: Stage::Abandoned });
     finish(b.queues.acknowledge(&b, "topic", &ids)).unwrap();
     for (number, batch) in (0..).zip(batches) {
-        restore(Step::Load { nonce: 1, number, batch });
+        restore(RestoreStep::Load { nonce: 1, number, batch });
     }
     a.pass(1000);
     assert!(a.receive(1).is_empty());

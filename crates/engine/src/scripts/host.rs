@@ -11,8 +11,8 @@ use leaseflow_protocol::store::{Reply, Request};
 
 use super::world::World;
 use crate::config::TICK_MS;
-use crate::queues::Step;
-use crate::{Host, Queues};
+use crate::layers::queues::QueueStep;
+use crate::{Command, Host, Queues};
 
 pub(super) struct Worker<'a> {
     world: &'a RefCell<World>,
@@ -60,7 +60,7 @@ impl Worker<'_> {
 
     /// Whatever it posts is in its queue afterwards.
     pub(super) fn ask(&self, operation: Operation) -> Answer {
-        let answer = finish(self.perform(vec![operation], self.unix_ms(), 10_000)).remove(0);
+        let answer = finish(self.perform(vec![operation.into()], self.unix_ms(), 10_000)).remove(0);
         self.queues.observe(self.world.borrow_mut().engine(self.index));
         finish(self.queues.flush(self));
         answer
@@ -92,30 +92,25 @@ impl Host for Worker<'_> {
         self.world.borrow().now_ms
     }
 
-    async fn perform(
-        &self,
-        operations: Vec<Operation>,
-        unix_ms: u64,
-        timeout_ms: u32,
-    ) -> Vec<Answer> {
+    async fn perform(&self, commands: Vec<Command>, unix_ms: u64, timeout_ms: u32) -> Vec<Answer> {
         let world = &mut *self.world.borrow_mut();
-        if let Some(Operation::RunWith { .. }) = operations.first() {
+        if let Some(Command::Timer(..)) = commands.first() {
             world.wait(self.timers_need_ms.get().min(timeout_ms).into());
             if self.timers_need_ms.get() > timeout_ms {
-                return vec![Answer::Unknown(Problem::new(Code::Timeout, "")); operations.len()];
+                return vec![Answer::Unknown(Problem::new(Code::Timeout, "")); commands.len()];
             }
         }
-        if let [Operation::Queue(step)] = &operations[..] {
-            let keys = Step::decode(step).unwrap().keys().len();
+        if let [Command::Queue(step)] = &commands[..] {
+            let keys = QueueStep::decode(step).unwrap().keys().len();
             world.wait(keys as u64 * self.step_key_ms.get());
             if self.step_keys_max.get().is_some_and(|max| keys > max) {
                 return vec![Answer::Unknown(Problem::new(Code::Timeout, ""))];
             }
         }
-        let is_link = |operation: &Operation| matches!(operation, Operation::Queue(it) if matches!(Step::decode(it), Some(Step::Link { .. })));
-        let is_missed = self.misses_link_replies.get() && operations.iter().all(is_link);
-        let submit = |operation| world.submit_at(self.index, operation, unix_ms, timeout_ms);
-        let tickets: Vec<_> = operations.into_iter().map(submit).collect();
+        let is_link = |command: &Command| matches!(command, Command::Queue(it) if matches!(QueueStep::decode(it), Some(QueueStep::Link { .. })));
+        let is_missed = self.misses_link_replies.get() && commands.iter().all(is_link);
+        let submit = |command| world.submit_at(self.index, command, unix_ms, timeout_ms);
+        let tickets: Vec<_> = commands.into_iter().map(submit).collect();
         world.settle();
         while tickets.iter().any(|ticket| world.answer(*ticket).is_none()) {
             world.wait(TICK_MS);

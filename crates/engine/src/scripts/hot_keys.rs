@@ -1,17 +1,17 @@
 //! Operators are told only of hot keys that a user would know. Leaseflow's own get hot too.
 
 use leaseflow_protocol::Key;
-use leaseflow_protocol::request::Operation;
 
 use super::A;
 use super::world::World;
-use crate::queues::Step;
+use crate::Command;
+use crate::layers::queues::QueueStep;
 
 #[test]
 fn a_topics_index_is_not_reported_and_does_not_crowd_out_a_users_key() {
     let mut world = World::new();
-    let take = Operation::Queue(
-        Step::Take { queue: "emails".into(), max: 1, now_ms: 0, lost: Vec::new() }.encode(),
+    let take = Command::Queue(
+        QueueStep::Take { queue: "emails".into(), max: 1, now_ms: 0, lost: Vec::new() }.encode(),
     );
     for _ in 0..100 {
         for _ in 0..10 {

@@ -1,6 +1,6 @@
 //! An id that has been forgotten never runs again.
 
-use leaseflow_protocol::request::{Answer, Code, Mode, Operation};
+use leaseflow_protocol::request::{Answer, Code};
 use leaseflow_protocol::store::{MetaRequest, Request};
 use leaseflow_protocol::{Id, IdWindow, Key};
 
@@ -86,10 +86,9 @@ fn an_id_is_not_kept_for_two_windows_once_the_window_is_enlarged() {
 fn a_timer_that_is_delivered_again_after_the_window_does_not_run_again() {
     let mut world = with_a_window();
     for (worker, is_replay) in [(A, false), (B, true)] {
-        let id = Some(Id { name: "alarm".into(), first_sent_ms: Some(world.now_ms) });
-        let (workflow, arguments, mode) = ("add".into(), r#"["x"]"#.into(), Mode::Timer);
-        let ticket =
-            world.submit_operation(worker, Operation::RunWith { workflow, arguments, id, mode });
+        let id = Id { name: "alarm".into(), first_sent_ms: Some(world.now_ms) };
+        let timer = crate::Command::Timer("add".into(), r#"["x"]"#.into(), id);
+        let ticket = world.submit_operation(worker, timer);
         world.settle();
         let answer = world.answer(ticket);
         assert!(matches!(answer, Some(Answer::Decided { replayed, .. }) if *replayed == is_replay));

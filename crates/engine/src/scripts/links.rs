@@ -212,7 +212,7 @@ fn a_forward_that_no_worker_would_have_sent_is_refused() {
         (Operation::Get { key: "x".into() }, Workflows { are_deployed: true, runs: 0 });
     let mut submission =
         Submission::new(get, 1000, world.now_ms, 0, Secret::default(), &mut workflows).unwrap();
-    submission.operation = Operation::Queue("garbage".into());
+    submission.command = crate::Command::Queue("garbage".into());
     let (submission, entry) = (submission.into(), world.tenure(B));
     let task = Task { submission, discovered: Vec::new(), entry, hops: 1, restarts: 0 };
     let forward = Message::Forward { number: 1, job: JobId::default(), timeout_ms: 1000, task };

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::request::{Code, Operation};
-use leaseflow_protocol::restore::Step;
+use leaseflow_protocol::restore::RestoreStep;
 use leaseflow_protocol::store::{Layout, RecordGroup, Shard};
 use leaseflow_protocol::{Key, SLOT_COUNT, Space};
 
@@ -404,9 +404,9 @@ fn events_keep_their_ids_in_a_backup_of_chunks_that_avoided_a_shard() {
 
     let world = RefCell::new(World::new());
     let [a, ..] = workers(&world);
-    a.ask(Operation::RestoreStep(Step::Begin { nonce: 1, deployment: DeploymentId(0) }));
+    a.ask(Operation::RestoreStep(RestoreStep::Begin { nonce: 1, deployment: DeploymentId(0) }));
     for (number, batch) in (0..).zip(batches_of_queues(pairs).unwrap()) {
-        a.ask(Operation::RestoreStep(Step::Load { nonce: 1, number, batch }));
+        a.ask(Operation::RestoreStep(RestoreStep::Load { nonce: 1, number, batch }));
     }
     let restored = ids(&a.receive_all(&topic));
     assert_eq!((restored.len(), BTreeSet::from_iter(restored.clone())), (20, seen));

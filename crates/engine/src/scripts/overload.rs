@@ -99,7 +99,7 @@ fn a_flood_on_one_key_is_turned_away_where_it_enters_and_other_keys_are_served()
     let mut room = world.room(B);
     let mut taken = |key: &str| {
         let arguments = serde_json::to_vec(&[key]).unwrap().into();
-        let add = Operation::Run { workflow: "add".into(), arguments, id: None };
+        let add = Operation::Run { workflow: "add".into(), arguments, id: None }.into();
         (0..flood).filter(|_| room.take(&add).is_ok()).count()
     };
     assert!(taken("hot") < flood / 2);
@@ -122,7 +122,7 @@ fn any_number_of_flooded_keys_are_turned_away_before_they_are_parsed_and_share_a
     let mut room = world.room(A);
     for key in keys {
         let arguments = serde_json::to_vec(&[&key]).unwrap().into();
-        let add = Operation::Run { workflow: "add".into(), arguments, id: None };
+        let add = Operation::Run { workflow: "add".into(), arguments, id: None }.into();
         assert!((0..BACKLOG_MAX).any(|_| room.take(&add).is_err()), "{key}");
     }
 }

@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use leaseflow_protocol::Key;
 use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::request::{Answer, Operation, Problem};
-use leaseflow_protocol::restore::Step;
+use leaseflow_protocol::restore::RestoreStep;
 
 use super::A;
 use super::host::{Worker, finish, workers};
@@ -149,9 +149,11 @@ fn restore_old_timers(worker: &Worker<'_>, at_ms: u64, timers: &[(&str, bool)]) 
     for (id, _) in timers.iter().filter(|(_, has_marker)| *has_marker) {
         pairs.push((format!("t/{id}"), encode(&postcard::to_stdvec(&at_ms).unwrap()).into()));
     }
-    worker.ask(Operation::RestoreStep(Step::Begin { nonce: 1, deployment: DeploymentId(0) }));
+    worker
+        .ask(Operation::RestoreStep(RestoreStep::Begin { nonce: 1, deployment: DeploymentId(0) }));
     for (number, batch) in (0..).zip(batches_of_queues(pairs).unwrap()) {
-        let answer = worker.ask(Operation::RestoreStep(Step::Load { nonce: 1, number, batch }));
+        let answer =
+            worker.ask(Operation::RestoreStep(RestoreStep::Load { nonce: 1, number, batch }));
         assert!(matches!(answer, Answer::Found(_)), "{answer:?}");
     }
 }

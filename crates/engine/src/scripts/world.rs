@@ -160,14 +160,18 @@ impl World {
         self.submit_operation(worker, Operation::Run { workflow: workflow.into(), arguments, id })
     }
 
-    pub(super) fn submit_operation(&mut self, worker: usize, operation: Operation) -> Ticket {
+    pub(super) fn submit_operation(
+        &mut self,
+        worker: usize,
+        operation: impl Into<crate::Command>,
+    ) -> Ticket {
         self.submit_at(worker, operation, self.now_ms, 10_000)
     }
 
     pub(super) fn submit_at(
         &mut self,
         worker: usize,
-        operation: Operation,
+        operation: impl Into<crate::Command>,
         unix_ms: u64,
         timeout_ms: u32,
     ) -> Ticket {

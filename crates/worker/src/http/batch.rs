@@ -121,7 +121,7 @@ fn submit_group(
                 let caller = caller.clone();
                 let responder =
                     Responder { reply_to, received, timeout_ms, reservation, caller, may_read };
-                intake.submit(operation, responder);
+                intake.submit(operation.into(), responder);
             }
             Err(problem) if matches!(problem.code, Code::Unauthenticated | Code::Forbidden) => {
                 reply_to.send(Answer::Refused(problem), None, &shell.metrics);

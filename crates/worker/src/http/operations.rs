@@ -1,10 +1,11 @@
-//! The HTTP calls that are transactions. Each is one [`Operation`].
+//! The HTTP calls that are transactions. Each is one [`Command`].
 
 use std::time::Instant;
 
 use axum::body::Body;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
+use leaseflow_engine::Command;
 use leaseflow_protocol::access::Need;
 use leaseflow_protocol::batch::{CLUSTER, FRAME_BYTES_MAX, MEDIA_TYPE};
 use leaseflow_protocol::limits::ARGUMENTS_BYTES_MAX;
@@ -57,9 +58,6 @@ pub(super) async fn posted(call: Call, body: Body) -> Result<Response, Failure> 
         postcard::from_bytes(&body).map_err(|_| malformed("the body is not an operation"))?;
     drop(body);
     call.caller.rights().check(Need::of(&operation))?;
-    if operation.is_internal() {
-        return Err(Problem::new(Code::Forbidden, "no client may ask for this").into());
-    }
     let answer = perform_while_wanted(&call, operation, reservation).await?;
     Ok((headers, postcard::to_stdvec(&answer).expect("an answer can be encoded")).into_response())
 }
@@ -71,7 +69,7 @@ async fn perform_while_wanted(
 ) -> Result<Answer, Problem> {
     tokio::select! {
         biased;
-        answer = perform(call, operation, reservation) => answer,
+        answer = perform(call, operation.into(), reservation) => answer,
         () = call.socket.hung_up() => {
             Ok(Answer::Unknown(Problem::new(Code::Timeout, "the client closed its side")))
         }
@@ -81,9 +79,8 @@ async fn perform_while_wanted(
 /// It has a path of its own, so that no proxy or older worker can drop a flag and commit it.
 pub(super) async fn dry_run(call: Call, body: Body) -> Result<Response, Failure> {
     let (arguments, reservation) = call.read(body, ARGUMENTS_BYTES_MAX).await?;
-    let (workflow, arguments) = (call.subject("")?, arguments.into());
-    let operation = Operation::RunWith { workflow, arguments, id: None, mode: Mode::DryRun };
-    Ok(match perform(&call, operation, reservation).await? {
+    let command = Command::DryRun(call.subject("")?, arguments.into());
+    Ok(match perform(&call, command, reservation).await? {
         Answer::Found(Some(effects)) => spelling::json(StatusCode::OK, effects.to_vec()),
         other => spelling::answer(other, ""),
     })
@@ -107,14 +104,16 @@ pub(super) async fn cancel(call: Call) -> Result<Response, Failure> {
 /// Performs an operation on the key or id that the path names.
 async fn ask(call: &Call, subject: &str, operation: Operation) -> Result<Response, Failure> {
     Ok(match call.shell.memory.reserve(operation.size_bytes()) {
-        Ok(reservation) => spelling::answer(perform(call, operation, reservation).await?, subject),
+        Ok(reservation) => {
+            spelling::answer(perform(call, operation.into(), reservation).await?, subject)
+        }
         Err(problem) => turn_away(call, operation.id().is_some(), problem),
     })
 }
 
 async fn perform(
     call: &Call,
-    operation: Operation,
+    command: Command,
     reservation: Reservation,
 ) -> Result<Answer, Problem> {
     let (timeout_ms, may_read) = (call.left_ms()?, call.caller.rights().allow(Need::Read));
@@ -122,7 +121,7 @@ async fn perform(
     let (reply_to, received) = (ReplyTo::Http(sender), Instant::now());
     let caller = call.caller.clone();
     let responder = Responder { reply_to, received, timeout_ms, reservation, caller, may_read };
-    Intake::new(&call.shell).submit(operation, responder);
+    Intake::new(&call.shell).submit(command, responder);
     let stopped = |_| Problem::new(Code::Unavailable, "this worker stopped; ask another");
     Ok(receiver.await.map_err(stopped).unwrap_or_else(Answer::Unknown))
 }

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use leaseflow_engine::Command;
 use leaseflow_engine::{Waiting, messages_in};
 use leaseflow_protocol::id::is_placeholder;
-use leaseflow_protocol::request::{Mode, Operation};
 use leaseflow_protocol::{Key, Space, Tenure};
 
 use super::Log;
@@ -27,9 +27,9 @@ impl Log {
     }
 
     /// `tx.now` comes from the worker's own clock, so it cannot show a timer run by a fast one.
-    pub(super) fn notice_if_early(&mut self, operation: &Operation, now_ms: u64, true_ms: u64) {
+    pub(super) fn notice_if_early(&mut self, command: &Command, now_ms: u64, true_ms: u64) {
         let latest_ms = true_ms.saturating_add_signed(self.store_lead_ms) + EARLINESS_MS_MAX;
-        if let Operation::RunWith { id: Some(id), mode: Mode::Timer, .. } = operation
+        if let Command::Timer(.., id) = command
             && now_ms > latest_ms
         {
             self.early = Some(id.name.clone());

@@ -7,8 +7,8 @@ use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
-use leaseflow_engine::{Host, Queues, Ticket};
-use leaseflow_protocol::request::{Answer, Operation};
+use leaseflow_engine::{Command, Host, Queues, Ticket};
+use leaseflow_protocol::request::Answer;
 use leaseflow_protocol::store::{Layout, Reply, Request};
 
 use crate::agenda::MS;
@@ -21,7 +21,7 @@ pub(crate) struct Mailbox {
     pub(super) now_us: Cell<u64>,
     pub(super) unix_ms: Cell<u64>,
     /// Each with its time and its timeout.
-    pub(super) requests: RefCell<Vec<(Ticket, Operation, u64, u32)>>,
+    pub(super) requests: RefCell<Vec<(Ticket, Command, u64, u32)>>,
     pub(super) answers: RefCell<BTreeMap<Ticket, Answer>>,
     pub(super) calls: RefCell<Vec<(Ticket, Request)>>,
     pub(super) replies: RefCell<BTreeMap<Ticket, Option<Reply>>>,
@@ -84,16 +84,11 @@ impl Host for Mailbox {
         self.now_us.get() / MS
     }
 
-    async fn perform(
-        &self,
-        operations: Vec<Operation>,
-        unix_ms: u64,
-        timeout_ms: u32,
-    ) -> Vec<Answer> {
+    async fn perform(&self, commands: Vec<Command>, unix_ms: u64, timeout_ms: u32) -> Vec<Answer> {
         let (mut tickets, mut answers) = (Vec::new(), Vec::new());
-        for operation in operations {
+        for command in commands {
             let ticket = self.ticket();
-            self.requests.borrow_mut().push((ticket, operation, unix_ms, timeout_ms));
+            self.requests.borrow_mut().push((ticket, command, unix_ms, timeout_ms));
             tickets.push(ticket);
         }
         for ticket in tickets {

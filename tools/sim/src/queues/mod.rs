@@ -199,12 +199,12 @@ impl World {
             host.wake();
         }
         tasks.poll();
-        for (ticket, operation, unix_ms, timeout_ms) in host.requests.take() {
-            debug!("{now_us} worker {index} asks itself {ticket:?}, {operation:?}");
-            log.borrow_mut().notice_if_early(&operation, unix_ms, true_ms);
+        for (ticket, command, unix_ms, timeout_ms) in host.requests.take() {
+            debug!("{now_us} worker {index} asks itself {ticket:?}, {command:?}");
+            log.borrow_mut().notice_if_early(&command, unix_ms, true_ms);
             let (seed, runner) = (self.dice.seed(), &mut self.history);
             let submission =
-                Submission::new(operation, timeout_ms, unix_ms, seed, Secret::default(), runner);
+                Submission::new(command, timeout_ms, unix_ms, seed, Secret::default(), runner);
             engine.handle_request(now_ms, ticket, submission.expect("it is within the limits"));
         }
         let calls = host.calls.take();
@@ -231,13 +231,14 @@ pub(crate) fn counts(engine: &Engine, tasks: Option<&Tasks>) -> Vec<(Counter, u6
 }
 
 async fn produce(host: &Mailbox, run: Operation, cancels: bool, log: &SharedLog) {
-    let answer = host.perform(vec![run], host.unix_ms(), TIMEOUT_MS).await.pop();
+    let answer = host.perform(vec![run.into()], host.unix_ms(), TIMEOUT_MS).await.pop();
     if let Some(Answer::Decided { outcome: Outcome::Committed { result }, .. }) = answer
         && let Some((name, at_ms)) = parse::<Posted>(&result).pop().flatten().filter(|_| cancels)
     {
         log.borrow_mut().cancelling.insert(name.clone());
         let id = Id { name: name.clone(), first_sent_ms: Some(host.unix_ms().min(at_ms)) };
-        let answer = host.perform(vec![Operation::Cancel { id }], host.unix_ms(), TIMEOUT_MS).await;
+        let answer =
+            host.perform(vec![Operation::Cancel { id }.into()], host.unix_ms(), TIMEOUT_MS).await;
         if let [Answer::Decided { outcome: Outcome::Aborted { code, .. }, .. }] = &answer[..]
             && code == "cancelled"
         {

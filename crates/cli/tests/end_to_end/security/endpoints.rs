@@ -132,12 +132,15 @@ async fn a_path_cannot_be_spelled_so_as_to_pass_for_another() {
 #[tokio::test]
 async fn an_operation_that_is_posted_needs_its_own_scope() {
     let test = Secured::start().await;
-    let post = async |token: &str, operation: Operation| {
+    let post_bytes = async |token: &str, body: Vec<u8>| {
         let request = test.api("worker-0", Some(token)).request(Method::POST, batch::PATH);
         let request = request.header("content-type", batch::MEDIA_TYPE);
+        request.body(body).send().await.unwrap().status()
+    };
+    let post = async |token: &str, operation: Operation| {
         let mut frame = Vec::new();
         wire::encode(&operation, &mut frame);
-        request.body(frame.split_off(size_of::<u32>())).send().await.unwrap().status()
+        post_bytes(token, frame.split_off(size_of::<u32>())).await
     };
     let (app, admin) = (test.token("app", "run:put"), test.token("root", "admin"));
     let run =
@@ -145,7 +148,10 @@ async fn an_operation_that_is_posted_needs_its_own_scope() {
     assert_eq!(post(&app, run("put")).await, 200);
     assert_eq!(post(&app, run("remove")).await, 403);
     assert_eq!(post(&app, Operation::Get { key: "a".into() }).await, 403);
-    assert_eq!(post(&admin, Operation::Queue("".into())).await, 403);
+    // No scope makes an operation of a number that is unused, or of a mode that is.
+    for body in [&b"\x07\x00"[..], b"\x08\x03put\x011\x00\x01", b"\x08\x03put\x011\x00\x02"] {
+        assert_eq!(post_bytes(&admin, body.to_vec()).await, 400);
+    }
 }
 
 #[tokio::test]

@@ -6,28 +6,29 @@ use leaseflow_protocol::workflow::Stop;
 use leaseflow_protocol::{Key, Space, Tenure};
 use serde::{Deserialize, Serialize};
 
-use super::format::{FORMAT, Link, Names, OUTBOXES, chunk_key, outbox_key, pointer_to};
+use super::format::{
+    FORMAT, Link, Names, OUTBOXES, chunk_key, delete, outbox_key, pointer_to, write,
+};
 use super::index::{Name, Offer};
 use super::lists::{List, site_for_list};
 use super::sites::Site;
 use super::sorting::{Chunk, Outbox, Sorting};
-use super::steps::{delete, write};
-use crate::execute::Transaction;
+use crate::transaction::Transaction;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Sort {
-    pub(super) tenure: Tenure,
-    pub(super) outboxes: u64,
+    pub(crate) tenure: Tenure,
+    pub(crate) outboxes: u64,
     /// Where its lists may have links, in order. Links are put nowhere else.
-    pub(super) sites: Vec<Site>,
+    pub(crate) sites: Vec<Site>,
     /// Chunks that are now known to be in their indexes.
-    pub(super) linked: Vec<Name>,
+    pub(crate) linked: Vec<Name>,
     /// The tenure is retired, so once it has nothing left, its keys go.
-    pub(super) is_retired: bool,
+    pub(crate) is_retired: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Sorted {
+pub(crate) struct Sorted {
     /// All that may not be in their indexes, old and new.
     pub links: Vec<(String, Offer)>,
     /// The outboxes that still have something.
@@ -40,7 +41,7 @@ pub(super) struct Sorted {
     pub timers: usize,
 }
 
-pub(super) fn numbers(outboxes: u64) -> impl Iterator<Item = u32> {
+pub(crate) fn numbers(outboxes: u64) -> impl Iterator<Item = u32> {
     (0..OUTBOXES).filter(move |number| outboxes >> number & 1 == 1)
 }
 
@@ -60,7 +61,7 @@ pub(super) fn write_chunks(
     sorting.into_chunks(names).into_iter().filter_map(write_one).collect()
 }
 
-pub(super) fn sort(
+pub(crate) fn sort(
     keys: &mut Transaction<'_>,
     names: &mut Names,
     ask: &Sort,

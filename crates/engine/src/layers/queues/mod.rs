@@ -39,32 +39,23 @@
 //! | `steps`, `emptying`, `chunks` | Each transaction after that |
 //! | `lists` | The chunks that a tenure has yet to link, and how the sweeper finds them |
 //! | `sites` | Where a key goes while its own group is lost |
-//! | `clock` | When a timer is due, and when a lease is over |
-//! | `relay`, `delivery`, `consumer`, `timers` | The loops that ask for those, through any [`Host`] |
-//! | `batch_size` | How many timers a worker takes at once |
+//!
+//! The loops that ask for those steps are clients of the engine, in [`relay`](crate::relay).
 
-mod batch_size;
-mod chunks;
-mod clock;
-mod consumer;
-mod delivery;
-mod emptying;
-mod format;
+pub(crate) mod chunks;
+pub(crate) mod emptying;
+pub(crate) mod format;
 #[cfg(test)]
 mod golden;
-mod index;
+pub(crate) mod index;
 mod lists;
 mod posting;
-mod relay;
-mod sites;
+pub(crate) mod sites;
 mod sorting;
-mod steps;
-mod timers;
+pub(crate) mod steps;
 
-pub use self::consumer::{Event, Receive};
 pub(crate) use self::format::{OUTBOXES, is_index, outbox_key, outbox_of};
 pub use self::format::{is_backed_up, is_outbox};
-pub(crate) use self::posting::{Posting, check_restored, is_timer, restore, with_pin};
-pub use self::relay::{Host, Queues};
+pub(crate) use self::posting::{Posting, Sender, check_restored, restore, with_pin};
 pub use self::sorting::{Waiting, batches_of_queues, messages_in};
-pub(crate) use self::steps::Step;
+pub(crate) use self::steps::QueueStep;

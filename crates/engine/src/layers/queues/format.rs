@@ -15,6 +15,7 @@
 
 use std::collections::BTreeMap;
 
+use leaseflow_protocol::workflow::Stop;
 use leaseflow_protocol::{Key, Space, Tenure, Value};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -22,44 +23,56 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::index::{Due, Name, Pointer};
 use super::sites::Site;
+use crate::health::Outage;
 use crate::ids::Priority;
+use crate::transaction::Transaction;
 
 /// Each tenure has this many, so that parts run in parallel, and go on while some are sorted.
 pub(crate) const OUTBOXES: u32 = u64::BITS;
 /// The timers' queue. No topic can have this name.
-pub(super) const TIMERS: &str = "#timers";
+pub(crate) const TIMERS: &str = "#timers";
 /// Every value starts with this. A new format has a new one.
-pub(super) const FORMAT: u8 = 1;
+pub(crate) const FORMAT: u8 = 1;
 
 /// The names that one request may give out: its time, its random seed, and a count.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct Names(Name);
+pub(crate) struct Names(Name);
 
 impl Names {
-    pub(super) fn of(Priority { unix_ms, seed }: Priority) -> Self {
+    pub(crate) fn of(Priority { unix_ms, seed }: Priority) -> Self {
         Self(u128::from(unix_ms) << 80 | u128::from(seed) << 16)
     }
 
     /// For an outbox that brings none, as in a backup from before outboxes had names.
-    pub(super) fn of_key(name: &str) -> Self {
+    pub(crate) fn of_key(name: &str) -> Self {
         Self(xxh3_128(name.as_bytes()))
     }
 
     /// For the timers of an outbox in a backup. Its key's name may have been used in the cluster
     /// that this one was restored from, but its contents have not.
-    pub(super) fn of_contents(value: &[u8]) -> Self {
+    pub(crate) fn of_contents(value: &[u8]) -> Self {
         Self(xxh3_128(value))
     }
 
-    pub(super) fn next(&mut self) -> Name {
+    pub(crate) fn next(&mut self) -> Name {
         self.0 = self.0.wrapping_add(1);
         self.0
     }
 }
 
+/// The next name whose key is in a group that answers.
+pub(crate) fn sound_name(names: &mut Names, outage: &Outage, key: impl Fn(Name) -> Key) -> Name {
+    loop {
+        let name = names.next();
+        if outage.lost().is_empty() || !outage.covers(&key(name)) {
+            return name;
+        }
+    }
+}
+
 /// One item of an outbox.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) enum Post<'a> {
+pub(crate) enum Post<'a> {
     Message {
         queue: &'a str,
         due_ms: u64,
@@ -72,10 +85,10 @@ pub(super) enum Post<'a> {
 }
 
 /// A pointer, and the queue whose index should have it.
-pub(super) type Link = (String, Pointer);
+pub(crate) type Link = (String, Pointer);
 
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Links {
+pub(crate) struct Links {
     /// Each with the number of the sort that made it, by which an index knows a repeat.
     pub pending: Vec<(u64, Link)>,
     pub sorts: u64,
@@ -85,7 +98,7 @@ pub(super) struct Links {
 
 /// A key with [`Links`] that wait for a lost index. Those may lead to earlier ones.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Parked {
+pub(crate) struct Parked {
     pub name: Name,
     /// None of them is from a later sort, and all that are still pending for that slot are.
     pub sort: u64,
@@ -93,18 +106,21 @@ pub(super) struct Parked {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(from = "StoredMessage", into = "StoredMessage")]
-pub(super) struct Message {
+pub(crate) struct Message {
     /// Its first place in its chunk. With the chunk's name, that is its id.
     pub number: u16,
     /// How often an event has been given out.
     pub deliveries: u16,
     /// How many of those are thought to have ended at it. For a timer, the longer tries that it has had.
     pub failures: u32,
-    /// It is not given out before this, by its queue's [clock](super::clock).
+    /// It is not given out before this, by its queue's clock.
     pub due_ms: u64,
     /// An event's JSON, or a [`Timer`].
     pub body: Value,
 }
+
+/// A message's chunk, and its number there.
+pub(crate) type MessageId = (Name, u16);
 
 /// The counts go above `number` in one varint, so that chunks in backups without them still decode.
 type StoredMessage = (u64, u64, Value);
@@ -123,7 +139,7 @@ impl From<Message> for StoredMessage {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Timer {
+pub(crate) struct Timer {
     pub id: String,
     pub guard: Guard,
     pub at_ms: u64,
@@ -133,45 +149,60 @@ pub(super) struct Timer {
 
 /// What kept a timer's id from being scheduled again. The first two come only from old backups.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Guard {
+pub(crate) enum Guard {
     Checksum,
     Marker,
     Placeholder,
 }
 
 /// What an index should know of a chunk, unless that is empty.
-pub(super) fn pointer_to(name: Name, site: Site, messages: &[Message]) -> Option<Pointer> {
+pub(crate) fn pointer_to(name: Name, site: Site, messages: &[Message]) -> Option<Pointer> {
     let due_ms = messages.iter().map(|message| message.due_ms).min()?;
     Some(Pointer { due: Due::At(due_ms), name, height: 0, count: messages.len() as u64, site })
 }
 
-pub(super) fn event_id(chunk: Name, number: u16) -> String {
+pub(crate) fn event_id(chunk: Name, number: u16) -> String {
     format!("{chunk:x}-{number}")
 }
 
-pub(super) fn parse_event_id(id: &str) -> Option<(Name, u16)> {
+pub(crate) fn parse_event_id(id: &str) -> Option<MessageId> {
     let (chunk, number) = id.split_once('-')?;
     Some((Name::from_str_radix(chunk, 16).ok()?, number.parse().ok()?))
 }
 
-pub(super) fn encode(contents: &impl Serialize) -> Value {
+pub(crate) fn encode(contents: &impl Serialize) -> Value {
     postcard::to_extend(contents, vec![FORMAT]).expect("it is plain data").into()
 }
 
-pub(super) fn try_decode<T: DeserializeOwned>(value: &[u8]) -> Option<T> {
+pub(crate) fn try_decode<T: DeserializeOwned>(value: &[u8]) -> Option<T> {
     postcard::from_bytes(value.strip_prefix(&[FORMAT])?).ok()
 }
 
-pub(super) fn decode<T: DeserializeOwned>(value: &[u8]) -> T {
+pub(crate) fn decode<T: DeserializeOwned>(value: &[u8]) -> T {
     try_decode(value).expect("only this module writes a queue's keys, and it checks a backup's")
 }
 
-pub(super) fn push(posts: &mut Vec<u8>, post: &Post<'_>) {
+pub(crate) fn read<T: DeserializeOwned>(
+    keys: &mut Transaction<'_>,
+    key: &Key,
+) -> Result<Option<T>, Stop> {
+    Ok(keys.read(Space::Queue, key.name())?.map(|value| decode(&value)))
+}
+
+pub(crate) fn write(keys: &mut Transaction<'_>, key: &Key, contents: Option<&impl Serialize>) {
+    keys.write(Space::Queue, key.name(), contents.map(encode));
+}
+
+pub(crate) fn delete(keys: &mut Transaction<'_>, key: &Key) {
+    keys.write(Space::Queue, key.name(), None);
+}
+
+pub(crate) fn push(posts: &mut Vec<u8>, post: &Post<'_>) {
     postcard::to_io(post, posts).expect("a post is plain data");
 }
 
 /// Takes the first post off `rest`. `None` if it has no whole one.
-pub(super) fn next_post<'a>(rest: &mut &'a [u8]) -> Option<Post<'a>> {
+pub(crate) fn next_post<'a>(rest: &mut &'a [u8]) -> Option<Post<'a>> {
     let (post, after) = postcard::take_from_bytes(rest).ok()?;
     *rest = after;
     Some(post)
@@ -181,11 +212,11 @@ fn key(name: &str) -> Key {
     Key::new(Space::Queue, name)
 }
 
-pub(super) fn registry_key() -> Key {
+pub(crate) fn registry_key() -> Key {
     key("r")
 }
 
-pub(super) fn directory_key() -> Key {
+pub(crate) fn directory_key() -> Key {
     key("q")
 }
 
@@ -193,23 +224,23 @@ pub(crate) fn outbox_key(tenure: Tenure, number: u32) -> Key {
     key(&format!("o/{}/{number}", tenure.0))
 }
 
-pub(super) fn links_key(tenure: Tenure) -> Key {
+pub(crate) fn links_key(tenure: Tenure) -> Key {
     key(&format!("l/{}", tenure.0))
 }
 
-pub(super) fn parked_key(tenure: Tenure, name: Name) -> Key {
+pub(crate) fn parked_key(tenure: Tenure, name: Name) -> Key {
     key(&format!("w/{}/{name:x}", tenure.0))
 }
 
-pub(super) fn chunk_key(queue: &str, name: Name) -> Key {
+pub(crate) fn chunk_key(queue: &str, name: Name) -> Key {
     key(&format!("c/{queue}/{name:x}"))
 }
 
-pub(super) fn index_key(queue: &str) -> Key {
+pub(crate) fn index_key(queue: &str) -> Key {
     key(&format!("i/{queue}"))
 }
 
-pub(super) fn page_key(queue: &str, name: Name) -> Key {
+pub(crate) fn page_key(queue: &str, name: Name) -> Key {
     key(&format!("p/{queue}/{name:x}"))
 }
 
@@ -228,7 +259,7 @@ pub(crate) fn is_index(key: &Key) -> bool {
 }
 
 /// The queue and the name in a chunk's key, at any site.
-pub(super) fn parse_chunk(name: &str) -> Option<(&str, Name)> {
+pub(crate) fn parse_chunk(name: &str) -> Option<(&str, Name)> {
     let (queue, name) = name.strip_prefix("c/")?.split_once('/')?;
     let name = name.split_once('/').map_or(name, |(name, _)| name);
     Some((queue, Name::from_str_radix(name, 16).ok()?))

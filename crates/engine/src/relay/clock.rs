@@ -7,10 +7,12 @@
 //!
 //! This is a worker's only estimate of the store's time.
 
+use std::sync::{Mutex, MutexGuard};
+
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 
-use super::relay::{Host, Queues};
+use super::host::Host;
 
 /// The store's clocks are read again this long after they were asked for, or if ours jumps.
 const CLOCK_READING_MS: u64 = 1000;
@@ -19,14 +21,13 @@ const CLOCK_TOLERANCE_MS: u64 = 100;
 
 /// The store's clocks, as they were last read.
 #[derive(Clone, Copy)]
-pub(super) struct Reading {
+struct Reading {
     /// When, by this worker's clock.
     own_ms: u64,
     /// The same by its steady one.
     steady_ms: u64,
     round_trip_ms: u64,
-    /// How far its clock was ahead of the store's wall clock.
-    pub lead_ms: u64,
+    lead_ms: u64,
     uptime_ms: u64,
 }
 
@@ -56,9 +57,21 @@ impl Reading {
     }
 }
 
-impl Queues {
+#[derive(Default)]
+pub(super) struct Clock(Mutex<Option<Reading>>);
+
+impl Clock {
+    fn reading(&self) -> MutexGuard<'_, Option<Reading>> {
+        self.0.lock().expect("a panic stops the process")
+    }
+
+    /// How far this worker's clock was last ahead of the store's wall clock.
+    pub(super) fn lead_ms(&self) -> u64 {
+        self.reading().map_or(0, |reading| reading.lead_ms)
+    }
+
     pub(super) async fn now(&self, host: &impl Host) -> Result<Now, Problem> {
-        let (reading, asked_ms) = (self.state().clock, host.steady_ms());
+        let (reading, asked_ms) = (*self.reading(), host.steady_ms());
         if let Some(now) = reading.and_then(|it| it.counted_on(host.unix_ms(), asked_ms)) {
             return Ok(now);
         }
@@ -70,7 +83,7 @@ impl Queues {
         let round_trip_ms = steady_ms - asked_ms;
         let lead_ms = own_ms.saturating_sub(store_ms + CLOCK_TOLERANCE_MS);
         let reading = Reading { own_ms, steady_ms, round_trip_ms, lead_ms, uptime_ms };
-        self.state().clock = Some(reading);
+        *self.reading() = Some(reading);
         Ok(reading.at(own_ms, 0))
     }
 }

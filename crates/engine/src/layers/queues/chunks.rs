@@ -7,22 +7,49 @@
 //! an event that keeps coming back is tried alone, and then kept apart from newer ones. Each try
 //! costs its consumer a call, so they grow rarer.
 
-use leaseflow_protocol::Space;
 use leaseflow_protocol::id::{encode_date, is_pinned, split_date, unpinned};
+use leaseflow_protocol::restore::{MARK, Mark};
 use leaseflow_protocol::workflow::Stop;
+use leaseflow_protocol::{Key, Space};
+use serde::{Deserialize, Serialize};
 
-use super::format::{Message, TIMERS, Timer, chunk_key, decode, pointer_to};
-use super::index::Pointer;
-use super::sites::{Found, find_chunks};
-use super::steps::{Opened, Places, Removed, hidden, read, write};
-use crate::execute::{Transaction, may_lack_events};
+use super::format::{Message, TIMERS, Timer, chunk_key, decode, pointer_to, read, write};
+use super::index::{Due, Name, Pointer};
+use super::sites::Site;
 use crate::ids::Set;
+use crate::transaction::Transaction;
 
 /// What one step leases.
 const OPENED_BYTES_MAX: usize = 1 << 20;
 
 /// An event is tried alone after this many deliveries, and whenever their number has doubled.
 const SUSPECT_DELIVERIES_MIN: u16 = 8;
+
+/// Whoever takes a pointer has this long to open its chunk and link it again.
+const TAKEN_MS: u64 = 2000;
+
+/// Messages, by chunk and number, in order.
+pub(crate) type ByChunk = Vec<(Name, Vec<u16>)>;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Opened {
+    pub messages: Vec<(Name, Message)>,
+    /// For each chunk, what is left of it.
+    pub pointers: Vec<Option<Pointer>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Removed {
+    pub count: usize,
+    pub emptied: Vec<Name>,
+    /// Some may be left in a lost group, or be yet to come from a backup.
+    pub is_partial: bool,
+}
+
+/// It comes back by itself, unless it is replaced first.
+pub(crate) fn hidden(pointer: &Pointer, now_ms: u64) -> Pointer {
+    Pointer { due: Due::At(now_ms + TAKEN_MS), ..*pointer }
+}
 
 /// Which messages one may be delivered with.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -43,13 +70,13 @@ impl Company {
 }
 
 /// For a message that has just been leased.
-pub(super) fn is_tried_alone(message: &Message) -> bool {
+pub(crate) fn is_tried_alone(message: &Message) -> bool {
     Company::after(message.deliveries.saturating_sub(1)) == Company::Alone
 }
 
 /// Each chunk gives those that have been due for longest. The first decides who may join it. One
 /// that is out of reach gives none, and its pointer is put off.
-pub(super) fn open(
+pub(crate) fn open(
     keys: &mut Transaction<'_>,
     queue: &str,
     taken: &[Pointer],
@@ -117,10 +144,10 @@ fn put_failures_last(chunks: &mut [Vec<Message>], chosen: &mut [(usize, usize)])
 }
 
 /// Leaves alone any message that has since been leased to another. For a timer, this is a longer try.
-pub(super) fn renew(
+pub(crate) fn renew(
     keys: &mut Transaction<'_>,
     queue: &str,
-    places: &Places,
+    places: &ByChunk,
     (from_ms, until_ms): (u64, u64),
 ) -> Result<Opened, Stop> {
     let (mut messages, mut pointers) = (Vec::new(), Vec::new());
@@ -146,10 +173,10 @@ pub(super) fn renew(
     Ok(Opened { messages, pointers })
 }
 
-pub(super) fn remove(
+pub(crate) fn remove(
     keys: &mut Transaction<'_>,
     queue: &str,
-    places: &Places,
+    places: &ByChunk,
     store_ms: u64,
 ) -> Result<Removed, Stop> {
     let mut removed = Removed { count: 0, emptied: Vec::new(), is_partial: false };
@@ -186,4 +213,48 @@ fn release_id(keys: &mut Transaction<'_>, timer: &Timer, date_ms: u64) -> Result
         keys.write(Space::Id, &timer.id, Some([&date, outcome].concat().into()));
     }
     Ok(())
+}
+
+/// Whether a restore may have events still to add.
+fn may_lack_events(transaction: &mut Transaction<'_>) -> Result<bool, Stop> {
+    if !transaction.can_reach(&Key::new(Space::Queue, MARK)) {
+        return Ok(true);
+    }
+    let mark = transaction.read(Space::Queue, MARK)?;
+    Ok(mark.is_some_and(|it| Mark::decode(&it).expect("only a restore writes it").is_open()))
+}
+
+/// What has become of a chunk.
+enum Found {
+    At(Site, Key, Vec<Message>),
+    Gone,
+    /// It is at no site that can be reached, and there are others.
+    OutOfReach,
+}
+
+/// Looks for chunks by their names alone. One miss finds the keys of them all.
+fn find_chunks(
+    keys: &mut Transaction<'_>,
+    queue: &str,
+    names: impl Iterator<Item = Name>,
+) -> Result<Vec<Found>, Stop> {
+    let found: Vec<_> = names.map(|name| find_chunk(keys, chunk_key(queue, name))).collect();
+    found.into_iter().collect()
+}
+
+fn find_chunk(keys: &mut Transaction<'_>, home: Key) -> Result<Found, Stop> {
+    let (layout, mut ending) = (&keys.outage().layout, Ok(Found::Gone));
+    for site in Site::all() {
+        let key = site.key(&home, layout);
+        if !keys.can_reach(&key) {
+            ending = ending.and(Ok(Found::OutOfReach));
+            continue;
+        }
+        match read(keys, &key) {
+            Ok(Some(messages)) => return Ok(Found::At(site, key, messages)),
+            Ok(None) => {}
+            Err(stop) => ending = Err(stop),
+        }
+    }
+    ending
 }

@@ -12,12 +12,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::workflow::Stop;
 
-use super::format::{Link, Links, Names, Parked, index_key, links_key, parked_key, registry_key};
+use super::format::{
+    Link, Links, Names, Parked, delete, index_key, links_key, parked_key, read, registry_key,
+    sound_name, write,
+};
 use super::index::{Name, Offer};
-use super::sites::{Site, sound_name};
-use super::steps::{delete, read, write};
-use crate::execute::Transaction;
+use super::sites::Site;
 use crate::ids::Set;
+use crate::transaction::Transaction;
 
 /// With this many chunks not yet linked, sorting waits, and so in the end do workflows.
 const LINKS_MAX: usize = if cfg!(test) { 32 } else { 2048 };

@@ -1,68 +1,29 @@
-//! What the loops that move messages share: a worker's state, and how they ask for steps.
-//!
-//! They are clients of the engine like any other, written as futures that wait only for their
-//! [`Host`]. So a server, the simulator and the testbed all run the same ones. Any may stop at any
-//! point, or run beside a copy of itself. Where no workflow emits or schedules, all that they do
-//! is for one worker to read a few records from when a tenure ends until it is retired.
+//! What one worker's loops share.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::overview::Backlog;
-use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
 use leaseflow_protocol::store::{Groups, Layout, RecordRequest, Reply, Request};
 use leaseflow_protocol::{Key, Tenure, Value};
-use serde::de::DeserializeOwned;
 
 use super::batch_size::BatchSize;
-use super::clock::Reading;
-use super::format::{TIMERS, decode, directory_key, encode, index_key};
-use super::index::Index;
-use super::sites::Site;
-use super::steps::Step;
-use super::timers::Late;
+use super::clock::Clock;
+use super::host::Host;
 use crate::engine::Engine;
 use crate::health::Outage;
+use crate::layers::queues::chunks::ByChunk;
+use crate::layers::queues::format::{TIMERS, decode, directory_key, index_key};
+use crate::layers::queues::index::Index;
+use crate::layers::queues::sites::Site;
 use crate::stats::Stats;
-
-pub(super) const RETRY_PAUSE_MS: u64 = 50;
-/// A step on an index is forwarded, and may be lost on the way. Any other only waits for its keys.
-pub(super) const INDEX_TIMEOUT_MS: u32 = 1000;
-
-/// A worker, as its queues see it.
-pub trait Host {
-    /// The wall clock, in Unix milliseconds. It may be wrong, and may jump.
-    fn unix_ms(&self) -> u64;
-
-    /// A monotonic clock, in milliseconds from any start.
-    fn steady_ms(&self) -> u64;
-
-    /// Gives the engine these requests, as if they came at `unix_ms`, each with a new random
-    /// seed. The answers are in the same order. `timeout_ms` is for them all, and for their `keys`.
-    fn perform(
-        &self,
-        operations: Vec<Operation>,
-        unix_ms: u64,
-        timeout_ms: u32,
-    ) -> impl Future<Output = Vec<Answer>>;
-
-    /// Calls the store once. `None` if there is no reply.
-    fn call_store(&self, request: Request) -> impl Future<Output = Option<Reply>>;
-
-    /// Waits until `is_over`, which it asks again after each [`Self::wake`], or for `timeout_ms`.
-    fn wait(&self, timeout_ms: Option<u64>, is_over: impl Fn() -> bool)
-    -> impl Future<Output = ()>;
-
-    /// Says that something has changed.
-    fn wake(&self);
-}
 
 /// One worker's part in events and timers. Nothing here needs to outlast its process.
 pub struct Queues {
     pub(super) layout: Layout,
+    pub(super) clock: Clock,
     state: Mutex<State>,
 }
 
@@ -84,10 +45,19 @@ pub(super) struct State {
     pub batch_size: BatchSize,
     /// Timers that have run out of time, and wait for a longer try. The oldest is first.
     pub late: VecDeque<Late>,
-    pub clock: Option<Reading>,
     /// When a timer that cannot run was last logged.
     pub warned_ms: u64,
     pub stats: Stats,
+}
+
+/// Timers of one batch that ran out of time.
+pub(super) struct Late {
+    pub places: ByChunk,
+    /// When they were due by.
+    pub now_ms: u64,
+    pub lease_end_ms: u64,
+    /// For their next try.
+    pub timeout_ms: u32,
 }
 
 impl State {
@@ -104,7 +74,7 @@ impl State {
 impl Queues {
     /// With nothing to do yet.
     pub fn new(layout: Layout) -> Self {
-        Self { layout, state: Mutex::default() }
+        Self { layout, clock: Clock::default(), state: Mutex::default() }
     }
 
     pub(super) fn state(&self) -> MutexGuard<'_, State> {
@@ -172,46 +142,4 @@ impl Queues {
         let Reply::Records(mut records) = host.call_store(request).await? else { return None };
         Some(records.pop()?.value)
     }
-}
-
-pub(super) async fn sleep(host: &impl Host, duration_ms: u64) {
-    host.wait(Some(duration_ms), || false).await;
-}
-
-pub(super) async fn step<T: DeserializeOwned>(
-    host: &impl Host,
-    step: Step,
-    unix_ms: u64,
-) -> Result<T, Problem> {
-    steps(host, vec![step], unix_ms).await.pop().expect("each request is answered")
-}
-
-/// A step that fails may have taken effect, or may yet.
-pub(super) async fn steps<T: DeserializeOwned>(
-    host: &impl Host,
-    steps: Vec<Step>,
-    unix_ms: u64,
-) -> Vec<Result<T, Problem>> {
-    let is_on_index = |step: &Step| matches!(step, Step::Relink { .. } | Step::Take { .. });
-    let timeout_ms =
-        if steps.iter().all(is_on_index) { INDEX_TIMEOUT_MS } else { TIMEOUT_MS_DEFAULT };
-    steps_within(host, steps, unix_ms, timeout_ms).await
-}
-
-pub(super) async fn steps_within<T: DeserializeOwned>(
-    host: &impl Host,
-    steps: Vec<Step>,
-    unix_ms: u64,
-    timeout_ms: u32,
-) -> Vec<Result<T, Problem>> {
-    if steps.is_empty() {
-        return Vec::new();
-    }
-    let operations = steps.iter().map(|step| Operation::Queue(encode(step))).collect();
-    let reply = |answer| match answer {
-        Answer::Found(Some(reply)) => Ok(decode(&reply)),
-        Answer::Refused(problem) | Answer::Unknown(problem) => Err(problem),
-        _ => Err(Problem::new(Code::Unavailable, "a queue's step got an answer that does not fit")),
-    };
-    host.perform(operations, unix_ms, timeout_ms).await.into_iter().map(reply).collect()
 }

@@ -8,14 +8,17 @@ use std::mem;
 
 use leaseflow_protocol::Key;
 use leaseflow_protocol::id::Id;
-use leaseflow_protocol::request::{Answer, Code, Mode, Operation, Outcome, Problem};
+use leaseflow_protocol::request::{Answer, Code, Outcome, Problem};
 
 use super::batch_size::{BATCH_TIMERS_MAX, BATCH_TIMERS_MIN};
 use super::consumer::{Receive, by_chunk, remove};
-use super::format::{Message, TIMERS, Timer, decode};
-use super::index::{Due, Name};
-use super::relay::{Host, Queues, RETRY_PAUSE_MS, sleep, step};
-use super::steps::{Opened, Places, Step};
+use super::host::{Host, RETRY_PAUSE_MS, sleep, step};
+use super::state::{Late, Queues};
+use crate::command::Command;
+use crate::layers::queues::chunks::Opened;
+use crate::layers::queues::format::{Message, MessageId, TIMERS, Timer, decode};
+use crate::layers::queues::index::{Due, Name};
+use crate::layers::queues::steps::QueueStep;
 use crate::stats::Counter;
 
 /// While there are timers, their index is looked at no more and no less often than this.
@@ -35,24 +38,11 @@ const LATE_BATCHES_MAX: usize = 64;
 /// Removing timers writes their outcomes again, with before-images, all in one journal entry.
 const REMOVED_OUTCOME_BYTES_MAX: usize = 2 << 20;
 
-/// A timer's chunk, and its number there.
-type Place = (Name, u16);
-
-/// Timers of one batch that ran out of time.
-pub(super) struct Late {
-    places: Places,
-    /// When they were due by.
-    now_ms: u64,
-    lease_end_ms: u64,
-    /// For their next try.
-    timeout_ms: u32,
-}
-
 impl Queues {
     /// Makes sure that this worker looks at the timers' index by about `due_ms`.
     pub(super) fn look_for_timers(&self, host: &impl Host, due_ms: u64) {
         let (own_ms, mut state) = (host.unix_ms(), self.state());
-        let due_ms = due_ms.saturating_add(state.clock.map_or(0, |reading| reading.lead_ms));
+        let due_ms = due_ms.saturating_add(self.clock.lead_ms());
         let due_ms = due_ms.clamp(own_ms, own_ms + PAUSE_MS_MAX);
         if state.timers_due_ms.is_none_or(|planned_ms| due_ms < planned_ms) {
             state.timers_due_ms = Some(due_ms);
@@ -118,10 +108,10 @@ impl Queues {
     /// Tries one such batch, less any timers that another has taken meanwhile.
     pub(crate) async fn retry_late_timers(&self, host: &impl Host) {
         let Some(late) = self.state().late.pop_front() else { return };
-        let Ok(now) = self.now(host).await else { return };
+        let Ok(now) = self.clock.now(host).await else { return };
         let (now_ms, from_ms) = (now.unix_ms.max(late.now_ms), late.lease_end_ms);
         let (queue, lease_ms) = (TIMERS.into(), u64::from(late.timeout_ms) + LEASE_MARGIN_MS);
-        let renew = Step::Renew { queue, messages: late.places, from_ms, now_ms, lease_ms };
+        let renew = QueueStep::Renew { queue, messages: late.places, from_ms, now_ms, lease_ms };
         if let Ok(Opened { messages, .. }) = step(host, renew, now_ms).await {
             self.run_batch(host, messages, now_ms, late.timeout_ms).await;
         }
@@ -150,9 +140,8 @@ impl Queues {
         for _ in 0..TRIES_MAX {
             let run = |(_, timer): &(_, Timer)| {
                 assert!(timer.at_ms <= now_ms, "a timer never runs early");
-                let id = Some(Id { name: timer.id.clone(), first_sent_ms: Some(lease_end_ms) });
-                let (workflow, arguments) = (timer.workflow.clone(), timer.arguments.clone());
-                Operation::RunWith { workflow, arguments, id, mode: Mode::Timer }
+                let id = Id { name: timer.id.clone(), first_sent_ms: Some(lease_end_ms) };
+                Command::Timer(timer.workflow.clone(), timer.arguments.clone(), id)
             };
             let runs = timers.iter().map(run).collect();
             let answers = host.perform(runs, now_ms, timeout_ms).await;
@@ -218,7 +207,7 @@ impl Queues {
 ///
 /// Any that are left only replay, but that costs as much as running them. So after a step that may
 /// have had too many keys to gather in time, smaller ones are tried.
-async fn remove_timers(host: &impl Host, mut timers: &[(Place, Key, usize)]) -> bool {
+async fn remove_timers(host: &impl Host, mut timers: &[(MessageId, Key, usize)]) -> bool {
     let mut count_max = BATCH_TIMERS_MAX;
     while !timers.is_empty() {
         let (mut places, mut keys, mut bytes) = (Vec::new(), Vec::new(), 0);

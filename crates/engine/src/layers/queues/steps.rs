@@ -7,35 +7,28 @@ use leaseflow_protocol::membership::View;
 use leaseflow_protocol::store::RecordGroup;
 use leaseflow_protocol::workflow::Stop;
 use leaseflow_protocol::{Key, Space, Tenure, Value};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::chunks::{open, remove, renew};
+use super::chunks::{ByChunk, hidden, open, remove, renew};
 use super::emptying::{Sort, numbers, sort};
 use super::format::{
-    Message, Names, TIMERS, chunk_key, decode, directory_key, encode, index_key, links_key,
-    outbox_key, page_key, try_decode,
+    Names, TIMERS, chunk_key, delete, directory_key, encode, index_key, links_key, outbox_key,
+    page_key, read, sound_name, try_decode, write,
 };
 use super::index::{Due, Index, Name, Offer, Pointer};
-use super::sites::{Site, sound_name};
+use super::sites::Site;
 use super::sorting::CHUNK_SCATTERED_MAX;
-use crate::execute::Transaction;
 use crate::ids::Priority;
+use crate::transaction::Transaction;
 
 /// What one step opens.
-pub(super) const STEP_CHUNKS_MAX: usize = 64;
+pub(crate) const STEP_CHUNKS_MAX: usize = 64;
 const STEP_PAGES_MAX: usize = 8;
 /// Each is a series in Prometheus.
 const DIRECTORY_QUEUES_MAX: usize = 256;
-/// Whoever takes a pointer has this long to open its chunk and link it again.
-const TAKEN_MS: u64 = 2000;
-
-/// Messages, by chunk and number, in order.
-pub(super) type Places = Vec<(Name, Vec<u16>)>;
-
-/// Each `now_ms` is by its queue's [clock](super::clock).
+/// Each `now_ms` is by its queue's clock.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Step {
+pub(crate) enum QueueStep {
     /// Moves messages from the outboxes in a bit set to new chunks. → [`Sorted`](super::emptying::Sorted)
     Sort(Sort),
     /// Tells an index of a tenure's new chunks. → `()`
@@ -45,42 +38,27 @@ pub(crate) enum Step {
     /// Picks chunks that should have about `max` messages due, and hides them for a while.
     /// Those in groups that the asker has `lost` are only hidden. → [`Taken`]
     Take { queue: String, max: usize, now_ms: u64, lost: Vec<RecordGroup> },
-    /// Leases up to `max` messages that are due. → [`Opened`]
+    /// Leases up to `max` messages that are due. → [`Opened`](super::chunks::Opened)
     Open { queue: String, chunks: Vec<Pointer>, max: usize, now_ms: u64, lease_ms: u64 },
-    /// Gives a new lease to those whose lease still ends at `from_ms`. → [`Opened`]
-    Renew { queue: String, messages: Places, from_ms: u64, now_ms: u64, lease_ms: u64 },
-    /// Removes messages. → [`Removed`]
+    /// Gives a new lease to those whose lease still ends at `from_ms`. → [`Opened`](super::chunks::Opened)
+    Renew { queue: String, messages: ByChunk, from_ms: u64, now_ms: u64, lease_ms: u64 },
+    /// Removes messages. → [`Removed`](super::chunks::Removed)
     Remove {
         queue: String,
-        messages: Places,
+        messages: ByChunk,
         /// If they are timers, their ids.
         timer_keys: Vec<Key>,
     },
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Taken {
+pub(crate) struct Taken {
     pub pointers: Vec<Pointer>,
     /// When to look again, unless the queue is empty.
     pub next: Option<Due>,
 }
 
-#[derive(Serialize, Deserialize)]
-pub(super) struct Opened {
-    pub messages: Vec<(Name, Message)>,
-    /// For each chunk, what is left of it.
-    pub pointers: Vec<Option<Pointer>>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct Removed {
-    pub count: usize,
-    pub emptied: Vec<Name>,
-    /// Some may be left in a lost group, or be yet to come from a backup.
-    pub is_partial: bool,
-}
-
-impl Step {
+impl QueueStep {
     #[cfg(test)]
     pub(crate) fn encode(&self) -> Value {
         encode(self)
@@ -115,7 +93,7 @@ impl Step {
     }
 
     /// Gives its reply. One request must not commit twice, since it names new keys after itself.
-    pub(crate) fn run(
+    pub(crate) fn perform(
         self,
         keys: &mut Transaction<'_>,
         priority: Priority,
@@ -166,21 +144,6 @@ impl Step {
     }
 }
 
-pub(super) fn read<T: DeserializeOwned>(
-    keys: &mut Transaction<'_>,
-    key: &Key,
-) -> Result<Option<T>, Stop> {
-    Ok(keys.read(Space::Queue, key.name())?.map(|value| decode(&value)))
-}
-
-pub(super) fn write(keys: &mut Transaction<'_>, key: &Key, contents: Option<&impl Serialize>) {
-    keys.write(Space::Queue, key.name(), contents.map(encode));
-}
-
-pub(super) fn delete(keys: &mut Transaction<'_>, key: &Key) {
-    keys.write(Space::Queue, key.name(), None);
-}
-
 fn change_index<T>(
     keys: &mut Transaction<'_>,
     names: &mut Names,
@@ -215,11 +178,6 @@ fn add_to_directory(keys: &mut Transaction<'_>, queue: &str) -> Result<(), Stop>
         write(keys, &key, Some(&queues));
     }
     Ok(())
-}
-
-/// It comes back by itself, unless it is replaced first.
-pub(super) fn hidden(pointer: &Pointer, now_ms: u64) -> Pointer {
-    Pointer { due: Due::At(now_ms + TAKEN_MS), ..*pointer }
 }
 
 fn take(

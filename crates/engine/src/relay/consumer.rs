@@ -5,11 +5,14 @@ use std::collections::BTreeMap;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::{Key, Value};
 
-use super::chunks::is_tried_alone;
-use super::format::{Message, TIMERS, event_id, index_key, parse_event_id};
-use super::index::{Due, Name, Pointer};
-use super::relay::{Host, Queues, step, steps};
-use super::steps::{Opened, Places, Removed, STEP_CHUNKS_MAX, Step, Taken};
+use super::host::{Host, step, steps};
+use super::state::Queues;
+use crate::layers::queues::chunks::{ByChunk, Opened, Removed, is_tried_alone};
+use crate::layers::queues::format::{
+    Message, MessageId, TIMERS, event_id, index_key, parse_event_id,
+};
+use crate::layers::queues::index::{Due, Name, Pointer};
+use crate::layers::queues::steps::{QueueStep, STEP_CHUNKS_MAX, Taken};
 use crate::stats::Counter;
 
 /// One may wait for a page in a lost group, and give up before that is known. These outlast that.
@@ -73,10 +76,11 @@ impl Queues {
     pub async fn give_back(&self, host: &impl Host, topic: &str, events: &[Event]) {
         let Some(from_ms) = events.first().map(|event| event.lease_end_ms) else { return };
         let messages = by_chunk(events.iter().filter_map(|it| parse_event_id(&it.id)).collect());
-        let renew = Step::Renew { queue: topic.into(), messages, from_ms, now_ms: 0, lease_ms: 0 };
+        let renew =
+            QueueStep::Renew { queue: topic.into(), messages, from_ms, now_ms: 0, lease_ms: 0 };
         let Ok(Opened { pointers, .. }) = step(host, renew, host.unix_ms()).await else { return };
         let pointers = pointers.into_iter().flatten().collect();
-        let link = Step::Relink { queue: topic.into(), pointers, emptied: Vec::new() };
+        let link = QueueStep::Relink { queue: topic.into(), pointers, emptied: Vec::new() };
         drop(step::<()>(host, link, host.unix_ms()).await);
     }
 
@@ -88,13 +92,13 @@ impl Queues {
     ) -> Result<Batch, Problem> {
         let (max, mut tries) = (ask.max, 1..TAKE_TRIES_MAX);
         let (Taken { pointers: taken, mut next }, now, now_ms, lease_ms) = loop {
-            let (now, outage) = (self.now(host).await?, self.outage());
+            let (now, outage) = (self.clock.now(host).await?, self.outage());
             let (now_ms, lease_ms) = match queue {
                 TIMERS => (now.unix_ms, ask.lease_ms),
                 _ => (now.uptime_ms, ask.lease_ms + now.lag_ms),
             };
             let take =
-                Step::Take { queue: queue.into(), max, now_ms, lost: outage.lost().to_vec() };
+                QueueStep::Take { queue: queue.into(), max, now_ms, lost: outage.lost().to_vec() };
             match step(host, take, now.unix_ms).await {
                 Err(Problem { code: Code::Timeout, .. })
                     if !outage.covers(&index_key(queue)) && tries.next().is_some() => {}
@@ -104,7 +108,8 @@ impl Queues {
         if taken.is_empty() {
             return Ok((Vec::new(), now_ms, next));
         }
-        let open = Step::Open { queue: queue.into(), chunks: taken.clone(), max, now_ms, lease_ms };
+        let open =
+            QueueStep::Open { queue: queue.into(), chunks: taken.clone(), max, now_ms, lease_ms };
         let Opened { messages, pointers: left } = step(host, open, now.unix_ms).await?;
         // A chunk keeps its place in line, but not for events that only keep coming back. Those
         // that are tried alone take a call each, which new events must not wait for.
@@ -126,13 +131,13 @@ impl Queues {
         }
         next = pointers.iter().map(|pointer| pointer.due).chain(next).min();
         // If this fails, the pointers come back by themselves.
-        let link = Step::Relink { queue: queue.into(), pointers, emptied };
+        let link = QueueStep::Relink { queue: queue.into(), pointers, emptied };
         drop(step::<()>(host, link, now.unix_ms).await);
         Ok((messages, now_ms, next))
     }
 }
 
-pub(super) fn by_chunk(mut places: Vec<(Name, u16)>) -> Places {
+pub(super) fn by_chunk(mut places: Vec<MessageId>) -> ByChunk {
     places.sort_unstable();
     let mut chunks = BTreeMap::<Name, Vec<u16>>::new();
     places.into_iter().for_each(|(name, number)| chunks.entry(name).or_default().push(number));
@@ -143,14 +148,14 @@ pub(super) fn by_chunk(mut places: Vec<(Name, u16)>) -> Places {
 pub(super) async fn remove(
     host: &impl Host,
     queue: &str,
-    places: Vec<(Name, u16)>,
+    places: Vec<MessageId>,
     mut timer_keys: Vec<Key>,
 ) -> Result<usize, Problem> {
     let chunks = by_chunk(places);
     if chunks.is_empty() {
         return Ok(0);
     }
-    let removal = |messages: &[_]| Step::Remove {
+    let removal = |messages: &[_]| QueueStep::Remove {
         queue: queue.into(),
         messages: messages.to_vec(),
         timer_keys: std::mem::take(&mut timer_keys),
@@ -165,7 +170,7 @@ pub(super) async fn remove(
     }
     if !emptied.is_empty() {
         // If this fails, whoever next takes those pointers finds their chunks gone.
-        let unlink = Step::Relink { queue: queue.into(), pointers: Vec::new(), emptied };
+        let unlink = QueueStep::Relink { queue: queue.into(), pointers: Vec::new(), emptied };
         drop(step::<()>(host, unlink, host.unix_ms()).await);
     }
     if is_partial {

@@ -5,29 +5,27 @@
 use std::sync::Once;
 
 use leaseflow_protocol::id::{
-    PLACEHOLDER, encode_date, is_id, is_pinned, pinned, placeholder, split_date,
+    PLACEHOLDER, encode_date, is_pinned, pinned, placeholder, split_date,
 };
 use leaseflow_protocol::limits::{
     KEY_BYTES_MAX, VALUE_BYTES_MAX, WORKFLOW_MESSAGE_BYTES_MAX, WORKFLOW_MESSAGES_MAX,
 };
-use leaseflow_protocol::request::Mode;
-use leaseflow_protocol::workflow::{self, NotACounter, Schedule, Scheduled, Stop, is_topic};
+use leaseflow_protocol::workflow::{Schedule, Scheduled, Stop, is_topic};
 use leaseflow_protocol::{Fingerprint, Key, Space, Tenure, Value, check_json};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::emptying::write_chunks;
 use super::format::{
     Guard, Message, Names, OUTBOXES, Post, TIMERS, Timer, chunk_key, decode, encode, is_backed_up,
-    outbox_key, outbox_of, parse_chunk, pointer_to, push, try_decode,
+    outbox_key, outbox_of, parse_chunk, pointer_to, push, try_decode, write,
 };
 use super::lists::{register, site_for_list};
 use super::sites::Site;
 use super::sorting::{Sorting, Waiting, messages_in};
-use super::steps::write;
 use crate::decision::first_use;
-use crate::execute::{Transaction, stored_name};
+use crate::health::Outage;
 use crate::ids::Priority;
-use crate::submission::Submission;
+use crate::transaction::Transaction;
 
 /// An outbox takes no more once it has this much. When all are full, workflows are refused.
 const OUTBOX_BYTES_MAX: usize = 256 << 10;
@@ -35,10 +33,28 @@ const OUTBOX_BYTES_MAX: usize = 256 << 10;
 /// keep every one busy, and so all later runs would miss too.
 const MISSED_OUTBOXES: usize = 4;
 
-/// A workflow's transaction, with the events and timers that it has made so far.
-pub(crate) struct Posting<'a, 'b> {
-    transaction: &'a mut Transaction<'b>,
-    submission: &'a Submission,
+/// The request that a run is for.
+#[derive(Clone, Copy)]
+pub(crate) struct Sender<'a> {
+    pub priority: Priority,
+    pub id: Option<&'a str>,
+    pub fingerprint: Option<Fingerprint>,
+    /// It was made by a timer that came due, and not by a client.
+    pub is_due_timer: bool,
+}
+
+impl Sender<'_> {
+    /// Whether it has the id of a timer, given that it has no outcome yet.
+    pub(crate) fn is_timer(self, transaction: &mut Transaction<'_>) -> Result<bool, Stop> {
+        let Some(id) = self.id else { return Ok(false) };
+        let has_placeholder = transaction.read(Space::Id, id)?.is_some();
+        Ok(has_placeholder || self.is_due_timer)
+    }
+}
+
+/// The events and timers that a run has made so far.
+pub(crate) struct Posting<'a> {
+    pub sender: Sender<'a>,
     /// Encoded [`Post`]s.
     events: Vec<u8>,
     timers: Vec<(Timer, Option<Fingerprint>)>,
@@ -46,46 +62,52 @@ pub(crate) struct Posting<'a, 'b> {
     bytes: usize,
 }
 
-impl<'a, 'b> Posting<'a, 'b> {
-    pub(crate) fn new(transaction: &'a mut Transaction<'b>, submission: &'a Submission) -> Self {
-        Self { transaction, submission, events: Vec::new(), timers: Vec::new(), count: 0, bytes: 0 }
+impl<'a> Posting<'a> {
+    pub(crate) fn new(sender: Sender<'a>) -> Self {
+        Self { sender, events: Vec::new(), timers: Vec::new(), count: 0, bytes: 0 }
     }
 
-    fn admit(&mut self, body: &Value) -> Result<(), Stop> {
+    fn admit(&mut self, transaction: &mut Transaction<'_>, body: &Value) -> Result<(), Stop> {
         (self.count, self.bytes) = (self.count + 1, self.bytes + body.len());
-        let transaction = &mut *self.transaction;
         transaction.check("bytes in an event or a timer", body.len(), VALUE_BYTES_MAX)?;
         transaction.check("events and timers in a workflow", self.count, WORKFLOW_MESSAGES_MAX)?;
         transaction.check("bytes of events and timers", self.bytes, WORKFLOW_MESSAGE_BYTES_MAX)
     }
 
     /// For the latest message. Any id will do, so it is one whose group answers.
-    fn make_up_id(&self) -> String {
-        let Priority { unix_ms, seed } = self.submission.priority;
+    fn make_up_id(&self, outage: &Outage) -> String {
+        let Priority { unix_ms, seed } = self.sender.priority;
         let numbers = (self.count..).step_by(WORKFLOW_MESSAGES_MAX);
         let mut ids = numbers.map(|it| with_checksum(&format!("timer-{unix_ms}-{seed:016x}-{it}")));
-        let outage = self.transaction.outage();
         let is_sound = |id: &String| outage.lost().is_empty() || !outage.covers(&Key::id(id));
         ids.find(is_sound).expect("some shard is not lost")
     }
 
     /// If `id` has been used, what it stands for, where that is known.
-    fn earlier_use(&mut self, id: &str) -> Option<Option<Fingerprint>> {
-        if Some(id) == self.submission.operation.id() {
-            return Some(self.submission.fingerprint);
+    fn earlier_use(
+        &self,
+        transaction: &mut Transaction<'_>,
+        id: &str,
+    ) -> Option<Option<Fingerprint>> {
+        if Some(id) == self.sender.id {
+            return Some(self.sender.fingerprint);
         }
         if let Some((_, fingerprint)) = self.timers.iter().find(|(timer, _)| timer.id == id) {
             return Some(*fingerprint);
         }
         // A miss does not stop the run, so that one miss finds all of its timers' ids.
-        let stored = self.transaction.read(Space::Id, id).ok().flatten();
+        let stored = transaction.read(Space::Id, id).ok().flatten();
         // Whoever has an id that was made up was given it by a call that scheduled it.
         stored.map(|stored| first_use(&stored)).or(is_made_up(id).then_some(None))
     }
 
     /// For a run that commits: adds its messages to its writes. Says whether there was room.
-    pub(crate) fn finish(self, tenure: Tenure) -> Result<bool, Stop> {
-        let Self { transaction, submission, events: mut posts, timers, .. } = self;
+    pub(crate) fn finish(
+        self,
+        transaction: &mut Transaction<'_>,
+        tenure: Tenure,
+    ) -> Result<bool, Stop> {
+        let Self { sender, events: mut posts, timers, .. } = self;
         for (timer, fingerprint) in timers {
             // All are touched before any stops the run, so that one miss finds them all.
             let Ok(None) = transaction.read(Space::Id, &timer.id) else { continue };
@@ -97,64 +119,37 @@ impl<'a, 'b> Posting<'a, 'b> {
         if posts.is_empty() || transaction.has_missed() {
             return Ok(true);
         }
-        append(transaction, tenure, submission.priority, Names::of(submission.priority), &posts)
-    }
-}
-
-impl workflow::Transaction for Posting<'_, '_> {
-    fn get(&mut self, key: &str) -> Result<Option<Value>, Stop> {
-        self.transaction.get(key)
+        append(transaction, tenure, sender.priority, Names::of(sender.priority), &posts)
     }
 
-    fn set(&mut self, key: &str, value: Option<Value>) -> Result<(), Stop> {
-        self.transaction.set(key, value)
-    }
-
-    fn add(&mut self, key: &str, amount: u64) -> Result<Result<(), NotACounter>, Stop> {
-        self.transaction.add(key, amount)
-    }
-
-    fn take(&mut self, key: &str, amount: u64) -> Result<Result<u64, NotACounter>, Stop> {
-        self.transaction.take(key, amount)
-    }
-
-    fn chores(&self) -> usize {
-        self.transaction.chores()
-    }
-
-    fn set_limits(&mut self, keys: usize, key_bytes: usize, value_bytes: usize) {
-        self.transaction.set_limits(keys, key_bytes, value_bytes);
-    }
-
-    fn id(&self) -> Option<&str> {
-        self.submission.operation.id()
-    }
-
-    fn is_timer(&mut self) -> Result<bool, Stop> {
-        is_timer(self.submission, self.transaction)
-    }
-
-    fn emit(&mut self, topic: &str, body: Value) -> Result<(), Stop> {
+    pub(crate) fn emit(
+        &mut self,
+        transaction: &mut Transaction<'_>,
+        topic: &str,
+        body: Value,
+    ) -> Result<(), Stop> {
         assert!(is_topic(topic), "the runner checks a topic's name");
-        self.admit(&body)?;
+        self.admit(transaction, &body)?;
         push(&mut self.events, &Post::Message { queue: topic, due_ms: 0, body });
         Ok(())
     }
 
-    fn schedule(&mut self, timer: Schedule<'_>) -> Result<Scheduled, Stop> {
+    /// Its id is the name that its outcome would be stored under.
+    pub(crate) fn schedule(
+        &mut self,
+        transaction: &mut Transaction<'_>,
+        timer: Schedule<'_>,
+    ) -> Result<Scheduled, Stop> {
         let Schedule { workflow, arguments, at_ms, id } = timer;
-        assert!(id.is_none_or(is_id), "the runner checks an id");
-        let id = id.map(|spelled| stored_name(spelled, self.transaction)).transpose()?;
-        let id = id.as_deref();
-        self.admit(&arguments)?;
+        self.admit(transaction, &arguments)?;
         let fingerprint = Fingerprint::of(workflow, &arguments).ok();
         if let Some(id) = id
-            && let Some(first) = self.earlier_use(id)
+            && let Some(first) = self.earlier_use(transaction, id)
         {
             if first.zip(fingerprint).is_some_and(|(first, now)| first != now) {
                 return Ok(Scheduled::IdReused);
             }
-            if Some(id) == self.id() {
+            if Some(id) == self.sender.id {
                 // It may be meant, and so be in every run.
                 static WARNING: Once = Once::new();
                 let advice = "a timer schedules its own id, which changes nothing; to run again \
@@ -163,22 +158,15 @@ impl workflow::Transaction for Posting<'_, '_> {
             }
             return Ok(Scheduled::Repeat(id.to_owned()));
         }
-        let (guard, id) = (Guard::Placeholder, id.map_or_else(|| self.make_up_id(), str::to_owned));
+        let (guard, id) = (
+            Guard::Placeholder,
+            id.map_or_else(|| self.make_up_id(transaction.outage()), str::to_owned),
+        );
         let timer =
             Timer { id: id.clone(), guard, at_ms, workflow: workflow.to_owned(), arguments };
         self.timers.push((timer, fingerprint));
         Ok(Scheduled::New(id))
     }
-}
-
-/// Whether a request that has no outcome yet has the id of a timer.
-pub(crate) fn is_timer(
-    submission: &Submission,
-    transaction: &mut Transaction<'_>,
-) -> Result<bool, Stop> {
-    let Some(id) = submission.operation.id() else { return Ok(false) };
-    let has_placeholder = transaction.read(Space::Id, id)?.is_some();
-    Ok(has_placeholder || submission.mode.as_deref() == Some(&Mode::Timer))
 }
 
 /// Uses any of the tenure's outboxes that is at hand. With none, the run misses one. If it is

@@ -17,7 +17,7 @@ use super::sites::Site;
 use crate::ids::{Map, Set};
 
 /// Names a chunk or a page. None is ever used twice.
-pub(super) type Name = u128;
+pub(crate) type Name = u128;
 
 /// Pointers in a page. Tests have small pages, so that short queues spill.
 const PAGE_POINTERS: usize = if cfg!(test) { 4 } else { 64 };
@@ -33,12 +33,12 @@ const RETIRED_MAKER_MS: u64 = 3_600_000;
 pub(crate) enum Due {
     /// Its time has come, and this is its turn. So no clock can hold back a new event.
     Ready(u64),
-    /// In milliseconds, by the queue's [clock](super::clock).
+    /// In milliseconds, by the queue's clock.
     At(u64),
 }
 
 impl Due {
-    pub(super) fn unix_ms(self) -> u64 {
+    pub(crate) fn unix_ms(self) -> u64 {
         if let Self::At(unix_ms) = self { unix_ms } else { 0 }
     }
 
@@ -53,14 +53,14 @@ impl Due {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "StoredPointer", into = "StoredPointer")]
 pub(crate) struct Pointer {
-    pub(super) due: Due,
-    pub(super) name: Name,
+    pub(crate) due: Due,
+    pub(crate) name: Name,
     /// Zero for a chunk. Otherwise it is a page of pointers that are one lower.
-    pub(super) height: u8,
+    pub(crate) height: u8,
     /// How many messages it led to when it was made, less any that another pointer counts.
-    pub(super) count: u64,
+    pub(crate) count: u64,
     /// Which key has the chunk.
-    pub(super) site: Site,
+    pub(crate) site: Site,
 }
 
 /// The site goes above the height in one byte, so that outboxes in backups without it still decode.
@@ -79,7 +79,7 @@ impl From<Pointer> for StoredPointer {
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct Index {
+pub(crate) struct Index {
     turns: u64,
     /// In order of when they are due, after [`Self::advance`].
     pub pointers: Vec<Pointer>,
@@ -89,11 +89,11 @@ pub(super) struct Index {
 /// What one of a tenure's lists has for an index.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Offer {
-    pub(super) site: Site,
+    pub(crate) site: Site,
     /// Every chunk of these sorts is among `chunks`, or is linked. Earlier ones may be parked.
-    pub(super) sorts: Range<u64>,
+    pub(crate) sorts: Range<u64>,
     /// Each with the number of its sort.
-    pub(super) chunks: Vec<(u64, Pointer)>,
+    pub(crate) chunks: Vec<(u64, Pointer)>,
 }
 
 /// A list whose chunks have been linked. Each numbers its own sorts.
@@ -127,7 +127,7 @@ impl Maker {
 impl Index {
     /// Adds a tenure's new chunks. Those that an earlier try has added may be in pages by now, so
     /// they are known by their sorts. They are linked again even so, but count nothing.
-    pub(super) fn add(&mut self, tenure: Tenure, Offer { site, sorts, chunks }: &Offer) {
+    pub(crate) fn add(&mut self, tenure: Tenure, Offer { site, sorts, chunks }: &Offer) {
         let is_theirs = |it: &Maker| (it.tenure, it.site) == (tenure, *site);
         let place = self.makers.iter().position(is_theirs).unwrap_or_else(|| {
             self.makers.push(Maker { tenure, site: *site, counted: Vec::new(), retired_ms: None });
@@ -145,7 +145,7 @@ impl Index {
 
     /// Replaces the pointers to chunks that have been added. One that is in a page stays there, and
     /// goes on counting its chunk's messages.
-    pub(super) fn update(&mut self, pointers: Vec<Pointer>, emptied: &[Name]) {
+    pub(crate) fn update(&mut self, pointers: Vec<Pointer>, emptied: &[Name]) {
         let names = pointers.iter().map(|pointer| pointer.name).chain(emptied.iter().copied());
         let mut counted: Map<Name, u64> = names.map(|name| (name, 0)).collect();
         self.pointers.retain(|old| {
@@ -156,7 +156,7 @@ impl Index {
         self.pointers.extend(pointers.into_iter().map(recount));
     }
 
-    pub(super) fn forget_retired_makers(&mut self, view: &View, now_ms: u64) {
+    pub(crate) fn forget_retired_makers(&mut self, view: &View, now_ms: u64) {
         self.makers.retain_mut(|maker| {
             !view.is_retired(maker.tenure)
                 || now_ms < *maker.retired_ms.get_or_insert(now_ms) + RETIRED_MAKER_MS
@@ -164,7 +164,7 @@ impl Index {
     }
 
     /// Puts whatever is due by `now_ms` at the back of the line of those that are ready.
-    pub(super) fn advance(&mut self, now_ms: u64) {
+    pub(crate) fn advance(&mut self, now_ms: u64) {
         self.pointers.sort_by_key(|pointer| pointer.due);
         for pointer in &mut self.pointers {
             if matches!(pointer.due, Due::At(due_ms) if due_ms <= now_ms) {
@@ -175,7 +175,7 @@ impl Index {
     }
 
     /// Takes out the contents of a new page, if one is needed.
-    pub(super) fn spill(&mut self, name: Name) -> Option<Vec<Pointer>> {
+    pub(crate) fn spill(&mut self, name: Name) -> Option<Vec<Pointer>> {
         self.pointers.sort_by_key(|pointer| pointer.due);
         let tallest = self.pointers.iter().map(|pointer| pointer.height).max()?;
         let places_at = |height| {

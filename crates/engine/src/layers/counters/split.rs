@@ -2,14 +2,12 @@
 
 use leaseflow_protocol::membership::Member;
 use leaseflow_protocol::workflow::count_of;
-use leaseflow_protocol::{Key, Space, Value};
+use leaseflow_protocol::{Key, Space, Tag, Value};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::stats::Counter;
 
-/// No JSON starts with this.
-const SPLIT_TAG: u8 = 0;
 /// A refill leaves enough for at least this many others.
 const REFILLS_IN_POOL_MIN: i128 = 32;
 /// An escrow is not worth its trip unless it covers this many takes.
@@ -48,22 +46,24 @@ impl From<&Member> for Owner {
 /// The value of a counter's own key while it is split.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Split {
-    pub(super) pool: i128,
+    pub(crate) pool: i128,
     pub(crate) owners: Vec<Owner>,
 }
 
 impl Split {
     /// `None` if the value is plain JSON.
     pub fn decode(value: &[u8]) -> Option<Self> {
-        postcard::from_bytes(value.strip_prefix(&[SPLIT_TAG])?).ok()
+        postcard::from_bytes(Tag::SplitCounter.strip(value)?).ok()
     }
 
     pub(crate) fn is_split(value: &[u8]) -> bool {
-        value.first() == Some(&SPLIT_TAG)
+        Tag::SplitCounter.strip(value).is_some()
     }
 
-    pub(super) fn encode(&self) -> Value {
-        postcard::to_extend(self, vec![SPLIT_TAG]).expect("a split can be encoded").into()
+    pub(crate) fn encode(&self) -> Value {
+        postcard::to_extend(self, vec![Tag::SplitCounter as u8])
+            .expect("a split can be encoded")
+            .into()
     }
 
     /// The keys that hold the rest of the count.

@@ -10,12 +10,13 @@ use std::sync::Arc;
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 
-use super::emptying::{Sort, Sorted};
-use super::format::{OUTBOXES, TIMERS, decode, index_key, registry_key};
-use super::index::Offer;
-use super::relay::{Host, INDEX_TIMEOUT_MS, Queues, RETRY_PAUSE_MS, sleep, steps_within};
-use super::sites::Site;
-use super::steps::Step;
+use super::host::{Host, INDEX_TIMEOUT_MS, RETRY_PAUSE_MS, sleep, steps_within};
+use super::state::Queues;
+use crate::layers::queues::emptying::{Sort, Sorted};
+use crate::layers::queues::format::{OUTBOXES, TIMERS, decode, index_key, registry_key};
+use crate::layers::queues::index::Offer;
+use crate::layers::queues::sites::Site;
+use crate::layers::queues::steps::QueueStep;
 use crate::stats::Counter;
 
 /// The pause between rounds of sorting, which is what makes chunks large under load.
@@ -137,7 +138,7 @@ impl Queues {
 
     async fn sort_and_link(&self, host: &impl Host, round: &mut Round) -> Progress {
         let dated_ms = host.unix_ms().saturating_sub(HEAD_START_MS);
-        let sort = vec![Step::Sort(round.sort.clone())];
+        let sort = vec![QueueStep::Sort(round.sort.clone())];
         let sorted = steps_within(host, sort, dated_ms, round.timeout_ms).await.pop();
         let Some(Ok(Sorted { links, left, postponed, site, events, timers })) = sorted else {
             sleep(host, RETRY_PAUSE_MS).await;
@@ -179,7 +180,7 @@ impl Queues {
     ) {
         let tenure = next.tenure;
         let links =
-            offers.iter().cloned().map(|(queue, offer)| Step::Link { queue, tenure, offer });
+            offers.iter().cloned().map(|(queue, offer)| QueueStep::Link { queue, tenure, offer });
         let replies = steps_within::<()>(host, links.collect(), unix_ms, timeout_ms).await;
         for ((queue, offer), _) in offers.iter().zip(replies).filter(|(_, it)| it.is_ok()) {
             let pointers = offer.chunks.iter().map(|(_, pointer)| pointer);

@@ -1,0 +1,83 @@
+//! All that an engine can be asked to do.
+//!
+//! Clients' bytes are decoded only as an [`Operation`], so they cannot name any of the rest.
+
+use leaseflow_protocol::request::Operation;
+use leaseflow_protocol::{Id, Value};
+use serde::{Deserialize, Serialize};
+
+/// One strictly serializable transaction.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// What any client may send.
+    Client(Operation),
+    /// Runs the workflow, with the arguments, of a timer that has come due.
+    Timer(String, Value, Id),
+    /// Runs a workflow with arguments, to no effect. Answered by `Found`, with JSON that says what
+    /// it would have done. Only HTTP offers it, since that may be longer than a frame.
+    DryRun(String, Value),
+    /// One encoded step in the delivery of events and timers. Answered by `Found`.
+    Queue(Value),
+}
+
+impl From<Operation> for Command {
+    fn from(operation: Operation) -> Self {
+        Self::Client(operation)
+    }
+}
+
+impl Command {
+    /// The workflow that it calls, if any, and the arguments.
+    pub fn call(&self) -> Option<(&str, &Value)> {
+        match self {
+            Self::Client(
+                Operation::Run { workflow, arguments, .. }
+                | Operation::RunWith { workflow, arguments, .. },
+            )
+            | Self::Timer(workflow, arguments, _)
+            | Self::DryRun(workflow, arguments) => Some((workflow, arguments)),
+            Self::Client(_) | Self::Queue(_) => None,
+        }
+    }
+
+    /// The name of its id, if it has one.
+    pub fn id(&self) -> Option<&str> {
+        self.dated_id().map(|id| id.name.as_str())
+    }
+
+    pub(crate) fn dated_id(&self) -> Option<&Id> {
+        match self {
+            Self::Client(operation) => operation.dated_id(),
+            Self::Timer(.., id) => Some(id),
+            Self::DryRun(..) | Self::Queue(_) => None,
+        }
+    }
+
+    pub(crate) fn dated_id_mut(&mut self) -> Option<&mut Id> {
+        match self {
+            Self::Client(operation) => operation.dated_id_mut(),
+            Self::Timer(.., id) => Some(id),
+            Self::DryRun(..) | Self::Queue(_) => None,
+        }
+    }
+
+    pub(crate) fn is_repeatable(&self) -> bool {
+        self.id().is_some() || matches!(self, Self::Client(it) if it.is_repeatable())
+    }
+
+    pub(crate) fn is_bulk(&self) -> bool {
+        matches!(self, Self::Client(operation) if operation.is_bulk())
+    }
+
+    /// About what it takes up in a queue.
+    pub fn size_bytes(&self) -> usize {
+        let contents = match self {
+            Self::Client(operation) => return operation.size_bytes(),
+            Self::Timer(workflow, arguments, _) | Self::DryRun(workflow, arguments) => {
+                workflow.len() + arguments.len()
+            }
+            Self::Queue(step) => step.len(),
+        };
+        Operation::OVERHEAD_BYTES + contents + self.id().map_or(0, str::len)
+    }
+}

@@ -1,0 +1,106 @@
+//! The `tx` that a workflow is given. It keeps to the limits, and takes each call to its layer.
+
+use leaseflow_protocol::id::is_id;
+use leaseflow_protocol::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX, WORKFLOW_KEYS_MAX};
+use leaseflow_protocol::workflow::{self, NotACounter, Schedule, Scheduled, Stop};
+use leaseflow_protocol::{Key, Space, Tenure, Value};
+use smallvec::SmallVec;
+
+use super::quoted_ids::stored_name;
+use crate::layers::counters::{Counters, read_whole, replace};
+use crate::layers::queues::{Posting, Sender};
+use crate::transaction::{Transaction, USUAL_KEYS};
+
+pub(super) struct Api<'a, 'b> {
+    keys: &'a mut Transaction<'b>,
+    counters: &'a Counters<'a>,
+    posting: Posting<'a>,
+    /// The keys that the workflow has named, which is what its limit counts.
+    named: SmallVec<[Key; USUAL_KEYS]>,
+    keys_max: usize,
+    key_bytes_max: usize,
+    value_bytes_max: usize,
+}
+
+impl<'a, 'b> Api<'a, 'b> {
+    pub(super) fn new(
+        keys: &'a mut Transaction<'b>,
+        counters: &'a Counters<'a>,
+        sender: Sender<'a>,
+    ) -> Self {
+        Self {
+            keys,
+            counters,
+            posting: Posting::new(sender),
+            named: SmallVec::new(),
+            keys_max: WORKFLOW_KEYS_MAX,
+            key_bytes_max: KEY_BYTES_MAX,
+            value_bytes_max: VALUE_BYTES_MAX,
+        }
+    }
+
+    /// For a run that commits: writes what the layers have kept back. Says whether there was room.
+    pub(super) fn finish(self, tenure: Tenure) -> Result<bool, Stop> {
+        self.posting.finish(self.keys, tenure)
+    }
+
+    fn check_key(&mut self, key: &str) -> Result<(), Stop> {
+        self.keys.check("bytes in a key", key.len(), self.key_bytes_max)?;
+        if !self.named.iter().any(|named| named.is(Space::User, key)) {
+            self.named.push(self.keys.key_named(Space::User, key));
+            self.keys.chores += 1;
+        }
+        self.keys.check("keys in a workflow", self.named.len(), self.keys_max)
+    }
+}
+
+impl workflow::Transaction for Api<'_, '_> {
+    fn get(&mut self, key: &str) -> Result<Option<Value>, Stop> {
+        self.check_key(key)?;
+        read_whole(self.keys, key)
+    }
+
+    fn set(&mut self, key: &str, value: Option<Value>) -> Result<(), Stop> {
+        self.check_key(key)?;
+        let bytes = value.as_ref().map_or(0, |value| value.len());
+        self.keys.check("bytes in a value", bytes, self.value_bytes_max)?;
+        replace(self.keys, key, value);
+        Ok(())
+    }
+
+    fn set_limits(&mut self, keys: usize, key_bytes: usize, value_bytes: usize) {
+        (self.keys_max, self.key_bytes_max, self.value_bytes_max) = (keys, key_bytes, value_bytes);
+    }
+
+    fn chores(&self) -> usize {
+        self.keys.chores
+    }
+
+    fn add(&mut self, key: &str, amount: u64) -> Result<Result<(), NotACounter>, Stop> {
+        self.check_key(key)?;
+        Ok(self.counters.count(self.keys, key, amount.into())?.map(drop))
+    }
+
+    fn take(&mut self, key: &str, amount: u64) -> Result<Result<u64, NotACounter>, Stop> {
+        self.check_key(key)?;
+        Ok(self.counters.count(self.keys, key, -i128::from(amount))?.map(|change| -change as u64))
+    }
+
+    fn id(&self) -> Option<&str> {
+        self.posting.sender.id
+    }
+
+    fn is_timer(&mut self) -> Result<bool, Stop> {
+        self.posting.sender.is_timer(self.keys)
+    }
+
+    fn emit(&mut self, topic: &str, body: Value) -> Result<(), Stop> {
+        self.posting.emit(self.keys, topic, body)
+    }
+
+    fn schedule(&mut self, timer: Schedule<'_>) -> Result<Scheduled, Stop> {
+        assert!(timer.id.is_none_or(is_id), "the runner checks an id");
+        let id = timer.id.map(|spelled| stored_name(spelled, self.keys)).transpose()?;
+        self.posting.schedule(self.keys, Schedule { id: id.as_deref(), ..timer })
+    }
+}

@@ -1,0 +1,37 @@
+//! A run: one execution of a job. A job that misses a key has another.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use leaseflow_protocol::request::Answer;
+
+use crate::ids::JobId;
+use crate::layers::counters::Owner;
+use crate::submission::Submission;
+use crate::transaction::Want;
+
+#[derive(Debug)]
+pub(crate) struct Run {
+    pub job: JobId,
+    pub submission: Arc<Submission>,
+    pub cells: Range<usize>,
+    /// If it misses, the runs after it would only change its keys again.
+    pub reserves: bool,
+    /// It has missed before, so it goes on past a miss, to find more keys at once.
+    pub speculates: bool,
+    /// The worker that could have run it without help, given escrows of its counters.
+    pub escrow_owner: Option<Owner>,
+    pub end: RunEnd,
+    /// So it may have taken very long, even if it also missed.
+    pub has_passed_a_limit: bool,
+}
+
+#[derive(Debug)]
+pub(crate) enum RunEnd {
+    NotStarted,
+    Answered(Answer),
+    /// It needs more than it was given, and had no effects. These are all that it touched.
+    Missed(Vec<Want>),
+    /// The same, but it will touch these only if the runs on its sequence keep their order.
+    Reconnoitred(Vec<Want>),
+}

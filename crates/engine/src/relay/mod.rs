@@ -1,0 +1,27 @@
+//! The loops that deliver events and run timers, by asking for the [queues](crate::layers::queues)' steps.
+//!
+//! They are clients of the engine like any other, written as futures that wait only for their
+//! [`Host`]. So a server, the simulator and the testbed all run the same ones. Any may stop at any
+//! point, or run beside a copy of itself. Where no workflow emits or schedules, all that they do
+//! is for one worker to read a few records from when a tenure ends until it is retired.
+//!
+//! | Module | Is |
+//! |---|---|
+//! | `host` | How they ask for a step, and wait |
+//! | `clock` | When a timer is due, and when a lease is over |
+//! | `batch_size` | How many timers a worker takes at once |
+//! | `state` | What one worker's loops share |
+//! | `delivery` | From outboxes to indexes |
+//! | `consumer`, `timers` | From indexes to whoever receives events, and to timers' workflows |
+
+mod batch_size;
+mod clock;
+mod consumer;
+mod delivery;
+mod host;
+mod state;
+mod timers;
+
+pub use self::consumer::{Event, Receive};
+pub use self::host::Host;
+pub use self::state::Queues;

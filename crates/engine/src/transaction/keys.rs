@@ -1,0 +1,268 @@
+//! A run's reads and writes.
+//!
+//! A read of a key that was not gathered stops the run, so a workflow that declares none of its
+//! keys would find one at each try. A run that *speculates* is given a guess instead, and goes on. It
+//! has no effects, so a wrong guess costs only a key that is gathered in vain.
+
+use leaseflow_protocol::limits::WORKFLOW_KEYS_MAX;
+use leaseflow_protocol::workflow::Stop;
+use leaseflow_protocol::{Key, Space, Value};
+use smallvec::{SmallVec, smallvec};
+
+use super::cell::{Cell, SequenceHint};
+use crate::health::Outage;
+use crate::ids::Map;
+
+/// A run with no more keys than this allocates nothing here.
+pub(crate) const USUAL_KEYS: usize = 10;
+/// Up to this many keys are searched one by one, which beats hashing for a usual workflow.
+/// A merge of counters can have tens of thousands.
+const SEARCHED_KEYS_MAX: usize = 2 * WORKFLOW_KEYS_MAX;
+
+/// A guess may send a workflow round a loop, so a run is stopped after this many.
+const GUESSES_MAX: usize = 4 * WORKFLOW_KEYS_MAX;
+
+/// What a run has done to one key.
+#[derive(Clone, Default)]
+pub(super) enum Access {
+    #[default]
+    Untouched,
+    Read,
+    Wrote(Option<Value>),
+}
+
+pub(crate) struct Transaction<'a> {
+    pub(super) cells: &'a mut [Cell],
+    /// The cells of the keys that were gathered for this run.
+    pub(super) gathered: &'a [usize],
+    /// The keys that it touched besides.
+    ungathered: Vec<Key>,
+    /// One for each gathered key, then one for each other one.
+    pub(super) accesses: SmallVec<[Access; USUAL_KEYS]>,
+    /// Every key's place in `accesses`, once there are too many to search.
+    places: Map<Key, usize>,
+    outage: Option<&'a Outage>,
+    /// See [`leaseflow_protocol::workflow::Transaction::chores`].
+    pub(crate) chores: usize,
+    /// Keys tend to be touched in the order declared, so searches start here.
+    cursor: usize,
+    pub(super) read_ungathered: bool,
+    guesses_left: usize,
+    /// In a reconnaissance run, what the last key of the sequence held.
+    pub(super) sequence_hint: Option<&'a SequenceHint>,
+    /// The place of the counter that the run stopped at, with no part of it gathered.
+    pub(super) ungathered_counter: Option<usize>,
+    passed_limit: Option<String>,
+}
+
+impl<'a> Transaction<'a> {
+    pub(crate) fn new(cells: &'a mut [Cell], gathered: &'a [usize]) -> Self {
+        let mut transaction = Self {
+            cells,
+            gathered,
+            ungathered: Vec::new(),
+            accesses: smallvec![Access::Untouched; gathered.len()],
+            places: Map::default(),
+            outage: None,
+            chores: 0,
+            cursor: 0,
+            read_ungathered: false,
+            guesses_left: 0,
+            sequence_hint: None,
+            ungathered_counter: None,
+            passed_limit: None,
+        };
+        transaction.index_new_keys();
+        transaction
+    }
+
+    pub(crate) fn speculating(
+        self,
+        speculates: bool,
+        sequence_hint: Option<&'a SequenceHint>,
+    ) -> Self {
+        Self { guesses_left: if speculates { GUESSES_MAX } else { 0 }, sequence_hint, ..self }
+    }
+
+    pub(crate) fn during(self, outage: &'a Outage) -> Self {
+        Self { outage: Some(outage), ..self }
+    }
+
+    pub(crate) fn outage(&self) -> &'a Outage {
+        self.outage.expect("a run that uses queues is part of a tenure")
+    }
+
+    /// Whether the key is at hand, or could be gathered without waiting for a lost shard.
+    pub(crate) fn can_reach(&self, key: &Key) -> bool {
+        !self.outage().covers(key) || self.gathered_keys().any(|gathered| gathered == key)
+    }
+
+    pub(crate) fn speculates(&self) -> bool {
+        self.guesses_left > 0
+    }
+
+    fn index_new_keys(&mut self) {
+        if self.accesses.len() > SEARCHED_KEYS_MAX {
+            self.places.reserve(self.accesses.len() - self.places.len());
+            for place in self.places.len()..self.accesses.len() {
+                self.places.insert(self.key(place).clone(), place);
+            }
+        }
+    }
+
+    fn cell(&self, place: usize) -> Option<&Cell> {
+        self.gathered.get(place).map(|index| &self.cells[*index])
+    }
+
+    pub(super) fn key(&self, place: usize) -> &Key {
+        self.cell(place)
+            .map_or_else(|| &self.ungathered[place - self.gathered.len()], |cell| &cell.key)
+    }
+
+    fn find(&self, space: Space, name: &str) -> Option<usize> {
+        let mut places = (self.cursor..self.accesses.len()).chain(0..self.cursor);
+        let is_wanted = |place: &usize| self.key(*place).is(space, name);
+        if self.places.is_empty() {
+            return places.find(is_wanted);
+        }
+        places.take(2).find(is_wanted).or_else(|| self.places.get(&Key::new(space, name)).copied())
+    }
+
+    /// `None` if the key is an ungathered key that has not been written.
+    fn value_at(&self, place: usize) -> Option<Option<Value>> {
+        match (&self.accesses[place], self.cell(place)) {
+            (Access::Wrote(value), _) | (_, Some(Cell { value, .. })) => Some(value.clone()),
+            (_, None) => None,
+        }
+    }
+
+    pub(crate) fn gathered_keys(&self) -> impl Iterator<Item = &Key> {
+        self.gathered.iter().map(|index| &self.cells[*index].key)
+    }
+
+    /// The last of the gathered keys that is writable, and that `suits` as it was before this run.
+    pub(crate) fn find_gathered(
+        &self,
+        suits: impl Fn(&Key, Option<&Value>) -> bool,
+    ) -> Option<Key> {
+        let mut cells = self.gathered.iter().rev().map(|index| &self.cells[*index]);
+        let cell = cells.find(|cell| cell.writable && suits(&cell.key, cell.value.as_ref()))?;
+        Some(cell.key.clone())
+    }
+
+    /// The key by that name. Cloning one that is at hand saves hashing it.
+    pub(crate) fn key_named(&self, space: Space, name: &str) -> Key {
+        self.find(space, name).map_or_else(|| Key::new(space, name), |it| self.key(it).clone())
+    }
+
+    /// Tells placement that a user's key is used as a counter. Says whether it is contended.
+    pub(crate) fn note_counted(&mut self, name: &str) -> bool {
+        let Some(cell) = self.user_cell(name) else { return false };
+        cell.counting.is_counted = true;
+        cell.is_contended
+    }
+
+    /// Tells placement that the whole value of a user's key was needed.
+    pub(crate) fn note_read_whole(&mut self, name: &str) {
+        if let Some(cell) = self.user_cell(name) {
+            cell.counting.is_read = true;
+        }
+    }
+
+    fn user_cell(&mut self, name: &str) -> Option<&mut Cell> {
+        let index = *self.gathered.get(self.find(Space::User, name)?)?;
+        Some(&mut self.cells[index])
+    }
+
+    /// What the key holds, if it is at hand. This does not make the run need the key.
+    pub(crate) fn peek(&self, space: Space, name: &str) -> Option<Option<Value>> {
+        self.value_at(self.find(space, name)?)
+    }
+
+    /// Ends the run, and leaves it to placement whether to gather the counter or an escrow.
+    pub(crate) fn miss_counter(&mut self, name: &str) -> Stop {
+        self.ungathered_counter = Some(self.touch(Space::User, name));
+        self.read_ungathered = true;
+        Stop
+    }
+
+    /// Finds the key's place in `accesses`, making one if need be.
+    fn touch(&mut self, space: Space, name: &str) -> usize {
+        self.cursor = self.find(space, name).unwrap_or_else(|| {
+            self.ungathered.push(Key::new(space, name));
+            self.accesses.push(Access::Untouched);
+            self.index_new_keys();
+            self.accesses.len() - 1
+        });
+        if let access @ Access::Untouched = &mut self.accesses[self.cursor] {
+            *access = Access::Read;
+        }
+        self.cursor
+    }
+
+    pub(crate) fn read(&mut self, space: Space, name: &str) -> Result<Option<Value>, Stop> {
+        let place = self.touch(space, name);
+        let value = self.value_at(place);
+        self.read_ungathered |= value.is_none();
+        value.map_or_else(|| self.guess(space, name), Ok)
+    }
+
+    /// One account is much like another, and the next item of a queue like the last. A key with
+    /// no such likeness is taken to be new.
+    fn guess(&mut self, space: Space, name: &str) -> Result<Option<Value>, Stop> {
+        self.guesses_left =
+            self.guesses_left.checked_sub(1).filter(|_| space == Space::User).ok_or(Stop)?;
+        if let Some(SequenceHint { key, value }) = self.sequence_hint {
+            return Ok(value.clone().filter(|_| are_alike(key.name(), name)));
+        }
+        let mut cells = self.gathered.iter().rev().map(|index| &self.cells[*index]);
+        let like = cells.find(|cell| cell.key.space() == space && are_alike(cell.key.name(), name));
+        Ok(like.and_then(|cell| cell.value.clone()))
+    }
+
+    /// Succeeds even without the lease, so that one run discovers many keys.
+    pub(crate) fn write(&mut self, space: Space, name: &str, value: Option<Value>) {
+        let place = self.touch(space, name);
+        self.accesses[place] = Access::Wrote(value);
+    }
+
+    pub(crate) fn discard_writes(&mut self) {
+        for access in self.accesses.iter_mut().filter(|access| matches!(access, Access::Wrote(_))) {
+            *access = Access::Read;
+        }
+    }
+
+    pub(crate) fn passed_limit(&mut self) -> Option<String> {
+        self.passed_limit.take()
+    }
+
+    /// Whether the run needs a lease that it was not given.
+    pub(crate) fn has_missed(&self) -> bool {
+        self.read_ungathered
+            || self.accesses.iter().enumerate().any(|(place, access)| {
+                matches!(access, Access::Wrote(_))
+                    && !self.cell(place).is_some_and(|cell| cell.writable)
+            })
+    }
+
+    /// Whether the run is to be committed, as things stand.
+    pub(crate) fn is_for_real(&self) -> bool {
+        !self.has_missed() && self.sequence_hint.is_none()
+    }
+
+    pub(crate) fn check(&mut self, what: &str, amount: usize, limit: usize) -> Result<(), Stop> {
+        if amount > limit {
+            self.passed_limit = Some(format!("{what}: {amount} is over the limit of {limit}"));
+            return Err(Stop);
+        }
+        Ok(())
+    }
+}
+
+/// Whether two names differ only in their digits, or after the separator that ends a prefix.
+fn are_alike(one: &str, other: &str) -> bool {
+    let names = [one, other];
+    let [prefix, other_prefix] = names.map(|name| name.rfind([':', '/']).map(|end| &name[..end]));
+    let [letters, other_letters] = names.map(|name| name.bytes().filter(|it| !it.is_ascii_digit()));
+    prefix.is_some() && prefix == other_prefix || letters.eq(other_letters)
+}
