@@ -6,7 +6,7 @@ kept its groups, and `status` called it ready. One that lost a quarter of its pa
 ## Who decides
 
 Only the workers can see the first fault, and one worker's word must not move a leader. So every process
-[probes](../crates/store/src/net/detector/mod.rs) every store node, and a worker's probes carry its suspicions to the nodes that it can reach.
+[probes](../crates/store/src/health/detector/mod.rs) every store node, and a worker's probes carry its suspicions to the nodes that it can reach.
 
 - **Probes, not the waits of real calls.** A node that leads nothing gets no calls, so nothing would say when it may lead again.
   And a call's wait depends on its group's load.
@@ -19,7 +19,7 @@ Only the workers can see the first fault, and one worker's word must not move a 
 We first meant the followers to ask the leader to hand over. But the request, the leader's last commit and its transfer
 would each cross the network that has failed, and a lost dial alone costs a second. We did not build that.
 
-Instead the followers [stop taking its entries](../crates/store/src/raft/replica/succession.rs), and elect as they do when a leader's
+Instead the followers [stop taking its entries](../crates/store/src/health/failover/replace.rs), and elect as they do when a leader's
 process is gone. Nothing waits for the bad node. It is an unplanned failover, so workers must replay their soft grants.
 
 They first ask each other. Without that, two followers could ignore the leader at different times and never together, or

@@ -29,7 +29,7 @@ These were chosen by argument. Only the last of each table was built.
 ## The design
 
 Records are ordered by slot and then by key, and a group's
-[territory](../crates/store/src/rebalance/key_range.rs) is one range of that order. For each page, the
+[territory](../crates/store/src/control/splits/key_range.rs) is one range of that order. For each page, the
 parent *measures* where it ends, *releases* it, and the child *adopts* it. The parent's leader
 drives this, since a command that died after a release would leave that page with no group.
 
@@ -43,7 +43,7 @@ drives this, since a command that died after a release would leave that page wit
   Going in the order of keys instead could chase the boundary for as long as it moved.
 - **A scan's cursor is a place in that order**, so it means the same to whichever group has it. A
   backup reads each key once, somewhere, and the key's past travels in its record.
-- **A group's number says what it takes**, by [linear hashing](../crates/store/src/rebalance/lineage.rs). So
+- **A group's number says what it takes**, by [linear hashing](../crates/store/src/control/splits/lineage.rs). So
   there is no map to agree on, and the meta group plays no part. Only where a child is created
   needs a decision, and that is an entry in its parent's log.
 - **Journals do not move.** A parent gives away half of the tenures after the last that it has

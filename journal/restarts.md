@@ -6,7 +6,7 @@ Figures are from `leaseflow verify` on an 8-core virtual machine, unless they sa
 
 A killed worker was recovered at once, but a killed store leader was waited out like a silent one, for
 half a second. Now a follower whose leader's connection ends dials it. If that is refused, it
-[campaigns at once](../crates/store/src/raft/replica/succession.rs). It is an ordinary election, with a pre-vote,
+[campaigns at once](../crates/store/src/health/failover/replace.rs). It is an ordinary election, with a pre-vote,
 so a mistake deposes nobody. We did not shorten the timeouts, since they are the slack for a busy machine.
 A lost machine refuses nothing, and still costs half a second.
 

@@ -27,7 +27,7 @@ replicas' worth) costs 12 µs. So RocksDB alone cannot make both cheap. Puts wou
 
 ## The design
 
-A leader has a [row cache and a Bloom filter](../crates/store/src/machine/cache/mod.rs) for each slot.
+A leader has a [row cache and a Bloom filter](../crates/store/src/state_machine/cache/mod.rs) for each slot.
 
 - **They stand for the table, not for the latest state** ([since changed](store-memory.md)). Keeping them current as entries are applied would spare a claim
   the buffer, but would lengthen the lock that claims wait for. Instead a checkpoint updates them, once for each row, at a low priority.

@@ -29,7 +29,7 @@ Reading it for this found three ways to lose writes that no panic announces.
 - A file that it **cannot `stat` is left out** of the log.
 - A failed sync is a panic, **also in its destructor**, which aborts the process.
 
-So it is given [a file system that stops](../crates/store/src/storage/folder/fail_stop.rs) at its first failure, and we
+So it is given [a file system that stops](../crates/store/src/storage/log/fail_stop.rs) at its first failure, and we
 ask that, rather than raft-engine, what happened. RocksDB needed less: it may report a shortage inside a `Corruption`, so
 the system's own words are looked for first.
 

@@ -36,7 +36,7 @@ write its log on its Raft thread and save two wake-ups, but a stalled disk would
 | Logs | 6.7 | 7.2 | 4.6 |
 | **All of the store** | **70** | **50** | **42** |
 
-- **A write-back is [not decoded into records](../crates/store/src/machine/write_back.rs).** A row ends with its record just as that was sent. All parsing
+- **A write-back is [not decoded into records](../crates/store/src/state_machine/write_back.rs).** A row ends with its record just as that was sent. All parsing
   is done outside the lock that claims wait for.
 - **Lookups prefetch.** They used to read ahead with ordinary loads, which the next atomic instruction waits for. A miss costs 200 ns here.
 - **The cache starts warm**, as below. About 7 µs of the first column was RocksDB reads, since those runs began from a saved image.
@@ -67,7 +67,7 @@ Only a leader had filters and rows, so its successor read RocksDB for every key,
 
 - **Every replica keeps filters.** Two of a settle's three keys are new, and need nothing else. The budget already had room. Each start scans all of a node's tables, and
   not a third. Scans that no leader waits for take turns, one at a time on a node.
-- **A leader [loads rows by a scan](../crates/store/src/machine/cache/warming.rs)**, as far as there is room. So does a follower that is meant to lead, and it is handed its group only afterwards.
+- **A leader [loads rows by a scan](../crates/store/src/state_machine/cache/warming.rs)**, as far as there is room. So does a follower that is meant to lead, and it is handed its group only afterwards.
 
 With 21 million accounts at 100,000 a second, we killed the node that led most. Appends resumed after 300 ms. Claims had a p99 under 4 ms
 from 450 ms on, and were as before by 750. The benchmark still said 1.2 s, for one stall of 25 ms, which led to the next section.

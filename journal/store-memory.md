@@ -19,8 +19,8 @@ Under load, even a prefetched miss took 125 ns, which we put down to walking pag
 
 A claim used to look in six places: both halves of the buffer, the filter, two generations of rows, and the grants. Every replica indexed every change, and a checkpoint then indexed it again for the cache.
 
-- **The buffer has no index.** Changes are [appended](../crates/store/src/storage/changes.rs) to their slot's arena, and combined when they are sorted. Only a miss searches it.
-- **The filter and the rows are [changed as entries are applied](../crates/store/src/machine/cache/mod.rs).** A checkpoint no longer touches them, so a lock for each slot, the
+- **The buffer has no index.** Changes are [appended](../crates/store/src/storage/table/changes.rs) to their slot's arena, and combined when they are sorted. Only a miss searches it.
+- **The filter and the rows are [changed as entries are applied](../crates/store/src/state_machine/cache/mod.rs).** A checkpoint no longer touches them, so a lock for each slot, the
   count of writes, and the list of keys that came during a scan all went. A scan keeps checkpoints out instead.
 - **A key that the filter has never seen is put, and not merged.** By [an earlier measurement](row-cache.md#what-tuning-rocksdb-could-do), that takes two fifths off its first merge. We did not measure it again.
 - **There is one lock, and nobody holds it for the disk.** A write-back takes it to learn which lines it needs, lets go while they load, and takes it again.
@@ -66,7 +66,7 @@ With 21 million accounts at 100,000 a second, p99 was within 10 ms again 1.9, 0.
 
 ## Memory
 
-Buffers and cached rows were counted by their contents, and kept in vectors that doubled and were never given back. They are now in [chunks](../crates/store/src/storage/arena.rs), and counted by what they ask for.
+Buffers and cached rows were counted by their contents, and kept in vectors that doubled and were never given back. They are now in [chunks](../crates/store/src/storage/table/arena.rs), and counted by what they ask for.
 After 30 s of load, a node had 2.5 GiB where it had had about 4. The setting now also keeps a reserve.
 
 | `cache-mib` | Of which for records | A node's peak, MiB | Run |

@@ -43,10 +43,10 @@ At first, any leader that turned impaired within 10 s of another was held for 1 
 over 100 Mbit/s still once had no end in 70 s. That rule could not see why a leader was late, so its holds and its memory had to be short. And a group was handed back
 to its preferred leader three seconds after that was rid of its load, which began the transfers again, and was no new series.
 
-Now each process notes the nodes that messages of 256 KiB or more are [crossing](../../crates/store/src/net/detector/crossings.rs) to or from, and workers pass that on in their probes.
+Now each process notes the nodes that messages of 256 KiB or more are [crossing](../../crates/store/src/health/detector/crossings.rs) to or from, and workers pass that on in their probes.
 
 - The first impaired leader is replaced at once, whatever it is being sent. Its own link may be narrow.
-- If long messages were crossing to that one, the next is [held](../../crates/store/src/raft/replica/hold_down.rs) for 20 s, and each further one for twice as long, if the last needed most of its hold. A series
+- If long messages were crossing to that one, the next is [held](../../crates/store/src/health/failover/hold_down.rs) for 20 s, and each further one for twice as long, if the last needed most of its hold. A series
   is remembered for a minute. A hold ends within 5 s once nothing long is crossing to that leader.
 - With no long messages, no leader is held. Nor is [one that most workers cannot reach](new-held-leader-is-out-of-reach.md), unless the one before fell silent too.
 - While any are crossing, a group is not handed back, for up to a minute, or for as long as they slow its leader.

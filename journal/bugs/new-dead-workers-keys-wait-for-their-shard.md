@@ -12,7 +12,7 @@ Recovery retired a tenure at a whole shard, once all of that had its write-backs
 ## Fix
 
 [Recovery](../../crates/engine/src/recovery/redo.rs) writes back by group. While a split shard is slow, it sends that `RetireSlots` now and then, with the slots for which no write-back is still unanswered.
-[The router](../../crates/store/src/client/router/mod.rs) then sends a plain `Retire` to each group that has [nothing else at stake](../../crates/store/src/rebalance/key_range.rs).
+[The router](../../crates/store/src/client/router/mod.rs) then sends a plain `Retire` to each group that has [nothing else at stake](../../crates/store/src/control/splits/key_range.rs).
 So rule 4 holds for each group, as it did for each shard. Queues avoid only the groups that are out.
 
 - The slots come from the calls themselves, so a worker's belief about groups plays no part in what is correct.

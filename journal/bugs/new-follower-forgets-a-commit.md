@@ -11,7 +11,7 @@ Only the leader saved that the entry was committed, and it was the copy. On the 
 
 ## Fix
 
-A [second round](../../crates/store/src/raft/peer/second_round.rs). An answer waits until a quorum's disks show that its entry is committed. So whichever minority is put back, some other node knows.
+A [second round](../../crates/store/src/rollback/second_round/mod.rs). An answer waits until a quorum's disks show that its entry is committed. So whichever minority is put back, some other node knows.
 That node is waited for once it has been heard, and makes workers start afresh if it is heard too late. The round has its own connections, and leaves Raft's messages alone.
 
 It would be cheaper to treat all that a follower has acknowledged as committed. But a leader sends an entry before its own disk has it, and of five replicas two are no quorum.

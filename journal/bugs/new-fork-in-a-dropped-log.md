@@ -11,9 +11,9 @@ Both histories had the same ids, and the leader had no entries left to compare.
 
 ## Fix
 
-The follower that has the first history is silent in the second. So once a voter has been silent for half a second, and lacks a commit, its leader [logs that](../../crates/store/src/raft/replica/roll_call.rs),
-with digests of the entries since its last answer, and later logs its return. Each table [keeps the last such note](../../crates/store/src/machine/attendance.rs) for each node, so it outlasts trims, elections and restarts.
-A replica that is sent a snapshot [compares](../../crates/store/src/raft/peer/absence.rs) before it installs it.
+The follower that has the first history is silent in the second. So once a voter has been silent for half a second, and lacks a commit, its leader [logs that](../../crates/store/src/rollback/forks/roll_call.rs),
+with digests of the entries since its last answer, and later logs its return. Each table [keeps the last such note](../../crates/store/src/state_machine/attendance.rs) for each node, so it outlasts trims, elections and restarts.
+A replica that is sent a snapshot [compares](../../crates/store/src/rollback/forks/absence.rs) before it installs it.
 
 | Its log ends | In one history |
 |---|---|
@@ -23,7 +23,7 @@ A replica that is sent a snapshot [compares](../../crates/store/src/raft/peer/ab
 Only what was really logged is compared, so no timing can make a healthy replica look forked.
 [A running worker](../witnesses.md) finds the same fork much sooner, but none may be left that saw those writes.
 
-A leader also [remembers what it has sent](../../crates/store/src/raft/peer/sent.rs) to each follower, which is put back with the rest of its memory. A follower that still has its vote, and an entry of this term that it was never sent, has the other history.
+A leader also [remembers what it has sent](../../crates/store/src/rollback/forks/sent.rs) to each follower, which is put back with the rest of its memory. A follower that still has its vote, and an entry of this term that it was never sent, has the other history.
 That was the first fix, and tells nothing after an election. It was deleted when the note came, and restored when a check showed that a note alone misses a follower that was only just back:
 `a_lost_write_is_noticed_though_its_follower_was_back_too_briefly_for_that_to_be_logged`. Tests of the note now replace the leader first, so that each guard is tested alone.
 

@@ -13,7 +13,7 @@ A hold took any impairment for the work of the load, for as long as long message
 
 ## Fix
 
-A client's probes also name the nodes that have answered none of them for 4 s. A leader that is so silent for most clients is [not held](../../crates/store/src/raft/replica/hold_down.rs),
+A client's probes also name the nodes that have answered none of them for 4 s. A leader that is so silent for most clients is [not held](../../crates/store/src/health/failover/hold_down.rs),
 unless the last that could be held fell silent too. Then it is the load after all.
 
 ## Test

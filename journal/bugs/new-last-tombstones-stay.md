@@ -12,12 +12,12 @@ everything, the last few deletions were weighed against rows that were gone, and
 
 ## Fix
 
-The thread that merges counts the rows again, and each look at whether to checkpoint [takes the lower count](../../crates/store/src/machine/mod.rs).
+The thread that merges counts the rows again, and each look at whether to checkpoint [takes the lower count](../../crates/store/src/state_machine/mod.rs).
 At first that look asked RocksDB itself. A review found that this takes a lock which a slow disk can hold up, on a thread of Raft's.
 
 ## Test
 
-`tombstones_are_weighed_against_what_the_last_merge_left`, in `crates/store/src/machine/tests.rs`. Without the fix, every row was a tombstone and no merge was asked for.
+`tombstones_are_weighed_against_what_the_last_merge_left`, in `crates/store/src/state_machine/tests.rs`. Without the fix, every row was a tombstone and no merge was asked for.
 
 ## Cost
 

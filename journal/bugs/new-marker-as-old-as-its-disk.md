@@ -17,16 +17,16 @@ a peer that was heard from late, and one that could not be elected in time.
   this node drops its marker, makes the workers start afresh, and starts again.
 - **A replica with a marker follows no leader from before the latest vote** of the peers that answer.
 - **Nobody is elected over a peer that answers with a longer log.** The copy cannot tell that it is one. But the replica that would vote with it has missed those writes, so it has just
-  started, or has had no leader for a second. Such a replica [asks its peers](../../crates/store/src/raft/peer/deference.rs) before it grants or counts a pre-vote.
-- **If that peer is not elected within a second, its entries are [copied](../../crates/store/src/raft/replica/longer_logs.rs).** A longer log is no sign of a fault, and its node may never be able to lead,
+  started, or has had no leader for a second. Such a replica [asks its peers](../../crates/store/src/rollback/log_check/mod.rs) before it grants or counts a pre-vote.
+- **If that peer is not elected within a second, its entries are [copied](../../crates/store/src/rollback/log_check/longer_logs.rs).** A longer log is no sign of a fault, and its node may never be able to lead,
   so to wait for it would turn one fault into an outage. But for entries that it knows to be committed, the wait has no limit. That costs nothing under ordinary faults,
-  since no candidate that lacks one could win. If a page of its log does not arrive, it is asked for [in pieces](../../crates/store/src/raft/peer/excerpt.rs) of 1 KiB, which pass a wrong MTU.
+  since no candidate that lacks one could win. If a page of its log does not arrive, it is asked for [in pieces](../../crates/store/src/rollback/excerpt.rs) of 1 KiB, which pass a wrong MTU.
 - **That wait outlasts the peer's silence, and an operator can end it.** After 15 s, `status` names the peer. After `go-on-without`, workers start afresh and the group skips terms, as at a start.
-- **A snapshot [says which log it was made of](../../crates/store/src/machine/history.rs)**, by the entries on both sides of its last 1,024 changes of leader. Its receiver checks those as it would a leader's entries.
+- **A snapshot [says which log it was made of](../../crates/store/src/state_machine/history.rs)**, by the entries on both sides of its last 1,024 changes of leader. Its receiver checks those as it would a leader's entries.
 - **A replica [remembers how far its log is committed](../../crates/store/src/raft/log/commit_index.rs).** That goes to the marker before an entry is applied, and to the disk with the next write,
   or within 200 ms. It used to be only in memory, so after a restart such entries looked like those of a deposed leader, and were dropped in silence.
 - **A quorum [saves that before any answer](new-follower-forgets-a-commit.md).** Or a power cut just after the answer would make the only node that knows better forget.
-- **A leader that resumes is [found out by its followers' entries](../../crates/store/src/raft/peer/fork.rs).** It holds no election, and would log other entries under ids that it had used. So a follower begins each connection with
+- **A leader that resumes is [found out by its followers' entries](../../crates/store/src/rollback/forks/mod.rs).** It holds no election, and would log other entries under ids that it had used. So a follower begins each connection with
   digests of its last 16. A leader that has forgotten some of its own sets its data aside, and nothing is lost. If it has committed others already, or has been deposed, the follower's copy is the one that is set aside.
 - **Whenever a log is contradicted, workers start afresh**, unless an operator had given up on that node. It used to be set aside with no word to them.
 

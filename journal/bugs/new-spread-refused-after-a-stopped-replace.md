@@ -11,7 +11,7 @@ A spread keeps to the aim, and off removed nodes. That left fewer nodes than a g
 
 ## Fix
 
-[The spread](../../crates/store/src/client/spread.rs) then takes aim afresh, at the nodes that have replicas, as `stores balance` does.
+[The spread](../../crates/store/src/control/splits/operator.rs) then takes aim afresh, at the nodes that have replicas, as `stores balance` does.
 If a removed node of that aim is down, it is still refused, and now says to run that command. A first version went on then too. But it was slow with that node
 silent, and `a_command_that_was_paused_as_it_began_refills_no_node_that_was_removed_meanwhile` ran out of time.
 

@@ -21,7 +21,7 @@ The tests are right, and the store had three faults. The last two were traced on
 
 ## Test
 
-`a_node_that_is_late_again_just_after_it_was_cleared_is_suspected_at_once_and_for_longer`, in `crates/store/src/net/detector/mod.rs`, failed without the first fix.
+`a_node_that_is_late_again_just_after_it_was_cleared_is_suspected_at_once_and_for_longer`, in `crates/store/src/health/detector/mod.rs`, failed without the first fix.
 The others have no script of their own. They show in the two simulations, which are unchanged, on about one seed in 400. With all three fixes, both passed `STORE_SEEDS=0..500`.
 
 ## Cost

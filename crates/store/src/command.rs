@@ -12,11 +12,10 @@ use serde::{Deserialize, Serialize};
 use crate::codec::decode;
 use crate::compat::v19;
 use crate::consensus::LogId;
+use crate::control::desired::Aim;
+use crate::control::splits::key_range::{KeyRange, Place};
 use crate::fingerprint::Digests;
-use crate::membership::Membership;
-use crate::membership::Nodes;
-use crate::rebalance::key_range::{KeyRange, Place};
-use crate::rebalance::placement::Aim;
+use crate::membership::{Membership, Nodes};
 use crate::shape::{Group, NodeIndex};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,7 +25,7 @@ pub(crate) enum Command {
     /// → [`Reply::Done`]
     Replay(Replay),
     /// From a leader: this voter is back, or has fallen silent and may have no more than these
-    /// entries. See `machine::attendance`. → [`Reply::Done`]
+    /// entries. See `state_machine::attendance`. → [`Reply::Done`]
     Attendance(NodeIndex, Option<Digests>),
 }
 

@@ -11,8 +11,7 @@ use openraft::type_config::alias;
 use openraft::{EmptyNode, EntryPayload, SnapshotPolicy};
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{FRAME_BYTES_MAX, MESSAGE_BYTES_MAX};
-use crate::codec::{decode, decompress, encode_after};
+use crate::codec::{FRAME_BYTES_MAX, MESSAGE_BYTES_MAX, decode, decompress, encode_after};
 pub(crate) use crate::leadership::Leadership;
 use crate::shape::{NodeIndex, Tier};
 

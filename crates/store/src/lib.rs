@@ -5,19 +5,23 @@
 //! each shard are in [`leaseflow_machines`]. This crate joins them.
 //!
 //! Reads go through the log as writes do, which is why they are linearizable. Only claims are
-//! answered from a leader's memory. Each module uses only those below it:
+//! answered from a leader's memory. From the top down:
 //!
 //! | Module | Is |
 //! |---|---|
 //! | `node` | A real process: threads, ports, and the replicas that it hosts |
-//! | `raft` | A replica, its log, and its peers |
-//! | `client` | A worker's or an operator's way in |
-//! | `machine` | Applying entries, answering claims, and checkpoints |
-//! | `startup` | What Raft lacks: the check that keeps an old or empty disk from voting |
-//! | `storage`, `net` | Disks and connections, behind traits so that they can be simulated |
+//! | `control` | Which nodes and keys each group has, and changing that: moves, splits and upgrades |
+//! | `health` | The failure detector, and replacing leaders that are gone or impaired |
+//! | `rollback` | What Raft lacks: the guards against disks that go back |
+//! | `raft` | Plain Raft: a replica, its log, and its peers |
+//! | `client` | Taking a worker's requests to the groups that serve them |
+//! | `state_machine` | Applying entries, answering claims, and checkpoints |
+//! | `storage`, `net` | Logs, tables and connections, behind traits so that they can be simulated |
 //! | `command` | What a group is sent, and what it answers |
-//! | `rebalance` | Which nodes have each group, and which keys each group has |
 //! | `consensus`, `membership`, `shape` | The types that all those share |
+//!
+//! `control`, `health` and `rollback` each have plain state, which the modules below them hold, and
+//! tasks, which `raft::replica::life` and `node::host` start.
 
 mod client;
 mod codec;
@@ -25,26 +29,29 @@ mod command;
 mod compat;
 mod config;
 mod consensus;
+mod control;
 mod fingerprint;
+mod health;
 mod leadership;
-mod machine;
 mod membership;
 mod metrics;
 mod net;
 mod node;
 mod raft;
-mod rebalance;
+mod rollback;
 mod shape;
 #[cfg(test)]
 mod simulation;
-mod startup;
+mod state_machine;
 mod status;
 mod storage;
 mod threads;
 
-pub use client::{Client, GroupCounts, Progress};
+pub use client::Client;
 pub use config::{Error, NodeConfig};
-pub use net::detector::Suspicion;
+pub use control::moves::operator::Progress;
+pub use control::splits::operator::GroupCounts;
+pub use health::detector::Suspicion;
 pub use node::Node;
 pub use node::embedded::Embedded;
 pub use shape::{ClusterId, NodeIndex, Shape};

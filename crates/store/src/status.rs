@@ -9,8 +9,8 @@ use leaseflow_protocol::store::Unavailable;
 use leaseflow_protocol::version::Program;
 use serde::{Deserialize, Serialize};
 
-use crate::net::detector::Suspicion;
-use crate::rebalance::key_range::{KeyRange, Stage};
+use crate::control::splits::key_range::{KeyRange, Stage};
+use crate::health::detector::Suspicion;
 use crate::shape::{ClusterId, Group, Identity, NodeIndex, Shape};
 
 /// One store node, as it sees itself.

@@ -61,7 +61,7 @@ pub(super) async fn meet(
     Err(Unavailable(format!("{failure} ({})", reasons.join("; "))))
 }
 
-pub(super) async fn introduce(network: &dyn Network, address: &str) -> io::Result<Introduction> {
+pub(crate) async fn introduce(network: &dyn Network, address: &str) -> io::Result<Introduction> {
     ask_over(network.connect(address)).await
 }
 

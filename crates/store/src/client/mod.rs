@@ -1,26 +1,19 @@
-//! A worker's or an operator's way into the store.
+//! The way into the store. What an operator does with it is in [`control`](crate::control).
 //!
 //! Each group has a [`session`] of its own, so trouble in one delays no other. Only
 //! claims go by links, one to each node. The [`router`] knows which group has what.
 
 mod compression;
 mod incarnation;
-mod introduction;
-mod mend;
-mod operator;
-mod plan;
-mod rearrange;
-mod router;
+pub(crate) mod introduction;
+pub(crate) mod router;
 mod search;
 mod session;
-mod spread;
-pub(crate) mod upgrade;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{self, BoxFuture, join_all};
@@ -33,28 +26,20 @@ use leaseflow_protocol::version::ClusterVersion;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::introduction::introduce;
-pub use self::rearrange::Progress;
 pub(crate) use self::router::Router;
-pub use self::spread::GroupCounts;
 use crate::net::directory::Directory;
 use crate::net::{Introduction, Purpose};
 use crate::shape::{ClusterId, Group, NodeIndex, Shape};
 use crate::status::{NodeStatus, health};
 
-/// Outlasts an election, so that most calls never notice one.
-const CALL_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a leader may owe a reply before the session looks for a later one. Half of
-/// what an election takes: any sooner, and a leader that is only slow gets a crowd of callers.
-const QUIET_MAX: Duration = Duration::from_millis(250);
-
 /// A connection to a store. Clones share it, and it closes with the last of them.
 #[derive(Clone)]
 pub struct Client {
-    directory: Directory,
+    pub(crate) directory: Directory,
     layout: Arc<Layout>,
     /// As they were last worked out.
     groups: Arc<Mutex<Option<Groups>>>,
-    router: Arc<Router>,
+    pub(crate) router: Arc<Router>,
     _probes: Option<Arc<AbortOnDropHandle<Infallible>>>,
 }
 

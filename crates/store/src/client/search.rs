@@ -17,13 +17,17 @@ use futures::{FutureExt, StreamExt};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{CALL_TIMEOUT, QUIET_MAX};
 use crate::consensus::Leadership;
 use crate::membership::Nodes;
 use crate::net::directory::Directory;
 use crate::net::{Connection, Purpose, Service, within};
 use crate::shape::{Group, NodeIndex};
 
+/// Outlasts an election, so that most calls never notice one.
+pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a leader may owe a reply before the session looks for a later one. Half of
+/// what an election takes: any sooner, and a leader that is only slow gets a crowd of callers.
+pub(super) const QUIET_MAX: Duration = Duration::from_millis(250);
 /// For each node.
 const DIALS_AT_ONCE_MAX: usize = 2;
 const REDIAL_PAUSE: Duration = Duration::from_millis(25);

@@ -26,10 +26,8 @@ use leaseflow_protocol::store::{JournalRequest, RecordRequest, Request, Unavaila
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, Interval, MissedTickBehavior, sleep};
 
-use super::search::{Leader, Search};
-use super::{CALL_TIMEOUT, QUIET_MAX};
-use crate::codec::MESSAGE_BYTES_MAX;
-use crate::codec::{decode, encode};
+use super::search::{CALL_TIMEOUT, Leader, QUIET_MAX, Search};
+use crate::codec::{MESSAGE_BYTES_MAX, decode, encode};
 use crate::command::{Answer, Command, Outcome};
 use crate::consensus::request_bytes;
 use crate::net::directory::Directory;

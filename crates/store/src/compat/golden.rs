@@ -11,9 +11,9 @@ use super::v19;
 use crate::codec::{decode, encode};
 use crate::command::Command;
 use crate::consensus::{Entry, Proposal};
-use crate::machine::{Applied, Attendance, History, State};
+use crate::control::placement::PlacementMap;
 use crate::raft::log::index::Index;
-use crate::rebalance::placement::PlacementMap;
+use crate::state_machine::{Applied, Attendance, History, State};
 use crate::storage::{Header, Marks, Stop};
 
 /// A type that can gain fields is not written as it once was. But it must read the same.

@@ -16,14 +16,14 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Notify, watch};
 
+use crate::control::placement::PlacementMap;
 use crate::fingerprint::Fingerprint;
+use crate::health::detector::Detector;
 use crate::membership::{Membership, Nodes};
-use crate::net::detector::Detector;
 use crate::net::timeouts::Pace;
 use crate::net::{Callee, Connection, DIAL_TIMEOUT, Network, Purpose, Service, Testimony, within};
-use crate::rebalance::placement::PlacementMap;
+use crate::rollback::startup::{self, Report, Reports};
 use crate::shape::{ClusterId, Group, Identity, NodeIndex, Shape};
-use crate::startup::{self, Report, Reports};
 use crate::status::NodeStatus;
 use crate::storage::LogEnds;
 
@@ -236,7 +236,7 @@ impl Directory {
     }
 
     /// For the groups that the worker has no call for just now, and so does not dial.
-    pub(super) async fn testify(&self, node: NodeIndex) -> io::Result<()> {
+    pub(crate) async fn testify(&self, node: NodeIndex) -> io::Result<()> {
         let testimony = self.witnessed.lock().clone();
         if self.bound_to.is_none() || testimony.is_empty() {
             return Ok(());

@@ -4,7 +4,6 @@
 //! queue behind entries, nor journals behind records, and whoever is at the other
 //! end has not restarted since the greeting.
 
-pub(crate) mod detector;
 pub(crate) mod directory;
 pub(crate) mod timeouts;
 
@@ -30,9 +29,9 @@ use tokio_util::either::Either;
 
 use crate::codec::FRAME_BYTES_MAX;
 use crate::command::ClaimOutcome;
+use crate::control::placement::PlacementMap;
 use crate::fingerprint::Fingerprint;
-use crate::rebalance::creation;
-use crate::rebalance::placement::PlacementMap;
+use crate::rollback::creation;
 use crate::shape::{Group, Identity, NodeIndex};
 
 const MAGIC: [u8; 8] = *b"lf-store";

@@ -20,7 +20,7 @@ const SLACK: u32 = 4;
 /// How long a silence that ended is held against the next.
 const SILENCE_MEMORY: Duration = Duration::from_secs(3);
 /// On a congested link TCP falls silent for a while: this outlasts four losses in a row.
-pub(super) const TRANSFER_SILENCE_MAX: Duration = Duration::from_secs(4);
+pub(crate) const TRANSFER_SILENCE_MAX: Duration = Duration::from_secs(4);
 const TRANSFER_DOUBLINGS_MAX: u32 = 4;
 
 /// Of one node, as one process sees it.

@@ -29,16 +29,17 @@ use tokio::sync::watch;
 use self::host::{Host, Opened};
 use self::log_threads::LogThreads;
 use crate::config::{Error, NodeConfig};
-use crate::machine::CacheBudget;
 use crate::metrics::Metrics;
 use crate::net::directory::Directory;
 use crate::net::{Connection, Purpose, tuned};
 use crate::raft::context::{Context, OwnRun};
 use crate::shape::Tier;
+use crate::state_machine::CacheBudget;
 use crate::status::NodeStatus;
 use crate::storage::folder::Folder;
-use crate::threads::blocking;
-use crate::threads::{CLAIM_READERS_MAX, GROUP_HELPERS_MAX, runtime_of_one_thread, spawn};
+use crate::threads::{
+    CLAIM_READERS_MAX, GROUP_HELPERS_MAX, blocking, runtime_of_one_thread, spawn,
+};
 
 const REOPEN_PAUSE: Duration = Duration::from_secs(1);
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(3);

@@ -10,13 +10,13 @@ use tokio::runtime::Handle;
 use tokio::sync::{Mutex, SetOnce};
 use tokio::time::Instant;
 
-use crate::machine::CacheBudget;
+use crate::control::placement::Run;
 use crate::membership::Nodes;
 use crate::metrics::Metrics;
 use crate::net::directory::Directory;
 use crate::raft::epochs::Epochs;
-use crate::rebalance::placement::Run;
 use crate::shape::{Group, Identity, NodeIndex, Tier};
+use crate::state_machine::CacheBudget;
 use crate::storage::Disk;
 
 pub(crate) struct Context {

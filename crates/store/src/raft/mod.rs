@@ -1,16 +1,14 @@
 //! One node's part in its Raft groups.
 //!
 //! A [`replica`] takes a group's requests and proposes them. Its [`log`] makes entries durable,
-//! [`peer`] copies them to the other replicas, and the [`machine`](crate::machine) applies them.
+//! [`peer`] copies them to the other replicas, and the [state machine](crate::state_machine) applies them.
+//! What Raft itself lacks is in [`rollback`](crate::rollback), [`health`](mod@crate::health) and [`control`](crate::control).
 
 pub(crate) mod context;
 pub(crate) mod epochs;
-mod gossip;
-pub(crate) mod incarnation;
 pub(crate) mod log;
 pub(crate) mod peer;
 pub(crate) mod replica;
-mod twins;
 
 use std::time::Duration;
 
@@ -18,9 +16,9 @@ use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
 
 use crate::consensus::Types;
-use crate::machine::Machine;
+use crate::rollback::startup::NOBODY;
 use crate::shape::NodeIndex;
-use crate::startup::NOBODY;
+use crate::state_machine::Machine;
 
 pub(crate) type Raft = openraft::Raft<Types, Machine>;
 

@@ -1,27 +1,12 @@
 //! One node's wrong clock moves neither the store's time nor the id window.
 
-use std::cell::Cell;
-
 use leaseflow_protocol::IdWindow;
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 
 use super::scripts::{call, settled};
-use super::world::World;
-use crate::shape::NodeIndex;
+use super::world::{LEADS_MS, World};
 
 const HOUR_MS: u64 = 3_600_000;
-
-thread_local! {
-    /// How far ahead each of the first three nodes' wall clocks is.
-    pub(super) static LEADS_MS: Cell<[u64; 3]> = const { Cell::new([0; 3]) };
-}
-
-pub(super) fn wall_clock_of(node: NodeIndex) -> fn() -> u64 {
-    fn read<const NODE: usize>() -> u64 {
-        turmoil::elapsed().as_millis() as u64 + LEADS_MS.get().get(NODE).unwrap_or(&0)
-    }
-    [read::<0>, read::<1>, read::<2>, read::<3>][usize::from(node).min(3)]
-}
 
 /// Asserts that the store's time is `lead_ms` ahead of the true one, give or take its own delays.
 #[track_caller]

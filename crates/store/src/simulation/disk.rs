@@ -15,13 +15,12 @@ use openraft::LogIdOptionExt;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::consensus::version_of;
-use crate::consensus::{Entry, Leadership};
+use crate::consensus::{Entry, Leadership, version_of};
+use crate::control::placement::PlacementMap;
 use crate::raft::log::index::Index;
-use crate::rebalance::creation::Creation;
-use crate::rebalance::placement::PlacementMap;
+use crate::rollback::creation::Creation;
 use crate::shape::{Group, Identity};
-use crate::storage::rows::is_obsolete_row;
+use crate::storage::table::rows::is_obsolete_row;
 use crate::storage::{Cursor, Disk, Header, LogWrite, Marker, Marks, Sorted, Stop, Table, Visit};
 
 type Rows = BTreeMap<Vec<u8>, Vec<u8>>;

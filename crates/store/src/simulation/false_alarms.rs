@@ -20,8 +20,8 @@ use super::witnesses::add_reader;
 use super::world::World;
 use crate::consensus::{Leadership, LogId};
 use crate::raft::peer::validator::fit_one_log;
+use crate::rollback::startup::NOBODY;
 use crate::shape::Group;
-use crate::startup::NOBODY;
 use crate::storage::{Disk, Header};
 
 const FAULTS: usize = 20;
@@ -69,7 +69,7 @@ fn run_with(seed: u64, workers_pauses_ms: &[u64]) -> Story {
     let mut run = storm.run;
     run.world.nodes.iter().for_each(|node| node.disk.state().sync_ms_max = 1);
     run.heal_all(seed);
-    // A leader that misses a move may begin one: see `replica::forks`.
+    // A leader that misses a move may begin one: see [`stopping`].
     assert!(joiners > 0 || incarnation(&run.world) == before, "workers were made to start afresh");
     Story { reached: BTreeSet::new(), ..run.into_story() }
 }

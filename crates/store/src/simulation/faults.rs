@@ -14,7 +14,7 @@ use rand::{Rng, SeedableRng};
 use super::disk::Durable;
 use super::workload::{Knowledge, Workload};
 use super::world::World;
-use crate::rebalance::placement::PlacementMap;
+use crate::control::placement::PlacementMap;
 use crate::shape::{NodeIndex, Shape};
 use crate::status::{NodeStatus, Phase};
 

@@ -13,11 +13,12 @@ use super::disk::Durable;
 use super::scripts::{SHAPE, append};
 use super::spreading::{await_handovers, is_amid_a_handover};
 use super::world::World;
-use crate::client::{Client, GroupCounts};
 use crate::command::Step;
+use crate::control::desired::Aim;
+use crate::control::placement::Founding;
 use crate::membership::Nodes;
-use crate::rebalance::placement::{Aim, Founding};
 use crate::shape::{Group, NodeIndex, Shape};
+use crate::{Client, GroupCounts};
 
 const PARENT: Group = Group::Records(Shard(0));
 const CHILD: Group = Group::Records(Shard(1));

@@ -22,15 +22,15 @@ use super::world::{World, directory};
 use crate::codec::{decode, encode};
 use crate::command::{Answer, Command, Step};
 use crate::consensus::{Entry, LogId, Types, Vote};
+use crate::control::placement::{Founding, PlacementMap};
+use crate::control::splits::key_range::Place;
 use crate::fingerprint::Fingerprint;
-use crate::machine::Applied;
 use crate::net::{
     Call, ClaimCall, Connection, Introduction, Notice, Priority, Purpose, Response, Service, within,
 };
-use crate::rebalance::key_range::Place;
-use crate::rebalance::placement::{Founding, PlacementMap};
+use crate::rollback::startup::Report;
 use crate::shape::{ClusterId, Group, Identity, Shape};
-use crate::startup::Report;
+use crate::state_machine::Applied;
 use crate::status::NodeStatus;
 use crate::storage::{Disk, Header, LogWrite};
 

@@ -18,8 +18,8 @@ use super::scripts::SHAPE;
 use super::seeds;
 use super::spreading::await_handovers;
 use super::world::{World, incompressible};
+use crate::control::placement::PlacementMap;
 use crate::membership::{FIRST_LOG_ID, Membership};
-use crate::rebalance::placement::PlacementMap;
 use crate::shape::Group;
 use crate::status::{NodeStatus, Phase};
 

@@ -11,7 +11,7 @@ use super::gray_failures::harm_links;
 use super::moves::rearrange;
 use super::scripts::SHAPE;
 use super::world::World;
-use crate::startup::EXCUSAL_TERMS;
+use crate::rollback::startup::EXCUSAL_TERMS;
 use crate::status::health;
 
 /// With one node to spare.

@@ -16,9 +16,9 @@ use super::faults::Run;
 use super::moves::{JOINERS, THREE_REPLICAS, rearrange};
 use super::scripts::SHAPE;
 use super::world::{World, directory};
-use crate::client::{Client, GroupCounts, Progress};
-use crate::rebalance::placement::PlacementMap;
+use crate::control::placement::PlacementMap;
 use crate::shape::NodeIndex;
+use crate::{Client, GroupCounts, Progress};
 
 const NEWCOMERS: &[NodeIndex] = &[3, 4, 5];
 const MORE_GROUPS: GroupCounts = GroupCounts { journals: 4, records: 4 };

@@ -12,8 +12,8 @@ use leaseflow_protocol::{AfterImage, Key, Record, Tenure};
 
 use super::world::{HANDSHAKE, World, directory};
 use crate::consensus::{self, LogId};
-use crate::machine::Saved;
 use crate::shape::{Group, Shape};
+use crate::state_machine::Saved;
 use crate::storage::Disk;
 
 pub(super) const SHAPE: Shape =

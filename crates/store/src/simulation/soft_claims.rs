@@ -20,7 +20,7 @@ use super::rivals::{KEYS, Rival, Truth};
 use super::runtime::BLOCKING_MS_MAX;
 use super::spreading::{await_handovers, is_amid_a_handover, operate};
 use super::world::{World, directory};
-use crate::net::detector::{CLIENTS_PER_INTERVAL_MS, Echo, Probe};
+use crate::health::detector::{CLIENTS_PER_INTERVAL_MS, Echo, Probe};
 use crate::net::{Purpose, within};
 
 const RIVALS: u64 = 4;

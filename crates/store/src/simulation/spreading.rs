@@ -20,10 +20,10 @@ use super::bookkeeper::{BOOKKEEPERS, Bookkeeper, insist};
 use super::faults::{FAULTS, Run, Story};
 use super::moves::choose;
 use super::world::World;
-use crate::client::{Client, GroupCounts};
 use crate::command::{Chunk, Outcome, Step};
-use crate::rebalance::key_range::{Place, spot_of};
+use crate::control::splits::key_range::{Place, spot_of};
 use crate::shape::{Group, Shape};
+use crate::{Client, GroupCounts};
 
 const FINALLY: GroupCounts = GroupCounts { journals: 4, records: 9 };
 

@@ -25,9 +25,9 @@ use crate::client::Client;
 use crate::codec::{decode, encode};
 use crate::command::{Answer, Command};
 use crate::consensus::{Entry, LogId, Proposal, Types, Vote};
+use crate::control::placement::PlacementMap;
 use crate::fingerprint::Fingerprint;
 use crate::net::{Call, Priority, Purpose, Service};
-use crate::rebalance::placement::PlacementMap;
 use crate::shape::{Group, Identity, Shape, Tier};
 use crate::storage::Disk;
 

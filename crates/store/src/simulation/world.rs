@@ -20,11 +20,9 @@ use turmoil::Sim;
 use turmoil::net::TcpListener;
 
 use super::bad_links::{self, PORT};
-use super::clocks;
 use super::disk::{Durable, SimulatedDisk};
 use super::runtime::NEXT_SEED;
 use crate::client::Client;
-use crate::machine::CacheBudget;
 use crate::metrics::Metrics;
 use crate::net::directory::Directory;
 use crate::net::{Connection, Network};
@@ -32,6 +30,7 @@ use crate::node::host::{Host, Opened};
 use crate::raft::context::{Context, OwnRun};
 use crate::raft::log::commit::Committer;
 use crate::shape::{ClusterId, Identity, NodeIndex, Shape};
+use crate::state_machine::CacheBudget;
 use crate::status::NodeStatus;
 use futures::future::try_join_all;
 
@@ -123,7 +122,7 @@ impl World {
     ) -> Self {
         NEXT_SEED.set(seed << 32);
         HANDSHAKE.take();
-        clocks::LEADS_MS.take();
+        LEADS_MS.take();
         let sim = turmoil::Builder::new()
             .rng_seed(seed)
             .simulation_duration(Duration::MAX)
@@ -180,7 +179,7 @@ impl World {
                 claim_runtimes: Vec::new(),
                 epochs: Default::default(),
                 started: tokio::time::Instant::now(),
-                wall_ms: clocks::wall_clock_of(index),
+                wall_ms: wall_clock_of(index),
                 metrics: metrics.clone(),
                 saving_placement: Arc::default(),
                 run: node.next_run.take(),
@@ -387,4 +386,16 @@ impl SimulatedNode {
 pub(super) fn incompressible(bytes: usize) -> Value {
     let mut random = SmallRng::seed_from_u64(0);
     Vec::from_iter((0..bytes).map(|_| random.random::<u8>())).into()
+}
+
+thread_local! {
+    /// How far ahead each of the first three nodes' wall clocks is.
+    pub(super) static LEADS_MS: Cell<[u64; 3]> = const { Cell::new([0; 3]) };
+}
+
+fn wall_clock_of(node: NodeIndex) -> fn() -> u64 {
+    fn read<const NODE: usize>() -> u64 {
+        turmoil::elapsed().as_millis() as u64 + LEADS_MS.get().get(NODE).unwrap_or(&0)
+    }
+    [read::<0>, read::<1>, read::<2>, read::<3>][usize::from(node).min(3)]
 }

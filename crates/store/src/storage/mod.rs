@@ -1,12 +1,14 @@
 //! All that a node keeps between one start and the next, as traits.
 //!
-//! `folder` implements them for real, and the simulation with faults. Any error
-//! from them stops the node, which then opens its disk afresh.
+//! [`folder`] implements them for real, out of [logs](log) and [tables](table), and the simulation
+//! with faults. Any error from them stops the node, which then opens its disk afresh.
 
-pub(crate) mod arena;
-pub(crate) mod changes;
+mod damage;
+mod durable;
 pub(crate) mod folder;
-pub(crate) mod rows;
+mod log;
+mod seal;
+pub(crate) mod table;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -19,13 +21,12 @@ use leaseflow_machines::Records;
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 
-use crate::consensus::HardState;
-use crate::consensus::{Entry, LogId, Vote};
+use crate::consensus::{Entry, HardState, LogId, Vote};
+use crate::control::placement::PlacementMap;
 use crate::membership::Membership;
 use crate::raft::log::index::Index;
-use crate::rebalance::placement::PlacementMap;
 use crate::shape::{Group, Identity};
-use crate::storage::changes::Change;
+use crate::storage::table::changes::Change;
 
 /// One node's disk: a log for each tier of groups, and a table for each group.
 pub(crate) trait Disk: Send + Sync + 'static {
@@ -171,7 +172,7 @@ pub(crate) trait Table: Send + Sync + 'static {
 
     fn flush(&self) -> io::Result<()>;
 
-    /// Drops [obsolete rows](crate::storage::rows::is_obsolete_row), sooner or later, and without
+    /// Drops [obsolete rows](crate::storage::table::rows::is_obsolete_row), sooner or later, and without
     /// waiting for other writes if `merges` has risen. `records` must have been flushed, or the
     /// entries before it could replay differently.
     fn drop_obsolete(&self, records: Records, merges: u64);

@@ -15,7 +15,7 @@ use leaseflow_protocol::{Key, Record};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{DETOURS_MAX, Router, misfit};
-use crate::client::CALL_TIMEOUT;
+use crate::client::search::CALL_TIMEOUT;
 use crate::command::{ClaimOutcome, Command, Outcome};
 use crate::shape::Group;
 

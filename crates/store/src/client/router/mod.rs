@@ -33,9 +33,9 @@ use self::links::Links;
 use super::search::Search;
 use super::session::{Pending, Session};
 use crate::command::{Command, Outcome, Step, is_for_whole_shard};
+use crate::control::placement::PlacementMap;
+use crate::control::splits::key_range::{KeyRange, Place, Spot, spot_of};
 use crate::net::directory::Directory;
-use crate::rebalance::key_range::{KeyRange, Place, Spot, spot_of};
-use crate::rebalance::placement::PlacementMap;
 use crate::shape::{Group, Shape};
 
 /// Each pause for a page that is on its way is a millisecond longer: a second in all.
@@ -75,7 +75,7 @@ impl Router {
     }
 
     /// Sends `command` now.
-    pub(super) fn ask(&self, group: Group, command: &Command) -> Pending<Outcome> {
+    pub(crate) fn ask(&self, group: Group, command: &Command) -> Pending<Outcome> {
         if let Command::Serve(Request::Meta(MetaRequest::Code(_) | MetaRequest::Deploy { .. })) =
             command
         {
@@ -109,7 +109,7 @@ impl Router {
     }
 
     /// Says whether it was news.
-    pub(super) fn learn(&self, group: Group, key_range: &KeyRange) -> bool {
+    pub(crate) fn learn(&self, group: Group, key_range: &KeyRange) -> bool {
         let mut known = self.key_ranges.lock().expect("nothing panics while it is held");
         let is_news = known.get(&group).map_or(0, |known| known.revision) < key_range.revision;
         if is_news {
@@ -396,6 +396,6 @@ async fn await_page(group: Group, detours: u64) -> Result<(), Unavailable> {
     Ok(())
 }
 
-pub(super) fn misfit(group: Group) -> Unavailable {
+pub(crate) fn misfit(group: Group) -> Unavailable {
     Unavailable(format!("{group} gave an answer that does not fit"))
 }

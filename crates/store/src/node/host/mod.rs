@@ -8,8 +8,6 @@
 //! and is erased at the next start.
 
 mod claims;
-mod forks;
-mod runs;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -27,12 +25,14 @@ use tokio::time::{interval, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::client::Router;
+use crate::control::placement::PlacementMap;
 use crate::net::{Connection, Introduction, Purpose, Service, Testimony};
 use crate::raft::context::Context;
 use crate::raft::log::Log;
 use crate::raft::log::commit::{Committer, Marking, Queue};
 use crate::raft::replica::Replica;
-use crate::rebalance::placement::PlacementMap;
+use crate::rollback::boots::BootCheck;
+use crate::rollback::forks::quarantine::discard_settled_forks;
 use crate::shape::{Group, Tier};
 use crate::status::NodeStatus;
 use crate::storage::{Header, Marker, Marks};
@@ -176,8 +176,12 @@ impl Host {
         replicas.spawn(async move { context.gossip().await });
         let context = self.context.clone();
         replicas.spawn(async move { context.watch_own_address().await });
-        replicas.spawn(self.clone().begin_run());
-        replicas.spawn(self.clone().discard_settled_forks());
+        let (context, marks, marking) =
+            (self.context.clone(), self.marks.clone(), self.marking.clone());
+        replicas.spawn(BootCheck { context, marks, marking }.begin_run());
+        let host = self.clone();
+        replicas
+            .spawn(async move { discard_settled_forks(&host.context, || host.replicas()).await });
         let Context { directory, identity, .. } = self.context.as_ref();
         replicas.spawn(directory.clone().probe_nodes(Some(identity.index)).map(Ok));
         loop {

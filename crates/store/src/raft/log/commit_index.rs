@@ -2,7 +2,7 @@
 //!
 //! Raft has no need of it, and is never told it. It goes to the marker before the entry is applied, and
 //! to the disk with the next write, or once the log is idle. Unless every voter has an entry, a quorum
-//! saves it [before the answer](crate::raft::peer::second_round).
+//! saves it [before the answer](crate::rollback::second_round).
 
 use std::convert::Infallible;
 use std::io;

@@ -1,33 +1,16 @@
-//! Digests of a log's last entries, by which a [fork](crate::raft::peer::fork) is found.
+//! Digests of a log's last entries, by which a [fork](crate::rollback::forks) is found.
 
-use std::collections::VecDeque;
 use std::io;
 
 use openraft::LogIdOptionExt;
 
+use super::latest::Latest;
 use super::{Log, PAGE_BYTES};
-use crate::consensus::{Entry, LogId};
+use crate::consensus::LogId;
 use crate::fingerprint::{Digests, Fingerprint};
 
 /// More than a leader logs without a quorum.
 const SHOWN_MAX: usize = 16;
-
-/// Oldest first. They are kept in memory, so that no election waits for a long entry to be read.
-#[derive(Default)]
-pub(super) struct Latest(VecDeque<Fingerprint>);
-
-impl Latest {
-    pub(super) fn push(&mut self, entry: &Entry) {
-        if self.0.len() == Digests::ENTRIES_MAX {
-            self.0.pop_front();
-        }
-        self.0.push_back(Fingerprint::of(entry));
-    }
-
-    pub(super) fn truncate_after(&mut self, last: Option<LogId>) {
-        self.0.retain(|fingerprint| Some(fingerprint.id) <= last);
-    }
-}
 
 impl Log {
     /// For a log that has just been opened.

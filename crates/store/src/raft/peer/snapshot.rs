@@ -5,21 +5,19 @@
 //! receiver keeps saying that it is getting on, and each end gives up only on silence.
 
 use std::io;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use leaseflow_protocol::Value;
 use leaseflow_protocol::compat::split_stamp;
-use openraft::LogIdOptionExt;
-use parking_lot::{Mutex, MutexGuard};
 
 use super::Peers;
 use super::validator::{Validator, check_term};
 use crate::consensus::Vote;
-use crate::machine::{Contents, Machine, Saved, Snapshot};
 use crate::net::{Connection, within};
 use crate::raft::Raft;
-use crate::storage::changes::Change;
+use crate::state_machine::{Contents, Machine, Saved, Snapshot};
+use crate::storage::table::changes::Change;
 use crate::storage::{Cursor, Table};
 use crate::threads::blocking;
 
@@ -30,30 +28,6 @@ const SILENCE_MAX: Duration = Duration::from_secs(5);
 type Chunk = Vec<(Value, Value)>;
 /// What the receiver sends: `None` as it gets on, and its vote at the end.
 type Notice = Option<Vote>;
-
-/// The snapshots that one replica is sending, by the first entry that each one lacks.
-#[derive(Default)]
-pub(crate) struct Transfers(Mutex<Vec<Weak<u64>>>);
-
-impl Transfers {
-    /// The transfer lasts until what this returns is dropped.
-    pub(super) fn begin(&self, snapshot: &Snapshot) -> Arc<u64> {
-        let next_index = Arc::new(snapshot.meta.last_log_id.next_index());
-        self.under_way().push(Arc::downgrade(&next_index));
-        next_index
-    }
-
-    /// The first entry that a receiver will need, once it has its snapshot.
-    pub(crate) fn first_needed(&self) -> Option<u64> {
-        self.under_way().iter().filter_map(Weak::upgrade).map(|next_index| *next_index).min()
-    }
-
-    fn under_way(&self) -> MutexGuard<'_, Vec<Weak<u64>>> {
-        let mut transfers = self.0.lock();
-        transfers.retain(|transfer| transfer.strong_count() > 0);
-        transfers
-    }
-}
 
 /// Returns the receiver's vote.
 pub(super) async fn send(

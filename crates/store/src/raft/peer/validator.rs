@@ -15,13 +15,13 @@ use openraft::raft::AppendEntriesRequest;
 use openraft::type_config::alias::WatchReceiverOf;
 use tokio::sync::watch;
 
-use super::fork::{Fork, Stake};
 use crate::consensus::{LogId, Types, Vote, version_of};
 use crate::membership::Nodes;
 use crate::net::directory::Directory;
 use crate::raft::log::Log;
+use crate::rollback::forks::{Fork, Stake};
+use crate::rollback::startup::{EXCUSAL_TERMS, Reports};
 use crate::shape::{Group, NodeIndex};
-use crate::startup::{EXCUSAL_TERMS, Reports};
 
 /// Thousands of times what a group ever skips at once.
 const TERMS_AHEAD_MAX: u64 = 1 << 32;

@@ -92,7 +92,7 @@ impl Replica {
         }
     }
 
-    pub(super) async fn log_own(
+    pub(crate) async fn log_own(
         &self,
         raft: &Raft,
         directive: Option<Directive>,
@@ -142,7 +142,7 @@ impl Replica {
 
     /// Hands the group to `successor`, and waits a little for that. Every planned change of leader
     /// must come this way: it first logs the soft grants, so that nobody has to replay (S10).
-    pub(super) async fn transfer_to(&self, successor: NodeIndex, raft: &Raft) {
+    pub(crate) async fn transfer_to(&self, successor: NodeIndex, raft: &Raft) {
         let set_draining = |is_draining| {
             self.machine.with_grants(|grants, _| grants.set_draining(is_draining));
         };

@@ -21,7 +21,8 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
 use super::Replica;
-use super::proposer::{PROPOSAL_BYTES, SUBMITTED_BYTES_MAX, Submission};
+use super::proposer::PROPOSAL_BYTES;
+use super::submissions::{SUBMITTED_BYTES_MAX, Submission};
 use crate::codec::MESSAGE_BYTES_MAX;
 use crate::consensus::request_bytes;
 use crate::fingerprint::Fingerprint;

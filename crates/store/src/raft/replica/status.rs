@@ -6,12 +6,12 @@ use std::time::Duration;
 use itertools::Itertools;
 use openraft::async_runtime::WatchReceiver;
 
+use crate::control::splits::key_range::KeyRange;
 use crate::membership::Nodes;
 use crate::raft::context::Context;
 use crate::raft::{Raft, leader_in_touch};
-use crate::rebalance::key_range::KeyRange;
+use crate::rollback::startup::{Obstacle, Startup};
 use crate::shape::{Group, NodeIndex};
-use crate::startup::{Obstacle, Startup};
 use crate::status::{GroupStatus, Handover, Phase};
 
 /// A leader that has been out of touch for this long is not reported as one.

@@ -14,10 +14,10 @@ use tokio::time::{Instant, sleep};
 
 use super::Replica;
 use crate::consensus::LogId;
+use crate::control::placement::PlacementMap;
 use crate::membership::Membership;
 use crate::raft::Raft;
 use crate::raft::log::index::Landmark;
-use crate::rebalance::placement::PlacementMap;
 
 const LOG_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// Bounds how much of the log is applied again after a crash.

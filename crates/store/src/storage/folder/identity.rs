@@ -14,9 +14,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::damage::Fault;
-use super::sync_directory;
 use crate::shape::Identity;
+use crate::storage::damage::Fault;
+use crate::storage::durable::sync_directory;
 
 /// The folder that begins with this file goes on to hold every key, in the clear.
 const OWNER_ONLY: u32 = 0o700;

@@ -5,26 +5,20 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 use leaseflow_protocol::store::Shard;
 use openraft::LogIdOptionExt;
-use tempfile::TempDir;
 
-use super::log_format::SECTOR_BYTES;
 use super::lost_extents::crashes;
-use super::sabotage::{copy, entry, files, folder_in};
+use super::sabotage::{batch_bounds, entry, files, folder_in, image_of, scratch};
 use super::shortages::append;
 use super::*;
 use crate::raft::log::index::{Index, Landmark};
 use crate::shape::Group;
 use crate::storage::Header;
+use crate::storage::log::format::SECTOR_BYTES;
 
 const BUSY: Group = Group::Meta;
 /// Its entries last long enough to be moved to the rewrite queue.
 const SLOW: Group = Group::Journals(0);
 const JOURNALS: &str = "data/log/journals";
-const FILE_HEADER_BYTES: usize = 69;
-
-pub(super) fn scratch() -> io::Result<TempDir> {
-    tempfile::tempdir_in("/dev/shm")
-}
 
 fn live(disk: &OpenFolder, rounds: usize) -> io::Result<()> {
     (0..rounds).try_for_each(|_| {
@@ -33,27 +27,11 @@ fn live(disk: &OpenFolder, rounds: usize) -> io::Result<()> {
     })
 }
 
-/// What killing the process would leave.
-pub(super) fn image_of(directory: &Path) -> io::Result<TempDir> {
-    let image = scratch()?;
-    copy(directory, image.path()).map(|()| image)
-}
-
 /// Oldest first.
 fn log_files(directory: &Path, ending: &str) -> Vec<PathBuf> {
     let files = files(&directory.join(JOURNALS)).into_iter();
     let files = files.filter(|file| file.extension().is_some_and(|found| found == ending));
     files.map(|file| Path::new(JOURNALS).join(file)).collect()
-}
-
-/// Where each batch begins, and where the last one ends. In a file that was used before, some
-/// may be left from then.
-pub(super) fn batch_bounds(bytes: &[u8]) -> Vec<usize> {
-    let next = |start: &usize| {
-        let length = (u64::from_be_bytes(*bytes[*start..].first_chunk()?) >> 8) as usize;
-        Some(start + length).filter(|end| length > 0 && *end <= bytes.len())
-    };
-    std::iter::successors(Some(FILE_HEADER_BYTES), next).collect()
 }
 
 fn headers(logs: &Logs) -> io::Result<[Header; 2]> {

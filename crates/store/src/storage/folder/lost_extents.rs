@@ -6,9 +6,8 @@ use parking_lot::Mutex;
 use tempfile::TempDir;
 
 use super::inject::{Injection, Operation};
-use super::log_faults::{batch_bounds, image_of, scratch};
 use super::only_copy::only_replica_in;
-use super::sabotage::{files, folder_in};
+use super::sabotage::{batch_bounds, files, folder_in, image_of, scratch};
 use super::shortages::append;
 use super::*;
 use crate::shape::Group;

@@ -11,8 +11,7 @@ use std::path::Path;
 use rustix::fs::{Mode, OFlags};
 use rustix::process::geteuid;
 
-use super::seal;
-use crate::storage::{Marker, Marks};
+use crate::storage::{Marker, Marks, seal};
 
 const FILE_BYTES_MAX: usize = 1 << 20;
 

@@ -1,4 +1,4 @@
-//! A node's data folder: the real [`Disk`](super::Disk).
+//! A node's data folder: the real [`Disk`].
 //!
 //! ```text
 //! lock                   held by the running node
@@ -11,50 +11,31 @@
 //! damaged-TIME/          a data/ that was set aside
 //! ```
 //!
-//! Damage is never patched up in place. Once it is [proven](damage), the node sets
-//! everything [aside] and starts as an empty replica, which the startup check already makes safe.
+//! Damage is never patched up in place. Once it is [proven](super::damage), the node sets
+//! everything [aside](quarantine) and starts as an empty replica, which the startup check already makes safe.
 //! But data that may be the only copy of a write stays where it is, and its node stays stopped.
 
-mod aside;
-mod damage;
-mod direct;
-mod extents;
-mod fail_stop;
-mod generation;
-mod guard;
 mod identity;
 #[cfg(test)]
 mod inject;
-mod log;
 #[cfg(test)]
 mod log_faults;
-mod log_files;
-mod log_format;
 #[cfg(test)]
 mod lost_extents;
 mod marker;
-mod merge;
 #[cfg(test)]
 mod only_copy;
 mod open;
-mod paced_deletion;
 mod placement;
 #[cfg(test)]
 mod power_cuts;
-mod reclaim;
-mod run;
+mod quarantine;
 #[cfg(test)]
 mod sabotage;
-mod seal;
 #[cfg(test)]
 mod shortages;
-mod table;
-mod tables;
-#[cfg(test)]
-mod tests;
 #[cfg(test)]
 mod thread_shortage;
-mod tuning;
 
 use std::fs::{self, File, TryLockError};
 use std::io;
@@ -64,22 +45,23 @@ use std::time::{Duration, Instant};
 
 use leaseflow_protocol::version::{ClusterVersion, Versions};
 
-use self::damage::{Fault, Place, Suspects, UNREADABLE_PATIENCE};
-pub use self::guard::handles_panic;
 use self::identity::Found;
-use self::log::Logs;
 use self::marker::MarkerFile;
 use self::open::OpenFolder;
+use self::quarantine::CONDEMNED;
+use super::durable::{create_durably, sync_directory};
 use crate::config::{Error, NodeConfig, is_in_memory};
-use crate::rebalance::creation::Creation;
-use crate::rebalance::placement::PlacementMap;
+use crate::control::placement::PlacementMap;
+use crate::rollback::creation::Creation;
 use crate::shape::{ClusterId, Tier};
+use crate::storage::damage::{Fault, Place, Suspects, UNREADABLE_PATIENCE};
+pub use crate::storage::log::guard::handles_panic;
+use crate::storage::log::{self, Logs};
 use crate::storage::{Disk, LogEnds, LogWrite, Marker};
 
 const DATA: &str = "data";
 /// One that a crash left is deleted, so it has a name that nobody else would choose.
 const DRAFT: &str = ".leaseflow-store-draft";
-const CONDEMNED: &str = "condemned";
 
 /// A data folder that no other process is using.
 pub(crate) struct Folder {
@@ -174,7 +156,7 @@ impl Folder {
         create().map_err(Error::at(&self.config.directory))
     }
 
-    /// Refuses a stranger's folder. One that cannot be read just now is left to [`Self::open`].
+    /// Refuses a stranger's folder. One that cannot be read just now is left to the next open.
     pub(crate) fn check_identity(&self) -> Result<(), Error> {
         identity::read(&self.data).map_or(Ok(()), |found| self.accept(found))
     }
@@ -254,7 +236,7 @@ impl Folder {
     /// Lets go of the copies that were set aside. Call it when every replica has caught up.
     pub(crate) fn mark_caught_up(&self) {
         // Unmarked, they are only kept for longer.
-        aside::mark_replaced(&self.config.directory).ok();
+        quarantine::mark_replaced(&self.config.directory).ok();
     }
 
     fn open_and_verify(&mut self) -> io::Result<Arc<OpenFolder>> {
@@ -305,7 +287,7 @@ impl Folder {
     }
 
     fn set_aside(&self, reason: &str) -> io::Result<()> {
-        let aside = aside::add(&self.config.directory, &self.data)?;
+        let aside = quarantine::add(&self.config.directory, &self.data)?;
         tracing::error!(
             reason,
             aside = %aside.display(),
@@ -327,16 +309,4 @@ fn lock_file(path: &Path, open: fn(&Path) -> io::Result<File>) -> Result<File, E
         Err(TryLockError::WouldBlock) => Err(Error::Locked(path.into())),
         Err(TryLockError::Error(error)) => Err(Error::at(path)(error)),
     }
-}
-
-fn sync_directory(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()
-}
-
-/// Makes the folder, and any above it that are missing, so that a power cut leaves them.
-fn create_durably(directory: &Path) -> io::Result<()> {
-    let directory = std::path::absolute(directory)?;
-    let missing = directory.ancestors().take_while(|folder| !folder.exists()).count();
-    fs::create_dir_all(&directory)?;
-    directory.ancestors().skip(1).take(missing).try_for_each(sync_directory)
 }

@@ -5,7 +5,7 @@ use super::sabotage::{files, folder_in};
 use super::shortages::append;
 use super::*;
 use crate::shape::Group;
-use crate::storage::changes::Change;
+use crate::storage::table::changes::Change;
 use crate::storage::{Disk, Stop, Table};
 
 const GROUP: Group = Group::Meta;

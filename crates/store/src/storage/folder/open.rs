@@ -9,15 +9,16 @@ use futures::future::BoxFuture;
 use itertools::Itertools;
 use leaseflow_protocol::version::ClusterVersion;
 
-use super::damage::{Fault, Suspects};
-use super::log::Logs;
-use super::tables::Tables;
-use super::{CONDEMNED, aside, identity, placement};
+use super::quarantine::{self, CONDEMNED};
+use super::{identity, placement};
 use crate::config::NodeConfig;
 use crate::consensus::Entry;
+use crate::control::placement::PlacementMap;
 use crate::raft::log::index::Index;
-use crate::rebalance::placement::PlacementMap;
 use crate::shape::{Group, Identity, Tier};
+use crate::storage::damage::{Fault, Suspects};
+use crate::storage::log::Logs;
+use crate::storage::table::tables::Tables;
 use crate::storage::{Disk, Header, LogWrite, Stop, Table};
 
 pub(crate) struct OpenFolder {
@@ -46,7 +47,7 @@ impl OpenFolder {
             data: data.into(),
             identity: config.identity(),
             placement,
-            set_aside: aside::unreplaced(&config.directory)?,
+            set_aside: quarantine::unreplaced(&config.directory)?,
             logs: [open_logs(Tier::Journals)?, open_logs(Tier::Records)?],
             tables: Tables::open(data, config, suspects.clone())?,
             suspects: suspects.clone(),

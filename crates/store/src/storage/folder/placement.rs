@@ -9,10 +9,11 @@ use std::path::Path;
 use leaseflow_protocol::compat::{decode_stamped, stamped};
 use leaseflow_protocol::version::ClusterVersion;
 
-use super::damage::Fault;
-use super::{seal, sync_directory};
 use crate::compat::v19;
-use crate::rebalance::placement::PlacementMap;
+use crate::control::placement::PlacementMap;
+use crate::storage::damage::Fault;
+use crate::storage::durable::sync_directory;
+use crate::storage::seal;
 
 const NAME: &str = "chart";
 

@@ -5,13 +5,12 @@ use std::collections::BTreeMap;
 use parking_lot::Mutex;
 
 use super::inject::{Injection, Operation};
-use super::log_faults::{batch_bounds, image_of, scratch};
-use super::log_format::SECTOR_BYTES;
 use super::only_copy::only_replica_in;
-use super::sabotage::folder_in;
+use super::sabotage::{batch_bounds, folder_in, image_of, scratch};
 use super::shortages::append;
 use super::*;
 use crate::shape::Group;
+use crate::storage::log::format::SECTOR_BYTES;
 
 /// The file operations that `work` makes under `root`, in order.
 fn trace(

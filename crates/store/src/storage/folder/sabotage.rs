@@ -14,14 +14,15 @@ use openraft::{EntryPayload, LogIdOptionExt};
 use raft_engine::env::{FileSystem, Permission};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use tempfile::TempDir;
 use walkdir::WalkDir;
 
-use super::fail_stop::FailStop;
 use super::*;
 use crate::consensus::{Entry, Leadership, LogId, Proposal};
-use crate::rebalance::placement::PlacementMap;
+use crate::control::placement::PlacementMap;
 use crate::shape::Group;
-use crate::storage::changes::Change;
+use crate::storage::log::fail_stop::FailStop;
+use crate::storage::table::changes::Change;
 use crate::storage::{Disk, Header, Table};
 
 const ROUNDS: u64 = 240;
@@ -161,6 +162,28 @@ fn live(directory: &Path, image: &Path, random: &mut StdRng) -> io::Result<Vec<C
     disk.save_placement(&PlacementMap::default())?;
     past.push(read(&disk, table.clone())?);
     copy(directory, image).map(|()| past)
+}
+
+pub(super) const FILE_HEADER_BYTES: usize = 69;
+
+pub(super) fn scratch() -> io::Result<TempDir> {
+    tempfile::tempdir_in("/dev/shm")
+}
+
+/// What killing the process would leave.
+pub(super) fn image_of(directory: &Path) -> io::Result<TempDir> {
+    let image = scratch()?;
+    copy(directory, image.path()).map(|()| image)
+}
+
+/// Where each batch begins, and where the last one ends. In a file that was used before, some
+/// may be left from then.
+pub(super) fn batch_bounds(bytes: &[u8]) -> Vec<usize> {
+    let next = |start: &usize| {
+        let length = (u64::from_be_bytes(*bytes[*start..].first_chunk()?) >> 8) as usize;
+        Some(start + length).filter(|end| length > 0 && *end <= bytes.len())
+    };
+    std::iter::successors(Some(FILE_HEADER_BYTES), next).collect()
 }
 
 pub(super) fn files(folder: &Path) -> Vec<PathBuf> {

@@ -13,9 +13,9 @@ use openraft::LogIdOptionExt;
 use super::inject::{FAILURES, Injection, Operation};
 use super::sabotage::{copy, entry, folder_in};
 use super::*;
-use crate::rebalance::placement::PlacementMap;
+use crate::control::placement::PlacementMap;
 use crate::shape::Group;
-use crate::storage::changes::Change;
+use crate::storage::table::changes::Change;
 use crate::storage::{Disk, Table};
 
 const GROUP: Group = Group::Meta;

@@ -7,8 +7,7 @@ use std::cell::Cell;
 use std::time::Duration;
 use std::{io, thread};
 
-use super::log_faults::scratch;
-use super::sabotage::folder_in;
+use super::sabotage::{folder_in, scratch};
 use super::shortages::append;
 use crate::shape::Group;
 use crate::storage::Disk;

@@ -1,0 +1,292 @@
+//! Sending claims on [links](super), keeping those up, and replaying grants to new leaders.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use leaseflow_machines::{Claim, Epoch, SoftAnswer, SoftReply};
+use leaseflow_protocol::Key;
+use leaseflow_protocol::store::Reply;
+use parking_lot::MutexGuard;
+use tokio::io::AsyncWriteExt;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, sleep_until};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{Hop, Known, Link, Sent, State};
+use crate::client::Router;
+use crate::client::search::CALL_TIMEOUT;
+use crate::command::{Command, Outcome};
+use crate::net::directory::Directory;
+use crate::net::{Connection, Notice, Purpose, Reader, Writer};
+use crate::shape::{Group, NodeIndex};
+
+/// A connection that has been quiet this long is tried, in case its node has vanished.
+const PING_INTERVAL: Duration = Duration::from_millis(250);
+const REPLAY_BYTES_MAX: usize = 1 << 20;
+const REPLAY_PAUSE: Duration = Duration::from_millis(16);
+const REDIAL_PAUSE_MIN: Duration = Duration::from_millis(25);
+const REDIAL_PAUSE_MAX: Duration = Duration::from_millis(200);
+
+impl Router {
+    /// `None` if no leader of `group` can be reached.
+    pub(crate) fn send_claim(
+        self: &Arc<Self>,
+        group: Group,
+        claim: &Claim,
+        may_use_gateway: bool,
+    ) -> Option<Sent> {
+        let State { links, groups, .. } = &mut *self.linked();
+        let known = groups.get_mut(&group)?;
+        let (node, hop) = match may_use_gateway.then(|| self.gateway(links, claim)).flatten() {
+            Some(gateway) => (gateway, Hop::ToGateway),
+            None => (known.leader?.1, Hop::Direct),
+        };
+        let sent = links.get_mut(&node)?.send(group, claim, hop)?;
+        known.keeper.handle_claim(claim.tenure);
+        Some(sent)
+    }
+
+    /// Any node will do, so one late probe is reason enough to pass one over. Its clients then
+    /// spread over the others.
+    fn gateway(&self, links: &BTreeMap<NodeIndex, Link>, claim: &Claim) -> Option<NodeIndex> {
+        let (detector, tenure) = (&self.directory.detector, claim.tenure.0 as usize);
+        if detector.call_interval_ms() == 0 {
+            return None;
+        }
+        let from = |place| links.iter().cycle().skip(place % links.len());
+        let candidates = from(tenure).take(1).chain(from(tenure / links.len()).take(links.len()));
+        candidates
+            .filter(|(_, link)| link.is_up)
+            .map(|(node, _)| *node)
+            .find(|node| detector.is_calm(*node))
+    }
+
+    /// For a gateway, which must never conclude a replay for its clients. `None` if the client had
+    /// better try the leader itself.
+    pub(crate) fn forward_claim(self: &Arc<Self>, group: Group, claim: &Claim) -> Option<Sent> {
+        let State { links, groups, first_beat, .. } = &mut *self.linked();
+        first_beat.get_or_insert_with(Instant::now);
+        let (_, leader) = groups.get(&group)?.leader?;
+        let link = links.get_mut(&leader).filter(|_| self.directory.detector.is_calm(leader))?;
+        link.send(group, claim, Hop::FromGateway)
+    }
+
+    fn linked(self: &Arc<Self>) -> MutexGuard<'_, State> {
+        let mut state = self.links.state.lock();
+        if state.links.is_empty() {
+            self.link_to_all(&mut state);
+        }
+        state
+    }
+
+    /// Keeps the grants in `reply`. `None` if it must be ignored.
+    pub(crate) fn keep(
+        self: &Arc<Self>,
+        group: Group,
+        keys: &[Key],
+        reply: SoftReply,
+    ) -> Option<Vec<SoftAnswer>> {
+        let mut state = self.links.state.lock();
+        let known = state.groups.entry(group).or_default();
+        let epoch = reply.epoch;
+        self.hear_epoch(group, known, epoch);
+        let answers = known.keeper.handle_reply(keys, reply)?;
+        #[cfg(test)]
+        state.answered_in.insert((group, epoch));
+        Some(answers)
+    }
+
+    /// The epochs whose leaders' answers to claims were accepted since this was last called.
+    #[cfg(test)]
+    pub(crate) fn take_answering_epochs(&self) -> std::collections::BTreeSet<(Group, Epoch)> {
+        std::mem::take(&mut self.links.state.lock().answered_in)
+    }
+
+    fn hear_epoch(self: &Arc<Self>, group: Group, known: &mut Known, epoch: Epoch) {
+        if known.keeper.handle_epoch(epoch) && !std::mem::replace(&mut known.is_replaying, true) {
+            self.runtime.spawn(replay(Arc::downgrade(self), group));
+        }
+    }
+
+    fn link_to_all(self: &Arc<Self>, state: &mut State) {
+        for node in self.directory.nodes() {
+            state.links.entry(node).or_insert_with(|| {
+                let (router, wake) = (Arc::downgrade(self), Arc::<Notify>::default());
+                let end =
+                    End { router, directory: self.directory.clone(), node, wake: wake.clone() };
+                let task = AbortOnDropHandle::new(self.runtime.spawn(end.run()));
+                let (unsent, owed, transfer) = Default::default();
+                Link {
+                    is_up: false,
+                    unsent,
+                    owed,
+                    longest_owed_bytes: 0,
+                    calls: 0,
+                    heard: 0,
+                    transfer,
+                    wake,
+                    _task: task,
+                }
+            });
+        }
+    }
+
+    /// `None` if the node has said something that it should not have.
+    fn hear(self: &Arc<Self>, node: NodeIndex, notice: Notice) -> Option<()> {
+        let mut state = self.links.state.lock();
+        let link = state.links.get_mut(&node)?;
+        link.heard += 1;
+        match notice {
+            Notice::Progress => link.transfer.record_progress(),
+            Notice::Outcome(number, outcome) => {
+                link.transfer.record_answer();
+                if let Some(caller) = link.owed.remove(&number)? {
+                    caller.outcome.send(outcome).ok();
+                }
+            }
+            Notice::Epochs(epochs) => {
+                link.is_up = true;
+                epochs.into_iter().for_each(|led| self.hear_leader(&mut state, node, led));
+                self.links.news.notify_waiters();
+            }
+            Notice::PlacementMap(placement) => {
+                self.directory.learn(*placement);
+                self.link_to_all(&mut state);
+            }
+        }
+        Some(())
+    }
+
+    fn hear_leader(self: &Arc<Self>, state: &mut State, node: NodeIndex, led: (Group, Epoch)) {
+        let (group, epoch) = led;
+        let known = state.groups.entry(group).or_default();
+        if known.leader >= Some((epoch, node)) {
+            return;
+        }
+        self.hear_epoch(group, known, epoch);
+        if known.leader.replace((epoch, node)).is_some() {
+            // The last leader may never answer, and its grants would no longer count.
+            state.links.values_mut().for_each(|link| link.abandon(|caller| caller.group == group));
+        }
+    }
+}
+
+/// Replays what was kept for `group`, until the latest epoch has been told that that is all.
+///
+/// It has a connection of its own, since the usual one may have a long backlog for a new leader.
+async fn replay(router: Weak<Router>, group: Group) -> Option<()> {
+    let session = router.upgrade()?.open_session(group);
+    loop {
+        let replay = router.upgrade()?.links.poll_replay(group, REPLAY_BYTES_MAX)?;
+        let command = Command::Replay(replay.clone());
+        loop {
+            if let Ok(sent) = session.call(&command)
+                && sent.await == Ok(Outcome::Reply(Reply::Done))
+            {
+                break;
+            }
+            router.upgrade()?;
+            sleep(REPLAY_PAUSE).await;
+        }
+        router.upgrade()?.links.handle_replayed(group, &replay);
+    }
+}
+
+/// The task behind a [`Link`].
+struct End {
+    router: Weak<Router>,
+    directory: Directory,
+    node: NodeIndex,
+    wake: Arc<Notify>,
+}
+
+impl End {
+    fn with_link<T>(&self, work: impl FnOnce(&mut Link) -> T) -> Option<T> {
+        self.router.upgrade()?.links.state.lock().links.get_mut(&self.node).map(work)
+    }
+
+    async fn run(self) -> Option<()> {
+        let mut pause = REDIAL_PAUSE_MIN;
+        loop {
+            if !self.directory.placement().has_left(self.directory.shape, self.node)
+                && let Ok(Connection { reader, writer, .. }) =
+                    self.directory.dial(self.node, Purpose::Claims).await
+            {
+                tokio::select! {
+                    biased;
+                    _ = self.transmit(writer) => {}
+                    _ = self.receive(reader) => {}
+                    _ = self.watch() => {}
+                }
+                self.with_link(|link| {
+                    link.transfer.record_hang_up();
+                    (link.is_up, link.unsent, link.owed) = Default::default();
+                })?;
+                pause = REDIAL_PAUSE_MIN;
+            }
+            sleep(pause).await;
+            pause = REDIAL_PAUSE_MAX.min(2 * pause);
+        }
+    }
+
+    async fn transmit(&self, writer: Writer) -> io::Result<()> {
+        let (mut socket, mut bytes) = (writer.into_sink(), Vec::new());
+        loop {
+            self.wake.notified().await;
+            if let Some(beat) = self.next_beat() {
+                sleep_until(beat).await;
+            }
+            self.with_link(|link| std::mem::swap(&mut link.unsent, &mut bytes));
+            socket.write_all(&bytes).await?;
+            socket.flush().await?;
+            bytes.clear();
+        }
+    }
+
+    fn next_beat(&self) -> Option<Instant> {
+        let first = self.router.upgrade()?.links.state.lock().first_beat?;
+        let (now_ms, detector) = (first.elapsed().as_millis() as u64, &self.directory.detector);
+        let beat_ms = (now_ms + 1).checked_next_multiple_of(detector.call_interval_ms())?;
+        Some(first + Duration::from_millis(beat_ms))
+    }
+
+    async fn receive(&self, mut reader: Reader) -> Option<()> {
+        loop {
+            let notice = reader.next_or_part().await.ok()?.unwrap_or(Notice::Progress);
+            if matches!(notice, Notice::Progress) {
+                let bytes = self.with_link(|link| link.longest_owed_bytes)?;
+                let crossings = &self.directory.detector.crossings;
+                crossings.record_part(self.node, bytes.max(reader.arriving_bytes()));
+            }
+            self.router.upgrade()?.hear(self.node, notice)?;
+        }
+    }
+
+    /// Ends once the node has been silent for too long.
+    async fn watch(&self) -> Option<()> {
+        let (mut heard, mut heard_at, mut idle_rounds) = (0, Instant::now(), 0);
+        let usual = || self.directory.patience(self.node, CALL_TIMEOUT);
+        while heard_at.elapsed() < self.with_link(|link| link.transfer)?.patience(usual()) {
+            sleep(PING_INTERVAL).await;
+            self.with_link(|link| {
+                if !self.directory.detector.is_calm(self.node) {
+                    link.abandon(|caller| caller.is_indirect);
+                }
+                if std::mem::replace(&mut heard, link.heard) != link.heard {
+                    heard_at = Instant::now();
+                } else if link.owed.is_empty() {
+                    (heard_at, idle_rounds) = (Instant::now(), idle_rounds + 1);
+                    // Most of a crowd's links are idle, so it tries them less often.
+                    if idle_rounds > self.directory.detector.call_interval_ms() {
+                        link.push(None, false);
+                        link.owed.insert(link.calls, None);
+                        idle_rounds = 0;
+                    }
+                }
+            })?;
+        }
+        Some(())
+    }
+}

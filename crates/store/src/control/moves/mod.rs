@@ -1,0 +1,6 @@
+//! Moving a group's replicas to other nodes while it serves.
+//!
+//! An [`operator`] says where they are to be, and the group's [`leader`] takes each step.
+
+mod leader;
+pub(crate) mod operator;

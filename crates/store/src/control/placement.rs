@@ -1,0 +1,231 @@
+//! Where each group's replicas are now, as far as one process has heard.
+//!
+//! The truth is in each group's own log. A [`PlacementMap`] copies only what has been
+//! committed there, so it may be behind but is never wrong, and two placement maps merge
+//! by keeping the later of each entry. It finds peers and leaders, and tells a node
+//! which replicas to run. It never counts a vote or an acknowledgement.
+//!
+//! It also carries the store's [incarnation](crate::rollback::incarnation), its
+//! [creation](crate::rollback::creation) and its [version](crate::control::upgrade) to every node.
+
+use std::collections::BTreeMap;
+
+use leaseflow_protocol::store::Incarnation;
+use leaseflow_protocol::version::ClusterVersion;
+use serde::{Deserialize, Serialize};
+
+use super::desired::Aim;
+use crate::consensus::LogId;
+use crate::control::splits::key_range::{Copies, KeyRange, Stage};
+use crate::membership::{FIRST_LOG_ID, Membership, Nodes};
+use crate::rollback::creation::Creation;
+use crate::shape::{Group, NodeIndex, Shape};
+
+/// Where a node says that it can be reached. It raises the revision when that changes.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Address {
+    pub revision: u64,
+    pub text: String,
+    /// For placing replicas while the node is down.
+    pub zone: Option<String>,
+}
+
+/// Where a group that was added is created, as its parent's log has it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Founding {
+    /// It is once a replica votes. An empty disk has then lost something, and must not create the group.
+    pub is_over: bool,
+    /// Once its parent may have dropped its copies, logs that end before this may lack keys of any age.
+    pub filled_by: Option<LogId>,
+    pub initial_nodes: Nodes,
+}
+
+/// One run of a node, from a start until it stops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Run {
+    /// Higher for each.
+    pub number: u64,
+    /// The latest that its node knew of as it started.
+    pub follows: Option<u64>,
+    /// Whether some run is known to have come between the two, so that the node's disk was old.
+    pub is_belied: bool,
+}
+
+impl Run {
+    pub(crate) fn is_belied_by(&self, other: &Self) -> bool {
+        if other.number == self.number {
+            other.is_belied
+        } else {
+            Some(other.number) > self.follows
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub(crate) struct PlacementMap {
+    pub aim: Aim,
+    pub addresses: BTreeMap<NodeIndex, Address>,
+    /// Each node's latest run, which exposes a marker that is as old as its disk.
+    pub runs: BTreeMap<NodeIndex, Run>,
+    /// The groups that the store's shape does not have.
+    pub added: BTreeMap<Group, Founding>,
+    /// Any other group is where it was created.
+    pub moved: BTreeMap<Group, Membership>,
+    /// Nodes that an operator has ever asked to remove.
+    pub dismissed: Nodes,
+    /// The latest that has been drawn. Zero where none is known.
+    pub incarnation: Incarnation,
+    /// Which store all of this is about.
+    pub creation: Creation,
+    /// The newest version that all the founders in `creation` spoke as they were created.
+    #[serde(default = "before_versions")]
+    pub founded_at: Option<ClusterVersion>,
+    /// What an upgrade has raised the [floor](Self::version_floor) to.
+    #[serde(default)]
+    pub raised_floor: ClusterVersion,
+    /// What an upgrade has raised the [version](Self::version) to.
+    #[serde(default)]
+    pub raised_version: ClusterVersion,
+}
+
+leaseflow_protocol::self_describing!(PlacementMap);
+
+fn before_versions() -> Option<ClusterVersion> {
+    Some(ClusterVersion::UNVERSIONED)
+}
+
+impl PlacementMap {
+    /// What the store's entries name.
+    pub(crate) fn version(&self) -> ClusterVersion {
+        let founded_at = self.creation.id().and(self.founded_at).unwrap_or_default();
+        self.raised_version.max(founded_at).max(ClusterVersion::BASE)
+    }
+
+    /// A node that has saved this takes entries up to that version, and no peer that lacks it.
+    pub(crate) fn version_floor(&self) -> ClusterVersion {
+        self.raised_floor.max(self.version())
+    }
+
+    fn merge_versions(&mut self, other: &Self) -> bool {
+        let before = (self.founded_at, self.version_floor(), self.version());
+        self.founded_at = self.founded_at.into_iter().chain(other.founded_at).min();
+        self.raised_floor = self.raised_floor.max(other.raised_floor);
+        self.raised_version = self.raised_version.max(other.raised_version);
+        before != (self.founded_at, self.version_floor(), self.version())
+    }
+
+    pub(crate) fn of_group(group: Group, membership: Membership) -> Self {
+        Self { moved: [(group, membership)].into(), ..Self::default() }
+    }
+
+    pub(crate) fn of_key_range(key_range: &KeyRange) -> Self {
+        let added = key_range.children.iter().map(|child| {
+            let (is_over, initial_nodes) =
+                (child.stage != Stage::Founding, child.initial_nodes.clone());
+            let filled_by =
+                if let Copies::Dropped { filled_by } = child.copies { filled_by } else { None };
+            (child.group, Founding { is_over, filled_by, initial_nodes })
+        });
+        Self { aim: key_range.aim.clone(), added: added.collect(), ..Self::default() }
+    }
+
+    /// Says whether there was any news in `other`.
+    pub(crate) fn merge(&mut self, other: Self) -> bool {
+        if self.creation.conflicts_with(&other.creation) {
+            return false;
+        }
+        let incarnation = self.incarnation_with(&other);
+        let mut is_news = std::mem::replace(&mut self.incarnation, incarnation) != incarnation;
+        is_news |= self.merge_versions(&other);
+        is_news |= self.creation.merge(other.creation);
+        is_news |= !other.dismissed.is_subset(&self.dismissed);
+        self.dismissed.extend(other.dismissed);
+        if self.aim < other.aim {
+            (self.aim, is_news) = (other.aim, true);
+        }
+        is_news |= keep_later(&mut self.addresses, other.addresses);
+        for (node, heard) in other.runs {
+            let known = self.runs.get(&node).copied().unwrap_or(heard);
+            let (earlier, mut later) = (known.min(heard), known.max(heard));
+            later.is_belied |= later.is_belied_by(&earlier);
+            is_news |= self.runs.insert(node, later) != Some(later);
+        }
+        is_news |= keep_later(&mut self.added, other.added);
+        let founded = Some(FIRST_LOG_ID);
+        for (group, membership) in other.moved {
+            if self.moved.get(&group).map_or(founded, |known| known.since) < membership.since {
+                self.moved.insert(group, membership);
+                is_news = true;
+            }
+        }
+        is_news
+    }
+
+    /// The later of the two. But one that was drawn in ignorance of a move may be that of nodes which
+    /// went on by themselves after they were removed. Then neither side's workers may stay.
+    fn incarnation_with(&self, other: &Self) -> Incarnation {
+        let (earlier, later) =
+            if self.incarnation < other.incarnation { (self, other) } else { (other, self) };
+        let is_unheard_of = |(group, membership): (&Group, &Membership)| {
+            later.moved.get(group).map_or(Some(FIRST_LOG_ID), |known| known.since)
+                < membership.since
+        };
+        let has_forked = ![Incarnation::default(), later.incarnation]
+            .contains(&earlier.incarnation)
+            && earlier.moved.iter().any(is_unheard_of);
+        Incarnation(later.incarnation.0.saturating_add(has_forked.into()))
+    }
+
+    pub(crate) fn membership(&self, shape: Shape, group: Group) -> Membership {
+        match (self.moved.get(&group), self.added.get(&group), shape.parent_of(group)) {
+            (Some(membership), ..) => membership.clone(),
+            (None, Some(founding), _) => Membership::founding(founding.initial_nodes.clone()),
+            (None, None, None) => Membership::founding(shape.replicas_of(group)),
+            (None, None, Some(_)) => Membership::default(),
+        }
+    }
+
+    pub(crate) fn groups(&self, shape: Shape) -> impl Iterator<Item = Group> {
+        shape.groups().chain(self.added.keys().copied())
+    }
+
+    /// The membership that `group` is to be created with, while that may not have been done.
+    pub(crate) fn founding_of(&self, group: Group) -> Option<Membership> {
+        let founding = self.added.get(&group).filter(|founding| !founding.is_over)?;
+        (!self.moved.contains_key(&group))
+            .then(|| Membership::founding(founding.initial_nodes.clone()))
+    }
+
+    /// Whether `node` was removed, and so may be stopped for good.
+    pub(crate) fn has_left(&self, shape: Shape, node: NodeIndex) -> bool {
+        let is_member = |group| self.membership(shape, group).nodes().contains(&node);
+        self.dismissed.contains(&node) && !self.groups(shape).any(is_member)
+    }
+
+    /// Who should lead `group` whenever it can, so that every node leads about as many.
+    pub(crate) fn preferred_leader(&self, shape: Shape, group: Group) -> Option<NodeIndex> {
+        let mut led = BTreeMap::<NodeIndex, usize>::new();
+        for earlier in self.groups(shape) {
+            let leader = if self.moved.is_empty() && !self.added.contains_key(&earlier) {
+                shape.replicas_of(earlier).first().copied()
+            } else {
+                let voters = self.membership(shape, earlier).voters;
+                voters.into_iter().min_by_key(|node| led.get(node).copied())
+            };
+            if earlier == group {
+                return leader;
+            }
+            *led.entry(leader?).or_default() += 1;
+        }
+        None
+    }
+}
+
+/// Says whether `other` had any later entry.
+fn keep_later<K: Ord, V: Ord>(known: &mut BTreeMap<K, V>, mut other: BTreeMap<K, V>) -> bool {
+    other.retain(|key, value| known.get(key) < Some(value));
+    let is_news = !other.is_empty();
+    known.extend(other);
+    is_news
+}

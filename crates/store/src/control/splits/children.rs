@@ -1,0 +1,122 @@
+//! A replica's part in adding groups: as a parent, and as a child that is being created.
+
+use std::convert::Infallible;
+use std::io;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use openraft::storage::RaftLogStorageExt;
+use tokio::time::sleep;
+
+use crate::client::Client;
+use crate::command::{Command, Step};
+use crate::consensus::LogId;
+use crate::control::placement::{Founding, PlacementMap};
+use crate::control::splits::key_range::{Child, Copies, KeyRange, Stage};
+use crate::net::{Purpose, Service};
+use crate::raft::Raft;
+use crate::raft::replica::Replica;
+use crate::rollback::startup::{self, Reports};
+use crate::shape::Group;
+use crate::storage::Header;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+const COPIES_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+impl Replica {
+    /// Gives an empty log its first entry, if the group is being created here. To do so
+    /// after the loss of a disk only makes an old disk, which the startup check keeps harmless.
+    pub(crate) async fn found(&self) -> io::Result<()> {
+        let founding = self.context.directory.placement().founding_of(self.group);
+        let founding =
+            founding.filter(|membership| membership.gives_a_vote(self.context.identity.index));
+        let Some(membership) = founding.filter(|_| self.log.header() == Header::default()) else {
+            return Ok(());
+        };
+        self.log.clone().blocking_append([membership.first_entry()]).await.map_err(io::Error::other)
+    }
+
+    /// Call it before the replica first votes. So a child that has taken anything is known of on its own
+    /// nodes, and a succession finds it though its parent has forgotten it and told nobody.
+    pub(crate) async fn end_founding(&self) -> io::Result<()> {
+        self.save_founded(self.group, None).await
+    }
+
+    async fn save_founded(&self, child: Group, filled_by: Option<LogId>) -> io::Result<()> {
+        let founding = self.context.directory.placement().added.get(&child).cloned();
+        let Some(founding) = founding else { return Ok(()) };
+        let added = [(child, Founding { is_over: true, filled_by, ..founding })].into();
+        self.context.learn(PlacementMap { added, ..PlacementMap::default() }).await
+    }
+
+    /// Whenever it leads, takes up any handover that is unfinished.
+    pub(crate) async fn raise_children(&self) -> io::Result<Infallible> {
+        let mut key_range = self.key_range.subscribe();
+        loop {
+            key_range.wait_for(|range| range.receiver().is_some()).await.ok();
+            sleep(CHECK_INTERVAL).await;
+            let child = self.key_range.borrow().receiver().cloned();
+            if let Some(child) = child.filter(|_| self.leading().is_some()) {
+                tokio::select! {
+                    biased;
+                    () = self.until_deposed() => {}
+                    raised = self.raise(child) => raised?,
+                }
+            }
+        }
+    }
+
+    async fn raise(&self, child: Child) -> io::Result<()> {
+        if child.stage == Stage::Founding {
+            // Gossip would tell them too, but later.
+            self.context.exchange_placements(&child.initial_nodes).await?;
+        }
+        let client = Client::over(self.context.directory.copy());
+        if let Err(error) = client.hand_down(self.group, child.group).await {
+            tracing::debug!(group = %self.group, %error, "a handover will be taken up again");
+        }
+        Ok(())
+    }
+
+    /// Whenever it leads, gives up the rows that every replica of a child has. Nothing waits for this.
+    pub(crate) async fn drop_copies(&self, raft: &Raft) -> io::Result<Infallible> {
+        let mut key_range = self.key_range.subscribe();
+        let next = |range: &KeyRange| {
+            let kept = range.eldest_with_copies().filter(|child| child.copies == Copies::Kept);
+            kept.map(|child| child.group)
+        };
+        loop {
+            key_range.wait_for(|range| next(range).is_some()).await.ok();
+            sleep(COPIES_CHECK_INTERVAL).await;
+            let child = next(&self.key_range.borrow());
+            if let Some(child) = child.filter(|_| self.leading().is_some())
+                && let Some(filled_by) = self.filled_everywhere(child).await
+            {
+                // First, so that no crash leaves the copies dropped and the child's start unguarded.
+                self.save_founded(child, Some(filled_by)).await?;
+                let step = Step::DropCopies(child, filled_by);
+                self.log_own(raft, None, Some(Command::Step(step))).await;
+            }
+        }
+    }
+
+    /// Learners count too. One that joins later gets no vote until it has all that its leader has.
+    async fn filled_everywhere(&self, child: Group) -> Option<LogId> {
+        let (directory, purpose) =
+            (&self.context.directory, Purpose::Replica(child, Service::Report));
+        let nodes = directory.membership(child).nodes();
+        let asking = nodes.iter().map(|node| directory.ask(*node, purpose));
+        let reports: Reports =
+            nodes.iter().copied().zip(try_join_all(asking).await.ok()?).collect();
+        let filled_by = || reports.values().map(|report| report.filled_by);
+        let is_everywhere =
+            startup::witnesses(&reports).is_subset(&nodes) && filled_by().all(|by| by.is_some());
+        filled_by().flatten().max().filter(|_| is_everywhere)
+    }
+
+    async fn until_deposed(&self) {
+        while self.leading().is_some() {
+            sleep(CHECK_INTERVAL).await;
+        }
+    }
+}

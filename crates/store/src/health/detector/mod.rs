@@ -1,0 +1,329 @@
+//! A failure detector for nodes that are up, but slow or out of reach for those who need them.
+//!
+//! Raft notices only a leader that its followers cannot hear. So every process, client or node,
+//! probes each store node ten times a second. A probe is *late* if it takes far longer than the
+//! median node's. That compares nodes with their peers, so a process that is itself slow or cut
+//! off suspects nobody, and nor does an overload of the whole store.
+//!
+//! Some probes, and their answers, are padded to fill a packet, since a path may lose only those.
+//!
+//! A client's probes also name the nodes that it suspects. A node takes another for *impaired*
+//! if it suspects that one itself, or if most of the clients that reach it do. What follows from
+//! that is in `health::failover`, and affects nothing that is correct.
+//!
+//! Probes also let a node count its clients. The more there are for each node, the longer the
+//! *call interval* that it asks of them, so that its calls a second stay bounded, as in RTCP.
+//! And their answers carry the [`clocks`] from which the store takes its time.
+
+mod clocks;
+mod crossings;
+mod probes;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+
+use leaseflow_protocol::Value;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use self::clocks::Clocks;
+pub(crate) use self::crossings::Crossings;
+use crate::membership::Nodes;
+use crate::net::timeouts::TRANSFER_SILENCE_MAX;
+use crate::net::{Connection, within};
+use crate::shape::NodeIndex;
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// Then it is dialled again, since TCP backs off for far longer than most faults last.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A probe is late once it has taken this much more than twice the median.
+const LATE_MARGIN: Duration = Duration::from_millis(40);
+/// Under load every node has a queue, and the busiest machine's is many times the median's. To
+/// replace that leader would only move its load, to a node with cold caches. So the margin grows
+/// to this many medians, up to a limit.
+const LOAD_MARGIN_MEDIANS: u32 = 20;
+const LOAD_MARGIN_MAX: Duration = Duration::from_millis(500);
+/// A node is suspected once it has been late in so many of the last 20 rounds.
+const LATE_ROUNDS_MIN: u32 = 5;
+const SUSPECTING_ROUNDS: u32 = 20;
+/// It stays so until it has been in time for this many in a row. That is short, since it cannot
+/// stand in for another meanwhile. It must stay clear for longer before it is given groups back.
+const CLEARING_ROUNDS: u32 = 10;
+/// A lossy link has quiet spells. So for this many rounds after a node is cleared, one late round
+/// makes it a suspect again, and it then takes this many to clear. This is flap damping.
+const PROBATION_ROUNDS: u32 = 30;
+/// How long a client counts after its last probe.
+const OPINION_LIFETIME: Duration = Duration::from_secs(1);
+
+/// So many clients for each node add a millisecond to the call interval. A node then gets at most
+/// 16,000 batches of claims a second, and as many appends.
+pub(crate) const CLIENTS_PER_INTERVAL_MS: usize = 8;
+const CALL_INTERVAL_MS_MAX: u64 = 8;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Probe {
+    /// Whom the sender suspects, if it is a client.
+    pub suspects: Option<Nodes>,
+    /// The nodes that have answered none of its probes for longer than congestion explains.
+    pub silent: Nodes,
+    /// The nodes that a client has long messages [`Crossings`] to or from.
+    pub crossing: Nodes,
+    pub padding: Value,
+}
+
+/// The node's call interval, its wall clock, and the probe's padding.
+pub(crate) type Echo = (u64, u64, Value);
+
+/// What one process knows of the links to the store's nodes.
+#[derive(Default)]
+pub(crate) struct Detector {
+    pub crossings: Crossings,
+    state: Mutex<State>,
+    connections: AtomicU64,
+    call_interval_ms: AtomicU64,
+}
+
+#[derive(Default)]
+struct State {
+    links: BTreeMap<NodeIndex, Link>,
+    /// At a node: each client's last probe, by the number of its connection.
+    opinions: BTreeMap<u64, Opinion>,
+    clocks: Clocks,
+}
+
+struct Opinion {
+    heard_at: Instant,
+    suspects: Nodes,
+    silent: Nodes,
+}
+
+#[derive(Default)]
+struct Link {
+    round_trip: Duration,
+    unanswered_since: Option<Instant>,
+    /// One bit for each round, the latest lowest.
+    late_rounds: u32,
+    is_suspect: bool,
+    /// How many rounds of it are left. They do not pass while the node is a suspect.
+    probation_rounds: u32,
+    /// Whether the last dial was refused, as by a machine whose node is not running.
+    is_down: bool,
+    call_interval_ms: u64,
+}
+
+/// One store node's evidence against another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Suspicion {
+    /// The node that is slow or out of reach.
+    pub node: NodeIndex,
+    /// Whether it is so for the node that says this.
+    pub is_first_hand: bool,
+    /// For how many clients it is so.
+    pub clients_affected: usize,
+    /// How many reach the node that says this.
+    pub clients: usize,
+}
+
+impl Suspicion {
+    pub(crate) fn affects_most_clients(&self) -> bool {
+        2 * self.clients_affected > self.clients
+    }
+}
+
+impl Link {
+    fn delay(&self) -> Duration {
+        self.round_trip.max(self.unanswered_since.map_or(Duration::ZERO, |since| since.elapsed()))
+    }
+
+    fn end_round(&mut self, is_late: bool) {
+        self.late_rounds = self.late_rounds << 1 | u32::from(is_late);
+        let late_in_last = |rounds: u32| (self.late_rounds & ((1 << rounds) - 1)).count_ones();
+        let is_on_probation = self.probation_rounds > 0;
+        if self.is_suspect {
+            let rounds = if is_on_probation { PROBATION_ROUNDS } else { CLEARING_ROUNDS };
+            if late_in_last(rounds) == 0 {
+                (self.is_suspect, self.probation_rounds) = (false, PROBATION_ROUNDS);
+            }
+        } else if is_late && (is_on_probation || late_in_last(SUSPECTING_ROUNDS) >= LATE_ROUNDS_MIN)
+        {
+            self.is_suspect = true;
+        } else {
+            self.probation_rounds = self.probation_rounds.saturating_sub(1);
+        }
+    }
+
+    fn is_answering(&self) -> bool {
+        !self.is_down && self.delay() < PROBE_TIMEOUT
+    }
+}
+
+impl State {
+    fn suspects(&self) -> Nodes {
+        self.links.iter().filter(|(_, link)| link.is_suspect).map(|(node, _)| *node).collect()
+    }
+
+    fn silent(&self) -> Nodes {
+        let silent = self.links.iter().filter(|(_, link)| link.delay() > TRANSFER_SILENCE_MAX);
+        silent.map(|(node, _)| *node).collect()
+    }
+
+    /// What a node asks of its clients.
+    fn own_call_interval_ms(&self) -> u64 {
+        (self.opinions.len() / (CLIENTS_PER_INTERVAL_MS * (self.links.len() + 1))) as u64
+    }
+
+    fn end_round(&mut self) {
+        self.opinions.retain(|_, opinion| opinion.heard_at.elapsed() < OPINION_LIFETIME);
+        // With one node of three dead, the median would otherwise be the slower of the other two.
+        let is_any_answering = self.links.values().any(Link::is_answering);
+        let compared = self.links.values().filter(|link| link.is_answering() || !is_any_answering);
+        let mut delays: Vec<_> = compared.map(Link::delay).collect();
+        delays.sort_unstable();
+        let Some(median) = delays.get(delays.len().saturating_sub(1) / 2) else { return };
+        let margin = LATE_MARGIN.max(LOAD_MARGIN_MAX.min(LOAD_MARGIN_MEDIANS * *median));
+        for (node, link) in &mut self.links {
+            let was_suspect = link.is_suspect;
+            link.end_round(link.delay() > 2 * *median + margin);
+            match (was_suspect, link.is_suspect) {
+                (false, true) => tracing::warn!(
+                    "store node {node} answers late or not at all, unlike the other nodes"
+                ),
+                (true, false) => tracing::info!("store node {node} answers in time again"),
+                _ => {}
+            }
+        }
+    }
+}
+
+impl Detector {
+    /// The longest that any node asks for. Zero unless the store is crowded.
+    pub(crate) fn call_interval_ms(&self) -> u64 {
+        self.call_interval_ms.load(Ordering::Relaxed)
+    }
+
+    fn end_round(&self) {
+        let mut state = self.lock();
+        state.end_round();
+        state.clocks.step(Instant::now());
+        let asked = state.links.values().map(|link| link.call_interval_ms);
+        let longest = asked.fold(state.own_call_interval_ms(), u64::max);
+        self.call_interval_ms.store(longest.min(CALL_INTERVAL_MS_MAX), Ordering::Relaxed);
+    }
+
+    /// The store's time, at one of `nodes` nodes whose own clock reads `own_ms`.
+    pub(crate) fn time_ms(&self, own_ms: u64, nodes: usize) -> u64 {
+        self.lock().clocks.time_ms(own_ms, nodes, Instant::now())
+    }
+
+    /// Whether this process's own probes of `node` are often late.
+    pub(crate) fn suspects(&self, node: NodeIndex) -> bool {
+        self.lock().links.get(&node).is_some_and(|link| link.is_suspect)
+    }
+
+    /// Whether none of its last few seconds' probes was late.
+    pub(crate) fn is_calm(&self, node: NodeIndex) -> bool {
+        self.lock().links.get(&node).is_none_or(|link| link.late_rounds == 0)
+    }
+
+    pub(crate) fn is_impaired(&self, node: NodeIndex) -> bool {
+        let suspicion = self.suspicion(node);
+        suspicion.is_first_hand || suspicion.affects_most_clients()
+    }
+
+    /// Whether most clients suspect `node`, though it answers this one at once.
+    pub(crate) fn is_impaired_only_for_clients(&self, node: NodeIndex) -> bool {
+        let is_prompt = self.lock().links.get(&node).is_some_and(|it| it.delay() < LATE_MARGIN);
+        is_prompt && self.suspicion(node).affects_most_clients()
+    }
+
+    pub(crate) fn is_silent_for_most_clients(&self, node: NodeIndex) -> bool {
+        let opinions = &self.lock().opinions;
+        2 * opinions.values().filter(|opinion| opinion.silent.contains(&node)).count()
+            > opinions.len()
+    }
+
+    /// How many clients reach this node, which is `me`, and do not suspect it.
+    pub(crate) fn clients_served(&self, me: NodeIndex) -> usize {
+        let Suspicion { clients, clients_affected, .. } = self.suspicion(me);
+        clients - clients_affected
+    }
+
+    /// Leaves out the nodes that are plainly down.
+    pub(crate) fn suspicions(&self) -> Vec<Suspicion> {
+        let is_up = |(node, link): (&NodeIndex, &Link)| (!link.is_down).then_some(*node);
+        let nodes: Vec<_> = self.lock().links.iter().filter_map(is_up).collect();
+        let suspicions = nodes.into_iter().map(|node| self.suspicion(node));
+        suspicions.filter(|it| it.is_first_hand || it.clients_affected > 0).collect()
+    }
+
+    fn suspicion(&self, node: NodeIndex) -> Suspicion {
+        let (is_first_hand, state) = (self.suspects(node), self.lock());
+        let affected = state.opinions.values().filter(|opinion| opinion.suspects.contains(&node));
+        let (clients_affected, clients) = (affected.count(), state.opinions.len());
+        Suspicion { node, is_first_hand, clients_affected, clients }
+    }
+
+    /// A node's end of one process's probes.
+    pub(crate) async fn serve(
+        &self,
+        mut prober: Connection,
+        wall_ms: fn() -> u64,
+    ) -> io::Result<()> {
+        let number = self.connections.fetch_add(1, Ordering::Relaxed);
+        loop {
+            let Probe { suspects, silent, crossing, padding } =
+                within(2 * PROBE_TIMEOUT, prober.receive()).await?;
+            if let Some(suspects) = suspects {
+                prober.admit_client()?;
+                let opinion = Opinion { heard_at: Instant::now(), suspects, silent };
+                self.lock().opinions.insert(number, opinion);
+                self.crossings.record_news(crossing);
+            }
+            let interval_ms = self.lock().own_call_interval_ms();
+            prober.send::<Echo>(&(interval_ms, wall_ms(), padding)).await?;
+        }
+    }
+
+    fn change(&self, node: NodeIndex, change: impl FnOnce(&mut Link)) {
+        change(self.lock().links.entry(node).or_default());
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("nothing panics while it holds the detector")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn suspects(round_trips_ms: [u64; 3]) -> Vec<NodeIndex> {
+        let link = |ms| Link { round_trip: Duration::from_millis(ms), ..Link::default() };
+        let links = (0..).zip(round_trips_ms.map(link)).collect();
+        let mut state = State { links, ..State::default() };
+        (0..SUSPECTING_ROUNDS).for_each(|_| state.end_round());
+        state.suspects().into_iter().collect()
+    }
+
+    #[test]
+    fn a_node_that_is_late_again_just_after_it_was_cleared_is_suspected_at_once_and_for_longer() {
+        let mut link = Link::default();
+        let mut after = |rounds: u32, is_late| {
+            (0..rounds).for_each(|_| link.end_round(is_late));
+            link.is_suspect
+        };
+        assert!(after(SUSPECTING_ROUNDS, true) && !after(SUSPECTING_ROUNDS, false));
+        assert!(after(1, true) && after(CLEARING_ROUNDS, false));
+        assert!(!after(100, false) && !after(1, true));
+    }
+
+    #[test]
+    fn the_busiest_of_busy_nodes_is_not_suspected_but_a_slow_one_is() {
+        assert!(suspects([10, 15, 200]).is_empty());
+        assert_eq!(suspects([1, 1, 50]), [2]);
+        assert_eq!(suspects([100, 100, 800]), [2]);
+    }
+}

@@ -1,0 +1,26 @@
+//! Replacing a leader early: one whose process is seen to be gone, or one that is impaired.
+//!
+//! Both only start an ordinary election, with its pre-vote. So a mistake costs no
+//! right answer, and replicas that still hear their leader turn the candidate down.
+//!
+//! An impaired leader is not asked to hand over, since its network is what has failed. Once a
+//! quorum of its followers agree, they stop taking its entries, and so it is as good as gone.
+//! Only if they are no quorum without it, and it is clients that it fails, do they ask.
+
+mod hold_down;
+mod replace;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use self::hold_down::HoldDown;
+use crate::consensus::Vote;
+
+#[derive(Default)]
+pub(crate) struct Failover {
+    seeking_leader: tokio::sync::Mutex<()>,
+    pub ignored_leader: watch::Sender<Option<Vote>>,
+    /// When it last had a leader.
+    led_at: Mutex<Option<tokio::time::Instant>>,
+    hold_down: Mutex<HoldDown>,
+}

@@ -1,0 +1,196 @@
+//! A replica's tasks, and its side of every connection: where the parts are put together.
+//!
+//! Raft does not run until the replica has a floor, and every message that could
+//! make it a voter or a leader passes the startup check here.
+
+use std::convert::Infallible;
+use std::io;
+use std::time::Duration;
+
+use futures::TryFutureExt;
+use openraft::raft::VoteRequest;
+
+use super::Replica;
+use crate::consensus::{Types, Vote, epoch_of};
+use crate::health::detector::Crossings;
+use crate::net::{Connection, Service};
+use crate::raft::Raft;
+use crate::raft::peer::validator::Validator;
+use crate::raft::peer::{append, snapshot};
+use crate::rollback::excerpt;
+use crate::rollback::log_check::Extent;
+use crate::rollback::startup::Startup;
+use crate::threads::blocking;
+
+impl Replica {
+    /// Runs until the disk or Raft fails.
+    pub(crate) async fn run(&self) -> io::Result<Infallible> {
+        self.stay_stopped().await?;
+        let stake = tokio::select! {
+            biased;
+            stake = self.peers.fork.wait() => stake,
+            failure = self.take_part() => return failure,
+        };
+        self.stand_apart(stake).await
+    }
+
+    async fn take_part(&self) -> io::Result<Infallible> {
+        let led_before = self.log.header().vote.map(|vote| epoch_of(vote.leader_id));
+        self.peers.deference.record_start();
+        let raft = self.start().await?;
+        let has_peers = self.context.identity.shape.replicas > 1;
+        let living = async {
+            self.catch_up(raft).await?;
+            self.balance_leaders(raft).await
+        };
+        tokio::select! {
+            biased;
+            failure = self.propose(raft) => failure,
+            failure = self.peers.hold_second_rounds(raft), if has_peers => failure,
+            failure = self.lead(raft, led_before.unwrap_or_default()) => failure,
+            failure = living => failure,
+            failure = self.replace_impaired_leaders(raft) => failure,
+            failure = self.peers.survey_ahead(), if has_peers => failure,
+            failure = self.copy_longer_logs(raft) => failure,
+            failure = self.give_up_longer_logs(raft) => failure,
+            failure = self.publish_placement(raft) => failure,
+            failure = self.expose_fork(raft) => failure,
+            failure = self.call_the_roll(raft), if has_peers => failure,
+            failure = self.judge_witnesses(raft) => failure,
+            failure = self.raise_children() => failure,
+            failure = self.drop_copies(raft) => failure,
+            failure = self.bound_log(raft) => failure,
+            failure = self.log.save_commits_when_idle(), if has_peers => failure,
+        }
+    }
+
+    /// A replica that has moved away only reports. Its log may not show the move, and with others
+    /// like it, it could otherwise be a second group.
+    pub(crate) async fn serve(&self, mut caller: Connection, service: Service) -> io::Result<()> {
+        if let Some(reason) = self.peers.fork.reason() {
+            return match service {
+                // No election is to wait for its log.
+                Service::Extent => caller.send(&Extent::default()).await,
+                _ => Err(io::Error::other(reason)),
+            };
+        }
+        tokio::select! {
+            biased;
+            _ = self.peers.fork.wait() => self.peers.fork.check(),
+            () = self.until_moved_away(), if !matches!(service, Service::Report) => {
+                Err(io::Error::other("this replica has moved to another node"))
+            }
+            served = self.provide(caller, service) => served,
+        }
+    }
+
+    async fn provide(&self, mut caller: Connection, service: Service) -> io::Result<()> {
+        if let Service::Requests(Some(entry)) = service {
+            self.hear_witness(entry);
+        }
+        match (service, self.raft.get()) {
+            (Service::Report, Some(_)) => {
+                let report = caller.while_open(self.report()).await?;
+                caller.send(&report).await
+            }
+            (Service::Report, None) => {
+                // This report may found the group, which must not stop halfway.
+                caller.while_open(self.log.hard_state()).await?;
+                caller.send(&self.report().await?).await
+            }
+            (Service::Excerpt, _) => excerpt::serve(caller, &self.log).await,
+            (Service::Extent, _) => self.serve_extent(caller).await,
+            (_, None) => Err(io::Error::other("this replica is waiting to start")),
+            (Service::Requests(seen), Some(raft)) => self.serve_requests(caller, seen, raft).await,
+            (Service::StepAside, Some(raft)) => self.serve_step_aside(caller, raft).await,
+            (Service::Move, Some(raft)) => self.serve_move(caller, raft).await,
+            (Service::Contradict, Some(_)) => self.serve_contradiction(caller).await,
+            (Service::SaveCommits, Some(_)) => self.peers.serve_second_rounds(caller).await,
+            (Service::Append, Some(raft)) => {
+                caller.send(&self.log.last_fingerprints()).await?;
+                let served =
+                    append::serve(caller, raft, self.validator(raft), self.crossings()).await;
+                served.and(self.replace_leader_if_gone(raft).await)
+            }
+            (Service::Vote, Some(raft)) => loop {
+                let voting = raft.vote(self.hear_candidate(&mut caller).await?);
+                let response = caller.while_open(voting.map_err(io::Error::other)).await?;
+                caller.send(&response).await?;
+            },
+            (Service::PreVote, Some(raft)) => {
+                let request = self.hear_candidate(&mut caller).await?;
+                let candidate = request.vote.leader_id.node_id;
+                let slack = self.context.directory.patience(candidate, Duration::ZERO);
+                if self.log.is_vote_settling(slack) {
+                    return Err(io::Error::other("the last election has not had time to end"));
+                }
+                if self.awaits_better_than(candidate) {
+                    return Err(io::Error::other("that candidate is impaired"));
+                }
+                let position = request.last_log_id;
+                let voting = raft.pre_vote(request).map_err(io::Error::other);
+                let response = caller.while_open(voting).await?;
+                if response.vote_granted {
+                    self.peers.check_candidate(position).await?;
+                }
+                caller.send(&response).await
+            }
+            (Service::Snapshot, Some(raft)) => self.receive_snapshot(caller, raft).await,
+            (Service::TransferLeader, Some(raft)) => {
+                let request = caller.receive().await?;
+                if self.startup() != Startup::Voting || self.is_stopping() {
+                    return Err(io::Error::other("this replica may not campaign yet"));
+                }
+                let taking_over = raft.handle_transfer_leader(request).map_err(io::Error::other);
+                let response = caller.while_open(taking_over).await?;
+                caller.send(&response).await
+            }
+        }
+    }
+
+    async fn receive_snapshot(&self, caller: Connection, raft: &Raft) -> io::Result<()> {
+        let _alone = self.receiving_snapshot.try_lock().map_err(io::Error::other)?;
+        let (disk, group) = (self.context.disk.clone(), self.group);
+        let staged = blocking(move || disk.stage_table(group)).await?;
+        snapshot::receive(caller, staged, raft, (&self.peers, &self.machine), self.validator(raft))
+            .await?;
+        self.context.metrics.snapshots_installed.inc();
+        Ok(())
+    }
+
+    async fn hear_candidate(&self, caller: &mut Connection) -> io::Result<VoteRequest<Types>> {
+        let request: VoteRequest<Types> = caller.receive().await?;
+        let Vote { leader_id, committed } = request.vote;
+        let is_candidate = !committed && self.context.other_nodes().contains(&leader_id.node_id);
+        if !is_candidate || !self.startup().hears_candidate(request.last_log_id) {
+            return Err(io::Error::other("this replica may not vote for that candidate"));
+        }
+        self.peers.check_term(request.vote)?;
+        Ok(request)
+    }
+
+    pub(crate) async fn until_moved_away(&self) {
+        while self.is_member(self.context.identity.index) {
+            self.moved_away.notified().await;
+        }
+    }
+
+    pub(crate) fn crossings(&self) -> &Crossings {
+        &self.context.directory.detector.crossings
+    }
+
+    fn validator(&self, raft: &Raft) -> Validator {
+        let (others, fork) = (self.context.other_nodes(), self.peers.fork.clone());
+        let (log, ignored) = (self.log.clone(), self.failover.ignored_leader.subscribe());
+        let directory = self.context.directory.clone();
+        Validator {
+            group: self.group,
+            others,
+            directory,
+            metrics: raft.metrics(),
+            log,
+            fork,
+            ignored,
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! Taking a replica through its startup check: from waiting, through catching up, to voting.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use crate::consensus::{self};
+use crate::membership::Nodes;
+use crate::raft::Raft;
+use crate::raft::peer::validator::lone_far_term;
+use crate::raft::replica::Replica;
+use crate::rollback::startup::{self, Floor, Obstacle, Reports, Startup};
+use crate::shape::NodeIndex;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(40);
+
+impl Replica {
+    /// Starts Raft, once it is safe to follow a leader.
+    pub(crate) async fn start(&self) -> io::Result<&Raft> {
+        let hard_state = self.log.header().hard_state();
+        let mut is_on_marker = false;
+        if self.standing.mark.is_some_and(|mark| hard_state.covers(&mark)) {
+            is_on_marker = self.start_on_marker().await?;
+        } else if self.standing.mark.is_some() {
+            tracing::warn!(
+                group = %self.group,
+                "this disk lacks writes that it once acknowledged; they will be fetched from peers"
+            );
+        }
+        if !is_on_marker {
+            let floor = self.await_floor().await?;
+            self.log.raise_vote(floor.leadership).await?;
+            self.set_startup(Startup::CatchingUp(floor, None));
+        }
+        let (index, config) = (self.context.identity.index, Arc::new(consensus::config()));
+        let raft =
+            Raft::new(index, config, self.peers.clone(), self.log.clone(), self.machine.clone())
+                .await;
+        let raft = raft.map_err(io::Error::other)?;
+        self.peers.metrics.get_or_init(|| raft.metrics());
+        Ok(self.raft.get_or_init(|| raft))
+    }
+
+    /// Lets the replica campaign, once its log has reached its floor.
+    pub(crate) async fn catch_up(&self, raft: &Raft) -> io::Result<()> {
+        while let Startup::CatchingUp(floor, _) = self.startup() {
+            tokio::select! {
+                biased;
+                reached = self.reach(floor) => {
+                    reached?;
+                    self.start_voting().await?;
+                }
+                // The leader may fail, or drop entries that were never committed. Any
+                // floor found since this start is safe, so the lower position will do.
+                found = async { sleep(POLL_INTERVAL).await; self.find_floor().await } => {
+                    self.set_startup(match found? {
+                        Ok(found) => {
+                            let position = found.position.min(floor.position);
+                            Startup::CatchingUp(Floor { position, ..found }, None)
+                        }
+                        Err(obstacle) => Startup::CatchingUp(floor, Some(obstacle)),
+                    });
+                    self.excuse_again();
+                }
+            }
+        }
+        assert_eq!(self.startup(), Startup::Voting, "only a current replica may campaign");
+        raft.runtime_config().elect(true);
+        if self.preferred_leader() == Some(self.context.identity.index) {
+            raft.trigger().elect(true).await.map_err(io::Error::other)?;
+        }
+        Ok(())
+    }
+
+    async fn reach(&self, floor: Floor) -> io::Result<()> {
+        while self.log.hard_state().await?.position < floor.position {
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    async fn start_voting(&self) -> io::Result<()> {
+        self.end_founding().await?;
+        self.log.trust().await?;
+        self.set_startup(Startup::Voting);
+        Ok(())
+    }
+
+    /// Whether its disk may lack what it acknowledged in this incarnation. Having a floor does not
+    /// settle that, since the one replica that has those entries may go back before it sends them.
+    pub(super) fn is_in_doubt(&self) -> bool {
+        let is_settled = match self.startup() {
+            Startup::Waiting(_) => false,
+            Startup::CatchingUp(..) => self.standing.has_drawn.load(Ordering::Relaxed),
+            Startup::Voting => true,
+        };
+        !is_settled && !self.is_vouched_for()
+    }
+
+    async fn await_floor(&self) -> io::Result<Floor> {
+        loop {
+            match self.find_floor().await? {
+                Ok(floor) => return Ok(floor),
+                Err(obstacle) => self.set_startup(Startup::Waiting(obstacle)),
+            }
+            self.excuse_again();
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Stops waiting for `node`, for this start only, or the next if this one is belied.
+    pub(crate) fn go_on_without(&self, node: NodeIndex) {
+        if node == self.context.identity.index {
+            self.peers.fork.give_up();
+        }
+        self.peers.deference.give_up_on(node);
+        if self.startup() != Startup::Voting && (self.is_awaiting(node) || self.is_member(node)) {
+            tracing::warn!(group = %self.group, node, "an operator gave up on a node's data");
+            let mut excused = self.standing.excused.lock();
+            excused.insert(node);
+            self.standing.has_drawn.store(false, Ordering::Relaxed);
+        }
+    }
+
+    fn is_awaiting(&self, node: NodeIndex) -> bool {
+        self.status().awaiting.contains(&node)
+    }
+
+    /// Only those whose silence is in its way, and that have been silent ever since the operator spoke.
+    fn excuse_again(&self) {
+        use Obstacle::{Awaiting, Unconsulted};
+        let (Startup::Waiting(obstacle) | Startup::CatchingUp(_, Some(obstacle))) = self.startup()
+        else {
+            return;
+        };
+        let (Awaiting(silent) | Unconsulted(silent)) = obstacle else { return };
+        let given_up = &self.standing.given_up_before & &*self.context.run.given_up.lock();
+        silent
+            .into_iter()
+            .filter(|node| given_up.contains(node))
+            .for_each(|node| self.go_on_without(node));
+    }
+
+    async fn find_floor(&self) -> io::Result<Result<Floor, Obstacle>> {
+        let me = self.context.identity.index;
+        // This also publishes what its own log shows to be committed.
+        self.membership().await?;
+        while !self.is_member(me) {
+            sleep(POLL_INTERVAL).await;
+        }
+        let mut reports = self.gather_reports().await?;
+        let excused = self.standing.excused.lock().clone();
+        if startup::floor(&reports, &excused).is_ok_and(|floor| floor.unanimous) {
+            // With no leader to vouch for them, these may all be nodes that the group has left.
+            let silent = &self.context.consult_everyone().await? - &excused;
+            if !silent.is_empty() {
+                return Ok(Err(Obstacle::Unconsulted(silent.into_iter().collect())));
+            }
+            let committed_membership = self.context.directory.membership(self.group);
+            reports.entry(me).and_modify(|own| own.committed_membership = committed_membership);
+        }
+        let floor = startup::floor(&reports, &excused);
+        if floor.as_ref().is_ok_and(|floor| self.may_lack_old_keys(floor)) && excused.is_empty() {
+            let voters = self.context.directory.membership(self.group).voters;
+            return Ok(Err(Obstacle::Lost(voters.into_iter().collect())));
+        }
+        if matches!(floor, Ok(Floor { unanimous: true, .. }))
+            && startup::may_have_gone_back(&reports, &excused)
+        {
+            let untold = self.announce_incarnation(&excused).await?;
+            if !untold.is_empty() {
+                return Ok(Err(Obstacle::Unconsulted(untold.into_iter().collect())));
+            }
+        }
+        Ok(floor)
+    }
+
+    /// Whether every log ends before the group had the keys that its parent has since dropped.
+    fn may_lack_old_keys(&self, floor: &Floor) -> bool {
+        let placement = self.context.directory.placement();
+        let filled_by = placement.added.get(&self.group).and_then(|founding| founding.filled_by);
+        floor.unanimous && floor.position < filled_by
+    }
+
+    /// Its own, and those of the witnesses that answer. One with an absurd term counts as silent.
+    pub(super) async fn gather_reports(&self) -> io::Result<Reports> {
+        let me = self.context.identity.index;
+        let mut reports = Reports::from([(me, self.report().await?)]);
+        let mut asked = Nodes::from([me]);
+        while let unasked = &startup::witnesses(&reports) - &asked
+            && !unasked.is_empty()
+        {
+            reports.extend(self.ask_for_reports(&unasked).await);
+            asked.extend(unasked);
+        }
+        if let Some(node) = lone_far_term(&reports).filter(|node| *node != me) {
+            reports.remove(&node);
+        }
+        Ok(reports)
+    }
+
+    /// Returns the nodes that may not have heard of it, other than the `excused`.
+    async fn announce_incarnation(&self, excused: &Nodes) -> io::Result<Nodes> {
+        if !self.standing.has_drawn.load(Ordering::Relaxed) {
+            tracing::warn!(
+                group = %self.group,
+                "nothing shows that this group has all its writes, so workers will start afresh"
+            );
+            self.context.begin_incarnation().await?;
+            // Only now, since this may be cancelled. And not for a node that was excused meanwhile.
+            let latest = self.standing.excused.lock();
+            self.standing.has_drawn.store(*latest == *excused, Ordering::Relaxed);
+        }
+        Ok(&self.context.consult_everyone().await? - excused)
+    }
+
+    pub(crate) fn startup(&self) -> Startup {
+        self.standing.startup.lock().clone()
+    }
+
+    pub(super) fn set_startup(&self, startup: Startup) {
+        let mut current = self.standing.startup.lock();
+        if *current != startup {
+            tracing::debug!(group = %self.group, ?startup, "startup moved on");
+            *current = startup;
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! Starting a replica whose marker vouches for its disk.
+//!
+//! It waits for no peer that is down. But the marker may have been restored along with the disk, so it
+//! takes a vote from the peers that answer, and [defers](crate::rollback::log_check) to their logs.
+
+use std::io;
+
+use crate::raft::replica::Replica;
+use crate::rollback::startup::{self, Obstacle, Startup};
+
+impl Replica {
+    /// Whether its disk has all that its marker says it had, and nothing else has shown it to be old.
+    pub(super) fn is_vouched_for(&self) -> bool {
+        self.standing.mark.is_some_and(|mark| self.log.header().hard_state().covers(&mark))
+            && self.context.run.is_marker_stale.get() != Some(&true)
+    }
+
+    /// Makes it safe to take part, or says that the marker is not to be believed.
+    pub(super) async fn start_on_marker(&self) -> io::Result<bool> {
+        self.set_startup(Startup::Waiting(Obstacle::Awaiting(Vec::new())));
+        let (is_stale, reports) =
+            futures::join!(self.context.run.is_marker_stale.wait(), self.gather_reports());
+        if *is_stale {
+            return Ok(false);
+        }
+        let mut reports = reports?;
+        if reports.len() == 1 {
+            // Some peer has answered since.
+            reports = self.gather_reports().await?;
+        }
+        let (highest, own) = (startup::highest(&reports), self.log.header().hard_state());
+        self.log.trust().await?;
+        if highest.leadership > own.leadership() {
+            self.log.raise_vote(highest.leadership).await?;
+        }
+        self.set_startup(Startup::Voting);
+        Ok(true)
+    }
+}

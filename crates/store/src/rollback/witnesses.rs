@@ -1,0 +1,92 @@
+//! Holding a group to the entries that its workers have had answers from.
+//!
+//! A node that is put back with its marker cannot tell, and nor can a peer that had missed the same
+//! writes. But a running worker can. A leader names its last committed entry ahead of its answers, and
+//! a worker shows the latest to each node that it connects to.
+//!
+//! - Nobody is elected without that entry while a voter that may have it is silent: see
+//!   [`deference`](crate::rollback::log_check).
+//! - A leader that lacks it never serves that worker. If the entry is of its own term, it has been put
+//!   back with its memory, and stops.
+//! - If it can commit without the entry, that is lost, and workers start afresh.
+//!
+//! What a witness shows is kept only in memory, and only until there is a leader. So one that is wrong
+//! can delay an election that lacks a voter, until that is back or given up on. It can do no more than
+//! end its own incarnation otherwise.
+
+use std::convert::Infallible;
+use std::io;
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use crate::fingerprint::Fingerprint;
+use crate::raft::peer::validator::fit_one_log;
+use crate::raft::replica::Replica;
+use crate::raft::replica::proposer::QUORUM_SILENCE_MAX;
+use crate::raft::{Raft, leader_in_touch};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a follower keeps what it was shown, in case its leader is about to stop for lack of it.
+const FOLLOWER_MEMORY: Duration = Duration::from_secs(1);
+
+impl Replica {
+    pub(crate) fn hear_witness(&self, entry: Fingerprint) {
+        self.peers.witnessed.record(entry, self.context.directory.placement().incarnation);
+        // Only a leader that has run since its election is sure to have all of its own entries.
+        if self.leading() == Some(entry.id.leader_id)
+            && self.log.header().last.is_some_and(|last| {
+                last.leader_id == entry.id.leader_id && last.index < entry.id.index
+            })
+        {
+            self.peers.found_forgetful("a worker");
+        }
+    }
+
+    pub(crate) async fn judge_witnesses(&self, raft: &Raft) -> io::Result<Infallible> {
+        let (context, witnessed) = (&self.context, &self.peers.witnessed);
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            if self.leading().is_none() && leader_in_touch(raft, CHECK_INTERVAL).is_some() {
+                witnessed.forget_older_than(FOLLOWER_MEMORY);
+            }
+            while self.leading().is_some()
+                && leader_in_touch(raft, QUORUM_SILENCE_MAX).is_some()
+                && let Some((entry, incarnation)) = witnessed.take_latest()
+            {
+                let is_news = || context.directory.placement().incarnation == incarnation;
+                let is_lacked = async || self.has_entry(entry).await.is_ok_and(|has_it| !has_it);
+                if !is_news() || !is_lacked().await {
+                    continue;
+                }
+                // A leader that has been deposed lacks it too, but can commit nothing.
+                if !self.log_own(raft, None, None).await {
+                    witnessed.record(entry, incarnation);
+                    break;
+                }
+                if is_lacked().await && is_news() {
+                    tracing::error!(
+                        group = %self.group,
+                        entry = %entry.id,
+                        "this group went on without writes that a worker saw acknowledged, so \
+                         workers will start afresh"
+                    );
+                    context.begin_incarnation().await?;
+                    context.exchange_placements(&context.other_nodes()).await?;
+                }
+            }
+        }
+    }
+
+    /// Of an entry that it has dropped, only the id can be checked.
+    pub(crate) async fn has_entry(&self, entry: Fingerprint) -> io::Result<bool> {
+        let id = entry.id;
+        if self.log.fingerprints(id.index, id.index).await?.contains(&entry) {
+            return Ok(true);
+        }
+        let purged = self.log.header().purged.filter(|purged| purged.index >= id.index);
+        Ok(purged.is_some_and(|purged| {
+            self.machine.history().ids().chain([purged]).all(|own| fit_one_log(own, id))
+        }))
+    }
+}

@@ -1,0 +1,216 @@
+//! A group's records as far as memory has them: its buffer, a Bloom filter, and a row cache.
+//!
+//! Most claims are of a key that is new, which the filter says is absent, or of one that was
+//! written before, whose row is cached. Every replica keeps the filters, so that any can take over
+//! under load. Only one that leads, or is meant to, keeps rows. See [`warming`].
+//!
+//! Both are changed as each entry is applied, so a claim that they can answer looks nowhere else,
+//! and a checkpoint never touches them. These always hold:
+//!
+//! - A cached row is the latest, or else an obsolete one that the table has dropped.
+//! - Every key of the table or of the buffer is in its slot's filter, if the slot has one.
+//! - No id is cached, since only a retry reads one.
+
+mod filter;
+mod rows;
+#[cfg(test)]
+mod tests;
+mod warming;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use leaseflow_machines::Sink;
+use leaseflow_protocol::{Key, Lines, Record, SLOT_COUNT, Space};
+
+use self::filter::Filter;
+use self::rows::Rows;
+use super::buffer::Buffer;
+use crate::shape::Shape;
+use crate::storage::Table;
+use crate::storage::table::arena::ARENA_BYTES_MAX;
+use crate::storage::table::changes::{encode_operand, may_create, settle};
+
+/// The memory that all of a node's caches share.
+pub(crate) struct CacheBudget {
+    bytes_max: usize,
+    /// For one slot. A node has filters for every replica, and they take half at most.
+    filter_bytes_max: usize,
+    /// For one slot, of rows that are loaded before anybody asks for them.
+    preload_bytes_max: usize,
+    used_bytes: AtomicUsize,
+    /// Held for a scan that no leader is waiting for. A node's tables grow at one pace, so their
+    /// filters all fill up together.
+    scan_turn: tokio::sync::Mutex<()>,
+}
+
+impl CacheBudget {
+    pub(crate) fn new(bytes_max: usize, shape: Shape) -> Arc<Self> {
+        let slots_led = SLOT_COUNT.div_ceil(shape.nodes.into());
+        let filter_bytes_max = bytes_max / 2 / usize::from(shape.replicas) / slots_led;
+        let preload_bytes_max = (bytes_max / 3 * 2 / slots_led).min(ARENA_BYTES_MAX / 2);
+        let (used_bytes, scan_turn) = Default::default();
+        Arc::new(Self { bytes_max, filter_bytes_max, preload_bytes_max, used_bytes, scan_turn })
+    }
+
+    fn used_bytes(&self) -> usize {
+        self.used_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Whether rows that nobody has read may be cached too. They never evict any.
+    fn has_room_to_spare(&self) -> bool {
+        self.used_bytes() < self.bytes_max / 4 * 3
+    }
+
+    /// Makes a change to `slot`, and pays for it. Whichever slot grows while the node is over its
+    /// budget evicts its old rows, and its young ones become old.
+    fn change<T>(&self, slot: &mut Slot, change: impl FnOnce(&mut Slot) -> T) -> T {
+        let before_bytes = slot.size_bytes();
+        let result = change(slot);
+        if slot.size_bytes() != before_bytes {
+            let room_bytes = self.bytes_max.saturating_sub(self.used_bytes() - before_bytes);
+            while slot.has_rows()
+                && (slot.size_bytes() > room_bytes || slot.rows_bytes() > ARENA_BYTES_MAX)
+            {
+                slot.old = std::mem::take(&mut slot.young);
+            }
+            // It wraps, so that this can also subtract.
+            let growth = slot.size_bytes().wrapping_sub(before_bytes);
+            self.used_bytes.fetch_add(growth, Ordering::Relaxed);
+        }
+        result
+    }
+}
+
+pub(super) struct Cache {
+    pub table: Arc<dyn Table>,
+    pub buffer: Buffer,
+    /// The slots that the table may have rows of.
+    own_slots: Vec<u16>,
+    slots: Box<[Slot]>,
+    keeps_rows: bool,
+    /// Whether it has had every filter, and has loaded its rows since it was told to keep them.
+    is_warm: bool,
+    budget: Arc<CacheBudget>,
+    scratch: Vec<u8>,
+}
+
+/// Rows are evicted a generation at a time, which takes no list and no allocation for each.
+#[derive(Default)]
+struct Slot {
+    filter: Option<Filter>,
+    /// Rows that were read or changed since room ran short. They hide those in `old`.
+    young: Rows,
+    old: Rows,
+    is_preloaded: bool,
+}
+
+impl Cache {
+    pub(super) fn new(
+        table: Arc<dyn Table>,
+        own_slots: Vec<u16>,
+        budget: Arc<CacheBudget>,
+    ) -> Self {
+        let count = own_slots.iter().max().map_or(0, |last| last + 1);
+        let slots = (0..count).map(|_| Slot::default()).collect();
+        let (buffer, keeps_rows, is_warm, scratch) = Default::default();
+        Self { table, buffer, own_slots, slots, keeps_rows, is_warm, budget, scratch }
+    }
+
+    /// Notes the lines at which a lookup of `key` begins.
+    pub(super) fn locate_index(&self, key: &Key, lines: &mut Lines) {
+        let Some(slot) = self.slots.get(key.slot()) else { return };
+        slot.filter.iter().for_each(|filter| lines.add(filter.word_of(key.stable_hash()), 1));
+        slot.generations(key).for_each(|rows| lines.add(rows.index.start(key.stable_hash()), 1));
+    }
+
+    /// Notes the lines that those lead to.
+    pub(super) fn locate_row(&self, key: &Key, lines: &mut Lines) {
+        let Some(slot) = self.slots.get(key.slot()) else { return };
+        slot.generations(key).for_each(|rows| rows.locate(key, lines));
+    }
+
+    /// The row of `key`, if that is known without the table. Empty if it has none.
+    pub(super) fn peek(&self, key: &Key) -> Option<&[u8]> {
+        let slot = self.slots.get(key.slot())?;
+        if slot.filter.as_ref().is_some_and(|filter| !filter.may_have(key.stable_hash())) {
+            return Some(&[]);
+        }
+        slot.generations(key).find_map(|rows| rows.get(key))
+    }
+
+    /// Keeps `row`, which must be the latest of `key`.
+    pub(super) fn keep(&mut self, key: &Key, row: &[u8]) {
+        if let Some(slot) = self.slots.get_mut(key.slot())
+            && !row.is_empty()
+            && key.space() != Space::Id
+        {
+            self.budget.change(slot, |slot| slot.young.put(key, row));
+        }
+    }
+
+    /// Makes changes, of which the table learns at the next checkpoint.
+    pub(super) fn merge<'a>(&mut self, operands: impl Iterator<Item = (&'a Key, &'a [u8])>) {
+        let has_room = self.keeps_rows && self.budget.has_room_to_spare();
+        let changes = self.buffer.fresh();
+        for (key, operand) in operands {
+            let is_new = self.slots.get_mut(key.slot()).is_some_and(|slot| {
+                self.budget.change(slot, |slot| slot.merge(key, operand, has_room))
+            });
+            changes.add(key, operand, is_new);
+        }
+    }
+}
+
+impl Sink for Cache {
+    fn merge_record(&mut self, key: &Key, record: &Record, may_create: bool) {
+        let mut operand = std::mem::take(&mut self.scratch);
+        encode_operand(record, may_create, &mut operand);
+        self.merge([(key, &*operand)].into_iter());
+        self.scratch = operand;
+    }
+}
+
+impl Drop for Cache {
+    fn drop(&mut self) {
+        let bytes = self.slots.iter().map(Slot::size_bytes).sum();
+        self.budget.used_bytes.fetch_sub(bytes, Ordering::Relaxed);
+    }
+}
+
+impl Slot {
+    fn has_rows(&self) -> bool {
+        self.young.len() + self.old.len() > 0
+    }
+
+    fn rows_bytes(&self) -> usize {
+        self.young.size_bytes() + self.old.size_bytes()
+    }
+
+    fn size_bytes(&self) -> usize {
+        self.filter.as_ref().map_or(0, Filter::size_bytes) + self.rows_bytes()
+    }
+
+    /// Those that may have `key`, the younger first.
+    fn generations(&self, key: &Key) -> impl Iterator<Item = &Rows> {
+        let is_id = key.space() == Space::Id;
+        [&self.young, &self.old].into_iter().filter(move |rows| !is_id && rows.len() > 0)
+    }
+
+    /// Says whether the key is surely new. Even one that is may have its dropped tombstone here.
+    fn merge(&mut self, key: &Key, operand: &[u8], has_room: bool) -> bool {
+        let is_new = self.filter.as_mut().is_some_and(|filter| filter.insert(key.stable_hash()));
+        if key.space() == Space::Id {
+            return is_new;
+        }
+        let replaces = |row: &[u8]| std::ptr::eq(settle(row, operand), operand);
+        if let Some(row) = self.young.get(key) {
+            if replaces(row) {
+                self.young.put(key, operand);
+            }
+        } else if self.old.get(key).map_or(is_new && has_room && may_create(operand), replaces) {
+            if has_room { &mut self.old } else { &mut self.young }.put(key, operand);
+        }
+        is_new
+    }
+}

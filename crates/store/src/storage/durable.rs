@@ -1,0 +1,17 @@
+//! Making the names in a folder outlast a power cut.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+
+pub(super) fn sync_directory(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+/// Makes the folder, and any above it that are missing, so that a power cut leaves them.
+pub(super) fn create_durably(directory: &Path) -> io::Result<()> {
+    let directory = std::path::absolute(directory)?;
+    let missing = directory.ancestors().take_while(|folder| !folder.exists()).count();
+    fs::create_dir_all(&directory)?;
+    directory.ancestors().skip(1).take(missing).try_for_each(sync_directory)
+}
