@@ -88,7 +88,7 @@ fn serve(records: &mut Records, table: &mut MemoryTable, request: &RecordRequest
             record.holder.take_if(|holder| holder == tenure);
         }
     }
-    let limits = GrantLimits { floor_interval_ms: 0, ..GrantLimits::default() };
+    let limits = GrantLimits { low_water_interval_ms: 0, ..GrantLimits::default() };
     if let RecordRequest::Claim { tenure, keys, .. } = request {
         let mut grants = Grants::new(records, limits);
         let mut directive = Directive { register: vec![*tenure], ..Directive::default() };

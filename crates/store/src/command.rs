@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use crate::codec::decode;
 use crate::compat::v19;
 use crate::consensus::LogId;
-use crate::control::desired::Aim;
-use crate::control::splits::key_range::{KeyRange, Place};
+use crate::control::desired::DesiredPlacement;
+use crate::control::splits::key_range::{KeyPlace, KeyRange};
 use crate::fingerprint::Digests;
 use crate::membership::{Membership, Nodes};
 use crate::shape::{Group, NodeIndex};
@@ -21,7 +21,7 @@ use crate::shape::{Group, NodeIndex};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
     Serve(Request),
-    Step(Step),
+    Step(SplitStep),
     /// → [`Reply::Done`]
     Replay(Replay),
     /// From a leader: this voter is back, or has fallen silent and may have no more than these
@@ -54,24 +54,25 @@ impl Command {
 
 /// One that is out of turn changes nothing, and gets [`Outcome::KeyRange`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Step {
+pub(crate) enum SplitStep {
     /// Changes nothing. → [`Outcome::KeyRange`]
     Show,
     /// Decides, once and for all, where a child is to be created. → [`Outcome::KeyRange`]
     CreateChild(Group, Nodes),
     /// Finds the end of a page that starts here, and changes nothing. → [`Outcome::Measured`]
-    Measure(Place),
+    Measure(KeyPlace),
     /// Stops serving these places, and reads the first of them or all. → [`Outcome::Chunk`]
-    Release(Range<Place>),
+    Release(Range<KeyPlace>),
     /// To the child, which starts serving them. → [`Outcome::KeyRange`]
     Adopt(Box<Chunk>),
     /// Ends the handover to this child. → [`Outcome::KeyRange`]
     Settle(Group),
     /// To a parent that has gone back: its child serves these places already. → [`Outcome::KeyRange`]
-    Cede(Range<Place>),
+    Cede(Range<KeyPlace>),
     /// From now on, creates children only on these nodes. → [`Outcome::KeyRange`]
-    Aim(Aim),
-    /// To a parent that has gone back: it created this child, whatever its aim is now. → [`Outcome::KeyRange`]
+    #[serde(rename = "Aim")]
+    DesiredPlacement(DesiredPlacement),
+    /// To a parent that has gone back: it created this child, whatever its desired placement is now. → [`Outcome::KeyRange`]
     RestoreChild(Group, Nodes),
     /// This child has gone back, and is to be handed the copies that were kept. → [`Outcome::KeyRange`]
     Refill(Group),
@@ -82,7 +83,7 @@ pub(crate) enum Step {
 /// All that a parent knows about some places that it has released.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Chunk {
-    pub places: Range<Place>,
+    pub places: Range<KeyPlace>,
     pub images: Vec<AfterImage>,
     /// Who is retired, and what has been removed or forgotten.
     pub records: Records,
@@ -95,7 +96,7 @@ pub(crate) enum Outcome {
     Partial(Reply, Box<KeyRange>),
     /// To a request, this says that not all of it is this group's, and that it must be sent again.
     KeyRange(Box<KeyRange>),
-    Measured(Place),
+    Measured(KeyPlace),
     Chunk(Box<Chunk>),
 }
 
@@ -136,7 +137,7 @@ pub(crate) type Stepped = Result<Membership, NoStep>;
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum NoStep {
     NotYet(String),
-    /// The leader knows of a later aim than the caller's.
+    /// The leader knows of a later desired placement than the caller's.
     TakenOver,
 }
 

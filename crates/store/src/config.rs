@@ -10,7 +10,7 @@ use leaseflow_protocol::version::{ClusterVersion, Versions};
 use crate::shape::{ClusterId, Identity, NodeIndex, Shape, Tier};
 
 const SHARED_MEMORY: &str = "/dev/shm";
-/// What a busy node takes besides its records: the ends of its logs, merges' buffers, threads'
+/// What a busy node takes besides its records: the ends of its logs, compactions' buffers, threads'
 /// heaps, and what was freed a moment ago.
 const OVERHEAD_MIB: usize = 256;
 const BUFFER_BYTES_MIN: usize = 1 << 20;
@@ -85,7 +85,7 @@ impl NodeConfig {
     }
 
     /// Sets `cache_mib`, and keeps enough log that it is a full buffer that ends a checkpoint's
-    /// share of it. The larger each sorted run is, the less often its rows are merged.
+    /// share of it. The larger each sorted run is, the less often its rows are compacted.
     pub fn set_cache_mib(&mut self, cache_mib: usize) {
         self.cache_mib = cache_mib;
         self.log_retained_bytes = self.log_retained_bytes.max(2 * self.buffer_bytes_max() as u64);
@@ -155,7 +155,7 @@ pub enum Error {
     /// The data folder or the marker is held by another process.
     #[error("{} is locked by a store node that is running; stop that one first", .0.display())]
     Locked(PathBuf),
-    /// A marker on a disk could be restored along with old data, and vouch for it.
+    /// A marker on a disk could be restored along with old data, and pass it for current.
     #[error(
         "{} is not in memory, so a reboot would not clear it; give --marker-dir a folder on \
          tmpfs, such as one in /dev/shm or /run",

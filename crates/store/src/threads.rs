@@ -1,7 +1,7 @@
 //! A node's threads.
 //!
 //! A commit waits for `store-claims`, `journals-raft` and `journals-log`, which do nothing else.
-//! Checkpoints and merges run at a low priority. The records' Raft threads do not, since they
+//! Checkpoints and compactions run at a low priority. The records' Raft threads do not, since they
 //! take the lock that claims read under.
 //!
 //! A process may be refused new threads for any length of time. So a node that is running needs

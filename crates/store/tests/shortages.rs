@@ -1,7 +1,7 @@
 //! Shortages and passing read errors, under every node at once.
 //!
 //! Each kind of file operation fails in turn while the nodes serve, and then while they start.
-//! No data is set aside, and service returns by itself.
+//! No data is quarantined, and service returns by itself.
 
 #[allow(dead_code, reason = "shared with the other tests")]
 #[path = "store/cluster.rs"]

@@ -73,7 +73,7 @@ impl Group {
         let limits = GrantLimits {
             persist_after_ms: dice.pick(&[usual.persist_after_ms, usual.persist_after_ms, 0, 3000]),
             idle_ms: dice.pick(&[usual.idle_ms, 0, 200]),
-            floor_interval_ms: dice.pick(&[usual.floor_interval_ms, 0]),
+            low_water_interval_ms: dice.pick(&[usual.low_water_interval_ms, 0]),
             bytes_max: dice.pick(&[usual.bytes_max, usual.bytes_max, 8000, 1500]),
         };
         Self {
@@ -201,7 +201,8 @@ impl World {
 
     pub(crate) fn apply_entry(&mut self, shard: Shard, entry: &Entry) -> Checked<Reply> {
         let Group { records, tables, leader, .. } = &mut self.groups[usize::from(shard.0)];
-        let (mut replicas, floor) = (Replicas(tables, Vec::new()), records.floor());
+        let (mut replicas, low_water_mark) =
+            (Replicas(tables, Vec::new()), records.low_water_mark());
         let mut sink = Grants::watch(leader.as_mut().map(|it| &mut it.grants), &mut replicas);
         if let Some(directive) = &entry.directive {
             let is_applied = records.apply_directive(&mut sink, directive);
@@ -222,7 +223,7 @@ impl World {
             _ => {}
         }
         drop(sink);
-        self.tally.add("floors_raised", (records.floor() > floor).into());
+        self.tally.add("floors_raised", (records.low_water_mark() > low_water_mark).into());
         let written = replicas.1;
         let Ok(reply) = request.map_or(Ok(Reply::Done), |(_, it)| records.answer(&tables[0], it));
         debug!("{} {shard:?} applies {entry:?} -> {reply:?}", self.agenda.now_us());

@@ -10,7 +10,7 @@
 //! - A grant leaves the table only once the group has *applied* an after-image with its token or a
 //!   higher one, or has retired its taker (S3).
 //! - Whoever has a grant here is registered, and stays so until it has none (S2).
-//! - No grant here is below the floor (S9), so each can still make its record.
+//! - No grant here is below the low-water mark (S9), so each can still make its record.
 //!
 //! A deposed leader may go on granting. Either the next still awaits the taker, who will replay
 //! the grant, or the taker has heard of the later epoch, and ignores it.
@@ -34,15 +34,20 @@ pub struct GrantLimits {
     pub persist_after_ms: u64,
     /// A tenure that has claimed nothing for this long is unregistered.
     pub idle_ms: u64,
-    /// Between rises of the floor.
-    pub floor_interval_ms: u64,
+    /// Between rises of the low-water mark.
+    pub low_water_interval_ms: u64,
     /// A table this full grants nothing. From half of it, grants are persisted early.
     pub bytes_max: usize,
 }
 
 impl Default for GrantLimits {
     fn default() -> Self {
-        Self { persist_after_ms: 750, idle_ms: 2000, floor_interval_ms: 1000, bytes_max: 64 << 20 }
+        Self {
+            persist_after_ms: 750,
+            idle_ms: 2000,
+            low_water_interval_ms: 1000,
+            bytes_max: 64 << 20,
+        }
     }
 }
 
@@ -117,7 +122,7 @@ struct Client {
     grants_end: u64,
 }
 
-/// What the floor is to become. No grant from number `since` on has a lower token.
+/// What the low-water mark is to become. No grant from number `since` on has a lower token.
 #[derive(Clone, Copy, Debug, Default)]
 struct Mark {
     token: FencingToken,
@@ -209,8 +214,8 @@ impl Grants {
         stored: Option<Record>,
         last_known: Option<&Record>,
     ) -> (Record, bool) {
-        let last_known =
-            last_known.filter(|last_known| stored.is_some() || last_known.token >= records.floor);
+        let last_known = last_known
+            .filter(|last_known| stored.is_some() || last_known.token >= records.low_water_mark);
         let (mut newest, mut is_soft) = (stored.unwrap_or_default(), false);
         if let Some(last_known) =
             last_known.filter(|last_known| last_known.stamp() > newest.stamp())
@@ -239,7 +244,7 @@ impl Grants {
         }
         assert!(record.holder.is_none(), "rule 4: a claim takes only a key that is free");
         record.pass_to(Some(taker));
-        record.token = record.token.max(self.mark.token).max(records.floor);
+        record.token = record.token.max(self.mark.token).max(records.low_water_mark);
         let image = AfterImage { key: key.clone(), record: record.clone() };
         self.contents_bytes += contents_bytes(&image);
         let number = self.next();
@@ -318,7 +323,7 @@ impl Grants {
         let directive = Directive {
             persist: self.overdue(now_ms),
             unregister: self.leaving.clone(),
-            floor: self.next_floor(records, now_ms).unwrap_or_default(),
+            low_water_mark: self.next_low_water_mark(records, now_ms).unwrap_or_default(),
             ..idle.clone()
         };
         (directive != idle).then_some(directive)
@@ -345,16 +350,17 @@ impl Grants {
         due.map(|grant| grant.image.clone()).collect()
     }
 
-    /// An awaited tenure may have a grant below any mark of this epoch, so the floor waits.
-    fn next_floor(&mut self, records: &Records, now_ms: u64) -> Option<FencingToken> {
-        if self.mark.token <= records.floor
-            && records.floor < records.floor_wanted
-            && now_ms >= self.mark.raised_ms + self.limits.floor_interval_ms
+    /// An awaited tenure may have a grant below any mark of this epoch, so the low-water mark waits.
+    fn next_low_water_mark(&mut self, records: &Records, now_ms: u64) -> Option<FencingToken> {
+        if self.mark.token <= records.low_water_mark
+            && records.low_water_mark < records.low_water_wanted
+            && now_ms >= self.mark.raised_ms + self.limits.low_water_interval_ms
         {
-            self.mark = Mark { token: records.floor_wanted, since: self.next(), raised_ms: now_ms };
+            self.mark =
+                Mark { token: records.low_water_wanted, since: self.next(), raised_ms: now_ms };
         }
         let is_clear = self.oldest >= self.mark.since && records.awaited.is_empty();
-        (is_clear && self.mark.token > records.floor).then_some(self.mark.token)
+        (is_clear && self.mark.token > records.low_water_mark).then_some(self.mark.token)
     }
 
     fn next(&self) -> u64 {

@@ -8,7 +8,7 @@
 //! These always hold:
 //!
 //! - A key's stamp never falls. A record that says nothing is a *tombstone*, and may be dropped
-//!   only once its token is below the group's *floor*. No after-image below the floor makes a
+//!   only once its token is below the group's *low-water mark*. No after-image below the low-water mark makes a
 //!   record (S8).
 //! - A tenure is granted keys only while it is *registered* (S2). At each new *epoch*, which is
 //!   one leader's time in office, all the registered become *awaited*. Nothing is granted during
@@ -47,8 +47,9 @@ pub struct Directive {
     pub register: Vec<Tenure>,
     /// Tenures that the next leader need not wait for.
     pub unregister: Vec<Tenure>,
-    /// The least that the floor is to be.
-    pub floor: FencingToken,
+    /// The least that the low-water mark is to be.
+    #[serde(rename = "floor")]
+    pub low_water_mark: FencingToken,
 }
 
 /// Grants of earlier epochs, sent back by the client that kept them (S7).
@@ -71,10 +72,12 @@ pub struct Records {
     registered: BTreeSet<Tenure>,
     /// Registered in an earlier epoch, and so not in `registered`.
     awaited: BTreeSet<Tenure>,
-    floor: FencingToken,
+    #[serde(rename = "floor")]
+    low_water_mark: FencingToken,
     /// Above the token of any record that may become a tombstone without a further after-image.
-    floor_wanted: FencingToken,
-    /// A guess at how many tombstones have been made: now, and by the last two rises of the floor.
+    #[serde(rename = "floor_wanted")]
+    low_water_wanted: FencingToken,
+    /// A guess at how many tombstones have been made: now, and by the last two rises of the low-water mark.
     valueless_images: [u64; 3],
     ids_forgotten_before_ms: u64,
 }
@@ -131,8 +134,8 @@ impl Records {
             }
         }
         self.registered.retain(|tenure| !directive.unregister.contains(tenure));
-        if directive.floor > self.floor {
-            self.floor = directive.floor;
+        if directive.low_water_mark > self.low_water_mark {
+            self.low_water_mark = directive.low_water_mark;
             let [now, by_last_rise, _] = self.valueless_images;
             self.valueless_images = [now, now, by_last_rise];
         }
@@ -151,13 +154,13 @@ impl Records {
     /// Takes on what `former` knows, along with some of its keys. Both must be parts of one
     /// shard: a tenure is retired there only once all of its after-images are written back there.
     ///
-    /// The floor of `former` must stand still from the first such call to the last, or it
+    /// The low-water mark of `former` must stand still from the first such call to the last, or it
     /// could pass a grant that was made here in between (S10).
     pub fn inherit(&mut self, former: &Self) {
         self.retired |= &former.retired;
         self.drop_retired();
-        self.floor = self.floor.max(former.floor);
-        self.floor_wanted = self.floor_wanted.max(former.floor_wanted);
+        self.low_water_mark = self.low_water_mark.max(former.low_water_mark);
+        self.low_water_wanted = self.low_water_wanted.max(former.low_water_wanted);
         self.ids_forgotten_before_ms =
             self.ids_forgotten_before_ms.max(former.ids_forgotten_before_ms);
     }
@@ -178,18 +181,18 @@ impl Records {
     }
 
     /// No after-image with a lower token makes a record.
-    pub fn floor(&self) -> FencingToken {
-        self.floor
+    pub fn low_water_mark(&self) -> FencingToken {
+        self.low_water_mark
     }
 
-    /// Once the floor is here, it has passed every id and tombstone that has been written so far.
-    pub fn floor_wanted(&self) -> FencingToken {
-        self.floor_wanted
+    /// Once the low-water mark is here, it has passed every id and tombstone that has been written so far.
+    pub fn low_water_wanted(&self) -> FencingToken {
+        self.low_water_wanted
     }
 
-    /// About how many tombstones the floor has ever passed.
+    /// About how many tombstones the low-water mark has ever passed.
     pub fn tombstones(&self) -> u64 {
-        self.valueless_images[if self.floor >= self.floor_wanted { 0 } else { 2 }]
+        self.valueless_images[if self.low_water_mark >= self.low_water_wanted { 0 } else { 2 }]
     }
 
     /// Ids that no live tenure holds or shares, and that are dated before this, count as tombstones.
@@ -205,7 +208,7 @@ impl Records {
                 && record.extras == Extras::default()
                 && record.holder.is_none_or(|holder| self.is_retired(holder))
         };
-        record.token < self.floor && (is_tombstone() || self.is_forgotten(key, record))
+        record.token < self.low_water_mark && (is_tombstone() || self.is_forgotten(key, record))
     }
 
     /// Notes an after-image that is about to be merged, and says whether it may create a record.
@@ -213,9 +216,10 @@ impl Records {
     pub fn admit(&mut self, key: &Key, token: FencingToken, has_value: bool) -> bool {
         self.valueless_images[0] += u64::from(!has_value);
         if !has_value || key.space() == Space::Id {
-            self.floor_wanted = self.floor_wanted.max(FencingToken(token.0.saturating_add(1)));
+            self.low_water_wanted =
+                self.low_water_wanted.max(FencingToken(token.0.saturating_add(1)));
         }
-        token >= self.floor
+        token >= self.low_water_mark
     }
 
     fn write(&mut self, sink: &mut impl Sink, AfterImage { key, record }: &AfterImage) {

@@ -91,10 +91,10 @@ impl Leader {
         self.grants.poll_upkeep(&self.records, self.now_ms).unwrap_or_default()
     }
 
-    /// Logs the upkeep's floor and nothing else, and then drops every row that it may.
-    fn raise_floor(&mut self) {
-        let Directive { epoch, floor, .. } = self.propose();
-        self.log(&Directive { epoch, floor, ..Directive::default() });
+    /// Logs the upkeep's low-water mark and nothing else, and then drops every row that it may.
+    fn raise_low_water_mark(&mut self) {
+        let Directive { epoch, low_water_mark, .. } = self.propose();
+        self.log(&Directive { epoch, low_water_mark, ..Directive::default() });
         self.grants.finish_upkeep();
         self.table.retain(|key, record| !self.records.is_obsolete(key, record));
     }
@@ -116,7 +116,7 @@ fn freed(mut record: Record, value: Option<&str>) -> Record {
     record
 }
 
-/// A tombstone with a high token, on a key of its own, which the floor will want to pass.
+/// A tombstone with a high token, on a key of its own, which the low-water mark will want to pass.
 fn delete_another_key(leader: &mut Leader) {
     leader.write_back(
         &Key::user("another"),
@@ -160,7 +160,7 @@ fn s02_a_tenure_stays_registered_while_it_has_a_grant() {
 #[test]
 fn s02_grants_stop_once_unregistering_is_proposed() {
     let mut leader = Leader::first();
-    leader.raise_floor();
+    leader.raise_low_water_mark();
     assert_eq!(leader.propose().unregister, [ANN, BOB]);
     assert_eq!(leader.claim(ANN, &key(), &[]), SoftAnswer::NotYet);
 }
@@ -326,7 +326,7 @@ fn s08_a_deleted_value_comes_back_neither_as_a_write_back_nor_as_a_lead() {
     let tombstone = freed(leader.grant(ANN, &key(), std::slice::from_ref(&old)), None);
     leader.write_back(&key(), &tombstone);
     assert!(!leader.records.is_obsolete(&key(), &tombstone), "the floor has not passed it");
-    leader.raise_floor();
+    leader.raise_low_water_mark();
 
     leader.write_back(&key(), &old);
     assert_eq!(leader.table.get(&key()), None);
@@ -339,11 +339,11 @@ fn s08_a_key_that_was_only_read_leaves_no_row_once_its_holder_is_retired() {
     let mut leader = Leader::first();
     let granted = leader.grant(ANN, &key(), &[]);
     leader.write_back(&key(), &granted);
-    leader.raise_floor();
+    leader.raise_low_water_mark();
     assert_eq!(leader.table.get(&key()), Some(&granted), "Ann may still write it");
 
     leader.apply(RecordRequest::Retire(ANN));
-    leader.raise_floor();
+    leader.raise_low_water_mark();
     assert_eq!(leader.table.get(&key()), None);
 }
 
@@ -352,7 +352,7 @@ fn s09_the_floor_passes_no_grant() {
     let mut leader = Leader::first();
     let granted = leader.grant(ANN, &key(), &[]);
     delete_another_key(&mut leader);
-    leader.raise_floor();
+    leader.raise_low_water_mark();
     leader.write_back(&key(), &granted);
     assert_eq!(leader.table.get(&key()), Some(&granted));
 }
@@ -363,11 +363,11 @@ fn s09_a_grant_made_while_the_floor_is_on_its_way_is_above_it() {
     let value = Some(encode_date(5).to_vec().into());
     leader.write_back(&id, &Record { value, token: FencingToken(2), ..Record::default() });
     delete_another_key(&mut leader);
-    let floor = leader.propose().floor;
-    assert!(floor > FencingToken(50));
+    let low_water_mark = leader.propose().low_water_mark;
+    assert!(low_water_mark > FencingToken(50));
     // The id has a record, but is about to be forgotten.
     for key in [key(), id] {
-        assert!(leader.grant(ANN, &key, &[]).token >= floor);
+        assert!(leader.grant(ANN, &key, &[]).token >= low_water_mark);
     }
 }
 
@@ -377,7 +377,7 @@ fn s09_the_floor_stands_still_during_grace() {
     let granted = deposed.grant(ANN, &key(), &[]);
     let mut leader = deposed.successor();
     delete_another_key(&mut leader);
-    leader.raise_floor();
+    leader.raise_low_water_mark();
     leader.write_back(&key(), &granted);
     assert_eq!(leader.table.get(&key()), Some(&granted));
 }
@@ -401,7 +401,7 @@ fn s10_a_drained_leader_leaves_its_successor_no_grace() {
 fn s10_a_child_starts_with_its_parents_floor() {
     let (mut parent, mut child) = (Leader::first(), Records::default());
     delete_another_key(&mut parent);
-    parent.raise_floor();
+    parent.raise_low_water_mark();
     child.inherit(&parent.records);
-    assert_eq!(child.floor(), FencingToken(51));
+    assert_eq!(child.low_water_mark(), FencingToken(51));
 }

@@ -133,7 +133,7 @@ impl Client {
 
     /// Tells every replica that is now waiting for `node` to give up on its data, and
     /// returns how each node took that. Writes that only `node` had are **lost**. If
-    /// it returns once the store serves again, its data is set aside.
+    /// it returns once the store serves again, its data is quarantined.
     pub async fn go_on_without(
         &self,
         node: NodeIndex,
@@ -183,7 +183,7 @@ impl Store for Client {
         {
             let client = self.clone();
             return Box::pin(async move {
-                client.mend_handovers(&request).await?;
+                client.repair_handovers(&request).await?;
                 client.router.send(request, 0).await
             });
         }

@@ -4,21 +4,21 @@ use serde::{Deserialize, Serialize};
 
 use crate::membership::Nodes;
 
-/// The nodes that an operator's latest command wants replicas on. A later aim fences off the commands
+/// The nodes that an operator's latest command wants replicas on. A later desired placement fences off the commands
 /// of earlier ones, as a fencing token does. The nodes break a tie between two that begin together.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Aim {
+pub(crate) struct DesiredPlacement {
     /// Zero until the first command, and any node will then do.
     pub revision: u64,
     pub nodes: Nodes,
 }
 
-impl Aim {
+impl DesiredPlacement {
     pub(crate) fn admits(&self, nodes: &Nodes) -> bool {
         self.revision == 0 || nodes.is_subset(&self.nodes)
     }
 
-    /// A command that is run again has the aim that it had.
+    /// A command that is run again has the desired placement that it had.
     pub(crate) fn followed_by(&self, nodes: Nodes) -> Self {
         Self { revision: self.revision.saturating_add((nodes != self.nodes).into()), nodes }
     }

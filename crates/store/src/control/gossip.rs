@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::{try_join, try_join_all};
 use tokio::time::sleep;
 
-use crate::control::placement::{Address, PlacementMap, Run};
+use crate::control::placement::{Address, Boot, PlacementMap};
 use crate::membership::Nodes;
 use crate::net::Connection;
 use crate::raft::context::Context;
@@ -33,7 +33,7 @@ impl Context {
                 self.other_nodes().into_iter().partition(|node| *node < self.identity.shape.nodes);
             let asking_founders = async {
                 self.exchange_placements(&founders).await?;
-                self.run.has_asked_founders.set(()).ok();
+                self.boot.has_asked_founders.set(()).ok();
                 Ok(())
             };
             try_join(asking_founders, self.exchange_placements(&added)).await?;
@@ -58,7 +58,7 @@ impl Context {
                 return Ok(Some(node));
             };
             self.refusals.lock().remove(&node);
-            self.run.given_up.lock().remove(&node);
+            self.boot.given_up.lock().remove(&node);
             self.learn(theirs).await?;
             self.has_gossiped.store(true, Ordering::Relaxed);
             io::Result::Ok(None)
@@ -87,7 +87,7 @@ impl Context {
     /// left from an earlier store.
     async fn hear_founders_first(&self) {
         if self.directory.placement().creation.id().is_none() {
-            self.run.has_asked_founders.wait().await;
+            self.boot.has_asked_founders.wait().await;
         }
     }
 
@@ -134,18 +134,23 @@ impl Context {
         }
         // No node adds a founding group. One that believed this would open it twice at every start.
         news.added.retain(|group, _| self.identity.shape.parent_of(*group).is_some());
-        // An old disk must not come to look as if it had been there for a later run.
-        let heard = news.runs.remove(&self.identity.index);
-        if self.run.announced.get().zip(heard).is_some_and(|(own, heard)| own.is_belied_by(&heard))
+        // An old disk must not come to look as if it had been there for a later boot.
+        let heard = news.boots.remove(&self.identity.index);
+        if self
+            .boot
+            .announced
+            .get()
+            .zip(heard)
+            .is_some_and(|(own, heard)| own.is_found_stale_by(&heard))
         {
-            self.run.is_belied.set(()).ok();
+            self.boot.is_found_stale.set(()).ok();
         }
         self.save(news).await
     }
 
-    pub(crate) async fn record_run(&self, run: Run) -> io::Result<()> {
-        let runs = [(self.identity.index, *self.run.announced.get_or_init(|| run))].into();
-        self.save(PlacementMap { runs, ..PlacementMap::default() }).await
+    pub(crate) async fn record_boot(&self, boot: Boot) -> io::Result<()> {
+        let boots = [(self.identity.index, *self.boot.announced.get_or_init(|| boot))].into();
+        self.save(PlacementMap { boots, ..PlacementMap::default() }).await
     }
 
     async fn save(&self, news: PlacementMap) -> io::Result<()> {

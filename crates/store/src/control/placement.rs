@@ -14,7 +14,7 @@ use leaseflow_protocol::store::Incarnation;
 use leaseflow_protocol::version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
-use super::desired::Aim;
+use super::desired::DesiredPlacement;
 use crate::consensus::LogId;
 use crate::control::splits::key_range::{Copies, KeyRange, Stage};
 use crate::membership::{FIRST_LOG_ID, Membership, Nodes};
@@ -40,21 +40,22 @@ pub(crate) struct Founding {
     pub initial_nodes: Nodes,
 }
 
-/// One run of a node, from a start until it stops.
+/// One boot of a node, from a start until it stops.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Run {
+pub(crate) struct Boot {
     /// Higher for each.
     pub number: u64,
     /// The latest that its node knew of as it started.
     pub follows: Option<u64>,
-    /// Whether some run is known to have come between the two, so that the node's disk was old.
-    pub is_belied: bool,
+    /// Whether some boot is known to have come between the two, so that the node's disk was old.
+    #[serde(rename = "is_belied")]
+    pub is_found_stale: bool,
 }
 
-impl Run {
-    pub(crate) fn is_belied_by(&self, other: &Self) -> bool {
+impl Boot {
+    pub(crate) fn is_found_stale_by(&self, other: &Self) -> bool {
         if other.number == self.number {
-            other.is_belied
+            other.is_found_stale
         } else {
             Some(other.number) > self.follows
         }
@@ -64,10 +65,12 @@ impl Run {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub(crate) struct PlacementMap {
-    pub aim: Aim,
+    #[serde(rename = "aim")]
+    pub desired: DesiredPlacement,
     pub addresses: BTreeMap<NodeIndex, Address>,
-    /// Each node's latest run, which exposes a marker that is as old as its disk.
-    pub runs: BTreeMap<NodeIndex, Run>,
+    /// Each node's latest boot, which exposes a marker that is as old as its disk.
+    #[serde(rename = "runs")]
+    pub boots: BTreeMap<NodeIndex, Boot>,
     /// The groups that the store's shape does not have.
     pub added: BTreeMap<Group, Founding>,
     /// Any other group is where it was created.
@@ -127,7 +130,7 @@ impl PlacementMap {
                 if let Copies::Dropped { filled_by } = child.copies { filled_by } else { None };
             (child.group, Founding { is_over, filled_by, initial_nodes })
         });
-        Self { aim: key_range.aim.clone(), added: added.collect(), ..Self::default() }
+        Self { desired: key_range.desired.clone(), added: added.collect(), ..Self::default() }
     }
 
     /// Says whether there was any news in `other`.
@@ -141,15 +144,15 @@ impl PlacementMap {
         is_news |= self.creation.merge(other.creation);
         is_news |= !other.dismissed.is_subset(&self.dismissed);
         self.dismissed.extend(other.dismissed);
-        if self.aim < other.aim {
-            (self.aim, is_news) = (other.aim, true);
+        if self.desired < other.desired {
+            (self.desired, is_news) = (other.desired, true);
         }
         is_news |= keep_later(&mut self.addresses, other.addresses);
-        for (node, heard) in other.runs {
-            let known = self.runs.get(&node).copied().unwrap_or(heard);
+        for (node, heard) in other.boots {
+            let known = self.boots.get(&node).copied().unwrap_or(heard);
             let (earlier, mut later) = (known.min(heard), known.max(heard));
-            later.is_belied |= later.is_belied_by(&earlier);
-            is_news |= self.runs.insert(node, later) != Some(later);
+            later.is_found_stale |= later.is_found_stale_by(&earlier);
+            is_news |= self.boots.insert(node, later) != Some(later);
         }
         is_news |= keep_later(&mut self.added, other.added);
         let founded = Some(FIRST_LOG_ID);

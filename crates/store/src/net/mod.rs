@@ -87,8 +87,8 @@ pub(crate) fn tuned(stream: TcpStream) -> io::Result<TcpStream> {
 pub(crate) enum Purpose {
     /// The node sends an [`Introduction`].
     Introduction,
-    /// The node sends the id of its run, by which it can be told from another with its index.
-    Run,
+    /// The node sends the id of its boot, by which it can be told from another with its index.
+    BootId,
     /// The node sends its status.
     Status,
     /// The node's starting replicas stop waiting for this one. It sends `()`.
@@ -124,7 +124,7 @@ pub(crate) enum Service {
     PreVote,
     Snapshot,
     TransferLeader,
-    /// The caller names its aim and the voters that it wants, and a leader takes one step towards them.
+    /// The caller names its desired placement and the voters that it wants, and a leader takes one step towards them.
     Move,
     /// The caller says who it is, and how many clients it serves. A leader with fewer hands over to it.
     StepAside,

@@ -32,7 +32,7 @@ use crate::config::{Error, NodeConfig};
 use crate::metrics::Metrics;
 use crate::net::directory::Directory;
 use crate::net::{Connection, Purpose, tuned};
-use crate::raft::context::{Context, OwnRun};
+use crate::raft::context::{Context, OwnBoot};
 use crate::shape::Tier;
 use crate::state_machine::CacheBudget;
 use crate::status::NodeStatus;
@@ -45,7 +45,7 @@ const REOPEN_PAUSE: Duration = Duration::from_secs(1);
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(3);
 const RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Gives each run of a node its callers. Called within that run's runtime.
+/// Gives each boot of a node its callers. Called within that boot's runtime.
 pub(crate) type Listen = Box<dyn Fn() -> io::Result<BoxStream<'static, Connection>> + Send>;
 
 /// A running store node. Dropping it stops it, and waits until its folder is free.
@@ -163,10 +163,10 @@ struct Supervisor {
 
 impl Supervisor {
     fn run(mut self) {
-        let mut run = OwnRun::default();
+        let mut boot = OwnBoot::default();
         while !*self.stopping.borrow() {
-            let Err(fault) = self.run_once(run) else { return };
-            run = OwnRun::after(&fault);
+            let Err(fault) = self.run_once(boot) else { return };
+            boot = OwnBoot::after(&fault);
             tracing::error!(%fault, "the store node has stopped, and will start again");
             self.watch.metrics.faults.inc();
             self.watch.show(Weak::new(), Some(fault.to_string()));
@@ -193,7 +193,7 @@ impl Supervisor {
     }
 
     /// Leaves no thread or open file behind.
-    fn run_once(&mut self, run: OwnRun) -> io::Result<()> {
+    fn run_once(&mut self, boot: OwnBoot) -> io::Result<()> {
         let disk = self.folder.open_asking(|folder| is_spare(&self.config, folder))?;
         let start = |count, name, helpers_max| -> io::Result<Vec<_>> {
             (0..count).map(|_| runtime_of_one_thread(name, helpers_max)).collect()
@@ -209,7 +209,7 @@ impl Supervisor {
             name: self.config.name.clone(),
             zone: self.config.zone.clone(),
             identity: self.config.identity(),
-            run_id: rand::random(),
+            boot_id: rand::random(),
             directory: self.config.peer_directory(),
             disk: disk.clone(),
             log_retained_bytes: self.config.log_retained_bytes,
@@ -223,7 +223,7 @@ impl Supervisor {
             wall_ms: leaseflow_net::unix_ms,
             metrics: self.watch.metrics.clone(),
             saving_placement: Arc::default(),
-            run,
+            boot,
             has_gossiped: false.into(),
             refusals: Default::default(),
             is_stopping: false.into(),

@@ -10,7 +10,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Mutex, SetOnce};
 use tokio::time::Instant;
 
-use crate::control::placement::Run;
+use crate::control::placement::Boot;
 use crate::membership::Nodes;
 use crate::metrics::Metrics;
 use crate::net::directory::Directory;
@@ -24,7 +24,7 @@ pub(crate) struct Context {
     pub zone: Option<String>,
     pub identity: Identity,
     /// Drawn at random at each start.
-    pub run_id: u64,
+    pub boot_id: u64,
     pub directory: Directory,
     pub disk: Arc<dyn Disk>,
     pub log_retained_bytes: u64,
@@ -42,45 +42,45 @@ pub(crate) struct Context {
     pub wall_ms: fn() -> u64,
     pub metrics: Metrics,
     pub saving_placement: Arc<Mutex<()>>,
-    pub run: OwnRun,
+    pub boot: OwnBoot,
     pub has_gossiped: AtomicBool,
     /// Why each node is turning this one away, so that each reason is logged once.
     pub refusals: parking_lot::Mutex<BTreeMap<NodeIndex, String>>,
     pub is_stopping: AtomicBool,
 }
 
-/// What a node knows of its present run.
+/// What a node knows of its present boot.
 #[derive(Default)]
-pub(crate) struct OwnRun {
+pub(crate) struct OwnBoot {
     /// Set once its own address has been dialled, and no other node has answered there.
     pub is_alone: SetOnce<()>,
     /// Set once every other founder has been asked for its placement map, whether or not it answered.
     pub has_asked_founders: SetOnce<()>,
-    /// Whether its disk is old, by its own marker or a later run that a peer knows of. Set once one has answered.
+    /// Whether its disk is old, by its own marker or a later boot that a peer knows of. Set once one has answered.
     pub is_marker_stale: SetOnce<bool>,
     /// As its peers are told it.
-    pub announced: OnceLock<Run>,
-    /// Set if a peer that was not heard at first turns out to know of a later run.
-    pub is_belied: SetOnce<()>,
+    pub announced: OnceLock<Boot>,
+    /// Set if a peer that was not heard at first turns out to know of a later boot.
+    pub is_found_stale: SetOnce<()>,
     /// The nodes that an operator has given up on, and that have not answered since.
     pub given_up: parking_lot::Mutex<Nodes>,
 }
 
-/// How a run ends once it is belied. The next has the same disk, and would wait for the same nodes.
+/// How a boot ends once it is found stale. The next has the same disk, and would wait for the same nodes.
 #[derive(Debug, thiserror::Error)]
 #[error(
     "this node took part with an old disk, and a marker just as old; acknowledged writes may be \
      lost, so workers will start afresh"
 )]
-pub(crate) struct Belied {
+pub(crate) struct FoundStale {
     pub given_up: Nodes,
 }
 
-impl OwnRun {
-    /// For the run that follows, in the same process, one that ended with `fault`.
+impl OwnBoot {
+    /// For the boot that follows, in the same process, one that ended with `fault`.
     pub(crate) fn after(fault: &io::Error) -> Self {
-        let belied = fault.get_ref().and_then(|cause| cause.downcast_ref::<Belied>());
-        let given_up = belied.map(|belied| belied.given_up.clone()).unwrap_or_default();
+        let stale = fault.get_ref().and_then(|cause| cause.downcast_ref::<FoundStale>());
+        let given_up = stale.map(|stale| stale.given_up.clone()).unwrap_or_default();
         Self { given_up: given_up.into(), ..Self::default() }
     }
 }

@@ -18,9 +18,9 @@ use openraft::async_runtime::WatchReceiver;
 use crate::consensus::Types;
 use crate::rollback::startup::NOBODY;
 use crate::shape::NodeIndex;
-use crate::state_machine::Machine;
+use crate::state_machine::StateMachine;
 
-pub(crate) type Raft = openraft::Raft<Types, Machine>;
+pub(crate) type Raft = openraft::Raft<Types, StateMachine>;
 
 /// The leader, if it has been heard by this replica, or by its quorum, within `silence_max`.
 pub(crate) fn leader_in_touch(raft: &Raft, silence_max: Duration) -> Option<NodeIndex> {

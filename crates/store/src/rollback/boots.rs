@@ -1,10 +1,10 @@
 //! Exposing a marker that is as old as its disk.
 //!
-//! A node may return to a machine that still has both, or be restored with its memory. So each run
+//! A node may return to a machine that still has both, or be restored with its memory. So each boot
 //! of a node has a higher number than the last, which is on its disk before its peers hear of it. If
-//! a peer knows of a later run than the disk does, the node goes on as if it had no marker.
+//! a peer knows of a later boot than the disk does, the node goes on as if it had no marker.
 //!
-//! Each run also names the one that it follows, so a peer that is heard from later can still expose it.
+//! Each boot also names the one that it follows, so a peer that is heard from later can still expose it.
 //! That restarts the node, which remembers only whom an operator has given up on. A disk that its own marker
 //! shows to be old in one group is believed in none, from the start.
 
@@ -17,9 +17,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
-use crate::control::placement::{PlacementMap, Run};
+use crate::control::placement::{Boot, PlacementMap};
 use crate::net::DIAL_TIMEOUT;
-use crate::raft::context::{Belied, Context};
+use crate::raft::context::{Context, FoundStale};
 use crate::raft::log::commit::Marking;
 use crate::shape::Group;
 use crate::storage::{Marker, Marks};
@@ -34,38 +34,38 @@ pub(crate) struct BootCheck {
 }
 
 impl BootCheck {
-    pub(crate) async fn begin_run(self) -> io::Result<Infallible> {
+    pub(crate) async fn begin_boot(self) -> io::Result<Infallible> {
         let context = &self.context;
-        let run_in = |map: &PlacementMap| Some(map.runs.get(&context.identity.index)?.number);
-        let own = run_in(&context.directory.placement());
-        let (vouched_for, is_old) = self.compare_marks()?;
+        let boot_in = |map: &PlacementMap| Some(map.boots.get(&context.identity.index)?.number);
+        let own = boot_in(&context.directory.placement());
+        let (verified, is_old) = self.compare_marks()?;
         let answers = self.ask_for_placements().await;
-        // A copy of a node that is still running stops, and must not belie it first.
-        context.run.is_alone.wait().await;
-        let heard = answers.iter().filter_map(run_in).max();
+        // A copy of a node that is still running stops, and must not make it look stale first.
+        context.boot.is_alone.wait().await;
+        let heard = answers.iter().filter_map(boot_in).max();
         let is_stale = is_old || heard > own;
         if is_stale {
             // First, since the disk is about to look current.
-            self.drop_marks(&vouched_for)?;
+            self.drop_marks(&verified)?;
         }
-        context.run.is_marker_stale.set(is_stale).expect("a host runs once");
+        context.boot.is_marker_stale.set(is_stale).expect("a host runs once");
         if is_stale {
-            self.check_for_twin(answers).await?;
+            self.check_for_duplicate(answers).await?;
         }
-        // The time is most likely above any run that only silent peers know of.
+        // The time is most likely above any boot that only silent peers know of.
         let follows = heard.max(own);
         let number = follows.map_or(0, |latest| latest.saturating_add(1)).max((context.wall_ms)());
-        context.record_run(Run { number, follows, is_belied: false }).await?;
+        context.record_boot(Boot { number, follows, is_found_stale: false }).await?;
         context.exchange_placements(&context.other_nodes()).await?;
-        if is_stale || vouched_for.is_empty() {
+        if is_stale || verified.is_empty() {
             return std::future::pending().await;
         }
-        context.run.is_belied.wait().await;
-        self.end_belied_run().await
+        context.boot.is_found_stale.wait().await;
+        self.end_stale_boot().await
     }
 
-    /// The later run may still be going on, at an address that only its peers know.
-    async fn check_for_twin(&self, answers: Vec<PlacementMap>) -> io::Result<()> {
+    /// The later boot may still be going on, at an address that only its peers know.
+    async fn check_for_duplicate(&self, answers: Vec<PlacementMap>) -> io::Result<()> {
         for answer in answers {
             self.context.learn(answer).await?;
         }
@@ -73,15 +73,15 @@ impl BootCheck {
     }
 
     /// It may have helped to elect a leader that lacks acknowledged writes, and must not do so again.
-    async fn end_belied_run(&self) -> io::Result<Infallible> {
+    async fn end_stale_boot(&self) -> io::Result<Infallible> {
         if let Some(marking) = &self.marking {
             let marker = std::mem::replace(&mut marking.lock().0, Arc::new(NoMarker));
             marker.write(&Marks::new())?;
         }
         self.context.begin_incarnation().await?;
         self.context.exchange_placements(&self.context.other_nodes()).await?;
-        let given_up = self.context.run.given_up.lock().clone();
-        Err(io::Error::new(io::ErrorKind::Interrupted, Belied { given_up }))
+        let given_up = self.context.boot.given_up.lock().clone();
+        Err(io::Error::new(io::ErrorKind::Interrupted, FoundStale { given_up }))
     }
 
     /// Waits for some peer to answer, if nothing could be served without one anyway.
@@ -135,7 +135,7 @@ impl BootCheck {
     }
 }
 
-/// Takes the marker's place, so that no later write vouches for the disk again.
+/// Takes the marker's place, so that no later write verifies the disk again.
 struct NoMarker;
 
 impl Marker for NoMarker {

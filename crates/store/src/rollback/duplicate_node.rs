@@ -20,7 +20,7 @@ impl Context {
     pub(crate) async fn watch_own_address(&self) -> io::Result<Infallible> {
         loop {
             self.check_own_address().await?;
-            self.run.is_alone.set(()).ok();
+            self.boot.is_alone.set(()).ok();
             sleep(CHECK_INTERVAL).await;
         }
     }
@@ -43,8 +43,8 @@ impl Context {
 
     async fn check_address(&self, address: String) -> io::Result<()> {
         let me = self.identity.index;
-        match self.directory.with_address(me, &address).ask::<u64>(me, Purpose::Run).await {
-            Ok(run_id) if run_id != self.run_id => Err(io::Error::other(format!(
+        match self.directory.with_address(me, &address).ask::<u64>(me, Purpose::BootId).await {
+            Ok(boot_id) if boot_id != self.boot_id => Err(io::Error::other(format!(
                 "store node {me} is already running at {address}; stop one of the two, or give \
                  this one a new index and an empty folder"
             ))),

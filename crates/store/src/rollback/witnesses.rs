@@ -5,7 +5,7 @@
 //! a worker shows the latest to each node that it connects to.
 //!
 //! - Nobody is elected without that entry while a voter that may have it is silent: see
-//!   [`deference`](crate::rollback::log_check).
+//!   [`log_check`](crate::rollback::log_check).
 //! - A leader that lacks it never serves that worker. If the entry is of its own term, it has been put
 //!   back with its memory, and stops.
 //! - If it can commit without the entry, that is lost, and workers start afresh.

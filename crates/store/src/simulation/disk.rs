@@ -99,7 +99,7 @@ pub(super) struct State {
     /// How many times entries have been read.
     pub log_reads: u64,
     /// The count that a table was last given, with leave to drop its obsolete rows.
-    pub merges_asked: u64,
+    pub compactions_asked: u64,
     /// Which table is each group's own, by the order in which they were made.
     adopted: BTreeMap<Group, u64>,
     tables_made: u64,
@@ -121,7 +121,7 @@ impl SimulatedDisk {
             has_no_room_for_snapshots: false,
             condemned: None,
             log_reads: 0,
-            merges_asked: 0,
+            compactions_asked: 0,
             adopted: BTreeMap::new(),
             tables_made: 0,
             random: SmallRng::seed_from_u64(seed),
@@ -236,7 +236,7 @@ impl Disk for SimulatedDisk {
         io::Error::other(reason)
     }
 
-    fn set_aside(&self) -> &[PathBuf] {
+    fn quarantine(&self) -> &[PathBuf] {
         &[]
     }
 }
@@ -305,8 +305,8 @@ impl Table for SimulatedTable {
         Ok(())
     }
 
-    fn drop_obsolete(&self, records: leaseflow_machines::Records, merges: u64) {
-        self.disk.state().merges_asked = merges;
+    fn drop_obsolete(&self, records: leaseflow_machines::Records, compactions: u64) {
+        self.disk.state().compactions_asked = compactions;
         self.rows.lock().unwrap().retain(|key, row| !is_obsolete_row(key, row, &records));
     }
 

@@ -13,8 +13,8 @@ use super::disk::Durable;
 use super::scripts::{SHAPE, append};
 use super::spreading::{await_handovers, is_amid_a_handover};
 use super::world::World;
-use crate::command::Step;
-use crate::control::desired::Aim;
+use crate::command::SplitStep;
+use crate::control::desired::DesiredPlacement;
 use crate::control::placement::Founding;
 use crate::membership::Nodes;
 use crate::shape::{Group, NodeIndex, Shape};
@@ -47,7 +47,7 @@ fn with_keys(shape: Shape, joiners: NodeIndex) -> World {
 
 fn begin_handover(world: &mut World, nodes: Nodes) {
     world.add_client(async |client| {
-        client.take(PARENT, Step::CreateChild(CHILD, nodes)).await.unwrap();
+        client.take(PARENT, SplitStep::CreateChild(CHILD, nodes)).await.unwrap();
     });
     world.run_until("began a handover", is_amid_a_handover);
 }
@@ -57,7 +57,8 @@ fn hand_over(world: &mut World, parent: Group, child: Group, nodes: Nodes) {
     play(world, async move |client| {
         loop {
             client.status().await;
-            let shown = client.show_after(parent, Step::CreateChild(child, nodes.clone())).await;
+            let shown =
+                client.show_after(parent, SplitStep::CreateChild(child, nodes.clone())).await;
             let children = shown.map(|key_range| key_range.children).unwrap_or_default();
             if children.iter().any(|had| had.group == child && had.is_settled()) {
                 return;
@@ -150,7 +151,7 @@ fn a_child_that_started_after_its_parent_forgot_it_is_filled_where_it_is() {
     for node in 0..3 {
         let mut disk = world.nodes[node].disk.state();
         disk.durable.placement.added.insert(CHILD, founding.clone());
-        disk.durable.placement.aim = Aim { revision: 1, nodes: [0, 1, 2].into() };
+        disk.durable.placement.desired = DesiredPlacement { revision: 1, nodes: [0, 1, 2].into() };
     }
     (0..3).for_each(|node| world.start(node));
     world.run_until("became ready", World::is_ready);
@@ -168,8 +169,9 @@ fn a_parent_remembers_a_child_whose_first_nodes_have_since_been_removed() {
     let mut world = go_back_across_a_handover(0);
     world.run_until("became ready", World::is_ready);
     play(&mut world, async |client| {
-        let aim = Step::Aim(Aim { revision: 1, nodes: [0].into() });
-        while client.take(PARENT, aim.clone()).await.is_err() {}
+        let desired =
+            SplitStep::DesiredPlacement(DesiredPlacement { revision: 1, nodes: [0].into() });
+        while client.take(PARENT, desired.clone()).await.is_err() {}
     });
     assert_eq!(succeed(&mut world, 2), KEYS);
 }
@@ -233,7 +235,7 @@ fn a_parent_drops_its_copies_once_the_replica_that_lacks_them_is_replaced() {
     let mut world = fill_a_child_but_for_one_replica();
     let assert_kept_from = |world: &mut World, slot| {
         play(world, async move |client| {
-            let key_range = client.show_after(PARENT, Step::Show).await.unwrap();
+            let key_range = client.show_after(PARENT, SplitStep::Show).await.unwrap();
             assert_eq!(key_range.first_slot_kept(SHAPE), slot);
         });
     };
@@ -260,7 +262,7 @@ fn a_parent_saves_how_far_its_child_must_be_before_it_drops_its_copies() {
     begin_handover(&mut world, [1].into());
     let disk = world.nodes[0].disk.clone();
     play(&mut world, async move |client| {
-        while client.show_after(PARENT, Step::Show).await.unwrap().children[0].has_copies() {}
+        while client.show_after(PARENT, SplitStep::Show).await.unwrap().children[0].has_copies() {}
         assert!(disk.state().durable.placement.added[&CHILD].filled_by.is_some());
     });
 }

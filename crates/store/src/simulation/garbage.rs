@@ -20,10 +20,10 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use super::bad_links::PORT;
 use super::world::{World, directory};
 use crate::codec::{decode, encode};
-use crate::command::{Answer, Command, Step};
+use crate::command::{Answer, Command, SplitStep};
 use crate::consensus::{Entry, LogId, Types, Vote};
 use crate::control::placement::{Founding, PlacementMap};
-use crate::control::splits::key_range::Place;
+use crate::control::splits::key_range::KeyPlace;
 use crate::fingerprint::Fingerprint;
 use crate::net::{
     Call, ClaimCall, Connection, Introduction, Notice, Priority, Purpose, Response, Service, within,
@@ -69,8 +69,8 @@ fn request() -> impl Strategy<Value = Vec<u8>> {
     let claim = RecordRequest::claim(Tenure(1), vec![key], known);
     let commands = [
         Command::Serve(Request::Records(Shard(0), claim)),
-        Command::Step(Step::Measure(Place::after(&Key::user("key")))),
-        Command::Step(Step::Release(Place::of_slot(1)..Place::after(&Key::user("key")))),
+        Command::Step(SplitStep::Measure(KeyPlace::after(&Key::user("key")))),
+        Command::Step(SplitStep::Release(KeyPlace::of_slot(1)..KeyPlace::after(&Key::user("key")))),
     ];
     prop_oneof![
         noise(),

@@ -171,8 +171,9 @@ fn a_store_whose_disks_go_back_one_after_the_other_is_a_new_incarnation() {
         .for_each(|node| bad_links::harm("store-0", node, Harm::Narrows));
     start_all(&mut world);
     world.run_until("began to catch up", |world| {
-        let has_floors = |node: NodeStatus| node.groups.iter().all(|it| it.phase != Phase::Waiting);
-        world.status(1).is_some_and(has_floors)
+        let has_targets =
+            |node: NodeStatus| node.groups.iter().all(|it| it.phase != Phase::Waiting);
+        world.status(1).is_some_and(has_targets)
     });
     put_back(&mut world, 0);
     bad_links::heal();

@@ -11,7 +11,7 @@ use super::gray_failures::harm_links;
 use super::moves::rearrange;
 use super::scripts::SHAPE;
 use super::world::World;
-use crate::rollback::startup::EXCUSAL_TERMS;
+use crate::rollback::startup::ABANDONMENT_TERMS;
 use crate::status::health;
 
 /// With one node to spare.
@@ -105,7 +105,7 @@ fn a_leader_that_is_150_ms_away_forgets_whom_an_operator_gave_up_on() {
     world.heal();
     world.start(given_up);
     assert!(commits(&mut world));
-    assert!(world.status(leader).unwrap().groups[1].term < EXCUSAL_TERMS);
+    assert!(world.status(leader).unwrap().groups[1].term < ABANDONMENT_TERMS);
 }
 
 #[test]

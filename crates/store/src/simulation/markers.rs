@@ -18,7 +18,7 @@ use crate::storage::{Disk, Header, LogWrite};
 
 pub(super) const JOURNALS: Group = Group::Journals(0);
 /// Longer than a replica waits for a peer whose log may never have been acknowledged.
-const DEFERENCE_MS: u64 = 20_000;
+const LOG_CHECK_MS: u64 = 20_000;
 
 /// Only nodes 0 and 1 take a write. Then all stop, and node 1 is put back as it was before that.
 pub(super) fn forget_a_write(has_restarted_since: bool) -> World {
@@ -105,7 +105,7 @@ pub(super) fn beside_a_peer_that_cannot_lead(mut world: World) -> World {
     world.kill(&[3]);
     world.nodes[0].disk.state().marks.clear();
     (0..3).for_each(|node| world.start(node));
-    world.run_for(DEFERENCE_MS);
+    world.run_for(LOG_CHECK_MS);
     world
 }
 
@@ -134,7 +134,7 @@ fn a_peer_that_has_more_is_heeded_however_long_after_a_start() {
     world.nodes[0].disk.state().sync_ms_max = 600;
     itertools::iproduct!(0..3, 0..3).for_each(|(from, to)| world.cut(from, to));
     (0..3).for_each(|node| world.start(node));
-    world.run_for(DEFERENCE_MS);
+    world.run_for(LOG_CHECK_MS);
     world.heal();
     world.run_until("became ready", World::is_ready);
     world.nodes[0].disk.state().sync_ms_max = 1;
@@ -365,7 +365,7 @@ pub(super) fn has_stopped(world: &World, node: usize) -> bool {
     world.status(node).is_some_and(|status| status.has_stopped_replicas())
 }
 
-/// Gives whose replica stops, and whether that node sets its data aside.
+/// Gives whose replica stops, and whether that node quarantines its data.
 fn resume_a_leader(rewrite: fn(&mut Vec<Entry>)) -> [(bool, bool); 2] {
     let mut world = fork_node_1(settled(), rewrite);
     let before = incarnation(&world);

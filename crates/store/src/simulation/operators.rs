@@ -103,7 +103,7 @@ fn of_two_commands_with_opposed_aims_the_later_wins_and_the_earlier_says_so() {
 fn a_command_that_was_paused_as_it_began_refills_no_node_that_was_removed_meanwhile() {
     let mut world = six_nodes();
     rearrange(&mut world, NEWCOMERS, &[]);
-    // That a node is down is reported just before a command makes its aim known.
+    // That a node is down is reported just before a command makes its desired placement known.
     world.kill(&[5]);
     play(&mut world, async |client| {
         interrupt_to_remove(async |report| client.rearrange(&[], &[0], report).await).await.ok();
@@ -119,11 +119,11 @@ fn a_spread_keeps_off_removed_nodes_though_a_stopped_command_left_them_in_its_ai
     play(&mut world, async |client| {
         let stopped = directory(SHAPE);
         stopped.survey().await;
-        let aim = stopped.placement().aim.followed_by((0..5).collect());
+        let desired = stopped.placement().desired.followed_by((0..5).collect());
         client.rearrange(&[], NEWCOMERS, drop).await.unwrap();
-        stopped.learn(PlacementMap { aim: aim.clone(), ..PlacementMap::default() });
+        stopped.learn(PlacementMap { desired: desired.clone(), ..PlacementMap::default() });
         stopped.survey().await;
-        assert_eq!(stopped.placement().aim, aim, "the stale aim must win the tie");
+        assert_eq!(stopped.placement().desired, desired, "the stale aim must win the tie");
         client.spread(MORE_GROUPS, drop).await.unwrap();
     });
     assert_empty(&world, NEWCOMERS);
@@ -137,8 +137,8 @@ fn a_spread_goes_on_after_a_command_that_was_to_bring_a_removed_node_back_is_sto
     play(&mut world, async |client| {
         let stopped = directory(SHAPE);
         stopped.survey().await;
-        let aim = stopped.placement().aim.followed_by([1, 2, 3].into());
-        stopped.learn(PlacementMap { aim, dismissed: [0].into(), ..PlacementMap::default() });
+        let desired = stopped.placement().desired.followed_by([1, 2, 3].into());
+        stopped.learn(PlacementMap { desired, dismissed: [0].into(), ..PlacementMap::default() });
         stopped.survey().await;
         client.spread(MORE_GROUPS, drop).await.unwrap();
     });
@@ -172,7 +172,7 @@ fn nor_does_a_leader_that_cannot_save_the_aim() {
     }
 }
 
-/// It saves the aim, and its followers commit without it. Node 0 leads the membership service.
+/// It saves the desired placement, and its followers commit without it. Node 0 leads the membership service.
 #[test]
 fn nor_does_a_leader_whose_log_hangs() {
     for (node, removed) in [(0, &[0][..]), (0, &[1]), (1, &[0]), (1, &[])] {

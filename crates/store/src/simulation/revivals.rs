@@ -249,7 +249,7 @@ fn go_on_with_removed_nodes(has_markers: bool) {
         boot(&mut world, 10);
         // So that only the logs can show it, and not the runs that would belie those markers.
         for node in world.nodes[3..].iter().filter(|_| has_markers) {
-            node.disk.state().durable.placement.runs.clear();
+            node.disk.state().durable.placement.boots.clear();
         }
         [3, 4].into_iter().for_each(|node| world.start(node));
         let reason = format!("{} went on without writes applied here", Group::Journals(0));

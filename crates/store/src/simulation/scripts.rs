@@ -118,10 +118,10 @@ fn a_merge_that_is_owed_is_asked_for_though_every_entry_has_been_saved() {
     call(&mut world, &[0], Request::Records(Shard(0), forget)).unwrap();
     world.run_for(1000);
     world.kill(&[2]);
-    world.nodes[2].disk.state().merges_asked = 0;
+    world.nodes[2].disk.state().compactions_asked = 0;
     world.start(2);
     world.run_for(5000);
-    assert_eq!(world.nodes[2].disk.state().merges_asked, 1);
+    assert_eq!(world.nodes[2].disk.state().compactions_asked, 1);
 }
 
 #[test]

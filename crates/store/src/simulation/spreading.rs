@@ -20,8 +20,8 @@ use super::bookkeeper::{BOOKKEEPERS, Bookkeeper, insist};
 use super::faults::{FAULTS, Run, Story};
 use super::moves::choose;
 use super::world::World;
-use crate::command::{Chunk, Outcome, Step};
-use crate::control::splits::key_range::{Place, spot_of};
+use crate::command::{Chunk, Outcome, SplitStep};
+use crate::control::splits::key_range::{KeyPlace, spot_of};
 use crate::shape::{Group, Shape};
 use crate::{Client, GroupCounts};
 
@@ -99,7 +99,7 @@ async fn retire_all_but_one_slot(client: Client, is_over: Rc<Cell<bool>>) {
     join_all(checks).await;
 }
 
-/// Under a token that is above any floor.
+/// Under a token that is above any low-water mark.
 async fn hold(client: &Client, key: &Key, tenure: Tenure) {
     let token = FencingToken(1 << 40);
     let record =
@@ -189,7 +189,7 @@ fn amid_a_handover() -> World {
     world.add_client(async |client| {
         let keys: Vec<_> = (0..100).map(|number| Key::user(&number.to_string())).collect();
         join_all(keys.iter().map(|key| put(&client, key, "old".into()))).await;
-        client.take(PARENT, Step::CreateChild(CHILD, [1].into())).await.unwrap();
+        client.take(PARENT, SplitStep::CreateChild(CHILD, [1].into())).await.unwrap();
     });
     world.run_until("began a handover", is_amid_a_handover);
     world
@@ -203,9 +203,9 @@ fn with_a_page_on_its_way(script: impl AsyncFnOnce(Client, Box<Chunk>) + 'static
     world.cut(1, 0);
     world.run_for(100);
     let player = world.add_client(async move |client| {
-        client.show_after(PARENT, Step::Show).await.unwrap();
-        let held = client.show_after(CHILD, Step::Show).await.unwrap().places.end;
-        let release = Step::Release(held..Place::of_slot(HANDOVER.slots_of(CHILD).end));
+        client.show_after(PARENT, SplitStep::Show).await.unwrap();
+        let held = client.show_after(CHILD, SplitStep::Show).await.unwrap().places.end;
+        let release = SplitStep::Release(held..KeyPlace::of_slot(HANDOVER.slots_of(CHILD).end));
         let Ok(Outcome::Chunk(chunk)) = client.take(PARENT, release).await else { panic!() };
         script(client, chunk).await;
     });
@@ -232,7 +232,7 @@ fn a_listing_or_a_scan_waits_for_a_page_that_is_on_its_way() {
 #[test]
 fn a_parents_floor_stands_still_until_its_child_has_every_page() {
     with_a_page_on_its_way(async |client, chunk| {
-        let kept = client.show_after(PARENT, Step::Show).await.unwrap();
+        let kept = client.show_after(PARENT, SplitStep::Show).await.unwrap();
         let mut keys = (0..).map(|number| Key::user(&format!("deleted/{number}")));
         let key = keys.find(|key| kept.contains(spot_of(key))).unwrap();
         let tombstone =
@@ -241,9 +241,9 @@ fn a_parents_floor_stands_still_until_its_child_has_every_page() {
         client.call(Request::Records(Shard(0), write_back)).await.unwrap();
         sleep(Duration::from_secs(3)).await;
 
-        let again = client.take(PARENT, Step::Release(chunk.places.clone())).await;
+        let again = client.take(PARENT, SplitStep::Release(chunk.places.clone())).await;
         let Ok(Outcome::Chunk(again)) = again else { panic!() };
-        assert_eq!(again.records.floor(), chunk.records.floor());
+        assert_eq!(again.records.low_water_mark(), chunk.records.low_water_mark());
     });
 }
 
@@ -251,7 +251,7 @@ fn a_parents_floor_stands_still_until_its_child_has_every_page() {
 #[test]
 fn a_grace_period_strands_no_page_that_is_on_its_way() {
     let mut world = with_a_page_on_its_way(async |client, _| {
-        let kept = client.show_after(PARENT, Step::Show).await.unwrap();
+        let kept = client.show_after(PARENT, SplitStep::Show).await.unwrap();
         let mut keys = (0..).map(|number| Key::user(&format!("claimed/{number}")));
         let key = keys.find(|key| kept.contains(spot_of(key))).unwrap();
         let claim = RecordRequest::claim(DEAD, vec![key], Vec::new());
@@ -270,9 +270,9 @@ fn a_grace_period_strands_no_page_that_is_on_its_way() {
 #[test]
 fn a_late_copy_of_a_page_undoes_no_write() {
     let mut world = with_a_page_on_its_way(async |client, chunk| {
-        client.take(CHILD, Step::Adopt(chunk.clone())).await.unwrap();
+        client.take(CHILD, SplitStep::Adopt(chunk.clone())).await.unwrap();
         put(&client, &chunk.images[0].key, "new".into()).await;
-        client.take(CHILD, Step::Adopt(chunk)).await.unwrap();
+        client.take(CHILD, SplitStep::Adopt(chunk)).await.unwrap();
     });
     world.heal();
     let reader = world.add_client(async |client| {
@@ -286,7 +286,7 @@ fn a_late_copy_of_a_page_undoes_no_write() {
 #[test]
 fn a_late_copy_of_a_page_brings_back_no_deleted_value() {
     with_a_page_on_its_way(async |client, chunk| {
-        client.take(CHILD, Step::Adopt(chunk.clone())).await.unwrap();
+        client.take(CHILD, SplitStep::Adopt(chunk.clone())).await.unwrap();
         let call = async |request| insist(&client, Request::Records(Shard(0), request)).await;
         let mut tombstones = chunk.images.clone();
         for AfterImage { record, .. } in &mut tombstones {
@@ -294,10 +294,10 @@ fn a_late_copy_of_a_page_brings_back_no_deleted_value() {
         }
         let keys = tombstones.iter().map(|image| image.key.clone()).collect();
         call(RecordRequest::WriteBack(tombstones)).await;
-        // For the floor to pass them, and the table to drop them.
+        // For the low-water mark to pass them, and the table to drop them.
         sleep(Duration::from_secs(10)).await;
 
-        client.take(CHILD, Step::Adopt(chunk)).await.unwrap();
+        client.take(CHILD, SplitStep::Adopt(chunk)).await.unwrap();
         let Reply::Records(records) = call(RecordRequest::Read(keys)).await else { panic!() };
         assert!(!records.is_empty() && records.iter().all(|record| record.value.is_none()));
     });
@@ -313,7 +313,7 @@ fn a_new_client_reaches_a_child_while_its_parent_is_out() {
     let (of_old, of_new) = (answers.clone(), answers.clone());
     world.add_client(async move |client| {
         put(&client, &key, "value".into()).await;
-        client.take(PARENT, Step::CreateChild(CHILD, [1].into())).await.unwrap();
+        client.take(PARENT, SplitStep::CreateChild(CHILD, [1].into())).await.unwrap();
         loop {
             let is_answered = client.call(read.clone()).await.is_ok();
             of_old.update(|[_, new]| [is_answered, new]);
@@ -346,7 +346,7 @@ fn a_new_client_claims_from_a_grandchild_while_both_its_ancestors_are_out() {
     for (parent, child, node) in [(PARENT, CHILD, 0), (CHILD, GRANDCHILD, 1)] {
         world.add_client(async move |client| {
             client.status().await;
-            client.take(parent, Step::CreateChild(child, [node].into())).await.unwrap();
+            client.take(parent, SplitStep::CreateChild(child, [node].into())).await.unwrap();
         });
         world.run_for(5000);
     }
@@ -378,7 +378,7 @@ fn either_group_frees_a_dead_tenures_keys_while_the_other_is_out() {
         };
         let (first, second) = (claim(DEAD), claim(Tenure(10)));
         world.add_client(async move |client| {
-            client.take(parent, Step::CreateChild(child, [2].into())).await.unwrap();
+            client.take(parent, SplitStep::CreateChild(child, [2].into())).await.unwrap();
         });
         world.run_for(10_000);
         let dead = world.add_client(async move |client| drop(insist(&client, first).await));
@@ -420,9 +420,9 @@ fn a_page_that_is_sent_again_frees_no_slot_that_was_not_retired() {
     with_a_page_on_its_way(async |client, chunk| {
         let moved = &chunk.images[0].key;
         client.call(retire_all_but(Shard(0), DEAD, moved)).await.unwrap();
-        let again = client.take(PARENT, Step::Release(chunk.places.clone())).await;
+        let again = client.take(PARENT, SplitStep::Release(chunk.places.clone())).await;
         let Ok(Outcome::Chunk(again)) = again else { panic!() };
-        client.take(CHILD, Step::Adopt(again)).await.unwrap();
+        client.take(CHILD, SplitStep::Adopt(again)).await.unwrap();
         hold(&client, moved, DEAD).await;
         assert_eq!(holder_of(&client, moved).await, Some(DEAD));
     });

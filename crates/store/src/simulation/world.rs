@@ -27,7 +27,7 @@ use crate::metrics::Metrics;
 use crate::net::directory::Directory;
 use crate::net::{Connection, Network};
 use crate::node::host::{Host, Opened};
-use crate::raft::context::{Context, OwnRun};
+use crate::raft::context::{Context, OwnBoot};
 use crate::raft::log::commit::Committer;
 use crate::shape::{ClusterId, Identity, NodeIndex, Shape};
 use crate::state_machine::CacheBudget;
@@ -61,7 +61,7 @@ pub(super) struct SimulatedNode {
     /// Whether it has stopped in order to start again.
     is_restarting: Cell<bool>,
     /// What its process keeps meanwhile.
-    next_run: Cell<OwnRun>,
+    next_boot: Cell<OwnBoot>,
     /// Has it hand its groups over, and keep running.
     pub stopping: Notify,
     /// How many nodes' addresses it is given at its next start.
@@ -152,7 +152,7 @@ impl World {
             has_exited: Cell::new(false),
             may_restart: Cell::new(false),
             is_restarting: Cell::new(false),
-            next_run: Cell::default(),
+            next_boot: Cell::default(),
             stopping: Notify::new(),
             addresses_given: self.shape.nodes.max(index + 1).into(),
             zone: Cell::default(),
@@ -167,7 +167,7 @@ impl World {
             let context = Context {
                 name: name.clone(),
                 zone: node.zone.get().map(Into::into),
-                run_id: 0,
+                boot_id: 0,
                 identity,
                 directory: directory_of(&name, node.addresses_given.get(), identity.shape),
                 disk: Arc::new(node.disk.clone()),
@@ -182,7 +182,7 @@ impl World {
                 wall_ms: wall_clock_of(index),
                 metrics: metrics.clone(),
                 saving_placement: Arc::default(),
-                run: node.next_run.take(),
+                boot: node.next_boot.take(),
                 has_gossiped: false.into(),
                 refusals: Default::default(),
                 is_stopping: false.into(),
@@ -191,11 +191,11 @@ impl World {
             async move {
                 let stopped = if node.has_exited.get() { Ok(()) } else { node.run(context).await };
                 node.status.take();
-                let is_belied =
+                let is_found_stale =
                     stopped.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::Interrupted);
-                node.is_restarting.set(is_belied && node.may_restart.take());
+                node.is_restarting.set(is_found_stale && node.may_restart.take());
                 if let (Err(fault), true) = (&stopped, node.is_restarting.get()) {
-                    node.next_run.set(OwnRun::after(fault));
+                    node.next_boot.set(OwnBoot::after(fault));
                 }
                 // A full disk is the only other good reason to fail.
                 if !node.is_restarting.get() && !node.disk.state().full {

@@ -23,7 +23,7 @@ use crate::storage::table::changes::{Change, Changes};
 
 /// Bounds how many keys a handover holds up at once, and how long entries wait behind its reads.
 const PAGE_BYTES_MAX: usize = 512 << 10;
-/// A table is merged whole for the sake of its tombstones once one row in this many is one.
+/// A table is compacted whole for the sake of its tombstones once one row in this many is one.
 const ROWS_PER_TOMBSTONE_MIN: u64 = 16;
 
 pub(super) struct Applier {
@@ -38,32 +38,35 @@ pub(super) struct Applier {
     pub group: Group,
     pub shape: Shape,
     page_bytes: usize,
-    /// About how many the table had at the last checkpoint, or after the merge that followed.
+    /// About how many the table had at the last checkpoint, or after the compaction that followed.
     pub table_rows: u64,
     /// What it last had the table give back the room of.
     reclaimed: Obsolete,
     forgetting: Forgetting,
 }
 
-/// A forgotten id can be dropped only once the floor has passed it, so a merge waits for that.
+/// A forgotten id can be dropped only once the low-water mark has passed it, so a compaction waits for that.
 #[derive(Default)]
 struct Forgetting {
-    /// The ids before this date are below the floor.
+    /// The ids before this date are below the low-water mark.
     passed_before_ms: u64,
-    /// A later date, and the floor that it needs. It stands still, so that a busy floor gets there.
+    /// A later date, and the low-water mark that it needs. It stands still, so that a busy low-water mark gets there.
     next: Option<(u64, FencingToken)>,
 }
 
 impl Forgetting {
     fn follow(&mut self, records: &Records) {
-        let (before_ms, floor) = (records.ids_forgotten_before_ms(), records.floor());
-        if let Some((passed_before_ms, _)) = self.next.take_if(|(_, needed)| floor >= *needed) {
+        let (before_ms, low_water_mark) =
+            (records.ids_forgotten_before_ms(), records.low_water_mark());
+        if let Some((passed_before_ms, _)) =
+            self.next.take_if(|(_, needed)| low_water_mark >= *needed)
+        {
             self.passed_before_ms = passed_before_ms;
         }
-        if floor >= records.floor_wanted() {
+        if low_water_mark >= records.low_water_wanted() {
             self.passed_before_ms = before_ms;
         } else if before_ms > self.passed_before_ms {
-            self.next.get_or_insert((before_ms, records.floor_wanted()));
+            self.next.get_or_insert((before_ms, records.low_water_wanted()));
         }
     }
 }
@@ -80,8 +83,8 @@ pub(super) struct Obsolete {
     ids_before_ms: u64,
     tombstones: u64,
     pub slots_before: u16,
-    /// Rises whenever enough ids or tombstones have gathered to be worth a merge.
-    pub merges: u64,
+    /// Rises whenever enough ids or tombstones have gathered to be worth a compaction.
+    pub compactions: u64,
 }
 
 /// All that a table lacks of one entry's state.
@@ -123,7 +126,7 @@ impl Applier {
             group,
             shape,
             page_bytes: PAGE_BYTES_MAX.min(buffer_bytes_max / 2),
-            // The last run may have ended before its merge did, so this one asks again.
+            // The last boot may have ended before its compaction did, so this one asks again.
             reclaimed: Obsolete::default(),
             forgetting: Forgetting::default(),
         })
@@ -139,11 +142,11 @@ impl Applier {
         let slots_before = self.state.key_range.first_slot_kept(self.shape);
         let (ids_before_ms, tombstones) = (self.forgetting.passed_before_ms, records.tombstones());
         let rows = self.table_rows + self.cache.buffer.fresh_rows() as u64;
-        let Obsolete { merges, .. } = self.reclaimed;
+        let Obsolete { compactions, .. } = self.reclaimed;
         if ids_before_ms > self.reclaimed.ids_before_ms
             || tombstones.saturating_sub(self.reclaimed.tombstones) > rows / ROWS_PER_TOMBSTONE_MIN
         {
-            Obsolete { ids_before_ms, tombstones, slots_before, merges: merges + 1 }
+            Obsolete { ids_before_ms, tombstones, slots_before, compactions: compactions + 1 }
         } else {
             Obsolete { slots_before, ..self.reclaimed }
         }
@@ -174,7 +177,7 @@ impl Applier {
             return false;
         };
         if key_range.eldest_with_copies().is_some() {
-            directive.floor = records.floor();
+            directive.low_water_mark = records.low_water_mark();
         }
         let grants = self.leader.as_mut().map(|leader| &mut leader.grants);
         records.apply_directive(&mut Grants::watch(grants, &mut self.cache), &directive)

@@ -82,7 +82,7 @@ impl Buffer {
     }
 
     /// Gives up the frozen half, which the table must have by now. It must go before the table is
-    /// told of a later floor, or an old operand in it would show where a tombstone was dropped
+    /// told of a later low-water mark, or an old operand in it would show where a tombstone was dropped
     /// (S8).
     pub(super) fn take_frozen(&mut self) -> Arc<Changes> {
         self.generation += 1;

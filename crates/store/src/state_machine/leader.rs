@@ -13,11 +13,11 @@ use futures::future::try_join_all;
 use leaseflow_machines::{Claim, Directive, Epoch, GrantLimits, Grants, Records};
 use leaseflow_protocol::{Lines, Record, Value};
 
-use super::Machine;
+use super::StateMachine;
 use super::applier::{Applier, Leader};
 use super::state::Shard;
 use crate::codec::decode;
-use crate::command::{ClaimOutcome, Command, Step};
+use crate::command::{ClaimOutcome, Command, SplitStep};
 use crate::control::splits::key_range::spot_of;
 use crate::storage::Table;
 use crate::storage::table::rows::{RowKey, record_of, row_key};
@@ -31,7 +31,7 @@ const IN_PLACE_KEYS_MAX: usize = 3;
 /// Slower reads than this are waiting for the disk.
 const IN_PLACE_READ_NS_MAX: u64 = 75_000;
 
-impl Machine {
+impl StateMachine {
     /// Starts a table of soft grants, if the last entry applied is of `epoch`. Says whether it is.
     /// Call it only as that epoch's leader, and never again once it has succeeded (S1).
     pub(crate) fn begin_leading(&self, epoch: Epoch, limits: GrantLimits) -> bool {
@@ -69,7 +69,7 @@ impl Machine {
         for command in commands.filter_map(|bytes| decode::<Command>(bytes).ok()) {
             if let Some(request) = command.about_records() {
                 grants.prepare(request, &mut directive);
-            } else if let Command::Step(Step::Release(places)) = &command {
+            } else if let Command::Step(SplitStep::Release(places)) = &command {
                 // A page leaves with all its grants in its rows, and gets no more (S10).
                 let mut key_range = state.key_range.clone();
                 key_range.release(self.shape, places);

@@ -67,7 +67,7 @@ pub(crate) enum Contents {
 
 /// Clones are the same machine.
 #[derive(Clone)]
-pub(crate) struct Machine {
+pub(crate) struct StateMachine {
     group: Group,
     shape: Shape,
     /// The last cluster version that this node speaks.
@@ -85,7 +85,7 @@ pub(crate) struct Machine {
     table_turn: Arc<Mutex<()>>,
 }
 
-impl Machine {
+impl StateMachine {
     /// Also says how much of the log it has applied.
     pub(crate) fn over(
         table: Arc<dyn Table>,
@@ -116,8 +116,8 @@ impl Machine {
     /// wait for one. And whether a checkpoint would let obsolete rows be dropped.
     pub(crate) fn reasons_to_checkpoint(&self) -> (f64, bool) {
         let mut applier = self.applier.lock();
-        // The merge that a checkpoint asks for ends after it, and may leave far fewer.
-        if let Some(rows) = applier.cache.table.rows_left_by_merge() {
+        // The compaction that a checkpoint asks for ends after it, and may leave far fewer.
+        if let Some(rows) = applier.cache.table.rows_left_by_compaction() {
             applier.table_rows = applier.table_rows.min(rows);
         }
         let fill = applier.cache.buffer.fresh_bytes() as f64 / self.buffer_bytes_max as f64;
@@ -257,7 +257,7 @@ fn snapshot_of(table: Arc<dyn Table>) -> io::Result<Snapshot> {
     Ok(Snapshot { meta, snapshot: Contents::Outgoing(cursor) })
 }
 
-impl RaftSnapshotBuilder<Types> for Machine {
+impl RaftSnapshotBuilder<Types> for StateMachine {
     type SnapshotData = Contents;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
@@ -270,7 +270,7 @@ impl RaftSnapshotBuilder<Types> for Machine {
             table.flush()?;
             if let Some(records) = records {
                 records::drop_slots(table.as_ref(), obsolete.slots_before)?;
-                table.drop_obsolete(records, obsolete.merges);
+                table.drop_obsolete(records, obsolete.compactions);
             }
             let rows = table.row_count_estimate();
             applier.lock().table_rows = rows;
@@ -280,7 +280,7 @@ impl RaftSnapshotBuilder<Types> for Machine {
     }
 }
 
-impl RaftStateMachine<Types> for Machine {
+impl RaftStateMachine<Types> for StateMachine {
     type SnapshotData = Contents;
     type SnapshotBuilder = Self;
 

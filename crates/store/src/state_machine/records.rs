@@ -10,7 +10,7 @@ use itertools::{Either, Itertools};
 use leaseflow_protocol::{AfterImage, Key, Record, SLOT_COUNT, Space};
 
 use super::buffer::Buffer;
-use crate::control::splits::key_range::{Place, spot_of};
+use crate::control::splits::key_range::{KeyPlace, spot_of};
 use crate::storage::Table;
 use crate::storage::table::rows::{
     first_row_key, image_of, record_of, row_key, row_key_in, rows_of_slots,
@@ -21,7 +21,7 @@ pub(super) struct Rows<'a> {
     pub table: &'a Arc<dyn Table>,
     pub buffer: &'a Buffer,
     /// Scans and listings see only these.
-    pub places: Range<Place>,
+    pub places: Range<KeyPlace>,
 }
 
 impl Rows<'_> {

@@ -9,13 +9,13 @@
 use leaseflow_protocol::Value;
 use leaseflow_protocol::version::ClusterVersion;
 
-use super::{Machine, write_back};
+use super::{StateMachine, write_back};
 use crate::command::Command;
 
 /// The variants `Serve` and `Journal`, a tenure, the variant `Append`, a sequence and an entry.
 type Append<'a> = (u32, u32, u32, u32, u64, &'a [u8]);
 
-impl Machine {
+impl StateMachine {
     /// Empties `command` unless every replica that speaks `floor` can decode it. Gives the first
     /// version that its entry may name.
     pub(crate) fn screen(&self, command: &mut Value, floor: ClusterVersion) -> ClusterVersion {

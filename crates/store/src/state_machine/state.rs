@@ -17,9 +17,9 @@ use leaseflow_protocol::{AfterImage, Key, Space, Value};
 use serde::{Deserialize, Serialize};
 
 use super::records::Rows;
-use crate::command::{Answer, Chunk, Command, Outcome, Step, is_for_whole_shard};
+use crate::command::{Answer, Chunk, Command, Outcome, SplitStep, is_for_whole_shard};
 use crate::compat::v19;
-use crate::control::splits::key_range::{KeyRange, Place, spot_of};
+use crate::control::splits::key_range::{KeyPlace, KeyRange, spot_of};
 use crate::shape::{Group, Shape};
 
 /// What a record is taken to add to a page beyond its bytes, so that small ones are bounded too.
@@ -61,9 +61,9 @@ pub(super) enum Effect {
 pub(super) enum Query {
     Serve(RecordRequest),
     /// Where the first page of these places ends.
-    Measure(Range<Place>),
+    Measure(Range<KeyPlace>),
     /// The first records of these places, which have been released.
-    Chunk(Range<Place>),
+    Chunk(Range<KeyPlace>),
 }
 
 impl State {
@@ -143,22 +143,24 @@ impl State {
         Effect::Answer(Ok(outcome))
     }
 
-    fn take(&mut self, sink: &mut impl Sink, step: &Step, setting: Setting) -> Effect {
+    fn take(&mut self, sink: &mut impl Sink, step: &SplitStep, setting: Setting) -> Effect {
         let Setting { shape, group, is_prepared, .. } = setting;
         let key_range = &mut self.key_range;
         match (step, &mut self.shard) {
-            (Step::CreateChild(_, initial_nodes), _) if !key_range.aim.admits(initial_nodes) => {}
+            (SplitStep::CreateChild(_, initial_nodes), _)
+                if !key_range.desired.admits(initial_nodes) => {}
             (
-                Step::CreateChild(child, initial_nodes) | Step::RestoreChild(child, initial_nodes),
+                SplitStep::CreateChild(child, initial_nodes)
+                | SplitStep::RestoreChild(child, initial_nodes),
                 _,
             ) => key_range.create_child(shape, group, *child, initial_nodes),
-            (Step::Aim(aim), _) => key_range.take_aim(aim),
-            (Step::Measure(start), Shard::Records(_)) => {
+            (SplitStep::DesiredPlacement(desired), _) => key_range.set_desired(desired),
+            (SplitStep::Measure(start), Shard::Records(_)) => {
                 if let Some(end) = key_range.end_of_share(shape, start) {
                     return Effect::Unread(Query::Measure(start.clone()..end));
                 }
             }
-            (Step::Release(places), Shard::Records(records)) => {
+            (SplitStep::Release(places), Shard::Records(records)) => {
                 // No grant may be left behind, in this leader's table or with a client (S10).
                 let may_release = is_prepared && records.awaited().is_empty();
                 // But a page that is on its way must arrive, even during grace: recovery may
@@ -170,7 +172,7 @@ impl State {
                     return Effect::Unread(Query::Chunk(places));
                 }
             }
-            (Step::Adopt(chunk), Shard::Records(records)) => {
+            (SplitStep::Adopt(chunk), Shard::Records(records)) => {
                 if key_range.extend(&chunk.places) {
                     records.inherit(&chunk.records);
                     chunk
@@ -180,15 +182,23 @@ impl State {
                 }
             }
             // Its grants are left behind, but every tenure that has any is about to be retired.
-            (Step::Cede(places), _) => _ = key_range.release(shape, places),
-            (Step::Settle(child), Shard::Journals(journals)) => {
+            (SplitStep::Cede(places), _) => _ = key_range.release(shape, places),
+            (SplitStep::Settle(child), Shard::Journals(journals)) => {
                 let unheard_of = journals.last_tenure().map_or(0, |last| u64::from(last.0) + 1);
                 key_range.settle(shape, *child, unheard_of);
             }
-            (Step::Settle(child), _) => key_range.settle(shape, *child, 0),
-            (Step::Refill(child), _) => key_range.refill(*child),
-            (Step::DropCopies(child, filled_by), _) => key_range.drop_copies(*child, *filled_by),
-            (Step::Show | Step::Measure(_) | Step::Release(_) | Step::Adopt(_), _) => {}
+            (SplitStep::Settle(child), _) => key_range.settle(shape, *child, 0),
+            (SplitStep::Refill(child), _) => key_range.refill(*child),
+            (SplitStep::DropCopies(child, filled_by), _) => {
+                key_range.drop_copies(*child, *filled_by)
+            }
+            (
+                SplitStep::Show
+                | SplitStep::Measure(_)
+                | SplitStep::Release(_)
+                | SplitStep::Adopt(_),
+                _,
+            ) => {}
         }
         Effect::Answer(Ok(shown(key_range)))
     }
@@ -237,7 +247,7 @@ fn scan(
     (space, prefix): (Space, String),
     cursor: Option<&Value>,
 ) -> io::Result<Outcome> {
-    let Some(start) = Place::of_cursor(cursor) else {
+    let Some(start) = KeyPlace::of_cursor(cursor) else {
         return Ok(Outcome::Reply(Reply::Page { images: Vec::new(), cursor: None }));
     };
     if !key_range.contains(start.spot()) {
@@ -246,19 +256,19 @@ fn scan(
     rows.places = start..key_range.places.end.clone();
     let mut reply = records.answer(&rows, &RecordRequest::Scan { space, prefix, cursor: None })?;
     if let Reply::Page { cursor, .. } = &mut reply {
-        let after_last = cursor.take().and_then(Key::decode).map(|last| Place::after(&last));
+        let after_last = cursor.take().and_then(Key::decode).map(|last| KeyPlace::after(&last));
         *cursor = after_last.as_ref().unwrap_or(&key_range.places.end).to_cursor();
     }
     Ok(Outcome::Reply(reply))
 }
 
 /// The first records of `rows`, just as they are stored, and the place that they reach.
-fn read_page(rows: Rows<'_>, bytes_max: usize) -> io::Result<(Vec<AfterImage>, Place)> {
+fn read_page(rows: Rows<'_>, bytes_max: usize) -> io::Result<(Vec<AfterImage>, KeyPlace)> {
     let (mut images, mut bytes) = (Vec::new(), 0);
     for image in rows.in_order_of_places() {
         let image = image?;
         bytes += RECORD_OVERHEAD_BYTES + image.key.encoded().len() + image.record.value_bytes();
-        let end = (bytes >= bytes_max).then(|| Place::after(&image.key));
+        let end = (bytes >= bytes_max).then(|| KeyPlace::after(&image.key));
         images.push(image);
         if let Some(end) = end {
             return Ok((images, end));
@@ -277,20 +287,24 @@ mod tests {
     const SHAPE: Shape = Shape { nodes: 1, replicas: 1, journal_groups: 1, record_groups: 1 };
     const PARENT: Group = Group::Records(store::Shard(0));
 
-    fn take(state: &mut State, step: Step, is_prepared: bool) -> Effect {
+    fn take(state: &mut State, step: SplitStep, is_prepared: bool) -> Effect {
         let setting = Setting { shape: SHAPE, group: PARENT, wall_ms: 0, is_prepared };
         state.apply(&mut MemoryTable::new(), &Command::Step(step), setting)
     }
 
     fn parent() -> State {
         let mut state = State::first(SHAPE, PARENT);
-        take(&mut state, Step::CreateChild(Group::Records(store::Shard(1)), [0].into()), true);
+        take(&mut state, SplitStep::CreateChild(Group::Records(store::Shard(1)), [0].into()), true);
         state
     }
 
     /// Asks for the slots before `end`, and says where the chunk ends, if there is one.
-    fn release(state: &mut State, end: u16, is_prepared: bool) -> Option<Place> {
-        match take(state, Step::Release(Place::of_slot(0)..Place::of_slot(end)), is_prepared) {
+    fn release(state: &mut State, end: u16, is_prepared: bool) -> Option<KeyPlace> {
+        match take(
+            state,
+            SplitStep::Release(KeyPlace::of_slot(0)..KeyPlace::of_slot(end)),
+            is_prepared,
+        ) {
             Effect::Unread(Query::Chunk(places)) => Some(places.end),
             _ => None,
         }
@@ -300,7 +314,7 @@ mod tests {
     #[test]
     fn a_page_is_released_only_by_the_leader_that_put_its_grants_ahead() {
         assert_eq!(release(&mut parent(), 1, false), None);
-        assert_eq!(release(&mut parent(), 1, true), Some(Place::of_slot(1)));
+        assert_eq!(release(&mut parent(), 1, true), Some(KeyPlace::of_slot(1)));
     }
 
     #[test]
@@ -311,6 +325,6 @@ mod tests {
         let register = Directive { register: vec![Tenure(1)], ..Directive::default() };
         records.apply_directive(&mut MemoryTable::new(), &register);
         records.enter(Epoch(1));
-        assert_eq!(release(&mut state, 2, true), Some(Place::of_slot(1)));
+        assert_eq!(release(&mut state, 2, true), Some(KeyPlace::of_slot(1)));
     }
 }

@@ -25,14 +25,14 @@ const SHAPE: Shape = Shape { nodes: 1, replicas: 1, journal_groups: 1, record_gr
 const LEADERSHIP: Leadership = Leadership::unelected(1, 0);
 
 struct Replicas {
-    machines: Vec<Machine>,
+    machines: Vec<StateMachine>,
     model: (Records, MemoryTable),
     next_index: u64,
     _scratch: tempfile::TempDir,
 }
 
-fn machine_over(table: Arc<dyn Table>) -> Machine {
-    Machine::over(
+fn machine_over(table: Arc<dyn Table>) -> StateMachine {
+    StateMachine::over(
         table,
         GROUP,
         SHAPE,
@@ -121,7 +121,7 @@ fn images(keys: &[Key], record: impl Fn(u64) -> Option<Record>) -> RecordRequest
 fn any_image(random: &mut SmallRng, (records, table): &(Records, MemoryTable)) -> AfterImage {
     let space = if random.random() { Space::User } else { Space::Id };
     let key = Key::new(space, &random.random_range(0..6).to_string());
-    let token = table.get(&key).map_or(records.floor(), |stored| stored.token);
+    let token = table.get(&key).map_or(records.low_water_mark(), |stored| stored.token);
     let record = Record {
         value: random.random_bool(0.7).then(|| "x".repeat(random.random_range(1..9)).into()),
         holder: random.random_bool(0.3).then_some(Tenure(1)),
@@ -157,9 +157,9 @@ async fn checkpoints_and_restarts_change_no_answer() {
             }
             _ => RecordRequest::WriteBack(vec![image]),
         };
-        let (register, floor) = (vec![Tenure(2)], FencingToken(step / 100));
+        let (register, low_water_mark) = (vec![Tenure(2)], FencingToken(step / 100));
         replicas
-            .log(Some(Directive { epoch, register, floor, ..Default::default() }), request)
+            .log(Some(Directive { epoch, register, low_water_mark, ..Default::default() }), request)
             .await;
     }
 }
@@ -177,7 +177,10 @@ async fn large_runs_hold_offers_that_may_make_a_row_and_offers_that_may_not() {
             Some(Record { value, token: FencingToken((number + round) % 4), ..Record::default() })
         });
         replicas
-            .log(Some(Directive { epoch, floor: FencingToken(3), ..Default::default() }), images)
+            .log(
+                Some(Directive { epoch, low_water_mark: FencingToken(3), ..Default::default() }),
+                images,
+            )
             .await;
     }
     replicas.checkpoint(0, true).await;
@@ -266,7 +269,7 @@ async fn forgotten_ids_are_merged_away_once_the_floor_has_passed_them() {
     let mut machine = replicas.machines[0].clone();
     machine.build_snapshot().await.unwrap();
 
-    let raise = Directive { epoch, floor: FencingToken(6), ..Default::default() };
+    let raise = Directive { epoch, low_water_mark: FencingToken(6), ..Default::default() };
     replicas.log(Some(raise), RecordRequest::WriteBack(Vec::new())).await;
     assert!(machine.reasons_to_checkpoint().1, "nothing asks for the merge that can drop it");
     machine.build_snapshot().await.unwrap();
@@ -281,7 +284,8 @@ async fn tombstones_are_weighed_against_what_the_last_merge_left() {
     let delete = async |replicas: &mut Replicas, keys, token| {
         let tombstone = Record { token: FencingToken(token), ..Record::default() };
         replicas.call(images(keys, |_| Some(tombstone.clone()))).await;
-        let raise = Directive { epoch, floor: FencingToken(token + 1), ..Default::default() };
+        let raise =
+            Directive { epoch, low_water_mark: FencingToken(token + 1), ..Default::default() };
         replicas.log(Some(raise), RecordRequest::WriteBack(Vec::new())).await;
     };
     let kept = Record { value: Some("1".into()), token: FencingToken(1), ..Record::default() };
@@ -291,7 +295,7 @@ async fn tombstones_are_weighed_against_what_the_last_merge_left() {
     machine.build_snapshot().await.unwrap();
     let table = machine.applier.lock().cache.table.clone();
     let merged = async {
-        while table.rows_left_by_merge().is_none() {
+        while table.rows_left_by_compaction().is_none() {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     };

@@ -34,13 +34,13 @@ impl Replica {
         Self { table, group, _scratch: scratch }
     }
 
-    fn run_by(&self, newest: ClusterVersion) -> io::Result<Machine> {
+    fn run_by(&self, newest: ClusterVersion) -> io::Result<StateMachine> {
         let budget = CacheBudget::new(1 << 20, SHAPE);
-        Ok(Machine::over(self.table.clone(), self.group, SHAPE, newest, 1 << 20, budget)?.0)
+        Ok(StateMachine::over(self.table.clone(), self.group, SHAPE, newest, 1 << 20, budget)?.0)
     }
 }
 
-async fn apply(machine: &Machine, packed: Packed) -> Result<Vec<Answer>, String> {
+async fn apply(machine: &StateMachine, packed: Packed) -> Result<Vec<Answer>, String> {
     let log_id = LogId::new(Leadership::unelected(1, 0), 1);
     let entry = Entry { log_id, payload: EntryPayload::Normal(packed) };
     machine.apply_entry(entry, true).await.map_err(|error| error.to_string())

@@ -14,7 +14,7 @@ use leaseflow_protocol::{Extras, FencingToken, Key, Lines, Stamp, Tenure, Versio
 use postcard::take_from_bytes;
 use serde::Deserialize;
 
-use super::Machine;
+use super::StateMachine;
 use super::applier::Applier;
 use super::state::{Shard, State};
 use crate::codec::{encode, encode_after};
@@ -59,7 +59,7 @@ pub(super) fn prefix(shape: Shape, group: Group) -> Option<Vec<u8>> {
     Some(bytes)
 }
 
-/// Whether [`Machine::apply_write_back`] would take all of it. It copies nothing.
+/// Whether [`StateMachine::apply_write_back`] would take all of it. It copies nothing.
 pub(super) fn is_well_formed(encoded: &[u8]) -> bool {
     let skip_image = |rest, _| {
         let ((key, _), rest) = take_from_bytes::<(&[u8], BorrowedRecord<'_>)>(rest).ok()?;
@@ -69,7 +69,7 @@ pub(super) fn is_well_formed(encoded: &[u8]) -> bool {
         .is_ok_and(|(count, rest)| (0..count).try_fold(rest, skip_image).is_some())
 }
 
-impl Machine {
+impl StateMachine {
     /// What follows the [`prefix`], if `command` is a write-back to this group.
     pub(super) fn images_in<'a>(&self, command: &'a [u8]) -> Option<&'a [u8]> {
         command.strip_prefix(self.write_back_prefix.as_deref()?)

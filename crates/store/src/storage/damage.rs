@@ -76,29 +76,29 @@ pub(super) fn names_a_shortage(message: &str) -> bool {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Place {
+pub(super) enum DiskPart {
     Log(Tier),
     Table(Group),
 }
 
 /// The places that looked damaged, and have not been read again since. Clones are the same.
 #[derive(Clone, Default)]
-pub(crate) struct Suspects(Arc<Mutex<BTreeMap<Place, Fault>>>);
+pub(crate) struct Suspects(Arc<Mutex<BTreeMap<DiskPart, Fault>>>);
 
 impl Suspects {
     /// Returns the error to stop with.
-    pub(super) fn report(&self, place: Place, fault: Fault) -> io::Error {
+    pub(super) fn report(&self, place: DiskPart, fault: Fault) -> io::Error {
         if !matches!(fault, Fault::Passing(_)) {
             self.0.lock().entry(place).or_insert_with(|| fault.clone());
         }
         fault.into()
     }
 
-    pub(super) fn first(&self) -> Option<(Place, Fault)> {
+    pub(super) fn first(&self) -> Option<(DiskPart, Fault)> {
         self.0.lock().first_key_value().map(|(place, fault)| (*place, fault.clone()))
     }
 
-    pub(super) fn clear(&self, place: Place) {
+    pub(super) fn clear(&self, place: DiskPart) {
         self.0.lock().remove(&place);
     }
 

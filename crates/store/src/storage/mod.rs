@@ -74,12 +74,12 @@ pub(crate) trait Disk: Send + Sync + 'static {
 
     fn save_placement(&self, placement: &PlacementMap) -> io::Result<()>;
 
-    /// Has the whole disk set aside at the next start, if the other nodes can spare it then.
+    /// Has the whole disk quarantined at the next start, if the other nodes can spare it then.
     /// Returns the error to stop with.
     fn condemn(&self, reason: String) -> io::Error;
 
-    /// Where it had set data aside, and not yet made up for that, when it was opened.
-    fn set_aside(&self) -> &[PathBuf];
+    /// Where it had quarantined data, and not yet made up for that, when it was opened.
+    fn quarantine(&self) -> &[PathBuf];
 }
 
 /// The note of a replica that has stopped, since its log is not its group's.
@@ -173,14 +173,14 @@ pub(crate) trait Table: Send + Sync + 'static {
     fn flush(&self) -> io::Result<()>;
 
     /// Drops [obsolete rows](crate::storage::table::rows::is_obsolete_row), sooner or later, and without
-    /// waiting for other writes if `merges` has risen. `records` must have been flushed, or the
+    /// waiting for other writes if `compactions` has risen. `records` must have been flushed, or the
     /// entries before it could replay differently.
-    fn drop_obsolete(&self, records: Records, merges: u64);
+    fn drop_obsolete(&self, records: Records, compactions: u64);
 
     fn row_count_estimate(&self) -> u64;
 
-    /// That estimate as of the last merge, if one has ended since the last checkpoint. It never waits.
-    fn rows_left_by_merge(&self) -> Option<u64> {
+    /// That estimate as of the last compaction, if one has ended since the last checkpoint. It never waits.
+    fn rows_left_by_compaction(&self) -> Option<u64> {
         None
     }
 

@@ -268,14 +268,14 @@ async fn damaged_data_stays_in_its_place_while_it_may_be_the_only_copy() {
     garble(cluster.directory(0), "identity.json", 30);
     cluster.start([0, 2]).await;
     cluster.until(|| cluster.status(0).fault.is_some_and(|it| it.contains("only copy"))).await;
-    assert_eq!(copy_set_aside(&cluster, 0), None);
+    assert_eq!(quarantined_copy(&cluster, 0), None);
     cluster.start([1]).await;
     cluster.ready().await;
-    assert!(copy_set_aside(&cluster, 0).is_some());
+    assert!(quarantined_copy(&cluster, 0).is_some());
     assert_holds(&cluster.client().await, 5).await;
 }
 
-fn copy_set_aside(cluster: &Cluster, node: usize) -> Option<PathBuf> {
+fn quarantined_copy(cluster: &Cluster, node: usize) -> Option<PathBuf> {
     let mut paths = fs::read_dir(cluster.directory(node)).unwrap().map(|it| it.unwrap().path());
     paths.find(|path| path.to_str().unwrap().contains("/damaged-"))
 }
@@ -302,7 +302,7 @@ async fn with_two_histories() -> Cluster {
     assert_holds(&cluster.client().await, 5).await;
     cluster.start([0]).await;
     cluster.until(|| (0..3).any(|node| cluster.status(node).has_stopped_replicas())).await;
-    assert!((0..3).all(|node| copy_set_aside(&cluster, node).is_none()));
+    assert!((0..3).all(|node| quarantined_copy(&cluster, node).is_none()));
     cluster
 }
 
@@ -334,7 +334,7 @@ async fn data_that_was_set_aside_can_be_put_back() {
 
     cluster.stop(0..3);
     fs::remove_dir_all(&data).unwrap();
-    fs::rename(copy_set_aside(&cluster, 0).unwrap(), &data).unwrap();
+    fs::rename(quarantined_copy(&cluster, 0).unwrap(), &data).unwrap();
     cluster.lose_marker(0);
     cluster.go_on_from_the_disk_of(0).await;
     assert_holds(&cluster.client().await, 5).await;

@@ -145,7 +145,7 @@ async fn a_second_node_with_a_live_ones_index_casts_no_doubt_on_its_marker() {
     start_and_restart_node_2(&mut cluster).await;
 
     let peers = [&spare.peers[..2], &[spare.peer_listen.to_string()]].concat();
-    assert_twin_of_node_2_is_harmless(&cluster, NodeConfig { peers, ..spare }).await;
+    assert_duplicate_of_node_2_is_harmless(&cluster, NodeConfig { peers, ..spare }).await;
 }
 
 /// Its disk knows of the live node's run, as that of a clone does. It reaches its peers sooner than that node.
@@ -166,7 +166,7 @@ async fn nor_does_one_with_a_copy_of_its_folder() {
         std::fs::copy(data.join(name), copy.join(name)).unwrap();
     }
     let peers = cluster.configs[2].peers.clone();
-    assert_twin_of_node_2_is_harmless(&cluster, NodeConfig { peers, ..spare }).await;
+    assert_duplicate_of_node_2_is_harmless(&cluster, NodeConfig { peers, ..spare }).await;
 }
 
 async fn start_and_restart_node_2(cluster: &mut Cluster) {
@@ -177,7 +177,7 @@ async fn start_and_restart_node_2(cluster: &mut Cluster) {
     cluster.ready().await;
 }
 
-async fn assert_twin_of_node_2_is_harmless(cluster: &Cluster, spare: NodeConfig) {
+async fn assert_duplicate_of_node_2_is_harmless(cluster: &Cluster, spare: NodeConfig) {
     let before = faults(cluster, 2).await;
     let twin = Node::start(NodeConfig { index: 2, marker_directory: None, ..spare }).await.unwrap();
     cluster.until(|| twin.status().fault.is_some_and(|it| it.contains("already running"))).await;

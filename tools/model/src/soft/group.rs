@@ -39,12 +39,14 @@ impl World {
 
     pub(super) fn apply_image(&mut self, record: Record) {
         let Leader { group, read, .. } = *self.leader();
-        let is_above = record.stamp.token >= group.floor || self.lacks(Rule::ImageObeysFloor);
+        let is_above =
+            record.stamp.token >= group.low_water_mark || self.lacks(Rule::ImageObeysFloor);
         let operand =
             Operand { record, may_create: is_above && self.follows(Rule::ImageMayCreate) };
         self.leader_mut().group.table = self.merge(group.table, operand);
         if self.follows(Rule::StaleRowIsUpdated) {
-            self.leader_mut().read = read.map(|(row, floor)| (self.merge(row, operand), floor));
+            self.leader_mut().read =
+                read.map(|(row, low_water_mark)| (self.merge(row, operand), low_water_mark));
         }
         self.leader_mut().grants.remove_if(|grant| grant.record.stamp.token <= record.stamp.token);
     }
@@ -73,10 +75,10 @@ impl World {
             // Judged here, since the proposal may have been made before the child was born.
             Proposal::RaiseFloor(_)
                 if self.child_floor.is_some() && self.follows(Rule::FloorAwaitsSplit) => {}
-            Proposal::RaiseFloor(floor) => {
+            Proposal::RaiseFloor(low_water_mark) => {
                 let leader = self.leader_mut();
-                leader.group.floor = leader.group.floor.max(floor);
-                leader.mark = leader.mark.max(floor);
+                leader.group.low_water_mark = leader.group.low_water_mark.max(low_water_mark);
+                leader.mark = leader.mark.max(low_water_mark);
             }
         }
     }
@@ -114,18 +116,21 @@ impl World {
         Some(())
     }
 
-    /// A child group is born, with its parent's floor. It is filled a page at a time.
+    /// A child group is born, with its parent's low-water mark. It is filled a page at a time.
     pub(super) fn split(&mut self) -> Option<()> {
         spend(&mut self.left.splits)?;
-        let floor =
-            if self.follows(Rule::ChildInheritsFloor) { self.leader().group.floor } else { 1 };
-        self.child_floor = Some(floor);
-        tell!(self, "A child group is born, with a floor of {floor}.");
+        let low_water_mark = if self.follows(Rule::ChildInheritsFloor) {
+            self.leader().group.low_water_mark
+        } else {
+            1
+        };
+        self.child_floor = Some(low_water_mark);
+        tell!(self, "A child group is born, with a floor of {low_water_mark}.");
         Some(())
     }
 
     /// Gives the key's page to the child, or else the group to a chosen successor. Neither has
-    /// any grace. A child may have raised its own floor, for the pages that it had already.
+    /// any grace. A child may have raised its own low-water mark, for the pages that it had already.
     pub(super) fn move_key(&mut self, raises_floor: bool) -> Option<()> {
         let Leader { mut group, ref grants, proposal, .. } = *self.leader();
         require(proposal.is_none())?;
@@ -136,9 +141,9 @@ impl World {
             spend(&mut self.left.floors)?;
             self.child_floor = Some(self.token_max + 2);
         }
-        if let Some(floor) = self.child_floor.take() {
-            (group.floor, group.table) = (floor, Table::of(group.table.row()));
-            tell!(self, "The key moves to the child, whose floor is {floor}.");
+        if let Some(low_water_mark) = self.child_floor.take() {
+            (group.low_water_mark, group.table) = (low_water_mark, Table::of(group.table.row()));
+            tell!(self, "The key moves to the child, whose floor is {low_water_mark}.");
         } else {
             spend(&mut self.left.transfers)?;
             tell!(self, "The leader dismisses every client, and transfers its leadership.");

@@ -12,7 +12,7 @@ impl World {
         require(self.leader().read.is_none())?;
         spend(&mut self.left.early_reads)?;
         let leader = self.leader_mut();
-        leader.read = Some((Table::of(leader.group.table.row()), leader.group.floor));
+        leader.read = Some((Table::of(leader.group.table.row()), leader.group.low_water_mark));
         tell!(self, "The leader reads the key's row, for a claim.");
         Some(())
     }
@@ -20,14 +20,18 @@ impl World {
     /// The newest of the row, the claimed record and the table's grants, and whether that is a grant.
     fn newest(&self, at: LeaderId, lead: Option<Record>) -> (Option<Record>, bool) {
         let Leader { group, read, ref grants, .. } = self.leaders[at];
-        let (table, floor) = match read {
-            None => (group.table, group.floor),
-            Some((table, _)) if self.follows(Rule::FloorIsReadAfterRow) => (table, group.floor),
-            Some((_, floor)) => (group.table, floor),
+        let (table, low_water_mark) = match read {
+            None => (group.table, group.low_water_mark),
+            Some((table, _)) if self.follows(Rule::FloorIsReadAfterRow) => {
+                (table, group.low_water_mark)
+            }
+            Some((_, low_water_mark)) => (group.table, low_water_mark),
         };
         let row = table.row();
         let lead = lead.filter(|lead| {
-            row.is_some() || lead.stamp.token >= floor || self.lacks(Rule::KnownRecordObeysFloor)
+            row.is_some()
+                || lead.stamp.token >= low_water_mark
+                || self.lacks(Rule::KnownRecordObeysFloor)
         });
         let durable = row.max(lead);
         let soft = grants.iter().map(|grant| grant.record).max();
@@ -93,7 +97,7 @@ impl World {
         require(self.leader().proposal.is_none())?;
         match proposal {
             Proposal::Persist(record) => self.propose_to_persist(record),
-            Proposal::RaiseFloor(floor) => self.propose_floor(floor),
+            Proposal::RaiseFloor(low_water_mark) => self.propose_floor(low_water_mark),
             Proposal::Dismiss(tenure) => self.propose_to_dismiss(tenure),
         }?;
         self.leader_mut().proposal = Some(proposal);
@@ -109,14 +113,14 @@ impl World {
         Some(())
     }
 
-    fn propose_floor(&mut self, floor: u8) -> Option<()> {
+    fn propose_floor(&mut self, low_water_mark: u8) -> Option<()> {
         let Leader { group, grants, .. } = self.leader();
-        let is_behind = grants.iter().all(|grant| grant.record.stamp.token >= floor);
+        let is_behind = grants.iter().all(|grant| grant.record.stamp.token >= low_water_mark);
         require(is_behind || self.lacks(Rule::FloorPassesNoGrant))?;
         require(!group.is_in_grace() || self.lacks(Rule::FloorAwaitsGrace))?;
         spend(&mut self.left.floors)?;
-        self.leader_mut().mark = floor;
-        tell!(self, "The leader proposes a floor of {floor}.");
+        self.leader_mut().mark = low_water_mark;
+        tell!(self, "The leader proposes a floor of {low_water_mark}.");
         Some(())
     }
 

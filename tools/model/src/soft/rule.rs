@@ -32,7 +32,7 @@ pub enum Rule {
     ClientCountsUntilRetired,
     /// S3. A row that was read earlier is brought up to date.
     StaleRowIsUpdated,
-    /// S3. The floor that a record in a claim is judged by is no older than the row.
+    /// S3. The low-water mark that a record in a claim is judged by is no older than the row.
     FloorIsReadAfterRow,
 
     /// S4. A soft grant is only a hint to others, and never passed on.
@@ -65,17 +65,17 @@ pub enum Rule {
 
     /// S8. An after-image may create a record.
     ImageMayCreate,
-    /// S8. But not below the floor.
+    /// S8. But not below the low-water mark.
     ImageObeysFloor,
     /// S8. Nor does a record in a claim count there.
     KnownRecordObeysFloor,
-    /// S8. A tombstone stays until the floor has passed it.
+    /// S8. A tombstone stays until the low-water mark has passed it.
     TombstoneAwaitsFloor,
     /// S8. Two operands, once merged, may create a record if either might.
     EitherOperandMayCreate,
     /// S8. Only a compaction of the whole table drops a tombstone.
     OnlyFullCompactionDrops,
-    /// S8. And only by a floor that was saved with the files that it takes in.
+    /// S8. And only by a low-water mark that was saved with the files that it takes in.
     CompactionUsesSavedFloor,
     /// S8. An operand that has been saved is not merged again.
     SavedOperandIsForgotten,
@@ -84,18 +84,18 @@ pub enum Rule {
     NewTokenFromMark,
     /// S9. So is that of every other grant.
     EveryTokenFromMark,
-    /// S9. The floor passes no grant in the table.
+    /// S9. The low-water mark passes no grant in the table.
     FloorPassesNoGrant,
-    /// S9. The floor stands still during grace.
+    /// S9. The low-water mark stands still during grace.
     FloorAwaitsGrace,
 
     /// S10. A key or a leadership moves only with no grant in the table.
     MoveAwaitsPersistence,
     /// S10. And not during grace.
     MoveAwaitsGrace,
-    /// S10. A child starts with its parent's floor.
+    /// S10. A child starts with its parent's low-water mark.
     ChildInheritsFloor,
-    /// S10. The parent's floor stands still until the child has all its pages.
+    /// S10. The parent's low-water mark stands still until the child has all its pages.
     FloorAwaitsSplit,
 }
 

@@ -43,7 +43,7 @@ pub struct Scenario {
     /// Clients dismissed.
     #[arg(long, default_value_t)]
     pub dismissals: u8,
-    /// Raises of the floor.
+    /// Raises of the low-water mark.
     #[arg(long, default_value_t)]
     pub floors: u8,
     /// Times that the horizon passes the key's value, as if it were an id.
@@ -120,7 +120,7 @@ impl Scenario {
     /// A tombstone is dropped while old after-images are still about.
     pub const REMOVAL: Self = Self { attempts: 3, grants: 2, entries: 3, floors: 1, ..TWO_TENURES };
 
-    /// The floor rises around a failover, and the replicas compact at different times.
+    /// The low-water mark rises around a failover, and the replicas compact at different times.
     pub const REMOVAL_FAILOVER: Self =
         Self { attempts: 2, grants: 2, entries: 2, elections: 1, floors: 1, ..TWO_TENURES };
 
@@ -128,7 +128,7 @@ impl Scenario {
     pub const ID_WINDOW: Self =
         Self { attempts: 3, grants: 3, entries: 2, floors: 1, expiries: 1, ..TWO_TENURES };
 
-    /// Write-backs lie unmerged while the floor rises and tombstones are dropped.
+    /// Write-backs lie unmerged while the low-water mark rises and tombstones are dropped.
     pub const OPERANDS: Self =
         Self { attempts: 2, grants: 2, entries: 3, floors: 1, lazy_merges: true, ..TWO_TENURES };
 

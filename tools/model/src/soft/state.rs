@@ -11,7 +11,7 @@ use crate::set::Set;
 pub(super) struct World {
     /// All that there have been. The last has the committed state, and the others' stands still.
     pub leaders: Vec<Leader>,
-    /// The floor of a child group that has been born, and has yet to be given the key.
+    /// The low-water mark of a child group that has been born, and has yet to be given the key.
     pub child_floor: Option<u8>,
     pub clients: PerTenure<Client>,
     pub workers: PerTenure<Worker>,
@@ -117,7 +117,7 @@ pub(super) struct Leader {
     pub mark: u8,
     /// Sent to the log, and not yet applied.
     pub proposal: Option<Proposal>,
-    /// The row and the floor, as they were read ahead for a claim.
+    /// The row and the low-water mark, as they were read ahead for a claim.
     pub read: Option<(Table, u8)>,
     /// A tombstone that it has dropped, and that its successor may still have.
     pub dropped: Option<Record>,
@@ -140,11 +140,11 @@ pub(super) enum Proposal {
 
 impl Leader {
     pub(super) fn first() -> Self {
-        Self::of(Group { epoch: 1, floor: 1, ..Group::default() })
+        Self::of(Group { epoch: 1, low_water_mark: 1, ..Group::default() })
     }
 
     pub(super) fn of(group: Group) -> Self {
-        Self { group, epoch: group.epoch, mark: group.floor, ..Self::default() }
+        Self { group, epoch: group.epoch, mark: group.low_water_mark, ..Self::default() }
     }
 
     /// Every grant with a lower number has left the table. Each reply says so.
@@ -178,7 +178,7 @@ pub(super) struct Group {
     pub table: Table,
     pub epoch: u8,
     /// No record is created under a lower token, so tombstones below it may be dropped.
-    pub floor: u8,
+    pub low_water_mark: u8,
     /// The registered clients, each with the epoch in which it registered or last concluded.
     pub clients: PerTenure<Option<u8>>,
     pub retired: Tenures,
@@ -193,7 +193,7 @@ impl Group {
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub(super) struct Table {
     pub saved: Option<Record>,
-    /// The group's floor as of the last checkpoint. Kept only where checkpoints are steps.
+    /// The group's low-water mark as of the last checkpoint. Kept only where checkpoints are steps.
     pub saved_floor: u8,
     /// What the last checkpoint saved, if that is still read from memory against the rule.
     pub lingering: Option<Operand>,

@@ -153,7 +153,7 @@ impl World {
         let persisted = self.leader().grants.iter().map(|grant| Proposal::Persist(grant.record));
         steps.extend(persisted.map(Step::Propose));
         if self.left.floors > 0 {
-            // Other keys are deleted too, so the floor may be wanted anywhere.
+            // Other keys are deleted too, so the low-water mark may be wanted anywhere.
             let floors = self.leader().mark + 1..=self.token_max + 2;
             steps.extend(floors.map(Proposal::RaiseFloor).map(Step::Propose));
         }

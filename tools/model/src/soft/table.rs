@@ -23,7 +23,7 @@ impl World {
 
     pub(super) fn checkpoint(&mut self) -> Option<()> {
         require(self.left.lazy_merges)?;
-        let Group { table, floor: saved_floor, .. } = self.leader().group;
+        let Group { table, low_water_mark: saved_floor, .. } = self.leader().group;
         let lingering = table.unsaved.filter(|_| self.lacks(Rule::SavedOperandIsForgotten));
         self.leader_mut().group.table =
             Table { saved: table.row(), saved_floor, lingering, unsaved: None };
@@ -33,11 +33,13 @@ impl World {
 
     /// Drops a tombstone.
     pub(super) fn compact(&mut self) -> Option<()> {
-        let (mut table, floor) = (self.leader().group.table, self.leader().group.floor);
+        let (mut table, low_water_mark) =
+            (self.leader().group.table, self.leader().group.low_water_mark);
         let is_saved = self.left.lazy_merges && self.follows(Rule::CompactionUsesSavedFloor);
-        let floor = if is_saved { table.saved_floor } else { floor };
+        let low_water_mark = if is_saved { table.saved_floor } else { low_water_mark };
         let is_droppable = |record: Record| {
-            let is_passed = record.stamp.token < floor || self.lacks(Rule::TombstoneAwaitsFloor);
+            let is_passed =
+                record.stamp.token < low_water_mark || self.lacks(Rule::TombstoneAwaitsFloor);
             is_passed && self.is_tombstone(record)
         };
         let dropped = if self.follows(Rule::OnlyFullCompactionDrops) {

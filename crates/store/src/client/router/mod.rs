@@ -32,9 +32,9 @@ use tokio::time::sleep;
 use self::links::Links;
 use super::search::Search;
 use super::session::{Pending, Session};
-use crate::command::{Command, Outcome, Step, is_for_whole_shard};
+use crate::command::{Command, Outcome, SplitStep, is_for_whole_shard};
 use crate::control::placement::PlacementMap;
-use crate::control::splits::key_range::{KeyRange, Place, Spot, spot_of};
+use crate::control::splits::key_range::{KeyPlace, KeyRange, Spot, spot_of};
 use crate::net::directory::Directory;
 use crate::shape::{Group, Shape};
 
@@ -138,7 +138,7 @@ impl Router {
                 descend(&known, root, |key_range| key_range.child_with_tenure(shape, *tenure))
             }
             Request::Records(_, RecordRequest::Scan { cursor, .. }) => {
-                let start = Place::of_cursor(cursor.as_ref()).unwrap_or_default();
+                let start = KeyPlace::of_cursor(cursor.as_ref()).unwrap_or_default();
                 owner_of(&known, shape, root, start.spot())
             }
             Request::Records(shard, keyed) => {
@@ -189,7 +189,7 @@ impl Router {
     }
 
     async fn show(&self, group: Group) -> Result<KeyRange, Unavailable> {
-        let Outcome::KeyRange(key_range) = self.ask(group, &Command::Step(Step::Show)).await?
+        let Outcome::KeyRange(key_range) = self.ask(group, &Command::Step(SplitStep::Show)).await?
         else {
             return Err(misfit(group));
         };
@@ -284,7 +284,7 @@ impl Router {
             Request::Records(_, RecordRequest::ListReverse(listing)) => Some((listing.limit, true)),
             _ => None,
         };
-        let sweeping = self.sweep(root, Arc::new(Command::Serve(request)), Place::default());
+        let sweeping = self.sweep(root, Arc::new(Command::Serve(request)), KeyPlace::default());
         Box::pin(async move {
             let mut replies = sweeping.await?;
             if matches!(replies[0], Reply::Traces(_)) {
@@ -306,7 +306,7 @@ impl Router {
         self: &Arc<Self>,
         group: Group,
         command: Arc<Command>,
-        due: Place,
+        due: KeyPlace,
     ) -> Pending<Vec<Reply>> {
         let (router, mut sent) = (self.clone(), self.ask(group, &command));
         Box::pin(async move {

@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::command::{NoStep, Stepped};
 use crate::consensus::LogId;
-use crate::control::desired::Aim;
+use crate::control::desired::DesiredPlacement;
 use crate::control::placement::PlacementMap;
 use crate::membership::{Membership, Nodes};
 use crate::net::{Connection, Purpose, Service};
@@ -29,18 +29,18 @@ use crate::shape::NodeIndex;
 const LAG_MAX: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
-/// A leader that takes longer to save a command's aim, or its own log, gives way.
+/// A leader that takes longer to save a command's desired placement, or its own log, gives way.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
 const SILENCE_MAX: Duration = Duration::from_millis(500);
 
 impl Replica {
     pub(crate) async fn serve_move(&self, mut caller: Connection, raft: &Raft) -> io::Result<()> {
-        let (aim, target): (Aim, Nodes) = caller.receive().await?;
+        let (desired, target): (DesiredPlacement, Nodes) = caller.receive().await?;
         if leader_in_touch(raft, SILENCE_MAX) != Some(self.context.identity.index) {
             return Err(io::Error::other("this replica does not lead"));
         }
         let stepping = async {
-            let news = PlacementMap { aim: aim.clone(), ..PlacementMap::default() };
+            let news = PlacementMap { desired: desired.clone(), ..PlacementMap::default() };
             let node = self.context.identity.index;
             let slow = Err(NoStep::NotYet(format!("the disk of store node {node} is slow")));
             let Ok(saved) = timeout(SAVE_TIMEOUT, self.context.learn(news)).await else {
@@ -53,7 +53,7 @@ impl Replica {
             if self.is_log_behind_a_successors(raft).await && self.step_down(raft, true).await {
                 return Ok(slow);
             }
-            Ok(self.step_towards(&aim, target, raft).await)
+            Ok(self.step_towards(&desired, target, raft).await)
         };
         let stepped = caller.while_open(stepping).await?;
         caller.send(&stepped).await
@@ -68,12 +68,21 @@ impl Replica {
             && timeout(SAVE_TIMEOUT, syncing).await.is_err()
     }
 
-    fn check_aim(&self, aim: &Aim) -> Result<(), NoStep> {
-        if self.context.directory.placement().aim > *aim { Err(NoStep::TakenOver) } else { Ok(()) }
+    fn check_desired(&self, desired: &DesiredPlacement) -> Result<(), NoStep> {
+        if self.context.directory.placement().desired > *desired {
+            Err(NoStep::TakenOver)
+        } else {
+            Ok(())
+        }
     }
 
-    async fn step_towards(&self, aim: &Aim, target: Nodes, raft: &Raft) -> Stepped {
-        self.check_aim(aim)?;
+    async fn step_towards(
+        &self,
+        desired: &DesiredPlacement,
+        target: Nodes,
+        raft: &Raft,
+    ) -> Stepped {
+        self.check_desired(desired)?;
         let is_known = target.is_subset(&self.context.directory.nodes());
         if !is_known || target.len() != usize::from(self.context.identity.shape.replicas) {
             return Err(NoStep::NotYet("its leader has not heard of all those nodes".into()));
@@ -101,7 +110,7 @@ impl Replica {
             Membership { voters: target, outgoing: now.voters, learners: Nodes::new(), ..now }
         };
         // Choosing the step may have taken a while.
-        self.check_aim(aim)?;
+        self.check_desired(desired)?;
         let unchanged = Precondition::LastMembershipLogId { last_membership_log_id: next.since };
         let written = raft.append_membership(next.to_raft(), EntryPayload::Blank, [unchanged]);
         let written = written.await.map_err(|error| match error.forward_to_leader() {

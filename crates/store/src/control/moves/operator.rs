@@ -3,8 +3,8 @@
 //! One replica moves at a time. Nothing is remembered here, and no step leaves a
 //! group with fewer voters, so this can be stopped at any moment and run again.
 //!
-//! Each command has an [`Aim`], and leaders take no step for an earlier one. Before it succeeds, a
-//! command has its aim in every group's log, so no new group can land on a node that it removed.
+//! Each command has a [`DesiredPlacement`], and leaders take no step for an earlier one. Before it succeeds, a
+//! command has its desired placement in every group's log, so no new group can land on a node that it removed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,8 +15,8 @@ use leaseflow_protocol::store::Unavailable;
 use tokio::time::sleep;
 
 use crate::client::Client;
-use crate::command::{NoStep, Step, Stepped};
-use crate::control::desired::Aim;
+use crate::command::{NoStep, SplitStep, Stepped};
+use crate::control::desired::DesiredPlacement;
 use crate::control::placement::PlacementMap;
 use crate::control::plan::{self, Move, Placement, Zones};
 use crate::membership::Nodes;
@@ -25,7 +25,7 @@ use crate::shape::{Group, NodeIndex};
 use crate::status::Handover;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
-/// How often a node is told an aim before it counts as down.
+/// How often a node is told a desired placement before it counts as down.
 const TELLINGS_MAX: usize = 3;
 
 /// How far [`Client::rearrange`] or [`Client::spread`] has got.
@@ -60,14 +60,14 @@ impl Client {
     /// keeps what it has, unless it is removed.
     ///
     /// It waits for as long as a move takes. Once it returns, the removed can be stopped.
-    /// It fails if a command with another aim begins meanwhile.
+    /// It fails if a command with another desired placement begins meanwhile.
     pub async fn rearrange(
         &self,
         added: &[NodeIndex],
         removed: &[NodeIndex],
         mut report: impl FnMut(Progress),
     ) -> Result<(), Unavailable> {
-        let (aim, roll) = self.take_aim(added, removed, &mut report).await?;
+        let (desired, roll) = self.set_desired(added, removed, &mut report).await?;
         loop {
             let mut placement = self.placement();
             let moves = roll.moves(placement.clone())?;
@@ -77,17 +77,17 @@ impl Client {
                     format!("[{number}/{count}] moving {group} from node {from} to node {to}");
                 report(Progress::Moving(news));
                 let target = next.applied_to(&placement[&next.group]);
-                self.with_membership(&aim, next.group, &target, &mut report).await?;
+                self.with_membership(&desired, next.group, &target, &mut report).await?;
                 placement.insert(next.group, target);
             }
             if moves.is_empty() {
                 // The placement map may be behind, and an earlier run may have left a move half
                 // done.
                 for (group, voters) in &placement {
-                    self.with_membership(&aim, *group, voters, &mut report).await?;
-                    self.log_aim(&aim, *group).await?;
+                    self.with_membership(&desired, *group, voters, &mut report).await?;
+                    self.log_desired(&desired, *group).await?;
                 }
-                // Each group has now shown all the children that it made under earlier aims.
+                // Each group has now shown all the children that it made under earlier desired placements.
                 if self.placement() == placement {
                     return Ok(());
                 }
@@ -95,13 +95,13 @@ impl Client {
         }
     }
 
-    /// Fences off earlier commands, with an aim that allows for all that they have done.
-    pub(crate) async fn take_aim(
+    /// Fences off earlier commands, with a desired placement that allows for all that they have done.
+    pub(crate) async fn set_desired(
         &self,
         added: &[NodeIndex],
         removed: &[NodeIndex],
         report: &mut impl FnMut(Progress),
-    ) -> Result<(Aim, Roll), Unavailable> {
+    ) -> Result<(DesiredPlacement, Roll), Unavailable> {
         let wanted = || -> Nodes {
             let nodes = self.placement().into_values().flatten().chain(added.iter().copied());
             nodes.filter(|node| !removed.contains(node)).collect()
@@ -113,31 +113,31 @@ impl Client {
         self.directory.survey().await;
         loop {
             let nodes = wanted();
-            let aim = self.directory.placement().aim.followed_by(nodes);
-            let mut roll = self.call_roll(&aim.nodes).await?;
+            let desired = self.directory.placement().desired.followed_by(nodes);
+            let mut roll = self.call_roll(&desired.nodes).await?;
             // A command that is refused must change nothing.
             check(&roll)?;
             roll.down.keys().for_each(|node| report(Progress::Down(*node)));
             self.directory.learn(PlacementMap {
-                aim: aim.clone(),
+                desired: desired.clone(),
                 dismissed: removed.iter().copied().collect(),
                 ..PlacementMap::default()
             });
-            let untold = self.tell(&aim.nodes - &roll.down.keys().copied().collect()).await;
-            if self.directory.placement().aim > aim {
+            let untold = self.tell(&desired.nodes - &roll.down.keys().copied().collect()).await;
+            if self.directory.placement().desired > desired {
                 return Err(taken_over());
             }
             // Until the nodes were told, another command could empty one and say that it may go.
-            if wanted() == aim.nodes {
+            if wanted() == desired.nodes {
                 roll.down.extend(untold.iter().map(|node| (*node, saves_nothing(*node))));
                 check(&roll)?;
                 untold.into_iter().for_each(|node| report(Progress::Down(node)));
-                return Ok((aim, roll));
+                return Ok((desired, roll));
             }
         }
     }
 
-    /// Makes the aim known, and gives those of `nodes` that did not save it. A node whose disk
+    /// Makes the desired placement known, and gives those of `nodes` that did not save it. A node whose disk
     /// hangs still answers the roll.
     async fn tell(&self, mut nodes: Nodes) -> Nodes {
         for _ in 0..TELLINGS_MAX {
@@ -179,25 +179,29 @@ impl Client {
         Ok(Roll { zones, down })
     }
 
-    /// Returns once `group` can create no child on a node outside `aim`.
-    async fn log_aim(&self, aim: &Aim, group: Group) -> Result<(), Unavailable> {
-        while self.show_after(group, Step::Aim(aim.clone())).await.is_err() {
+    /// Returns once `group` can create no child on a node outside `desired`.
+    async fn log_desired(
+        &self,
+        desired: &DesiredPlacement,
+        group: Group,
+    ) -> Result<(), Unavailable> {
+        while self.show_after(group, SplitStep::DesiredPlacement(desired.clone())).await.is_err() {
             sleep(RETRY_PAUSE).await;
         }
-        if self.directory.placement().aim > *aim { Err(taken_over()) } else { Ok(()) }
+        if self.directory.placement().desired > *desired { Err(taken_over()) } else { Ok(()) }
     }
 
     /// Returns once the group's leader says that it has these voters, and no other replica.
     async fn with_membership(
         &self,
-        aim: &Aim,
+        desired: &DesiredPlacement,
         group: Group,
         target: &Nodes,
         report: &mut impl FnMut(Progress),
     ) -> Result<(), Unavailable> {
         let mut reported = String::new();
         loop {
-            match self.step(aim, group, target).await {
+            match self.step(desired, group, target).await {
                 Ok(membership) => {
                     let is_done = membership.voters == *target && membership.nodes() == *target;
                     self.directory.learn(PlacementMap::of_group(group, membership));
@@ -217,10 +221,10 @@ impl Client {
         }
     }
 
-    async fn step(&self, aim: &Aim, group: Group, target: &Nodes) -> Stepped {
+    async fn step(&self, desired: &DesiredPlacement, group: Group, target: &Nodes) -> Stepped {
         let purpose = Purpose::Replica(group, Service::Move);
         let nodes = &self.directory.membership(group).nodes() | target;
-        let request = (aim, target);
+        let request = (desired, target);
         let asking =
             nodes.iter().map(|node| Box::pin(self.directory.converse(*node, purpose, &request)));
         if let Ok((stepped, _)) = select_ok(asking).await {

@@ -9,7 +9,7 @@ use openraft::storage::RaftLogStorageExt;
 use tokio::time::sleep;
 
 use crate::client::Client;
-use crate::command::{Command, Step};
+use crate::command::{Command, SplitStep};
 use crate::consensus::LogId;
 use crate::control::placement::{Founding, PlacementMap};
 use crate::control::splits::key_range::{Child, Copies, KeyRange, Stage};
@@ -94,7 +94,7 @@ impl Replica {
             {
                 // First, so that no crash leaves the copies dropped and the child's start unguarded.
                 self.save_founded(child, Some(filled_by)).await?;
-                let step = Step::DropCopies(child, filled_by);
+                let step = SplitStep::DropCopies(child, filled_by);
                 self.log_own(raft, None, Some(Command::Step(step))).await;
             }
         }

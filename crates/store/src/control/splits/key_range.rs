@@ -21,26 +21,26 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{decode, encode};
 use crate::consensus::LogId;
-use crate::control::desired::Aim;
+use crate::control::desired::DesiredPlacement;
 use crate::membership::Nodes;
 use crate::shape::{Group, Shape};
 
 /// A point in the order of records.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Place {
+pub(crate) struct KeyPlace {
     pub slot: u16,
     /// Compared with encoded keys, though it need not be one.
     pub key: Value,
 }
 
-/// A [`Place`], or a key's place, borrowed.
+/// A [`KeyPlace`], or a key's place, borrowed.
 pub(crate) type Spot<'a> = (u16, &'a [u8]);
 
 pub(crate) fn spot_of(key: &Key) -> Spot<'_> {
     (key.slot() as u16, key.encoded())
 }
 
-impl Place {
+impl KeyPlace {
     /// Before every key of `slot`.
     pub(crate) fn of_slot(slot: u16) -> Self {
         Self { slot, key: Value::default() }
@@ -72,11 +72,12 @@ pub(crate) struct KeyRange {
     /// Rises with every change.
     pub revision: u64,
     /// Empty unless it is a record group's.
-    pub places: Range<Place>,
+    pub places: Range<KeyPlace>,
     /// The eldest first. All but the last are settled.
     pub children: Vec<Child>,
     /// The latest in this group's log. No child is created on other nodes.
-    pub aim: Aim,
+    #[serde(rename = "aim")]
+    pub desired: DesiredPlacement,
 }
 
 leaseflow_protocol::self_describing!(KeyRange);
@@ -126,7 +127,7 @@ impl KeyRange {
     pub(crate) fn first(shape: Shape, group: Group) -> Self {
         let Range { start, end } = shape.slots_of(group);
         let end = if shape.parent_of(group).is_some() { start } else { end };
-        Self { places: Place::of_slot(start)..Place::of_slot(end), ..Self::default() }
+        Self { places: KeyPlace::of_slot(start)..KeyPlace::of_slot(end), ..Self::default() }
     }
 
     pub(crate) fn contains(&self, spot: Spot<'_>) -> bool {
@@ -135,7 +136,7 @@ impl KeyRange {
 
     /// Whether `group`, whose range this is, has been handed all of its share.
     pub(crate) fn is_filled(&self, shape: Shape, group: Group) -> bool {
-        self.places.end == Place::of_slot(shape.slots_of(group).end)
+        self.places.end == KeyPlace::of_slot(shape.slots_of(group).end)
     }
 
     /// The child that `spot` has been released to.
@@ -157,11 +158,11 @@ impl KeyRange {
     }
 
     /// Each child that has been released any records, and how far they go.
-    pub(crate) fn released(&self, shape: Shape) -> impl Iterator<Item = (Group, Place)> {
+    pub(crate) fn released(&self, shape: Shape) -> impl Iterator<Item = (Group, KeyPlace)> {
         self.children.iter().filter_map(move |child| {
             let Range { start, end } = shape.slots_of(child.group);
-            let end = Place::of_slot(end).min(self.places.start.clone());
-            (Place::of_slot(start) < end).then_some((child.group, end))
+            let end = KeyPlace::of_slot(end).min(self.places.start.clone());
+            (KeyPlace::of_slot(start) < end).then_some((child.group, end))
         })
     }
 
@@ -198,9 +199,9 @@ impl KeyRange {
         slots.filter(move |slot| shape.group_of_slot(*slot) == shape.root_of(group))
     }
 
-    pub(crate) fn take_aim(&mut self, aim: &Aim) {
-        if self.aim < *aim {
-            self.aim = aim.clone();
+    pub(crate) fn set_desired(&mut self, desired: &DesiredPlacement) {
+        if self.desired < *desired {
+            self.desired = desired.clone();
             self.revision += 1;
         }
     }
@@ -227,15 +228,15 @@ impl KeyRange {
     }
 
     /// The end of the share that `start` is in, if that child is being filled.
-    pub(crate) fn end_of_share(&self, shape: Shape, start: &Place) -> Option<Place> {
+    pub(crate) fn end_of_share(&self, shape: Shape, start: &KeyPlace) -> Option<KeyPlace> {
         let needy = self.children.iter().filter(|child| child.copies == Copies::Needed);
         let mut shares = needy.map(|child| shape.slots_of(child.group));
-        shares.find(|slots| slots.contains(&start.slot)).map(|slots| Place::of_slot(slots.end))
+        shares.find(|slots| slots.contains(&start.slot)).map(|slots| KeyPlace::of_slot(slots.end))
     }
 
     /// Gives up the places before `places.end`. Says whether all of `places` are due to a child that
     /// is being filled, in which case their rows are still here, and will never change.
-    pub(crate) fn release(&mut self, shape: Shape, places: &Range<Place>) -> bool {
+    pub(crate) fn release(&mut self, shape: Shape, places: &Range<KeyPlace>) -> bool {
         let is_due = self.end_of_share(shape, &places.start).is_some_and(|end| places.end <= end);
         // All but the youngest have been released everything.
         if let Some(child) = self.children.last_mut()
@@ -249,7 +250,7 @@ impl KeyRange {
     }
 
     /// Takes on `places` if they are the very next. A second copy would undo later writes.
-    pub(crate) fn extend(&mut self, places: &Range<Place>) -> bool {
+    pub(crate) fn extend(&mut self, places: &Range<KeyPlace>) -> bool {
         let is_next = places.start == self.places.end && !places.is_empty();
         if is_next {
             self.places.end = places.end.clone();
@@ -260,7 +261,7 @@ impl KeyRange {
 
     /// For when `child` has said that it has all of its records.
     pub(crate) fn settle(&mut self, shape: Shape, child: Group, first_tenure: u64) {
-        let is_released = self.places.start == Place::of_slot(shape.slots_of(child).end);
+        let is_released = self.places.start == KeyPlace::of_slot(shape.slots_of(child).end);
         let last = self.children.last_mut().filter(|last| last.group == child);
         if let Some(child) = last.filter(|child| is_released && !child.is_settled()) {
             child.stage = Stage::Settled { first_tenure };

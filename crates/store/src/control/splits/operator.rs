@@ -1,6 +1,6 @@
 //! Adding groups to a store that is serving, and handing them their share.
 //!
-//! An operator only asks a parent to beget a child, and watches. The parent's leader does
+//! An operator only asks a parent to split, and watches. The parent's leader does
 //! the rest, so no page is left on its way because a command was stopped. Nothing is
 //! remembered here: each step follows from what the two groups say.
 
@@ -15,12 +15,12 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::Client;
 use crate::client::router::misfit;
-use crate::command::{Command, Outcome, Step};
-use crate::control::desired::Aim;
+use crate::command::{Command, Outcome, SplitStep};
+use crate::control::desired::DesiredPlacement;
 use crate::control::moves::operator::{Progress, Roll, saves_nothing};
 use crate::control::plan;
 use crate::control::plan::Zones;
-use crate::control::splits::key_range::{KeyRange, Place};
+use crate::control::splits::key_range::{KeyPlace, KeyRange};
 use crate::control::splits::lineage::SPREAD_GROUPS_MAX;
 use crate::membership::Nodes;
 use crate::net::{Purpose, Service};
@@ -41,7 +41,7 @@ pub struct GroupCounts {
     pub records: u16,
 }
 
-/// A parent has heard of a later aim, so the groups that are left must be placed afresh.
+/// A parent has heard of a later desired placement, so the groups that are left must be placed afresh.
 struct NodesChanged;
 
 impl Client {
@@ -77,17 +77,18 @@ impl Client {
         }
         loop {
             self.directory.survey().await;
-            let mut aim = self.directory.placement().aim.clone();
+            let mut desired = self.directory.placement().desired.clone();
             let in_use = || -> Nodes { self.placement().into_values().flatten().collect() };
-            if aim.revision == 0 {
-                aim.nodes = in_use();
+            if desired.revision == 0 {
+                desired.nodes = in_use();
             }
-            // A command that was stopped as it began may have left an aim from before a removal.
+            // A command that was stopped as it began may have left a desired placement from before a removal.
             let has_left = |node| self.directory.placement().has_left(self.shape(), node);
-            let nodes: Nodes = aim.nodes.iter().copied().filter(|node| !has_left(*node)).collect();
+            let nodes: Nodes =
+                desired.nodes.iter().copied().filter(|node| !has_left(*node)).collect();
             // Or one that was to bring a removed node back. If too few are left, this takes over.
             let is_too_narrow = nodes.len() < self.shape().replicas.into();
-            let nodes = if is_too_narrow { &in_use() | &aim.nodes } else { nodes };
+            let nodes = if is_too_narrow { &in_use() | &desired.nodes } else { nodes };
             let Roll { zones, down } = self.call_roll(&nodes).await?;
             if is_too_narrow && let Some(node) = down.keys().find(|node| has_left(**node)) {
                 let why = format!("an unfinished command wants store node {node}, which is down");
@@ -100,8 +101,8 @@ impl Client {
                 return Err(saves_nothing(node));
             }
             if is_too_narrow {
-                self.take_aim(&[], &[], &mut &report).await?;
-            } else if self.add_groups(wanted, &aim, &zones, &report).await.is_ok() {
+                self.set_desired(&[], &[], &mut &report).await?;
+            } else if self.add_groups(wanted, &desired, &zones, &report).await.is_ok() {
                 return Ok(());
             }
         }
@@ -137,7 +138,7 @@ impl Client {
     async fn add_groups(
         &self,
         wanted: GroupCounts,
-        aim: &Aim,
+        desired: &DesiredPlacement,
         zones: &Zones,
         report: &impl Fn(Progress),
     ) -> Result<(), NodesChanged> {
@@ -148,13 +149,13 @@ impl Client {
         let mut add = |child| {
             let step = if let Some(founding) = known.added.get(&child) {
                 // Its parent may have gone back and forgotten it, and must not put it elsewhere.
-                Step::RestoreChild(child, founding.initial_nodes.clone())
+                SplitStep::RestoreChild(child, founding.initial_nodes.clone())
             } else {
                 let nodes = plan::initial_nodes(&placement, zones, child, shape.replicas.into());
                 placement.entry(child).or_insert(nodes.clone());
-                Step::CreateChild(child, nodes)
+                SplitStep::CreateChild(child, nodes)
             };
-            self.await_settled(aim, child, step, report)
+            self.await_settled(desired, child, step, report)
         };
         stream::iter(journals).then(&mut add).try_collect::<()>().await?;
         // A page waits for two logs in turn, so about one group for each node is filled at a time.
@@ -165,9 +166,9 @@ impl Client {
 
     async fn await_settled(
         &self,
-        aim: &Aim,
+        desired: &DesiredPlacement,
         child: Group,
-        create_child: Step,
+        create_child: SplitStep,
         report: &impl Fn(Progress),
     ) -> Result<(), NodesChanged> {
         let shape = self.shape();
@@ -177,10 +178,12 @@ impl Client {
             let progress = match self.show_after(parent, create_child.clone()).await {
                 Ok(key_range) => match key_range.children.iter().find(|had| had.group == child) {
                     Some(child) if child.is_settled() => return Ok(()),
-                    None if key_range.aim > *aim => return Err(NodesChanged),
-                    // The command that set this aim may not have got as far as this group.
-                    None if key_range.aim < *aim && aim.revision > 0 => {
-                        self.show_after(parent, Step::Aim(aim.clone())).await.ok();
+                    None if key_range.desired > *desired => return Err(NodesChanged),
+                    // The command that set this desired placement may not have got as far as this group.
+                    None if key_range.desired < *desired && desired.revision > 0 => {
+                        self.show_after(parent, SplitStep::DesiredPlacement(desired.clone()))
+                            .await
+                            .ok();
                         None
                     }
                     _ => Handover::of(shape, parent, &key_range).map(Progress::Spreading),
@@ -205,46 +208,48 @@ impl Client {
 
     /// Hands `child` all that is its due. Any number of callers may do so at once.
     pub(crate) async fn hand_down(&self, parent: Group, child: Group) -> Result<(), Unavailable> {
-        // Nothing is released until the child has shown that it serves, and has its parent's aim.
-        let aim = Step::Aim(self.directory.placement().aim.clone());
-        let mut held = self.show_after(child, aim).await?.places.end;
+        // Nothing is released until the child has shown that it serves, and has its parent's desired placement.
+        let desired = SplitStep::DesiredPlacement(self.directory.placement().desired.clone());
+        let mut held = self.show_after(child, desired).await?.places.end;
         // A page has no group while it is held.
         let (mut keys, mut longest_hold) = (0, Duration::ZERO);
-        let measure = async |start: Place| match self.take(parent, Step::Measure(start)).await? {
-            Outcome::Measured(end) => Ok(end),
-            _ => Err(misfit(parent)),
-        };
+        let measure =
+            async |start: KeyPlace| match self.take(parent, SplitStep::Measure(start)).await? {
+                Outcome::Measured(end) => Ok(end),
+                _ => Err(misfit(parent)),
+            };
         let mut measured = None;
-        while held < Place::of_slot(self.shape().slots_of(child).end) {
+        while held < KeyPlace::of_slot(self.shape().slots_of(child).end) {
             let end = match measured.take() {
                 Some((start, Ok(end))) if start == held => end,
                 _ => measure(held.clone()).await?,
             };
             let released_at = Instant::now();
-            let Outcome::Chunk(chunk) = self.take(parent, Step::Release(held..end)).await? else {
+            let Outcome::Chunk(chunk) = self.take(parent, SplitStep::Release(held..end)).await?
+            else {
                 return Err(misfit(parent));
             };
             keys += chunk.images.len();
             // The next page is measured meanwhile, which saves one round of Raft in three.
             let next = chunk.places.end.clone();
-            let adopting = self.show_after(child, Step::Adopt(chunk));
+            let adopting = self.show_after(child, SplitStep::Adopt(chunk));
             let (adopted, next_end) = futures::join!(adopting, measure(next.clone()));
             (held, measured) = (adopted?.places.end, Some((next, next_end)));
             longest_hold = longest_hold.max(released_at.elapsed());
         }
-        self.show_after(parent, Step::Settle(child)).await?;
+        self.show_after(parent, SplitStep::Settle(child)).await?;
         tracing::info!(%child, keys, ?longest_hold, "a new group has its share");
         Ok(())
     }
 
-    pub(crate) async fn take(&self, group: Group, step: Step) -> Result<Outcome, Unavailable> {
+    pub(crate) async fn take(&self, group: Group, step: SplitStep) -> Result<Outcome, Unavailable> {
         self.router.ask(group, &Command::Step(step)).await
     }
 
     pub(crate) async fn show_after(
         &self,
         group: Group,
-        step: Step,
+        step: SplitStep,
     ) -> Result<KeyRange, Unavailable> {
         let Outcome::KeyRange(key_range) = self.take(group, step).await? else {
             return Err(misfit(group));

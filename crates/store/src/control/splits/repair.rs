@@ -13,8 +13,8 @@ use leaseflow_protocol::store::{Request, Unavailable};
 use tokio::time::sleep;
 
 use crate::client::Client;
-use crate::command::{Chunk, Step};
-use crate::control::splits::key_range::{Child, Place};
+use crate::command::{Chunk, SplitStep};
+use crate::control::splits::key_range::{Child, KeyPlace};
 use crate::membership::Nodes;
 use crate::shape::Group;
 
@@ -22,7 +22,7 @@ const REFILL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Client {
     /// Among the groups that `request` goes to: all of one record shard's, or all with journals.
-    pub(crate) async fn mend_handovers(&self, request: &Request) -> Result<(), Unavailable> {
+    pub(crate) async fn repair_handovers(&self, request: &Request) -> Result<(), Unavailable> {
         let (shape, placement) = (self.shape(), self.directory.placement());
         let is_concerned = |child| match request {
             Request::Journal(..) => matches!(child, Group::Journals(_)),
@@ -37,13 +37,13 @@ impl Client {
                 let was_filled = later.any(|(later, _)| {
                     shape.parent_of(*later).is_some_and(|its| its == child || its == parent)
                 });
-                self.mend_handover(parent, child, &founding.initial_nodes, was_filled).await?;
+                self.repair_handover(parent, child, &founding.initial_nodes, was_filled).await?;
             }
         }
         Ok(())
     }
 
-    async fn mend_handover(
+    async fn repair_handover(
         &self,
         parent: Group,
         child: Group,
@@ -51,32 +51,32 @@ impl Client {
         was_filled: bool,
     ) -> Result<(), Unavailable> {
         let slots = self.shape().slots_of(child);
-        let due = Place::of_slot(slots.start)..Place::of_slot(slots.end);
+        let due = KeyPlace::of_slot(slots.start)..KeyPlace::of_slot(slots.end);
         // In this order, since a parent settles only once its child is full.
-        let known = self.show_after(parent, Step::RestoreChild(child, nodes.clone())).await?;
-        let held = self.show_after(child, Step::Show).await?.places.end;
+        let known = self.show_after(parent, SplitStep::RestoreChild(child, nodes.clone())).await?;
+        let held = self.show_after(child, SplitStep::Show).await?.places.end;
         let Some(had) = known.child(child) else {
             return Err(Unavailable(format!("{parent} cannot take {child} back yet")));
         };
         if !had.is_settled() {
             let ceded = if was_filled { due.end.clone() } else { held.clone() };
             if known.places.start < ceded {
-                self.show_after(parent, Step::Cede(due.start..ceded.clone())).await?;
+                self.show_after(parent, SplitStep::Cede(due.start..ceded.clone())).await?;
             }
             if ceded < due.end {
                 return Ok(());
             }
-            self.show_after(parent, Step::Settle(child)).await?;
+            self.show_after(parent, SplitStep::Settle(child)).await?;
         }
         if held < due.end { self.refill(parent, child, due.end).await } else { Ok(()) }
     }
 
     /// The parent's leader does the work, so that each page is sent once however many workers wait.
-    async fn refill(&self, parent: Group, child: Group, end: Place) -> Result<(), Unavailable> {
+    async fn refill(&self, parent: Group, child: Group, end: KeyPlace) -> Result<(), Unavailable> {
         tracing::error!("{child} has gone back to before it was filled, and lost its writes since");
         loop {
-            let known = self.show_after(parent, Step::Refill(child)).await?;
-            let held = self.show_after(child, Step::Show).await?.places.end;
+            let known = self.show_after(parent, SplitStep::Refill(child)).await?;
+            let held = self.show_after(child, SplitStep::Show).await?.places.end;
             if held == end {
                 return Ok(());
             }
@@ -88,7 +88,7 @@ impl Client {
                 );
                 let (places, images, records) = (held..end, Vec::new(), Default::default());
                 let nothing = Box::new(Chunk { places, images, records });
-                return self.show_after(child, Step::Adopt(nothing)).await.map(drop);
+                return self.show_after(child, SplitStep::Adopt(nothing)).await.map(drop);
             }
             sleep(REFILL_CHECK_INTERVAL).await;
         }

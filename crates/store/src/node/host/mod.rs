@@ -1,4 +1,4 @@
-//! All the replicas of one node, for one run between opening its disk and failing.
+//! All the replicas of one node, for one boot between opening its disk and failing.
 //!
 //! A host owns no thread, socket or file. `node` gives it real ones, and the
 //! simulation gives it false ones.
@@ -178,7 +178,7 @@ impl Host {
         replicas.spawn(async move { context.watch_own_address().await });
         let (context, marks, marking) =
             (self.context.clone(), self.marks.clone(), self.marking.clone());
-        replicas.spawn(BootCheck { context, marks, marking }.begin_run());
+        replicas.spawn(BootCheck { context, marks, marking }.begin_boot());
         let host = self.clone();
         replicas
             .spawn(async move { discard_settled_forks(&host.context, || host.replicas()).await });
@@ -263,10 +263,10 @@ impl Host {
                 let serving = async move { detector.serve(caller.moved_here()?, wall_ms).await };
                 AbortOnDropHandle::new(runtime.spawn(serving)).await?
             }
-            Purpose::Run => caller.send(&self.context.run_id).await,
+            Purpose::BootId => caller.send(&self.context.boot_id).await,
             Purpose::Status => caller.send(&self.status()).await,
             Purpose::GoOnWithout(node) => {
-                self.context.run.given_up.lock().insert(node);
+                self.context.boot.given_up.lock().insert(node);
                 self.replicas().iter().for_each(|replica| replica.go_on_without(node));
                 caller.send(&()).await
             }

@@ -16,7 +16,7 @@ use super::validator::{Validator, check_term};
 use crate::consensus::Vote;
 use crate::net::{Connection, within};
 use crate::raft::Raft;
-use crate::state_machine::{Contents, Machine, Saved, Snapshot};
+use crate::state_machine::{Contents, Saved, Snapshot, StateMachine};
 use crate::storage::table::changes::Change;
 use crate::storage::{Cursor, Table};
 use crate::threads::blocking;
@@ -76,7 +76,7 @@ pub(crate) async fn receive(
     mut connection: Connection,
     staged: Arc<dyn Table>,
     raft: &Raft,
-    (peers, machine): (&Peers, &Machine),
+    (peers, machine): (&Peers, &StateMachine),
     validator: Validator,
 ) -> io::Result<()> {
     let vote: Vote = within(SILENCE_MAX, connection.receive()).await?;

@@ -20,7 +20,7 @@ use crate::membership::Nodes;
 use crate::net::directory::Directory;
 use crate::raft::log::Log;
 use crate::rollback::forks::{Fork, Stake};
-use crate::rollback::startup::{EXCUSAL_TERMS, Reports};
+use crate::rollback::startup::{ABANDONMENT_TERMS, Reports};
 use crate::shape::{Group, NodeIndex};
 
 /// Thousands of times what a group ever skips at once.
@@ -84,7 +84,7 @@ impl Validator {
         {
             let reason = format!("{} went on without writes applied here", self.group);
             let was_given_up_on =
-                vote.leader_id.term - committed.leader_id.term > EXCUSAL_TERMS / 2;
+                vote.leader_id.term - committed.leader_id.term > ABANDONMENT_TERMS / 2;
             let stake = if was_given_up_on { Stake::AbandonedWrites } else { Stake::Writes };
             return Err(self.fork.found(reason, stake));
         }

@@ -1,6 +1,6 @@
 //! A replica's tasks, and its side of every connection: where the parts are put together.
 //!
-//! Raft does not run until the replica has a floor, and every message that could
+//! Raft does not run until the replica has a catch-up target, and every message that could
 //! make it a voter or a leader passes the startup check here.
 
 use std::convert::Infallible;
@@ -36,7 +36,7 @@ impl Replica {
 
     async fn take_part(&self) -> io::Result<Infallible> {
         let led_before = self.log.header().vote.map(|vote| epoch_of(vote.leader_id));
-        self.peers.deference.record_start();
+        self.peers.log_check.record_start();
         let raft = self.start().await?;
         let has_peers = self.context.identity.shape.replicas > 1;
         let living = async {

@@ -28,7 +28,7 @@ use crate::raft::peer::Peers;
 use crate::rollback::forks::Fork;
 use crate::rollback::startup::standing::Standing;
 use crate::shape::{Group, NodeIndex};
-use crate::state_machine::{Machine, Saved};
+use crate::state_machine::{Saved, StateMachine};
 use crate::status::{GroupStatus, Phase};
 
 pub(crate) struct Replica {
@@ -38,7 +38,7 @@ pub(crate) struct Replica {
     pub first_membership: OnceCell<Membership>,
     pub peers: Peers,
     pub log: Log,
-    pub machine: Machine,
+    pub machine: StateMachine,
     /// As the machine had it a moment ago.
     pub key_range: watch::Sender<KeyRange>,
     pub standing: Standing,
@@ -71,7 +71,8 @@ impl Replica {
         let (table, shape) = (context.disk.open_table(group)?, context.identity.shape);
         let (buffer_bytes, budget) = (context.buffer_share_bytes(), context.cache_budget.clone());
         let newest = context.directory.versions.newest;
-        let (machine, applied) = Machine::over(table, group, shape, newest, buffer_bytes, budget)?;
+        let (machine, applied) =
+            StateMachine::over(table, group, shape, newest, buffer_bytes, budget)?;
         if !log.header().continues(applied) {
             return Err(context.disk.condemn(format!("the log of {group} does not fit its table")));
         }
@@ -82,7 +83,7 @@ impl Replica {
         mark.inspect(|mark| log.recall_commit(*mark));
         // One with no log is new here, or has lost what its node had when the operator spoke.
         let given_up_before =
-            log.header().last.map(|_| context.run.given_up.lock().clone()).unwrap_or_default();
+            log.header().last.map(|_| context.boot.given_up.lock().clone()).unwrap_or_default();
         context.disk.delete_other_tables(group)?;
         let others =
             &context.directory.membership(group).nodes() - &[context.identity.index].into();
@@ -100,7 +101,7 @@ impl Replica {
                 witnessed: Arc::default(),
                 me: context.identity.index,
                 ballots: Arc::default(),
-                deference: Arc::default(),
+                log_check: Arc::default(),
                 metrics: Arc::default(),
                 log: log.clone(),
                 obsolete_end: Arc::default(),
@@ -138,7 +139,7 @@ impl Replica {
     pub(crate) fn status(&self) -> GroupStatus {
         let key_range = self.key_range.borrow();
         let (startup, raft) = (self.startup(), self.raft.get());
-        let overdue = self.peers.deference.overdue(self.log.header().last);
+        let overdue = self.peers.log_check.overdue(self.log.header().last);
         let mut status =
             GroupStatus::new(self.group, &self.context, &startup, overdue, &key_range, raft);
         if self.is_too_far.load(Ordering::Relaxed) {

@@ -60,12 +60,12 @@ impl GroupStatus {
                 ) => nodes.clone(),
                 Some(Obstacle::NeverCreated) | None => Vec::new(),
             },
-            advice: obstacle.and_then(|obstacle| advice(obstacle, context.disk.set_aside())),
+            advice: obstacle.and_then(|obstacle| advice(obstacle, context.disk.quarantine())),
         }
     }
 }
 
-fn advice(obstacle: &Obstacle, set_aside: &[PathBuf]) -> Option<String> {
+fn advice(obstacle: &Obstacle, quarantine: &[PathBuf]) -> Option<String> {
     let name = |nodes: &[NodeIndex]| nodes.iter().map(|node| format!("node {node}")).join(" and ");
     Some(match obstacle {
         Obstacle::Awaiting(nodes) if nodes.is_empty() => return None,
@@ -80,12 +80,12 @@ fn advice(obstacle: &Obstacle, set_aside: &[PathBuf]) -> Option<String> {
              its address. If it is gone for good, remove it, or tell the store to go on without it",
             name(nodes)
         ),
-        Obstacle::Lost(_) | Obstacle::NeverCreated if !set_aside.is_empty() => format!(
+        Obstacle::Lost(_) | Obstacle::NeverCreated if !quarantine.is_empty() => format!(
             "most replicas have no data, and this node set its own aside in {}, which may hold \
              acknowledged writes that no disk has otherwise. Keep that, and see the node's log for \
              why. If the cause has been mended, stop the node and put that folder in the place of \
              `data`. If not, restore a backup",
-            set_aside.iter().map(|copy| copy.display()).join(" and ")
+            quarantine.iter().map(|copy| copy.display()).join(" and ")
         ),
         Obstacle::Lost(nodes) => format!(
             "store {} may have acknowledged writes that no disk has now. Put the newest data folder back, \

@@ -11,14 +11,14 @@ use super::Stake;
 use crate::command::Command;
 use crate::consensus::{Entry, LogId};
 use crate::raft::peer::Peers;
-use crate::state_machine::{Attendance, Machine};
+use crate::state_machine::{Attendance, StateMachine};
 use crate::storage::Header;
 
 impl Peers {
     /// For a snapshot as of `position`, whose ids fit this replica's log.
     pub(crate) async fn compare_attendance(
         &self,
-        machine: &Machine,
+        machine: &StateMachine,
         theirs: &Attendance,
         position: Option<LogId>,
     ) -> io::Result<()> {
@@ -42,7 +42,7 @@ impl Peers {
     /// Whether its commits end between `absence` and `position`, and do not leave it absent since then.
     async fn has_committed_otherwise(
         &self,
-        machine: &Machine,
+        machine: &StateMachine,
         absence: LogId,
         position: Option<LogId>,
     ) -> io::Result<bool> {

@@ -1,4 +1,4 @@
-//! Setting aside the data of a node that has a replica whose log is not its group's.
+//! Quarantining the data of a node that has a replica whose log is not its group's.
 //!
 //! A fork is found in one group, but a node's data goes as a whole. So it goes only when nobody wants
 //! the log of any replica that has stopped, and the other nodes have all that the rest have committed.

@@ -8,7 +8,7 @@
 //! history. The node's other replicas go on. What becomes of that data is for [`quarantine`](super::quarantine) to say.
 //!
 //! The stop is saved, since what showed the fork may be gone by the next start. It lasts until the
-//! node's data is set aside, or the other history is.
+//! node's data is quarantined, or the other history is.
 
 use std::convert::Infallible;
 use std::io;
@@ -65,7 +65,7 @@ impl Replica {
         std::future::pending().await
     }
 
-    /// Returns once no stop from an earlier run holds.
+    /// Returns once no stop from an earlier boot holds.
     pub(crate) async fn stay_stopped(&self) -> io::Result<()> {
         let (group, fork) = (self.group, self.fork());
         let Some(Stop { reason, is_told }) = fork.saved() else { return Ok(()) };
@@ -91,7 +91,7 @@ impl Replica {
         let reports = self.ask_for_reports(&others).await;
         others.iter().all(|node| match reports.get(node) {
             Some(report) => report.hard_state.position <= Some(FIRST_LOG_ID),
-            None => self.context.run.given_up.lock().contains(node),
+            None => self.context.boot.given_up.lock().contains(node),
         })
     }
 
@@ -146,7 +146,7 @@ impl Replica {
 
     pub(crate) async fn serve_contradiction(&self, mut leader: Connection) -> io::Result<()> {
         let wrong: Fingerprint = leader.receive().await?;
-        // The leader may have seen an earlier run of this node, with another disk.
+        // The leader may have seen an earlier boot of this node, with another disk.
         if self.log.last_fingerprints().contains(&wrong) {
             let (group, id) = (self.group, wrong.id);
             let reason = format!("{group} has other entries than this node at {id}");

@@ -24,7 +24,7 @@ use crate::raft::replica::proposer::QUORUM_SILENCE_MAX;
 use crate::raft::{Raft, leader_in_touch};
 use crate::rollback::excerpt::{Delivery, Excerpt};
 use crate::rollback::log_check::Extent;
-use crate::rollback::startup::{EXCUSAL_TERMS, NOBODY, Startup};
+use crate::rollback::startup::{ABANDONMENT_TERMS, NOBODY, Startup};
 use crate::shape::NodeIndex;
 use crate::storage::Header;
 
@@ -34,15 +34,15 @@ const ELECTION_WAIT: Duration = Duration::from_secs(1);
 
 impl Replica {
     pub(crate) async fn copy_longer_logs(&self, raft: &Raft) -> io::Result<Infallible> {
-        let deference = &self.peers.deference;
+        let log_check = &self.peers.log_check;
         loop {
             sleep(CHECK_INTERVAL).await;
             // A leader dates each answer from its question, so it is a round trip old when it comes.
             let silence_max = self.leading().map_or(CHECK_INTERVAL, |_| QUORUM_SILENCE_MAX);
             if leader_in_touch(raft, silence_max).is_some() {
-                deference.record_leader();
+                log_check.record_leader();
             } else if self.startup() == Startup::Voting
-                && let Some(node) = deference.awaited_for(ELECTION_WAIT, self.log.header().last)
+                && let Some(node) = log_check.awaited_for(ELECTION_WAIT, self.log.header().last)
                 && let Err(error) = self.copy_log_of(node, raft).await
             {
                 tracing::debug!(group = %self.group, node, %error, "a longer log was not copied");
@@ -53,10 +53,10 @@ impl Replica {
 
     /// Ends the wait for committed entries that an operator has given up on. Workers may have seen them.
     pub(crate) async fn give_up_longer_logs(&self, raft: &Raft) -> io::Result<Infallible> {
-        let (context, deference) = (&self.context, &self.peers.deference);
+        let (context, log_check) = (&self.context, &self.peers.log_check);
         loop {
             sleep(CHECK_INTERVAL).await;
-            let nodes = deference.unexcused(self.log.header().last);
+            let nodes = log_check.to_abandon(self.log.header().last);
             if !nodes.is_empty() {
                 tracing::warn!(
                     group = %self.group,
@@ -67,12 +67,13 @@ impl Replica {
                 context.exchange_placements(&context.other_nodes()).await?;
                 // Or those entries could win later, over all that is written from now on.
                 let term = self.log.header().hard_state().leadership().map_or(0, |it| it.term);
-                let leader_id = Leadership::unelected(term.saturating_add(EXCUSAL_TERMS), NOBODY);
+                let leader_id =
+                    Leadership::unelected(term.saturating_add(ABANDONMENT_TERMS), NOBODY);
                 let (vote, entries) = (Vote { leader_id, committed: true }, Vec::new());
                 let raise =
                     AppendEntriesRequest { vote, prev_log_id: None, entries, leader_commit: None };
                 raft.append_entries(raise).await.map(drop).map_err(io::Error::other)?;
-                deference.excuse(&nodes);
+                log_check.abandon(&nodes);
             }
         }
     }
@@ -156,7 +157,7 @@ impl Replica {
                 Ok(_) | Err(AppendError::Conflict { .. }) => self.log.hard_state().await?,
             };
             if self.log.header().last != own.last {
-                self.peers.deference.record_progress();
+                self.peers.log_check.record_progress();
             }
         }
     }

@@ -30,13 +30,13 @@ const LEADERLESS_MAX: Duration = Duration::from_secs(1);
 /// How long a peer's log is heeded after it was last shown, unless it is known to be committed.
 const SILENCE_MAX: Duration = Duration::from_secs(5);
 /// For entries that are slow to copy, and not known to be committed. Most likely they never were.
-const DEFERENCE_MAX: Duration = Duration::from_secs(15);
+const WAIT_MAX: Duration = Duration::from_secs(15);
 /// For workers to connect to a node that has just started, if some voter is silent.
 const WITNESS_WAIT: Duration = Duration::from_secs(1);
 
 /// What one replica has been shown since it last had a leader.
 #[derive(Default)]
-pub(crate) struct Deference {
+pub(crate) struct LogCheck {
     state: Mutex<State>,
     /// When the last survey ended. Held during one.
     surveyed_at: tokio::sync::Mutex<Option<Instant>>,
@@ -54,11 +54,11 @@ struct State {
     /// The latest entry that a worker has shown.
     witnessed: Option<LogId>,
     /// When it first turned a candidate down, or last copied an entry.
-    deferring_since: Option<Instant>,
+    waiting_since: Option<Instant>,
     /// Whom an operator has given up on.
     given_up: Nodes,
     /// Those of them for whose committed entries workers have been made to start afresh.
-    excused: Nodes,
+    abandoned: Nodes,
 }
 
 /// How far a replica's log goes.
@@ -89,7 +89,7 @@ impl State {
                 && self.shown.get(node).is_none_or(|(log, _)| log.last >= self.witnessed)
         };
         let keepers = ahead.map(|(node, _)| node).chain(self.voters.iter().filter(may_have_it));
-        &keepers.copied().collect() - &self.excused
+        &keepers.copied().collect() - &self.abandoned
     }
 
     fn awaits_witnesses(&self) -> bool {
@@ -98,7 +98,7 @@ impl State {
     }
 }
 
-impl Deference {
+impl LogCheck {
     pub(crate) fn record_start(&self) {
         self.state.lock().started_at = Some(Instant::now());
     }
@@ -109,13 +109,13 @@ impl Deference {
 
     pub(crate) fn record_progress(&self) {
         let mut state = self.state.lock();
-        state.deferring_since = state.deferring_since.map(|_| Instant::now());
+        state.waiting_since = state.waiting_since.map(|_| Instant::now());
     }
 
     /// The peers whose committed entries a log that ends at `own` has long been waiting for.
     pub(crate) fn overdue(&self, own: Option<LogId>) -> Nodes {
         let state = self.state.lock();
-        let is_long = state.deferring_since.is_some_and(|since| since.elapsed() >= DEFERENCE_MAX);
+        let is_long = state.waiting_since.is_some_and(|since| since.elapsed() >= WAIT_MAX);
         if is_long { state.keepers(own) } else { Nodes::new() }
     }
 
@@ -125,21 +125,21 @@ impl Deference {
     }
 
     /// Those that were given up on, have committed entries beyond `own`, and are still waited for.
-    pub(crate) fn unexcused(&self, own: Option<LogId>) -> Nodes {
+    pub(crate) fn to_abandon(&self, own: Option<LogId>) -> Nodes {
         let state = self.state.lock();
         &state.keepers(own) & &state.given_up
     }
 
-    pub(crate) fn excuse(&self, nodes: &Nodes) {
+    pub(crate) fn abandon(&self, nodes: &Nodes) {
         let mut state = self.state.lock();
         let still_given_up = nodes & &state.given_up;
-        state.excused.extend(still_given_up);
+        state.abandoned.extend(still_given_up);
     }
 
     /// The peer with the longest log, if that is longer than `own`, and has been waited for this long.
     pub(crate) fn awaited_for(&self, wait: Duration, own: Option<LogId>) -> Option<NodeIndex> {
         let state = self.state.lock();
-        state.deferring_since.filter(|since| since.elapsed() >= wait)?;
+        state.waiting_since.filter(|since| since.elapsed() >= wait)?;
         let longer = state.logs().filter(|(_, log)| log.purged <= own && own < log.last);
         longer.max_by_key(|(_, log)| log.last).map(|(node, _)| node)
     }

@@ -7,11 +7,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
-use super::{DEFERENCE_MAX, LEADERLESS_MAX};
+use super::{LEADERLESS_MAX, WAIT_MAX};
 use crate::consensus::LogId;
 use crate::net::{Purpose, Service, within};
 use crate::raft::peer::Peers;
-use crate::rollback::startup::EXCUSAL_TERMS;
+use crate::rollback::startup::ABANDONMENT_TERMS;
 
 /// What a silent peer adds to an election, at the voter and again at the candidate.
 const SURVEY_TIMEOUT: Duration = Duration::from_millis(200);
@@ -21,11 +21,11 @@ const SURVEY_LIFE: Duration = Duration::from_millis(500);
 impl Peers {
     /// Fails if a candidate whose log ends at `position` is not to be helped yet.
     pub(crate) async fn check_candidate(&self, position: Option<LogId>) -> io::Result<()> {
-        if self.deference.state.lock().is_led() && self.last_witnessed() <= position {
+        if self.log_check.state.lock().is_led() && self.last_witnessed() <= position {
             return Ok(());
         }
         self.survey().await;
-        let (witnessed, mut state) = (self.last_witnessed(), self.deference.state.lock());
+        let (witnessed, mut state) = (self.last_witnessed(), self.log_check.state.lock());
         state.witnessed = witnessed;
         if state.awaits_witnesses() {
             return Err(io::Error::other("workers have not had time to show what they have seen"));
@@ -34,8 +34,8 @@ impl Peers {
         if !lacks_a_commit && state.logs().all(|(_, log)| log.last <= position) {
             return Ok(());
         }
-        let since = *state.deferring_since.get_or_insert_with(Instant::now);
-        if lacks_a_commit || since.elapsed() < DEFERENCE_MAX {
+        let since = *state.waiting_since.get_or_insert_with(Instant::now);
+        if lacks_a_commit || since.elapsed() < WAIT_MAX {
             return Err(io::Error::other("a peer has a longer log than that candidate"));
         }
         Ok(())
@@ -46,8 +46,8 @@ impl Peers {
     pub(crate) async fn survey_ahead(&self) -> io::Result<Infallible> {
         loop {
             sleep(SURVEY_LIFE).await;
-            let led_at = self.deference.state.lock().led_at;
-            if led_at.is_some_and(|at| (LEADERLESS_MAX..DEFERENCE_MAX).contains(&at.elapsed())) {
+            let led_at = self.log_check.state.lock().led_at;
+            if led_at.is_some_and(|at| (LEADERLESS_MAX..WAIT_MAX).contains(&at.elapsed())) {
                 self.survey().await;
             }
         }
@@ -56,15 +56,16 @@ impl Peers {
     /// Unless the group has since skipped terms, as it does when an operator gives writes up.
     fn last_witnessed(&self) -> Option<LogId> {
         let term = self.log.header().hard_state().leadership().map_or(0, |it| it.term);
-        let is_given_up = |id: &LogId| term.saturating_sub(id.leader_id.term) > EXCUSAL_TERMS / 2;
+        let is_given_up =
+            |id: &LogId| term.saturating_sub(id.leader_id.term) > ABANDONMENT_TERMS / 2;
         self.witnessed.latest().filter(|id| !is_given_up(id))
     }
 
     async fn survey(&self) {
-        let mut surveyed_at = self.deference.surveyed_at.lock().await;
+        let mut surveyed_at = self.log_check.surveyed_at.lock().await;
         let membership = self.directory.membership(self.group);
         let others = &(&membership.voters | &membership.outgoing) - &[self.me].into();
-        self.deference.state.lock().voters.clone_from(&others);
+        self.log_check.state.lock().voters.clone_from(&others);
         let slack = others.iter().map(|node| self.directory.patience(*node, Duration::ZERO)).max();
         if surveyed_at.is_some_and(|at| at.elapsed() < SURVEY_LIFE + slack.unwrap_or_default()) {
             return;
@@ -73,7 +74,7 @@ impl Peers {
             let asking = self.directory.ask(node, Purpose::Replica(self.group, Service::Extent));
             if let Ok(extent) = within(self.directory.patience(node, SURVEY_TIMEOUT), asking).await
             {
-                self.deference.state.lock().shown.insert(node, (extent, Instant::now()));
+                self.log_check.state.lock().shown.insert(node, (extent, Instant::now()));
             }
         });
         join_all(asking).await;

@@ -2,13 +2,13 @@
 //!
 //! Raft assumes that a disk keeps its promises. One that comes back old or empty
 //! has forgotten votes and entries that others count on, and looks no different.
-//! So a starting replica is silent until it has a [`Floor`]: a vote and a position
+//! So a starting replica is silent until it has a [`CatchUpTarget`]: a vote and a position
 //! that are at or above all it may have promised. It then takes entries only from
 //! leaders at or above that vote, and campaigns only once it has that position.
 //!
 //! An old disk also has an old idea of who its peers are. So whom to ask is
 //! taken from the reports themselves: see [`witnesses`]. Even they may all be nodes that
-//! the group has left, so a floor with no leader behind it waits for every other node too.
+//! the group has left, so a target with no leader behind it waits for every other node too.
 //!
 //! This module only decides. [`steps`] gathers the reports and obeys.
 
@@ -27,7 +27,7 @@ use crate::shape::NodeIndex;
 
 /// How many terms a group skips when it goes on without a node. That node may have
 /// seen later terms than the rest, and must not win with them if it comes back.
-pub(crate) const EXCUSAL_TERMS: u64 = 1 << 20;
+pub(crate) const ABANDONMENT_TERMS: u64 = 1 << 20;
 /// Whom that later term is given to. A leader that is shown a later vote for itself
 /// neither steps down nor campaigns, and its group would never serve again.
 pub(crate) const NOBODY: NodeIndex = NodeIndex::MAX;
@@ -42,7 +42,7 @@ pub(crate) struct Report {
     pub lost: Option<LogId>,
     /// Whether it has passed its startup check.
     pub open: bool,
-    /// Whether no marker vouches for its disk, and it has neither caught up nor begun an incarnation.
+    /// Whether no marker verifies its disk, and it has neither caught up nor begun an incarnation.
     pub is_in_doubt: bool,
     /// What it leads as, if it does.
     pub leading: Option<Leadership>,
@@ -66,21 +66,21 @@ pub(crate) type Reports = BTreeMap<NodeIndex, Report>;
 
 /// An upper bound on what a replica may have promised before it started.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) struct Floor {
+pub(crate) struct CatchUpTarget {
     pub leadership: Option<Leadership>,
     pub position: Option<LogId>,
     /// Whether it is drawn from every replica, for want of a leader to catch up with.
     pub unanimous: bool,
 }
 
-impl Floor {
+impl CatchUpTarget {
     fn skipping(self, terms: u64) -> Self {
         let term = self.leadership.map_or(0, |known| known.term).saturating_add(terms);
         Self { leadership: Some(Leadership::unelected(term, NOBODY)), ..self }
     }
 }
 
-/// Why a replica has no floor yet.
+/// Why a replica has no target yet.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Obstacle {
     /// These replicas have not reported, and may have the only copy of a write.
@@ -99,7 +99,7 @@ pub(crate) enum Startup {
     /// Nothing but report.
     Waiting(Obstacle),
     /// Follow a leader. If that is lost too soon, there may be an obstacle again.
-    CatchingUp(Floor, Option<Obstacle>),
+    CatchingUp(CatchUpTarget, Option<Obstacle>),
     /// Everything.
     Voting,
 }
@@ -110,7 +110,7 @@ impl Startup {
         match self {
             Self::Waiting(_) => false,
             // There is nobody to catch up with until the most advanced log has won.
-            Self::CatchingUp(floor, _) => floor.unanimous && position >= floor.position,
+            Self::CatchingUp(target, _) => target.unanimous && position >= target.position,
             Self::Voting => true,
         }
     }
@@ -132,61 +132,61 @@ pub(crate) fn witnesses(reports: &Reports) -> Nodes {
     later.chain([&committed_membership]).flat_map(Membership::nodes).collect()
 }
 
-/// The floor, if no replica had more than those that have reported.
-pub(crate) fn highest(reports: &Reports) -> Floor {
+/// The target, if no replica had more than those that have reported.
+pub(crate) fn highest(reports: &Reports) -> CatchUpTarget {
     let witnesses = witnesses(reports);
     let heard = || reports.iter().filter(|(node, _)| witnesses.contains(node));
     let leadership = heard().filter_map(|(_, report)| report.hard_state.leadership()).max();
     // What only a learner has was never committed, and no candidate could match it.
     let voters = heard().filter(|(node, report)| report.membership.gives_a_vote(**node));
     let position = voters.filter_map(|(_, report)| report.hard_state.position).max();
-    Floor { leadership, position, unanimous: true }
+    CatchUpTarget { leadership, position, unanimous: true }
 }
 
-/// Finds a floor in `reports`, which include the asker's own. An operator has
-/// given up on whatever the `excused` nodes had.
-pub(crate) fn floor(reports: &Reports, excused: &Nodes) -> Result<Floor, Obstacle> {
+/// Finds a target in `reports`, which include the asker's own. An operator has
+/// given up on whatever the `abandoned` nodes had.
+pub(crate) fn target(reports: &Reports, abandoned: &Nodes) -> Result<CatchUpTarget, Obstacle> {
     let (committed_membership, witnesses) = (committed_membership(reports), witnesses(reports));
     let heard = || reports.iter().filter(|(node, _)| witnesses.contains(node));
-    let highest @ Floor { leadership, position, .. } = highest(reports);
+    let highest @ CatchUpTarget { leadership, position, .. } = highest(reports);
 
     let following = heard().filter(|(_, report)| report.hard_state.leadership() == leadership);
     let confirming = following.filter(|(_, report)| report.open).map(|(node, _)| *node).collect();
     let leader = heard().find(|(_, report)| leadership.is_some() && report.leading == leadership);
     if leader.is_some_and(|(_, leader)| leader.membership.is_quorum(&confirming)) {
-        return Ok(Floor { leadership, position, unanimous: false });
+        return Ok(CatchUpTarget { leadership, position, unanimous: false });
     }
 
-    let needed = || witnesses.difference(excused).copied();
+    let needed = || witnesses.difference(abandoned).copied();
     let silent: Vec<_> = needed().filter(|node| !reports.contains_key(node)).collect();
     if !silent.is_empty() {
         return Err(Obstacle::Awaiting(silent));
     }
     // An empty disk with no marker cannot say what it had, which may have been a move.
-    let is_bereft = |report: &Report| match report.lost {
+    let is_empty = |report: &Report| match report.lost {
         Some(_) => report.lost > position,
         None => report.hard_state.position.is_none() && position.is_some(),
     };
-    let bereft: Nodes = needed().filter(|node| is_bereft(&reports[node])).collect();
-    if committed_membership.is_quorum(&bereft) {
-        Err(Obstacle::Lost(bereft.into_iter().collect()))
+    let empty: Nodes = needed().filter(|node| is_empty(&reports[node])).collect();
+    if committed_membership.is_quorum(&empty) {
+        Err(Obstacle::Lost(empty.into_iter().collect()))
     } else if position.is_none() {
         Err(Obstacle::NeverCreated)
-    } else if excused.is_empty() && position < committed_membership.since {
+    } else if abandoned.is_empty() && position < committed_membership.since {
         Err(Obstacle::Lost(committed_membership.voters.into_iter().collect()))
-    } else if excused.is_empty() {
+    } else if abandoned.is_empty() {
         Ok(highest)
     } else {
-        Ok(highest.skipping(EXCUSAL_TERMS))
+        Ok(highest.skipping(ABANDONMENT_TERMS))
     }
 }
 
-/// Whether a floor with no leader behind it may be below what the group has acknowledged. Without
-/// an operator, that takes a majority of disks that nothing vouches for: they may all be old copies.
-pub(crate) fn may_have_gone_back(reports: &Reports, excused: &Nodes) -> bool {
+/// Whether a target with no leader behind it may be below what the group has acknowledged. Without
+/// an operator, that takes a majority of disks that nothing verifies: they may all be old copies.
+pub(crate) fn may_have_gone_back(reports: &Reports, abandoned: &Nodes) -> bool {
     let is_new = |report: &Report| report.hard_state.position == Some(FIRST_LOG_ID);
     let doubted = reports.iter().filter(|(_, report)| report.is_in_doubt && !is_new(report));
-    !excused.is_empty()
+    !abandoned.is_empty()
         || committed_membership(reports).is_quorum(&doubted.map(|(node, _)| *node).collect())
 }
 
@@ -231,8 +231,8 @@ mod tests {
         (0..).zip(reports.iter().map(with_membership)).collect()
     }
 
-    fn decide(replicas: &[NodeIndex], reports: &[Report]) -> Result<Floor, Obstacle> {
-        floor(&joined(replicas, reports), &Nodes::new())
+    fn decide(replicas: &[NodeIndex], reports: &[Report]) -> Result<CatchUpTarget, Obstacle> {
+        target(&joined(replicas, reports), &Nodes::new())
     }
 
     /// Node 3 is taking the place of node 2.
@@ -245,31 +245,31 @@ mod tests {
     fn one_log_that_shows_a_move_makes_the_newcomer_a_witness() {
         let mut reports = joined(THREE, &[empty(), starting(4, 10), starting(4, 50)]);
         reports.get_mut(&2).unwrap().membership = joint();
-        assert_eq!(floor(&reports, &Nodes::new()), Err(Obstacle::Awaiting(vec![3])));
+        assert_eq!(target(&reports, &Nodes::new()), Err(Obstacle::Awaiting(vec![3])));
     }
 
     #[test]
     fn during_a_move_a_leader_needs_both_majorities() {
         let mut reports = joined(THREE, &[empty(), leader(4, 90), follower(4, 90)]);
         reports.get_mut(&1).unwrap().membership = joint();
-        assert_eq!(floor(&reports, &Nodes::new()), Err(Obstacle::Awaiting(vec![3])));
+        assert_eq!(target(&reports, &Nodes::new()), Err(Obstacle::Awaiting(vec![3])));
         reports.insert(3, follower(4, 90));
-        assert!(!floor(&reports, &Nodes::new()).unwrap().unanimous);
+        assert!(!target(&reports, &Nodes::new()).unwrap().unanimous);
     }
 
     #[test]
     fn logs_that_all_end_before_a_committed_move_prove_a_loss() {
         let mut reports = joined(THREE, &[empty(), starting(4, 10), starting(4, 10), empty()]);
         reports.get_mut(&3).unwrap().committed_membership = joint();
-        assert_eq!(floor(&reports, &Nodes::new()), Err(Obstacle::Lost(vec![0, 1, 3])));
+        assert_eq!(target(&reports, &Nodes::new()), Err(Obstacle::Lost(vec![0, 1, 3])));
     }
 
     #[test]
     fn a_confirmed_leader_sets_the_floor_and_nobody_gets_a_vote() {
         let reports = [empty(), leader(4, 90), follower(4, 80), follower(4, 70)];
-        let floor = decide(FIVE, &reports).unwrap();
-        assert_eq!(floor.position, position(4, 90));
-        assert!(!Startup::CatchingUp(floor, None).hears_candidate(position(4, 90)));
+        let target = decide(FIVE, &reports).unwrap();
+        assert_eq!(target.position, position(4, 90));
+        assert!(!Startup::CatchingUp(target, None).hears_candidate(position(4, 90)));
     }
 
     #[test]
@@ -288,9 +288,9 @@ mod tests {
 
     #[test]
     fn once_all_have_reported_only_the_most_advanced_log_can_win() {
-        let floor = decide(THREE, &[empty(), starting(3, 99), starting(4, 90)]).unwrap();
-        assert!(!Startup::CatchingUp(floor, None).hears_candidate(position(3, 99)));
-        assert!(Startup::CatchingUp(floor, None).hears_candidate(position(4, 90)));
+        let target = decide(THREE, &[empty(), starting(3, 99), starting(4, 90)]).unwrap();
+        assert!(!Startup::CatchingUp(target, None).hears_candidate(position(3, 99)));
+        assert!(Startup::CatchingUp(target, None).hears_candidate(position(4, 90)));
     }
 
     #[test]
@@ -301,8 +301,8 @@ mod tests {
     #[test]
     fn a_majority_of_empty_disks_needs_an_operator() {
         let reports = joined(THREE, &[empty(), empty(), starting(4, 10)]);
-        assert_eq!(floor(&reports, &[].into()), Err(Obstacle::Lost(vec![0, 1])));
-        let vote = floor(&reports, &[0].into()).unwrap().leadership.unwrap();
+        assert_eq!(target(&reports, &[].into()), Err(Obstacle::Lost(vec![0, 1])));
+        let vote = target(&reports, &[0].into()).unwrap().leadership.unwrap();
         assert!(vote.term > 4 && !THREE.contains(&vote.node_id));
     }
 
@@ -311,7 +311,7 @@ mod tests {
         let wiped = Report { lost: position(4, 90), ..empty() };
         assert!(decide(THREE, &[wiped.clone(), starting(4, 10), starting(4, 10)]).is_ok());
         let reports = joined(THREE, &[wiped.clone(), wiped, starting(4, 10)]);
-        assert_eq!(floor(&reports, &[].into()), Err(Obstacle::Lost(vec![0, 1])));
-        assert!(floor(&reports, &[0].into()).is_ok());
+        assert_eq!(target(&reports, &[].into()), Err(Obstacle::Lost(vec![0, 1])));
+        assert!(target(&reports, &[0].into()).is_ok());
     }
 }

@@ -12,16 +12,22 @@ pub(crate) struct Standing {
     /// What the marker said of this group at the start.
     pub(super) mark: Option<HardState>,
     pub(super) startup: Mutex<Startup>,
-    pub(super) excused: Mutex<Nodes>,
-    /// Whom an operator gave up on in the run before, if that ended only because it was belied.
+    pub(super) abandoned: Mutex<Nodes>,
+    /// Whom an operator gave up on in the boot before, if that ended only because it was found stale.
     pub(super) given_up_before: Nodes,
-    /// Whether it has begun an incarnation, since it started or an operator last excused a node.
+    /// Whether it has begun an incarnation, since it started or an operator last abandoned a node.
     pub(super) has_drawn: AtomicBool,
 }
 
 impl Standing {
     pub(crate) fn awaiting(others: Nodes, mark: Option<HardState>, given_up_before: Nodes) -> Self {
         let startup = Startup::Waiting(Obstacle::Awaiting(others.into_iter().collect())).into();
-        Self { mark, startup, excused: Mutex::default(), given_up_before, has_drawn: false.into() }
+        Self {
+            mark,
+            startup,
+            abandoned: Mutex::default(),
+            given_up_before,
+            has_drawn: false.into(),
+        }
     }
 }

@@ -12,7 +12,7 @@ use crate::membership::Nodes;
 use crate::raft::Raft;
 use crate::raft::peer::validator::lone_far_term;
 use crate::raft::replica::Replica;
-use crate::rollback::startup::{self, Floor, Obstacle, Reports, Startup};
+use crate::rollback::startup::{self, CatchUpTarget, Obstacle, Reports, Startup};
 use crate::shape::NodeIndex;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(40);
@@ -31,9 +31,9 @@ impl Replica {
             );
         }
         if !is_on_marker {
-            let floor = self.await_floor().await?;
-            self.log.raise_vote(floor.leadership).await?;
-            self.set_startup(Startup::CatchingUp(floor, None));
+            let target = self.await_target().await?;
+            self.log.raise_vote(target.leadership).await?;
+            self.set_startup(Startup::CatchingUp(target, None));
         }
         let (index, config) = (self.context.identity.index, Arc::new(consensus::config()));
         let raft =
@@ -44,26 +44,26 @@ impl Replica {
         Ok(self.raft.get_or_init(|| raft))
     }
 
-    /// Lets the replica campaign, once its log has reached its floor.
+    /// Lets the replica campaign, once its log has reached its target.
     pub(crate) async fn catch_up(&self, raft: &Raft) -> io::Result<()> {
-        while let Startup::CatchingUp(floor, _) = self.startup() {
+        while let Startup::CatchingUp(target, _) = self.startup() {
             tokio::select! {
                 biased;
-                reached = self.reach(floor) => {
+                reached = self.reach(target) => {
                     reached?;
                     self.start_voting().await?;
                 }
                 // The leader may fail, or drop entries that were never committed. Any
-                // floor found since this start is safe, so the lower position will do.
-                found = async { sleep(POLL_INTERVAL).await; self.find_floor().await } => {
+                // target found since this start is safe, so the lower position will do.
+                found = async { sleep(POLL_INTERVAL).await; self.find_target().await } => {
                     self.set_startup(match found? {
                         Ok(found) => {
-                            let position = found.position.min(floor.position);
-                            Startup::CatchingUp(Floor { position, ..found }, None)
+                            let position = found.position.min(target.position);
+                            Startup::CatchingUp(CatchUpTarget { position, ..found }, None)
                         }
-                        Err(obstacle) => Startup::CatchingUp(floor, Some(obstacle)),
+                        Err(obstacle) => Startup::CatchingUp(target, Some(obstacle)),
                     });
-                    self.excuse_again();
+                    self.abandon_again();
                 }
             }
         }
@@ -75,8 +75,8 @@ impl Replica {
         Ok(())
     }
 
-    async fn reach(&self, floor: Floor) -> io::Result<()> {
-        while self.log.hard_state().await?.position < floor.position {
+    async fn reach(&self, target: CatchUpTarget) -> io::Result<()> {
+        while self.log.hard_state().await?.position < target.position {
             sleep(POLL_INTERVAL).await;
         }
         Ok(())
@@ -89,7 +89,7 @@ impl Replica {
         Ok(())
     }
 
-    /// Whether its disk may lack what it acknowledged in this incarnation. Having a floor does not
+    /// Whether its disk may lack what it acknowledged in this incarnation. Having a target does not
     /// settle that, since the one replica that has those entries may go back before it sends them.
     pub(super) fn is_in_doubt(&self) -> bool {
         let is_settled = match self.startup() {
@@ -97,30 +97,30 @@ impl Replica {
             Startup::CatchingUp(..) => self.standing.has_drawn.load(Ordering::Relaxed),
             Startup::Voting => true,
         };
-        !is_settled && !self.is_vouched_for()
+        !is_settled && !self.is_verified()
     }
 
-    async fn await_floor(&self) -> io::Result<Floor> {
+    async fn await_target(&self) -> io::Result<CatchUpTarget> {
         loop {
-            match self.find_floor().await? {
-                Ok(floor) => return Ok(floor),
+            match self.find_target().await? {
+                Ok(target) => return Ok(target),
                 Err(obstacle) => self.set_startup(Startup::Waiting(obstacle)),
             }
-            self.excuse_again();
+            self.abandon_again();
             sleep(POLL_INTERVAL).await;
         }
     }
 
-    /// Stops waiting for `node`, for this start only, or the next if this one is belied.
+    /// Stops waiting for `node`, for this start only, or the next if this one is found stale.
     pub(crate) fn go_on_without(&self, node: NodeIndex) {
         if node == self.context.identity.index {
             self.peers.fork.give_up();
         }
-        self.peers.deference.give_up_on(node);
+        self.peers.log_check.give_up_on(node);
         if self.startup() != Startup::Voting && (self.is_awaiting(node) || self.is_member(node)) {
             tracing::warn!(group = %self.group, node, "an operator gave up on a node's data");
-            let mut excused = self.standing.excused.lock();
-            excused.insert(node);
+            let mut abandoned = self.standing.abandoned.lock();
+            abandoned.insert(node);
             self.standing.has_drawn.store(false, Ordering::Relaxed);
         }
     }
@@ -130,21 +130,21 @@ impl Replica {
     }
 
     /// Only those whose silence is in its way, and that have been silent ever since the operator spoke.
-    fn excuse_again(&self) {
+    fn abandon_again(&self) {
         use Obstacle::{Awaiting, Unconsulted};
         let (Startup::Waiting(obstacle) | Startup::CatchingUp(_, Some(obstacle))) = self.startup()
         else {
             return;
         };
         let (Awaiting(silent) | Unconsulted(silent)) = obstacle else { return };
-        let given_up = &self.standing.given_up_before & &*self.context.run.given_up.lock();
+        let given_up = &self.standing.given_up_before & &*self.context.boot.given_up.lock();
         silent
             .into_iter()
             .filter(|node| given_up.contains(node))
             .for_each(|node| self.go_on_without(node));
     }
 
-    async fn find_floor(&self) -> io::Result<Result<Floor, Obstacle>> {
+    async fn find_target(&self) -> io::Result<Result<CatchUpTarget, Obstacle>> {
         let me = self.context.identity.index;
         // This also publishes what its own log shows to be committed.
         self.membership().await?;
@@ -152,37 +152,39 @@ impl Replica {
             sleep(POLL_INTERVAL).await;
         }
         let mut reports = self.gather_reports().await?;
-        let excused = self.standing.excused.lock().clone();
-        if startup::floor(&reports, &excused).is_ok_and(|floor| floor.unanimous) {
-            // With no leader to vouch for them, these may all be nodes that the group has left.
-            let silent = &self.context.consult_everyone().await? - &excused;
+        let abandoned = self.standing.abandoned.lock().clone();
+        if startup::target(&reports, &abandoned).is_ok_and(|target| target.unanimous) {
+            // With no leader to verify them, these may all be nodes that the group has left.
+            let silent = &self.context.consult_everyone().await? - &abandoned;
             if !silent.is_empty() {
                 return Ok(Err(Obstacle::Unconsulted(silent.into_iter().collect())));
             }
             let committed_membership = self.context.directory.membership(self.group);
             reports.entry(me).and_modify(|own| own.committed_membership = committed_membership);
         }
-        let floor = startup::floor(&reports, &excused);
-        if floor.as_ref().is_ok_and(|floor| self.may_lack_old_keys(floor)) && excused.is_empty() {
+        let target = startup::target(&reports, &abandoned);
+        if target.as_ref().is_ok_and(|target| self.may_lack_old_keys(target))
+            && abandoned.is_empty()
+        {
             let voters = self.context.directory.membership(self.group).voters;
             return Ok(Err(Obstacle::Lost(voters.into_iter().collect())));
         }
-        if matches!(floor, Ok(Floor { unanimous: true, .. }))
-            && startup::may_have_gone_back(&reports, &excused)
+        if matches!(target, Ok(CatchUpTarget { unanimous: true, .. }))
+            && startup::may_have_gone_back(&reports, &abandoned)
         {
-            let untold = self.announce_incarnation(&excused).await?;
+            let untold = self.announce_incarnation(&abandoned).await?;
             if !untold.is_empty() {
                 return Ok(Err(Obstacle::Unconsulted(untold.into_iter().collect())));
             }
         }
-        Ok(floor)
+        Ok(target)
     }
 
     /// Whether every log ends before the group had the keys that its parent has since dropped.
-    fn may_lack_old_keys(&self, floor: &Floor) -> bool {
+    fn may_lack_old_keys(&self, target: &CatchUpTarget) -> bool {
         let placement = self.context.directory.placement();
         let filled_by = placement.added.get(&self.group).and_then(|founding| founding.filled_by);
-        floor.unanimous && floor.position < filled_by
+        target.unanimous && target.position < filled_by
     }
 
     /// Its own, and those of the witnesses that answer. One with an absurd term counts as silent.
@@ -202,19 +204,19 @@ impl Replica {
         Ok(reports)
     }
 
-    /// Returns the nodes that may not have heard of it, other than the `excused`.
-    async fn announce_incarnation(&self, excused: &Nodes) -> io::Result<Nodes> {
+    /// Returns the nodes that may not have heard of it, other than the `abandoned`.
+    async fn announce_incarnation(&self, abandoned: &Nodes) -> io::Result<Nodes> {
         if !self.standing.has_drawn.load(Ordering::Relaxed) {
             tracing::warn!(
                 group = %self.group,
                 "nothing shows that this group has all its writes, so workers will start afresh"
             );
             self.context.begin_incarnation().await?;
-            // Only now, since this may be cancelled. And not for a node that was excused meanwhile.
-            let latest = self.standing.excused.lock();
-            self.standing.has_drawn.store(*latest == *excused, Ordering::Relaxed);
+            // Only now, since this may be cancelled. And not for a node that was abandoned meanwhile.
+            let latest = self.standing.abandoned.lock();
+            self.standing.has_drawn.store(*latest == *abandoned, Ordering::Relaxed);
         }
-        Ok(&self.context.consult_everyone().await? - excused)
+        Ok(&self.context.consult_everyone().await? - abandoned)
     }
 
     pub(crate) fn startup(&self) -> Startup {

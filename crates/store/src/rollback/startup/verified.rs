@@ -1,4 +1,4 @@
-//! Starting a replica whose marker vouches for its disk.
+//! Starting a replica whose marker verifies its disk.
 //!
 //! It waits for no peer that is down. But the marker may have been restored along with the disk, so it
 //! takes a vote from the peers that answer, and [defers](crate::rollback::log_check) to their logs.
@@ -10,16 +10,16 @@ use crate::rollback::startup::{self, Obstacle, Startup};
 
 impl Replica {
     /// Whether its disk has all that its marker says it had, and nothing else has shown it to be old.
-    pub(super) fn is_vouched_for(&self) -> bool {
+    pub(super) fn is_verified(&self) -> bool {
         self.standing.mark.is_some_and(|mark| self.log.header().hard_state().covers(&mark))
-            && self.context.run.is_marker_stale.get() != Some(&true)
+            && self.context.boot.is_marker_stale.get() != Some(&true)
     }
 
     /// Makes it safe to take part, or says that the marker is not to be believed.
     pub(super) async fn start_on_marker(&self) -> io::Result<bool> {
         self.set_startup(Startup::Waiting(Obstacle::Awaiting(Vec::new())));
         let (is_stale, reports) =
-            futures::join!(self.context.run.is_marker_stale.wait(), self.gather_reports());
+            futures::join!(self.context.boot.is_marker_stale.wait(), self.gather_reports());
         if *is_stale {
             return Ok(false);
         }

@@ -17,11 +17,11 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::*;
-use crate::command::{Chunk, ClaimOutcome, Command, Step};
-use crate::control::splits::key_range::Place;
+use crate::command::{Chunk, ClaimOutcome, Command, SplitStep};
+use crate::control::splits::key_range::KeyPlace;
 use crate::membership::FIRST_LOG_ID;
 use crate::shape::Group;
-use crate::state_machine::{Applied, Contents, Machine};
+use crate::state_machine::{Applied, Contents, StateMachine};
 use crate::storage::table::rows::is_obsolete_row;
 use crate::storage::{Cursor, Sorted, Visit};
 
@@ -102,7 +102,7 @@ impl Table for TestTable {
 }
 
 struct World {
-    machine: Machine,
+    machine: StateMachine,
     table: Arc<TestTable>,
     model: (Records, MemoryTable),
     /// Those of the slots that have been adopted.
@@ -113,21 +113,27 @@ struct World {
 impl World {
     fn new(budget_bytes: usize, seed: u64) -> Arc<Mutex<Self>> {
         let (table, budget) = (Arc::<TestTable>::default(), CacheBudget::new(budget_bytes, SHAPE));
-        let machine =
-            Machine::over(table.clone(), GROUP, SHAPE, ClusterVersion::NEWEST, 1 << 20, budget)
-                .unwrap()
-                .0;
+        let machine = StateMachine::over(
+            table.clone(),
+            GROUP,
+            SHAPE,
+            ClusterVersion::NEWEST,
+            1 << 20,
+            budget,
+        )
+        .unwrap()
+        .0;
         let random = SmallRng::seed_from_u64(seed);
         let mut world = Self { machine, table, model: Default::default(), keys: vec![], random };
-        world.raise_floor(0);
+        world.raise_low_water_mark(0);
         world.adopt_slot(0);
         Arc::new(Mutex::new(world))
     }
 
-    fn raise_floor(&mut self, by: u64) {
+    fn raise_low_water_mark(&mut self, by: u64) {
         let ((records, table), register) = (&mut self.model, vec![TAKER]);
-        let floor = FencingToken(records.floor().0 + by);
-        let directive = Directive { register, floor, ..Directive::default() };
+        let low_water_mark = FencingToken(records.low_water_mark().0 + by);
+        let directive = Directive { register, low_water_mark, ..Directive::default() };
         assert!(records.apply_directive(table, &directive));
         assert!(self.machine.applier.lock().apply_directive(directive));
     }
@@ -138,10 +144,10 @@ impl World {
         let keys = Vec::from_iter(all.filter(|key| key.slot() == usize::from(slot)).take(12));
         let images = Vec::from_iter(keys[..6].iter().map(|key| self.next_image(key, true)));
         images.iter().for_each(|image| self.model.1.merge_record(&image.key, &image.record, true));
-        let places = Place::of_slot(slot)..Place::of_slot(slot + 1);
+        let places = KeyPlace::of_slot(slot)..KeyPlace::of_slot(slot + 1);
         let chunk = Box::new(Chunk { places, images, records: Records::default() });
         self.machine.applier.lock().apply(
-            &Command::Step(Step::Adopt(chunk)),
+            &Command::Step(SplitStep::Adopt(chunk)),
             (FIRST_LOG_ID, 0),
             false,
         );
@@ -150,7 +156,7 @@ impl World {
 
     fn next_image(&mut self, key: &Key, has_value: bool) -> AfterImage {
         let last = self.model.1.get(key).map_or(0, |record| record.token.0);
-        let token = FencingToken(self.model.0.floor().0.max(last + 1));
+        let token = FencingToken(self.model.0.low_water_mark().0.max(last + 1));
         let value = has_value.then(|| "x".repeat(self.random.random_range(1..40)).into());
         AfterImage { key: key.clone(), record: Record { value, token, ..Record::default() } }
     }
@@ -181,7 +187,7 @@ impl World {
         match self.random.random_range(0..10) {
             0 | 1 => _ = self.checkpoint(),
             2 => {
-                self.raise_floor(3);
+                self.raise_low_water_mark(3);
                 if self.checkpoint() {
                     self.table.drop_obsolete(self.model.0.clone(), 0);
                 }
@@ -243,10 +249,16 @@ async fn install_snapshot(world: &Mutex<World>, key: &Key) {
         world.table.during_read.lock().take();
         world.table = Arc::new(TestTable { rows, ..TestTable::default() });
         let budget = CacheBudget::new(0, SHAPE);
-        world.machine =
-            Machine::over(world.table.clone(), GROUP, SHAPE, ClusterVersion::NEWEST, 0, budget)
-                .unwrap()
-                .0;
+        world.machine = StateMachine::over(
+            world.table.clone(),
+            GROUP,
+            SHAPE,
+            ClusterVersion::NEWEST,
+            0,
+            budget,
+        )
+        .unwrap()
+        .0;
         world.write(key);
         world.checkpoint();
         world.machine = behind.clone();

@@ -16,7 +16,7 @@ use leaseflow_protocol::Space;
 
 use super::filter::Filter;
 use super::{Cache, CacheBudget, Slot};
-use crate::state_machine::Machine;
+use crate::state_machine::StateMachine;
 use crate::storage::Table;
 use crate::storage::table::rows::{key_of, rows_of_slots, stem};
 use crate::threads::background;
@@ -27,7 +27,7 @@ const SCAN_ROWS: u64 = 64 << 10;
 /// While a leader is cold. Otherwise a node has one.
 const SCANNERS_MAX: usize = 3;
 
-impl Machine {
+impl StateMachine {
     /// Keeps the cache ready for claims, for as long as it is polled.
     pub(crate) async fn keep_cache_warm(
         &self,

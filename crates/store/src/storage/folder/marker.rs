@@ -17,7 +17,7 @@ const FILE_BYTES_MAX: usize = 1 << 20;
 
 pub(super) struct MarkerFile(pub File);
 
-/// Any user can make files in shared memory. One who made this could vouch for an old
+/// Any user can make files in shared memory. One who made this could pass off an old
 /// disk, or point the node's writes at another file.
 pub(super) fn open(path: &Path) -> io::Result<File> {
     let flags = OFlags::RDWR | OFlags::CREATE | OFlags::NOFOLLOW | OFlags::CLOEXEC;

@@ -7,8 +7,8 @@
 //! data/log/TIER/         raft-engine: the logs and votes of one tier's groups
 //! data/log/TIER/extents  how much of that must be there
 //! data/tables/GROUP/N/   RocksDB: one group's table
-//! data/condemned         why all of data/ is to be set aside
-//! damaged-TIME/          a data/ that was set aside
+//! data/condemned         why all of data/ is to be quarantined
+//! damaged-TIME/          a data/ that was quarantined
 //! ```
 //!
 //! Damage is never patched up in place. Once it is [proven](super::damage), the node sets
@@ -54,7 +54,7 @@ use crate::config::{Error, NodeConfig, is_in_memory};
 use crate::control::placement::PlacementMap;
 use crate::rollback::creation::Creation;
 use crate::shape::{ClusterId, Tier};
-use crate::storage::damage::{Fault, Place, Suspects, UNREADABLE_PATIENCE};
+use crate::storage::damage::{DiskPart, Fault, Suspects, UNREADABLE_PATIENCE};
 pub use crate::storage::log::guard::handles_panic;
 use crate::storage::log::{self, Logs};
 use crate::storage::{Disk, LogEnds, LogWrite, Marker};
@@ -177,7 +177,7 @@ impl Folder {
         self.marker.clone().map(|marker| marker as _)
     }
 
-    /// Nothing of the last opening may still be in use. Damaged data is set aside only if it
+    /// Nothing of the last opening may still be in use. Damaged data is quarantined only if it
     /// `is_spare`, which is to say that the other nodes have every write that it acknowledged.
     pub(crate) fn open_asking(
         &mut self,
@@ -206,7 +206,7 @@ impl Folder {
             )));
         }
         if is_spare(self)? {
-            self.set_aside(&damage.to_string())?;
+            self.quarantine(&damage.to_string())?;
             self.suspects.clear_all();
             (self.unconfirmed, self.unreadable_since) = (None, None);
             return self.open_and_verify();
@@ -233,7 +233,7 @@ impl Folder {
         self.unreadable_since.is_some()
     }
 
-    /// Lets go of the copies that were set aside. Call it when every replica has caught up.
+    /// Lets go of the copies that were quarantined. Call it when every replica has caught up.
     pub(crate) fn mark_caught_up(&self) {
         // Unmarked, they are only kept for longer.
         quarantine::mark_replaced(&self.config.directory).ok();
@@ -272,10 +272,12 @@ impl Folder {
     fn verify_suspects(&mut self, disk: &OpenFolder) -> io::Result<()> {
         while let Some((place, fault)) = self.suspects.first() {
             match place {
-                Place::Log(tier) => disk.verify_log(tier)?,
+                DiskPart::Log(tier) => disk.verify_log(tier)?,
                 // Only lookups check a table's filters. Two openings have now found the same.
-                Place::Table(_) if self.unconfirmed.as_ref() == Some(&fault) => Err(fault.clone())?,
-                Place::Table(group) => disk.verify_table(group, &fault)?,
+                DiskPart::Table(_) if self.unconfirmed.as_ref() == Some(&fault) => {
+                    Err(fault.clone())?
+                }
+                DiskPart::Table(group) => disk.verify_table(group, &fault)?,
             }
             tracing::warn!(%fault, "that was not found again, so the data is kept");
             self.suspects.clear(place);
@@ -286,7 +288,7 @@ impl Folder {
         Ok(())
     }
 
-    fn set_aside(&self, reason: &str) -> io::Result<()> {
+    fn quarantine(&self, reason: &str) -> io::Result<()> {
         let aside = quarantine::add(&self.config.directory, &self.data)?;
         tracing::error!(
             reason,

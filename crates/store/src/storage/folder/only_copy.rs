@@ -1,4 +1,4 @@
-//! What may be the only copy of something is never deleted, or set aside, on a guess.
+//! What may be the only copy of something is never deleted, or quarantined, on a guess.
 
 use super::inject::{Injection, Operation};
 use super::sabotage::{files, folder_in};

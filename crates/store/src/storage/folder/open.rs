@@ -27,7 +27,7 @@ pub(crate) struct OpenFolder {
     /// As it was at the opening.
     placement: PlacementMap,
     /// The same.
-    set_aside: Vec<PathBuf>,
+    quarantine: Vec<PathBuf>,
     /// By tier.
     logs: [Logs; 2],
     tables: Tables,
@@ -47,7 +47,7 @@ impl OpenFolder {
             data: data.into(),
             identity: config.identity(),
             placement,
-            set_aside: quarantine::unreplaced(&config.directory)?,
+            quarantine: quarantine::unreplaced(&config.directory)?,
             logs: [open_logs(Tier::Journals)?, open_logs(Tier::Records)?],
             tables: Tables::open(data, config, suspects.clone())?,
             suspects: suspects.clone(),
@@ -142,7 +142,7 @@ impl Disk for OpenFolder {
         io::Error::other(reason)
     }
 
-    fn set_aside(&self) -> &[PathBuf] {
-        &self.set_aside
+    fn quarantine(&self) -> &[PathBuf] {
+        &self.quarantine
     }
 }

@@ -1,4 +1,4 @@
-//! Copies of `data/` that were set aside.
+//! Copies of `data/` that were quarantined.
 //!
 //! A copy may hold the last of some acknowledged write, so it is kept at least until the
 //! node has caught up without it. Of those that have been replaced, only the first is kept

@@ -1,6 +1,6 @@
 //! Every file operation of a short life, failed in its turn.
 //!
-//! Whichever fails, once or until the next start, nothing is set aside and all that was
+//! Whichever fails, once or until the next start, nothing is quarantined and all that was
 //! acknowledged is still there. `tests/shortages.rs` does the same to three running nodes.
 
 use std::ops::Range;
@@ -22,7 +22,7 @@ const GROUP: Group = Group::Meta;
 /// Stops early, so that its entries are moved to the log's other queue of files.
 const IDLE: Group = Group::Journals(0);
 /// So many rows are written as a file of their own.
-const RUN_ROWS: u32 = 32 << 10;
+const SST_ROWS: u32 = 32 << 10;
 /// Of each kind, the first so many are failed in turn, and then ever fewer.
 const ALL_TRIED_BELOW: usize = 40;
 
@@ -72,7 +72,7 @@ fn live(folder: &mut Folder, known: &mut Acknowledged, rounds: u64) -> io::Resul
     put(&*table, known.rows..known.rows + 1)?;
     known.rows += 1;
     let staged = disk.stage_table(GROUP)?;
-    put(&*staged, 0..RUN_ROWS)?;
+    put(&*staged, 0..SST_ROWS)?;
     staged.adopt()?;
     disk.save_placement(&PlacementMap::default())?;
     disk.open_table(IDLE).map(drop)?;

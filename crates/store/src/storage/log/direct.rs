@@ -110,20 +110,20 @@ mod tests {
     use super::*;
 
     #[derive(Clone, Debug)]
-    enum Step {
+    enum Action {
         Write(usize),
         Allocate(usize),
         Truncate,
         Reopen,
     }
 
-    fn step() -> impl Strategy<Value = Step> {
+    fn step() -> impl Strategy<Value = Action> {
         let bytes = || prop_oneof![0..2 * BLOCK_BYTES, Just(BLOCK_BYTES), 0..3 * BUFFER_BYTES];
         prop_oneof![
-            bytes().prop_map(Step::Write),
-            bytes().prop_map(Step::Allocate),
-            Just(Step::Truncate),
-            Just(Step::Reopen),
+            bytes().prop_map(Action::Write),
+            bytes().prop_map(Action::Allocate),
+            Just(Action::Truncate),
+            Just(Action::Reopen),
         ]
     }
 
@@ -137,20 +137,20 @@ mod tests {
             let (mut written, mut length) = (Vec::new(), 0);
             for step in steps {
                 match step {
-                    Step::Write(bytes) => {
+                    Action::Write(bytes) => {
                         let start = written.len();
                         written.extend((start..start + bytes).map(|place| (place % 251) as u8 + 1));
                         writer.write_all(&written[start..])?;
                     }
-                    Step::Allocate(bytes) => {
+                    Action::Allocate(bytes) => {
                         length += bytes;
                         writer.allocate(length)?;
                     }
-                    Step::Truncate => {
+                    Action::Truncate => {
                         length = written.len();
                         writer.truncate(length)?;
                     }
-                    Step::Reopen => {
+                    Action::Reopen => {
                         writer = DirectWriter::open(file.path())?;
                         writer.seek(written.len() as u64)?;
                     }

@@ -13,7 +13,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::fail_stop::FailStop;
 use crate::shape::Tier;
-use crate::storage::damage::{Fault, Place, Suspects};
+use crate::storage::damage::{DiskPart, Fault, Suspects};
 
 /// So that a read does not wait for a rewrite.
 const READERS: usize = 2;
@@ -86,7 +86,7 @@ impl Guard {
     }
 
     pub(super) fn fail(&self, fault: Fault) -> io::Error {
-        self.suspects.report(Place::Log(self.tier), self.files.stop(fault))
+        self.suspects.report(DiskPart::Log(self.tier), self.files.stop(fault))
     }
 }
 

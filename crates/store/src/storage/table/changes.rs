@@ -59,7 +59,7 @@ pub(crate) fn settle<'a>(stored: &'a [u8], operand: &'a [u8]) -> &'a [u8] {
 }
 
 /// One operand that does what all of these would. One that may not create, and is made while there
-/// is no row, is below the floor, and so older than any that follows and may.
+/// is no row, is below the low-water mark, and so older than any that follows and may.
 pub(crate) fn combine<'a>(
     mut operands: impl Iterator<Item = &'a [u8]> + Clone,
 ) -> Option<Cow<'a, [u8]>> {

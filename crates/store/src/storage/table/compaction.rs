@@ -1,13 +1,13 @@
-//! What a node asks of each merge of a table's runs: to wait its turn, and to drop obsolete rows.
+//! What a node asks of each compaction of a table's sorted runs: to wait its turn, and to drop obsolete rows.
 //!
-//! A merge needs room for a copy of all that it reads. A node's tables grow at one pace and
-//! forget at one moment, so they would all be merged whole together, and need twice their
-//! room. Instead only one is at a time. Lesser merges would come together too, and take the cores
-//! that commits need. They have a turn of their own, and wait only so long, so runs do not pile up.
+//! A compaction needs room for a copy of all that it reads. A node's tables grow at one pace and
+//! forget at one moment, so they would all be compacted whole together, and need twice their
+//! room. Instead only one is at a time. Lesser compactions would come together too, and take the cores
+//! that commits need. They have a turn of their own, and wait only so long, so sorted runs do not pile up.
 //!
-//! A row is dropped only by a merge of the whole table, and by a floor that was saved before that
-//! merge chose its runs (S8). Otherwise an older operand in another run would bring the key back.
-//! RocksDB does not say when it chose, but that was after the last such merge began.
+//! A row is dropped only by a compaction of the whole table, and by a low-water mark that was saved before that
+//! compaction chose its sorted runs (S8). Otherwise an older operand in another sorted run would bring the key back.
+//! RocksDB does not say when it chose, but that was after the last such compaction began.
 
 use std::ffi::CStr;
 use std::sync::Arc;
@@ -24,7 +24,7 @@ use tokio_util::sync::CancellationToken;
 use crate::storage::table::rows::is_obsolete_row;
 
 const NAME: &CStr = c"obsolete rows";
-/// A busy table gains about six runs meanwhile.
+/// A busy table gains about six sorted runs meanwhile.
 const LESSER_WAIT_MAX: Duration = Duration::from_secs(20);
 const LESSER_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -38,7 +38,7 @@ pub(crate) struct Turn {
 
 /// Those of one table. Clones are the same.
 #[derive(Clone)]
-pub(super) struct Merges {
+pub(super) struct Compactions {
     turn: Turn,
     saved: Arc<parking_lot::Mutex<Saved>>,
     closing: CancellationToken,
@@ -48,10 +48,10 @@ pub(super) struct Merges {
 #[derive(Default)]
 struct Saved {
     latest: Option<Arc<Records>>,
-    before_last_merge: Option<Arc<Records>>,
+    before_last_compaction: Option<Arc<Records>>,
 }
 
-impl Merges {
+impl Compactions {
     pub(super) fn taking(turn: Turn) -> Self {
         Self { turn, saved: Arc::default(), closing: CancellationToken::new() }
     }
@@ -60,7 +60,7 @@ impl Merges {
         self.saved.lock().latest = Some(records.into());
     }
 
-    /// Ends every wait for a turn, so that closing one table never waits for another's merge.
+    /// Ends every wait for a turn, so that closing one table never waits for another's compaction.
     pub(super) fn close(&self) {
         self.closing.cancel();
     }
@@ -85,17 +85,17 @@ impl Merges {
     }
 }
 
-impl CompactionFilterFactory for Merges {
-    type Filter = Merge;
+impl CompactionFilterFactory for Compactions {
+    type Filter = Compaction;
 
-    /// RocksDB calls this on a merge's own thread, before it has written anything.
-    fn create(&mut self, context: CompactionFilterContext) -> Merge {
+    /// RocksDB calls this on a compaction's own thread, before it has written anything.
+    fn create(&mut self, context: CompactionFilterContext) -> Compaction {
         if !context.is_full_compaction {
-            return Merge { _turn: self.await_lesser_turn(), records: None };
+            return Compaction { _turn: self.await_lesser_turn(), records: None };
         }
         let (turn, saved) = (self.await_turn(), &mut *self.saved.lock());
-        let records = std::mem::replace(&mut saved.before_last_merge, saved.latest.clone());
-        Merge { _turn: turn, records }
+        let records = std::mem::replace(&mut saved.before_last_compaction, saved.latest.clone());
+        Compaction { _turn: turn, records }
     }
 
     fn name(&self) -> &CStr {
@@ -103,13 +103,13 @@ impl CompactionFilterFactory for Merges {
     }
 }
 
-/// Lives as long as one merge.
-pub(super) struct Merge {
+/// Lives as long as one compaction.
+pub(super) struct Compaction {
     _turn: Option<OwnedMutexGuard<()>>,
     records: Option<Arc<Records>>,
 }
 
-impl CompactionFilter for Merge {
+impl CompactionFilter for Compaction {
     fn filter(&mut self, _level: u32, key: &[u8], row: &[u8]) -> Decision {
         match &self.records {
             Some(records) if is_obsolete_row(key, row, records) => Decision::Remove,
@@ -125,7 +125,7 @@ impl CompactionFilter for Merge {
 #[test]
 fn a_lesser_merge_waits_for_another_but_not_for_a_whole_one_or_once_it_is_closed() {
     let turn = Turn::default();
-    let [first, second] = [(); 2].map(|()| Merges::taking(turn.clone()));
+    let [first, second] = [(); 2].map(|()| Compactions::taking(turn.clone()));
     let (_whole, lesser) = (first.await_turn(), first.await_lesser_turn());
     assert!(lesser.is_some());
     let waiting = thread::spawn(move || second.await_lesser_turn());

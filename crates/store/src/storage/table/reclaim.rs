@@ -1,8 +1,8 @@
 //! Giving back the disk of tombstones, and of ids that have been forgotten.
 //!
-//! Such rows already read as absent, so replicas may drop them at different times. Every merge
+//! Such rows already read as absent, so replicas may drop them at different times. Every compaction
 //! of a whole table drops some, which costs no write of its own. So that an idle table shrinks
-//! too, such merges are also asked for. However often, they take only a small share of the time.
+//! too, such compactions are also asked for. However often, they take only a small share of the time.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -15,36 +15,43 @@ use parking_lot::Mutex;
 use rocksdb::properties::{ESTIMATE_NUM_KEYS, LIVE_SST_FILES_SIZE};
 use rocksdb::{CompactOptions, DB};
 
-use super::compaction::Merges;
+use super::compaction::Compactions;
 
-/// A forced merge is followed by a second's rest for each so many bytes that it wrote. Its
+/// A forced compaction is followed by a second's rest for each so many bytes that it wrote. Its
 /// own length would be a poor measure, since it waits for every other thread.
 const BYTES_PER_SECOND_OF_REST: u64 = 512 << 10;
 /// A table as small as this needs none.
 const FREE_BYTES: u64 = 32 << 20;
 
-/// Merges a whole table in the background when asked, and stops when it is dropped.
+/// Compacts a whole table in the background when asked, and stops when it is dropped.
 pub(super) struct Reclaimer {
     database: Arc<DB>,
-    merges: Merges,
-    merges_asked: AtomicU64,
-    /// Holds one request, since a merge meets all that were made before it began.
+    compactions: Compactions,
+    compactions_asked: AtomicU64,
+    /// Holds one request, since a compaction meets all that were made before it began.
     requests: SyncSender<()>,
     requested: Arc<Mutex<Receiver<()>>>,
-    /// About how many the last merge left. `None` after each checkpoint, which adds rows.
+    /// About how many the last compaction left. `None` after each checkpoint, which adds rows.
     rows_left: Arc<Mutex<Option<u64>>>,
     /// `None` until one could be started.
     thread: Mutex<Option<JoinHandle<()>>>,
 }
 
 impl Reclaimer {
-    /// `database` must have been opened with `merges` as its filter.
-    pub(super) fn start(database: Arc<DB>, merges: Merges) -> Self {
+    /// `database` must have been opened with `compactions` as its filter.
+    pub(super) fn start(database: Arc<DB>, compactions: Compactions) -> Self {
         let (requests, requested) = sync_channel(1);
         let (requested, thread) = (Arc::new(requested.into()), None.into());
-        let (merges_asked, rows_left) = (0.into(), Arc::default());
-        let reclaimer =
-            Self { database, merges, merges_asked, requests, requested, rows_left, thread };
+        let (compactions_asked, rows_left) = (0.into(), Arc::default());
+        let reclaimer = Self {
+            database,
+            compactions,
+            compactions_asked,
+            requests,
+            requested,
+            rows_left,
+            thread,
+        };
         reclaimer.start_thread();
         reclaimer
     }
@@ -53,19 +60,20 @@ impl Reclaimer {
     fn start_thread(&self) {
         let mut thread = self.thread.lock();
         if thread.is_none() {
-            let (database, merges) = (self.database.clone(), self.merges.clone());
+            let (database, compactions) = (self.database.clone(), self.compactions.clone());
             let (requested, rows_left) = (self.requested.clone(), self.rows_left.clone());
-            let work = move || merge_when_asked(&database, &requested.lock(), &merges, &rows_left);
+            let work =
+                move || compact_when_asked(&database, &requested.lock(), &compactions, &rows_left);
             *thread = thread::Builder::new().name("reclaim".into()).spawn(work).ok();
         }
     }
 
-    pub(super) fn drop_obsolete(&self, records: Records, merges: u64) {
+    pub(super) fn drop_obsolete(&self, records: Records, compactions: u64) {
         self.start_thread();
-        self.merges.handle_saved(records);
+        self.compactions.handle_saved(records);
         *self.rows_left.lock() = None;
-        if self.merges_asked.fetch_max(merges, Ordering::Relaxed) < merges {
-            self.request_merge();
+        if self.compactions_asked.fetch_max(compactions, Ordering::Relaxed) < compactions {
+            self.request_compaction();
         }
     }
 
@@ -73,25 +81,25 @@ impl Reclaimer {
         *self.rows_left.lock()
     }
 
-    pub(super) fn request_merge(&self) {
+    pub(super) fn request_compaction(&self) {
         self.requests.try_send(()).ok();
     }
 }
 
-fn merge_when_asked(
+fn compact_when_asked(
     database: &DB,
     requested: &Receiver<()>,
-    merges: &Merges,
+    compactions: &Compactions,
     rows_left: &Mutex<Option<u64>>,
 ) {
     let mut options = CompactOptions::default();
     options.set_exclusive_manual_compaction(false);
     let mut next_at = Instant::now();
     while requested.recv().is_ok() {
-        while !merges.is_closed() && Instant::now() < next_at {
+        while !compactions.is_closed() && Instant::now() < next_at {
             thread::park_timeout(next_at.saturating_duration_since(Instant::now()));
         }
-        if merges.is_closed() {
+        if compactions.is_closed() {
             return;
         }
         // The first settles every operand, and only the second can drop what that leaves.
@@ -107,8 +115,8 @@ fn merge_when_asked(
 impl Drop for Reclaimer {
     fn drop(&mut self) {
         self.database.cancel_all_background_work(false);
-        self.merges.close();
-        self.request_merge();
+        self.compactions.close();
+        self.request_compaction();
         if let Some(thread) = self.thread.get_mut().take() {
             thread.thread().unpark();
             thread.join().ok();

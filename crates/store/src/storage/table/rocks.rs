@@ -14,20 +14,20 @@ use rocksdb::{
     ReadOptions, WriteBatch, WriteOptions,
 };
 
-use super::compaction::Merges;
+use super::compaction::Compactions;
 use super::generation::Generation;
 use super::reclaim::Reclaimer;
 use super::sst;
 use super::tuning::Tuning;
-use crate::storage::damage::{Fault, Place, Suspects, names_a_shortage};
+use crate::storage::damage::{DiskPart, Fault, Suspects, names_a_shortage};
 use crate::storage::table::changes::Change;
 use crate::storage::{Cursor, Sorted, Table, Visit};
 
-const NEXT_RUN: &str = "next-run";
+const NEXT_SST: &str = "next-run";
 /// Fewer changes than this gather in a memtable, rather than make a file of their own.
-const RUN_ROWS_MIN: usize = 32 << 10;
+const SST_ROWS_MIN: usize = 32 << 10;
 /// Unless they are this large. On its way there, a backlog of journals would be copied several times.
-const RUN_BYTES_MIN: usize = 8 << 20;
+const SST_BYTES_MIN: usize = 8 << 20;
 /// With any limit, RocksDB opens only the files that it needs.
 const PEEK_FILES_MAX: i32 = 20;
 
@@ -35,11 +35,11 @@ pub(crate) struct RocksTable {
     reclaimer: Reclaimer,
     /// Before `generation`, so that it is closed before its files are deleted.
     database: Arc<DB>,
-    run_options: Options,
+    sst_options: Options,
     generation: Generation,
     suspects: Suspects,
-    /// The last run may have ended between dropping rows and freeing their space.
-    may_owe_a_merge: AtomicBool,
+    /// The last boot may have ended between dropping rows and freeing their space.
+    may_owe_a_compaction: AtomicBool,
 }
 
 impl RocksTable {
@@ -47,24 +47,24 @@ impl RocksTable {
         generation: Generation,
         is_new: bool,
         tuning: &Tuning,
-        merges: Merges,
+        compactions: Compactions,
         suspects: Suspects,
     ) -> io::Result<Self> {
         let mut options = tuning.table.clone();
         options.create_if_missing(is_new);
-        options.set_compaction_filter_factory(merges.clone());
+        options.set_compaction_filter_factory(compactions.clone());
         // Its one family is named only because reading many rows at once needs a handle.
         let family = [(DEFAULT_COLUMN_FAMILY_NAME, options.clone())];
         let opened = DB::open_cf_with_opts(&options, generation.path(), family);
-        let place = Place::Table(generation.group);
+        let place = DiskPart::Table(generation.group);
         let database = Arc::new(opened.map_err(|error| suspects.report(place, fault_of(&error)))?);
         Ok(Self {
-            reclaimer: Reclaimer::start(database.clone(), merges),
+            reclaimer: Reclaimer::start(database.clone(), compactions),
             database,
-            run_options: tuning.run.clone(),
+            sst_options: tuning.sst.clone(),
             generation,
             suspects,
-            may_owe_a_merge: true.into(),
+            may_owe_a_compaction: true.into(),
         })
     }
 
@@ -90,7 +90,7 @@ impl RocksTable {
         for file in &files {
             let path = self.generation.path().join(file.name.trim_start_matches('/'));
             match File::open(&path).and_then(|mut file| io::copy(&mut file, &mut io::sink())) {
-                // A merge has read it since, and RocksDB's own reads find one that is lost.
+                // A compaction has read it since, and RocksDB's own reads find one that is lost.
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                 read => read.map(drop).map_err(|error| Fault::of_read(path.display(), &error))?,
             }
@@ -130,8 +130,8 @@ impl RocksTable {
     fn ingest(&self, changes: Sorted<'_, '_>) -> io::Result<()> {
         // Only an insert waits while compaction is too far behind.
         self.check(self.insert(&mut iter::empty()))?;
-        let path = self.generation.path().join(NEXT_RUN);
-        sst::write(&path, changes, &self.run_options)?;
+        let path = self.generation.path().join(NEXT_SST);
+        sst::write(&path, changes, &self.sst_options)?;
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
         self.check(self.database.ingest_external_file_opts(&options, vec![path]))
@@ -151,7 +151,7 @@ impl RocksTable {
     }
 
     fn check<T>(&self, result: Result<T, rocksdb::Error>) -> io::Result<T> {
-        let place = Place::Table(self.generation.group);
+        let place = DiskPart::Table(self.generation.group);
         result.map_err(|error| self.suspects.report(place, fault_of(&error)))
     }
 }
@@ -194,29 +194,29 @@ impl Table for RocksTable {
     }
 
     fn write(&self, changes: Sorted<'_, '_>) -> io::Result<()> {
-        let first: Vec<_> = (&mut *changes).take(RUN_ROWS_MIN).collect();
+        let first: Vec<_> = (&mut *changes).take(SST_ROWS_MIN).collect();
         let bytes = first.iter().map(|(_, change)| match change {
             Change::Put(row) => row.len(),
             Change::Merge(row) => row.len(),
         });
-        let is_run = first.len() == RUN_ROWS_MIN || bytes.sum::<usize>() >= RUN_BYTES_MIN;
+        let is_sst = first.len() == SST_ROWS_MIN || bytes.sum::<usize>() >= SST_BYTES_MIN;
         let changes = &mut first.into_iter().chain(changes);
-        if is_run { self.ingest(changes) } else { self.check(self.insert(changes)) }
+        if is_sst { self.ingest(changes) } else { self.check(self.insert(changes)) }
     }
 
     fn flush(&self) -> io::Result<()> {
         self.check(self.database.flush())
     }
 
-    fn drop_obsolete(&self, records: Records, merges: u64) {
-        self.reclaimer.drop_obsolete(records, merges);
+    fn drop_obsolete(&self, records: Records, compactions: u64) {
+        self.reclaimer.drop_obsolete(records, compactions);
     }
 
     fn row_count_estimate(&self) -> u64 {
         self.database.property_int_value(ESTIMATE_NUM_KEYS).ok().flatten().unwrap_or(0)
     }
 
-    fn rows_left_by_merge(&self) -> Option<u64> {
+    fn rows_left_by_compaction(&self) -> Option<u64> {
         self.reclaimer.rows_left()
     }
 
@@ -231,11 +231,11 @@ impl Table for RocksTable {
         }
         let ranges = ranges.iter().map(|keys| rocksdb::Range::new(&keys.start, &keys.end));
         let sizes = self.database.get_approximate_sizes(&ranges.collect::<Vec<_>>());
-        let was_cut_short = self.may_owe_a_merge.swap(false, Ordering::Relaxed)
+        let was_cut_short = self.may_owe_a_compaction.swap(false, Ordering::Relaxed)
             && sizes.iter().any(|bytes| *bytes > 0);
         if was_cut_short || !deletions.is_empty() {
             self.check(self.database.write_without_wal(deletions))?;
-            self.reclaimer.request_merge();
+            self.reclaimer.request_compaction();
         }
         Ok(())
     }

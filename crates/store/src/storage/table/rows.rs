@@ -12,7 +12,7 @@ use leaseflow_protocol::{AfterImage, Key, Record, Space, Stamp};
 use smallvec::SmallVec;
 
 use crate::codec::decode;
-use crate::control::splits::key_range::Place;
+use crate::control::splits::key_range::KeyPlace;
 
 /// How a row's key begins: its space and its slot.
 pub(crate) type Stem = [u8; 3];
@@ -50,7 +50,8 @@ pub(crate) fn rows_of_slots(
     Range { start, end }: Range<u16>,
 ) -> [Range<Vec<u8>>; Space::ALL.len()] {
     Space::ALL.map(|space| {
-        first_row_key(space, &Place::of_slot(start))..first_row_key(space, &Place::of_slot(end))
+        first_row_key(space, &KeyPlace::of_slot(start))
+            ..first_row_key(space, &KeyPlace::of_slot(end))
     })
 }
 
@@ -64,7 +65,7 @@ pub(crate) fn row_key_in(slot: usize, key: &Key) -> RowKey {
 }
 
 /// Parts the rows of `space` that are before `place` from the rest.
-pub(crate) fn first_row_key(space: Space, place: &Place) -> Vec<u8> {
+pub(crate) fn first_row_key(space: Space, place: &KeyPlace) -> Vec<u8> {
     let (slot, name) = match place.key.first().cmp(&Some(&(space as u8))) {
         Ordering::Less => (place.slot, &[][..]),
         Ordering::Equal => (place.slot, &place.key[1..]),

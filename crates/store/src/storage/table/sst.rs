@@ -32,14 +32,14 @@ pub(super) fn write(path: &Path, changes: Sorted<'_, '_>, options: &Options) -> 
 }
 
 fn fill(draft: &File, changes: Sorted<'_, '_>, options: &Options) -> Result<(), rocksdb::Error> {
-    let mut run = SstFileWriter::create(options);
-    run.open(format!("/proc/self/fd/{}", draft.as_raw_fd()))?;
+    let mut sst = SstFileWriter::create(options);
+    sst.open(format!("/proc/self/fd/{}", draft.as_raw_fd()))?;
     for (key, change) in changes {
         match change {
-            Change::Put([]) => run.delete(key)?,
-            Change::Put(row) => run.put(key, row)?,
-            Change::Merge(row) => run.merge(key, row)?,
+            Change::Put([]) => sst.delete(key)?,
+            Change::Put(row) => sst.put(key, row)?,
+            Change::Merge(row) => sst.merge(key, row)?,
         }
     }
-    run.finish()
+    sst.finish()
 }

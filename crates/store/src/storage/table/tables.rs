@@ -7,14 +7,14 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use super::compaction::{Merges, Turn};
+use super::compaction::{Compactions, Turn};
 use super::generation::{Generation, generations, has_rows, latest_adopted};
 use super::paced_deletion::PacedDeletion;
 use super::rocks::RocksTable;
 use super::tuning::Tuning;
 use crate::config::NodeConfig;
 use crate::shape::Group;
-use crate::storage::damage::{Fault, Place, Suspects};
+use crate::storage::damage::{DiskPart, Fault, Suspects};
 use crate::storage::durable::sync_directory;
 use crate::storage::{Header, Table};
 
@@ -44,7 +44,7 @@ impl Tables {
         let current = if home.try_exists()? { latest_adopted(&home)? } else { None };
         let current = current.ok_or_else(|| self.report_lost(group, &home))?;
         let row = RocksTable::peek_row(&home.join(current.to_string()), key, &self.tuning);
-        row.map_err(|fault| self.suspects.report(Place::Table(group), fault))
+        row.map_err(|fault| self.suspects.report(DiskPart::Table(group), fault))
     }
 
     /// `log` is the header of the group's log.
@@ -95,13 +95,14 @@ impl Tables {
              which may be put back empty",
             home.display()
         );
-        self.suspects.report(Place::Table(group), Fault::Corrupt(reason))
+        self.suspects.report(DiskPart::Table(group), Fault::Corrupt(reason))
     }
 
     fn open_generation(&self, group: Group, number: u64, new: bool) -> io::Result<Arc<RocksTable>> {
         let home = self.root.join(group.to_string());
         let generation = Generation { group, home, number, is_adopted: (!new).into() };
-        let (merges, suspects) = (Merges::taking(self.turn.clone()), self.suspects.clone());
-        Ok(Arc::new(RocksTable::open(generation, new, &self.tuning, merges, suspects)?))
+        let (compactions, suspects) =
+            (Compactions::taking(self.turn.clone()), self.suspects.clone());
+        Ok(Arc::new(RocksTable::open(generation, new, &self.tuning, compactions, suspects)?))
     }
 }

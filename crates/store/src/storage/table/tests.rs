@@ -43,7 +43,7 @@ fn a_table_is_merged_whole_only_in_its_turn_and_can_be_closed_while_it_waits() {
         let files = scratch.path().join(format!("tables/{GROUP}/0")).read_dir().unwrap();
         files.flatten().filter(|file| file.path().extension() == Some("sst".as_ref())).count()
     };
-    let ask_for_merge = || {
+    let ask_for_compaction = || {
         let table = tables.current(GROUP, Default::default()).unwrap();
         for _ in 0..2 {
             table.write(&mut [(&b"key"[..], Change::Put(b"row"))].into_iter()).unwrap();
@@ -56,8 +56,8 @@ fn a_table_is_merged_whole_only_in_its_turn_and_can_be_closed_while_it_waits() {
         table
     };
     let turn = tables.turn.whole.blocking_lock();
-    drop(ask_for_merge());
-    let _table = ask_for_merge();
+    drop(ask_for_compaction());
+    let _table = ask_for_compaction();
     assert!(run_count() > 1);
     drop(turn);
     until(|| run_count() == 1);

@@ -19,16 +19,16 @@ const COMPACTION_BYTES_PER_SECOND_MAX: i64 = 1 << 30;
 const PACING_INTERVAL_US: i64 = 5000;
 const MEMTABLE_BYTES_MAX: usize = 32 << 20;
 
-/// A merge takes at least this many runs, and then any older one that is no larger than they.
-const MERGED_RUNS_MIN: i32 = 16;
-/// Beyond this many, runs are merged whatever their sizes, since each costs every cache miss.
-const RUNS_WANTED_MAX: i32 = 28;
-/// Beyond this share of the oldest run, a table is merged whole. Only such merges
+/// A compaction takes at least this many sorted runs, and then any older one that is no larger than they.
+const COMPACTED_SORTED_RUNS_MIN: i32 = 16;
+/// Beyond this many, sorted runs are compacted whatever their sizes, since each costs every cache miss.
+const SORTED_RUNS_WANTED_MAX: i32 = 28;
+/// Beyond this share of the oldest sorted run, a table is compacted whole. Only such compactions
 /// [take turns](super::compaction), so this bounds the room that the others need.
 const NEWER_RUNS_PERCENT_MAX: u32 = 100;
 /// Beyond this many, checkpoints wait, and in the end so do claims.
-const RUNS_MAX: i32 = 48;
-/// A lookup tries every run, and should seldom read one in vain.
+const SORTED_RUNS_MAX: i32 = 48;
+/// A lookup tries every sorted run, and should seldom read one in vain.
 const FILTER_BITS_PER_KEY: f64 = 14.0;
 /// Fewer, larger pieces are found sooner, but cost more to read when they are not cached.
 const FILTER_PIECE_BYTES: usize = 16 << 10;
@@ -36,7 +36,7 @@ const FILTER_PIECE_BYTES: usize = 16 << 10;
 pub(super) struct Tuning {
     pub table: Options,
     /// For writing a sorted run that a table will ingest.
-    pub run: Options,
+    pub sst: Options,
 }
 
 impl Tuning {
@@ -46,39 +46,39 @@ impl Tuning {
         table.set_merge_operator("offers", merge_operands, combine_operands);
         table.set_compression_type(DBCompressionType::Lz4);
         table.set_keep_log_file_num(4);
-        // Its own log is begun again only at an opening, and would grow with every flush and merge.
+        // Its own log is begun again only at an opening, and would grow with every flush and compaction.
         table.set_log_level(LogLevel::Warn);
         // If RocksDB cannot start more, opening a table hangs for good.
         table.set_max_file_opening_threads(1);
         bound_memtables(&mut table, node, &cache);
         pace(&mut table, node)?;
 
-        // A run is small and soon merged, so its filter and index are kept whole, and at hand.
-        let (mut run, mut blocks) = (table.clone(), blocks(&cache));
-        run.set_block_based_table_factory(&blocks);
+        // A sorted run is small and soon compacted, so its filter and index are kept whole, and at hand.
+        let (mut sst, mut blocks) = (table.clone(), blocks(&cache));
+        sst.set_block_based_table_factory(&blocks);
         // A table's filters and indexes grow with its data, so they are cached in pieces.
         blocks.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
         blocks.set_partition_filters(true);
         blocks.set_metadata_block_size(FILTER_PIECE_BYTES);
         table.set_block_based_table_factory(&blocks);
-        Ok(Self { table, run })
+        Ok(Self { table, sst })
     }
 }
 
-/// Runs of like size are merged. With levels, each small run would rewrite a large one.
+/// Sorted runs of like size are compacted. With levels, each small sorted run would rewrite a large one.
 fn tiered() -> Result<Options, rocksdb::Error> {
     let mut options = Options::default().get_options_from_string(format!(
-        "compaction_options_universal={{min_merge_width={MERGED_RUNS_MIN};size_ratio=20;\
-         max_read_amp={RUNS_WANTED_MAX};max_size_amplification_percent={NEWER_RUNS_PERCENT_MAX};\
+        "compaction_options_universal={{min_merge_width={COMPACTED_SORTED_RUNS_MIN};size_ratio=20;\
+         max_read_amp={SORTED_RUNS_WANTED_MAX};max_size_amplification_percent={NEWER_RUNS_PERCENT_MAX};\
          allow_trivial_move=true}}"
     ))?;
     options.set_compaction_style(DBCompactionStyle::Universal);
-    // Each run that has a level of its own is cut into files, so that none is huge.
-    options.set_num_levels(RUNS_MAX);
-    options.set_level_zero_file_num_compaction_trigger(MERGED_RUNS_MIN);
-    options.set_level_zero_slowdown_writes_trigger(RUNS_MAX);
-    options.set_level_zero_stop_writes_trigger(RUNS_MAX);
-    // Only the number of runs says whether compaction is behind: one merge may be of any size.
+    // Each sorted run that has a level of its own is cut into files, so that none is huge.
+    options.set_num_levels(SORTED_RUNS_MAX);
+    options.set_level_zero_file_num_compaction_trigger(COMPACTED_SORTED_RUNS_MIN);
+    options.set_level_zero_slowdown_writes_trigger(SORTED_RUNS_MAX);
+    options.set_level_zero_stop_writes_trigger(SORTED_RUNS_MAX);
+    // Only the number of sorted runs says whether compaction is behind: one compaction may be of any size.
     options.set_soft_pending_compaction_bytes_limit(0);
     options.set_hard_pending_compaction_bytes_limit(0);
     Ok(options)
@@ -108,7 +108,7 @@ fn bound_memtables(options: &mut Options, node: &NodeConfig, cache: &Cache) {
 }
 
 fn pace(options: &mut Options, node: &NodeConfig) -> Result<(), rocksdb::Error> {
-    // Enough that a short merge or a flush never waits for a long merge to end.
+    // Enough that a short compaction or a flush never waits for a long compaction to end.
     let groups = Tier::ALL.map(|tier| node.shape.groups_per_node(tier) as i32);
     let (mut environment, groups) = (Env::new()?, groups.iter().sum());
     environment.set_low_priority_background_threads(groups * 3);
@@ -119,7 +119,7 @@ fn pace(options: &mut Options, node: &NodeConfig) -> Result<(), rocksdb::Error> 
     options.set_auto_tuned_ratelimiter(COMPACTION_BYTES_PER_SECOND_MAX, PACING_INTERVAL_US, 10);
     options.set_bytes_per_sync(WRITE_BYTES_MAX);
     options.set_writable_file_max_buffer_size(WRITE_BYTES_MAX);
-    // Or whoever drops the last cursor over a merged file would be the one to delete it.
+    // Or whoever drops the last cursor over a compacted file would be the one to delete it.
     options.set_avoid_unnecessary_blocking_io(true);
     Ok(())
 }
