@@ -13,7 +13,7 @@ Code was part of the meta log and its checkpoint. So each new connection fetched
 Code has a table of its own, and the log has a reference to it. A worker fetches only the bundle that it wants, 64 KiB to a call,
 and not on the connection that renews its tenure. A row is written in the commit that logs its request, and deleted by a later deployer whose replay shows that it is unused.
 
-The upload is one call, which [may take as long as its bytes keep moving](../../crates/postgres/src/transfer.rs). While it had 4 s, a bundle of 3.8 MB never crossed a link of 4 Mbit/s. It now takes 18 s.
+The upload is one call, which [may take as long as its bytes keep moving](../../crates/postgres/src/connection/transfer.rs). While it had 4 s, a bundle of 3.8 MB never crossed a link of 4 Mbit/s. It now takes 18 s.
 
 ## Test
 

@@ -37,7 +37,7 @@ to other servers, the new worker took them for a running cluster and exited. Eac
 ## While the live workers are down
 
 With no heartbeat, such a drill still took the live shard. Its worker has the same arguments, and reads the same bytes, as one after a real restore of that shard to other servers.
-No wait can tell them apart, so now the operator does. Each shard [remembers](../../crates/postgres/src/topology.rs) where workers found all the shards. If one is still where
+No wait can tell them apart, so now the operator does. Each shard [remembers](../../crates/postgres/src/rollback/topology.rs) where workers found all the shards. If one is still where
 it was and another is not, a worker writes nothing, and gives a code for `--confirm-shards`. That is a digest of the shards' lives and of the last generation that they remember.
 So it is no use for the next drill, or a second time, and it does not overrule a heartbeat. A drill with copies of all the shards is asked nothing, so nobody learns to confirm by habit.
 
@@ -91,7 +91,7 @@ catch a server that some URL has named, but not this one. A code is no answer: e
 ## A mark
 
 Both arguments assume that the drill's worker has the same arguments as a live one, and that a copy has the same bytes as its source. The operator knows better on both counts, and can say so at no cost to a failover.
-A copy is now [marked](../../crates/postgres/src/drill.rs), and `--drill` requires the mark on every connection, before anything is written. Other workers refuse it. So one slip is harmless: a live URL, a forgotten mark, or a forgotten flag.
+A copy is now [marked](../../crates/postgres/src/connection/drill.rs), and `--drill` requires the mark on every connection, before anything is written. Other workers refuse it. So one slip is harmless: a live URL, a forgotten mark, or a forgotten flag.
 Unlike a code, the mark is set where the copy is made, and not in answer to a refusal at a URL that may be wrong. Both tests now pass, and fail without the check.
 
 The mark is a comment on the schema. A column would have needed a migration before an old backup could be drilled, and a setting of the database needs a superuser. We did not mark the *live* shards instead, since a copy would inherit that.

@@ -47,7 +47,7 @@ We had thought that no worker could tell this from a replacement, since only the
 | Ask the URL's standbys on every call | A second round trip on each commit. Not built. |
 | **Ask them once for each replication connection** | Stateless, and covers all those cases. Chosen. |
 
-Neither end of a replication connection knows the other's process. So a [roll call](../../crates/postgres/src/roll_call.rs) notes the standby's receiver, lists the primary's senders of that name, logs a message, and waits until
+Neither end of a replication connection knows the other's process. So a [roll call](../../crates/postgres/src/standbys/roll_call.rs) notes the standby's receiver, lists the primary's senders of that name, logs a message, and waits until
 the same receiver has flushed it on the same timeline. Its connection was then in the list, and the name counts when all on the list have a commit. When one of them goes, the standby is asked again.
 Roll calls run beside the calls, one for each server, so a silent standby delays nothing.
 

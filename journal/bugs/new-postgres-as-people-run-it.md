@@ -16,7 +16,7 @@ We had tested only against servers that we set up ourselves, and took rustls and
 **The list.** One name is taken for the primary's if the list would otherwise be no majority, the URL names as many servers as the list, and not every name is following. A flag says the same for a URL that names a service.
 A flag with the primary's name would be wrong after a failover. To guess from a name that is absent would pass four servers of which one is down. To wait for two standbys would be safe, and would stop at the first failover.
 
-**Certificates.** rustls refuses a server's certificate of version 1, or one that is marked as an authority, and reads no common name. OpenSSL is banned from the build. So [those two kinds](../../crates/postgres/src/certificate.rs) are followed to a root
+**Certificates.** rustls refuses a server's certificate of version 1, or one that is marked as an authority, and reads no common name. OpenSSL is banned from the build. So [those two kinds](../../crates/postgres/src/connection/certificate.rs) are followed to a root
 by hand, with rustls's own signature algorithms, and never through an authority that limits names. All others are still rustls's to judge. Names are matched by libpq's rules.
 
 **Modes** are libpq's, with one exception. libpq ignores the name under `require`, and may ignore the authorities under weaker modes. Our docs had promised a full check whenever they are given, and that stays.
@@ -24,7 +24,7 @@ At first `verify-ca` skipped the name, and `require` with no file checked nothin
 Some services' certificates name no host, so `sslcheckname=0` skips the name, which no older URL can have said. `require` with no file trusts the system's authorities, or else channel binding if that is required: between them they cover the URLs that hosts hand out.
 `prefer` stays the default. It checks nothing, but it replaces plain text.
 
-**Parameters** are [parsed here](../../crates/postgres/src/parameters.rs), since the driver's parser cannot be told of others. One that asks for a check which we lack is refused.
+**Parameters** are [parsed here](../../crates/postgres/src/connection/parameters.rs), since the driver's parser cannot be told of others. One that asks for a check which we lack is refused.
 
 **Waiting.** An error in a handshake that is not the network's is a refusal. A primary whose first commit hangs says that it waits for standbys.
 

@@ -8,11 +8,12 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout_at};
 
-use crate::durability::Standbys;
-use crate::login::{Endpoint, Login};
-use crate::parameters::{Parameters, Server};
+use crate::binding::Binding;
+use crate::connection::login::{Endpoint, Login};
+use crate::connection::parameters::{Parameters, Server};
+use crate::connection::transfer::{Link, REPLY_TIMEOUT, in_time};
 use crate::session::Session;
-use crate::transfer::{Link, REPLY_TIMEOUT, in_time};
+use crate::standbys::durability::Standbys;
 use crate::{Config, Durability, Error};
 
 #[derive(Clone)]
@@ -84,6 +85,12 @@ impl Database {
             true => Error::Refused(refusals.join("; ")),
             false => Error::Unavailable(reasons.join("; ")),
         })
+    }
+
+    pub(crate) async fn connect_bound(&self, binding: &Binding) -> Result<Session, Error> {
+        let mut session = self.connect().await?;
+        session.bind(binding).await?;
+        Ok(session)
     }
 
     async fn connect_to(&self, endpoint: Endpoint) -> Result<Option<Session>, Error> {

@@ -82,3 +82,7 @@ pub(crate) fn bigint(number: u64) -> Result<i64, Error> {
 pub(crate) fn unsigned<T: TryFrom<i64>>(number: i64) -> Result<T, Error> {
     number.try_into().map_err(|_| Error::malformed("a number in the database"))
 }
+
+pub(crate) fn in_shard(index: u16) -> impl Fn(Error) -> Error {
+    move |error| error.at(&format!("PostgreSQL shard {index}"))
+}

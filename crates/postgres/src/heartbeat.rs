@@ -15,10 +15,10 @@ use futures::future::join_all;
 use leaseflow_protocol::store::RecordRequest;
 use tokio::time::sleep;
 
-use crate::batch::Batch;
+use crate::binding::Binding;
+use crate::calls::batch::Batch;
 use crate::database::Database;
-use crate::identity::in_shard;
-use crate::incarnation::Binding;
+use crate::error::in_shard;
 use crate::pool::Pool;
 use crate::{Config, Error};
 
@@ -32,7 +32,7 @@ const FIND_RIVAL: &str = "select beat_at from leaseflow.heartbeat \
     where incarnation <> all ($1) and life = current_setting('leaseflow.life') \
     and abs(date_part('epoch', now() - beat_at)) < $2";
 
-/// Takes a pool for each shard. Renewals go only to the first, and a lookout believes a deposed
+/// Takes a pool for each shard. Renewals go only to the first, and a restore check believes a deposed
 /// primary. So these calls may also be the only way to hear of a new one at the others.
 pub(crate) async fn keep_beating(pools: Vec<&Pool>) -> Infallible {
     loop {
@@ -62,7 +62,7 @@ async fn outlast_rival(
     binding: &Binding,
     config: &Config,
 ) -> Result<(), Error> {
-    let mut session = binding.connect(database).await?;
+    let mut session = database.connect_bound(binding).await?;
     let own = [binding.incarnation].into_iter().chain(config.predecessor);
     let own: Vec<_> = own.map(|incarnation| incarnation.to_string()).collect();
     let lifetime = config.patience.as_secs_f64() * LIFETIME_IN_PATIENCES;

@@ -7,42 +7,30 @@
 //! - No lock waits on a worker: a call is one statement, which commits before it replies.
 //! - No reply rests on what the standbys may lack. `session` sees to that, for every call.
 //!
+//! From the bottom up: a `connection` to a primary, whose `standbys` confirm its commits, is a
+//! `session`. A `database` opens sessions, a `pool` makes `calls` on them, and the `store` has pools
+//! for every shard. It opens once the `schema` and the guards in `rollback` and `heartbeat` allow it.
+//!
 //! Choosing a new primary is left to a failover tool. `docs/postgresql.md` says
 //! what that must guarantee.
 
-mod batch;
-mod certificate;
-mod claims;
-mod code;
+mod binding;
+mod calls;
+mod config;
+mod connection;
 mod database;
-mod drill;
-mod durability;
 mod error;
 mod heartbeat;
-mod identity;
-mod incarnation;
-mod journals;
-mod login;
-mod lookout;
-mod meta;
-mod migrations;
-mod parameters;
-mod place;
 mod pool;
-mod records;
-mod roll_call;
-mod roster;
-mod rows;
+mod rollback;
+mod schema;
 mod session;
-mod standby_list;
+mod standbys;
 mod store;
-mod tls;
-mod topology;
-mod transfer;
-mod version;
 
-pub use durability::Durability;
+pub use config::Config;
+pub use connection::parameters::defaults_from_environment;
 pub use error::Error;
-pub use parameters::defaults_from_environment;
-pub use roster::Rosters;
-pub use store::{Config, PostgresStore};
+pub use standbys::durability::Durability;
+pub use standbys::roster::Rosters;
+pub use store::PostgresStore;

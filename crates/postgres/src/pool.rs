@@ -19,14 +19,15 @@ use tokio::sync::{Mutex, OwnedMutexGuard, mpsc, oneshot};
 use tokio::time::sleep;
 
 use crate::Error;
-use crate::batch::Batch;
+use crate::binding::Binding;
+use crate::calls::batch::Batch;
+use crate::calls::meta::Replay;
 use crate::database::Database;
-use crate::identity::{Identity, in_shard};
-use crate::incarnation::Binding;
-use crate::lookout::Lookout;
-use crate::meta::Replay;
+use crate::error::in_shard;
+use crate::rollback::restore_check::RestoreCheck;
+use crate::schema::identity::Identity;
+use crate::schema::version::Versioning;
 use crate::session::Session;
-use crate::version::Versioning;
 
 const QUEUED_CALLS_MAX: usize = 8192;
 /// Each attempt to connect starts a process on every server.
@@ -40,12 +41,12 @@ type Turn = OwnedMutexGuard<Queue>;
 pub(crate) struct Pool(mpsc::Sender<(Batch, Caller)>);
 
 impl Pool {
-    /// Each batch first waits for the `lookouts`.
+    /// Each batch first waits for the `restore_checks`.
     pub(crate) fn start(
         database: &Database,
         identity: Identity,
         binding: Option<&Binding>,
-        lookouts: &[Lookout],
+        restore_checks: &[RestoreCheck],
         versioning: &Arc<Versioning>,
         connections: usize,
     ) -> Self {
@@ -58,7 +59,7 @@ impl Pool {
                 database,
                 identity,
                 binding: binding.cloned(),
-                lookouts: lookouts.to_vec(),
+                restore_checks: restore_checks.to_vec(),
                 versioning: versioning.clone(),
                 generation,
                 open: None,
@@ -112,7 +113,7 @@ struct Connection {
     database: Database,
     identity: Identity,
     binding: Option<Binding>,
-    lookouts: Vec<Lookout>,
+    restore_checks: Vec<RestoreCheck>,
     versioning: Arc<Versioning>,
     /// The pool's. It rises when a connection fails, and the older ones are then dropped.
     generation: Arc<AtomicU64>,
@@ -159,7 +160,7 @@ impl Connection {
         if let Some(halt) = self.versioning.halt.get() {
             return Err(halt.clone());
         }
-        Lookout::consult(&self.lookouts).await?;
+        RestoreCheck::consult(&self.restore_checks).await?;
         let generation = self.generation.load(Relaxed);
         let mut open = match self.open.take().filter(|open| open.generation == generation) {
             Some(open) => open,
@@ -167,7 +168,7 @@ impl Connection {
                 let mut session = self.database.connect().await?;
                 self.identity.confirm(&mut session).await?;
                 if let Some(binding) = &self.binding {
-                    binding.bind(&mut session).await?;
+                    session.bind(binding).await?;
                 }
                 Open { session, replay: Replay::new(self.versioning.clone()), generation }
             }

@@ -24,12 +24,13 @@ use tokio::time::sleep;
 use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{Row, Statement};
 
-use crate::durability::{STANDING, Standbys};
-use crate::incarnation::{Binding, LIFE};
-use crate::login::{Connection, Endpoint};
-use crate::roster::Barrier;
-use crate::transfer::{REPLY_TIMEOUT, in_time};
-use crate::{Error, drill};
+use crate::Error;
+use crate::binding::{Binding, LIFE};
+use crate::connection::drill;
+use crate::connection::login::{Connection, Endpoint};
+use crate::connection::transfer::{REPLY_TIMEOUT, in_time};
+use crate::standbys::durability::{STANDING, Standbys};
+use crate::standbys::roster::Barrier;
 
 /// The timeouts end the backends of workers that have given up or vanished. The
 /// planner's settings keep every plan on an index, and so its locks in key order.
@@ -93,6 +94,18 @@ impl Session {
         client.query_typed(END_ABANDONED_WAITS, &[(&patience, Type::FLOAT8)]).await?;
         let prepared = HashMap::new();
         Ok(Some(Self { connection, endpoint, standbys, binding: None, prepared, turn: None }))
+    }
+
+    /// Fails unless this is the same life of the shard, and makes later calls do so too.
+    pub(crate) async fn bind(&mut self, binding: &Binding) -> Result<(), Error> {
+        self.binding = Some(binding.clone());
+        let sql = "select set_config('leaseflow.incarnation', $1, false), \
+            set_config('leaseflow.life', $2, false), \
+            set_config('leaseflow.found_incarnation', $3, false), \
+            set_config('leaseflow.copy', name, false) from leaseflow.this_copy";
+        let Binding { incarnation, life, .. } = binding;
+        let found = life.sealed_by.as_deref().unwrap_or_default();
+        self.call(sql, &[&incarnation.to_string(), &life.name, &found]).await.map(drop)
     }
 
     /// Keeps `turn` until the next statement has run, but not while its barrier waits.

@@ -3,11 +3,9 @@
 //! Renewals, appends and claims each have pools of their own, so that none of them
 //! waits behind another, or behind a write-back.
 
-use std::collections::BTreeMap;
 use std::future::{pending, ready};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use futures::TryFutureExt;
 use futures::future::{BoxFuture, try_join_all};
@@ -16,18 +14,20 @@ use leaseflow_protocol::store::{
     Incarnation, JournalRequest, Layout, MetaRequest, PendingRaise, PendingReply, RecordRequest,
     Reply, Request, Store, Unavailable,
 };
-use leaseflow_protocol::version::{ClusterVersion, Versions};
+use leaseflow_protocol::version::ClusterVersion;
 
-use crate::batch::Batch;
+use crate::binding::Binding;
+use crate::calls::batch::Batch;
+use crate::connection::transfer::Link;
 use crate::database::Database;
-use crate::identity::{self, Identity, in_shard};
-use crate::incarnation::Binding;
-use crate::lookout::Lookout;
+use crate::error::in_shard;
 use crate::pool::Pool;
-use crate::topology::Survey;
-use crate::transfer::Link;
-use crate::version::Versioning;
-use crate::{Durability, Error, Rosters, heartbeat};
+use crate::rollback::incarnation;
+use crate::rollback::restore_check::RestoreCheck;
+use crate::rollback::topology::Survey;
+use crate::schema::identity::{self, Identity};
+use crate::schema::version::Versioning;
+use crate::{Config, Error, heartbeat};
 
 /// With two, an append need not wait for the one before it to be replicated.
 const APPEND_CONNECTIONS: usize = 2;
@@ -37,57 +37,6 @@ const CLAIM_CONNECTIONS: usize = 4;
 const BACKGROUND_CONNECTIONS: usize = 4;
 /// A larger write-back is shared among those connections.
 const WRITE_BACK_IMAGES_MAX: usize = 256;
-/// A worker whose appends wait several times as long is expired.
-const PATIENCE_DEFAULT: Duration = Duration::from_secs(1);
-
-/// Where the store is, and what is asked of it.
-#[derive(Clone)]
-pub struct Config {
-    /// One for each shard, always in the same order. Each names all the shard's servers.
-    pub urls: Vec<String>,
-    /// Connection parameters, by libpq's names, for the URLs that lack them.
-    pub defaults: BTreeMap<String, String>,
-    /// The cluster that must be there already, if it is known.
-    pub cluster_id: Option<u64>,
-    /// What a commit must mean.
-    pub durability: Durability,
-    /// An operator's word that `synchronous_standby_names` has an entry for the primary itself.
-    pub is_primary_listed: bool,
-    /// What is known of each shard's standbys. Clones share it, so that it outlasts a failover.
-    pub rosters: Rosters,
-    /// Whether every shard must be marked as a drill's copy. If not, none may be.
-    pub is_drill: bool,
-    /// Whether calls are to fail once the store is another incarnation, as a worker's must.
-    pub is_bound_to_incarnation: bool,
-    /// If so, how long appends wait for another shard to say whether it has been restored.
-    pub patience: Duration,
-    /// The incarnation that this worker has seen end, whose other workers it need not wait for.
-    pub predecessor: Option<Incarnation>,
-    /// The code in a refusal, by which an operator says that those shards belong together.
-    pub confirmation: Option<String>,
-    /// What this worker speaks.
-    pub versions: Versions,
-}
-
-impl Config {
-    /// Takes any cluster, and demands that commits reach a majority.
-    pub fn new(urls: Vec<String>) -> Self {
-        Self {
-            urls,
-            defaults: BTreeMap::new(),
-            cluster_id: None,
-            durability: Durability::Majority,
-            is_primary_listed: false,
-            rosters: Rosters::default(),
-            is_drill: false,
-            is_bound_to_incarnation: false,
-            patience: PATIENCE_DEFAULT,
-            predecessor: None,
-            confirmation: None,
-            versions: Versions::own(),
-        }
-    }
-}
 
 /// A worker's connections to every shard.
 pub struct PostgresStore {
@@ -103,7 +52,7 @@ pub struct PostgresStore {
 struct Pools {
     link: Arc<Link>,
     /// On all the other shards.
-    lookouts: Arc<[Lookout]>,
+    restore_checks: Arc<[RestoreCheck]>,
     appends: Pool,
     claims: Pool,
     background: Pool,
@@ -120,7 +69,7 @@ impl PostgresStore {
         let count = databases.len() as u16;
         let mut bindings = Vec::new();
         if config.is_bound_to_incarnation {
-            bindings = Binding::to_all(&databases).await?;
+            bindings = incarnation::bindings(&databases).await?;
         }
         if bindings.len() > 1 {
             Versioning::check(&databases, config.versions).await?;
@@ -129,28 +78,29 @@ impl PostgresStore {
         // Only now, since a shard that is named by mistake must be left as it is.
         let versioning = Arc::new(Versioning::open(&databases, config.versions).await?);
         let identity = |index| Identity { cluster_id, index, count };
-        let lookout = |(index, (database, binding))| {
-            Lookout::start(database, identity(index), binding, config.patience)
+        let check = |(index, (database, binding))| {
+            RestoreCheck::start(database, identity(index), binding, config.patience)
         };
-        let lookouts: Vec<_> = (0..).zip(databases.iter().zip(&bindings)).map(lookout).collect();
+        let restore_checks: Vec<_> =
+            (0..).zip(databases.iter().zip(&bindings)).map(check).collect();
         let others = |index| -> Arc<[_]> {
-            let others = (0..).zip(&lookouts).filter(|(other, _)| *other != index);
-            others.map(|(_, lookout)| lookout.clone()).collect()
+            let others = (0..).zip(&restore_checks).filter(|(other, _)| *other != index);
+            others.map(|(_, check)| check.clone()).collect()
         };
-        let pool = |index: u16, lookouts: &[Lookout], connections| {
+        let pool = |index: u16, restore_checks: &[RestoreCheck], connections| {
             let place = usize::from(index);
             Pool::start(
                 &databases[place],
                 identity(index),
                 bindings.get(place),
-                lookouts,
+                restore_checks,
                 &versioning,
                 connections,
             )
         };
         let pools = |index| Pools {
             link: databases[usize::from(index)].link(),
-            lookouts: others(index),
+            restore_checks: others(index),
             appends: pool(index, &others(index), APPEND_CONNECTIONS),
             claims: pool(index, &[], CLAIM_CONNECTIONS),
             background: pool(index, &[], BACKGROUND_CONNECTIONS),
@@ -171,13 +121,13 @@ impl PostgresStore {
     }
 
     /// Clients are given these replies with no append, and with no call to the other shards.
-    fn lookouts_for(&self, request: &Request) -> Option<Arc<[Lookout]>> {
+    fn restore_checks_for(&self, request: &Request) -> Option<Arc<[RestoreCheck]>> {
         let shard = match request {
             Request::Meta(MetaRequest::Deployments) => 0,
             Request::Records(shard, RecordRequest::Read(_)) => usize::from(shard.0),
             _ => return None,
         };
-        Some(self.shards.get(shard)?.lookouts.clone())
+        Some(self.shards.get(shard)?.restore_checks.clone())
     }
 
     fn pool_for(&self, request: &Request) -> Option<&Pool> {
@@ -252,14 +202,16 @@ impl Store for PostgresStore {
         let Some(pool) = self.pool_for(&request) else {
             return Box::pin(ready(Err(Unavailable("there is no such shard".to_owned()))));
         };
-        let lookouts = self.lookouts_for(&request);
+        let restore_checks = self.restore_checks_for(&request);
         let reply = match Batch::new(request) {
             Batch::Records(RecordRequest::WriteBack(images)) => write_back(pool, images),
             batch => pool.call(batch),
         };
-        let Some(lookouts) = lookouts else { return reply };
+        let Some(restore_checks) = restore_checks else { return reply };
         Box::pin(async move {
-            Lookout::consult(&lookouts).await.map_err(|error| Unavailable(error.to_string()))?;
+            RestoreCheck::consult(&restore_checks)
+                .await
+                .map_err(|error| Unavailable(error.to_string()))?;
             reply.await
         })
     }

@@ -20,9 +20,9 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::Error;
+use crate::binding::Binding;
 use crate::database::Database;
-use crate::identity::Identity;
-use crate::incarnation::Binding;
+use crate::schema::identity::Identity;
 use crate::session::Session;
 
 /// Patience is counted in these, so that a pause of this process is not taken for a shard's silence.
@@ -36,14 +36,14 @@ const SILENT: u64 = u64::MAX;
 
 /// Watches one shard. Its connection closes once every clone is dropped.
 #[derive(Clone)]
-pub(crate) struct Lookout {
+pub(crate) struct RestoreCheck {
     binding: Arc<Binding>,
     /// The number of the last request for a look. Those that come during one share the next.
     requested: watch::Sender<u64>,
     served: watch::Receiver<u64>,
 }
 
-impl Lookout {
+impl RestoreCheck {
     pub(crate) fn start(
         database: &Database,
         identity: Identity,
@@ -127,7 +127,7 @@ impl Connection {
         let mut session = self.database.connect().await?;
         session.run_script(SET_UP).await?;
         self.identity.confirm(&mut session).await?;
-        self.binding.bind(&mut session).await?;
+        session.bind(&self.binding).await?;
         Ok(session)
     }
 }

@@ -11,9 +11,9 @@ use tokio_postgres::types::{PgLsn, Type};
 use tokio_postgres::{Client, Row};
 
 use crate::Error;
-use crate::login::Connection;
-use crate::parameters::{Parameters, Server};
-use crate::roster::{Role, Start};
+use crate::connection::login::Connection;
+use crate::connection::parameters::{Parameters, Server};
+use crate::standbys::roster::{Role, Start};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 

@@ -8,9 +8,9 @@ use leaseflow_protocol::store::{Listing, RecordRequest, Reply, Traces};
 use leaseflow_protocol::{Key, Tenure, Value};
 
 use crate::Error;
-use crate::claims::Claims;
+use crate::calls::claims::Claims;
+use crate::calls::rows::{Stored, decode_key, in_order_of, newest_by_key, sorted};
 use crate::error::unsigned;
-use crate::rows::{Stored, decode_key, in_order_of, newest_by_key, sorted};
 use crate::session::Session;
 
 pub(crate) async fn call(session: &mut Session, request: RecordRequest) -> Result<Reply, Error> {

@@ -11,11 +11,12 @@ use tokio::time::{sleep, timeout};
 use tokio_postgres::Row;
 use tokio_postgres::types::{FromSql, PgLsn};
 
-use crate::login::{Endpoint, Login};
-use crate::roster::{Barrier, Roster, Sender, Start};
-use crate::standby_list::StandbyList;
-use crate::transfer::in_time;
-use crate::{Error, roll_call};
+use crate::Error;
+use crate::connection::login::{Endpoint, Login};
+use crate::connection::transfer::in_time;
+use crate::standbys::roll_call;
+use crate::standbys::roster::{Barrier, Roster, Sender, Start};
+use crate::standbys::standby_list::StandbyList;
 
 /// Gives the row for [`Standbys::lack`].
 /// A server that allows no standbys waits for none, whichever it names.

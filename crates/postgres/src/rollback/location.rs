@@ -1,11 +1,11 @@
 //! Where a worker found one shard, and whether that is where an earlier worker did.
 //!
 //! Nothing here is certain, since names change and copies share all their bytes. So each question says
-//! which way it errs. What follows from the answers is for [`topology`](crate::topology) to decide.
+//! which way it errs. What follows from the answers is for [`topology`](crate::rollback::topology) to decide.
 
 use crate::Error;
+use crate::binding::{Binding, start_in, tables_in};
 use crate::database::Database;
-use crate::incarnation::{Binding, start_in, tables_in};
 use crate::session::Session;
 
 const SERVER: &str = "select concat_ws(':', inet_server_addr(), inet_server_port()), \
@@ -13,7 +13,7 @@ const SERVER: &str = "select concat_ws(':', inet_server_addr(), inet_server_port
 const SYSTEM: &str = "select system_identifier::text from pg_control_system()";
 
 /// One shard, as one worker found it.
-pub(crate) struct Place {
+pub(crate) struct Location {
     pub life: String,
     /// PostgreSQL's system identifier, which standbys and copies of disks share. Empty if the user may not ask.
     pub system: String,
@@ -25,7 +25,7 @@ pub(crate) struct Place {
     pub addresses: Vec<String>,
 }
 
-impl Place {
+impl Location {
     pub(crate) async fn of(
         database: &Database,
         binding: &Binding,

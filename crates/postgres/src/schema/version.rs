@@ -10,10 +10,12 @@ use leaseflow_protocol::compat::Unreadable;
 use leaseflow_protocol::version::{ClusterVersion, Versions};
 use tokio::sync::SetOnce;
 
+use crate::Error;
 use crate::database::Database;
-use crate::identity::{in_shard, is_unused};
+use crate::error::in_shard;
+use crate::schema::identity::is_unused;
+use crate::schema::migrations;
 use crate::session::Session;
-use crate::{Error, migrations};
 
 /// What all of one worker's connections know of versions.
 pub(crate) struct Versioning {

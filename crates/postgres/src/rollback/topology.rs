@@ -24,17 +24,17 @@ use tokio_postgres::Row;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Error;
+use crate::binding::Binding;
 use crate::database::Database;
-use crate::identity::in_shard;
-use crate::incarnation::Binding;
-use crate::place::Place;
+use crate::error::in_shard;
+use crate::rollback::location::Location;
 
 /// A row of `leaseflow.topologies`.
 struct Topology {
     generation: i64,
     incarnation: String,
     retired_through: i64,
-    places: Vec<Place>,
+    locations: Vec<Location>,
 }
 
 impl Topology {
@@ -46,7 +46,7 @@ impl Topology {
         let (lives, systems) = (column("lives")?, column("systems")?);
         let (primaries, addresses) = (column("primaries")?, column("addresses")?);
         let backends = column("backends")?;
-        let place = |shard: usize| Place {
+        let location = |shard: usize| Location {
             life: lives[shard].clone(),
             system: systems[shard].clone(),
             primary: primaries[shard].clone(),
@@ -57,7 +57,7 @@ impl Topology {
             generation: row.try_get("generation")?,
             incarnation: row.try_get("incarnation")?,
             retired_through: row.try_get("retired_through")?,
-            places: (0..shards).map(place).collect(),
+            locations: (0..shards).map(location).collect(),
         })
     }
 }
@@ -68,7 +68,7 @@ pub(crate) struct Survey<'a> {
     bindings: &'a [Binding],
     /// The incarnation that served this worker, if it was running.
     predecessor: Option<String>,
-    places: Vec<Place>,
+    locations: Vec<Location>,
     memories: Vec<Vec<Topology>>,
 }
 
@@ -81,7 +81,7 @@ impl<'a> Survey<'a> {
     ) -> Result<Self, Error> {
         let predecessor = predecessor.map(|incarnation| incarnation.to_string());
         let mut survey =
-            Self { databases, bindings, predecessor, places: Vec::new(), memories: Vec::new() };
+            Self { databases, bindings, predecessor, locations: Vec::new(), memories: Vec::new() };
         for (index, (database, binding)) in (0..).zip(databases.iter().zip(bindings)) {
             survey.add(database, binding).await.map_err(in_shard(index))?;
         }
@@ -89,12 +89,12 @@ impl<'a> Survey<'a> {
     }
 
     async fn add(&mut self, database: &Database, binding: &Binding) -> Result<(), Error> {
-        let mut session = binding.connect(database).await?;
+        let mut session = database.connect_bound(binding).await?;
         let sql = "select * from leaseflow.topologies where generation >= 0";
         let rows = session.call(sql, &[]).await?;
         let memory = rows.iter().map(|row| Topology::decode(row, self.databases.len()));
         self.memories.push(memory.collect::<Result<_, _>>()?);
-        self.places.push(Place::of(database, binding, &mut session).await?);
+        self.locations.push(Location::of(database, binding, &mut session).await?);
         Ok(())
     }
 
@@ -115,10 +115,11 @@ impl<'a> Survey<'a> {
         for original in self.originals().filter(has_a_say) {
             let follows_names = self.predecessor.is_some()
                 && (self.served_at(original).is_some() || !self.may_be_current(original));
-            for (index, place) in self.places.iter().enumerate() {
-                let known: Vec<_> = self.latest(original).map(|all| &all.places[index]).collect();
-                let is_still = |known: &&Place| {
-                    place.is_at(known) && (follows_names || !place.may_be_made_anew(known))
+            for (index, location) in self.locations.iter().enumerate() {
+                let known: Vec<_> =
+                    self.latest(original).map(|all| &all.locations[index]).collect();
+                let is_still = |known: &&Location| {
+                    location.is_at(known) && (follows_names || !location.may_be_made_anew(known))
                 };
                 if !known.iter().chain(&self.aliases(original, index)).any(is_still) {
                     let (was, advice) = (known[0].addresses.join(", "), self.advice());
@@ -143,7 +144,7 @@ impl<'a> Survey<'a> {
         for (index, Binding { life, .. }) in self.bindings.iter().enumerate() {
             let has_gone_on = |original: usize| {
                 let memory = self.memories[original].iter();
-                let together = memory.filter(|known| known.places[index].life == life.name);
+                let together = memory.filter(|known| known.locations[index].life == life.name);
                 let then = together.map(|known| known.retired_through).max();
                 let now = self.bindings[original].life.retired_through;
                 life.sealed_through < now && then.is_some_and(|then| then < now)
@@ -163,17 +164,18 @@ impl<'a> Survey<'a> {
         let (last, own) = (self.last_generation(), self.bindings[0].incarnation.to_string());
         let mut latest = self.memories.iter().flatten().filter(|known| known.generation == last);
         let generation = last + i64::from(latest.any(|known| known.incarnation != own));
-        let column = |field: fn(&Place) -> String| Vec::from_iter(self.places.iter().map(field));
-        let lives = column(|place| place.life.clone());
-        let systems = column(|place| place.system.clone());
-        let primaries = column(|place| place.primary.clone());
-        let backends = column(|place| place.backend.clone());
-        let addresses = column(|place| place.addresses.join("\n"));
+        let column =
+            |field: fn(&Location) -> String| Vec::from_iter(self.locations.iter().map(field));
+        let lives = column(|location| location.life.clone());
+        let systems = column(|location| location.system.clone());
+        let primaries = column(|location| location.primary.clone());
+        let backends = column(|location| location.backend.clone());
+        let addresses = column(|location| location.addresses.join("\n"));
         for (index, (database, binding)) in (0..).zip(self.databases.iter().zip(self.bindings)) {
             let joining = async {
                 let sql = "call leaseflow.join_with($1, $2, $3, $4, $5, $6, $7)";
                 let retired = binding.life.retired_through;
-                let mut session = binding.connect(database).await?;
+                let mut session = database.connect_bound(binding).await?;
                 session
                     .call(
                         sql,
@@ -204,13 +206,13 @@ impl<'a> Survey<'a> {
 
     /// The shards that may be where they remember themselves, or are the only ones not from dumps.
     fn originals(&self) -> impl Iterator<Item = usize> {
-        (0..self.places.len()).filter(|&shard| {
+        (0..self.locations.len()).filter(|&shard| {
             self.latest(shard).any(|known| {
-                let (place, was) = (&self.places[shard], &known.places[shard]);
-                let mut all = self.places.iter().zip(&known.places);
-                place.may_be(was)
-                    || self.predecessor.is_some() && place.is_at(was)
-                    || place.has_tables_of(was) && !all.all(|(now, was)| now.has_tables_of(was))
+                let (location, was) = (&self.locations[shard], &known.locations[shard]);
+                let mut all = self.locations.iter().zip(&known.locations);
+                location.may_be(was)
+                    || self.predecessor.is_some() && location.is_at(was)
+                    || location.has_tables_of(was) && !all.all(|(now, was)| now.has_tables_of(was))
             })
         })
     }
@@ -219,11 +221,11 @@ impl<'a> Survey<'a> {
     /// shard's generation may be higher and yet of another history. It is of the same one if it has this
     /// very life, as when a worker died before it told this shard of a topology that it told another.
     fn may_be_current(&self, shard: usize) -> bool {
-        let (place, generation) = (&self.places[shard], self.generation(shard));
+        let (location, generation) = (&self.locations[shard], self.generation(shard));
         let is_later = |known: &Topology| {
-            known.places[shard].life == place.life && Some(known.generation) > generation
+            known.locations[shard].life == location.life && Some(known.generation) > generation
         };
-        self.latest(shard).any(|known| place.has_tables_of(&known.places[shard]))
+        self.latest(shard).any(|known| location.has_tables_of(&known.locations[shard]))
             && !self.memories.iter().flatten().any(is_later)
     }
 
@@ -235,19 +237,20 @@ impl<'a> Survey<'a> {
 
     /// Where `original` has known `shard` since it served this worker, or nothing if that has moved.
     /// Workers that know it by other names may have been alone in joining since.
-    fn aliases(&self, original: usize, shard: usize) -> Vec<&Place> {
+    fn aliases(&self, original: usize, shard: usize) -> Vec<&Location> {
         let Some(served_at) = self.served_at(original) else { return Vec::new() };
         let mut generations = BTreeMap::<_, Vec<_>>::new();
         for known in self.memories[original].iter().filter(|known| known.generation >= served_at) {
-            generations.entry(known.generation).or_default().push(&known.places[shard]);
+            generations.entry(known.generation).or_default().push(&known.locations[shard]);
         }
-        let mut aliases = Vec::<&Place>::new();
-        for places in generations.into_values() {
-            let has_stayed = |place: &&Place| aliases.iter().any(|known| place.is_at(known));
-            if !aliases.is_empty() && !places.iter().any(has_stayed) {
+        let mut aliases = Vec::<&Location>::new();
+        for locations in generations.into_values() {
+            let has_stayed =
+                |location: &&Location| aliases.iter().any(|known| location.is_at(known));
+            if !aliases.is_empty() && !locations.iter().any(has_stayed) {
                 return Vec::new();
             }
-            aliases.extend(places);
+            aliases.extend(locations);
         }
         aliases
     }

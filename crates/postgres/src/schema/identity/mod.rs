@@ -8,17 +8,17 @@ mod tests;
 
 use crate::Error;
 use crate::database::Database;
-use crate::error::unsigned;
-use crate::migrations::{FIRST_SCHEMA, VERSIONED_SCHEMA};
+use crate::error::{in_shard, unsigned};
+use crate::schema::migrations::{FIRST_SCHEMA, VERSIONED_SCHEMA};
 use crate::session::Session;
 
-/// Never to change. See [`migrations`](crate::migrations).
+/// Never to change. See [`migrations`](crate::schema::migrations).
 const SCHEMA: &str = concat!(
-    include_str!("../../sql/shard.sql"),
-    include_str!("../../sql/meta.sql"),
-    include_str!("../../sql/journals.sql"),
-    include_str!("../../sql/records.sql"),
-    include_str!("../../sql/claims.sql"),
+    include_str!("../../../sql/shard.sql"),
+    include_str!("../../../sql/meta.sql"),
+    include_str!("../../../sql/journals.sql"),
+    include_str!("../../../sql/records.sql"),
+    include_str!("../../../sql/claims.sql"),
 );
 const FIND_TABLES: &str =
     "select from pg_tables where schemaname = 'leaseflow' and tablename = 'shard'";
@@ -93,10 +93,6 @@ pub(crate) async fn establish(databases: &[Database], expected: Option<u64>) -> 
 pub(crate) async fn is_unused(session: &mut Session) -> Result<bool, Error> {
     let end = session.call("select last = 0 from leaseflow.meta_end", &[]).await?.pop();
     Ok(end.ok_or_else(Error::not_loaded)?.try_get(0)?)
-}
-
-pub(crate) fn in_shard(index: u16) -> impl Fn(Error) -> Error {
-    move |error| error.at(&format!("PostgreSQL shard {index}"))
 }
 
 async fn read_or_create(session: &mut Session, new: Option<Identity>) -> Result<Identity, Error> {

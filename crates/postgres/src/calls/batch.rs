@@ -6,10 +6,12 @@ use leaseflow_protocol::store::{
 use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{Tenure, Value};
 
-use crate::claims::Claims;
-use crate::meta::Replay;
+use crate::Error;
+use crate::calls::claims::Claims;
+use crate::calls::meta::Replay;
+use crate::calls::{journals, records};
+use crate::schema::version;
 use crate::session::Session;
-use crate::{Error, journals, records, version};
 
 const META_REQUESTS_MAX: usize = 16;
 const ENTRIES_MAX: usize = 16;

@@ -7,7 +7,7 @@ use leaseflow_protocol::store::{Claimed, Reply};
 use leaseflow_protocol::{AfterImage, Key, Tenure};
 
 use crate::Error;
-use crate::rows::{in_order_of, newest_by_key, sorted};
+use crate::calls::rows::{in_order_of, newest_by_key, sorted};
 use crate::session::Session;
 
 /// A call takes no more claims once it has this many keys.

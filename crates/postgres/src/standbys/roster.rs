@@ -3,7 +3,7 @@
 //! A copy of a standby has its name, and PostgreSQL counts both, though no failover asks the copy. So a
 //! name is not enough:
 //!
-//! - If the URL names all the shard's servers, a connection counts once a [roll call](crate::roll_call)
+//! - If the URL names all the shard's servers, a connection counts once a [roll call](crate::standbys::roll_call)
 //!   has shown that it is one of theirs.
 //! - If not, a name counts once all its connections have a commit, unless each has been seen at work beside an older one.
 

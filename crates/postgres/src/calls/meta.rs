@@ -12,10 +12,10 @@ use leaseflow_protocol::compat::{Unreadable, decode_stamped, stamped, v19};
 use leaseflow_protocol::store::{MetaRequest, Reply};
 
 use crate::Error;
-use crate::code::{self, Reference};
+use crate::calls::code::{self, Reference};
 use crate::error::unsigned;
+use crate::schema::version::Versioning;
 use crate::session::Session;
-use crate::version::Versioning;
 
 /// Whoever logs a request whose number is a multiple of this saves a checkpoint.
 const CHECKPOINT_INTERVAL: i64 = 1024;

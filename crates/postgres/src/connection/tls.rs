@@ -17,8 +17,8 @@ use tokio_postgres::config::{ChannelBinding, SslMode, SslNegotiation};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use crate::Error;
-use crate::certificate::{Trust, Verifier};
-use crate::parameters::Parameters;
+use crate::connection::certificate::{Trust, Verifier};
+use crate::connection::parameters::Parameters;
 
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Mode {

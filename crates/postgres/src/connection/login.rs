@@ -14,9 +14,9 @@ use tokio_postgres::{AsyncMessage, Client, Config};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Error;
-use crate::parameters::{Parameters, Server};
-use crate::tls::Tls;
-use crate::transfer::{Link, Meter, in_time};
+use crate::connection::parameters::{Parameters, Server};
+use crate::connection::tls::Tls;
+use crate::connection::transfer::{Link, Meter, in_time};
 
 /// One of the addresses of one of a URL's servers.
 #[derive(Clone, Copy)]

@@ -1,0 +1,9 @@
+//! The store contract's requests, each as a call to its procedure in `sql/`.
+
+pub(crate) mod batch;
+pub(crate) mod claims;
+pub(crate) mod code;
+pub(crate) mod journals;
+pub(crate) mod meta;
+pub(crate) mod records;
+pub(crate) mod rows;

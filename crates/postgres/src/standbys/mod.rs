@@ -1,0 +1,6 @@
+//! Whether enough of a primary's own standbys have a commit.
+
+pub(crate) mod durability;
+pub(crate) mod roll_call;
+pub(crate) mod roster;
+pub(crate) mod standby_list;
