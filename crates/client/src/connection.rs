@@ -21,7 +21,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::sleep;
 
 use crate::endpoint::{Endpoint, Link, Stream};
-use crate::pool::Routes;
+use crate::routes::Routes;
 use crate::table::{TIMEOUT_MAX, Table, Waiting};
 use crate::{Answer, Code, Credentials, Error, Operation, Problem};
 

@@ -21,9 +21,11 @@ mod client;
 mod connection;
 mod credentials;
 mod endpoint;
+mod error;
 mod pace;
 mod plain;
 mod pool;
+mod routes;
 mod table;
 
 pub use body::Download;
@@ -31,6 +33,7 @@ pub use budget::RetryBudget;
 pub use client::{Client, new_id};
 pub use connection::Connection;
 pub use credentials::Credentials;
+pub use error::Error;
 pub use leaseflow_net::unix_ms;
 pub use leaseflow_protocol::access::{Scope, TokenSpec};
 pub use leaseflow_protocol::admin::{
@@ -39,23 +42,3 @@ pub use leaseflow_protocol::admin::{
 pub use leaseflow_protocol::request::{Answer, Code, Operation, Outcome, Problem};
 pub use leaseflow_protocol::{Id, IdWindow, Value};
 pub use pool::Pool;
-
-/// Why a call gave no result.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Error {
-    /// No worker is at the address given. Nothing was sent.
-    #[error("{0}")]
-    Address(String),
-    /// The request had no effects, and never will.
-    #[error("{}", .0.message)]
-    Refused(Problem),
-    /// The request may have taken effect, or may yet.
-    #[error("{}", .0.message)]
-    Unknown(Problem),
-    /// Nothing ran, because the id already belongs to another request.
-    #[error("{}; use a new id", Problem::id_reused().message)]
-    IdReused {
-        /// The outcome of that first use.
-        original: Outcome,
-    },
-}

@@ -12,12 +12,13 @@ use std::path::{self, Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use leaseflow_client::Credentials;
 use serde::{Deserialize, Serialize};
 use tokio::process::Child;
 
 use crate::node::POLL_INTERVAL;
 use crate::ports::wait_for_ports;
-use crate::{Node, Role, Spec, postgres};
+use crate::{Node, Role, Spec, postgres, secrets};
 
 const MANIFEST: &str = "cluster.json";
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -56,7 +57,7 @@ impl Cluster {
             }
         }
         if cluster.spec.secured && !cluster.token_file().exists() {
-            cluster.make_first_token().await?;
+            secrets::make_first_token(&cluster.dir, &cluster.worker_urls()).await?;
         }
         started.0.clear();
         Ok(cluster)
@@ -99,7 +100,7 @@ impl Cluster {
             ensure!(!node.is_postgres(), "PostgreSQL cannot grow; pass a new --dir");
             wait_for_ports(&node).await?;
             if self.spec.secured {
-                self.issue_certificate(&node)?;
+                secrets::issue_certificate(&self.dir, &node)?;
             }
             self.nodes.insert(if role == Role::Worker { index } else { self.nodes.len() }, node);
         }
@@ -144,6 +145,21 @@ impl Cluster {
     pub fn postgres_shards(&self) -> impl Iterator<Item = &[Node]> {
         let first = self.nodes.iter().position(Node::is_postgres).unwrap_or(self.nodes.len());
         self.nodes[first..].chunks(postgres::SERVERS_PER_SHARD)
+    }
+
+    /// Where a secured cluster's first token is, whose scope is `admin`.
+    pub fn token_file(&self) -> PathBuf {
+        secrets::token_file(&self.dir)
+    }
+
+    /// That token and the authority to trust, or nothing if the cluster is open.
+    pub fn credentials(&self) -> Credentials {
+        secrets::credentials(&self.dir, self.spec.secured)
+    }
+
+    /// A node's certificate, which needs no token and opens peer ports too.
+    pub fn operator_dir(&self) -> PathBuf {
+        secrets::operator_dir(&self.dir)
     }
 
     /// Where clients reach each worker.
@@ -221,7 +237,7 @@ impl Cluster {
             wait_for_ports(node).await?;
         }
         if cluster.spec.secured {
-            cluster.issue_certificates()?;
+            secrets::issue_certificates(&cluster.dir, &cluster.nodes)?;
         }
         let founders = &cluster.nodes[..cluster.nodes.len() - spec.spare_stores];
         for node in founders.iter().filter(|node| !node.is_postgres()) {

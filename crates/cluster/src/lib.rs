@@ -20,6 +20,7 @@ mod ports;
 pub mod postgres;
 mod release;
 mod secrets;
+mod server_process;
 mod spec;
 
 pub use cluster::{Cluster, Guard};

@@ -18,7 +18,7 @@ use rustix::process::{PidfdFlags, Signal, kill_process, pidfd_open};
 use serde::{Deserialize, Serialize};
 use tokio::process::{Child, Command};
 
-use crate::{child, lock, postgres};
+use crate::{child, lock, server_process};
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A killed process may first have to finish a write to a busy disk.
@@ -208,7 +208,7 @@ impl Node {
     pub(crate) fn spawn(&self, detached: bool) -> Result<Child> {
         let mut process = self.process()?;
         if self.is_postgres() {
-            postgres::prepare_server(&self.lock, &self.dir, &mut process)?;
+            server_process::prepare_server(&self.lock, &self.dir, &mut process)?;
         }
         let spawned = if detached {
             child::detached(process)

@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use leaseflow_client::{Client, Credentials, Scope, TokenSpec};
 use leaseflow_net::tls::Authority;
 
-use crate::{Cluster, Node};
+use crate::Node;
 
 /// Has a node's certificate, but no process.
 const OPERATOR: &str = "operator";
@@ -23,44 +23,38 @@ pub(crate) fn authority(dir: &Path) -> Authority {
     Authority::at(dir.join("certs"))
 }
 
-impl Cluster {
-    /// Where a secured cluster's first token is, whose scope is `admin`.
-    pub fn token_file(&self) -> PathBuf {
-        self.dir.join("admin.token")
-    }
+pub(crate) fn token_file(dir: &Path) -> PathBuf {
+    dir.join("admin.token")
+}
 
-    /// That token and the authority to trust, or nothing if the cluster is open.
-    pub fn credentials(&self) -> Credentials {
-        let token = fs::read_to_string(self.token_file()).ok().map(|text| text.trim().to_owned());
-        let ca = self.spec.secured.then(|| authority(&self.dir).ca_file());
-        Credentials { token, ca, tls_dir: None }
-    }
+pub(crate) fn credentials(dir: &Path, is_secured: bool) -> Credentials {
+    let token = fs::read_to_string(token_file(dir)).ok().map(|text| text.trim().to_owned());
+    Credentials { token, ca: is_secured.then(|| authority(dir).ca_file()), tls_dir: None }
+}
 
-    /// A node's certificate, which needs no token and opens peer ports too.
-    pub fn operator_dir(&self) -> PathBuf {
-        authority(&self.dir).node_dir(OPERATOR)
-    }
+pub(crate) fn operator_dir(dir: &Path) -> PathBuf {
+    authority(dir).node_dir(OPERATOR)
+}
 
-    pub(crate) fn issue_certificates(&self) -> Result<()> {
-        for node in self.nodes().iter().filter(|node| !node.is_postgres()) {
-            self.issue_certificate(node)?;
-        }
-        Ok(authority(&self.dir).issue(OPERATOR, &[], CERTIFICATE_DAYS)?)
+pub(crate) fn issue_certificates(dir: &Path, nodes: &[Node]) -> Result<()> {
+    for node in nodes.iter().filter(|node| !node.is_postgres()) {
+        issue_certificate(dir, node)?;
     }
+    Ok(authority(dir).issue(OPERATOR, &[], CERTIFICATE_DAYS)?)
+}
 
-    pub(crate) fn issue_certificate(&self, node: &Node) -> Result<()> {
-        Ok(authority(&self.dir).issue(&node.name, &HOSTS.map(String::from), CERTIFICATE_DAYS)?)
-    }
+pub(crate) fn issue_certificate(dir: &Path, node: &Node) -> Result<()> {
+    Ok(authority(dir).issue(&node.name, &HOSTS.map(String::from), CERTIFICATE_DAYS)?)
+}
 
-    pub(crate) async fn make_first_token(&self) -> Result<()> {
-        let operator = Credentials { tls_dir: Some(self.operator_dir()), ..Credentials::default() };
-        let client = Client::connect_with(self.worker_urls().first(), &operator).await?;
-        // An earlier `up` may have made one, and been stopped before it could save it.
-        let name = format!("admin-{:04x}", rand::random::<u16>());
-        let token = client.create_token(&TokenSpec { name, scopes: vec![Scope::Admin] }).await?;
-        let path = self.token_file();
-        let file = File::options().write(true).create_new(true).mode(0o600).open(&path);
-        file.and_then(|mut file| writeln!(file, "{token}"))
-            .with_context(|| format!("cannot write {}", path.display()))
-    }
+pub(crate) async fn make_first_token(dir: &Path, worker_urls: &[String]) -> Result<()> {
+    let operator = Credentials { tls_dir: Some(operator_dir(dir)), ..Credentials::default() };
+    let client = Client::connect_with(worker_urls.first(), &operator).await?;
+    // An earlier `up` may have made one, and been stopped before it could save it.
+    let name = format!("admin-{:04x}", rand::random::<u16>());
+    let token = client.create_token(&TokenSpec { name, scopes: vec![Scope::Admin] }).await?;
+    let path = token_file(dir);
+    let file = File::options().write(true).create_new(true).mode(0o600).open(&path);
+    file.and_then(|mut file| writeln!(file, "{token}"))
+        .with_context(|| format!("cannot write {}", path.display()))
 }

@@ -5,15 +5,15 @@
 //! into QuickJS and runs its workflows. [`KeyPatterns`] spares it most calls of `keys`.
 //!
 //! One idea gives both isolation and limits. The interpreter lives wholly in a
-//! private heap and stack (`machine`), and after every call that heap is put
+//! private heap and stack (an `isolate`), and after every call that heap is put
 //! back as it was when the module had loaded. So nothing carries over, and a
 //! call can be abandoned at any point without its cooperation: an abort, a
 //! missing key or a limit never unwinds through user code.
 
 mod bundle;
 mod compile;
+mod isolate;
 mod limits;
-mod machine;
 mod panics;
 mod patterns;
 mod sandbox;

@@ -22,7 +22,7 @@ use rcgen::{
 use tempfile::NamedTempFile;
 use time::{Duration, OffsetDateTime};
 
-use crate::tls::{AUTHORITIES_FILE, Error, NODE_FILE, NODE_NAME, REVOKED_FILE};
+use crate::tls::files::{AUTHORITIES_FILE, Error, NODE_FILE, NODE_NAME, REVOKED_FILE};
 
 const KEY_FILE: &str = "ca.key";
 const AUTHORITY_DAYS: u16 = 20 * 365;

@@ -1,49 +1,21 @@
-//! Taking connections at a port of a node that also has files to open.
-//!
-//! - The top quarter of the process's descriptors is a *reserve* that no caller gets. The system
-//!   gives out the lowest free number, so it is enough to hang up on a socket with a high one.
-//! - The eighth below that is kept for the node's peers, without whom it can serve nobody.
-//! - A caller is on *probation* until it has shown that it belongs. Only so many can be, and
-//!   a new one evicts the oldest. So idle strangers cannot keep a real caller out.
+//! Taking connections at a port of a node that also has files to open, within
+//! its [`descriptors`](super::descriptors).
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::future::ready;
 use std::io;
-use std::os::fd::AsRawFd;
-use std::task::Context;
 use std::time::Duration;
 
-use futures::{FutureExt, StreamExt, stream};
-use rustix::process::{Resource, getrlimit};
+use futures::{StreamExt, stream};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 
-use crate::tls::{Port, Stream, Transport};
+use crate::tls::descriptors::{Port, Probation, descriptors_max, outside_reserve};
+use crate::tls::transport::{Stream, Transport};
 
 const PROBATIONS_MAX: u64 = 4096;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
-
-/// One caller's place among those who may be evicted. Dropping it gives the place up.
-pub(crate) struct Probation {
-    port: Port,
-    /// Closed to evict the caller.
-    eviction: Option<oneshot::Receiver<Infallible>>,
-}
-
-impl Probation {
-    /// A peer is answered only after its handshake and its greeting. Anybody is over HTTP.
-    pub(crate) fn ends_with_an_answer(&self) -> bool {
-        matches!(self.port, Port::Peer)
-    }
-
-    /// Fails once the caller is evicted, and wakes `context` then.
-    pub(crate) fn check(&mut self, context: &mut Context<'_>) -> io::Result<()> {
-        self.eviction.take_if(|eviction| eviction.poll_unpin(context).is_ready());
-        let evicted = || io::Error::other("it made way for a newer caller");
-        self.eviction.as_ref().map(drop).ok_or_else(evicted)
-    }
-}
 
 struct Listener {
     socket: TcpListener,
@@ -115,23 +87,4 @@ impl Transport {
         // Probation bounds them.
         handshakes.buffer_unordered(usize::MAX).filter_map(ready)
     }
-}
-
-pub(crate) fn outside_reserve<Socket: AsRawFd>(socket: Socket) -> io::Result<Socket> {
-    let limit = descriptors_max();
-    if socket.as_raw_fd() as u64 >= limit - limit / 4 {
-        return Err(io::Error::other(format!(
-            "the last of this process's {limit} descriptors are kept for its files; raise the limit"
-        )));
-    }
-    Ok(socket)
-}
-
-pub(crate) fn is_kept_for_peers(socket: &TcpStream) -> bool {
-    socket.as_raw_fd() as u64 >= descriptors_max() / 8 * 5
-}
-
-/// How many descriptors this process may have open.
-pub fn descriptors_max() -> u64 {
-    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }

@@ -16,7 +16,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 
 use crate::access::{Caller, Entrance, bounded_http, guard};
-use crate::tls::{AUTHORITIES_FILE, Authority, NODE_FILE, NODE_NAME, Port, Stream, Transport};
+use crate::tls::files::{AUTHORITIES_FILE, NODE_FILE};
+use crate::tls::{Authority, NODE_NAME, Port, Stream, Transport};
 
 /// Only a test that is going to fail waits this long.
 const PATIENCE: Duration = Duration::from_secs(60);

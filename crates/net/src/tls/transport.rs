@@ -20,8 +20,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
 use crate::tls::Error;
+use crate::tls::descriptors::{Port, Probation, is_kept_for_peers, outside_reserve};
 use crate::tls::folder::{Folder, PeerCertificate};
-use crate::tls::listener::{Probation, is_kept_for_peers, outside_reserve};
 use crate::tls::trust::node_name;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -40,15 +40,6 @@ pub(crate) enum Exposure {
     Loopback,
     Insecure,
     Secured,
-}
-
-/// The kinds of port that a node has.
-#[derive(Clone, Copy, Debug)]
-pub enum Port {
-    /// For other nodes, each of which must show its certificate.
-    Peer,
-    /// For clients, which need not show one.
-    Http,
 }
 
 /// A connection that a [`Transport`] made or took.

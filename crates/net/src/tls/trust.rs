@@ -23,7 +23,7 @@ use x509_cert::Certificate;
 use x509_cert::der::Decode;
 
 use crate::text;
-use crate::tls::{AUTHORITIES_FILE, Error, NODE_FILE, NODE_NAME, REVOKED_FILE};
+use crate::tls::files::{AUTHORITIES_FILE, Error, NODE_FILE, NODE_NAME, REVOKED_FILE};
 
 /// One file, as it was at one moment.
 #[derive(Clone, PartialEq, Eq)]

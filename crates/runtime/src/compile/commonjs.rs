@@ -15,8 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::Value as Json;
 
-use super::Unit;
-use super::transpile::Format;
+use super::unit::{Format, Unit};
 use super::usage::EVERY_NAME;
 use crate::bundle::{BUILT_IN_MODULE, COMMONJS_BODY, Module, PACKAGES};
 

@@ -6,9 +6,11 @@
 mod adapt;
 mod commonjs;
 mod constants;
+mod flaw;
 mod resolve;
 mod transpile;
 mod typescript;
+mod unit;
 mod usage;
 
 use std::collections::BTreeMap;
@@ -20,57 +22,14 @@ use std::{io, iter};
 use leaseflow_protocol::limits::DEPLOYMENT_BYTES_MAX;
 
 use self::commonjs::NAMESPACE_SUFFIX;
+pub use self::flaw::CompileError;
+use self::flaw::Flaw;
 use self::resolve::Resolver;
-use self::transpile::Format;
-use self::usage::Usage;
-use crate::bundle::{BUILT_IN_MODULE, Bundle, DecodeError, Module, PACKAGES};
+use self::unit::{Format, Unit};
+use crate::bundle::{BUILT_IN_MODULE, Bundle, Module, PACKAGES};
 use crate::panics::catching;
 
 const ARGUMENTS_PER_CALL_MAX: usize = 1000;
-
-/// Why a module does not compile.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{}{}: {message}", file.display(), line.map(|line| format!(":{line}")).unwrap_or_default())]
-pub struct CompileError {
-    /// The file at fault.
-    pub file: PathBuf,
-    /// From 1, unless the whole file is at fault.
-    pub line: Option<u32>,
-    /// What is wrong.
-    pub message: String,
-    /// The files found so far. A change to any of them may fix the error.
-    pub sources: Vec<PathBuf>,
-}
-
-/// What is wrong with one file.
-struct Flaw {
-    line: Option<u32>,
-    message: String,
-}
-
-impl From<io::Error> for Flaw {
-    fn from(error: io::Error) -> Self {
-        Self { line: None, message: format!("cannot be read: {error}") }
-    }
-}
-
-impl Flaw {
-    fn too_large() -> Self {
-        Self { line: None, message: DecodeError::TooLarge.to_string() }
-    }
-
-    fn in_file(self, file: &Path, sources: &[PathBuf]) -> CompileError {
-        let Self { line, message } = self;
-        CompileError { file: file.to_owned(), line, message, sources: sources.to_vec() }
-    }
-}
-
-/// A file that is compiled, and not yet linked with the CommonJS files around it.
-struct Unit {
-    module: Module,
-    format: Format,
-    usage: Usage,
-}
 
 /// Compiles a TypeScript or JavaScript module with the files and packages that it imports.
 pub fn compile(entry: &Path) -> Result<Bundle, CompileError> {
@@ -167,7 +126,7 @@ fn name(file: &Path, entry: &Path) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::machine::Stack;
+    use crate::isolate::Stack;
     use crate::panics::handles_panic;
 
     #[test]

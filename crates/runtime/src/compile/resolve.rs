@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use oxc_resolver::{Resolution, ResolveError, ResolveOptions, TsconfigDiscovery};
 
-use super::transpile::Format;
+use super::unit::Format;
 use crate::bundle::PACKAGES;
 
 /// A package may give `import` and `require` different files.

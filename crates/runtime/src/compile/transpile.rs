@@ -13,13 +13,14 @@ use oxc::span::SourceType;
 use oxc::transformer::{Module, TransformOptions, Transformer};
 use oxc::transformer_plugins::{ReplaceGlobalDefines, ReplaceGlobalDefinesConfig};
 
-use super::Flaw;
 use super::adapt::adapt;
 use super::constants::Uses;
+use super::flaw::Flaw;
 use super::typescript;
+use super::unit::Format;
 use super::usage::Usage;
 use crate::bundle::Origin;
-use crate::machine::Stack;
+use crate::isolate::Stack;
 
 /// oxc recurses without a bound, but each level takes at least a byte of
 /// source. Only the part of a stack that is used costs memory.
@@ -33,13 +34,6 @@ const DEFINES: [(&str, &str); 3] = [
     // See `sandbox/web/intl.js`.
     ("Intl.DateTimeFormat", "(globalThis.Intl ?? __absentIntl).DateTimeFormat"),
 ];
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Format {
-    Module,
-    CommonJs,
-    Json,
-}
 
 pub(super) struct Output {
     pub code: String,

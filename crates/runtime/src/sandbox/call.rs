@@ -12,19 +12,20 @@ use leaseflow_protocol::{Key, Value};
 use rquickjs_sys as sys;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::Console;
+use super::collator::LatestCollator;
 use super::crypto::Stream;
 use super::loading::{Impurity, Loading};
-use super::locale::LatestCollator;
 use super::quickjs::{Atom, Context, Handle, Items, Permanent, Thrown, quickjs};
 use crate::bundle::Bundle;
+use crate::isolate::{allow_tick, halt};
 use crate::limits::{Limit, Limits};
-use crate::machine::{allow_tick, halt};
 
 /// Longer messages, stacks and lines of output are cut here.
 pub(super) const MESSAGE_BYTES_MAX: usize = 4 << 10;
 /// Longer abort codes and step names are cut here.
 pub(super) const NAME_BYTES_MAX: usize = 256;
+/// Of the stack that shows who read the clock, or drew, while the bundle loaded.
+const STACK_BYTES_MAX: usize = 64 << 10;
 
 /// Converting the largest values that the contract allows takes longer than
 /// the CPU limit, so each whole block of a value earns a call more time. A
@@ -32,6 +33,9 @@ pub(super) const NAME_BYTES_MAX: usize = 256;
 const BLOCK_BYTES: usize = 4 << 10;
 const BLOCKS_PER_TICK: usize = 32;
 const TICKS_EARNED_MAX: usize = 40;
+
+/// Receives each line that user code writes with `console.log` and its kin.
+pub type Console = Box<dyn FnMut(&str) + Send>;
 
 /// Why a call gave no result, unless a limit is why.
 #[derive(Clone, Copy)]
@@ -216,9 +220,19 @@ impl Call<'_> {
     /// Notes that the call is given something that another request would not be.
     pub(super) fn note(&self, context: Context, impurity: Impurity) {
         self.progress.is_impure.set(true);
-        if let Some(loading) = self.loading {
-            loading.note(self, context, impurity);
+        let Some(loading) = self.loading.filter(|it| it.note(self.limits, context, impurity))
+        else {
+            return;
+        };
+        let stack = (context.adopt(quickjs!(JS_NewError(context.0))))
+            .and_then(|error| error.get(&context.atom(b"stack"))?.text())
+            .map_err(|thrown| context.catch(thrown));
+        let text = &mut self.buffers.borrow_mut().text;
+        text.clear();
+        if let Ok(stack) = &stack {
+            stack.append_to(text, STACK_BYTES_MAX);
         }
+        loading.blame(self.bundle, &lossy(text), impurity);
     }
 
     pub(super) fn now(&self, context: Context) -> f64 {

@@ -16,9 +16,9 @@ use rquickjs_sys as sys;
 use super::call::{Call, Failure, MESSAGE_BYTES_MAX, NAME_BYTES_MAX};
 use super::json::{self, Purpose};
 use super::quickjs::{Context, Handle, Kind, Text, Thrown, quickjs};
-use super::{loading, locale, web};
+use super::{locale, web};
+use crate::isolate::meter_unless;
 use crate::limits::Limit;
-use crate::machine::meter_unless;
 
 /// Lines of console output from one call. Later ones are dropped.
 const LINES_LOGGED_MAX: u32 = 100;
@@ -48,8 +48,8 @@ const FUNCTIONS: [(&CStr, Function); 26] = [
     (c"random", |call, context, _| Ok(context.number(call.random(context)))),
     (c"isLogging", |call, context, _| Ok(context.number(u8::from(is_logging(call)).into()))),
     (c"log", log),
-    (c"allowAtLoad", loading::allow),
-    (c"beginTrial", loading::begin_trial),
+    (c"allowAtLoad", allow_at_load),
+    (c"beginTrial", begin_trial),
     (c"randomBytes", web::random_bytes),
     (c"encodeUtf8", web::encode_utf8),
     (c"decodeUtf8", web::decode_utf8),
@@ -351,4 +351,28 @@ fn log(call: &Call<'_>, context: Context, [line, _]: Arguments<'_>) -> Result<Ha
         console(&String::from_utf8_lossy(text));
     }
     Ok(context.undefined())
+}
+
+/// Once the bundle has loaded there is nothing left to allow.
+fn allow_at_load(
+    call: &Call<'_>,
+    context: Context,
+    [name, _]: [&Handle; 2],
+) -> Result<Handle, Thrown> {
+    if let Some(loading) = call.loading {
+        call.copy_text(name, MESSAGE_BYTES_MAX, Limit::Memory)?;
+        loading.allow(call.bundle, &call.buffers.borrow().text);
+    }
+    Ok(context.undefined())
+}
+
+fn begin_trial(
+    call: &Call<'_>,
+    context: Context,
+    [number, _]: [&Handle; 2],
+) -> Result<Handle, Thrown> {
+    let (Some(loading), Kind::Number(number)) = (call.loading, number.kind()) else {
+        return Ok(context.boolean(false));
+    };
+    Ok(context.boolean(loading.begin_trial(number as u32)))
 }

@@ -14,8 +14,8 @@ use super::call::{Call, Failure, MESSAGE_BYTES_MAX, Program};
 use super::host;
 use super::quickjs::{Context, Handle, Kind, Permanent, Thrown, quickjs};
 use crate::bundle::{BUILT_IN_MODULE, Module};
+use crate::isolate::Allocator;
 use crate::limits::{Limit, Limits};
-use crate::machine::Allocator;
 
 const PRELUDE: &str = concat!(
     include_str!("prelude.js"),

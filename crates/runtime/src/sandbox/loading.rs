@@ -11,14 +11,12 @@ use std::{array, str};
 
 use rquickjs_sys as sys;
 
-use super::call::{Call, MESSAGE_BYTES_MAX, lossy};
-use super::quickjs::{Context, Handle, Kind, Thrown, quickjs};
+use super::quickjs::{Context, quickjs};
 use crate::bundle::{Bundle, COMMONJS_BODY, PACKAGES};
 use crate::limits::{Limit, Limits};
 
 /// Calls whose innermost frames are in the same files are taken for repeats of each other.
 const FRAMES_COMPARED: usize = 16;
-const STACK_BYTES_MAX: usize = 64 << 10;
 /// These are under a great many others. The first tests `Math.random`, the second salts a hash
 /// table, and the rest name symbols and actions of their own.
 const HARMLESS_DRAWERS: [&str; 5] =
@@ -68,32 +66,43 @@ impl Loading {
         }
     }
 
-    pub(super) fn note(&self, call: &Call<'_>, context: Context, impurity: Impurity) {
+    /// Says whether the caller's stack is wanted, to [`blame`](Self::blame) it.
+    pub(super) fn note(&self, limits: &Limits, context: Context, impurity: Impurity) -> bool {
         if let Some(trial) = self.trial.get() {
             self.impure_trials.borrow_mut().insert(trial);
-            return;
+            return false;
         }
-        if call.limits.is_accepted {
-            return;
+        if limits.is_accepted {
+            return false;
         }
         let files = array::from_fn(|level| {
             let file = quickjs!(JS_GetScriptOrModuleName(context.0, level as _));
             quickjs!(JS_FreeAtom(context.0, file));
             file
         });
-        if !self.traced.borrow_mut().insert((impurity, files)) {
-            return;
-        }
-        let stack = (context.adopt(quickjs!(JS_NewError(context.0))))
-            .and_then(|error| error.get(&context.atom(b"stack"))?.text())
-            .map_err(|thrown| context.catch(thrown));
-        let text = &mut call.buffers.borrow_mut().text;
-        text.clear();
-        if let Ok(stack) = &stack {
-            stack.append_to(text, STACK_BYTES_MAX);
-        }
-        if let Some((owner, fault)) = blame(call.bundle, &lossy(text), impurity) {
+        self.traced.borrow_mut().insert((impurity, files))
+    }
+
+    pub(super) fn blame(&self, bundle: &Bundle, stack: &str, impurity: Impurity) {
+        if let Some((owner, fault)) = blame(bundle, stack, impurity) {
             self.faults.borrow_mut().entry(owner).or_insert(fault);
+        }
+    }
+
+    /// Allows one package or file, if it is in the bundle, since this memory has no limit.
+    pub(super) fn allow(&self, bundle: &Bundle, name: &[u8]) {
+        let is_known = |name: &&str| bundle.modules.iter().any(|it| it.name.contains(name));
+        let name = str::from_utf8(name).ok().map(|name| name.trim_start_matches("./"));
+        self.allowed.borrow_mut().extend(name.filter(is_known).map(String::from));
+    }
+
+    /// Says whether to make the trial of this number.
+    pub(super) fn begin_trial(&self, number: u32) -> bool {
+        self.trial.set(Some(number));
+        match &self.warming {
+            Warming::All => true,
+            Warming::Except(impure) => !impure.contains(&number),
+            Warming::None => false,
         }
     }
 
@@ -152,38 +161,4 @@ fn owner_of(place: &str) -> &str {
     let Some((_, path)) = file.rsplit_once(PACKAGES) else { return file };
     let end = path.match_indices('/').nth(path.starts_with('@').into());
     end.map_or(path, |(end, _)| &path[..end])
-}
-
-/// Allows one package or file. Once the bundle has loaded there is nothing left to allow.
-pub(super) fn allow(
-    call: &Call<'_>,
-    context: Context,
-    [name, _]: [&Handle; 2],
-) -> Result<Handle, Thrown> {
-    if let Some(loading) = call.loading {
-        call.copy_text(name, MESSAGE_BYTES_MAX, Limit::Memory)?;
-        let text = &call.buffers.borrow().text;
-        // Only what is in the bundle is kept, since this memory has no limit.
-        let is_known = |name: &&str| call.bundle.modules.iter().any(|it| it.name.contains(name));
-        let name = str::from_utf8(text).ok().map(|name| name.trim_start_matches("./"));
-        loading.allowed.borrow_mut().extend(name.filter(is_known).map(String::from));
-    }
-    Ok(context.undefined())
-}
-
-/// Says whether to make the trial of this number.
-pub(super) fn begin_trial(
-    call: &Call<'_>,
-    context: Context,
-    [number, _]: [&Handle; 2],
-) -> Result<Handle, Thrown> {
-    let (Some(loading), Kind::Number(number)) = (call.loading, number.kind()) else {
-        return Ok(context.boolean(false));
-    };
-    loading.trial.set(Some(number as u32));
-    Ok(context.boolean(match &loading.warming {
-        Warming::All => true,
-        Warming::Except(impure) => !impure.contains(&(number as u32)),
-        Warming::None => false,
-    }))
 }

@@ -2,13 +2,8 @@
 //!
 //! Both tables are part of the program, so that no answer depends on the machine's own.
 
-use std::cell::RefCell;
-use std::cmp::Ordering;
 use std::str;
 
-use icu_collator::options::{AlternateHandling, CaseLevel, CollatorOptions, Strength};
-use icu_collator::{Collator, CollatorBorrowed, CollatorPreferences};
-use icu_locale_core::Locale;
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use leaseflow_protocol::limits::ARGUMENTS_BYTES_MAX;
@@ -20,28 +15,6 @@ use super::quickjs::{Context, Handle, Kind, Thrown};
 const NAME_BYTES_MAX: usize = 128;
 /// Texts are compared outside the call's memory, and without a pause.
 const COMPARED_BYTES_MAX: usize = ARGUMENTS_BYTES_MAX;
-
-/// The collator that a call last used, and its settings. To make one costs more than to compare.
-#[derive(Default)]
-pub(super) struct LatestCollator(RefCell<Option<Box<Made>>>);
-
-struct Made {
-    settings: Vec<u8>,
-    collator: CollatorBorrowed<'static>,
-}
-
-impl LatestCollator {
-    fn compare(&self, settings: &[u8], one: &[u8], other: &[u8]) -> Option<Ordering> {
-        let mut latest = self.0.borrow_mut();
-        if latest.as_ref().is_none_or(|latest| latest.settings != settings) {
-            let (preferences, options) = collation(settings)?;
-            let collator = Collator::try_new(preferences, options).ok()?;
-            *latest = Some(Box::new(Made { settings: settings.to_owned(), collator }));
-        }
-        let (one, other) = (str::from_utf8(one).ok()?, str::from_utf8(other).ok()?);
-        Some(latest.as_ref()?.collator.compare(one, other))
-    }
-}
 
 /// Compares the two `texts`, by settings of the form "LOCALE SENSITIVITY IGNORES_PUNCTUATION".
 /// Gives `undefined` if those are not valid, or a text has half of a surrogate pair.
@@ -65,21 +38,6 @@ pub(super) fn collate(
         call.progress.collator.compare(settings, one, other)
     };
     Ok(order.map_or(context.undefined(), |order| context.number((order as i8).into())))
-}
-
-fn collation(settings: &[u8]) -> Option<(CollatorPreferences, CollatorOptions)> {
-    let mut settings = str::from_utf8(settings).ok()?.split(' ');
-    let locale: Locale = settings.next()?.parse().ok()?;
-    let mut options = CollatorOptions::default();
-    (options.strength, options.case_level) = match settings.next()? {
-        "base" => (Some(Strength::Primary), None),
-        "accent" => (Some(Strength::Secondary), None),
-        "case" => (Some(Strength::Primary), Some(CaseLevel::On)),
-        "variant" => (Some(Strength::Tertiary), None),
-        _ => return None,
-    };
-    options.alternate_handling = (settings.next()? == "true").then_some(AlternateHandling::Shifted);
-    Some((locale.into(), options))
 }
 
 /// How many milliseconds the named zone is ahead of UTC at a time, or `undefined` if none has that name.

@@ -1,10 +1,10 @@
-//! The machine's allocator, in the shape that QuickJS asks for.
+//! The isolate's allocator, in the shape that QuickJS asks for.
 
 use std::ffi::c_void;
 
 use rquickjs_sys::{JSMallocFunctions, size_t};
 
-use crate::machine::Allocator;
+use crate::isolate::Allocator;
 
 /// QuickJS must be given a pointer to the [`Allocator`] along with these.
 pub(super) static FUNCTIONS: JSMallocFunctions = JSMallocFunctions {

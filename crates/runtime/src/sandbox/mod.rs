@@ -5,6 +5,7 @@
 //! unless it runs out of CPU time.
 
 mod call;
+mod collator;
 mod crypto;
 mod host;
 mod json;
@@ -24,20 +25,18 @@ use leaseflow_protocol::limits::{KEY_BYTES_MAX, WORKFLOW_KEYS_MAX};
 use leaseflow_protocol::request::{Code, Outcome, Problem};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Secret, Transaction};
 
+pub use self::call::Console;
 use self::call::{Buffers, Call, Failure, Program, Progress, Report, lossy};
 use self::json::Purpose;
 use self::load::{Workflow, Workflows};
 use self::loading::{Loading, Warming};
 use self::quickjs::{Handle, Kind, Thrown};
 use crate::bundle::Bundle;
+use crate::isolate::{Isolate, take_input};
 use crate::limits::{Limit, Limits};
-use crate::machine::{Machine, take_input};
 
 /// A hint may repeat keys, so it may be longer than the keys a workflow can touch.
 const DECLARED_KEYS_MAX: u32 = 16 * WORKFLOW_KEYS_MAX as u32;
-
-/// Receives each line that user code writes with `console.log` and its kin.
-pub type Console = Box<dyn FnMut(&str) + Send>;
 
 /// Why a bundle cannot be served.
 #[derive(Debug, thiserror::Error)]
@@ -64,14 +63,14 @@ pub struct Sandbox {
 
 /// What the calls of all its workflows share.
 struct Guest {
-    machine: Machine,
+    isolate: Isolate,
     program: Program,
     bundle: Bundle,
     console: Option<Console>,
     buffers: Buffers,
 }
 
-// SAFETY: its pointers lead only into its own machine, and between calls
+// SAFETY: its pointers lead only into its own isolate, and between calls
 // neither that nor QuickJS holds anything of the thread's.
 unsafe impl Send for Sandbox {}
 
@@ -145,7 +144,7 @@ impl Sandbox {
         console: Option<&mut Console>,
         loading: &Loading,
     ) -> Result<Self, LoadError> {
-        let mut machine = Machine::new(&limits)?;
+        let mut isolate = Isolate::new(&limits)?;
         let mut buffers = Buffers::default();
         let (program, workflows) = (Cell::new(None), RefCell::default());
         // Every worker must load the same state, so the time and the seed are fixed.
@@ -162,8 +161,8 @@ impl Sandbox {
             secret: Secret::default(),
             progress: Progress::default(),
         };
-        let allocator = machine.allocator();
-        let passed = machine.boot(limits.load_cpu_ms, || {
+        let allocator = isolate.allocator();
+        let passed = isolate.boot(limits.load_cpu_ms, || {
             program.set(Some(load::load(&call, allocator, &workflows)));
         });
         loading.passed.set(passed);
@@ -177,7 +176,7 @@ impl Sandbox {
         if workflows.is_empty() {
             return Err(LoadError::NoWorkflows);
         }
-        let guest = Guest { machine, program, bundle: bundle.clone(), console: None, buffers };
+        let guest = Guest { isolate, program, bundle: bundle.clone(), console: None, buffers };
         Ok(Self { workflows, guest })
     }
 
@@ -225,7 +224,7 @@ impl Guest {
             secret: invocation.secret,
             progress: Progress::default(),
         };
-        let passed = self.machine.call(limits.cpu_ms, || {
+        let passed = self.isolate.call(limits.cpu_ms, || {
             call.attach(program.context);
             let arguments = take_input(input_cpu_ms, limits.memory_bytes, || {
                 json::read(&call, program.context, invocation.arguments)

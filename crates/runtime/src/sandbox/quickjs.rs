@@ -12,12 +12,12 @@ use std::sync::atomic::{Ordering::SeqCst, compiler_fence};
 use rquickjs_sys as sys;
 
 use super::memory;
-use crate::machine::Allocator;
+use crate::isolate::Allocator;
 
 /// An exception is pending in the context.
 pub(super) struct Thrown;
 
-/// The interpreter. It may be used only while its machine is running it.
+/// The interpreter. It may be used only while its isolate is running it.
 #[derive(Clone, Copy)]
 pub(super) struct Context(pub *mut sys::JSContext);
 

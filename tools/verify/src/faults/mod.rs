@@ -69,7 +69,7 @@ struct Damage<'a> {
     /// Running nodes that must be killed before they can be healed.
     beyond_repair: Vec<&'a Node>,
     /// A PostgreSQL primary that must be rebuilt, and the one that took its place.
-    succession: Option<(&'a Node, &'a Node)>,
+    failover: Option<(&'a Node, &'a Node)>,
 }
 
 impl Nemesis<'_> {
@@ -123,7 +123,7 @@ impl Nemesis<'_> {
         let hold =
             Duration::from_secs(*self.args.hold_seconds.choose(&mut self.random).unwrap_or(&0));
         let began_us = self.recorder.now_us();
-        let Damage { mut description, victims, is_outage, beyond_repair, succession } =
+        let Damage { mut description, victims, is_outage, beyond_repair, failover } =
             self.inject(fault).await?;
         let held_until = Instant::now() + hold;
         eprintln!("{:7.1} s  {description}", began_us as f64 / 1e6);
@@ -149,7 +149,7 @@ impl Nemesis<'_> {
         let episode = Episode { description, workers, began_us, healed_us, served_meanwhile };
         self.recorder.record(Event::Fault(episode)).await;
         self.testbed.kill(&beyond_repair).await?;
-        if let Some((deposed, heir)) = succession {
+        if let Some((deposed, heir)) = failover {
             self.testbed.kill(&[deposed]).await?;
             Shard::rebuild(deposed, heir).await?;
         }

@@ -72,5 +72,5 @@ impl<'a> Nemesis<'a> {
 async fn replace<'a>(shard: Shard<'a>, primary: &'a Node, story: &str) -> Result<Damage<'a>> {
     let heir = shard.fail_over().await?;
     let damage = Damage::to(vec![primary], format!("{story}, promote {}", heir.name));
-    Ok(Damage { succession: Some((primary, heir)), ..damage })
+    Ok(Damage { failover: Some((primary, heir)), ..damage })
 }

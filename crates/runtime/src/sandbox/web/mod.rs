@@ -13,8 +13,8 @@ use url::{Url, quirks};
 use super::call::{Call, Failure};
 use super::loading::Impurity;
 use super::quickjs::{Context, Handle, Kind, Thrown};
+use crate::isolate::halt;
 use crate::limits::{Limit, URL_BYTES_MAX};
-use crate::machine::halt;
 use crate::panics::catching;
 
 /// The standard's bound on `getRandomValues`.

@@ -29,6 +29,8 @@ pub(super) struct Heap {
     mapping: Mapping,
     page_bytes: usize,
     call_bytes: usize,
+    /// For the allocator.
+    halt: fn() -> !,
     /// What the start of the heap is rolled back to. Whole pages.
     snapshot: Vec<u8>,
     /// Offsets of the hot pages. They are atomic because a signal handler adds to them.
@@ -39,13 +41,14 @@ pub(super) struct Heap {
 
 impl Heap {
     /// The guest may allocate `boot_bytes` before the snapshot, and `call_bytes` after it.
-    pub(super) fn new(boot_bytes: usize, call_bytes: usize) -> io::Result<Self> {
+    pub(super) fn new(boot_bytes: usize, call_bytes: usize, halt: fn() -> !) -> io::Result<Self> {
         let page_bytes = page_bytes();
         let boot_bytes = boot_bytes.next_multiple_of(page_bytes);
         let heap = Self {
             mapping: Mapping::new(page_bytes + boot_bytes + INPUT_BYTES_MAX + call_bytes)?,
             page_bytes,
             call_bytes,
+            halt,
             snapshot: Vec::new(),
             hot: Box::new([const { AtomicUsize::new(0) }; HOT_PAGES_MAX]),
             hot_count: AtomicUsize::new(0),
@@ -66,7 +69,7 @@ impl Heap {
     fn allocate_from(&self, floor: usize, bytes: usize) {
         const { assert!(size_of::<Allocator>() <= 4096) };
         // SAFETY: the first page is kept for the allocator, and is still writable.
-        unsafe { self.allocator().write(Allocator::new(floor, floor + bytes)) };
+        unsafe { self.allocator().write(Allocator::new(floor, floor + bytes, self.halt)) };
     }
 
     /// For the guest's use, before a call has allocated anything.

@@ -7,9 +7,6 @@
 
 use std::ptr;
 
-use super::halt;
-use crate::limits::Limit;
-
 /// Each block is preceded by its capacity.
 const HEADER_BYTES: usize = size_of::<usize>();
 const CAPACITY_MIN: usize = 64;
@@ -22,6 +19,8 @@ pub(crate) struct Allocator {
     /// The first address never handed out.
     pub(super) top: usize,
     end: usize,
+    /// Abandons a guest that has run out of memory.
+    halt: fn() -> !,
     /// For each class, a list of free blocks linked through their first words.
     free: [*mut u8; CLASS_COUNT],
 }
@@ -36,8 +35,8 @@ fn class_of(bytes: usize) -> (usize, usize) {
 
 impl Allocator {
     /// Hands out the addresses from `floor` to `end`, which must be writable.
-    pub(super) fn new(floor: usize, end: usize) -> Self {
-        Self { floor, top: floor, end, free: [ptr::null_mut(); CLASS_COUNT] }
+    pub(super) fn new(floor: usize, end: usize, halt: fn() -> !) -> Self {
+        Self { floor, top: floor, end, halt, free: [ptr::null_mut(); CLASS_COUNT] }
     }
 
     /// Hands out this many more bytes, which must be writable, whatever was allowed before.
@@ -48,7 +47,7 @@ impl Allocator {
     /// Never fails: with no room left the guest is halted, so it has no error to catch.
     pub(crate) fn allocate(&mut self, bytes: usize) -> *mut u8 {
         if bytes > self.end - self.floor {
-            halt(Some(Limit::Memory));
+            (self.halt)();
         }
         let (class, capacity) = class_of(bytes);
         let reused = self.free[class];
@@ -65,7 +64,7 @@ impl Allocator {
     /// Makes `block` the last one, with this capacity.
     fn extend(&mut self, block: *mut u8, capacity: usize) {
         if block as usize + capacity > self.end {
-            halt(Some(Limit::Memory));
+            (self.halt)();
         }
         self.top = block as usize + capacity;
         // SAFETY: the header is aligned, and lies between `floor` and `end`.

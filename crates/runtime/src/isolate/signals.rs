@@ -1,4 +1,4 @@
-//! The two signals that a machine needs: faults, and ticks of the thread's CPU clock.
+//! The two signals that an isolate needs: faults, and ticks of the thread's CPU clock.
 //!
 //! A fault that is not a guest's goes to whichever handler was there before.
 //! Every other signal is kept from a thread while it runs a guest: the kernel would
@@ -12,10 +12,8 @@ use std::{io, mem, ptr};
 use corosensei::trap::TrapHandlerRegs;
 
 use super::mapping::Mapping;
-use super::{Fault, Running};
+use super::running::{Fault, Running, TICK_MS};
 
-/// CPU time between ticks. No kernel checks CPU timers less often than this.
-pub(super) const TICK_MS: u32 = 10;
 const TICK_SIGNAL: c_int = libc::SIGVTALRM;
 const SIGNAL_STACK_BYTES: usize = 128 << 10;
 
@@ -59,7 +57,7 @@ pub(super) fn shield_during<T>(work: impl FnOnce() -> T) -> T {
     result
 }
 
-/// Lets just the machine's two signals reach this thread, and gives the mask that it had.
+/// Lets just the isolate's two signals reach this thread, and gives the mask that it had.
 fn shield() -> libc::sigset_t {
     // SAFETY: zeroes are a valid set of signals.
     unsafe {

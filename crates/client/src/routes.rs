@@ -1,0 +1,63 @@
+//! Which worker to send a request to, as learned from earlier answers.
+//!
+//! A worker that had to forward a request says so with its answer. Later requests
+//! like it go straight there. Advice that has gone stale costs one hop, and is replaced.
+
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use leaseflow_protocol::advice::{Advice, ArgumentHash, argument_hashes};
+use leaseflow_protocol::request::Operation;
+use parking_lot::RwLock;
+
+const ROUTES_MAX: usize = 1 << 16;
+/// After this long a request goes its own way again, in case its key has cooled.
+const ROUTE_LIFETIME: Duration = Duration::from_secs(20);
+
+struct Route {
+    worker: usize,
+    strength: u64,
+    expires: Instant,
+}
+
+pub(crate) struct Routes {
+    /// Advice to go anywhere else is ignored.
+    workers: HashMap<String, usize>,
+    learned: RwLock<HashMap<ArgumentHash, Route>>,
+}
+
+impl Routes {
+    pub(crate) fn new<'a>(urls: impl Iterator<Item = &'a str>) -> Self {
+        Self { workers: urls.map(String::from).zip(0..).collect(), learned: RwLock::default() }
+    }
+
+    pub(crate) fn learn(&self, advice: Advice) {
+        let (argument_hash, Advice { url, strength, .. }) = (advice.argument_hash(), advice);
+        let Some(&worker) = self.workers.get(url.trim_end_matches('/')) else { return };
+        let mut learned = self.learned.write();
+        if learned.len() >= ROUTES_MAX {
+            learned.clear();
+        }
+        learned.insert(
+            argument_hash,
+            Route { worker, strength, expires: Instant::now() + ROUTE_LIFETIME },
+        );
+    }
+
+    pub(crate) fn forget(&self, worker: usize) {
+        self.learned.write().retain(|_, route| route.worker != worker);
+    }
+
+    pub(crate) fn choose(&self, operation: &Operation) -> Option<usize> {
+        let (Operation::Run { workflow, arguments, .. }
+        | Operation::RunWith { workflow, arguments, .. }) = operation
+        else {
+            return None;
+        };
+        let learned = Some(self.learned.read()).filter(|learned| !learned.is_empty())?;
+        let routes = argument_hashes(workflow, arguments)
+            .filter_map(|(argument_hash, _)| learned.get(&argument_hash));
+        let fresh = routes.filter(|route| Instant::now() < route.expires);
+        fresh.max_by_key(|route| route.strength).map(|route| route.worker)
+    }
+}

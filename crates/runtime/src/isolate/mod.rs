@@ -1,0 +1,105 @@
+//! Running a *guest* in a private heap and stack, and stopping it at any point.
+//!
+//! A guest keeps all its state in the heap, so it can be abandoned without
+//! unwinding: rolling the heap back is all the cleaning up there is. To stop
+//! one that will not stop, the heap is *revoked*, and the guest's next access
+//! to it faults. That holds in the middle of any built-in, however long.
+//!
+//! So a guest is abandoned only where it touches its heap, calls [`halt`], or
+//! leaps the stack's reserve, and never inside `malloc`, a lock or a
+//! transaction. In return, Rust code that runs as part of a guest must not own
+//! anything outside the heap at those points, since it would never be dropped.
+//!
+//! Nothing here knows about JavaScript.
+
+#[cfg(not(target_os = "linux"))]
+compile_error!("workflows need Linux, for its per-thread CPU timers; build in a container");
+
+mod allocator;
+mod heap;
+mod mapping;
+mod running;
+mod signals;
+mod stack;
+
+use std::{cell::Cell, io, ptr};
+
+use corosensei::{Coroutine, CoroutineResult, Yielder};
+
+pub(crate) use self::allocator::Allocator;
+use self::heap::Heap;
+use self::mapping::Access;
+use self::running::Running;
+pub(crate) use self::running::{allow_tick, halt, meter_unless, take_input};
+pub(crate) use self::stack::Stack;
+use crate::limits::{Limit, Limits, MEMORY_BYTES_CEILING};
+
+/// A heap and a stack for one guest.
+pub(crate) struct Isolate {
+    heap: Heap,
+    stack: Stack,
+}
+
+impl Isolate {
+    pub(crate) fn new(limits: &Limits) -> io::Result<Self> {
+        signals::prepare_thread()?;
+        Ok(Self {
+            heap: Heap::new(
+                limits.load_memory_bytes,
+                limits.memory_bytes.max(MEMORY_BYTES_CEILING),
+                || halt(Some(Limit::Memory)),
+            )?,
+            stack: Stack::new(limits.stack_bytes)?,
+        })
+    }
+
+    /// For the guest's use only.
+    pub(crate) fn allocator(&self) -> *mut Allocator {
+        self.heap.allocator()
+    }
+
+    /// Runs the guest for the first time, and keeps what it builds. The isolate
+    /// is of no further use unless the guest returns.
+    pub(crate) fn boot(&mut self, cpu_ms: u32, guest: impl FnOnce()) -> Option<Limit> {
+        let passed = signals::shield_during(|| self.enter(cpu_ms, guest));
+        if passed.is_none() {
+            self.heap.take_snapshot();
+        }
+        passed
+    }
+
+    /// Runs the guest until it returns, halts or passes a limit, then undoes all that it did.
+    pub(crate) fn call(&mut self, cpu_ms: u32, guest: impl FnOnce()) -> Option<Limit> {
+        signals::shield_for_good();
+        let passed = self.enter(cpu_ms, guest);
+        self.heap.roll_back();
+        passed
+    }
+
+    fn enter(&mut self, cpu_ms: u32, guest: impl FnOnce()) -> Option<Limit> {
+        signals::prepare_thread().expect("a thread that runs workflows needs a CPU timer");
+        let yielder = Cell::new(ptr::null());
+        let body = |own_yielder: &Yielder<(), Option<Limit>>, ()| {
+            yielder.set(ptr::from_ref(own_yielder));
+            guest();
+        };
+        // SAFETY: the coroutine ends below, before anything that it borrows.
+        let mut coroutine = unsafe { Coroutine::with_stack_unchecked(&self.stack, body) };
+        let running =
+            Running::new(&self.heap, &self.stack, &yielder, coroutine.trap_handler(), cpu_ms);
+        let result = running.during(|| coroutine.resume(()));
+        // SAFETY: a guest's frames own nothing that must be dropped.
+        unsafe { coroutine.force_reset() };
+        drop(coroutine);
+
+        if let Some(limit) = running.revoked_for() {
+            self.heap.reinstate();
+            self.stack.protect_reserve(Access::None);
+            return Some(limit);
+        }
+        match result {
+            CoroutineResult::Yield(passed) => passed,
+            CoroutineResult::Return(()) => None,
+        }
+    }
+}
