@@ -95,30 +95,45 @@ async fn nor_does_it_read_or_run_anything_there() {
     }
 }
 
+/// Nobody else writes the key, so a run shows however late it comes, and whatever its caller is told.
 #[tokio::test(flavor = "multi_thread")]
 async fn nor_does_a_run_begin_that_was_already_waiting_for_its_keys() {
     let test = Secured::start().await;
     let operator = test.api("worker-1", Some(&test.token("operator", "admin")));
     let holder = test.cluster.node("worker-0").unwrap();
-    for key in (0..3).map(|key| key.to_string()) {
-        let (thief, _) = steal(&test).await;
+    let mut untouched = Vec::new();
+    for key in (0..9).map(|key| key.to_string()) {
+        let (thief, token) = steal(&test).await;
         let put = |api: &Api, value| {
             let body = json!({ "key": key, "value": value }).to_string();
-            Reply::to(api.request(Method::POST, "/v1/workflows/put").body(body))
+            let request = api.request(Method::POST, "/v1/workflows/put").body(body);
+            // So that nothing but the revocation ends its wait.
+            Reply::to(request.header("leaseflow-timeout-ms", 60_000))
         };
-        let at_holder = test.api("worker-0", test.cluster.credentials().token.as_deref());
-        put(&at_holder, 1).await;
-        put(&at_holder, 1).await;
+        let at_holder = test.api("worker-0", Some(&token));
+        assert_eq!(put(&at_holder, 1).await.status, 200);
+        assert_eq!(put(&at_holder, 1).await.status, 200);
         holder.pause().unwrap();
         let held = tokio::spawn(put(&thief, 2));
         thief.call(Method::GET, &format!("/v1/leases/{key}")).await;
         assert_eq!(operator.call(Method::DELETE, "/v1/tokens/stolen").await.status, 200);
-        assert_eq!(put(&operator, 3).await.status, 200);
+        let was_answered = held.is_finished();
         holder.resume().unwrap();
-        held.await.unwrap();
+        if held.await.unwrap().status == 200 {
+            assert!(was_answered, "it ran");
+        } else {
+            untouched.push(key);
+        }
         test.cluster.wait_until_ready().await.unwrap();
-        assert_eq!(operator.get(&key).await, Some(json!(3)), "it ran");
+        for key in &untouched {
+            assert_eq!(
+                operator.get(key).await,
+                Some(json!(1)),
+                "it ran, and its caller was not told"
+            );
+        }
     }
+    assert!(!untouched.is_empty(), "each had run before its token was revoked");
 }
 
 /// Its copy of the tokens is less than 5 s old when it wakes, as after any suspension, and the store
