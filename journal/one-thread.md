@@ -18,7 +18,7 @@ The figures are from a 32-core machine with the generator on it, at scales of 0.
 
 ## Inline, or offloaded
 
-A worker now does everything on the engine's thread while that is enough, and [moves](../crates/worker/src/offload.rs)
+A worker now does everything on the engine's thread while that is enough, and [moves](../crates/worker/src/threads/offload.rs)
 clients' connections and workflows to other threads when it is not.
 
 | Load | Machine | Always offloaded: CPU, p50 / p99 ms | Inline |

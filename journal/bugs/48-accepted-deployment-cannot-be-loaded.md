@@ -15,7 +15,7 @@ A rollback has as much, and so does `restore`, or a slower cluster could not tak
 
 ## Test
 
-`a_deployment_that_was_accepted_is_loaded_on_a_machine_too_slow_for_its_trial` in `crates/worker/src/sandboxes.rs` sizes a module to the
+`a_deployment_that_was_accepted_is_loaded_on_a_machine_too_slow_for_its_trial` in `crates/worker/src/threads/sandboxes.rs` sizes a module to the
 machine. Without the fix it passed the CPU limit of 2000 ms.
 `accepted_code_is_restored_and_rolled_back_to_though_it_would_now_fail_its_trial`, in `crates/cli/tests/end_to_end/restore.rs`, failed at `restore`.
 

@@ -24,7 +24,7 @@ At 3 Mbit/s, an import gave up after 259 s, and a small one got through 78 s lat
 
 ## Test
 
-In `crates/cli/src/window.rs`, `batches_that_crowd_each_other_out_so_that_none_gets_through_are_sent_by_themselves` and `batches_wait_for_workers_to_drain_those_that_were_crowded_out` lost batches without the fix.
+In `crates/cli/src/data/window.rs`, `batches_that_crowd_each_other_out_so_that_none_gets_through_are_sent_by_themselves` and `batches_wait_for_workers_to_drain_those_that_were_crowded_out` lost batches without the fix.
 `batches_wait_for_workers_that_drain_very_slowly` is expected to fail. It gives up when real processes do, but it is only a model: its cluster looks just like
 the silent one of `a_cluster_that_is_down_or_never_answers_is_given_up_on`. A fix must add some sign of progress to it.
 

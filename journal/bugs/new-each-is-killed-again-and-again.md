@@ -18,7 +18,7 @@ The witness is the job's last key, which is run only when all the others are don
 ## Test
 
 `each_ends_a_named_job_without_going_back_though_it_was_killed_as_it_replayed`, in `crates/cli/tests/end_to_end/many_keys.rs`, went back to list its keys.
-`a_bookmark_that_is_made_again_does_not_push_out_the_one_that_holds`, in `crates/cli/src/each/bookmark.rs`, was left with two of the same.
+`a_bookmark_that_is_made_again_does_not_push_out_the_one_that_holds`, in `crates/cli/src/data/each/bookmark.rs`, was left with two of the same.
 
 ## Cost
 

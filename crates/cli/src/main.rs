@@ -2,36 +2,23 @@
 //!
 //! Each command is a module with its flags and a `run`. Results go to standard
 //! output, and everything else to standard error. A failure exits non-zero.
+//!
+//! Commands are in `nodes`, `data` and `admin`, but for those that help to write workflows: `init`,
+//! `dev` and `testbed`. The other files are what commands share.
 
+mod admin;
 mod allocator;
-mod backup;
-mod certs;
-mod cluster;
-mod dead_letters;
-mod deploy;
+mod data;
 mod dev;
-mod each;
-mod failures;
-mod id_window;
-mod import;
 mod init;
 mod node;
+mod nodes;
 mod output;
 mod process;
-mod read;
 mod remote;
-mod restore;
-mod run;
 mod settings;
-mod status;
-mod store;
-mod stores;
 mod terminal;
 mod testbed;
-mod tokens;
-mod upgrade;
-mod window;
-mod worker;
 
 use std::io::{self, Write};
 use std::process::ExitCode;
@@ -41,6 +28,10 @@ use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser};
 use leaseflow_protocol::version::{Program, Versions};
 use tokio::runtime::{self, Runtime};
+
+use crate::admin::{deploy, failures, id_window, status, stores, tokens, upgrade};
+use crate::data::{backup, dead_letters, each, import, read, restore, run};
+use crate::nodes::{certs, cluster, store, worker};
 
 /// Short TypeScript workflows over shared keys, each one strictly serializable transaction.
 #[derive(Debug, Parser)]

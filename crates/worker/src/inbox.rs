@@ -10,8 +10,8 @@ use leaseflow_protocol::membership::{DeploymentId, View};
 use leaseflow_protocol::store::{Reply, Unavailable};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use crate::responder::Responder;
-use crate::tally::Tally;
+use crate::clients::responder::Responder;
+use crate::stats::tally::Tally;
 
 const DEPARTURES_MAX: usize = 16;
 const DEPARTURE_MEMORY: Duration = Duration::from_secs(3600);

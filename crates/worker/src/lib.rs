@@ -13,40 +13,36 @@
 //!
 //! Waking a thread costs more than a workflow does. So all of that shares the network's thread,
 //! until there is enough work to `offload` it.
+//!
+//! From the top down. Each module uses only those in the rows below it.
+//!
+//! | Modules | Are |
+//! |---|---|
+//! | `worker` | Starting, starting afresh and stopping |
+//! | `http`, `succession` | The port for clients and operators, and recovering earlier incarnations |
+//! | `driver`, `reads` | The engine's event loop, and reads that go past it to the store |
+//! | `admin` | Deployments, settings, upgrades and the overview |
+//! | `peers` | Connections between workers |
+//! | `shell` | What all tasks and threads share |
+//! | `inbox` | What they tell the driver |
+//! | `clients`, `threads` | Limits and answers for requests, and where work runs |
+//! | `sockets`, `stats` | Listening and writing, and counts |
+//! | `clock`, `config` | Time, and an operator's choices |
 
+mod admin;
+mod clients;
 mod clock;
 mod config;
-mod deployments;
 mod driver;
-mod executors;
-mod failures;
 mod http;
-mod id_window;
 mod inbox;
-mod intake;
-mod limits;
-mod listener;
-mod listing;
-mod metrics;
-mod network;
-mod offload;
-mod outage;
-mod outbox;
-mod overview;
 mod peers;
-mod queues;
-mod records;
-mod refusals;
-mod responder;
-mod rollout;
-mod sample;
-mod sandboxes;
+mod reads;
 mod shell;
-mod snapshot;
+mod sockets;
+mod stats;
 mod succession;
-mod tally;
-mod tasks;
-mod upgrade;
+mod threads;
 mod worker;
 
 pub use config::Config;

@@ -15,17 +15,17 @@ use leaseflow_protocol::version::Versions;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
+use crate::clients::limits::{ConcurrencyLimits, MemoryBudget};
+use crate::clients::refusals::Refusals;
+use crate::clients::responder::{ReplyTo, Responder};
 use crate::config::Config;
 use crate::inbox::{Deployment, Input, Report, Standing};
-use crate::limits::{ConcurrencyLimits, MemoryBudget};
-use crate::metrics::Metrics;
-use crate::offload::Offload;
-use crate::outbox::Backlog;
-use crate::refusals::Refusals;
-use crate::responder::{ReplyTo, Responder};
-use crate::sample::Sample;
-use crate::sandboxes::Sandboxes;
-use crate::tasks::Tasks;
+use crate::sockets::outbox::Backlog;
+use crate::stats::metrics::Metrics;
+use crate::stats::sample::Sample;
+use crate::threads::offload::Offload;
+use crate::threads::sandboxes::Sandboxes;
+use crate::threads::tasks::Tasks;
 
 const STORE_RETRY_PAUSE: Duration = Duration::from_millis(50);
 

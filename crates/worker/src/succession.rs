@@ -27,7 +27,7 @@ use rand::seq::IteratorRandom;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::records::settle;
+use crate::reads::records::settle;
 use crate::shell::{Shell, ask};
 
 /// Each worker picks so many at random, and then looks at what the others have left.

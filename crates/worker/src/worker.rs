@@ -14,18 +14,21 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::coop::unconstrained;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::admin::{deployments, overview};
+use crate::clients::limits::{ConcurrencyLimits, MemoryBudget};
 use crate::config::Config;
-use crate::driver::Driver;
+use crate::driver::event_loop::Driver;
+use crate::driver::{network, queues};
 use crate::inbox::{Input, Report};
-use crate::limits::{ConcurrencyLimits, MemoryBudget};
-use crate::metrics::Metrics;
-use crate::offload::{Offload, Stage};
-use crate::outbox::Backlog;
-use crate::sandboxes::Sandboxes;
+use crate::reads::records;
 use crate::shell::Shell;
+use crate::sockets::outbox::Backlog;
+use crate::stats::metrics::Metrics;
 use crate::succession::Gate;
-use crate::tasks::Tasks;
-use crate::{deployments, http, network, overview, peers, queues, records};
+use crate::threads::offload::{Offload, Stage};
+use crate::threads::sandboxes::Sandboxes;
+use crate::threads::tasks::Tasks;
+use crate::{http, peers};
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// Other workers may never stop sending work, as when they are all leaving too.

@@ -15,7 +15,7 @@ use leaseflow_store::Embedded;
 use leaseflow_worker::{Config, Worker};
 
 use self::watch::Watch;
-use crate::deploy::{Note, announce};
+use crate::admin::deploy::{Note, announce};
 use crate::process::{bound_stopping, stop_requested};
 
 #[derive(Debug, clap::Args)]

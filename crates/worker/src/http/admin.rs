@@ -26,9 +26,10 @@ use tokio::sync::{Mutex, OwnedSemaphorePermit};
 
 use super::call::{Call, malformed};
 use super::spelling::{self, Failure};
+use crate::admin::overview::Survey;
+use crate::admin::{deployments, id_window, rollout, upgrade};
 use crate::clock::unix_ms;
-use crate::overview::Survey;
-use crate::{deployments, id_window, listing, records, rollout, upgrade};
+use crate::reads::{listing, records};
 
 /// The store keeps the notes of a thousand deployments in memory.
 const NOTE_BYTES_MAX: usize = 256;
@@ -215,7 +216,7 @@ pub(super) async fn overview(
     survey: Extension<Arc<Mutex<Survey>>>,
     call: Call,
 ) -> Json<Arc<Overview>> {
-    let mut overview = crate::overview::gather(&call.shell, &survey).await;
+    let mut overview = crate::admin::overview::gather(&call.shell, &survey).await;
     if !call.caller.rights().allow(Need::Read) {
         Arc::make_mut(&mut overview).withhold_data();
     }

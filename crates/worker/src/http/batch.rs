@@ -27,11 +27,11 @@ use tokio::time::sleep;
 
 use super::hangup::{DELIVERY_POLL_INTERVAL, Socket};
 use super::spelling;
-use crate::intake::Intake;
-use crate::offload::Stage;
-use crate::outbox::Outbox;
-use crate::responder::{ReplyTo, Responder};
+use crate::clients::responder::{ReplyTo, Responder};
+use crate::driver::intake::Intake;
 use crate::shell::Shell;
+use crate::sockets::outbox::Outbox;
+use crate::threads::offload::Stage;
 
 /// Calls that are prepared within this time reach the engine together.
 const GROUP_TIME_MAX: Duration = Duration::from_micros(250);

@@ -21,7 +21,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::hangup::Socket;
 use super::spelling::Failure;
-use crate::limits::Reservation;
+use crate::clients::limits::Reservation;
 use crate::shell::Shell;
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);

@@ -45,7 +45,7 @@ const FILES: &[(&str, &str)] = files![
 pub(super) async fn file(uri: Uri) -> Response {
     let wanted = uri.path().strip_prefix("/dashboard/").unwrap_or("index.html");
     let Some((name, text)) = FILES.iter().find(|(name, _)| *name == wanted) else {
-        return super::no_such_call(uri).await;
+        return super::spelling::no_such_call(uri).await;
     };
     let content_type = match name.rsplit('.').next() {
         Some("html") => "text/html; charset=utf-8",

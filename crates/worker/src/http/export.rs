@@ -25,9 +25,9 @@ use tokio::time::{sleep, timeout};
 use super::call::{Call, malformed};
 use super::spelling::{self, Failure};
 use crate::clock::unix_ms;
-use crate::records;
+use crate::reads::records;
+use crate::reads::snapshot::{OUTAGE_MAX, Pairs, Snapshot};
 use crate::shell::Shell;
-use crate::snapshot::{OUTAGE_MAX, Pairs, Snapshot};
 
 const QUEUED_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// As long as a scan bears an outage of the store.

@@ -34,10 +34,10 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, watch};
 
 use self::hangup::Socket;
-use crate::listener::Listener;
-use crate::offload::{Offload, Stage};
-use crate::overview::Survey;
+use crate::admin::overview::Survey;
 use crate::shell::Shell;
+use crate::sockets::listener::Listener;
+use crate::threads::offload::{Offload, Stage};
 
 const CONNECTIONS_MAX: usize = 16 << 10;
 
@@ -154,14 +154,9 @@ fn router(shell: Arc<Shell>) -> Router {
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(admin::readiness))
         .route("/metrics", get(prometheus::metrics))
-        .fallback(no_such_call)
+        .fallback(spelling::no_such_call)
         .method_not_allowed_fallback(wrong_method)
         .with_state(shell)
-}
-
-async fn no_such_call(uri: Uri) -> Response {
-    let message = format!("nothing is at {}; workflows are at /v1/workflows/NAME", uri.path());
-    spelling::refusal(StatusCode::NOT_FOUND, "not_found", &message)
 }
 
 async fn wrong_method(method: Method, uri: Uri) -> Response {

@@ -14,9 +14,9 @@ use tokio::sync::oneshot;
 
 use super::call::{Call, malformed};
 use super::spelling::{self, Failure};
-use crate::intake::Intake;
-use crate::limits::Reservation;
-use crate::responder::{ReplyTo, Responder};
+use crate::clients::limits::Reservation;
+use crate::clients::responder::{ReplyTo, Responder};
+use crate::driver::intake::Intake;
 
 pub(super) async fn run(call: Call, body: Body) -> Result<Response, Failure> {
     let body = call.read(body, ARGUMENTS_BYTES_MAX).await;

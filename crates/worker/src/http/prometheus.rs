@@ -17,10 +17,10 @@ use prometheus_client::registry::Registry;
 
 use super::call::Call;
 use crate::inbox::Report;
-use crate::metrics::{Latencies, Metrics};
-use crate::offload::Stage;
 use crate::shell::Shell;
-use crate::tally::Tally;
+use crate::stats::metrics::{Latencies, Metrics};
+use crate::stats::tally::Tally;
+use crate::threads::offload::Stage;
 
 /// Each is a series in Prometheus, and they come and go.
 const HOT_KEYS_MAX: usize = 5;

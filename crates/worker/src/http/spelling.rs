@@ -1,6 +1,6 @@
 //! Answers, spelled as HTTP.
 
-use axum::http::{HeaderValue, StatusCode};
+use axum::http::{HeaderValue, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 pub(super) use leaseflow_net::access::{Failure, json};
 use leaseflow_protocol::Value;
@@ -76,4 +76,9 @@ fn with_member(mut object: Vec<u8>, name: &str, value: &[u8]) -> Vec<u8> {
 
 fn encode(value: &impl Serialize) -> Vec<u8> {
     serde_json::to_vec(value).expect("strings and objects of them can be encoded")
+}
+
+pub(super) async fn no_such_call(uri: Uri) -> Response {
+    let message = format!("nothing is at {}; workflows are at /v1/workflows/NAME", uri.path());
+    refusal(StatusCode::NOT_FOUND, "not_found", &message)
 }

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::call::{Call, malformed};
 use super::spelling::{self, Failure};
-use crate::queues::OnBehalf;
+use crate::driver::queues::OnBehalf;
 use crate::shell::Shell;
 
 const WAIT_MS_MAX: u64 = 60_000;

@@ -16,8 +16,8 @@ use tokio::time::timeout;
 
 use super::frames::{Echo, FRAME_BYTES_MAX, Frame, GREETING_PATIENCE, Hello, PATIENCE, Welcome};
 use crate::inbox::Input;
-use crate::listener::tuned;
 use crate::shell::Shell;
+use crate::sockets::listener::tuned;
 
 const CONNECTIONS_MAX: usize = 4096;
 /// Reads of one connection that the engine has not yet seen. Beyond them, the

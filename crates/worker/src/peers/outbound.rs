@@ -31,8 +31,8 @@ use super::frames::{
     Echo, Frame, GREETING_PATIENCE, Hello, IDLE_MIN, PATIENCE, PROBE_INTERVAL, Welcome,
 };
 use crate::inbox::Input;
-use crate::outbox::Outbox;
 use crate::shell::Shell;
+use crate::sockets::outbox::Outbox;
 
 const REPLY_BYTES_MAX: usize = 4 << 10;
 const REDIAL_PAUSE_FIRST: Duration = Duration::from_millis(5);

@@ -12,8 +12,8 @@ use tokio::time::timeout;
 
 use super::frames::Frame;
 use super::outbound::{Dialed, dial};
-use crate::sample::Sample;
 use crate::shell::Shell;
+use crate::stats::sample::Sample;
 
 const SAMPLE_BYTES_MAX: usize = 1 << 20;
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);

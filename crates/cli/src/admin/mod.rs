@@ -1,0 +1,9 @@
+//! The commands that look at a running cluster, and change its code, settings and nodes.
+
+pub(crate) mod deploy;
+pub(crate) mod failures;
+pub(crate) mod id_window;
+pub(crate) mod status;
+pub(crate) mod stores;
+pub(crate) mod tokens;
+pub(crate) mod upgrade;

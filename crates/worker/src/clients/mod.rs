@@ -1,0 +1,5 @@
+//! What a client's request holds from when it is let in until it is answered.
+
+pub(crate) mod limits;
+pub(crate) mod refusals;
+pub(crate) mod responder;

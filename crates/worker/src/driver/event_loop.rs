@@ -1,0 +1,325 @@
+//! The task that owns the engine: the worker's event loop.
+//!
+//! In each *turn* it hands the engine everything that has arrived, and only then polls it. So
+//! the busier the worker is, the more each batch, append and write carries.
+//!
+//! Most of what a small turn costs is wake-ups and system calls, here and at the store. So with
+//! many requests in flight, turns are spaced out, as a network card coalesces interrupts. With
+//! few there is no pause, and nor is there once a turn's own work fills the interval. While a
+//! crowded store has calls wait for a beat, two or three turns in each beat are enough.
+
+use std::future::poll_fn;
+use std::ops::ControlFlow;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::{Duration, Instant};
+use std::{io, mem, thread};
+
+use leaseflow_engine::{Action, Engine, Ticket};
+use leaseflow_protocol::advice::Advice;
+use leaseflow_protocol::membership::{Profile, View};
+use leaseflow_protocol::request::{Answer, Code, Problem};
+use slab::Slab;
+use tokio::sync::mpsc;
+use tokio::task::coop::unconstrained;
+use tokio::task::yield_now;
+
+use crate::clients::responder::{ReplyTo, Responder};
+use crate::driver::executors::Executors;
+use crate::driver::network::Outgoing;
+use crate::inbox::{Input, Report, Standing};
+use crate::shell::Shell;
+use crate::stats::tally::{Tally, WorkflowSlot};
+
+const REPORTED_HOT_KEYS_MAX: usize = 20;
+const DURABLE_CLAIMS_WINDOW_FACTOR: usize = 4;
+/// From the start of one turn to the next, for each request in flight.
+const INTERVAL_PER_REQUEST: Duration = Duration::from_micros(10);
+const INTERVAL_MAX: Duration = Duration::from_micros(200);
+/// The kernel may lengthen any sleep by this much.
+const TIMER_SLACK: Duration = Duration::from_micros(50);
+/// How often requests are checked for clients that have hung up.
+const SWEEP_INTERVAL_MS: u64 = 100;
+
+pub(crate) struct Driver {
+    shell: Arc<Shell>,
+    engine: Engine,
+    origin: Instant,
+    /// A ticket is an index into this.
+    requests: Slab<(Responder, WorkflowSlot)>,
+    /// For the answer that follows it.
+    advice: Option<(Ticket, Advice)>,
+    next_sweep_ms: u64,
+    network: mpsc::UnboundedSender<Outgoing>,
+    /// The last that the network was given.
+    view: Arc<View>,
+    executors: Executors,
+    tally: Tally,
+    standing: Standing,
+    /// What the store's client showed at the last turn.
+    journal_progress: u64,
+}
+
+impl Driver {
+    /// Fails if the executors' threads cannot be started.
+    pub(crate) fn new(
+        shell: Arc<Shell>,
+        profile: Profile,
+        network: mpsc::UnboundedSender<Outgoing>,
+    ) -> io::Result<Self> {
+        let mut config = leaseflow_engine::Config {
+            executors: shell.config.executors,
+            cache_bytes_max: shell.config.cache_mib.saturating_mul(1 << 20),
+            ..leaseflow_engine::Config::new(profile)
+        };
+        // By Little's law, the same rate then needs more jobs gathering at once.
+        if shell.store.has_durable_claims() {
+            config.window_jobs *= DURABLE_CLAIMS_WINDOW_FACTOR;
+        }
+        Ok(Self {
+            engine: Engine::new(config, shell.store.layout().clone(), rand::random()),
+            origin: Instant::now(),
+            requests: Slab::new(),
+            advice: None,
+            next_sweep_ms: 0,
+            network,
+            view: Arc::default(),
+            executors: Executors::start(&shell)?,
+            tally: Tally::default(),
+            standing: Standing::default(),
+            journal_progress: 0,
+            shell,
+        })
+    }
+
+    /// Runs until [`Input::Stop`]. It yields after it polls, and never in the middle of draining.
+    pub(crate) async fn run(self, inbox: mpsc::UnboundedReceiver<Input>) {
+        unconstrained(self.drive(inbox)).await;
+    }
+
+    async fn drive(mut self, mut inbox: mpsc::UnboundedReceiver<Input>) {
+        let offload = self.shell.offload.clone();
+        let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
+        let mut inputs = Vec::new();
+        loop {
+            // Replies that were read just now reach the inbox by way of the network's task.
+            requeue().await;
+            tokio::select! {
+                biased;
+                _ = inbox.recv_many(&mut inputs, usize::MAX) => {}
+                () = &mut timer => {}
+                () = async {}, if self.has_inline_work() => {}
+            }
+            let began = Instant::now();
+            if offload.measure(|| self.take_turn(&mut inputs)).is_break() {
+                // Freeing a large cache would hold up the tenure's recovery, which may share this thread.
+                return drop(thread::Builder::new().spawn(move || drop(self.engine)));
+            }
+            // If the connections share this thread, they now write what it gave them, and read more.
+            yield_now().await;
+            if self.engine.has_code()
+                && let Some(executed) = self.executors.run_inline()
+            {
+                offload.measure(|| {
+                    let now_ms = self.now_ms();
+                    self.engine.handle_executed(now_ms, executed);
+                    self.act(now_ms);
+                });
+                yield_now().await;
+            }
+
+            let due = (self.origin + Duration::from_millis(self.engine.poll_timeout())).into();
+            if timer.deadline() != due {
+                timer.as_mut().reset(due);
+            }
+            let interval = INTERVAL_MAX.min(INTERVAL_PER_REQUEST * self.requests.len() as u32);
+            let interval = interval * (1 + 2 * self.shell.store.call_interval_ms() as u32);
+            let pause = interval.saturating_sub(began.elapsed() + TIMER_SLACK);
+            if !pause.is_zero() && !self.has_inline_work() {
+                // The thread itself sleeps, so that no socket can wake it.
+                thread::sleep(pause);
+                yield_now().await;
+            }
+        }
+    }
+
+    fn take_turn(&mut self, inputs: &mut Vec<Input>) -> ControlFlow<()> {
+        let now_ms = self.now_ms();
+        self.update_standing();
+        self.update_access();
+        self.engine.set_call_interval(self.shell.store.call_interval_ms());
+        if let Some(groups) = self.shell.store.groups() {
+            self.engine.set_groups(groups);
+        }
+        let progress = self.shell.store.journal_progress();
+        if mem::replace(&mut self.journal_progress, progress) != progress {
+            self.engine.handle_journal_progress(now_ms);
+        }
+        inputs.drain(..).try_for_each(|input| self.handle(now_ms, input))?;
+        self.act(now_ms);
+        ControlFlow::Continue(())
+    }
+
+    fn now_ms(&self) -> u64 {
+        self.origin.elapsed().as_millis() as u64
+    }
+
+    fn handle(&mut self, now_ms: u64, input: Input) -> ControlFlow<()> {
+        let has_code = self.engine.has_code();
+        let engine = &mut self.engine;
+        match input {
+            Input::Submissions(submissions) if !has_code => {
+                let message = "this worker is loading the current deployment; try another";
+                for (submission, responder) in submissions {
+                    let problem = Problem::new(Code::Unavailable, message);
+                    let answer = Answer::turned_away(submission.command().id().is_some(), problem);
+                    responder.send(answer, None, &self.shell);
+                }
+            }
+            Input::Submissions(submissions) => {
+                engine.prefetch(submissions.iter().map(|(submission, _)| submission));
+                for (submission, responder) in submissions {
+                    let slot = self.tally.slot_of(submission.command());
+                    let ticket = Ticket(self.requests.insert((responder, slot)) as u64);
+                    engine.handle_request(now_ms, ticket, submission);
+                }
+            }
+            Input::Envelopes(envelopes, _permit) => {
+                envelopes.into_iter().for_each(|envelope| engine.handle_peer(now_ms, envelope));
+            }
+            Input::Replies(replies) => {
+                for (call, reply) in replies {
+                    engine.handle_store(now_ms, call, reply);
+                }
+                self.update_standing();
+            }
+            Input::PeerProgress(tenure) => engine.handle_peer_progress(now_ms, tenure),
+            Input::PeerUnreachable(tenure) => engine.handle_peer_unreachable(now_ms, tenure),
+            Input::PeerGone(tenure) => engine.handle_peer_gone(now_ms, tenure),
+            Input::Executed(executor, executed) => {
+                self.executors.handle_finished(executor);
+                engine.handle_executed(now_ms, executed);
+            }
+            Input::Deployed(deployment) => {
+                self.tally.follow(&self.shell.deployment.borrow().workflows);
+                engine.handle_deployed(deployment);
+            }
+            Input::Report(reply) => drop(reply.send(self.report())),
+            Input::Leave => engine.handle_leaving(now_ms),
+            Input::Stop => return ControlFlow::Break(()),
+        }
+        ControlFlow::Continue(())
+    }
+
+    /// Polls the engine, and does what it says.
+    fn act(&mut self, now_ms: u64) {
+        self.update_access();
+        let (shell, now, mut outgoing) = (&*self.shell, Instant::now(), Outgoing::default());
+        for action in self.engine.poll_actions(now_ms) {
+            match action {
+                Action::Answer(ticket, answer) => {
+                    let (responder, slot) = self.requests.remove(ticket.0 as usize);
+                    self.tally.count(slot, &answer);
+                    if !answer.is_overloaded() && !matches!(responder.reply_to, ReplyTo::Step(_)) {
+                        let latency = now.saturating_duration_since(responder.received);
+                        self.tally.record_latency(slot, latency);
+                    }
+                    let advice = self.advice.take_if(|(advised, _)| *advised == ticket);
+                    responder.send(answer, advice.map(|(_, advice)| advice), shell);
+                }
+                Action::Advise(ticket, advice) => self.advice = Some((ticket, advice)),
+                Action::Store(call, request) => outgoing.calls.push((call, request)),
+                Action::Send(envelope) => outgoing.envelopes.push(envelope),
+                Action::Execute(part) => self.executors.push(part),
+            }
+        }
+        if !Arc::ptr_eq(&self.view, self.engine.view()) {
+            self.view = self.engine.view().clone();
+            outgoing.view = Some(self.view.clone());
+            shell.keyring.iter().for_each(|keyring| keyring.hear_of(self.view.tokens_revision));
+        }
+        if !outgoing.is_empty() {
+            // This fails only once the worker has stopped.
+            drop(self.network.send(outgoing));
+        }
+        if self.engine.has_code() {
+            self.executors.dispatch();
+        }
+        if shell.queues.observe(&mut self.engine) {
+            shell.queue_news.notify_waiters();
+        }
+        // The engine waits for no intake thread, and its next poll is never far off.
+        if let Some(mut quotas) = shell.quotas.try_lock() {
+            self.engine.renew(&mut quotas);
+        }
+        self.drop_abandoned(now_ms);
+    }
+
+    /// Only straight after a poll is every ticket here one that the engine has yet to answer.
+    fn drop_abandoned(&mut self, now_ms: u64) {
+        if now_ms >= self.next_sweep_ms {
+            self.next_sweep_ms = now_ms + SWEEP_INTERVAL_MS;
+            for (index, (responder, _)) in &self.requests {
+                if responder.is_abandoned() {
+                    self.engine.handle_abandoned(now_ms, Ticket(index as u64));
+                }
+            }
+        }
+    }
+
+    fn report(&self) -> Report {
+        let mut stats = self.engine.stats();
+        stats.merge(&self.shell.queues.stats());
+        Report {
+            stats,
+            gauges: self.engine.gauges(),
+            hot_keys: self.engine.hot_keys(REPORTED_HOT_KEYS_MAX),
+            broken_links: self.engine.broken_links(),
+            tally: self.tally.clone(),
+        }
+    }
+
+    fn update_standing(&mut self) {
+        let (view, tenure, old) = (self.engine.view(), self.engine.tenure(), &self.standing);
+        if tenure != old.tenure {
+            if let Some(old) = old.tenure {
+                let expiry_reason = view.member(old).and_then(|member| member.expiry_reason);
+                tracing::warn!(
+                    expiry_reason = expiry_reason.map(tracing::field::debug),
+                    "{old} was fenced"
+                );
+            }
+            tenure.inspect(|new| tracing::info!("began {new}"));
+        }
+        let ready = self.engine.is_ready() && self.engine.has_code();
+        if (view.revision, tenure, ready) != (old.view.revision, old.tenure, old.ready) {
+            self.standing = old.next(view.clone(), tenure, ready);
+            self.shell.standing.send_replace(self.standing.clone());
+        }
+    }
+
+    fn update_access(&mut self) {
+        if let Some(keyring) = &self.shell.keyring {
+            let revoked_keys = self.shell.config.transport.revoked_keys();
+            self.engine.handle_access(keyring.good_tokens(), revoked_keys);
+        }
+    }
+
+    fn has_inline_work(&self) -> bool {
+        self.engine.has_code() && self.executors.has_inline_work()
+    }
+}
+
+/// Goes behind the tasks that are ready. Unlike `yield_now`, it does not poll the sockets.
+async fn requeue() {
+    let mut has_waited = false;
+    poll_fn(|context| {
+        if mem::replace(&mut has_waited, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await
+}

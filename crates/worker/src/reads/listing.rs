@@ -1,0 +1,114 @@
+//! Listing keys by prefix, in order or in reverse, one page at a time.
+//!
+//! Keys are hashed over the shards, so every shard has some of every page. Nothing
+//! is kept between pages, and any worker can give the next one.
+//!
+//! Values come from the records, so that no lease moves. Each was committed, but a page is no
+//! snapshot.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use leaseflow_engine::{Host, Split};
+use leaseflow_protocol::admin::{KeyPage, KeyQuery};
+use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
+use leaseflow_protocol::request::{Answer, Operation, Problem};
+use leaseflow_protocol::store::{Listing, RecordRequest, Reply, Request};
+use leaseflow_protocol::{Key, Value};
+use tokio::time::timeout;
+
+use crate::clock::unix_ms;
+use crate::reads::records;
+use crate::shell::{Shell, misfit};
+
+const KEYS_DEFAULT: u16 = 100;
+/// With twice its even share and this many more, a shard almost never cuts a page short.
+const SPARE_KEYS: u16 = 16;
+/// A page ends with the value that takes it past this.
+const VALUES_BYTES_MAX: usize = 1 << 20;
+/// Bounds the store's replies, whatever the values' sizes.
+const READ_KEYS_MAX: usize = 128;
+/// A page that the store takes longer over no longer keeps the next waiting.
+const TURN_MAX: Duration = Duration::from_secs(1);
+
+pub(crate) async fn page(shell: &Shell, query: KeyQuery) -> Result<KeyPage, Problem> {
+    let KeyQuery { prefix, start, limit, reverse, .. } = query;
+    let start = start.filter(|start| reverse || !start.is_empty());
+    // Records never go back, so once for the first page is enough for all the others.
+    if start.is_none() {
+        records::write_back_every_journal(shell.store.as_ref()).await?;
+    }
+    let (shards, limit) = (shell.store.layout().shards(), limit.unwrap_or(KEYS_DEFAULT));
+    let share = limit.min(2 * limit / shards.len() as u16 + SPARE_KEYS);
+    let request = if reverse {
+        let start = start.unwrap_or_else(|| Listing::end_of(&prefix));
+        RecordRequest::ListReverse(Listing { prefix, start, limit: share })
+    } else {
+        RecordRequest::List(Listing { prefix, start: start.unwrap_or_default(), limit: share })
+    };
+    let ask = async |shard| match shell.ask_store(Request::Records(shard, request.clone())).await {
+        Reply::Keys(page) => Ok(page),
+        _ => Err(misfit()),
+    };
+    let turn = shell.limits.pages.acquire().await.expect("it is never closed");
+    let mut pages = pin!(try_join_all(shards.map(ask)));
+    let in_turn = timeout(TURN_MAX, &mut pages).await;
+    drop(turn);
+    let pages = match in_turn {
+        Ok(pages) => pages,
+        Err(_) => pages.await,
+    };
+    Ok(KeyPage::merge(pages?, limit.into(), reverse))
+}
+
+/// One for each key that is left in `page`, which loses those deleted since and any that do not fit.
+pub(crate) async fn values(shell: &Shell, page: &mut KeyPage) -> Result<Vec<Value>, Problem> {
+    let (mut values, mut bytes) = (Vec::new(), 0);
+    for names in mem::take(&mut page.keys).chunks(READ_KEYS_MAX) {
+        let mut stored = read(shell, names).await?;
+        for name in names {
+            if bytes >= VALUES_BYTES_MAX {
+                page.next = Some(name.clone());
+                return Ok(values);
+            }
+            let value = match stored.remove(&Key::user(name)).flatten() {
+                Some(value) if Split::decode(&value).is_some() => count(shell, name).await?,
+                plain => plain,
+            };
+            let Some(value) = value else { continue };
+            bytes += value.len();
+            page.keys.push(name.clone());
+            values.push(value);
+        }
+    }
+    Ok(values)
+}
+
+async fn read(shell: &Shell, names: &[String]) -> Result<BTreeMap<Key, Option<Value>>, Problem> {
+    let mut by_shard = BTreeMap::<_, Vec<Key>>::new();
+    for key in names.iter().map(|name| Key::user(name)) {
+        by_shard.entry(shell.store.layout().shard_of(&key)).or_default().push(key);
+    }
+    let ask = async |(shard, keys): (_, Vec<Key>)| match shell
+        .ask_store(Request::Records(shard, RecordRequest::Read(keys.clone())))
+        .await
+    {
+        Reply::Records(records) => Ok(keys.into_iter().zip(records)),
+        _ => Err(misfit()),
+    };
+    let records = try_join_all(by_shard.into_iter().map(ask)).await?.into_iter().flatten();
+    Ok(records.map(|(key, record)| (key, record.value)).collect())
+}
+
+/// A split counter's records lag by different amounts, so their sum may be a count that never was.
+async fn count(shell: &Shell, name: &str) -> Result<Option<Value>, Problem> {
+    let get = vec![Operation::Get { key: name.to_owned() }.into()];
+    match shell.host().perform(get, unix_ms(), TIMEOUT_MS_DEFAULT).await.pop() {
+        Some(Answer::Found(value)) => Ok(value),
+        Some(Answer::Refused(problem) | Answer::Unknown(problem)) => Err(problem),
+        _ => Err(misfit()),
+    }
+}

@@ -1,0 +1,236 @@
+//! Reading every key as it was at one consistent snapshot, while commits go on.
+//!
+//! A task of its own holds the snapshot open. It lets go when the reader is dropped
+//! or stalls, and the membership service does if this worker dies. What was read counts only
+//! if the snapshot is still open afterwards, so a scan ends by checking that.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::{self, BoxFuture, Shared, try_join_all};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
+use leaseflow_engine::Split;
+use leaseflow_protocol::membership::{DeploymentId, SnapshotStatus, View};
+use leaseflow_protocol::request::{Code, Problem};
+use leaseflow_protocol::restore::{MARK, Mark};
+use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Shard, Store};
+use leaseflow_protocol::{AfterImage, Key, SnapshotEpoch, Space, Value};
+use tokio::sync::{OwnedSemaphorePermit, watch};
+use tokio::time::{sleep, timeout};
+
+use crate::admin::deployments;
+use crate::reads::outage::Watched;
+use crate::reads::records;
+use crate::shell::{Shell, ask, current_view, misfit};
+
+const ENTRY_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Well within the time that the membership service holds a snapshot for.
+const HOLD_INTERVAL: Duration = Duration::from_millis(500);
+/// A client that takes no page for this long loses its snapshot, if another wants one.
+const IDLE_STALLED: Duration = Duration::from_secs(5);
+/// And after this long even if none does.
+const IDLE_MAX: Duration = Duration::from_secs(600);
+pub(crate) const OUTAGE_MAX: Duration = Duration::from_secs(30);
+/// Each has one page on its way, of about a mebibyte at most.
+const SHARDS_AT_ONCE_MAX: usize = 16;
+
+/// Names, and the values that they had at the snapshot.
+pub(crate) type Pairs = Vec<(String, Value)>;
+
+/// An open snapshot.
+pub(crate) struct Snapshot {
+    store: Arc<Watched>,
+    /// Ends once every write from before it is in the records.
+    write_back: Shared<BoxFuture<'static, Result<(), Problem>>>,
+    epoch: SnapshotEpoch,
+    standing: watch::Receiver<SnapshotStatus>,
+    /// Since when it has been waiting for its client, rather than for the store.
+    idle_since: watch::Sender<Option<Instant>>,
+}
+
+impl Snapshot {
+    /// Waits for any other reader, then for every worker. The caller bounds the wait.
+    pub(crate) async fn take(
+        shell: Arc<Shell>,
+        permit: OwnedSemaphorePermit,
+    ) -> Result<Arc<Self>, Problem> {
+        let (reporter, mut standing) = watch::channel(SnapshotStatus::Queued);
+        let (idle_since, watcher) = watch::channel(None);
+        shell.tasks.spawn(hold(shell.clone(), reporter, watcher, permit));
+        let epoch = loop {
+            standing.changed().await.map_err(|_| lost())?;
+            if let SnapshotStatus::Entered(epoch) = *standing.borrow() {
+                break epoch;
+            }
+        };
+        let store = Arc::new(Watched::new(shell.store.clone()));
+        let target = store.clone();
+        let write_back = async move { records::write_back_every_journal(target.as_ref()).await };
+        let write_back = write_back.boxed().shared();
+        Ok(Arc::new(Self { store, write_back, epoch, standing, idle_since }))
+    }
+
+    /// Waits until it can be read. The caller bounds the wait, and may leave it to the scan.
+    pub(crate) async fn written_back(&self) -> Result<(), Problem> {
+        self.write_back.clone().await
+    }
+
+    /// For how long its calls to the store have all failed.
+    pub(crate) fn outage(&self) -> Duration {
+        self.store.outage()
+    }
+
+    /// That of the current deployment.
+    pub(crate) async fn code(&self) -> Result<Option<Value>, Problem> {
+        match self.unless_down(current_view(&*self.store)).await?.deployment {
+            DeploymentId(0) => Ok(None),
+            id => self.unless_down(deployments::code_of(&*self.store, id)).await.map(Some),
+        }
+    }
+
+    /// Fails if it has only part of a restore, which would pass for a whole backup.
+    pub(crate) async fn check_no_restore_is_open(&self) -> Result<(), Problem> {
+        self.unless_down(self.written_back()).await?;
+        let key = Key::new(Space::Queue, MARK);
+        let record = self.unless_down(records::read(&*self.store, &key)).await?;
+        let mark = record.value_at(self.epoch).and_then(|mark| Mark::decode(mark));
+        if mark.is_some_and(|mark| mark.is_open()) {
+            let message = "a restore into this cluster has not ended, so a backup would lack data; \
+                           if it has stopped, run it again, or keep just what it has loaded with \
+                           `leaseflow restore --abandon`";
+            return Err(Problem::new(Code::Unavailable, message));
+        }
+        Ok(())
+    }
+
+    /// Every key that begins with `prefix`, and had a value. A shard's next page is read only
+    /// when its last has been taken.
+    pub(crate) fn scan(self: Arc<Self>, prefix: Key) -> impl Stream<Item = Result<Pairs, Problem>> {
+        let shards = self.store.layout().shards();
+        let pages_of = move |shard| self.clone().scan_shard(shard, prefix.clone()).boxed();
+        stream::iter(shards).flat_map_unordered(SHARDS_AT_ONCE_MAX, pages_of)
+    }
+
+    /// Hands `pages` to a client, and notes how long that takes to come back for each.
+    ///
+    /// A page may take long, and any number may be empty. So `heartbeat` fills each `silence_max`,
+    /// or the client could not tell a scan from a worker that has frozen.
+    pub(crate) fn serve<T: Clone>(
+        self: Arc<Self>,
+        pages: impl Stream<Item = Result<Vec<T>, Problem>>,
+        (heartbeat, silence_max): (T, Duration),
+    ) -> impl Stream<Item = Result<Vec<T>, Problem>> {
+        let pages = Box::pin(pages.try_filter(|page| future::ready(!page.is_empty())));
+        stream::unfold((self, pages), move |(snapshot, mut pages)| {
+            let heartbeat = heartbeat.clone();
+            async move {
+                snapshot.idle_since.send_replace(None);
+                let page = timeout(silence_max, pages.next()).await;
+                snapshot.idle_since.send_replace(Some(Instant::now()));
+                Some((page.unwrap_or_else(|_| Some(Ok(vec![heartbeat])))?, (snapshot, pages)))
+            }
+        })
+    }
+
+    fn scan_shard(
+        self: Arc<Self>,
+        shard: Shard,
+        prefix: Key,
+    ) -> impl Stream<Item = Result<Pairs, Problem>> {
+        stream::try_unfold((self, prefix, Some(None)), move |(snapshot, prefix, next)| async move {
+            let Some(cursor) = next else { return Ok(None) };
+            let (pairs, cursor) =
+                snapshot.unless_down(snapshot.page(shard, &prefix, cursor)).await?;
+            Ok(Some((pairs, (snapshot, prefix, cursor.map(Some)))))
+        })
+    }
+
+    /// Fails unless all that has been read so far was of the snapshot. Gives the latest view.
+    pub(crate) async fn confirm(&self) -> Result<View, Problem> {
+        let view = self.unless_down(current_view(&*self.store)).await?;
+        if view.has_snapshot_ended(self.epoch) { Err(lost()) } else { Ok(view) }
+    }
+
+    async fn page(
+        &self,
+        shard: Shard,
+        prefix: &Key,
+        cursor: Option<Value>,
+    ) -> Result<(Pairs, Option<Value>), Problem> {
+        self.written_back().await?;
+        // Only to fail early: it is `confirm` that decides.
+        self.standing.has_changed().map_err(|_| lost())?;
+        let (space, prefix) = (prefix.space(), prefix.name().to_owned());
+        let request = Request::Records(shard, RecordRequest::Scan { space, prefix, cursor });
+        let Reply::Page { images, cursor } = ask(&*self.store, request).await else {
+            return Err(misfit());
+        };
+        let mut pairs = Pairs::with_capacity(images.len());
+        for AfterImage { key, record } in images {
+            let Some(value) = record.value_at(self.epoch) else { continue };
+            let value = match (space == Space::User).then(|| Split::decode(value)).flatten() {
+                Some(split) => self.total(key.name(), &split).await?,
+                None => value.clone(),
+            };
+            pairs.push((key.name().to_owned(), value));
+        }
+        Ok((pairs, cursor))
+    }
+
+    /// The plain number that a split counter stood for.
+    async fn total(&self, counter: &str, split: &Split) -> Result<Value, Problem> {
+        let keys = split.escrows(counter);
+        let escrows = try_join_all(keys.iter().map(|key| records::read(&*self.store, key))).await?;
+        Ok(split.total(escrows.iter().map(|escrow| escrow.value_at(self.epoch).cloned())))
+    }
+
+    async fn unless_down<T>(
+        &self,
+        work: impl Future<Output = Result<T, Problem>>,
+    ) -> Result<T, Problem> {
+        let down = || Err(Problem::new(Code::Timeout, "the store stopped answering during a scan"));
+        self.store.unless_down(OUTAGE_MAX, work).await.unwrap_or_else(down)
+    }
+}
+
+/// Tells the reader how its snapshot stands, until that is lost or no longer wanted.
+async fn hold(
+    shell: Arc<Shell>,
+    reporter: watch::Sender<SnapshotStatus>,
+    idle_since: watch::Receiver<Option<Instant>>,
+    _permit: OwnedSemaphorePermit,
+) {
+    let nonce = rand::random();
+    let idle = || idle_since.borrow().map_or(Duration::ZERO, |since| since.elapsed());
+    let holding = async {
+        while idle() < IDLE_MAX {
+            let request = MetaRequest::HoldSnapshot { nonce, is_stalled: idle() >= IDLE_STALLED };
+            let Reply::Snapshot(standing) = shell.ask_store(Request::Meta(request)).await else {
+                break;
+            };
+            let interval = match (reporter.send_replace(standing), standing) {
+                (_, SnapshotStatus::Ended) => break,
+                // It lapsed, and others have had the turn since.
+                (SnapshotStatus::Entered(epoch), _)
+                    if standing != SnapshotStatus::Entered(epoch) =>
+                {
+                    break;
+                }
+                (_, SnapshotStatus::Entered(_)) => HOLD_INTERVAL,
+                _ => ENTRY_POLL_INTERVAL,
+            };
+            sleep(interval).await;
+        }
+    };
+    tokio::select! {
+        () = holding => {}
+        () = reporter.closed() => {}
+    }
+    drop(reporter);
+    // If this is lost, the next reader only waits a few seconds longer.
+    shell.store.call(Request::Meta(MetaRequest::EndSnapshot { nonce })).await.ok();
+}
+
+fn lost() -> Problem {
+    Problem::new(Code::Unavailable, "the snapshot ended before it had been read; try again")
+}

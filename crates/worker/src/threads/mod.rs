@@ -1,0 +1,5 @@
+//! A worker's tasks and threads, and which work runs on which.
+
+pub(crate) mod offload;
+pub(crate) mod sandboxes;
+pub(crate) mod tasks;

@@ -1,0 +1,201 @@
+//! Which of a worker's stages share the network's thread, and which have their own.
+//!
+//! Handing a request between threads costs more than running it: a wake-up each way, and cache
+//! misses on all that it touches. So a worker does everything *inline*, on one thread, for as
+//! long as one is enough. It *offloads*, for at least a second:
+//!
+//! - the engine and the executors, while its work would fill most of one thread;
+//! - clients' connections too, while they alone would fill half of one;
+//! - all of them after user code has stalled the network's thread, for 200 times the stall.
+//!
+//! The runtime's CPU limit bounds one stall, far below a lease. So user code can delay a
+//! renewal only by that much, and hold the network up for only 0.5% of the time.
+//!
+//! Work is the CPU time of the engine, of user code and of clients' connections. The process's
+//! would not do: wake-ups and system calls expand to fill whatever threads it is using.
+//!
+//! Sockets stay registered with the network's runtime either way. Only the tasks move.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+
+use crate::clock::with_cpu_time;
+use crate::threads::tasks::Tasks;
+
+/// Short, so that a spike is offloaded before it has built a long queue.
+const WINDOW: Duration = Duration::from_millis(20);
+const INLINE_CORES_MAX: f32 = 0.65;
+const INTAKE_CORES_MAX: f32 = 0.5;
+const BUSY_HOLD: Duration = Duration::from_secs(1);
+/// Work that can be divided gives the network its thread back after this long.
+pub(crate) const TIME_SLICE: Duration = Duration::from_millis(1);
+const STALL_MIN: Duration = Duration::from_millis(3);
+const HOLD_PER_STALL: u32 = 200;
+
+/// What can leave the network's thread.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Stage {
+    /// The driver. Workflows then run on the executors' threads.
+    Engine,
+    /// Clients' connections, with workflows' `keys`.
+    Intake,
+}
+
+#[derive(Clone)]
+pub(crate) struct Offload {
+    network: Handle,
+    /// By stage: where it goes, and what `policy` last said.
+    own: Arc<[(Handle, AtomicBool); 2]>,
+    tasks: Tasks,
+    policy: Arc<Mutex<Policy>>,
+}
+
+impl Offload {
+    /// Must be called on the network's runtime.
+    pub(crate) fn new(engine: Handle, intake: Handle, tasks: Tasks) -> Self {
+        let own = Arc::new([engine, intake].map(|runtime| (runtime, false.into())));
+        let policy = Arc::new(Mutex::new(Policy::new(Instant::now())));
+        Self { network: Handle::current(), own, tasks, policy }
+    }
+
+    /// The same threads and policy, for tasks that are stopped at another time.
+    pub(crate) fn for_tasks(&self, tasks: Tasks) -> Self {
+        Self { tasks, ..self.clone() }
+    }
+
+    pub(crate) fn is_on(&self, stage: Stage) -> bool {
+        self.own[stage as usize].1.load(Relaxed)
+    }
+
+    /// Does `work` for the engine or an executor, on any thread, and counts it.
+    pub(crate) fn measure<T>(&self, work: impl FnOnce() -> T) -> T {
+        self.account(Stage::Engine, false, work)
+    }
+
+    /// The same for workflows on the network's thread, which they must not stall.
+    pub(crate) fn inline<T>(&self, work: impl FnOnce() -> T) -> T {
+        self.account(Stage::Engine, true, work)
+    }
+
+    fn account<T>(&self, stage: Stage, may_stall: bool, work: impl FnOnce() -> T) -> T {
+        // CPU time, since waiting for a core is nothing that more threads would prevent.
+        let ((result, cpu_time), now) = (with_cpu_time(work), Instant::now());
+        let mut policy = self.policy.lock();
+        policy.record(now, stage, cpu_time, may_stall);
+        for ((_, is_on), until) in self.own.iter().zip(policy.until) {
+            is_on.store(now < until, Relaxed);
+        }
+        result
+    }
+
+    /// Runs a task wherever its stage belongs. It moves when it is next woken.
+    pub(crate) fn spawn(self: &Arc<Self>, stage: Stage, mut task: BoxFuture<'static, ()>) {
+        let (this, is_offloaded) = (self.clone(), self.is_on(stage));
+        let runtime = if is_offloaded { &self.own[stage as usize].0 } else { &self.network };
+        let _entered = runtime.enter();
+        self.tasks.spawn(async move {
+            let must_move = poll_fn(|context| {
+                let mut poll = || task.as_mut().poll(context).map(|()| false);
+                match stage {
+                    _ if is_offloaded != this.is_on(stage) => Poll::Ready(true),
+                    Stage::Intake => this.account(stage, !is_offloaded, poll),
+                    // The driver measures its own turns.
+                    Stage::Engine => poll(),
+                }
+            });
+            if must_move.await {
+                this.spawn(stage, task);
+            }
+        });
+    }
+}
+
+struct Policy {
+    /// Each stage is offloaded before this moment.
+    until: [Instant; 2],
+    window_began: Instant,
+    window_work: [Duration; 2],
+}
+
+impl Policy {
+    fn new(now: Instant) -> Self {
+        Self { until: [now; 2], window_began: now, window_work: Default::default() }
+    }
+
+    fn record(&mut self, now: Instant, stage: Stage, work: Duration, may_stall: bool) {
+        if may_stall && work >= STALL_MIN {
+            self.until = self.until.map(|until| until.max(now + work * HOLD_PER_STALL));
+        }
+        self.window_work[stage as usize] += work;
+        let window = now.saturating_duration_since(self.window_began);
+        if window >= WINDOW {
+            let [engine, intake] = self.window_work.map(|work| work.div_duration_f32(window));
+            let are_busy = [engine + intake > INLINE_CORES_MAX, intake > INTAKE_CORES_MAX];
+            for (until, _) in self.until.iter_mut().zip(are_busy).filter(|(_, is_busy)| *is_busy) {
+                *until = (now + BUSY_HOLD).max(*until);
+            }
+            (self.window_began, self.window_work) = (now, Default::default());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::clock::thread_cpu_time;
+
+    #[test]
+    fn load_offloads_at_once_and_work_comes_back_after_a_calm_second() {
+        let mut now = Instant::now();
+        let mut policy = Policy::new(now);
+        let mut is_on_after = |time: Duration, cores: f32| {
+            now += time;
+            policy.record(now, Stage::Engine, time.mul_f32(cores), false);
+            assert!(now >= policy.until[Stage::Intake as usize], "connections had nothing to do");
+            now < policy.until[Stage::Engine as usize]
+        };
+        assert!(!is_on_after(WINDOW, 0.5));
+        assert!(!is_on_after(WINDOW / 2, 1.0), "half a window is too little to go on");
+        assert!(is_on_after(WINDOW / 2, 1.0));
+        assert!(is_on_after(BUSY_HOLD / 2, 0.1));
+        assert!(!is_on_after(BUSY_HOLD / 2, 0.1));
+    }
+
+    #[tokio::test]
+    async fn a_task_that_stalls_the_network_is_moved_off_its_thread() {
+        let intake = tokio::runtime::Runtime::new().unwrap();
+        let offload =
+            Arc::new(Offload::new(Handle::current(), intake.handle().clone(), Tasks::default()));
+        // Only the stall may decide, and not the load.
+        offload.policy.lock().window_began += Duration::from_secs(3600);
+        let (sender, threads) = tokio::sync::oneshot::channel();
+        offload.spawn(
+            Stage::Intake,
+            Box::pin(async move {
+                let thread_after = async |work: &(dyn Fn() + Sync)| {
+                    work();
+                    tokio::task::yield_now().await;
+                    std::thread::current().id()
+                };
+                let spin = || {
+                    let until = thread_cpu_time() + 30 * STALL_MIN;
+                    while thread_cpu_time() < until {}
+                };
+                let after_waiting = thread_after(&|| std::thread::sleep(2 * STALL_MIN)).await;
+                sender.send((after_waiting, thread_after(&spin).await)).unwrap();
+            }),
+        );
+        let (after_waiting, after_spinning) = threads.await.unwrap();
+        assert_eq!(after_waiting, std::thread::current().id());
+        assert_ne!(after_spinning, std::thread::current().id());
+        intake.shutdown_background();
+    }
+}

@@ -1,0 +1,147 @@
+//! The sandboxes of the threads that run user code.
+//!
+//! A new deployment is loaded elsewhere and then swapped in, so switching holds
+//! no thread up, and a failure to load leaves the old code in place.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use leaseflow_protocol::Key;
+use leaseflow_protocol::failure::{FAILURE_CODES, Failure};
+use leaseflow_protocol::membership::DeploymentId;
+use leaseflow_protocol::request::Outcome;
+use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Transaction};
+use leaseflow_runtime::{Bundle, Console, KeyPatterns, Limits, LoadError, Sandbox};
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::stats::failures::Failures;
+
+/// A `keys` that takes this long and gives nothing has run into a limit.
+const RUNAWAY_TIME: Duration = Duration::from_millis(50);
+/// How long such a workflow then goes without its hint.
+const RUNAWAY_BAN: Duration = Duration::from_secs(2);
+
+/// There is one for each thread, so a lock is waited for only during a switch.
+pub(crate) struct Sandboxes {
+    /// For the engine's thread and the intake threads.
+    shared: Vec<Mutex<Loaded>>,
+    executors: Vec<Mutex<Loaded>>,
+    pub(crate) failures: Arc<Failures>,
+}
+
+impl Sandboxes {
+    pub(crate) fn new(shared: usize, executors: usize) -> Self {
+        let failures = Arc::<Failures>::default();
+        let one = |_| Mutex::new(Loaded { failures: failures.clone(), ..Loaded::default() });
+        let empty = |count| (0..count).map(one).collect();
+        Self { shared: empty(shared), executors: empty(executors), failures }
+    }
+
+    pub(crate) fn any_shared(&self) -> MutexGuard<'_, Loaded> {
+        self.shared.iter().find_map(Mutex::try_lock).unwrap_or_else(|| self.shared[0].lock())
+    }
+
+    pub(crate) fn of_executor(&self, index: usize) -> MutexGuard<'_, Loaded> {
+        self.executors[index].lock()
+    }
+
+    /// Switches every sandbox to `bundle`, or none, and names its workflows. Blocks.
+    pub(crate) fn switch(
+        &self,
+        deployment: DeploymentId,
+        bundle: &Bundle,
+        log_console: bool,
+    ) -> Result<Vec<String>, LoadError> {
+        let load = |_| {
+            let console: Console = Box::new(|line| tracing::info!(target: "workflow", "{line}"));
+            Sandbox::load_with_console(
+                bundle,
+                Limits::default().once_accepted(),
+                log_console.then_some(console),
+            )
+        };
+        let slots = self.shared.iter().chain(&self.executors);
+        let sandboxes = slots.clone().map(load).collect::<Result<Vec<_>, _>>()?;
+        let workflows = sandboxes.first().map(Sandbox::workflows).unwrap_or_default();
+        for (slot, sandbox) in slots.zip(sandboxes) {
+            let _old = {
+                let mut loaded = slot.lock();
+                loaded.deployment = deployment;
+                loaded.code.replace((sandbox, KeyPatterns::new(bundle)))
+            };
+        }
+        Ok(workflows)
+    }
+}
+
+/// The code that is being served.
+#[derive(Default)]
+pub(crate) struct Loaded {
+    /// Before the first deployment there is none.
+    code: Option<(Sandbox, KeyPatterns)>,
+    /// Workflows whose `keys` has just run away. It is only a hint, and others wait behind it.
+    banned_until: HashMap<String, Instant>,
+    deployment: DeploymentId,
+    failures: Arc<Failures>,
+}
+
+impl Runner for Loaded {
+    fn keys(&mut self, invocation: Invocation<'_>) -> Vec<Key> {
+        let Some((sandbox, patterns)) = &mut self.code else { return Vec::new() };
+        let start = Instant::now();
+        if self.banned_until.get(invocation.workflow).is_some_and(|until| start < *until) {
+            return Vec::new();
+        }
+        let keys = patterns.keys(invocation, || sandbox.keys(invocation));
+        if keys.is_empty() && start.elapsed() >= RUNAWAY_TIME {
+            tracing::warn!("the `keys` of {} runs away, so it is skipped", invocation.workflow);
+            self.banned_until.retain(|_, until| start < *until);
+            self.banned_until.insert(invocation.workflow.to_owned(), start + RUNAWAY_BAN);
+        }
+        keys
+    }
+
+    fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending {
+        let Some((sandbox, _)) = &mut self.code else { return Ending::UnknownWorkflow };
+        let ending = sandbox.run(invocation, transaction);
+        if let Ending::Finished(Outcome::Aborted { code, message }) = &ending
+            && !FAILURE_CODES.contains(&code.as_str())
+        {
+            tracing::debug!(target: "workflow", "{} aborted: {code}: {message}", invocation.workflow);
+        }
+        ending
+    }
+
+    fn backtrace(&self) -> Option<(DeploymentId, Vec<String>)> {
+        self.code.as_ref().map(|(sandbox, _)| (self.deployment, sandbox.stack()))
+    }
+
+    fn report(&mut self, failure: Failure) {
+        self.failures.record(&failure);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn counting_to(rounds: u64) -> Bundle {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("main.ts");
+        let workflow = "export const main = workflow({ run() {} })";
+        let source = format!("for (let n = 0; n < {rounds}; n++); {workflow}");
+        std::fs::write(&path, format!("import {{ workflow }} from 'leaseflow'; {source}")).unwrap();
+        leaseflow_runtime::compile(&path).unwrap()
+    }
+
+    #[test]
+    fn a_deployment_that_was_accepted_is_loaded_on_a_machine_too_slow_for_its_trial() {
+        let tenth = Limits { load_cpu_ms: Limits::default().load_cpu_ms / 10, ..Limits::default() };
+        let is_late = |rounds: &u64| Sandbox::load(&counting_to(*rounds), tenth).is_err();
+        let rounds = (20..40).map(|bits| 1 << bits).find(is_late).unwrap();
+        let switched =
+            Sandboxes::new(1, 0).switch(DeploymentId(1), &counting_to(12 * rounds), false);
+        assert_eq!(switched.unwrap(), ["main"]);
+    }
+}
