@@ -21,9 +21,9 @@ use leaseflow_protocol::store::{
 };
 use leaseflow_protocol::{AfterImage, Key, Record, Space, Stamp, Tenure};
 
-use crate::Tally;
 use crate::group::Group;
 use crate::history::{Cell, History, Receipt, Writer};
+use crate::tally::Tally;
 use crate::violation::{Checked, require, violated};
 use crate::worker::Worker;
 

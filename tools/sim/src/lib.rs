@@ -7,12 +7,14 @@
 //! | Module | Does |
 //! |---|---|
 //! | `phases` | A simulation from start to end: faults, healing, a full restart |
-//! | `world`, `worker`, `network`, `faults` | The cluster, and all that goes wrong with it |
-//! | `group`, `failovers`, `store_client` | Soft claims: leaders that grant from memory, and clients that replay |
+//! | `handlers` | The loop, and what each event does: a request, a poll, a fault, a failover |
+//! | `world` | The whole cluster, made of the parts below |
+//! | `worker`, `network`, `faults` | Its machines, and all that goes wrong with them |
+//! | `group`, `store_client` | Soft claims: leaders that grant from memory, and clients that replay |
 //! | `clients`, `workload`, `workflows`, `counting` | Who asks for what |
 //! | `backups`, `id_window` | What operators do meanwhile |
 //! | `queues` | Events and timers, with their own clients and checks |
-//! | `history`, `check` | What clients saw, judged against the five promises |
+//! | `history`, `check` | What clients saw, read to `leaseflow_judge` |
 //! | `ledger` | What the store saw, judged as it happens |
 //!
 //! Raft is left out. Each shard's log is taken to be linearizable and durable, though it may be
@@ -24,9 +26,9 @@ mod check;
 mod clients;
 mod counting;
 mod dice;
-mod failovers;
 mod faults;
 mod group;
+mod handlers;
 mod history;
 mod id_window;
 mod ledger;
@@ -35,6 +37,7 @@ mod phases;
 mod queues;
 mod splits;
 mod store_client;
+mod tally;
 #[cfg(test)]
 mod tests;
 mod violation;
@@ -43,25 +46,10 @@ mod workflows;
 mod workload;
 mod world;
 
-use std::collections::BTreeMap;
 use std::panic;
 
+pub use tally::Tally;
 pub use violation::{Property, Violation};
-
-/// How often each kind of thing happened: the engine's counters, and the simulator's own.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Tally(pub BTreeMap<&'static str, u64>);
-
-impl Tally {
-    /// Adds all of `other`'s counts to these.
-    pub fn merge(&mut self, other: &Self) {
-        other.0.iter().for_each(|(name, count)| self.add(name, *count));
-    }
-
-    fn add(&mut self, name: &'static str, count: u64) {
-        *self.0.entry(name).or_default() += count;
-    }
-}
 
 /// Runs one seed. Every event is logged through `tracing`, at the debug level.
 pub fn simulate(seed: u64) -> Result<Tally, Violation> {

@@ -16,11 +16,11 @@ use leaseflow_engine::Engine;
 use leaseflow_protocol::request::Operation;
 use tracing::debug;
 
-use crate::Tally;
 use crate::agenda::MS;
 use crate::check::check;
 use crate::counting::COUNTERS;
 use crate::history::History;
+use crate::tally::Tally;
 use crate::violation::{Checked, require};
 use crate::world::{Event, World};
 

@@ -36,6 +36,13 @@ pub(crate) enum Response {
     Soft(SoftReply),
 }
 
+/// Who waits for a reply, and under which number.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Caller {
+    pub(crate) worker: usize,
+    pub(crate) number: u64,
+}
+
 /// What a call is for.
 pub(crate) enum Purpose {
     Engine(Call),

@@ -1,33 +1,16 @@
-//! The simulator's shell around one engine, in place of the server's.
-//!
-//! Inputs wait in an inbox until the worker is next polled, as they would in
-//! its sockets. A pause is just a poll that comes very late.
+//! One worker: its machine, its settings, and the process that runs on it.
 
-use std::mem;
-
-use leaseflow_engine::{Action, Config, Engine, Envelope, Executed, Submission, Ticket};
+use leaseflow_engine::{Config, Engine, Envelope, Executed};
 use leaseflow_machines::Epoch;
 use leaseflow_protocol::Tenure;
-use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 use leaseflow_protocol::membership::Profile;
-use leaseflow_protocol::request::{Nonce, Operation};
+use leaseflow_protocol::request::Nonce;
 use leaseflow_protocol::store::{Shard, Unavailable};
-use leaseflow_protocol::workflow::Secret;
-use tracing::debug;
 
 use crate::agenda::MS;
 use crate::dice::Dice;
-use crate::history::History;
-use crate::network::Node;
-use crate::queues::{self, Tasks};
-use crate::store_client::{REPLAY_BYTES_MAX, Response, StoreClient};
-use crate::violation::Checked;
-use crate::workflows::passed_a_limit;
-use crate::world::{EPOCH_UNIX_MS, Event, World};
-
-/// How often a run that passes a limit was slow to do so, and how slow.
-const RUNAWAY_CHANCE: f64 = 0.02;
-const RUNAWAY_US: u64 = 25 * MS;
+use crate::queues::host::Tasks;
+use crate::store_client::{Response, StoreClient};
 
 #[derive(Debug)]
 pub(crate) enum Input {
@@ -42,7 +25,7 @@ pub(crate) enum Input {
 
 pub(crate) struct Worker {
     pub(crate) config: Config,
-    process: Option<Process>,
+    pub(crate) process: Option<Process>,
     /// While it is down, its machine is up and refuses connections.
     pub(crate) refuses: bool,
     pub(crate) paused_until_us: u64,
@@ -51,17 +34,17 @@ pub(crate) struct Worker {
     pub(crate) clock_lead_ms: u64,
     pub(crate) wall_clock_error_ms: i64,
     /// The longest that an input waits for a poll, and so how much is batched.
-    poll_delay_us: u64,
-    execution_us: u64,
+    pub(crate) poll_delay_us: u64,
+    pub(crate) execution_us: u64,
 }
 
 /// All that a crash loses.
-struct Process {
-    engine: Engine,
-    inbox: Vec<Input>,
-    store: StoreClient,
-    tasks: Option<Tasks>,
-    poll_us: u64,
+pub(crate) struct Process {
+    pub(crate) engine: Engine,
+    pub(crate) inbox: Vec<Input>,
+    pub(crate) store: StoreClient,
+    pub(crate) tasks: Option<Tasks>,
+    pub(crate) poll_us: u64,
 }
 
 impl Worker {
@@ -146,179 +129,5 @@ fn draw_config(dice: &mut Dice, profile: Profile, tightness: f64) -> Config {
         least_stay_ms,
         rebalances: limit(1, 1..=2) == 1,
         ..usual
-    }
-}
-
-impl World {
-    /// Does nothing if the worker is running.
-    pub(crate) fn start(&mut self, index: usize) {
-        let (worker, now_us) = (&mut self.workers[index], self.agenda.now_us());
-        if worker.process.is_none() {
-            debug!("{now_us} worker {index} starts with {:?}", worker.config);
-            let (config, layout) = (worker.config.clone(), self.store.layout().clone());
-            let engine = Engine::new(config, layout, self.dice.seed());
-            let (inbox, mut store) = <(_, StoreClient)>::default();
-            store.replay_bytes_max = self.dice.pick(&[0, 200, REPLAY_BYTES_MAX]);
-            worker.process = Some(Process { engine, inbox, store, tasks: None, poll_us: u64::MAX });
-            worker.paused_until_us = 0;
-            self.poll_by(index, now_us);
-        }
-    }
-
-    /// Does nothing if the worker is down.
-    pub(crate) fn stop(&mut self, index: usize) {
-        let Some(process) = self.workers[index].process.take() else { return };
-        debug!("{} worker {index} stops", self.now_us());
-        for (counter, count) in queues::counts(&process.engine, process.tasks.as_ref()) {
-            self.tally.add(counter.name(), count);
-        }
-        self.drop_calls_to(index);
-    }
-
-    pub(crate) fn receive(&mut self, index: usize, input: Input) {
-        let worker = &mut self.workers[index];
-        match (&mut worker.process, input) {
-            (Some(process), Input::Store(number, _))
-                if !process.store.awaited.contains_key(&number) => {}
-            (Some(process), input) => {
-                process.inbox.push(input);
-                let poll_us = self.agenda.now_us() + self.dice.within(0..=worker.poll_delay_us);
-                self.poll_by(index, poll_us);
-            }
-            (None, Input::Peer(Envelope { from, to, .. })) if worker.refuses => {
-                if let Some(sender) = self.worker_with(from) {
-                    self.refuse_connection(index, to, sender);
-                }
-            }
-            (None, _) => {}
-        }
-    }
-
-    pub(crate) fn worker_with(&self, tenure: Tenure) -> Option<usize> {
-        self.workers
-            .iter()
-            .position(|worker| worker.engine().and_then(Engine::tenure) == Some(tenure))
-    }
-
-    /// Tells `caller` that the address of `tenure`, which is `refuser`'s, refused it.
-    pub(crate) fn refuse_connection(&mut self, refuser: usize, tenure: Tenure, caller: usize) {
-        for arrival_us in self.arrivals_us(Node::Worker(refuser), Node::Worker(caller)) {
-            self.agenda.at(arrival_us, Event::Input(caller, Input::PeerGone(tenure)));
-        }
-    }
-
-    fn poll_by(&mut self, index: usize, poll_us: u64) {
-        let Worker { process: Some(process), paused_until_us, .. } = &mut self.workers[index]
-        else {
-            return;
-        };
-        let poll_us = poll_us.max(*paused_until_us);
-        if poll_us < process.poll_us {
-            process.poll_us = poll_us;
-            self.agenda.at(poll_us, Event::Poll(index));
-        }
-    }
-
-    pub(crate) fn poll(&mut self, index: usize) -> Checked {
-        let (worker, now_us) = (&mut self.workers[index], self.agenda.now_us());
-        let Some(process) = worker.process.as_mut().filter(|process| process.poll_us == now_us)
-        else {
-            return Ok(());
-        };
-        process.poll_us = u64::MAX;
-        if now_us < worker.paused_until_us {
-            self.poll_by(index, now_us);
-            return Ok(());
-        }
-        let now_ms = now_us / MS + worker.clock_lead_ms;
-        let unix_ms =
-            (EPOCH_UNIX_MS + now_us / MS).saturating_add_signed(worker.wall_clock_error_ms);
-        let engine = &mut process.engine;
-        if let Some(groups) = self.splits.news() {
-            engine.set_groups(groups);
-        }
-        for input in mem::take(&mut process.inbox) {
-            debug!("{now_us} worker {index} takes {input:?}");
-            let mut submit = |call: usize, operation, timeout_ms, history: &mut History| {
-                let seed = self.dice.seed();
-                let submission = Submission::new(
-                    operation,
-                    timeout_ms,
-                    unix_ms,
-                    seed,
-                    Secret::default(),
-                    history,
-                );
-                let submission = submission.expect("every request is within the limits");
-                engine.handle_request(now_ms, Ticket(call as u64), submission);
-            };
-            match input {
-                Input::Request { call, timeout_ms } => {
-                    let operation = self.history.requests[self.history.calls[call].request].clone();
-                    submit(call, operation, timeout_ms, &mut self.history);
-                }
-                Input::Confirmation { call, nonce } => {
-                    submit(call, Operation::Confirm(nonce), TIMEOUT_MS_DEFAULT, &mut self.history);
-                }
-                Input::Peer(envelope) => engine.handle_peer(now_ms, envelope),
-                Input::PeerGone(tenure) => engine.handle_peer_gone(now_ms, tenure),
-                Input::Store(number, reply) => {
-                    if let Some((call, reply)) = process.store.handle_response(number, reply) {
-                        engine.handle_store(now_ms, call, reply);
-                    }
-                }
-                Input::Epoch(shard, epoch) => process.store.handle_epoch(shard, epoch),
-                Input::Executed(executed) => engine.handle_executed(now_ms, executed),
-            }
-        }
-        if self.poll_tasks(index, now_ms, unix_ms)? {
-            self.poll_by(index, now_us + MS);
-        }
-        let (engine, _) = self.workers[index].engine_and_tasks();
-        let actions: Vec<Action> = engine.poll_actions(now_ms).collect();
-        let timeout_us = now_us + engine.poll_timeout().saturating_sub(now_ms).max(1) * MS;
-        self.poll_by(index, timeout_us);
-        actions.into_iter().try_for_each(|action| self.perform(index, action))?;
-        self.call_store(index)
-    }
-
-    fn perform(&mut self, index: usize, action: Action) -> Checked {
-        let (worker, now_us) = (&self.workers[index], self.now_us());
-        debug!("{now_us} worker {index} gives {action:?}");
-        match action {
-            Action::Answer(ticket, answer) if queues::is_own(ticket) => {
-                self.workers[index].tasks().expect("they asked").answer(ticket, answer);
-                self.poll_by(index, now_us + 1);
-            }
-            Action::Answer(Ticket(call), answer) => return self.answer(call as usize, answer),
-            Action::Store(call, request) => {
-                self.workers[index].store_client().handle_call(call, request)
-            }
-            Action::Send(envelope) => {
-                let view = worker.engine().expect("it has just been polled").view();
-                let Some(member) = view.member(envelope.to) else {
-                    assert!(view.is_retired(envelope.to), "the view has every receiver");
-                    return Ok(());
-                };
-                let to = member.profile.peer_address.parse().expect("an address is an index");
-                for arrival_us in self.arrivals_us(Node::Worker(index), Node::Worker(to)) {
-                    self.agenda.at(arrival_us, Event::Input(to, Input::Peer(envelope.clone())));
-                }
-            }
-            Action::Advise(..) => {}
-            Action::Execute(part) => {
-                // A part shares nothing, so all that matters is when its result comes back.
-                let first_run = self.history.runs.len();
-                let executed = Input::Executed(part.execute(&mut self.history));
-                let runs_away = self.history.runs[first_run..].iter().any(passed_a_limit)
-                    && self.dice.chance(RUNAWAY_CHANCE);
-                let started_us = now_us.max(worker.executors_stuck_until_us);
-                let done_us = started_us
-                    + self.dice.within(1..=worker.execution_us)
-                    + if runs_away { RUNAWAY_US } else { 0 };
-                self.agenda.at(done_us, Event::Input(index, executed));
-            }
-        }
-        Ok(())
     }
 }

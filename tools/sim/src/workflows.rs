@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::counting::Step;
 use crate::history::{Cell, History, Receipt, Run, Writer};
-use crate::queues;
+use crate::queues::workflows as posts;
 
 const WORKFLOW: &str = "program";
 const LIMIT_EXCEEDED: &str = "limit_exceeded";
@@ -168,13 +168,13 @@ pub(crate) fn passed_a_limit(run: &Run) -> bool {
 
 impl Runner for History {
     fn keys(&mut self, invocation: Invocation<'_>) -> Vec<Key> {
-        let names = queues::workflows::keys(invocation)
+        let names = posts::keys(invocation)
             .unwrap_or_else(|| Arguments::parse(invocation.arguments).declared);
         names.iter().map(|name| Key::user(name)).collect()
     }
 
     fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending {
-        let ended = queues::workflows::run(invocation, transaction);
+        let ended = posts::run(invocation, transaction);
         self.has_backtrace = ended.is_some();
         if let Some(ended) = ended {
             return ended.map_or(Ending::Stopped, Ending::Finished);

@@ -2,40 +2,24 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use leaseflow_engine::Command;
 use leaseflow_engine::{Waiting, messages_in};
+use leaseflow_judge::Findings;
+use leaseflow_judge::events::Events;
 use leaseflow_protocol::id::is_placeholder;
 use leaseflow_protocol::{Key, Space, Tenure};
 
-use super::Log;
+use super::log::Log;
 use super::workflows::{
     LETTER, Place, Posted, TOPICS, fired_key, parse, place_of, post_id, posted_key, timer_throws,
 };
 use crate::agenda::MS;
+use crate::check::verdict;
 use crate::history::Snapshot;
 use crate::violation::{Checked, require};
 use crate::world::World;
 
-/// A worker notices that its clock has jumped only if that is by a second or so.
-const EARLINESS_MS_MAX: u64 = 1200;
 /// Longer than any timer's delay, lease or retry, and the time for a retirement.
 const STANDSTILL_US_MAX: u64 = 20_000 * MS;
-
-impl Log {
-    pub(crate) fn notice_snapshot(&mut self) {
-        self.excused_from_snapshots.push(self.acknowledged.keys().copied().collect());
-    }
-
-    /// `tx.now` comes from the worker's own clock, so it cannot show a timer run by a fast one.
-    pub(super) fn notice_if_early(&mut self, command: &Command, now_ms: u64, true_ms: u64) {
-        let latest_ms = true_ms.saturating_add_signed(self.store_lead_ms) + EARLINESS_MS_MAX;
-        if let Command::Timer(.., id) = command
-            && now_ms > latest_ms
-        {
-            self.early = Some(id.name.clone());
-        }
-    }
-}
 
 impl World {
     /// A long backlog may take its time, but must keep shrinking until nothing at all is left.
@@ -67,20 +51,7 @@ impl World {
     pub(super) fn check_queues(&self, log: &Log) -> Checked {
         let posted =
             |number| self.ledger.value(&Key::user(&posted_key(number))).map(parse::<Posted>);
-        let (mut ids, mut places) = (BTreeMap::new(), BTreeMap::new());
-        for (topic, asked_us, id, place @ (number, event)) in &log.deliveries {
-            if *event < LETTER {
-                let is_committed = posted(*number).is_some();
-                require!(is_committed, NoEffects, "{id} is of a post that never committed");
-                require!(log.posts[*number].topics[*event] == *topic, Invariant, "{id} strayed");
-            }
-            let has_one_id = *ids.entry(place).or_insert(id) == id;
-            require!(has_one_id, ExactlyOnce, "event {place:?} is both {} and {id}", ids[place]);
-            require!(*places.entry(id).or_insert(place) == place, ExactlyOnce, "{id} names two");
-            let acknowledged_us = log.acknowledged.get(place).copied().flatten();
-            let is_late = acknowledged_us.is_some_and(|at_us| at_us < *asked_us);
-            require!(!is_late, Durability, "{id} was delivered after it was acknowledged");
-        }
+        check_events(log, |number| posted(number).is_some())?;
         require!(log.early.is_none(), Invariant, "{:?} ran early by the store's clock", log.early);
         let pinned = self.ledger.pinned_id();
         require!(pinned.is_none(), Progress, "{pinned:?} is still pinned, with no timer queued");
@@ -90,10 +61,6 @@ impl World {
             let has_failed = is_decided && !post.commits && post.throws;
             let has_letter = log.acknowledged.contains_key(&(post.number, LETTER));
             require!(has_letter == has_failed, ExactlyOnce, "{post:?} has a letter: {has_letter}");
-            for place in (0..post.topics.len()).map(|event| (post.number, event)) {
-                let is_lost = timers.is_some() && !log.acknowledged.contains_key(&place);
-                require!(!is_lost, Durability, "event {place:?} went without being acknowledged");
-            }
             for timer in 0..post.timers.len() {
                 let scheduled = timers.as_ref().and_then(|timers| timers[timer].as_ref());
                 self.check_timer(log, (post.number, timer), scheduled)?;
@@ -123,6 +90,25 @@ impl World {
         require!(!times.is_empty() || log.cancelling.contains(id), Durability, "{id} never ran");
         Ok(())
     }
+}
+
+fn check_events(log: &Log, is_committed: impl Fn(usize) -> bool) -> Checked {
+    let (mut events, mut findings) = <(Events<Place, u64>, Findings)>::default();
+    for post in &log.posts {
+        for event in 0..post.topics.len() {
+            events.observe_emission((post.number, event), is_committed(post.number));
+        }
+    }
+    for (place, acknowledged_us) in &log.acknowledged {
+        events.observe_release(*place, *acknowledged_us);
+    }
+    for (topic, asked_us, id, place @ (number, event)) in &log.deliveries {
+        let is_in_its_topic = *event >= LETTER || log.posts[*number].topics[*event] == *topic;
+        require!(is_in_its_topic, Invariant, "{id} strayed");
+        events.observe_delivery(*place, id, *asked_us, &mut findings);
+    }
+    events.check(&mut findings);
+    verdict(&findings)
 }
 
 /// The lists and outboxes of live tenures stay, empty. A list has its length after the format.

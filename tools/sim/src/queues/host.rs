@@ -7,7 +7,7 @@ use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
-use leaseflow_engine::{Command, Host, Queues, Ticket};
+use leaseflow_engine::{Command, Counter, Engine, Host, Queues, Ticket};
 use leaseflow_protocol::request::Answer;
 use leaseflow_protocol::store::{Layout, Reply, Request};
 
@@ -37,6 +37,10 @@ pub(crate) struct Tasks {
 }
 
 impl Tasks {
+    pub(crate) fn answer(&self, ticket: Ticket, answer: Answer) {
+        self.host.answers.borrow_mut().insert(ticket, answer);
+    }
+
     pub(super) fn new(layout: Layout) -> Self {
         let (now_us, unix_ms, requests, answers, calls, replies, wakes) = Default::default();
         let (queues, tickets) = (Queues::new(layout), Cell::new(FIRST_TICKET));
@@ -63,6 +67,13 @@ impl Tasks {
 
 pub(crate) fn is_own(ticket: Ticket) -> bool {
     ticket.0 >= FIRST_TICKET
+}
+
+/// All of a process's counts.
+pub(crate) fn counts(engine: &Engine, tasks: Option<&Tasks>) -> Vec<(Counter, u64)> {
+    let mut stats = engine.stats();
+    tasks.iter().for_each(|tasks| stats.merge(&tasks.host.queues.stats()));
+    Counter::ALL.iter().map(|counter| (*counter, stats.get(*counter))).collect()
 }
 
 impl Mailbox {

@@ -5,23 +5,23 @@
 //! On some seeds there are none until the end, so that the backlog spills out of its index.
 
 mod check;
-mod host;
+pub(crate) mod host;
+pub(crate) mod log;
 pub(crate) mod workflows;
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use leaseflow_engine::{Counter, Engine, Event, Host, Receive, Submission, Ticket};
+use leaseflow_engine::{Event, Host, Receive, Submission};
 use leaseflow_protocol::request::{Answer, Operation, Outcome};
 use leaseflow_protocol::store::Shard;
 use leaseflow_protocol::workflow::Secret;
 use leaseflow_protocol::{Id, Key, Space};
 use tracing::debug;
 
-use self::host::Mailbox;
-pub(crate) use self::host::{Tasks, is_own};
-use self::workflows::{LETTER, POST, Place, Post, Posted, TOPICS, json, parse, place_of, post_id};
+use self::host::{Mailbox, Tasks};
+use self::log::{Flood, Log, SharedLog};
+use self::workflows::{LETTER, POST, Post, Posted, TOPICS, json, parse, place_of, post_id};
 use crate::agenda::MS;
 use crate::dice::Dice;
 use crate::network::Node;
@@ -29,42 +29,6 @@ use crate::violation::Checked;
 use crate::world::World;
 
 const TIMEOUT_MS: u32 = 3000;
-
-/// What this phase's clients have asked and seen.
-#[derive(Default)]
-pub(crate) struct Log {
-    posts: Vec<Post>,
-    /// Each delivery: its topic, when it was asked for, its id, and which event it was.
-    deliveries: Vec<(usize, u64, String, Place)>,
-    /// The events that a consumer has tried to acknowledge, and when it first heard that it had.
-    acknowledged: BTreeMap<Place, Option<u64>>,
-    /// For each snapshot, the events that a consumer had tried to acknowledge by the time it was
-    /// read.
-    excused_from_snapshots: Vec<BTreeSet<Place>>,
-    /// The timers that a client has tried to cancel, and those for which it heard that it had.
-    cancelling: BTreeSet<String>,
-    cancelled: BTreeSet<String>,
-    /// The chance that a consumer is there at all, and that it acknowledges what it is given.
-    presence: f64,
-    diligence: f64,
-    flood: Option<Flood>,
-    /// Posts need few keys, so that many commit though a shard is lost.
-    are_plain: bool,
-    /// The furthest that the store's clock has been ahead, and any clock.
-    store_lead_ms: i64,
-    lead_ms: i64,
-    /// A timer that was run before its time by the store's clock.
-    early: Option<String>,
-}
-
-/// The first posts make so many chunks that an index must spill.
-#[derive(Clone, Copy)]
-enum Flood {
-    Events,
-    Timers,
-}
-
-pub(crate) type SharedLog = Rc<RefCell<Log>>;
 
 impl World {
     pub(crate) fn run_with_queues(&mut self) -> Checked {
@@ -215,19 +179,6 @@ impl World {
         }
         Ok(!calls.is_empty())
     }
-}
-
-impl Tasks {
-    pub(crate) fn answer(&self, ticket: Ticket, answer: Answer) {
-        self.host.answers.borrow_mut().insert(ticket, answer);
-    }
-}
-
-/// All of a process's counts.
-pub(crate) fn counts(engine: &Engine, tasks: Option<&Tasks>) -> Vec<(Counter, u64)> {
-    let mut stats = engine.stats();
-    tasks.iter().for_each(|tasks| stats.merge(&tasks.host.queues.stats()));
-    Counter::ALL.iter().map(|counter| (*counter, stats.get(*counter))).collect()
 }
 
 async fn produce(host: &Mailbox, run: Operation, cancels: bool, log: &SharedLog) {

@@ -4,27 +4,20 @@
 //! all to the workers that are *loyal* to it, which hear of no successor meanwhile. Of the
 //! entries that it had proposed, some are committed, and the rest are lost or come much later.
 
-use leaseflow_machines::{Claim, Epoch, Grants, MemoryTable, Records, SoftAnswer, SoftReply};
+use leaseflow_machines::{Claim, Epoch, Grants, SoftAnswer, SoftReply};
 use leaseflow_protocol::store::Shard;
 use tracing::debug;
 
 use crate::agenda::MS;
-use crate::group::{Entry, Group, Leader, answer};
+use crate::group::{Deposed, Entry, Group, Leader, answer};
 use crate::network::Node;
+use crate::store_client::Caller;
 use crate::violation::Checked;
 use crate::worker::Input;
-use crate::world::{Caller, Event, World};
+use crate::world::{Event, World};
 
 const DEPOSED_MAX: usize = 2;
 const DRAIN_TIMEOUT_US: u64 = 250 * MS;
-
-pub(crate) struct Deposed {
-    records: Records,
-    table: MemoryTable,
-    grants: Grants,
-    loyal: Vec<usize>,
-    until_us: u64,
-}
 
 impl World {
     /// Faults at random times seldom land between a grant and its write-back.
