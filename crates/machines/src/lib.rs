@@ -18,8 +18,8 @@ pub use journals::Journals;
 pub use memory::MemoryStore;
 pub use meta::Meta;
 pub use records::grants::{Claim, GrantLimits, Grants, SoftAnswer, SoftReply};
-pub use records::replay_queue::ReplayQueue;
-pub use records::{Directive, Epoch, Records, Replay};
+pub use records::resend_queue::ResendQueue;
+pub use records::{Directive, LeaderEpoch, Records, Resend};
 pub use table::{MemoryTable, Sink, Table};
 
 /// A page of a journal or of a scan ends once it has this many bytes.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use leaseflow_machines::{Records, Replay, SoftReply};
+use leaseflow_machines::{Records, Resend, SoftReply};
 use leaseflow_protocol::AfterImage;
 use leaseflow_protocol::compat::decode_as;
 use leaseflow_protocol::store::{RecordRequest, Reply, Request};
@@ -23,7 +23,8 @@ pub(crate) enum Command {
     Serve(Request),
     Step(SplitStep),
     /// → [`Reply::Done`]
-    Replay(Replay),
+    #[serde(rename = "Replay")]
+    Resend(Resend),
     /// From a leader: this voter is back, or has fallen silent and may have no more than these
     /// entries. See `state_machine::attendance`. → [`Reply::Done`]
     Attendance(NodeIndex, Option<Digests>),
@@ -42,7 +43,7 @@ impl Command {
     pub(crate) fn version(&self) -> ClusterVersion {
         match self {
             Self::Serve(request) => request.version(),
-            Self::Step(_) | Self::Replay(_) => ClusterVersion::UNVERSIONED,
+            Self::Step(_) | Self::Resend(_) => ClusterVersion::UNVERSIONED,
             Self::Attendance(..) => ClusterVersion::BASE,
         }
     }

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use leaseflow_machines::{Directive, Epoch};
+use leaseflow_machines::{Directive, LeaderEpoch};
 use leaseflow_protocol::Value;
 use leaseflow_protocol::version::ClusterVersion;
 use openraft::raft::responder::Responder;
@@ -158,8 +158,8 @@ impl fmt::Display for Packed {
 }
 
 /// A leadership is never held twice, nor resumed after a restart, so it can name an epoch.
-pub(crate) fn epoch_of(Leadership { term, node_id, .. }: Leadership) -> Epoch {
-    Epoch(term.saturating_mul(1 << NodeIndex::BITS) | u64::from(node_id))
+pub(crate) fn epoch_of(Leadership { term, node_id, .. }: Leadership) -> LeaderEpoch {
+    LeaderEpoch(term.saturating_mul(1 << NodeIndex::BITS) | u64::from(node_id))
 }
 
 /// The latest that any of them names.

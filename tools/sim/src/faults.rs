@@ -59,7 +59,7 @@ pub(crate) const FAULTS: [(Fault, &str); 18] = [
 #[derive(Debug)]
 pub(crate) struct Faults {
     pub(crate) mix: Vec<(Fault, &'static str)>,
-    /// The chance that a worker is struck just as it recovers another, or replays its grants.
+    /// The chance that a worker is struck just as it recovers another, or resends its grants.
     pub(crate) ambush_chance: f64,
     /// The chance that a leader is deposed just after it grants a key.
     pub(crate) failover_chance: f64,
@@ -113,8 +113,8 @@ impl Faults {
             Order::Serve(Request::Journal(_, JournalRequest::Seal)) => {
                 return dice.within(self.seal_delay_us / 2..=self.seal_delay_us);
             }
-            // So that one recovery overtakes another, or an epoch a replay.
-            Order::Serve(Request::Journal(_, JournalRequest::Read { .. })) | Order::Replay(..)
+            // So that one recovery overtakes another, or an epoch a resend.
+            Order::Serve(Request::Journal(_, JournalRequest::Read { .. })) | Order::Resend(..)
                 if dice.chance(0.1) =>
             {
                 return dice.magnitude(MS..=1000 * MS);

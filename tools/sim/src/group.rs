@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use leaseflow_machines::{
-    Claim, Directive, Epoch, GrantLimits, Grants, MemoryTable, Records, SoftReply,
+    Claim, Directive, GrantLimits, Grants, LeaderEpoch, MemoryTable, Records, SoftReply,
 };
 use leaseflow_protocol::{Extras, Key, Record, Tenure};
 
@@ -21,7 +21,7 @@ pub(crate) struct Group {
     /// `None` during an election.
     pub(crate) leader: Option<Leader>,
     /// That of the leader, or of the one who will be elected.
-    pub(crate) epoch: Epoch,
+    pub(crate) epoch: LeaderEpoch,
     pub(crate) deposed: Vec<Deposed>,
     /// Proposed and not yet applied, each with the time when it will be.
     pub(crate) log: VecDeque<(u64, Entry)>,
@@ -70,7 +70,7 @@ impl Group {
             records: Records::default(),
             tables: Default::default(),
             leader: None,
-            epoch: Epoch(1),
+            epoch: LeaderEpoch(1),
             deposed: Vec::new(),
             log: VecDeque::new(),
             limits,

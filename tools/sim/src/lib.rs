@@ -10,7 +10,7 @@
 //! | `handlers` | The loop, and what each event does: a request, a poll, a fault, a failover |
 //! | `world` | The whole cluster, made of the parts below |
 //! | `worker`, `network`, `faults` | Its machines, and all that goes wrong with them |
-//! | `group`, `store_client` | Soft claims: leaders that grant from memory, and clients that replay |
+//! | `group`, `store_client` | Soft claims: leaders that grant from memory, and clients that resend |
 //! | `clients`, `workload`, `workflows`, `counting` | Who asks for what |
 //! | `backups`, `id_window` | What operators do meanwhile |
 //! | `queues` | Events and timers, with their own clients and checks |

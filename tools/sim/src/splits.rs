@@ -68,7 +68,7 @@ impl Splits {
             Order::Serve(Request::Records(_, RecordRequest::RetireSlots { .. })) => return false,
             Order::Serve(Request::Records(shard, request)) => (shard, request.keys().collect()),
             Order::Claim(shard, claim) => (shard, claim.keys.iter().collect()),
-            Order::Serve(_) | Order::Replay(..) => return false,
+            Order::Serve(_) | Order::Resend(..) => return false,
         };
         *shard == groups.shard_of(lost)
             && (keys.is_empty() || keys.iter().any(|key| groups.group_of(key) == lost))

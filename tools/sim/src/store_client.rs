@@ -1,4 +1,4 @@
-//! The store's client in each worker: the real [`ReplayQueue`], and the calls that surround it.
+//! The store's client in each worker: the real [`ResendQueue`], and the calls that surround it.
 //!
 //! As in `leaseflow-store`, a claim first goes to the leader's memory. Keys that need the log are
 //! then claimed through that, and any that turn out to be free are asked for once more.
@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use leaseflow_engine::Call;
-use leaseflow_machines::{Claim, Epoch, Replay, ReplayQueue, SoftAnswer, SoftReply};
+use leaseflow_machines::{Claim, LeaderEpoch, Resend, ResendQueue, SoftAnswer, SoftReply};
 use leaseflow_protocol::store::{Claimed, RecordRequest, Reply, Request, Shard, Unavailable};
 use leaseflow_protocol::{AfterImage, Record};
 
@@ -16,10 +16,10 @@ use crate::network::Node;
 /// The calls that one claim may make before the engine is told that it failed.
 const TRIES_MAX: u32 = 8;
 const RETRY_PAUSE_US: u64 = 16 * MS;
-/// What the real client puts in each call of a replay, so that a full table takes it about 64.
-pub(crate) const REPLAY_BYTES_MAX: usize = 1 << 20;
+/// What the real client puts in each call of a resend, so that a full table takes it about 64.
+pub(crate) const RESEND_BYTES_MAX: usize = 1 << 20;
 /// Smaller calls let faults strike between them. After this many, the rest are of the real size.
-const SMALL_REPLAY_CALLS_MAX: u32 = 512;
+const SMALL_RESEND_CALLS_MAX: u32 = 512;
 
 /// What a client sends to a shard.
 #[derive(Clone, Debug)]
@@ -27,7 +27,7 @@ pub(crate) enum Order {
     /// Goes through the shard's log.
     Serve(Request),
     Claim(Shard, Claim),
-    Replay(Shard, Replay),
+    Resend(Shard, Resend),
 }
 
 #[derive(Debug)]
@@ -47,7 +47,7 @@ pub(crate) struct Caller {
 pub(crate) enum Purpose {
     Engine(Call),
     Claim(Claiming),
-    Replay(Shard, Replay),
+    Resend(Shard, Resend),
 }
 
 /// An engine's claim, with the answers so far.
@@ -64,11 +64,11 @@ pub(crate) type Outgoing = (Purpose, Order, u64);
 
 #[derive(Default)]
 pub(crate) struct StoreClient {
-    pub(crate) replay_bytes_max: usize,
-    keepers: BTreeMap<Shard, ReplayQueue>,
-    replaying: BTreeSet<Shard>,
-    /// How many calls of each unfinished replay have been applied.
-    replay_calls: BTreeMap<Shard, u32>,
+    pub(crate) resend_bytes_max: usize,
+    keepers: BTreeMap<Shard, ResendQueue>,
+    resending: BTreeSet<Shard>,
+    /// How many calls of each unfinished resend have been applied.
+    resend_calls: BTreeMap<Shard, u32>,
     /// By the calls' numbers.
     pub(crate) awaited: BTreeMap<u64, Purpose>,
     pub(crate) outgoing: Vec<Outgoing>,
@@ -81,7 +81,7 @@ impl Order {
     pub(crate) fn receiver(&self) -> Node {
         match self {
             Self::Serve(request) => Node::serving(request),
-            Self::Claim(shard, _) | Self::Replay(shard, _) => Node::Records(*shard),
+            Self::Claim(shard, _) | Self::Resend(shard, _) => Node::Records(*shard),
         }
     }
 }
@@ -98,9 +98,9 @@ impl StoreClient {
         self.outgoing.push((Purpose::Claim(claiming), order, 0));
     }
 
-    pub(crate) fn handle_epoch(&mut self, shard: Shard, epoch: Epoch) {
+    pub(crate) fn handle_epoch(&mut self, shard: Shard, epoch: LeaderEpoch) {
         self.keepers.entry(shard).or_default().handle_epoch(epoch);
-        self.replay(shard, 0);
+        self.resend(shard, 0);
     }
 
     /// Returns what the engine is to be told, if anything.
@@ -110,14 +110,14 @@ impl StoreClient {
         response: Result<Response, Unavailable>,
     ) -> Option<(Call, Result<Reply, Unavailable>)> {
         match (self.awaited.remove(&number)?, response) {
-            (Purpose::Replay(shard, replay), response) => {
+            (Purpose::Resend(shard, resend), response) => {
                 if response.is_ok() {
-                    self.keepers.entry(shard).or_default().handle_replayed(&replay);
-                    let calls = self.replay_calls.entry(shard).or_default();
-                    *calls = if replay.concluded.is_empty() { *calls + 1 } else { 0 };
+                    self.keepers.entry(shard).or_default().handle_resent(&resend);
+                    let calls = self.resend_calls.entry(shard).or_default();
+                    *calls = if resend.concluded.is_empty() { *calls + 1 } else { 0 };
                 }
-                self.replaying.remove(&shard);
-                self.replay(shard, if response.is_ok() { 0 } else { RETRY_PAUSE_US });
+                self.resending.remove(&shard);
+                self.resend(shard, if response.is_ok() { 0 } else { RETRY_PAUSE_US });
                 None
             }
             (Purpose::Engine(call) | Purpose::Claim(Claiming { call, .. }), Err(unavailable)) => {
@@ -144,7 +144,7 @@ impl StoreClient {
         let (shard, keys) = (claiming.shard, claiming.rest().keys);
         let answers = self.keepers.entry(shard).or_default().handle_reply(&keys, reply);
         self.replies_ignored += u64::from(answers.is_none());
-        self.replay(shard, 0);
+        self.resend(shard, 0);
         let is_news = |answers: &Vec<_>| answers.iter().any(|it| *it != SoftAnswer::NotYet);
         let Some(answers) = answers.filter(is_news) else {
             return self.go_on(claiming, false, RETRY_PAUSE_US);
@@ -185,14 +185,14 @@ impl StoreClient {
         None
     }
 
-    fn replay(&mut self, shard: Shard, pause_us: u64) {
-        let is_long = self.replay_calls.get(&shard).is_some_and(|it| *it >= SMALL_REPLAY_CALLS_MAX);
-        let bytes_max = if is_long { REPLAY_BYTES_MAX } else { self.replay_bytes_max };
-        if let Some(replay) = self.keepers[&shard].poll_replay(bytes_max)
-            && self.replaying.insert(shard)
+    fn resend(&mut self, shard: Shard, pause_us: u64) {
+        let is_long = self.resend_calls.get(&shard).is_some_and(|it| *it >= SMALL_RESEND_CALLS_MAX);
+        let bytes_max = if is_long { RESEND_BYTES_MAX } else { self.resend_bytes_max };
+        if let Some(resend) = self.keepers[&shard].poll_resend(bytes_max)
+            && self.resending.insert(shard)
         {
-            let order = Order::Replay(shard, replay.clone());
-            self.outgoing.push((Purpose::Replay(shard, replay), order, pause_us));
+            let order = Order::Resend(shard, resend.clone());
+            self.outgoing.push((Purpose::Resend(shard, resend), order, pause_us));
         }
     }
 }
@@ -227,13 +227,13 @@ mod tests {
             let keeper = client.keepers.entry(shard).or_default();
             keeper.handle_reply(
                 &keys,
-                SoftReply { epoch: Epoch(epoch), answers, oldest: 0, next: 1 },
+                SoftReply { epoch: LeaderEpoch(epoch), answers, oldest: 0, next: 1 },
             );
             keeper.handle_claim(Tenure(1));
-            client.handle_epoch(shard, Epoch(epoch + 1));
+            client.handle_epoch(shard, LeaderEpoch(epoch + 1));
             let mut sizes = Vec::new();
-            while let Some((purpose, Order::Replay(_, replay), _)) = client.outgoing.pop() {
-                sizes.push(replay.grants.len());
+            while let Some((purpose, Order::Resend(_, resend), _)) = client.outgoing.pop() {
+                sizes.push(resend.grants.len());
                 client.awaited.insert(0, purpose);
                 client.handle_response(0, Ok(Response::Logged(Reply::Done)));
             }

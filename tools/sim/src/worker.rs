@@ -1,7 +1,7 @@
 //! One worker: its machine, its settings, and the process that runs on it.
 
 use leaseflow_engine::{Config, Engine, Envelope, Executed};
-use leaseflow_machines::Epoch;
+use leaseflow_machines::LeaderEpoch;
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::membership::Profile;
 use leaseflow_protocol::request::Nonce;
@@ -19,7 +19,7 @@ pub(crate) enum Input {
     Peer(Envelope),
     PeerGone(Tenure),
     Store(u64, Result<Response, Unavailable>),
-    Epoch(Shard, Epoch),
+    LeaderEpoch(Shard, LeaderEpoch),
     Executed(Executed),
 }
 

@@ -3,12 +3,11 @@
 //!
 //! Expiring a worker that is only slow makes more work for all, and so more slow workers. So, as in
 //! Lifeguard, false alarms lengthen the timeout: renewals that came late, stalls that ended and
-//! accusations that were withdrawn. Each earns a *grace period*, which wears off. With a lease of 2
+//! accusations that were withdrawn. Each earns an *allowance* of time, which wears off. With a lease of 2
 //! s, a punctual worker is expired after 2 s of silence, and one whose last renewal took 1 s after
 //! 4 s.
 //!
-//! A *lease* here is the tenure's timeout, and not a key's lease. Nor is this grace period the one
-//! in which a record group awaits replays.
+//! A *lease* here is the tenure's timeout, and not a key's lease.
 //!
 //! No decision here bears on safety.
 
@@ -24,9 +23,9 @@ const UNREACHABLE_GAP_MS: u64 = 1000;
 /// Two renewals missed.
 const AWAITED_QUIET_MS_MAX: u64 = 500;
 /// TCP doubles its pause at each loss, so this outlasts two more.
-const GRACE_PER_LATE_MS: u64 = 4;
-const GRACE_LEASES_MAX: u64 = 4;
-/// Everyone is given the grace period that more than one worker in this many has earned.
+const ALLOWANCE_PER_LATE_MS: u64 = 4;
+const ALLOWANCE_LEASES_MAX: u64 = 4;
+/// Everyone is given the allowance that more than one worker in this many has earned.
 const WORKERS_PER_STRAGGLER: usize = 16;
 
 impl MemberState {
@@ -36,32 +35,33 @@ impl MemberState {
 
     pub(super) fn hear(&mut self, clock_ms: u64) {
         let gap_ms = clock_ms - mem::replace(&mut self.renewed_ms, clock_ms);
-        self.grace_ms = self.grace_ms.saturating_sub(gap_ms / 2);
-        self.earn_grace(gap_ms.saturating_sub(self.lease_ms() / 4));
+        self.allowance_ms = self.allowance_ms.saturating_sub(gap_ms / 2);
+        self.earn_allowance(gap_ms.saturating_sub(self.lease_ms() / 4));
     }
 
     pub(super) fn hear_stall(&mut self, stall: Option<Stall>, clock_ms: u64) {
         match (mem::replace(&mut self.stall, stall), stall) {
             (None, _) => self.stalled_ms = clock_ms,
-            (Some(_), None) => self.earn_grace(clock_ms - self.stalled_ms),
+            (Some(_), None) => self.earn_allowance(clock_ms - self.stalled_ms),
             (Some(_), Some(_)) => {}
         }
     }
 
-    fn earn_grace(&mut self, late_ms: u64) {
-        let earned_ms = (GRACE_PER_LATE_MS * late_ms).min(GRACE_LEASES_MAX * self.lease_ms());
-        self.grace_ms = self.grace_ms.max(earned_ms);
+    fn earn_allowance(&mut self, late_ms: u64) {
+        let earned_ms =
+            (ALLOWANCE_PER_LATE_MS * late_ms).min(ALLOWANCE_LEASES_MAX * self.lease_ms());
+        self.allowance_ms = self.allowance_ms.max(earned_ms);
     }
 }
 
 impl Membership {
     /// Expires the tenures that are silent, stalled, or out of most of their probers' reach.
     pub(crate) fn judge(&mut self) {
-        let grace_ms = self.common_grace_ms();
+        let allowance_ms = self.common_allowance_ms();
         self.give_up_on_all(ExpiryReason::Expired, |membership, state| {
-            membership.quiet_ms(state) >= state.lease_ms() + state.grace_ms.max(grace_ms)
+            membership.quiet_ms(state) >= state.lease_ms() + state.allowance_ms.max(allowance_ms)
         });
-        self.excuse_stalls_in_an_outage();
+        self.forgive_stalls_in_an_outage();
         self.give_up_on_all(ExpiryReason::Stalled, |membership, state| {
             let patience_ms = match state.stall {
                 None => return false,
@@ -69,10 +69,11 @@ impl Membership {
                 // By now its journal's group is sick, and a new tenure may get another.
                 Some(Stall::Waiting) => state.lease_ms() * 5 / 2,
             };
-            membership.clock_ms >= state.stalled_ms + patience_ms + state.grace_ms.max(grace_ms)
+            membership.clock_ms
+                >= state.stalled_ms + patience_ms + state.allowance_ms.max(allowance_ms)
         });
         if self.clock_ms >= self.next_unreachable_ms
-            && let Some(tenure) = self.most_unreachable(grace_ms)
+            && let Some(tenure) = self.most_unreachable(allowance_ms)
         {
             self.give_up_on(tenure, ExpiryReason::Unreachable);
             self.next_unreachable_ms = self.clock_ms + UNREACHABLE_GAP_MS;
@@ -84,7 +85,7 @@ impl Membership {
     pub(super) fn hear_refutation(&mut self, accused: Tenure) {
         let is_unreachable = self.is_unreachable(accused);
         let Some(state) = self.members.get_mut(&accused) else { return };
-        state.earn_grace(state.lease_ms() / 4);
+        state.earn_allowance(state.lease_ms() / 4);
         if !is_unreachable {
             state.accused_ms = self.clock_ms;
         }
@@ -92,22 +93,22 @@ impl Membership {
 
     /// A record group grants nothing while it awaits these, so they are given less time.
     pub(crate) fn judge_awaited(&mut self, awaited: &[Tenure], waited_ms: u64) {
-        let common_grace_ms = self.common_grace_ms();
+        let common_allowance_ms = self.common_allowance_ms();
         self.give_up_on_all(ExpiryReason::Awaited, |membership, state| {
-            let grace_ms = state.grace_ms.max(common_grace_ms);
+            let allowance_ms = state.allowance_ms.max(common_allowance_ms);
             awaited.contains(&state.member.tenure)
-                && (membership.quiet_ms(state) >= AWAITED_QUIET_MS_MAX + grace_ms
-                    || waited_ms >= state.lease_ms() + grace_ms)
+                && (membership.quiet_ms(state) >= AWAITED_QUIET_MS_MAX + allowance_ms
+                    || waited_ms >= state.lease_ms() + allowance_ms)
         });
     }
 
     /// One worker that is late says nothing about the others. Several do.
-    fn common_grace_ms(&self) -> u64 {
-        let mut graces_ms: Vec<_> = self.live().map(|state| state.grace_ms).collect();
-        let stragglers = graces_ms.len().div_ceil(WORKERS_PER_STRAGGLER);
-        graces_ms.retain(|grace_ms| *grace_ms > 0);
-        graces_ms.sort_unstable();
-        graces_ms.into_iter().nth_back(stragglers).unwrap_or(0)
+    fn common_allowance_ms(&self) -> u64 {
+        let mut allowances_ms: Vec<_> = self.live().map(|state| state.allowance_ms).collect();
+        let stragglers = allowances_ms.len().div_ceil(WORKERS_PER_STRAGGLER);
+        allowances_ms.retain(|allowance_ms| *allowance_ms > 0);
+        allowances_ms.sort_unstable();
+        allowances_ms.into_iter().nth_back(stragglers).unwrap_or(0)
     }
 
     fn give_up_on_all(
@@ -122,17 +123,17 @@ impl Membership {
     }
 
     /// A stalled tenure's keys are no use to anyone. But if most are stalled, the store has failed.
-    fn excuse_stalls_in_an_outage(&mut self) {
+    fn forgive_stalls_in_an_outage(&mut self) {
         if 2 * self.live().filter(|state| state.stall.is_some()).count() > self.live().count() {
             self.members.values_mut().for_each(|state| state.stalled_ms = self.clock_ms);
         }
     }
 
     /// Ties go against the youngest, so a worker that keeps rejoining unseats nobody.
-    fn most_unreachable(&self, grace_ms: u64) -> Option<Tenure> {
+    fn most_unreachable(&self, allowance_ms: u64) -> Option<Tenure> {
         let is_unreachable = |state: &&MemberState| {
             self.quiet_ms(state) < RENEWAL_MISSED_MS
-                && self.clock_ms >= state.accused_ms + state.grace_ms.max(grace_ms)
+                && self.clock_ms >= state.accused_ms + state.allowance_ms.max(allowance_ms)
                 && self.is_unreachable(state.member.tenure)
         };
         self.suspects().into_iter().find(is_unreachable).map(|state| state.member.tenure)

@@ -61,7 +61,8 @@ struct MemberState {
     nonce: u64,
     renewed_ms: u64,
     /// The extra time that it has earned by being slow rather than lost.
-    grace_ms: u64,
+    #[serde(rename = "grace_ms")]
+    allowance_ms: u64,
     stall: Option<Stall>,
     /// Since when it has been unable to commit, not counting outages that stalled most others too.
     stalled_ms: u64,
@@ -209,7 +210,7 @@ impl Membership {
             changed_in: revision,
             nonce,
             renewed_ms,
-            grace_ms: 0,
+            allowance_ms: 0,
             stall: None,
             stalled_ms: 0,
             revision,

@@ -12,7 +12,7 @@
 //! - Whoever has a grant here is registered, and stays so until it has none (S2).
 //! - No grant here is below the low-water mark (S9), so each can still make its record.
 //!
-//! A deposed leader may go on granting. Either the next still awaits the taker, who will replay
+//! A deposed leader may go on granting. Either the next still awaits the taker, who will resend
 //! the grant, or the taker has heard of the later epoch, and ignores it.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -21,7 +21,7 @@ use leaseflow_protocol::store::{Claimed, RecordRequest, bounded};
 use leaseflow_protocol::{AfterImage, FencingToken, Index, Key, Lines, Record, Tenure};
 use serde::{Deserialize, Serialize};
 
-use super::{Directive, Epoch, Records};
+use super::{Directive, LeaderEpoch, Records};
 use crate::Sink;
 
 /// In one entry of the log. Each takes a round trip, so this sets the pace of a full table.
@@ -30,7 +30,7 @@ const PERSISTED_BYTES_MAX: usize = 4 << 20;
 /// None of these affects what is correct.
 #[derive(Clone, Copy, Debug)]
 pub struct GrantLimits {
-    /// Even a quiet worker writes its grants back within this. It bounds what a failover replays.
+    /// Even a quiet worker writes its grants back within this. It bounds what a failover resends.
     pub persist_after_ms: u64,
     /// A tenure that has claimed nothing for this long is unregistered.
     pub idle_ms: u64,
@@ -81,7 +81,7 @@ pub enum SoftAnswer {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SoftReply {
     /// The leader's.
-    pub epoch: Epoch,
+    pub epoch: LeaderEpoch,
     /// One for each key, in order.
     pub answers: Vec<SoftAnswer>,
     /// An epoch's grants are numbered from 0. All before this one have left the table.
@@ -93,7 +93,7 @@ pub struct SoftReply {
 /// The soft state of one epoch. It must never be made twice for the same one (S1).
 #[derive(Clone, Debug)]
 pub struct Grants {
-    epoch: Epoch,
+    epoch: LeaderEpoch,
     limits: GrantLimits,
     /// From number `oldest` on. `None` where a grant has left.
     queue: VecDeque<Option<SoftGrant>>,
@@ -148,7 +148,7 @@ impl Grants {
     }
 
     /// The only one in which it may be used.
-    pub fn epoch(&self) -> Epoch {
+    pub fn epoch(&self) -> LeaderEpoch {
         self.epoch
     }
 

@@ -1,7 +1,7 @@
 //! One group of records: what its replicas agree on, and what each entry of its log does.
 //!
 //! A free key is given out by the group's leader from memory, with no entry: see [`grants`].
-//! The taker remembers that *soft grant*, and replays it to any later leader: see [`replay_queue`].
+//! The taker remembers that *soft grant*, and resends it to any later leader: see [`resend_queue`].
 //! NFSv4 and Lustre recover their locks so. The rules are numbered as in
 //! `docs/soft-claims.md`.
 //!
@@ -12,7 +12,7 @@
 //!   record (S8).
 //! - A tenure is granted keys only while it is *registered* (S2). At each new *epoch*, which is
 //!   one leader's time in office, all the registered become *awaited*. Nothing is granted during
-//!   that *grace period*, until each has replayed its grants or has been retired (S5).
+//!   that *grace period*, until each has resent its grants or has been retired (S5).
 //! - No change reads a row, so every replica applies an entry at the speed of memory.
 //!
 //! Forgetting ids touches no row either. From then on their records count as tombstones, so each
@@ -20,7 +20,7 @@
 
 pub(crate) mod grants;
 mod reads;
-pub(crate) mod replay_queue;
+pub(crate) mod resend_queue;
 
 use std::collections::BTreeSet;
 
@@ -34,13 +34,13 @@ use crate::Sink;
 
 /// Names one leader's time in office, and so one table of soft grants. Later is greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Epoch(pub u64);
+pub struct LeaderEpoch(pub u64);
 
 /// What a leader logs of its own accord. It applies only in the epoch that proposed it (S1).
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Directive {
     /// The proposer's.
-    pub epoch: Epoch,
+    pub epoch: LeaderEpoch,
     /// Soft grants to write to their records.
     pub persist: Vec<AfterImage>,
     /// Tenures that may be granted keys from now on.
@@ -54,12 +54,12 @@ pub struct Directive {
 
 /// Grants of earlier epochs, sent back by the client that kept them (S7).
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Replay {
+pub struct Resend {
     /// The latest that the client has heard of. It accepts no grant from before this.
-    pub epoch: Epoch,
+    pub epoch: LeaderEpoch,
     /// To be written to their records.
     pub grants: Vec<AfterImage>,
-    /// Tenures that have no more to replay.
+    /// Tenures that have no more to resend.
     pub concluded: Vec<Tenure>,
 }
 
@@ -68,7 +68,7 @@ pub struct Replay {
 #[serde(remote = "Self")]
 pub struct Records {
     retired: RoaringBitmap,
-    epoch: Epoch,
+    epoch: LeaderEpoch,
     registered: BTreeSet<Tenure>,
     /// Registered in an earlier epoch, and so not in `registered`.
     awaited: BTreeSet<Tenure>,
@@ -87,7 +87,7 @@ leaseflow_protocol::self_describing!(Records);
 impl Records {
     /// Call it before each entry, with the epoch of the leader that logged that. A new epoch
     /// begins the grace period (S5).
-    pub fn enter(&mut self, epoch: Epoch) {
+    pub fn enter(&mut self, epoch: LeaderEpoch) {
         if epoch > self.epoch {
             self.epoch = epoch;
             self.awaited.append(&mut self.registered);
@@ -142,11 +142,11 @@ impl Records {
         true
     }
 
-    /// Applies a client's replay. Its conclusion counts only for the epoch that it names.
-    pub fn apply_replay(&mut self, sink: &mut impl Sink, replay: &Replay) {
-        self.write_grants(sink, &replay.grants);
-        if replay.epoch == self.epoch {
-            let concluded = replay.concluded.iter().filter(|tenure| self.awaited.remove(tenure));
+    /// Applies a client's resend. Its conclusion counts only for the epoch that it names.
+    pub fn apply_resend(&mut self, sink: &mut impl Sink, resend: &Resend) {
+        self.write_grants(sink, &resend.grants);
+        if resend.epoch == self.epoch {
+            let concluded = resend.concluded.iter().filter(|tenure| self.awaited.remove(tenure));
             self.registered.extend(concluded);
         }
     }
@@ -166,7 +166,7 @@ impl Records {
     }
 
     /// That of the last entry applied.
-    pub fn epoch(&self) -> Epoch {
+    pub fn epoch(&self) -> LeaderEpoch {
         self.epoch
     }
 
@@ -175,7 +175,7 @@ impl Records {
         &self.registered
     }
 
-    /// The tenures that have yet to replay. The grace period lasts while there are any.
+    /// The tenures that have yet to resend. The grace period lasts while there are any.
     pub fn awaited(&self) -> &BTreeSet<Tenure> {
         &self.awaited
     }

@@ -74,7 +74,7 @@ impl Cluster {
     }
 
     /// A record group says that it has awaited this tenure for so long.
-    fn await_replay(&mut self, tenure: u32, waited_ms: u64) -> Reply {
+    fn await_resend(&mut self, tenure: u32, waited_ms: u64) -> Reply {
         self.apply(MetaRequest::Await { tenures: vec![Tenure(tenure)], waited_ms })
     }
 
@@ -110,22 +110,22 @@ fn outages_and_clock_jumps_expire_nobody() {
 fn an_awaited_tenure_may_miss_two_renewals_and_no_more() {
     let mut cluster = Cluster::of(3);
     cluster.pass(400, &[1], &[]);
-    cluster.await_replay(2, 0);
+    cluster.await_resend(2, 0);
     assert_eq!(cluster.failure_detector(), []);
     cluster.pass(100, &[1], &[]);
-    assert_eq!(cluster.await_replay(2, 0), Reply::Retired(vec![]));
+    assert_eq!(cluster.await_resend(2, 0), Reply::Retired(vec![]));
     assert_eq!(cluster.failure_detector(), [(2, ExpiryReason::Awaited)]);
     cluster.apply(MetaRequest::Retire(Tenure(2)));
-    assert_eq!(cluster.await_replay(2, 0), Reply::Retired(vec![Tenure(2)]));
+    assert_eq!(cluster.await_resend(2, 0), Reply::Retired(vec![Tenure(2)]));
 }
 
 #[test]
 fn an_awaited_tenure_that_renews_has_one_lease_in_which_to_replay() {
     let mut cluster = Cluster::of(2);
     cluster.pass(2000, &[1, 2], &[]);
-    cluster.await_replay(2, 1999);
+    cluster.await_resend(2, 1999);
     assert_eq!(cluster.failure_detector(), []);
-    cluster.await_replay(2, 2000);
+    cluster.await_resend(2, 2000);
     assert_eq!(cluster.failure_detector(), [(2, ExpiryReason::Awaited)]);
 }
 
@@ -134,7 +134,7 @@ fn a_grace_period_that_no_worker_can_reach_expires_nobody() {
     let mut cluster = Cluster::of(2);
     for _ in 0..100 {
         cluster.wall_ms += 100;
-        cluster.await_replay(2, 0);
+        cluster.await_resend(2, 0);
     }
     assert_eq!(cluster.failure_detector(), []);
 }

@@ -1,7 +1,7 @@
 //! The rules of soft claims, S1 to S10, and the races that each is there for.
 
 use leaseflow_machines::{
-    Claim, Directive, Epoch, GrantLimits, Grants, MemoryTable, Records, Replay, ReplayQueue,
+    Claim, Directive, GrantLimits, Grants, LeaderEpoch, MemoryTable, Records, Resend, ResendQueue,
     SoftAnswer, SoftReply,
 };
 use leaseflow_protocol::id::encode_date;
@@ -34,7 +34,7 @@ impl Leader {
 
     fn successor(&self) -> Self {
         let mut records = self.records.clone();
-        records.enter(Epoch(records.epoch().0 + 1));
+        records.enter(LeaderEpoch(records.epoch().0 + 1));
         Self { grants: Grants::new(&records, GrantLimits::default()), records, ..self.clone() }
     }
 
@@ -57,9 +57,9 @@ impl Leader {
     }
 
     /// Claims through a client, and says whether that accepts the reply.
-    fn claim_through(&mut self, replay_queue: &mut ReplayQueue, tenure: Tenure, key: &Key) -> bool {
-        replay_queue.handle_claim(tenure);
-        replay_queue.handle_reply(std::slice::from_ref(key), self.reply(tenure, key, &[])).is_some()
+    fn claim_through(&mut self, resend_queue: &mut ResendQueue, tenure: Tenure, key: &Key) -> bool {
+        resend_queue.handle_claim(tenure);
+        resend_queue.handle_reply(std::slice::from_ref(key), self.reply(tenure, key, &[])).is_some()
     }
 
     fn apply(&mut self, request: RecordRequest) {
@@ -75,14 +75,14 @@ impl Leader {
         self.records.apply_directive(&mut sink, directive);
     }
 
-    fn replay(&mut self, replay: &Replay) {
+    fn resend(&mut self, resend: &Resend) {
         let mut sink = Grants::watch(Some(&mut self.grants), &mut self.table);
-        self.records.apply_replay(&mut sink, replay);
+        self.records.apply_resend(&mut sink, resend);
     }
 
     fn conclude(&mut self, tenures: &[Tenure]) {
         let (epoch, concluded) = (self.records.epoch(), tenures.to_vec());
-        self.replay(&Replay { epoch, grants: Vec::new(), concluded });
+        self.resend(&Resend { epoch, grants: Vec::new(), concluded });
     }
 
     /// The upkeep that is due after a while.
@@ -253,69 +253,69 @@ fn s05_a_second_failover_awaits_those_that_the_first_did() {
 
 #[test]
 fn s06_a_grant_is_kept_until_its_own_epoch_says_that_it_has_left() {
-    let (mut leader, mut replay_queue) = (Leader::first(), ReplayQueue::default());
+    let (mut leader, mut resend_queue) = (Leader::first(), ResendQueue::default());
     let keys = ["written back", "only read", "last"].map(Key::user);
-    leader.claim_through(&mut replay_queue, ANN, &keys[0]);
-    leader.claim_through(&mut replay_queue, ANN, &keys[1]);
+    leader.claim_through(&mut resend_queue, ANN, &keys[0]);
+    leader.claim_through(&mut resend_queue, ANN, &keys[1]);
     leader.write_back(&keys[0], &Record { token: FencingToken(2), ..Record::default() });
-    leader.claim_through(&mut replay_queue, ANN, &keys[2]);
+    leader.claim_through(&mut resend_queue, ANN, &keys[2]);
 
-    replay_queue.handle_epoch(Epoch(1));
-    let replayed = replay_queue.poll_replay(usize::MAX).unwrap().grants;
-    assert!(replayed.iter().map(|grant| &grant.key).eq(&keys[1..]), "{replayed:?}");
+    resend_queue.handle_epoch(LeaderEpoch(1));
+    let resent = resend_queue.poll_resend(usize::MAX).unwrap().grants;
+    assert!(resent.iter().map(|grant| &grant.key).eq(&keys[1..]), "{resent:?}");
 }
 
 #[test]
 fn s07_a_deposed_leaders_grant_is_either_replayed_or_ignored() {
-    let (mut deposed, mut replay_queue) = (Leader::first(), ReplayQueue::default());
+    let (mut deposed, mut resend_queue) = (Leader::first(), ResendQueue::default());
     let mut leader = deposed.successor();
-    assert!(deposed.claim_through(&mut replay_queue, ANN, &key()));
-    replay_queue.handle_epoch(leader.records.epoch());
-    assert!(!deposed.claim_through(&mut replay_queue, ANN, &Key::user("too late")));
+    assert!(deposed.claim_through(&mut resend_queue, ANN, &key()));
+    resend_queue.handle_epoch(leader.records.epoch());
+    assert!(!deposed.claim_through(&mut resend_queue, ANN, &Key::user("too late")));
 
-    leader.replay(&replay_queue.poll_replay(usize::MAX).unwrap());
+    leader.resend(&resend_queue.poll_resend(usize::MAX).unwrap());
     assert_eq!(leader.table.keys().collect::<Vec<_>>(), [&key()]);
     assert!(!leader.records.awaited().contains(&ANN));
 }
 
 #[test]
 fn s07_a_client_concludes_only_with_its_last_grant() {
-    let (mut leader, mut replay_queue) = (Leader::first(), ReplayQueue::default());
-    leader.claim_through(&mut replay_queue, ANN, &Key::user("first"));
-    leader.claim_through(&mut replay_queue, BOB, &Key::user("second"));
-    replay_queue.handle_epoch(Epoch(1));
-    let first = replay_queue.poll_replay(0).unwrap();
+    let (mut leader, mut resend_queue) = (Leader::first(), ResendQueue::default());
+    leader.claim_through(&mut resend_queue, ANN, &Key::user("first"));
+    leader.claim_through(&mut resend_queue, BOB, &Key::user("second"));
+    resend_queue.handle_epoch(LeaderEpoch(1));
+    let first = resend_queue.poll_resend(0).unwrap();
     assert_eq!((first.grants.len(), &first.concluded), (1, &vec![]));
-    replay_queue.handle_replayed(&first);
-    assert_eq!(replay_queue.poll_replay(0).unwrap().concluded, [ANN, BOB]);
+    resend_queue.handle_resent(&first);
+    assert_eq!(resend_queue.poll_resend(0).unwrap().concluded, [ANN, BOB]);
 }
 
 #[test]
 fn s07_a_conclusion_counts_only_for_the_epoch_that_it_names() {
-    let mut replay_queue = ReplayQueue::default();
-    replay_queue.handle_claim(ANN);
-    replay_queue.handle_epoch(Epoch(1));
-    let late = replay_queue.poll_replay(0).unwrap();
+    let mut resend_queue = ResendQueue::default();
+    resend_queue.handle_claim(ANN);
+    resend_queue.handle_epoch(LeaderEpoch(1));
+    let late = resend_queue.poll_resend(0).unwrap();
     let mut leader = Leader::first().successor().successor();
-    leader.replay(&late);
+    leader.resend(&late);
     assert!(leader.records.awaited().contains(&ANN));
 
-    replay_queue.handle_epoch(Epoch(2));
-    replay_queue.handle_replayed(&late);
-    assert_eq!(replay_queue.poll_replay(0).map(|replay| replay.epoch), Some(Epoch(2)));
+    resend_queue.handle_epoch(LeaderEpoch(2));
+    resend_queue.handle_resent(&late);
+    assert_eq!(resend_queue.poll_resend(0).map(|resend| resend.epoch), Some(LeaderEpoch(2)));
 }
 
 #[test]
 fn s07_a_retired_tenures_replay_does_not_displace_the_next_grant() {
-    let (mut deposed, mut replay_queue) = (Leader::first(), ReplayQueue::default());
-    deposed.claim_through(&mut replay_queue, ANN, &key());
+    let (mut deposed, mut resend_queue) = (Leader::first(), ResendQueue::default());
+    deposed.claim_through(&mut resend_queue, ANN, &key());
     let mut leader = deposed.successor();
     leader.apply(RecordRequest::Retire(ANN));
     leader.conclude(&[BOB]);
     let granted = leader.grant(BOB, &key(), &[]);
 
-    replay_queue.handle_epoch(leader.records.epoch());
-    leader.replay(&replay_queue.poll_replay(0).unwrap());
+    resend_queue.handle_epoch(leader.records.epoch());
+    leader.resend(&resend_queue.poll_resend(0).unwrap());
     assert_eq!(leader.grants.iter().next(), Some(&image(&key(), &granted)));
 }
 

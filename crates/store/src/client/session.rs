@@ -104,7 +104,7 @@ impl Session {
         let (answer, answered) = oneshot::channel();
         let deadline = Instant::now() + CALL_TIMEOUT;
         let priority = match command {
-            Command::Replay(_) => Priority::Replay,
+            Command::Resend(_) => Priority::Resend,
             Command::Serve(
                 Request::Records(_, RecordRequest::WriteBack(_))
                 | Request::Journal(_, JournalRequest::Trim { .. }),

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use leaseflow_machines::{Journals, Replay};
+use leaseflow_machines::{Journals, Resend};
 use leaseflow_protocol::compat::v19::{Meta, MetaRequest};
 use leaseflow_protocol::store::{self, JournalRequest, RecordRequest};
 use leaseflow_protocol::{AfterImage, Tenure, Value};
@@ -19,7 +19,7 @@ use crate::shape::{Group, NodeIndex};
 pub(crate) enum Command {
     Serve(Request),
     Step(Step),
-    Replay(Replay),
+    Replay(Resend),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use leaseflow_machines::{Claim, Epoch};
+use leaseflow_machines::{Claim, LeaderEpoch};
 use leaseflow_net::names;
 use leaseflow_net::tls::{Stream, Transport};
 use leaseflow_protocol::Value;
@@ -151,8 +151,8 @@ pub(crate) struct Call {
 /// What a leader must know of a call without decoding it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Priority {
-    /// A replay of grants, which the whole group is waiting for.
-    Replay,
+    /// A resend of grants, which the whole group is waiting for.
+    Resend,
     Usual,
     /// A write-back or a trim, which can wait and depends on no grant.
     Cleanup,
@@ -187,7 +187,7 @@ pub(crate) enum Notice {
     /// Of the call with this number.
     Outcome(u64, ClaimOutcome),
     /// The record groups that it now leads.
-    Epochs(BTreeMap<Group, Epoch>),
+    Epochs(BTreeMap<Group, LeaderEpoch>),
     PlacementMap(Box<PlacementMap>),
     /// More of a call has arrived.
     Progress,

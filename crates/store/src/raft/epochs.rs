@@ -6,13 +6,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use leaseflow_machines::Epoch;
+use leaseflow_machines::LeaderEpoch;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::shape::Group;
 
-pub(crate) type Led = Arc<BTreeMap<Group, Epoch>>;
+pub(crate) type Led = Arc<BTreeMap<Group, LeaderEpoch>>;
 
 #[derive(Default)]
 pub(crate) struct Epochs {
@@ -22,7 +22,7 @@ pub(crate) struct Epochs {
 
 impl Epochs {
     /// `None` once the node no longer leads `group`.
-    pub(crate) fn set(&self, group: Group, epoch: Option<Epoch>) {
+    pub(crate) fn set(&self, group: Group, epoch: Option<LeaderEpoch>) {
         let mut current = self.led.lock();
         let mut led = BTreeMap::clone(&current);
         led.remove(&group);

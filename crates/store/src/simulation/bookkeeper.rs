@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use itertools::Itertools;
-use leaseflow_machines::Epoch;
+use leaseflow_machines::LeaderEpoch;
 use leaseflow_protocol::id::{encode_date, forgettable_date_ms};
 use leaseflow_protocol::store::{
     Claimed, JournalRequest, Listing, RecordRequest, Reply, Request, Sequence, Shard, Store,
@@ -45,7 +45,7 @@ pub(super) struct Bookkeeper {
     forgotten_before_ms: Option<u64>,
     disks: Vec<SimulatedDisk>,
     /// Each group's latest epoch, when it last confirmed the retirement of one of `tenures`.
-    retired_in: BTreeMap<Group, Epoch>,
+    retired_in: BTreeMap<Group, LeaderEpoch>,
 }
 
 impl Bookkeeper {

@@ -277,7 +277,7 @@ proptest! {
             for request in requests {
                 let priority = match request.len() % 8 {
                     0 => Priority::Cleanup,
-                    1 => Priority::Replay,
+                    1 => Priority::Resend,
                     _ => Priority::Usual,
                 };
                 node.send(&Call { priority, command: request.into() }).await.unwrap();

@@ -157,7 +157,7 @@ impl Rival {
         Request::Records(shard, RecordRequest::WriteBack(images))
     }
 
-    /// Its worker may have died, and so never replay what it kept.
+    /// Its worker may have died, and so never resend what it kept.
     async fn be_recovered(&mut self) {
         if self.random.random_ratio(1, 3) {
             self.client = Client::over(directory(self.client.shape()));

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use leaseflow_machines::{Directive, Epoch, Grants, Records};
+use leaseflow_machines::{Directive, Grants, LeaderEpoch, Records};
 use leaseflow_protocol::FencingToken;
 use leaseflow_protocol::store::Reply;
 use leaseflow_protocol::version::ClusterVersion;
@@ -164,7 +164,7 @@ impl Applier {
     }
 
     /// Begins an entry that was logged in `epoch`. An earlier epoch's soft grants end here.
-    pub(super) fn enter(&mut self, epoch: Epoch) {
+    pub(super) fn enter(&mut self, epoch: LeaderEpoch) {
         if let Shard::Records(records) = &mut self.state.shard {
             records.enter(epoch);
             self.leader.take_if(|leader| leader.grants.epoch() != epoch);

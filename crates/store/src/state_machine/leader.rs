@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use futures::future::try_join_all;
-use leaseflow_machines::{Claim, Directive, Epoch, GrantLimits, Grants, Records};
+use leaseflow_machines::{Claim, Directive, GrantLimits, Grants, LeaderEpoch, Records};
 use leaseflow_protocol::{Lines, Record, Value};
 
 use super::StateMachine;
@@ -34,7 +34,7 @@ const IN_PLACE_READ_NS_MAX: u64 = 75_000;
 impl StateMachine {
     /// Starts a table of soft grants, if the last entry applied is of `epoch`. Says whether it is.
     /// Call it only as that epoch's leader, and never again once it has succeeded (S1).
-    pub(crate) fn begin_leading(&self, epoch: Epoch, limits: GrantLimits) -> bool {
+    pub(crate) fn begin_leading(&self, epoch: LeaderEpoch, limits: GrantLimits) -> bool {
         let mut applier = self.applier.lock();
         let Some(records) = applier.records().filter(|records| records.epoch() == epoch) else {
             return false;

@@ -9,7 +9,7 @@
 use std::io;
 use std::ops::Range;
 
-use leaseflow_machines::{Journals, Meta, Records, Replay, Sink};
+use leaseflow_machines::{Journals, Meta, Records, Resend, Sink};
 use leaseflow_protocol::compat::{Unreadable, decode_stamped};
 use leaseflow_protocol::store::{JournalRequest, RecordRequest, Reply, Request};
 use leaseflow_protocol::version::ClusterVersion;
@@ -105,11 +105,11 @@ impl State {
         let misfit = || Effect::Answer(Err(format!("this is not a request for {group}")));
         let outcome = match (command, &mut self.shard) {
             (Command::Step(step), _) => return self.take(sink, step, setting),
-            (Command::Replay(replay), Shard::Records(records)) => {
+            (Command::Resend(resend), Shard::Records(records)) => {
                 // A key left only once its grants were in its row, and took that row along.
-                let mut replay = Replay::clone(replay);
-                replay.grants.retain(|grant| key_range.contains(spot_of(&grant.key)));
-                records.apply_replay(sink, &replay);
+                let mut resend = Resend::clone(resend);
+                resend.grants.retain(|grant| key_range.contains(spot_of(&grant.key)));
+                records.apply_resend(sink, &resend);
                 Outcome::Reply(Reply::Done)
             }
             (
@@ -279,7 +279,7 @@ fn read_page(rows: Rows<'_>, bytes_max: usize) -> io::Result<(Vec<AfterImage>, K
 
 #[cfg(test)]
 mod tests {
-    use leaseflow_machines::{Directive, Epoch, MemoryTable};
+    use leaseflow_machines::{Directive, LeaderEpoch, MemoryTable};
     use leaseflow_protocol::{Tenure, store};
 
     use super::*;
@@ -324,7 +324,7 @@ mod tests {
         let Shard::Records(records) = &mut state.shard else { unreachable!() };
         let register = Directive { register: vec![Tenure(1)], ..Directive::default() };
         records.apply_directive(&mut MemoryTable::new(), &register);
-        records.enter(Epoch(1));
+        records.enter(LeaderEpoch(1));
         assert_eq!(release(&mut state, 2, true), Some(KeyPlace::of_slot(1)));
     }
 }

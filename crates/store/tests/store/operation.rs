@@ -19,9 +19,9 @@ async fn a_node_refuses_what_is_not_its_own() {
     let start = async |config| Node::start(config).await.err().expect("it must not start");
     assert!(matches!(start(config.clone()).await, Error::Locked(_)));
     let directory = cluster.scratch.path().join("other");
-    let twin = NodeConfig { directory, ..config.clone() };
-    assert!(matches!(start(twin.clone()).await, Error::Locked(_)));
-    let neighbour = NodeConfig { cluster: ClusterId(1), ..twin };
+    let duplicate = NodeConfig { directory, ..config.clone() };
+    assert!(matches!(start(duplicate.clone()).await, Error::Locked(_)));
+    let neighbour = NodeConfig { cluster: ClusterId(1), ..duplicate };
     assert!(matches!(start(neighbour).await, Error::Listen(it) if it.kind() == AddrInUse));
 
     cluster.stop([0]);
@@ -125,9 +125,9 @@ async fn a_second_node_with_a_live_ones_index_stops_and_says_why() {
     for address in [spare.peer_listen.to_string(), original.clone()] {
         let peers = [&spare.peers[..3], &[address]].concat();
         let config = NodeConfig { index: 3, peers, marker_directory: None, ..spare.clone() };
-        let twin = Node::start(config).await.unwrap();
+        let duplicate = Node::start(config).await.unwrap();
         cluster
-            .until(|| twin.status().fault.is_some_and(|it| it.contains("already running")))
+            .until(|| duplicate.status().fault.is_some_and(|it| it.contains("already running")))
             .await;
         assert_eq!(cluster.client().await.address(3).as_ref(), Some(&original));
         assert_eq!(cluster.status(3).fault, None);
@@ -179,8 +179,11 @@ async fn start_and_restart_node_2(cluster: &mut Cluster) {
 
 async fn assert_duplicate_of_node_2_is_harmless(cluster: &Cluster, spare: NodeConfig) {
     let before = faults(cluster, 2).await;
-    let twin = Node::start(NodeConfig { index: 2, marker_directory: None, ..spare }).await.unwrap();
-    cluster.until(|| twin.status().fault.is_some_and(|it| it.contains("already running"))).await;
+    let duplicate =
+        Node::start(NodeConfig { index: 2, marker_directory: None, ..spare }).await.unwrap();
+    cluster
+        .until(|| duplicate.status().fault.is_some_and(|it| it.contains("already running")))
+        .await;
     // Two rounds of gossip.
     tokio::time::sleep(Duration::from_secs(2)).await;
     assert_eq!(faults(cluster, 2).await, before);

@@ -1,4 +1,4 @@
-//! What the store's client does in each worker: it keeps soft grants, and replays them.
+//! What the store's client does in each worker: it keeps soft grants, and resends them.
 //!
 //! It goes on doing so after its tenure is sealed, or even retired.
 
@@ -38,13 +38,13 @@ impl World {
         self.clients[tenure].heard = epoch;
         tell!(self, "{tenure} hears of epoch {epoch}.");
         for grant in self.clients[tenure].kept.iter().filter(|grant| grant.epoch < epoch) {
-            self.network.insert(Message::Replay(grant.record));
+            self.network.insert(Message::Resend(grant.record));
             tell!(self, "It replays {}.", grant.record);
         }
         Some(())
     }
 
-    pub(super) fn on_replay(&mut self, record: Record) -> Option<()> {
+    pub(super) fn on_resend(&mut self, record: Record) -> Option<()> {
         self.clients[record.holder?].kept.remove_if(|grant| grant.record == record);
         self.apply_grant(record);
         tell!(self, "The replay of {record} is applied.");
@@ -54,7 +54,7 @@ impl World {
     pub(super) fn conclude(&mut self, tenure: Tenure) -> Option<()> {
         let Client { ref kept, heard, .. } = self.clients[tenure];
         let is_done = kept.iter().all(|grant| grant.epoch >= heard);
-        require(is_done || self.lacks(Rule::ConclusionAwaitsReplay))?;
+        require(is_done || self.lacks(Rule::ConclusionAwaitsResend))?;
         self.clients[tenure].concluded = heard;
         tell!(self, "{tenure} concludes epoch {heard}.");
         Some(())

@@ -51,7 +51,7 @@ impl World {
         self.leader_mut().grants.remove_if(|grant| grant.record.stamp.token <= record.stamp.token);
     }
 
-    /// Applies a soft grant that is replayed or persisted.
+    /// Applies a soft grant that is resent or persisted.
     pub(super) fn apply_grant(&mut self, record: Record) {
         let retired = self.leader().group.retired;
         let is_retired = record.holder.is_some_and(|taker| retired.contains(taker));

@@ -1,6 +1,6 @@
 //! Soft claims: a record group's leader grants a free key from memory, with no log entry.
 //!
-//! The worker's client keeps the grant until it is in the record, and replays it to any new
+//! The worker's client keeps the grant until it is in the record, and resends it to any new
 //! leader, which grants nothing until all have done so. Lustre recovers its locks this way.
 //!
 //! There is one key, and up to three leaders in turn. A deposed one answers claims for ever.
@@ -13,7 +13,7 @@
 //! | `table` | How a replica stores the key: merge operands and tombstones |
 //! | `group` | What is replicated, and how leaders succeed one another |
 //! | `leader` | What a leader does from memory: grants, and its own proposals |
-//! | `client` | What the store's client does in each worker: keeping and replaying |
+//! | `client` | What the store's client does in each worker: keeping and resending |
 //! | `worker` | The engine and recovery, which do not know a soft grant from any other |
 //! | `rule`, `scenario` | What is checked |
 

@@ -56,11 +56,11 @@ pub enum Rule {
 
     /// S7. A client that has heard of an epoch accepts no grant of an earlier one.
     EarlierEpochIsIgnored,
-    /// S7. It concludes only once all that it replays is applied.
-    ConclusionAwaitsReplay,
+    /// S7. It concludes only once all that it resends is applied.
+    ConclusionAwaitsResend,
     /// S7. A conclusion counts only for the epoch that it names.
     ConclusionNamesEpoch,
-    /// S7. A retired tenure's grants are neither replayed nor persisted.
+    /// S7. A retired tenure's grants are neither resent nor persisted.
     RetiredGrantIsIgnored,
 
     /// S8. An after-image may create a record.
@@ -114,7 +114,7 @@ impl Rule {
             | Self::KeptThoughHandedOn
             | Self::KeptThoughOnlyRead
             | Self::EarlierEpochIsIgnored
-            | Self::ConclusionAwaitsReplay => Scenario::FAILOVER,
+            | Self::ConclusionAwaitsResend => Scenario::FAILOVER,
             Self::DismissalAwaitsPersistence
             | Self::AwaitedClientIsNotDismissed
             | Self::DismissalStopsGrants => Scenario::DISMISSAL,

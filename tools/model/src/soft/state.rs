@@ -45,7 +45,7 @@ pub(super) enum Message {
     DurableGrant(Attempt, Record),
     ReadLease(Attempt, Record),
     /// A soft grant, sent back by its taker.
-    Replay(Record),
+    Resend(Record),
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -95,7 +95,7 @@ impl Worker {
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 pub(super) struct Client {
     pub kept: Set<Grant>,
-    /// The latest epoch for which it has begun to replay.
+    /// The latest epoch for which it has begun to resend.
     pub heard: u8,
     /// The latest for which it has finished. The conclusion may arrive at any later step.
     pub concluded: u8,

@@ -67,7 +67,7 @@ impl State for World {
             Step::Deliver(Message::ReadLease(attempt, record)) => {
                 self.on_read_lease(attempt, record)
             }
-            Step::Deliver(Message::Replay(record)) => self.on_replay(record),
+            Step::Deliver(Message::Resend(record)) => self.on_resend(record),
             Step::Claim { at, attempt, lead } => self.claim(at, attempt, lead),
             Step::ReadRow => self.read_row(),
             Step::Propose(proposal) => self.propose(proposal),
@@ -203,7 +203,7 @@ impl World {
             Message::SoftGrant(attempt, grant) => {
                 ignores_earlier && grant.epoch < self.clients[attempt.tenure].heard
             }
-            Message::AfterImage(_) | Message::Replay(_) => false,
+            Message::AfterImage(_) | Message::Resend(_) => false,
         });
     }
 }

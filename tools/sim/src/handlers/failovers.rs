@@ -4,7 +4,7 @@
 //! all to the workers that are *loyal* to it, which hear of no successor meanwhile. Of the
 //! entries that it had proposed, some are committed, and the rest are lost or come much later.
 
-use leaseflow_machines::{Claim, Epoch, Grants, SoftAnswer, SoftReply};
+use leaseflow_machines::{Claim, Grants, LeaderEpoch, SoftAnswer, SoftReply};
 use leaseflow_protocol::store::Shard;
 use tracing::debug;
 
@@ -48,7 +48,7 @@ impl World {
         debug!("{now_us} {shard:?} loses its leader, which serves {loyal:?} until {until_us}");
         self.tally.add("failovers_during_grace", (!group.records.awaited().is_empty()).into());
         self.faults.over_us = self.faults.over_us.max(until_us.max(now_us + election_us));
-        group.epoch = Epoch(group.epoch.0 + 1);
+        group.epoch = LeaderEpoch(group.epoch.0 + 1);
         self.agenda.after(election_us, Event::Elected(shard));
 
         grants.set_draining(false);
@@ -92,7 +92,8 @@ impl World {
         for worker in 0..self.workers.len() {
             if self.loyalty_of(worker, shard).is_none() {
                 for arrival_us in self.arrivals_us(Node::Records(shard), Node::Worker(worker)) {
-                    self.agenda.at(arrival_us, Event::Input(worker, Input::Epoch(shard, epoch)));
+                    self.agenda
+                        .at(arrival_us, Event::Input(worker, Input::LeaderEpoch(shard, epoch)));
                 }
             }
         }

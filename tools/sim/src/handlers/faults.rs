@@ -18,7 +18,7 @@ impl World {
         let is_recovering = match order {
             Order::Serve(Request::Journal(_, JournalRequest::Seal)) => true,
             Order::Serve(Request::Records(_, RecordRequest::Retire(_))) => true,
-            Order::Replay(_, replay) => !replay.grants.is_empty() && self.dice.chance(0.2),
+            Order::Resend(_, resend) => !resend.grants.is_empty() && self.dice.chance(0.2),
             _ => false,
         };
         if is_recovering && self.faults.are_on && self.dice.chance(self.faults.ambush_chance) {

@@ -120,9 +120,9 @@ impl World {
                 records.apply(&mut sink, part);
                 request = Some((whole, part));
             }
-            Some(Order::Replay(_, replay)) => {
-                records.apply_replay(&mut sink, replay);
-                self.tally.add("grants_replayed", replay.grants.len() as u64);
+            Some(Order::Resend(_, resend)) => {
+                records.apply_resend(&mut sink, resend);
+                self.tally.add("grants_replayed", resend.grants.len() as u64);
             }
             _ => {}
         }

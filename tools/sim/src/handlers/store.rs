@@ -58,7 +58,7 @@ impl World {
         let receiver = order.receiver();
         match order {
             Order::Claim(shard, claim) => self.serve_claim(caller, shard, &claim)?,
-            Order::Serve(Request::Records(shard, _)) | Order::Replay(shard, _) => {
+            Order::Serve(Request::Records(shard, _)) | Order::Resend(shard, _) => {
                 self.serve_by_log(caller, shard, order)?;
             }
             Order::Serve(request) => {

@@ -16,7 +16,7 @@ use crate::agenda::MS;
 use crate::history::History;
 use crate::network::Node;
 use crate::queues::host::{counts, is_own};
-use crate::store_client::{REPLAY_BYTES_MAX, StoreClient};
+use crate::store_client::{RESEND_BYTES_MAX, StoreClient};
 use crate::violation::Checked;
 use crate::worker::{Input, Process, Worker};
 use crate::workflows::passed_a_limit;
@@ -35,7 +35,7 @@ impl World {
             let (config, layout) = (worker.config.clone(), self.store.layout().clone());
             let engine = Engine::new(config, layout, self.dice.seed());
             let (inbox, mut store) = <(_, StoreClient)>::default();
-            store.replay_bytes_max = self.dice.pick(&[0, 200, REPLAY_BYTES_MAX]);
+            store.resend_bytes_max = self.dice.pick(&[0, 200, RESEND_BYTES_MAX]);
             worker.process = Some(Process { engine, inbox, store, tasks: None, poll_us: u64::MAX });
             worker.paused_until_us = 0;
             self.poll_by(index, now_us);
@@ -144,7 +144,7 @@ impl World {
                         engine.handle_store(now_ms, call, reply);
                     }
                 }
-                Input::Epoch(shard, epoch) => process.store.handle_epoch(shard, epoch),
+                Input::LeaderEpoch(shard, epoch) => process.store.handle_epoch(shard, epoch),
                 Input::Executed(executed) => engine.handle_executed(now_ms, executed),
             }
         }

@@ -1,7 +1,7 @@
 //! A client's claims: answered from a leader's memory where they can be, and else by its log.
 //!
-//! Every grant goes through the group's [`ReplayQueue`](leaseflow_machines::ReplayQueue) before the
-//! caller sees it, and is replayed from here when the group has a new leader. So to the caller a
+//! Every grant goes through the group's [`ResendQueue`](leaseflow_machines::ResendQueue) before the
+//! caller sees it, and is resent from here when the group has a new leader. So to the caller a
 //! soft grant is as good as a durable one.
 
 use std::sync::Arc;

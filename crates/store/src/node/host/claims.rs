@@ -3,7 +3,7 @@
 //! One connection carries the claims for every group that the node leads, and is served on a
 //! thread that never applies an entry. They are answered from memory. As a gateway, the node also
 //! passes other groups' claims on to their leaders. And it says which epochs it leads in, so that
-//! even a quiet client hears at once that it must replay.
+//! even a quiet client hears at once that it must resend.
 //!
 //! Claims that came together are a *batch*, and are answered in one write, unless some are slow.
 

@@ -166,8 +166,8 @@ impl Host {
         self: Arc<Self>,
         mut callers: impl Stream<Item = Connection> + Unpin,
     ) -> io::Error {
-        if let Err(twin) = self.context.check_former_address().await {
-            return twin;
+        if let Err(duplicate) = self.context.check_former_address().await {
+            return duplicate;
         }
         let (mut replicas, mut connections) = (JoinSet::new(), JoinSet::new());
         let mut unrun: Vec<_> = self.slots().values().cloned().collect();

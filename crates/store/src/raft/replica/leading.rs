@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 use std::{io, mem};
 
-use leaseflow_machines::{Directive, Epoch, GrantLimits};
+use leaseflow_machines::{Directive, GrantLimits, LeaderEpoch};
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Store};
 use openraft::ServerState;
@@ -24,7 +24,7 @@ use crate::shape::{Group, NodeIndex};
 
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
-/// Longer than a healthy client takes to replay.
+/// Longer than a healthy client takes to resend.
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// A handover goes ahead after this, and leaves its successor a grace period.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(250);
@@ -32,7 +32,7 @@ const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Replica {
     /// `latest` is the epoch of the vote that was on the disk at the start.
-    pub(super) async fn lead(&self, raft: &Raft, latest: Epoch) -> io::Result<Infallible> {
+    pub(super) async fn lead(&self, raft: &Raft, latest: LeaderEpoch) -> io::Result<Infallible> {
         if !matches!(self.group, Group::Records(_)) {
             return std::future::pending().await;
         }
@@ -44,7 +44,11 @@ impl Replica {
         }
     }
 
-    async fn lead_when_elected(&self, raft: &Raft, mut latest: Epoch) -> io::Result<Infallible> {
+    async fn lead_when_elected(
+        &self,
+        raft: &Raft,
+        mut latest: LeaderEpoch,
+    ) -> io::Result<Infallible> {
         let mut server = raft.server_metrics();
         loop {
             let elected = server.wait_until(|server| {
@@ -63,7 +67,7 @@ impl Replica {
         }
     }
 
-    async fn lead_in(&self, epoch: Epoch, raft: &Raft) -> Infallible {
+    async fn lead_in(&self, epoch: LeaderEpoch, raft: &Raft) -> Infallible {
         while !self.machine.begin_leading(epoch, GrantLimits::default()) {
             sleep(POLL_INTERVAL).await;
         }
@@ -104,7 +108,7 @@ impl Replica {
         raft.client_write(proposal.pack(self.group.tier(), self.context.version())).await.is_ok()
     }
 
-    /// Has the membership service give up on the tenures that do not replay, so that they are
+    /// Has the membership service give up on the tenures that do not resend, so that they are
     /// recovered.
     async fn shorten_grace(&self, raft: &Raft) {
         let awaited = || {
@@ -119,7 +123,7 @@ impl Replica {
             let Some((is_most, tenures)) = awaited().filter(|(_, all)| !all.is_empty()) else {
                 return;
             };
-            // While replays keep being applied, the rest may only be waiting their turn here.
+            // While resends keep being applied, the rest may only be waiting their turn here.
             if mem::replace(&mut count, tenures.len()) > tenures.len() || is_most {
                 stragglers_since = Instant::now();
             }
@@ -141,7 +145,7 @@ impl Replica {
     }
 
     /// Hands the group to `successor`, and waits a little for that. Every planned change of leader
-    /// must come this way: it first logs the soft grants, so that nobody has to replay (S10).
+    /// must come this way: it first logs the soft grants, so that nobody has to resend (S10).
     pub(crate) async fn transfer_to(&self, successor: NodeIndex, raft: &Raft) {
         let set_draining = |is_draining| {
             self.machine.with_grants(|grants, _| grants.set_draining(is_draining));

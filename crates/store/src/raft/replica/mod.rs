@@ -44,7 +44,7 @@ pub(crate) struct Replica {
     pub standing: Standing,
     /// Set once the replica is no longer waiting.
     pub raft: OnceLock<Raft>,
-    replays: Queue,
+    resends: Queue,
     requests: Queue,
     submitted: tokio::sync::Mutex<Submitted>,
     /// Whether it leads, but its quorum answers too late for Raft to take a proposal.
@@ -87,7 +87,7 @@ impl Replica {
         context.disk.delete_other_tables(group)?;
         let others =
             &context.directory.membership(group).nodes() - &[context.identity.index].into();
-        let (submitted, replays, requests) = Submitted::new();
+        let (submitted, resends, requests) = Submitted::new();
         Ok(Self {
             standing: Standing::awaiting(others, mark, given_up_before),
             peers: Peers {
@@ -114,7 +114,7 @@ impl Replica {
             machine,
             key_range: watch::Sender::default(),
             raft: OnceLock::new(),
-            replays,
+            resends,
             requests,
             submitted: submitted.into(),
             is_too_far: false.into(),

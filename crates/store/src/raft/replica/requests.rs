@@ -96,8 +96,8 @@ impl Replica {
             counter.inc_by(calls.len() as u64);
             let (answers, receiver) = oneshot::channel();
             pending.send(receiver).await.map_err(io::Error::other)?;
-            let is_replay = calls[0].priority == Priority::Replay;
-            let queue = if is_replay { &self.replays } else { &self.requests };
+            let is_resend = calls[0].priority == Priority::Resend;
+            let queue = if is_resend { &self.resends } else { &self.requests };
             let room = queue.room.clone().acquire_many_owned(bytes.min(SUBMITTED_BYTES_MAX) as u32);
             let room = room.await.map_err(io::Error::other)?;
             let submission = Submission { calls, version, answers, room };

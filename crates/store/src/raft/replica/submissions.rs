@@ -53,23 +53,23 @@ pub(super) struct Submitted {
 }
 
 impl Submitted {
-    /// With the queue for replays, and the one for all else.
+    /// With the queue for resends, and the one for all else.
     pub(super) fn new() -> (Self, Queue, Queue) {
-        let [(replays, first), (others, second)] = [(); 2].map(|()| {
+        let [(resends, first), (others, second)] = [(); 2].map(|()| {
             let (submissions, submitted) = mpsc::unbounded_channel();
             (Queue { room: Arc::new(Semaphore::new(SUBMITTED_BYTES_MAX)), submissions }, submitted)
         });
-        (Self { queues: [first, second], swept: Default::default() }, replays, others)
+        (Self { queues: [first, second], swept: Default::default() }, resends, others)
     }
 
     pub(crate) async fn recv(&mut self) -> Option<Submission> {
         if let Some(submission) = self.try_recv() {
             return Some(submission);
         }
-        let [replays, others] = &mut self.queues;
+        let [resends, others] = &mut self.queues;
         tokio::select! {
             biased;
-            replay = replays.recv() => replay,
+            resend = resends.recv() => resend,
             other = others.recv() => other,
         }
     }

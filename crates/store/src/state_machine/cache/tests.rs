@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 
 use leaseflow_machines::{
-    Claim, Directive, Epoch, GrantLimits, Grants, MemoryTable, Records, Sink,
+    Claim, Directive, GrantLimits, Grants, LeaderEpoch, MemoryTable, Records, Sink,
 };
 use leaseflow_protocol::store::{RecordRequest, Request, Shard};
 use leaseflow_protocol::version::ClusterVersion;
@@ -228,7 +228,7 @@ fn during_next_read(world: &Arc<Mutex<World>>, work: impl FnOnce(&mut World) + S
 async fn check_claim(world: &Mutex<World>, keys: Vec<Key>) -> usize {
     let (machine, limits) = (world.lock().machine.clone(), GrantLimits::default());
     let claim = Claim { tenure: TAKER, keys, known: Vec::new() };
-    assert!(machine.begin_leading(Epoch::default(), limits));
+    assert!(machine.begin_leading(LeaderEpoch::default(), limits));
     let outcome = machine.claim(&claim, 0).await.unwrap();
     machine.end_leading();
 

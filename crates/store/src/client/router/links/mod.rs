@@ -2,7 +2,7 @@
 //!
 //! Claims that are made together leave in one write for each node. A node says which groups it
 //! leads, and in which epochs, so nobody searches for a leader here. A client that has ever
-//! claimed stays connected to every node, since a new leader waits for it to replay.
+//! claimed stays connected to every node, since a new leader waits for it to resend.
 //!
 //! If 300 workers each called 12 leaders, nearly every key would have a packet to itself. So the
 //! client of a crowded store sends all its claims to one node, its *gateway*. That has links too,
@@ -14,7 +14,7 @@ mod tasks;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use leaseflow_machines::{Claim, Epoch, Replay, ReplayQueue};
+use leaseflow_machines::{Claim, LeaderEpoch, Resend, ResendQueue};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
@@ -51,7 +51,7 @@ struct State {
     /// each of its clients waits for the last of them.
     first_beat: Option<Instant>,
     #[cfg(test)]
-    answered_in: std::collections::BTreeSet<(Group, Epoch)>,
+    answered_in: std::collections::BTreeSet<(Group, LeaderEpoch)>,
 }
 
 struct Link {
@@ -79,9 +79,9 @@ struct Caller {
 #[derive(Default)]
 struct Known {
     /// The node that has announced the latest epoch.
-    leader: Option<(Epoch, NodeIndex)>,
-    keeper: ReplayQueue,
-    is_replaying: bool,
+    leader: Option<(LeaderEpoch, NodeIndex)>,
+    keeper: ResendQueue,
+    is_resending: bool,
 }
 
 impl Link {
@@ -114,16 +114,16 @@ impl Link {
 }
 
 impl Links {
-    /// `None` once there is nothing left, which also ends the replay.
-    pub(super) fn poll_replay(&self, group: Group, bytes_max: usize) -> Option<Replay> {
+    /// `None` once there is nothing left, which also ends the resend.
+    pub(super) fn poll_resend(&self, group: Group, bytes_max: usize) -> Option<Resend> {
         let mut state = self.state.lock();
         let known = state.groups.get_mut(&group)?;
-        let replay = known.keeper.poll_replay(bytes_max);
-        known.is_replaying = replay.is_some();
-        replay
+        let resend = known.keeper.poll_resend(bytes_max);
+        known.is_resending = resend.is_some();
+        resend
     }
 
-    pub(super) fn handle_replayed(&self, group: Group, replay: &Replay) {
-        self.state.lock().groups.entry(group).or_default().keeper.handle_replayed(replay);
+    pub(super) fn handle_resent(&self, group: Group, resend: &Resend) {
+        self.state.lock().groups.entry(group).or_default().keeper.handle_resent(resend);
     }
 }

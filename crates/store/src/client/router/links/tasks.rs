@@ -1,11 +1,11 @@
-//! Sending claims on [links](super), keeping those up, and replaying grants to new leaders.
+//! Sending claims on [links](super), keeping those up, and resending grants to new leaders.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use leaseflow_machines::{Claim, Epoch, SoftAnswer, SoftReply};
+use leaseflow_machines::{Claim, LeaderEpoch, SoftAnswer, SoftReply};
 use leaseflow_protocol::Key;
 use leaseflow_protocol::store::Reply;
 use parking_lot::MutexGuard;
@@ -24,8 +24,8 @@ use crate::shape::{Group, NodeIndex};
 
 /// A connection that has been quiet this long is tried, in case its node has vanished.
 const PING_INTERVAL: Duration = Duration::from_millis(250);
-const REPLAY_BYTES_MAX: usize = 1 << 20;
-const REPLAY_PAUSE: Duration = Duration::from_millis(16);
+const RESEND_BYTES_MAX: usize = 1 << 20;
+const RESEND_PAUSE: Duration = Duration::from_millis(16);
 const REDIAL_PAUSE_MIN: Duration = Duration::from_millis(25);
 const REDIAL_PAUSE_MAX: Duration = Duration::from_millis(200);
 
@@ -63,7 +63,7 @@ impl Router {
             .find(|node| detector.is_calm(*node))
     }
 
-    /// For a gateway, which must never conclude a replay for its clients. `None` if the client had
+    /// For a gateway, which must never conclude a resend for its clients. `None` if the client had
     /// better try the leader itself.
     pub(crate) fn forward_claim(self: &Arc<Self>, group: Group, claim: &Claim) -> Option<Sent> {
         let State { links, groups, first_beat, .. } = &mut *self.linked();
@@ -100,13 +100,13 @@ impl Router {
 
     /// The epochs whose leaders' answers to claims were accepted since this was last called.
     #[cfg(test)]
-    pub(crate) fn take_answering_epochs(&self) -> std::collections::BTreeSet<(Group, Epoch)> {
+    pub(crate) fn take_answering_epochs(&self) -> std::collections::BTreeSet<(Group, LeaderEpoch)> {
         std::mem::take(&mut self.links.state.lock().answered_in)
     }
 
-    fn hear_epoch(self: &Arc<Self>, group: Group, known: &mut Known, epoch: Epoch) {
-        if known.keeper.handle_epoch(epoch) && !std::mem::replace(&mut known.is_replaying, true) {
-            self.runtime.spawn(replay(Arc::downgrade(self), group));
+    fn hear_epoch(self: &Arc<Self>, group: Group, known: &mut Known, epoch: LeaderEpoch) {
+        if known.keeper.handle_epoch(epoch) && !std::mem::replace(&mut known.is_resending, true) {
+            self.runtime.spawn(resend(Arc::downgrade(self), group));
         }
     }
 
@@ -159,7 +159,12 @@ impl Router {
         Some(())
     }
 
-    fn hear_leader(self: &Arc<Self>, state: &mut State, node: NodeIndex, led: (Group, Epoch)) {
+    fn hear_leader(
+        self: &Arc<Self>,
+        state: &mut State,
+        node: NodeIndex,
+        led: (Group, LeaderEpoch),
+    ) {
         let (group, epoch) = led;
         let known = state.groups.entry(group).or_default();
         if known.leader >= Some((epoch, node)) {
@@ -173,14 +178,14 @@ impl Router {
     }
 }
 
-/// Replays what was kept for `group`, until the latest epoch has been told that that is all.
+/// Resends what was kept for `group`, until the latest epoch has been told that that is all.
 ///
 /// It has a connection of its own, since the usual one may have a long backlog for a new leader.
-async fn replay(router: Weak<Router>, group: Group) -> Option<()> {
+async fn resend(router: Weak<Router>, group: Group) -> Option<()> {
     let session = router.upgrade()?.open_session(group);
     loop {
-        let replay = router.upgrade()?.links.poll_replay(group, REPLAY_BYTES_MAX)?;
-        let command = Command::Replay(replay.clone());
+        let resend = router.upgrade()?.links.poll_resend(group, RESEND_BYTES_MAX)?;
+        let command = Command::Resend(resend.clone());
         loop {
             if let Ok(sent) = session.call(&command)
                 && sent.await == Ok(Outcome::Reply(Reply::Done))
@@ -188,9 +193,9 @@ async fn replay(router: Weak<Router>, group: Group) -> Option<()> {
                 break;
             }
             router.upgrade()?;
-            sleep(REPLAY_PAUSE).await;
+            sleep(RESEND_PAUSE).await;
         }
-        router.upgrade()?.links.handle_replayed(group, &replay);
+        router.upgrade()?.links.handle_resent(group, &resend);
     }
 }
 

@@ -1,41 +1,41 @@
-//! A client's side of soft grants, for one group: keeping them, and replaying them.
+//! A client's side of soft grants, for one group: keeping them, and resending them.
 //!
 //! These always hold:
 //!
 //! - A grant is kept before its taker sees it, whatever then becomes of the key. It is dropped
-//!   only once its own epoch says that it has left the table, or its replay is applied (S6).
+//!   only once its own epoch says that it has left the table, or its resend is applied (S6).
 //! - Once a later epoch is heard of, no grant of an earlier one is accepted. So when all that
-//!   was kept has been replayed, the client can *conclude* that there will be no more (S7).
+//!   was kept has been resent, the client can *conclude* that there will be no more (S7).
 //!
-//! Each tenure must claim through one replay queue only, since that concludes for it.
+//! Each tenure must claim through one resend queue only, since that concludes for it.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use leaseflow_protocol::{AfterImage, Key, Tenure};
 
 use super::grants::{SoftAnswer, SoftReply};
-use super::{Epoch, Replay};
+use super::{LeaderEpoch, Resend};
 
-/// What a grant is taken to add to a replay, beyond its key and value.
+/// What a grant is taken to add to a resend, beyond its key and value.
 const GRANT_OVERHEAD_BYTES: usize = 32;
 
-/// The grants that one client may have to replay to one group.
+/// The grants that one client may have to resend to one group.
 #[derive(Clone, Debug, Default)]
-pub struct ReplayQueue {
+pub struct ResendQueue {
     /// The latest that it has heard of.
-    epoch: Epoch,
+    epoch: LeaderEpoch,
     /// All that it has claimed for, since one that has ended is awaited until it is retired.
     tenures: BTreeSet<Tenure>,
     /// The grants of `epoch`, reply by reply, each with a number above all of theirs.
     kept: VecDeque<(u64, Vec<AfterImage>)>,
     /// Those of earlier epochs.
-    unreplayed: VecDeque<AfterImage>,
+    to_resend: VecDeque<AfterImage>,
     owes_conclusion: bool,
 }
 
-impl ReplayQueue {
+impl ResendQueue {
     /// The latest that it has heard of.
-    pub fn epoch(&self) -> Epoch {
+    pub fn epoch(&self) -> LeaderEpoch {
         self.epoch
     }
 
@@ -45,11 +45,11 @@ impl ReplayQueue {
     }
 
     /// Takes word of an epoch that has begun. Says whether that is news.
-    pub fn handle_epoch(&mut self, epoch: Epoch) -> bool {
+    pub fn handle_epoch(&mut self, epoch: LeaderEpoch) -> bool {
         let is_news = epoch > self.epoch;
         if is_news {
             self.epoch = epoch;
-            self.unreplayed.extend(self.kept.drain(..).flat_map(|(_, grants)| grants));
+            self.to_resend.extend(self.kept.drain(..).flat_map(|(_, grants)| grants));
             self.owes_conclusion = !self.tenures.is_empty();
         }
         is_news
@@ -75,28 +75,28 @@ impl ReplayQueue {
     }
 
     /// The next call to make, of about `bytes_max` at most. Make one at a time, until it succeeds.
-    pub fn poll_replay(&self, bytes_max: usize) -> Option<Replay> {
+    pub fn poll_resend(&self, bytes_max: usize) -> Option<Resend> {
         if !self.owes_conclusion {
             return None;
         }
         let mut bytes = 0;
-        let grants = self.unreplayed.iter().take_while(|AfterImage { key, record }| {
+        let grants = self.to_resend.iter().take_while(|AfterImage { key, record }| {
             let has_room = bytes <= bytes_max;
             bytes += GRANT_OVERHEAD_BYTES + key.encoded().len() + record.value_bytes();
             has_room
         });
         let grants: Vec<_> = grants.cloned().collect();
-        let is_last = grants.len() == self.unreplayed.len();
+        let is_last = grants.len() == self.to_resend.len();
         let concluded = if is_last { self.tenures.iter().copied().collect() } else { Vec::new() };
-        Some(Replay { epoch: self.epoch, grants, concluded })
+        Some(Resend { epoch: self.epoch, grants, concluded })
     }
 
-    /// The last call that [`Self::poll_replay`] gave has been applied.
-    pub fn handle_replayed(&mut self, replay: &Replay) {
-        self.unreplayed.drain(..replay.grants.len());
-        if replay.epoch == self.epoch && !replay.concluded.is_empty() {
-            assert!(self.unreplayed.is_empty(), "it concluded with grants still to replay");
-            (self.owes_conclusion, self.unreplayed) = (false, VecDeque::new());
+    /// The last call that [`Self::poll_resend`] gave has been applied.
+    pub fn handle_resent(&mut self, resend: &Resend) {
+        self.to_resend.drain(..resend.grants.len());
+        if resend.epoch == self.epoch && !resend.concluded.is_empty() {
+            assert!(self.to_resend.is_empty(), "it concluded with grants still to replay");
+            (self.owes_conclusion, self.to_resend) = (false, VecDeque::new());
         }
     }
 }
