@@ -51,6 +51,8 @@ Of three replicas, the leader and one follower are a quorum. So a follower that 
 The leader saves it on the follower's first answer. Both second syncs then overlap the trip back. In the simulation an answer takes two crossings between nodes with a node down, where the second round adds two more.
 It still takes two syncs in a row. It was not timed on real processes across zones. With five replicas, two are no quorum, and nothing changes: inferring there anyway makes false forks in 6 seeds of 10.
 
+An independent check found no hole by reading, nor in 900 new put-back seeds, 100 one-round seeds and 300 of ordinary faults.
+
 ## What it gains
 
 `bench steady --tls --scale 0.05 --rate 80000`, 15 s, three alternate runs on a quiet 32-core machine, books balanced:

@@ -54,3 +54,14 @@ nor after the repeat of one that had timed out. Tokens that `cab0d3a5` stored wo
 ## What went
 
 The executors' wait, the token parts of `Part`, the early answer for a job whose executor was waiting, and the batched connection's queue of unchecked calls.
+
+## Against an open cluster
+
+`bench steady --scale 0.25 --rate 100000`, 20 s, three alternate runs on a quiet 32-core machine, at `ef6bdbaf` with `--tls` and one commit before without. All was answered, and the books balanced.
+
+| | p50 ms | p99 ms | µs a settle |
+|---|---|---|---|
+| Open | 7.9, 5.6, 5.1 | 19.7, 10.9, 9.6 | 169, 175, 176 |
+| TLS and tokens | 6.2, 5.8, 5.7 | 11.9, 10.8, 10.6 | 184, 184, 184 |
+
+The host took cores from the first open run. The medians are 3% apart in p50 and 5% in CPU, and the best runs 11% in p50. Most of the CPU is the store's, which checks no token, so it is TLS.

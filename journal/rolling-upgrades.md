@@ -65,3 +65,17 @@ No table was rewritten. Of 766 and 799 MiB, the files that had gone by then held
   Its `import` and `restore` refuse, since [batches are now confirmed](confirmed-batches.md), and so does `stores`, which speaks the nodes' own protocol.
 - **The new `cluster up` started the old program**, in silence, since `cluster.json` named it. It now runs its own, if no node is running. It must not while
   some are: a new node would change its folder for good, and then be turned away by the others.
+
+## On a quiet machine
+
+`bench rolling-upgrade --tls --scale 0.05 --rate 50000 --seconds 40`, three runs on 32 cores, at `ef6bdbaf`. No request failed, and the books balanced. **The goal of 100 ms is missed.**
+
+| The worst second's p99, ms | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Before the upgrade | 8.6 | 8.0 | 7.2 |
+| Restarting the store nodes | 387 | 340 | 195 |
+| Restarting the workers | 293 | 113 | 198 |
+| Finalizing | 26 | 28 | 34 |
+
+Most workers' restarts cost 25 to 50 ms, and the fourth or fifth always cost more. The first store node's cost most. Neither has been traced. Ideas that are untried:
+a store node is ready only once it leads its share again with a warm cache, and a stopping worker closes its port to peers first.

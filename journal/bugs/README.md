@@ -2,7 +2,7 @@
 
 One entry for each: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The numbered ones come from a review
 of `7d5cfc5`, worst first. Those that are open are among [the known issues](../../docs/known-issues.md). [What is not promised](exclusions.md) has its
-reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what the fixes cost together.
+reasons, and [one entry](costs.md) has what the fixes cost together.
 
 **Lost data and wrong answers**
 

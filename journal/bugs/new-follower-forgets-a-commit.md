@@ -32,7 +32,7 @@ The round also hid the planted bug `ack-before-fsync` from the seeded faults. A 
 
 Each answer waits for one more round trip between store nodes, and for a follower's second sync beside the leader's. In the simulation, a lone append takes 16.3 ms, and 14.3 ms if only the leader saves.
 Between distant nodes a commit takes twice as long, and so does each page of a spread.
-With all the fixes, on an idle machine, commits take [about 60% longer](../../docs/results.md#what-the-fixes-cost) than at `7d5cfc5`, where it was a quarter before this one.
+With all the fixes, on an idle machine, commits take [about 60% longer](costs.md) than at `7d5cfc5`, where it was a quarter before this one.
 This fix alone was measured on a crowded machine, with its data in memory, in three alternate runs at 2,000 settles a second. Its p50 was 2.3 to 4.9 ms, against 2.5 to 3.4 ms.
 The store took 681 to 759 µs a settle, against 573 to 675. On real disks the noise hid any difference.
 On real processes with round trips of about 150 ms, reading a new key took about 1.4 s, against 0.5 to 1.1 s. No worker was fenced, under load or with a store node killed, since renewals do not wait for each other.

@@ -80,6 +80,6 @@ A restart takes a second longer while some node is silent, or up to three if no 
 if a replica is silent, and a second or two longer if the longest log cannot win. If that log's node falls silent just then, it is waited for for 5 s, unless it has shown a committed entry that the candidate lacks. A node that can dial no peer follows no leader.
 A copy raises its replica's term. So if two of five replicas are cut from the leader but not from the rest, the end of that cut may cost an election.
 Each entry is hashed as it is logged, and a start reads each log's last 16. Each start makes every node save its placement map. That, and Raft's messages, have changed.
-With more than one replica, each answer waits for a second sync. When that was the leader's alone, commits took about a quarter longer. It is now [a quorum's](new-follower-forgets-a-commit.md#cost), and they take [about 60% longer](../../docs/results.md#what-the-fixes-cost).
+With more than one replica, each answer waits for a second sync. When that was the leader's alone, commits took about a quarter longer. It is now [a quorum's](new-follower-forgets-a-commit.md#cost), and they take [about 60% longer](costs.md).
 Each commit writes the marker once more, in memory, and a log that falls idle is synced once more. A log's header has a new field, and a table a new row, which made the store's format 18.
 A node that was given up on, and comes back with its folder, now sets that aside for a lost write that it had not yet checkpointed, too, or when it is sent a snapshot.
