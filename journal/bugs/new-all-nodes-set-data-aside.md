@@ -62,3 +62,17 @@ Options that were not taken:
 `go-on-without` for the stopped node is still only in memory. If that node restarts before it has set its data aside, the operator says it again, as its status asks.
 
 The tests are `a_stop_outlasts_an_election_and_a_restart_until_its_node_is_given_up_on`, `a_stop_ends_for_good_once_every_other_replica_is_emptied` and `a_stopped_replica_makes_workers_start_afresh_only_once`, in `simulation/running_copies.rs`.
+
+## A stopped replica that is moved away
+
+A node erased each replica that had moved away at its next start, stopped or not. So `stores remove` and a restart lost what no operator had given up. The simulation showed it.
+
+Such a replica is now kept, opened, and listed in its node's status, so that `go-on-without` ends it as it ends any other. The node's other replicas that have moved are erased as before.
+Its stop is not lifted when the group's members are emptied, since the next start would then erase the only history.
+
+Options that were not taken:
+
+- **Refusing the move.** The group would stay a replica short until an operator came, and its leader need not know of the stop.
+- **Setting the node's data aside.** That takes its sound replicas too.
+
+Two things are left. No command puts such a replica's history back in service. And a replica whose group moves while its node is down is compared with no leader, so a fork in it is never found, and it is erased.

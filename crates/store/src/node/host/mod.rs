@@ -5,7 +5,7 @@
 //!
 //! Any node may come to have any group. A replica is opened once the placement map makes
 //! the node a member, or a peer asks after it. One that has moved away serves nobody,
-//! and is erased at the next start.
+//! and is erased at the next start, unless it had stopped: that one waits for an operator.
 
 mod claims;
 
@@ -84,7 +84,8 @@ impl Host {
         context.draw_first_incarnation()?;
         for (group, membership) in &directory.placement().moved {
             let has_left = !membership.nodes().contains(&identity.index);
-            if has_left && disk.header(*group)? != Header::default() {
+            if has_left && disk.stop(*group)?.is_none() && disk.header(*group)? != Header::default()
+            {
                 tracing::info!(%group, "erasing a replica that has moved to another node");
                 // Its mark stays, to expose a copy of this disk from before the move.
                 disk.erase(*group)?;
@@ -92,9 +93,12 @@ impl Host {
         }
         let (slots, claim_connections, gateway) = Default::default();
         let host = Self { context, queues, marks, marking, slots, claim_connections, gateway };
-        let slots = host.add_slots();
-        let mut joined = slots.iter().filter(|slot| host.context.is_member_of(slot.group));
-        joined.try_for_each(|slot| host.open_replica(slot).map(drop))?;
+        for slot in host.add_slots() {
+            let has_stopped = host.context.disk.stop(slot.group)?.is_some();
+            if has_stopped || host.context.is_member_of(slot.group) {
+                host.open_replica(&slot)?;
+            }
+        }
         Ok(Opened { host: Arc::new(host), committers })
     }
 
@@ -211,13 +215,11 @@ impl Host {
     pub(crate) fn status(&self) -> NodeStatus {
         let Context { name, zone, identity, .. } = self.context.as_ref();
         let is_in_touch = self.context.is_in_touch();
-        let joined = self
-            .context
-            .directory
-            .groups()
-            .into_iter()
-            .filter(|group| self.context.is_member_of(*group));
-        let replicas: Vec<_> = joined.map(|group| self.replica(group)).collect();
+        let has_stopped =
+            |group| self.replica(group).is_some_and(|replica| replica.fork().reason().is_some());
+        let mut groups = self.context.directory.groups();
+        groups.retain(|group| self.context.is_member_of(*group) || has_stopped(*group));
+        let replicas: Vec<_> = groups.into_iter().map(|group| self.replica(group)).collect();
         NodeStatus {
             program: Program::speaking(self.context.directory.versions),
             knows_its_groups: is_in_touch && replicas.iter().all(Option::is_some),

@@ -87,7 +87,10 @@ impl Replica {
     /// Whether every other replica has been emptied, or else is silent and has been given up on.
     async fn has_the_only_history(&self) -> bool {
         let mut others = self.context.directory.membership(self.group).nodes();
-        others.remove(&self.context.identity.index);
+        if !others.remove(&self.context.identity.index) {
+            // It has moved away. Without its stop, the next start would erase it.
+            return false;
+        }
         let reports = self.ask_for_reports(&others).await;
         others.iter().all(|node| match reports.get(node) {
             Some(report) => report.hard_state.position <= Some(FIRST_LOG_ID),
