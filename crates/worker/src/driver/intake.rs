@@ -6,8 +6,8 @@
 use std::mem;
 
 use leaseflow_engine::{Command, Submission};
-use leaseflow_protocol::request::Answer;
-use leaseflow_protocol::workflow::Secret;
+use leaseflow_protocol::request::{Answer, Problem};
+use leaseflow_protocol::workflow::{Runner, Secret};
 use parking_lot::MutexGuard;
 
 use crate::clients::responder::Responder;
@@ -37,9 +37,7 @@ impl<'a> Intake<'a> {
     pub(crate) fn submit(&mut self, command: Command, responder: Responder) {
         let admitted = self.shell.quotas.lock().take(&command);
         let submission = admitted.and_then(|()| {
-            let (seed, secret, runner) =
-                (rand::random(), Secret(rand::random()), &mut *self.sandbox);
-            Submission::new(command, responder.timeout_ms, self.now_unix_ms, seed, secret, runner)
+            prepare(command, responder.timeout_ms, self.now_unix_ms, &mut *self.sandbox)
                 .map(|submission| submission.on_behalf_of(responder.caller.bearer()))
                 .map_err(Answer::Refused)
         });
@@ -55,5 +53,49 @@ impl Drop for Intake<'_> {
         if !self.submissions.is_empty() {
             self.shell.tell_engine(Input::Submissions(mem::take(&mut self.submissions)));
         }
+    }
+}
+
+/// Draws the request's own seed and secret.
+fn prepare(
+    command: Command,
+    timeout_ms: u32,
+    now_unix_ms: u64,
+    runner: &mut dyn Runner,
+) -> Result<Submission, Problem> {
+    let (seed, secret) = (rand::random(), Secret(rand::random()));
+    Submission::new(command, timeout_ms, now_unix_ms, seed, secret, runner)
+}
+
+#[cfg(test)]
+mod tests {
+    use leaseflow_protocol::Key;
+    use leaseflow_protocol::request::Operation;
+    use leaseflow_protocol::workflow::{Ending, Invocation, Transaction};
+
+    use super::*;
+
+    struct Secrets(Vec<[u8; 16]>);
+
+    impl Runner for Secrets {
+        fn keys(&mut self, invocation: Invocation<'_>) -> Vec<Key> {
+            self.0.push(invocation.secret.0);
+            Vec::new()
+        }
+
+        fn run(&mut self, _: Invocation<'_>, _: &mut dyn Transaction) -> Ending {
+            unreachable!("nothing runs at the intake")
+        }
+    }
+
+    /// What `crypto` gives cannot show this, since the seed alone makes it differ.
+    #[test]
+    fn the_same_request_gets_another_secret_each_time() {
+        let mut secrets = Secrets(Vec::new());
+        for _ in 0..2 {
+            let run = Operation::Run { workflow: "draw".into(), arguments: "1".into(), id: None };
+            prepare(run.into(), 1000, 0, &mut secrets).unwrap();
+        }
+        assert_ne!(secrets.0[0], secrets.0[1]);
     }
 }
