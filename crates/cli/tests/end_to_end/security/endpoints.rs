@@ -148,6 +148,8 @@ async fn an_operation_that_is_posted_needs_its_own_scope() {
     assert_eq!(post(&app, run("put")).await, 200);
     assert_eq!(post(&app, run("remove")).await, 403);
     assert_eq!(post(&app, Operation::Get { key: "a".into() }).await, 403);
+    // Its mode is `Traced`, so the bytes before that are sound.
+    assert_eq!(post_bytes(&admin, b"\x08\x03put\x011\x00\x00\x00".to_vec()).await, 200);
     // No scope makes an operation of a number that is unused, or of a mode that is.
     for body in [&b"\x07\x00"[..], b"\x08\x03put\x011\x00\x01", b"\x08\x03put\x011\x00\x02"] {
         assert_eq!(post_bytes(&admin, body.to_vec()).await, 400);
