@@ -45,6 +45,23 @@ Scripts that had passed with little time to spare failed once messages were draw
 - A starting node asked its peers in rounds. One that was a moment late to listen was asked again only when a silent one had timed out, a second later. It is now asked again at once.
 - With dials of 1.5 s, a failover took 20 s, since a candidate waited for its voter's survey and then for its own. A replica now surveys as soon as it misses its leader.
 
+## A leader that needs no election
+
+The first run with a *cut* in place of a killed second node lost writes at once, in two groups of eight. They were those that the cut node had led. It still led them, in its own belief,
+and its follower had been put back to before the election that deposed it. When the cut healed, the two committed in the old term, though workers had shown both an entry of the next term for five seconds.
+The guard even helped, by logging its empty entry. The loss was noticed, three replicas stopped, and the store waited for an operator. Every script had killed the stale node, and so had always needed an election.
+
+A replica that has been out of touch for 250 ms, and holds a witnessed entry of a later leadership than its vote, now takes a vote for nobody. That ends its own leading, or its following, and the election is then held up as before.
+
+| Option | Why not |
+|---|---|
+| Only the leader steps down | A node that is cut off from its peers is mostly cut off from workers too. |
+| Followers refuse a leader that is older than a witness | One wrong witness would stop the group, since no leader could commit the entry that exposes it. |
+| Taking the witnessed leader's own vote | That counts as hearing from a leader, so the witness would be forgotten. It may also name this very node. |
+| A vote for nobody in the witnessed term | After every ordinary partition, the old leader would depose the new one. It takes the term before, unless it is in that term already. |
+
+A node that has just started waits a second for workers before it votes, but not before it follows. So an old leader that no worker has reached can still get there first.
+
 ## What is left
 
 If every node and every worker that knows better is down or cut off until the others have gone on, the writes are lost from the history that is served. Nothing that is up differs from a crash.

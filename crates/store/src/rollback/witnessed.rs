@@ -26,7 +26,7 @@ impl Witnessed {
         }
     }
 
-    pub(super) fn latest(&self) -> Option<LogId> {
+    pub(crate) fn latest(&self) -> Option<LogId> {
         self.0.lock().last_key_value().map(|(entry, _)| entry.id)
     }
 

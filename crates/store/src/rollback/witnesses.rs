@@ -6,6 +6,8 @@
 //!
 //! - Nobody is elected without that entry while a voter that may have it is silent: see
 //!   [`log_check`](crate::rollback::log_check).
+//! - A deposed leader needs no election. So a replica that is out of touch gives up every leader from
+//!   before that entry's, as Raft does when a peer shows it a later term.
 //! - A leader that lacks it never serves that worker. If the entry is of its own term, it has been put
 //!   back with its memory, and stops.
 //! - If it can commit without the entry, that is lost, and workers start afresh.
@@ -24,7 +26,8 @@ use crate::fingerprint::Fingerprint;
 use crate::raft::peer::validator::fit_one_log;
 use crate::raft::replica::Replica;
 use crate::raft::replica::proposer::QUORUM_SILENCE_MAX;
-use crate::raft::{Raft, leader_in_touch};
+use crate::raft::{Raft, leader_in_touch, take_vote, vote_for_nobody};
+use crate::rollback::startup::Startup;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a follower keeps what it was shown, in case its leader is about to stop for lack of it.
@@ -49,6 +52,9 @@ impl Replica {
             sleep(CHECK_INTERVAL).await;
             if self.leading().is_none() && leader_in_touch(raft, CHECK_INTERVAL).is_some() {
                 witnessed.forget_older_than(FOLLOWER_MEMORY);
+            }
+            if leader_in_touch(raft, QUORUM_SILENCE_MAX).is_none() {
+                self.renounce_deposed_leaders(raft).await?;
             }
             while self.leading().is_some()
                 && leader_in_touch(raft, QUORUM_SILENCE_MAX).is_some()
@@ -76,6 +82,23 @@ impl Replica {
                 }
             }
         }
+    }
+
+    /// It stops short of the witnessed term if it can, so as not to depose that term's leader too.
+    async fn renounce_deposed_leaders(&self, raft: &Raft) -> io::Result<()> {
+        let own = self.log.header().hard_state().leadership();
+        let witnessed = self.peers.witnessed.latest().map(|entry| entry.leader_id);
+        let Some((own, later)) = own.zip(witnessed).filter(|(own, later)| own < later) else {
+            return Ok(());
+        };
+        let vote = vote_for_nobody(own.term.max(later.term.saturating_sub(1)));
+        if self.startup() == Startup::Voting
+            && vote.leader_id > own
+            && self.peers.check_term(vote).is_ok()
+        {
+            take_vote(vote, raft).await?;
+        }
+        Ok(())
     }
 
     /// Of an entry that it has dropped, only the id can be checked.

@@ -47,7 +47,7 @@ pub(super) fn call(
     reply.take().unwrap()
 }
 
-fn isolate(world: &mut World, node: usize) {
+pub(super) fn isolate(world: &mut World, node: usize) {
     for other in (0..3).filter(|other| *other != node) {
         world.cut(node, other);
         world.cut(other, node);

@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use super::disk::Durable;
 use super::markers::{JOURNALS, has_stopped, has_the_write, incarnation, with_a_bystander};
-use super::scripts::{append, call, settled};
+use super::scripts::{append, call, isolate, settled};
 use super::world::World;
 use crate::consensus::{Entry, Leadership, LogId};
 use crate::fingerprint::Fingerprint;
@@ -38,7 +38,7 @@ pub(super) fn add_reader(world: &mut World, pause_ms: u64) {
 }
 
 /// Adds a worker that makes one write, and then stays idle. Gives its machine.
-fn write_as_a_worker(world: &mut World) -> usize {
+fn write_as_a_worker(world: &mut World, out_of_reach: &[usize]) -> usize {
     let is_written = Rc::new(Cell::new(false));
     let written = is_written.clone();
     let machine = world.add_client(async move |client| {
@@ -47,6 +47,7 @@ fn write_as_a_worker(world: &mut World) -> usize {
         written.set(true);
         std::future::pending().await
     });
+    out_of_reach.iter().for_each(|node| world.cut(machine, *node));
     world.run_until("wrote", |_| is_written.get());
     machine
 }
@@ -83,7 +84,7 @@ fn forget_a_witnessed_write() -> (World, usize) {
     world.run_for(1000);
     let image = image_of(&world, 1);
     world.kill(&[2]);
-    let worker = write_as_a_worker(&mut world);
+    let worker = write_as_a_worker(&mut world, &[]);
     world.kill(&[0, 1]);
     put_back(&world, 1, image);
     world.run_for(3000);
@@ -106,6 +107,38 @@ fn nobody_is_elected_without_an_entry_that_a_worker_has_witnessed() {
     world.run_until("became ready", World::is_ready);
     assert_eq!(has_the_write(&mut world), Some(true));
     assert_eq!(incarnation(&world), before);
+}
+
+/// Node 0 is cut off, and goes on leading. Nodes 1 and 2 elect another, and take a worker's write.
+/// Then both stop, and node 1 is put back as it was before the election. Only `told` hears the worker.
+fn forget_an_election(told: usize) -> World {
+    let mut world = settled();
+    world.run_for(1000);
+    let image = image_of(&world, 1);
+    isolate(&mut world, 0);
+    let worker = write_as_a_worker(&mut world, &[0]);
+    world.kill(&[1, 2]);
+    put_back(&world, 1, image);
+    world.heal();
+    isolate(&mut world, 0);
+    world.cut(worker, 1 - told);
+    world.start(1);
+    world.run_for(5000);
+    world
+}
+
+#[test]
+fn a_deposed_leader_commits_nothing_over_an_entry_that_a_worker_has_witnessed() {
+    for told in [0, 1] {
+        let mut world = forget_an_election(told);
+        let before = incarnation(&world);
+        world.heal();
+        world.run_for(10_000);
+        assert_eq!(has_the_write(&mut world), None);
+        world.start(2);
+        world.run_until("became ready", World::is_ready);
+        assert_eq!((has_the_write(&mut world), incarnation(&world)), (Some(true), before));
+    }
 }
 
 #[test]
@@ -144,7 +177,7 @@ fn a_store_that_is_put_back_with_all_its_markers_serves_as_a_new_incarnation() {
     let mut world = settled();
     world.run_for(1000);
     let (images, before) = ([0, 1, 2].map(|node| image_of(&world, node)), incarnation(&world));
-    write_as_a_worker(&mut world);
+    write_as_a_worker(&mut world, &[]);
     world.kill(&[0, 1, 2]);
     (0..).zip(images).for_each(|(node, image)| put_back(&world, node, image));
     start(&mut world, &[0, 1, 2]);

@@ -15,16 +15,15 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::raft::{AppendEntriesRequest, AppendError};
 use tokio::time::sleep;
 
-use crate::consensus::{Leadership, Vote};
 use crate::membership::Membership;
 use crate::net::Connection;
 use crate::raft::peer::validator::fit_one_log;
 use crate::raft::replica::Replica;
 use crate::raft::replica::proposer::QUORUM_SILENCE_MAX;
-use crate::raft::{Raft, leader_in_touch};
+use crate::raft::{Raft, leader_in_touch, take_vote, vote_for_nobody};
 use crate::rollback::excerpt::{Delivery, Excerpt};
 use crate::rollback::log_check::Extent;
-use crate::rollback::startup::{ABANDONMENT_TERMS, NOBODY, Startup};
+use crate::rollback::startup::{ABANDONMENT_TERMS, Startup};
 use crate::shape::NodeIndex;
 use crate::storage::Header;
 
@@ -67,12 +66,7 @@ impl Replica {
                 context.exchange_placements(&context.other_nodes()).await?;
                 // Or those entries could win later, over all that is written from now on.
                 let term = self.log.header().hard_state().leadership().map_or(0, |it| it.term);
-                let leader_id =
-                    Leadership::unelected(term.saturating_add(ABANDONMENT_TERMS), NOBODY);
-                let (vote, entries) = (Vote { leader_id, committed: true }, Vec::new());
-                let raise =
-                    AppendEntriesRequest { vote, prev_log_id: None, entries, leader_commit: None };
-                raft.append_entries(raise).await.map(drop).map_err(io::Error::other)?;
+                take_vote(vote_for_nobody(term.saturating_add(ABANDONMENT_TERMS)), raft).await?;
                 log_check.abandon(&nodes);
             }
         }
@@ -142,8 +136,7 @@ impl Replica {
                 None => {
                     let term = own.hard_state().leadership().max(Some(last.leader_id));
                     let term = term.map_or(0, |it| it.term).saturating_add(1);
-                    let leader_id = Leadership::unelected(term, NOBODY);
-                    (*raised.insert(Vote { leader_id, committed: true }), None, Vec::new())
+                    (*raised.insert(vote_for_nobody(term)), None, Vec::new())
                 }
             };
             self.peers.check_term(vote)?;
