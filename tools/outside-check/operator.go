@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -138,22 +139,44 @@ func (l *Load) trespass() {
 		return
 	}
 	guest := Client{newTarget(l.urls, l.ca, strings.TrimSpace(token)), l.Recorder}
+	var sent []*Job
 	send := func(isBarred bool) (stop func()) {
 		return repeat(func() {
 			job := l.record(&Job{Posts: true, IsGuest: true, IsBarred: isBarred}, false)
 			job.Steps = []Step{job.receipt()}
+			sent = append(sent, job)
 			spawn(&l.jobs, func() { guest.call(job, "run", guest.anyWorker()) })
 			sleepMs(10, 50)
 		})
 	}
 	stop := send(scopes == "read")
 	sleepMs(1000, 2000)
-	_, err = l.command("tokens", "revoke", name)
-	time.Sleep(5 * time.Second) // as long as a revoked token may still work
+	isRevoked := l.revoke(name)
 	stop()
-	stop = send(err == nil)
+	earlier := slices.Clone(sent)
+	stop = send(isRevoked || scopes == "read")
+	if isRevoked {
+		l.barUncommitted(earlier)
+	}
 	sleepMs(1000, 3000)
 	stop()
+}
+
+// revoke says whether the revocation is complete. A try that failed may have taken the token off the list.
+func (c Client) revoke(name string) bool {
+	return await(time.Minute, func() bool {
+		_, err := c.command("tokens", "revoke", name)
+		return err == nil || strings.Contains(err.Error(), "no token has that name")
+	})
+}
+
+// barUncommitted follows a revocation. A job that had not committed by then never may, wherever it waits.
+func (c Client) barUncommitted(jobs []*Job) {
+	inParallel(len(jobs), func(i int) {
+		if c.send(c.anyWorker(), Request{verb: "get", subject: jobs[i].receipt().Key}).Code == 404 {
+			c.note(func(*History) { jobs[i].IsBarred = true })
+		}
+	})
 }
 
 // watchThreads counts how often a worker is seen to go from one thread to several, or back.
