@@ -36,6 +36,7 @@ PARTS = {
     "faults:endure": module("faults", "--endure"),
     "faults:long-pauses": module("faults", "--kinds pause_one,pause_leader_and_worker --hold 40"),
     "faults:disks": module("faults", "--kinds disk"),
+    "faults:witnesses": module("faults", "--kinds marker --tls"),
     "faults:reshaping": module("faults", "--kinds reshape,process,network"),
     "faults:shortages": module("faults", "--kinds shortage"),
     "faults:delays": module("faults", "--kinds delay,process,disk,reshape --rate 300"),

@@ -45,6 +45,7 @@ FAULTS = [
     Fault("clock", processes.wrong_clock, is_small=True),
     Fault("disk", disks.spoil_disks),
     Fault("disk", disks.spoil_the_second_copy),
+    Fault("marker", disks.put_back_with_its_marker),
     Fault("sabotage", disks.turn_back_every_disk),
     Fault("shortage", disks.full_disk, is_small=True),
     Fault("shortage", disks.stalled_disk),

@@ -79,6 +79,33 @@ def spoil_the_second_copy(site):
     together(Node.resume, good)
 
 
+def put_back_with_its_marker(site):
+    """One of three misses writes, and a second forgets them unawares while the third is away.
+
+    Only the workers can tell, and they are given time to reach the two before those can elect.
+    """
+    stale, forgetful, good = random.sample(site.stores, 3)
+    images = {
+        forgetful.dir: forgetful.disk / "image",
+        forgetful.marker: MEMORY / f"{forgetful.name}-marker-image",
+    }
+    with paused([forgetful]):
+        for folder, image in images.items():
+            shell("cp", "-a", "--sparse=always", folder, image)
+    with filtering(both_ways([stale], site.stores)):
+        nap(3, 5)
+        good.pause()
+        forgetful.stop()
+        for folder, image in images.items():
+            shutil.rmtree(folder)
+            image.rename(folder)
+        shell("sync", "--file-system", forgetful.dir)
+        forgetful.start()
+        nap(3, 4)
+    nap(3, 6)
+    good.resume()
+
+
 def turn_back_every_disk(site):
     """No store can survive this, so it shows that the check can fail."""
     with paused(site.stores):

@@ -127,6 +127,8 @@ class Node:
         text = self.log.read_text(errors="replace")
         if panic := re.search(r".*panicked.*\n.*", text):
             problem("crashes", f"{self}: {panic[0][:400]}")
+        if loss := re.search(r".*this group (has had two histories|went on without).*", text):
+            problem(HEALTHY_DATA, f"{self}: {loss[0][:400]}")
         asides = re.findall(r"data is damaged, and will be copied.*(reason=.*)", text)
         if len(asides) > self.times_spoiled:
             counts = f"{len(asides)} times, and was spoiled {self.times_spoiled} times"
