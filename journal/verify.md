@@ -145,3 +145,35 @@ second. Most jobs fight over about 50 keys, so this is a hard case.
 
 Other runs, on a busier machine, were several times worse. The goals of 1 s and 3 s have
 not been measured on a quiet one.
+
+## An independent check of the changes since `cab0d3a5`
+
+Part of `make promises`, run by somebody who had written none of the product, on one 32-core machine that others were building on. Its load average was 18 to 125 for the first build, and 64 to 187 after.
+Runs were shortened to 120 to 180 s of load. All had TLS and tokens, but for `power` and most probes. The second build is `4c7e5f34` with the fix below. Later commits were not run.
+
+| Part | At `2812f1df` | With the fix |
+|---|---|---|
+| `faults:witnesses` | **Broken** by its first fault | Held: 10 faults, 91,810 jobs |
+| `faults:disks` | Held: 18 faults, 122,772 jobs | Held: 16 faults, 100,213 jobs |
+| `faults:five-replicas` | Held: 30 faults, 121,976 jobs | Held: 25 faults, 113,556 jobs |
+| `faults:restless` | Held: 133 faults, 108,680 jobs, every forgery caught | |
+| `faults:reshaping` | Held: 36 faults, 138,359 jobs | |
+| `faults:clocks` | Held: 38 faults, of which four were suspensions and only one a wrong clock | |
+| `power:three-replicas` | Held: 21 cuts, 3,914 commits | Held: 24 cuts, 5,499 commits |
+| `sabotage:old-disks` | Caught | |
+| `postgres:outside` | Held: 21 faults, 85,696 jobs | |
+| `postgres:tokens` | Held: 8 faults, 36,207 commits, 60 revocations | Held: 6 faults, 11,368 commits, 21 revocations |
+| `verify --tls` | Held: 38 faults, 130,008 commits, 171 revocations | Held: 18 faults in 200 s, 41,773 commits, 79 revocations |
+| Probes | All 31 held | The nine that were run held |
+
+On `0763b96e` with the fix, `faults:restless` held with 100 faults and 95,273 jobs, and `faults:witnesses` with 8 and 85,488.
+
+**One promise was broken.** No part had put a node back with its marker, so `faults:witnesses` was written for that. [A deposed leader went on over writes that workers had witnessed](witnesses.md#a-leader-that-needs-no-election).
+It was not starvation: the logs show both nodes up for five seconds before the cut healed, and a script reproduces it. The checker wrote the fix, so that has had no independent check.
+
+The part's first two runs with the fix failed too, by its own mistake. It had not synced the copies that it put back, so the last loss of power took all three identity files. The nodes kept their data and said why. It now syncs.
+
+`outside-check` allowed a revoked token five seconds, and now allows none. It also reads the receipts of that token's earlier jobs as `revoke` returns, and those that are absent must stay so.
+
+Not run: the other seven parts of `faults` and four of `power`, `sabotage:no-sync`, several PostgreSQL shards, `bench`, and the tests that the list names. So P125 to P131, P134, P135, P137 and P138 were not checked,
+beyond what the probes and the recorded load touch. `postgres:tokens` ends after 60 s, before about half of its faults, a promotion of a standby among them.
