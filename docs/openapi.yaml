@@ -3,7 +3,7 @@ openapi: 3.1.0
 info:
   title: Leaseflow
   version: 0.1.0
-  description: What every worker serves. api.md says what the answers mean.
+  description: What every worker serves. reference/api.md says what the answers mean.
   license: { name: Apache-2.0, identifier: Apache-2.0 }
 servers:
   - url: http://127.0.0.1:7400

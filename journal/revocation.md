@@ -65,3 +65,5 @@ The executors' wait, the token parts of `Part`, the early answer for a job whose
 | TLS and tokens | 6.2, 5.8, 5.7 | 11.9, 10.8, 10.6 | 184, 184, 184 |
 
 The host took cores from the first open run. The medians are 3% apart in p50 and 5% in CPU, and the best runs 11% in p50. Most of the CPU is the store's, which checks no token, so it is TLS.
+
+Against `cab0d3a5`, both with `--tls`, for 30 s: that committed 52,000 to 58,000 of the 100,000 a second, and left over a million unanswered in each of three runs. `4c7e5f34` answered all, at a p50 of 5.8 to 6.3 ms.
