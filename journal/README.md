@@ -2,7 +2,7 @@
 
 One entry for each design decision: the problem, the options, the figures, and what we got
 wrong. An entry tells how things stood when it was written, and says when its figures are
-from a busy machine. [The architecture](../docs/architecture.md) is how they stand now.
+from a busy machine. [The architecture](../docs/internals/architecture.md) is how they stand now.
 Older entries use older words, which [one entry](words.md) translates.
 
 [The bugs](bugs/README.md) have entries of their own.

@@ -11,7 +11,7 @@ A thin worker has a request every 0.75 ms, with four keys to claim from a dozen 
 
 - **A node counts its clients**, by their probes, and asks for a *call interval*: 1 ms for every eight clients that each node has. RTCP spaces its reports in the same way. Below eight, nothing changes.
 - **Claims and appends leave on that beat**, unless they fill a call. A worker's turns and a leader's entries are spaced by it too, and idle probes are thinned.
-- **A worker sends all its claims to one node**, its [gateway](../docs/soft-claims.md#gateways), which passes them on with its other clients'. Replies are numbered, so a slow leader delays the others by 10 ms at most.
+- **A worker sends all its claims to one node**, its [gateway](../docs/internals/soft-claims.md#gateways), which passes them on with its other clients'. Replies are numbered, so a slow leader delays the others by 10 ms at most.
 - **The generator gathers requests** for 6 µs for each worker. It had been sending a packet for each, as many as all the calls to the store.
 
 A gateway is only a slow network to the rules of soft claims. The store's simulation runs its rivals through gateways, and the engine's runs on a beat.

@@ -7,7 +7,7 @@ traffic, ids, receipts and checks, and be what a competent operator would write.
 
 The first choices were reasoned, and left PostgreSQL at 5,424 a second, where an earlier
 prototype had made 26,000. So they were then [raced](#what-held-the-peers-back).
-[docs/benchmarks.md](../docs/benchmarks.md) says how to run the comparison.
+[docs/benchmarks.md](../docs/reference/benchmarks.md) says how to run the comparison.
 
 ## PostgreSQL
 

@@ -17,7 +17,7 @@ survives a fault. One 32-core machine, 42 million accounts, three synced replica
 | A skeleton written from scratch, running our sandbox | 300,000 | 6.9 to 8.2 | 66 to 68 |
 
 Claims from memory alone were slower than before: they pay only once write-backs stop making an entry each. The hacks also ran
-ids twice in an overload, probably when a leader changed under a table that nothing fenced. [The ten rules](../docs/soft-claims.md)
+ids twice in an overload, probably when a leader changed under a table that nothing fenced. [The ten rules](../docs/internals/soft-claims.md)
 exist to rule that out. [The fast path](fast-path.md) has each step's own figures.
 
 ## What lost

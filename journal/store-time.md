@@ -23,6 +23,6 @@ With that machine a day ahead for 5 s, 30 of 30 timers ran an hour early. The sa
 
 A worker had two estimates of this time. The other went with [the dates of imports](confirmed-batches.md).
 
-On PostgreSQL, and on one node, the store has one clock. [The docs](../docs/events.md#the-stores-time) say what holds there.
+On PostgreSQL, and on one node, the store has one clock. [The docs](../docs/reference/events.md#the-stores-time) say what holds there.
 
 The scripts are in `crates/store/src/simulation/clocks.rs`, and the planted bug is `store-time-from-its-leader-alone`.

@@ -33,7 +33,7 @@ were read over by hand, and the journal was put back as it was. Longer names als
 
 ## An assertion for each rule
 
-Each of [the rules](../docs/architecture.md#the-rules) that one process can check is asserted where it must hold, in production
+Each of [the rules](../docs/internals/architecture.md#the-rules) that one process can check is asserted where it must hold, in production
 too. A worker that stops costs a failover, and one that carries on may cost money. Each compares a process's own state with
 itself, or repeats a check that input has already passed, so that no message can trip one.
 

@@ -32,7 +32,7 @@ test("every link leads to a file", () => {
 test("the tour names only what the code defines", () => {
   const named = links.filter(
     ({ page, text, path }) =>
-      page === "docs/architecture.md" && path.endsWith(".rs") && /^`[\w:]+`$/.test(text),
+      page === "docs/internals/architecture.md" && path.endsWith(".rs") && /^`[\w:]+`$/.test(text),
   );
   const isDefined = (/** @type {(typeof links)[0]} */ { text, path }) => {
     const name = text.slice(1, -1).split("::").at(-1);

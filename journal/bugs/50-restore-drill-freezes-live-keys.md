@@ -102,5 +102,5 @@ A copy with no mark, under a worker with no flag, is a real restore, and the che
 With several shards, each worker updates a row in each once a second, after an empty read, which the first shard used to be spared. If every worker is restarted during a failover,
 they may wait up to five seconds more, or ten if a server's clock was set back. A shard cannot be replaced while its old servers and their workers both run.
 
-This made PostgreSQL's schema 12. A restore of some shards to other servers needs an operator's code, and so do [a few other restores and changes of address](../../docs/postgresql.md#drills-and-shards-that-move).
+This made PostgreSQL's schema 12. A restore of some shards to other servers needs an operator's code, and so do [a few other restores and changes of address](../../docs/operations/postgresql.md#drills-and-shards-that-move).
 With several shards, a worker makes two more connections to each as it joins, one after the other, which adds to every failover.

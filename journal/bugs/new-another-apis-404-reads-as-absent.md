@@ -21,4 +21,4 @@ One in each SDK, named "another API's 404 does not pass for an absent key or out
 
 ## Cost
 
-Those words are now part of [the API](../../docs/api.md). A proxy that rewrites the bodies of 404s makes reads of absent keys fail.
+Those words are now part of [the API](../../docs/reference/api.md). A proxy that rewrites the bodies of 404s makes reads of absent keys fail.

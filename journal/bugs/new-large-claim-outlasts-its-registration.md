@@ -7,7 +7,7 @@ for those 15. The links were still full long after the request had ended. It tak
 
 ## Cause
 
-A tenure's first claim goes through the log, which [registers](../../docs/soft-claims.md) it, and it then claims again from memory. A leader unregisters one that has been idle for 2 s.
+A tenure's first claim goes through the log, which [registers](../../docs/internals/soft-claims.md) it, and it then claims again from memory. A leader unregisters one that has been idle for 2 s.
 But the logged reply had the value of every free key, which the client threw away. By the time that had crossed, the tenure had to register again.
 The after-images that a claim brings did the same in the other direction.
 

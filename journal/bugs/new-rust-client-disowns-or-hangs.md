@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Both were found by reading it against the rules for [retrying](../../docs/batched-protocol.md#retrying).
+Both were found by reading it against the rules for [retrying](../../docs/reference/batched-protocol.md#retrying).
 
 - A step of a restore was sent, its connection broke, and no worker could be reached until the deadline. The error was `Refused`, which says
   that it had no effects. It also came without the wait that lets any copy on its way expire.

@@ -8,7 +8,7 @@ deals the usual seeds afresh, so any change could fail it.
 ## Cause
 
 The bookkeeper asserted that no claim names a retired holder, and that a retired tenure is granted nothing. But claims are answered
-from memory, and [a deposed leader may grant for ever](../../docs/soft-claims.md#what-follows). One that was deposed before a
+from memory, and [a deposed leader may grant for ever](../../docs/internals/soft-claims.md#what-follows). One that was deposed before a
 retirement cannot know of it, and the client accepts its answer until it hears of the later epoch.
 
 ## Fix

@@ -1,5 +1,5 @@
 // Types for the "leaseflow" module, which the runtime provides to workflows.
-// docs/workflows.md is the reference.
+// docs/reference/workflows.md is the reference.
 
 /** Rules out a promise, since workflows and steps are synchronous. */
 type Synchronous<T> = T extends PromiseLike<unknown> ? never : T;

@@ -1,4 +1,4 @@
-// The batched protocol, from docs/batched-protocol.md. The SDK would retry, and so hide the copies that
+// The batched protocol, from docs/reference/batched-protocol.md. The SDK would retry, and so hide the copies that
 // the check must see. A return is spelled as HTTP would have, so the two must agree to the byte.
 
 package main

@@ -1,4 +1,4 @@
-// The faults of PostgreSQL, in which this is also the failover tool that docs/postgresql.md asks for.
+// The faults of PostgreSQL, in which this is also the failover tool that docs/operations/postgresql.md asks for.
 
 package main
 

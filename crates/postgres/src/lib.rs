@@ -11,7 +11,7 @@
 //! `session`. A `database` opens sessions, a `pool` makes `calls` on them, and the `store` has pools
 //! for every shard. It opens once the `schema` and the guards in `rollback` and `heartbeat` allow it.
 //!
-//! Choosing a new primary is left to a failover tool. `docs/postgresql.md` says
+//! Choosing a new primary is left to a failover tool. `docs/operations/postgresql.md` says
 //! what that must guarantee.
 
 mod binding;

@@ -2,7 +2,7 @@
 //!
 //! A client asks for an HTTP upgrade at [`PATH`]. From then on it sends
 //! [`Call`]s, and the worker sends one [`Return`] for each, in any order.
-//! The SDKs encode these by hand, from docs/batched-protocol.md: change all of them together.
+//! The SDKs encode these by hand, from docs/reference/batched-protocol.md: change all of them together.
 
 use serde::{Deserialize, Serialize};
 

@@ -2,7 +2,7 @@
 //!
 //! Start at [`Record`], which is a key's value and its lease. Then [`request`] is what a client may
 //! ask of a worker, [`store`] what a worker may ask of the store, [`membership`] how workers join
-//! and are expired, and [`workflow`] the boundary with user code. `docs/glossary.md` has the terms.
+//! and are expired, and [`workflow`] the boundary with user code. `docs/reference/glossary.md` has the terms.
 
 pub mod access;
 pub mod admin;

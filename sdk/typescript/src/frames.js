@@ -1,4 +1,4 @@
-// The bytes of the batched protocol, which docs/batched-protocol.md specifies.
+// The bytes of the batched protocol, which docs/reference/batched-protocol.md specifies.
 //
 // An answer is decoded into the body that HTTP would have given, so nothing above
 // knows which way a call went.

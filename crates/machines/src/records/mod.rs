@@ -3,7 +3,7 @@
 //! A free key is given out by the group's leader from memory, with no entry: see [`grants`].
 //! The taker remembers that *soft grant*, and resends it to any later leader: see [`resend_queue`].
 //! NFSv4 and Lustre recover their locks so. The rules are numbered as in
-//! `docs/soft-claims.md`.
+//! `docs/internals/soft-claims.md`.
 //!
 //! These always hold:
 //!

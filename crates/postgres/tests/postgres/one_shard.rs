@@ -117,7 +117,7 @@ async fn a_worker_that_is_cut_off_from_a_shard_answers_nothing_once_that_is_rest
     }
 }
 
-/// What `docs/postgresql.md` has an operator do at the other shards, before one is restored.
+/// What `docs/operations/postgresql.md` has an operator do at the other shards, before one is restored.
 #[tokio::test]
 async fn a_worker_that_is_cut_off_from_a_shard_answers_nothing_once_the_others_are_told_of_a_restore()
  {

@@ -40,7 +40,7 @@ fn what_cannot_be_obeyed_throws_and_says_what_works() {
 
 #[test]
 fn the_manuals_local_day_follows_daylight_saving() {
-    let manual = include_str!("../../../../docs/workflows.md");
+    let manual = include_str!("../../../../docs/reference/workflows.md");
     let example = manual.lines().find(|line| line.starts_with("const day =")).unwrap();
     let mut sandbox = load(&main_with(&format!("{example} return day")));
     let mut day_at = |now_unix_ms| {

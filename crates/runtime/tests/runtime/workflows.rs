@@ -10,7 +10,7 @@ use crate::support::*;
 
 #[test]
 fn the_reference_example_moves_money_or_aborts() {
-    let reference = include_str!("../../../../docs/workflows.md");
+    let reference = include_str!("../../../../docs/reference/workflows.md");
     let example = reference.split("```ts\n").nth(1).unwrap().split("```").next().unwrap();
     let bundle = compile_files(&[("pay.ts", example)]).unwrap();
     let mut sandbox = Sandbox::load(&bundle, Limits::default()).unwrap();

@@ -1,4 +1,4 @@
-"""Raw connections, and as much of docs/batched-protocol.md as the probes need."""
+"""Raw connections, and as much of docs/reference/batched-protocol.md as the probes need."""
 
 import contextlib
 import socket
