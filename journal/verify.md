@@ -148,8 +148,8 @@ not been measured on a quiet one.
 
 ## An independent check of the changes since `cab0d3a5`
 
-Part of `make promises`, run by somebody who had written none of the product, on one 32-core machine that others were building on. Its load average was 18 to 125 for the first build, and 64 to 187 after.
-Runs were shortened to 120 to 180 s of load. All had TLS and tokens, but for `power` and most probes. The second build is `4c7e5f34` with the fix below. Later commits were not run.
+Part of `make promises`, run by somebody who had written none of the product, on one 32-core machine that others were building on. Its load average was 18 to 125 for the first build, and 50 to 187 after.
+Most runs were shortened, to between 90 and 180 s of load. All had TLS and tokens, but for `power` and most probes. The second build is `4c7e5f34` with the fix below. Later commits were not run.
 
 | Part | At `2812f1df` | With the fix |
 |---|---|---|
@@ -158,11 +158,13 @@ Runs were shortened to 120 to 180 s of load. All had TLS and tokens, but for `po
 | `faults:five-replicas` | Held: 30 faults, 121,976 jobs | Held: 25 faults, 113,556 jobs |
 | `faults:restless` | Held: 133 faults, 108,680 jobs, every forgery caught | |
 | `faults:reshaping` | Held: 36 faults, 138,359 jobs | |
-| `faults:clocks` | Held: 38 faults, of which four were suspensions and only one a wrong clock | |
+| `faults:clocks` | Held: 38 faults, of which four were suspensions and only one a wrong clock | Held, with three kinds of fault: 16, of which six were suspensions and four wrong clocks |
 | `power:three-replicas` | Held: 21 cuts, 3,914 commits | Held: 24 cuts, 5,499 commits |
 | `sabotage:old-disks` | Caught | |
 | `postgres:outside` | Held: 21 faults, 85,696 jobs | |
 | `postgres:tokens` | Held: 8 faults, 36,207 commits, 60 revocations | Held: 6 faults, 11,368 commits, 21 revocations |
+| The same, with promotions, restarts and one-way cuts | | Held: 9 faults, 25,109 commits, 27 revocations |
+| `postgres:shards` | | Held: 17 faults, 72,124 jobs |
 | `verify --tls` | Held: 38 faults, 130,008 commits, 171 revocations | Held: 18 faults in 200 s, 41,773 commits, 79 revocations |
 | Probes | All 31 held | The nine that were run held |
 
@@ -175,5 +177,5 @@ The part's first two runs with the fix failed too, by its own mistake. It had no
 
 `outside-check` allowed a revoked token five seconds, and now allows none. It also reads the receipts of that token's earlier jobs as `revoke` returns, and those that are absent must stay so.
 
-Not run: the other seven parts of `faults` and four of `power`, `sabotage:no-sync`, several PostgreSQL shards, `bench`, and the tests that the list names. So P125 to P131, P134, P135, P137 and P138 were not checked,
-beyond what the probes and the recorded load touch. `postgres:tokens` ends after 60 s, before about half of its faults, a promotion of a standby among them.
+Not run: the other seven parts of `faults` and four of `power`, `sabotage:no-sync`, `postgres:verify`, `postgres:deposed`, `bench`, and the tests that the list names. So P125 to P131, P134, P135, P137 and P138 were not checked,
+beyond what the probes and the recorded load touch. `postgres:tokens` ends after 60 s, before about half of its faults, so it was run once more with five of those.
