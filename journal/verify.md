@@ -148,7 +148,7 @@ not been measured on a quiet one.
 
 ## An independent check of the changes since `cab0d3a5`
 
-Part of `make promises`, run by somebody who had written none of the product, on one 32-core machine that others were building on. Its load average was 18 to 125 for the first build, and 50 to 187 after.
+Part of `make promises`, run by an independent checker, on one 32-core machine that others were building on. Its load average was 18 to 125 for the first build, and 50 to 187 after.
 Most runs were shortened, to between 90 and 180 s of load. All had TLS and tokens, but for `power` and most probes. The second build is `4c7e5f34` with the fix below. Later commits were not run.
 
 | Part | At `2812f1df` | With the fix |

@@ -187,9 +187,10 @@ impl Served<'_> {
     }
 
     /// Nothing raises the version unasked, and all is still there once it is raised.
-    async fn assert_finalizes(&self) {
+    async fn assert_finalizes(&self, version: u32) {
         let before = self.export();
-        assert!(self.command(&["upgrade", "status"]).succeeds().contains("is at version 20."));
+        let status = self.command(&["upgrade", "status"]).succeeds();
+        assert!(status.contains(&format!("is at version {version}.")), "{status}");
         self.command(&["upgrade", "finalize"]).succeeds();
         assert!(self.command(&["upgrade", "status"]).succeeds().contains("nothing to finalize"));
         assert!(self.export() == before);
@@ -212,7 +213,7 @@ impl Served<'_> {
     }
 }
 
-async fn open_cluster(name: &str, has_rebooted: bool) {
+async fn open_cluster(name: &str, version: u32, has_rebooted: bool) {
     let fixture = Fixture::unpack(name).await;
     let cluster = fixture.move_cluster();
     if has_rebooted {
@@ -232,22 +233,26 @@ async fn open_cluster(name: &str, has_rebooted: bool) {
     leaseflow(Path::new("."), &spread).succeeds();
     served.assert_whole().await;
     served.assert_history_and_tokens().await;
-    served.assert_finalizes().await;
+    served.assert_finalizes(version).await;
 }
 
 #[tokio::test]
 async fn a_cluster_of_cab0d3a5_that_was_killed_in_a_split_opens_whole() {
-    open_cluster("cab0d3a5/cluster", false).await;
+    open_cluster("cab0d3a5/cluster", 20, false).await;
 }
 
 #[tokio::test]
 async fn a_cluster_of_cab0d3a5_opens_whole_after_a_reboot() {
-    open_cluster("cab0d3a5/cluster", true).await;
+    open_cluster("cab0d3a5/cluster", 20, true).await;
 }
 
 #[tokio::test]
-async fn a_postgres_database_of_cab0d3a5_opens_whole() {
-    let fixture = Fixture::unpack("cab0d3a5/postgres").await;
+async fn a_cluster_of_d1463ae2_that_was_killed_in_a_split_opens_whole() {
+    open_cluster("d1463ae2/cluster", 21, false).await;
+}
+
+async fn open_postgres(name: &str, version: u32) {
+    let fixture = Fixture::unpack(name).await;
     // PostgreSQL may run as another user, who must be able to reach its folder.
     let scratch = tempfile::tempdir().unwrap();
     fs::set_permissions(&scratch, std::os::unix::fs::PermissionsExt::from_mode(0o755)).unwrap();
@@ -265,12 +270,21 @@ async fn a_postgres_database_of_cab0d3a5_opens_whole() {
     let served = fixture.served_by(&cluster).await;
     served.assert_whole().await;
     served.assert_history_and_tokens().await;
-    served.assert_finalizes().await;
+    served.assert_finalizes(version).await;
 }
 
 #[tokio::test]
-async fn a_dev_folder_of_cab0d3a5_opens_whole() {
-    let fixture = Fixture::unpack("cab0d3a5/dev").await;
+async fn a_postgres_database_of_cab0d3a5_opens_whole() {
+    open_postgres("cab0d3a5/postgres", 20).await;
+}
+
+#[tokio::test]
+async fn a_postgres_database_of_d1463ae2_opens_whole() {
+    open_postgres("d1463ae2/postgres", 21).await;
+}
+
+async fn open_dev(name: &str) {
+    let fixture = Fixture::unpack(name).await;
     let address = format!("127.0.0.1:{}", fixture.place.base_port);
     let served = fixture.served_at(&format!("http://{address}"), None);
     let _dev =
@@ -281,6 +295,16 @@ async fn a_dev_folder_of_cab0d3a5_opens_whole() {
     assert!(served.command(&["upgrade", "status"]).succeeds().contains("nothing to finalize"));
 }
 
+#[tokio::test]
+async fn a_dev_folder_of_cab0d3a5_opens_whole() {
+    open_dev("cab0d3a5/dev").await;
+}
+
+#[tokio::test]
+async fn a_dev_folder_of_d1463ae2_opens_whole() {
+    open_dev("d1463ae2/dev").await;
+}
+
 async fn restore(name: &str) {
     let fixture = Fixture::unpack(name).await;
     let spec = Spec::new(BINARY, fixture.place.path("cluster"), 2, 3, fixture.place.base_port);
@@ -288,6 +312,11 @@ async fn restore(name: &str) {
     let served = fixture.served_at(&cluster.worker_urls()[0], None);
     served.command(&["restore", "backup"]).succeeds();
     served.assert_whole().await;
+}
+
+#[tokio::test]
+async fn a_backup_of_d1463ae2_is_restored_whole() {
+    restore("d1463ae2/backup").await;
 }
 
 #[tokio::test]
