@@ -69,3 +69,14 @@ The node that has them stops that replica when it is back, and [an operator choo
 
 Witnesses do not narrow two other losses. [Removed nodes](bugs/11-removed-nodes-form-a-second-store.md) are a second store only while they are cut off from all who know of the move, and any worker with a later entry knows of it.
 A [child that goes on from old copies](bugs/new-child-goes-back-to-before-it-was-filled.md) already waits for an operator, and no disk has its keys.
+
+## A second check
+
+The fix for a deposed leader was read independently, and held in 150 new seeds with witnesses, 300 with put-back nodes and 30 each of four other kinds. It left this:
+
+- A worker that shows entries which never were, billions of terms ahead, can raise a cut-off replica's term so far that its peers refuse it, even after a restart. That was reproduced. A jump of over 2^19 terms
+  would also make a later fork look abandoned. Both take a node that lies, which the fault model leaves out.
+- By reading, the cut-off loser of a split vote can depose the winner once.
+
+The two tests of an operator's choice of history failed once, together, at a load of about 60: node 1 was found stale before node 0 was back, so the fork that they set up never formed.
+Only the test's first client could still know of node 1's later boot, and a client passes its map on whenever it looks for a leader. It is now dropped first. The failure did not recur in 32 runs without that change, so the cause is known only by elimination.

@@ -13,8 +13,8 @@
 //! - If it can commit without the entry, that is lost, and workers start afresh.
 //!
 //! What a witness shows is kept only in memory, and only until there is a leader. So one that is wrong
-//! can delay an election that lacks a voter, until that is back or given up on. It can do no more than
-//! end its own incarnation otherwise.
+//! can delay an election that lacks a voter, until that is back or given up on. It can also end its own
+//! incarnation, or raise the term of a replica that is out of touch. Workers are trusted not to lie.
 
 use std::convert::Infallible;
 use std::io;

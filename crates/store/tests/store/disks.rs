@@ -294,6 +294,8 @@ async fn with_two_histories() -> Cluster {
     cluster.start([1]).await;
     write(&client, 5..10).await;
     assert_holds(&client, 10).await;
+    // It may have heard of node 1's later boot, and would then prevent the fork by saying so.
+    drop(client);
     cluster.stop([0, 1]);
     cluster.wipe(1);
     fs::rename(copy, cluster.directory(1)).unwrap();
