@@ -79,4 +79,6 @@ The fix for a deposed leader was read independently, and held in 150 new seeds w
 - By reading, the cut-off loser of a split vote can depose the winner once.
 
 The two tests of an operator's choice of history failed once, together, at a load of about 60: node 1 was found stale before node 0 was back, so the fork that they set up never formed.
-Only the test's first client could still know of node 1's later boot, and a client passes its map on whenever it looks for a leader. It is now dropped first. The failure did not recur in 32 runs without that change, so the cause is known only by elimination.
+The test's first client knew of node 1's later boot. It resends its grants to each new leader, and passes its map on if finding that leader takes over 25 ms. So the node was rightly found stale.
+With 60 ms added to each of a search's dials, 6 of 6 runs failed in that way, against 0 of 6 without the delay, and 0 of 30 with the client dropped first.
+But a search that is under way outlives its client by two seconds or so: with one forced, 6 of 6 still stalled. So the client has a runtime of its own, which is ended, and then 0 of 6 did.

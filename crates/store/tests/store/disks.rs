@@ -7,8 +7,10 @@ use std::time::Duration;
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::store::{JournalRequest, Request, Sequence, Store};
 use leaseflow_store::{Client, Embedded, Error, GroupStatus, Node, NodeStatus, Phase};
+use tokio::runtime::Runtime;
+use tokio::task::block_in_place;
 
-use crate::cluster::{Cluster, PATIENCE, assert_holds, sorted_run_bytes, write};
+use crate::cluster::{Cluster, PATIENCE, assert_holds, once_answered, sorted_run_bytes, write};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Disk {
@@ -283,7 +285,9 @@ fn quarantined_copy(cluster: &Cluster, node: usize) -> Option<PathBuf> {
 /// Node 1 is put back with its marker, and goes on with node 2. Only node 0 has rounds 5 to 10.
 async fn with_two_histories() -> Cluster {
     let mut cluster = Cluster::up(3, |_| ()).await;
-    let client = cluster.client().await;
+    let (runtime, peers) = (Runtime::new().unwrap(), cluster.configs[0].peers.clone());
+    let connecting = async move { once_answered(|| Client::connect(&peers)).await.unwrap() };
+    let client = runtime.spawn(connecting).await.unwrap();
     write(&client, 0..5).await;
     let applied = |node| cluster.status(node).groups.into_iter().map(|group| group.applied_index);
     cluster.until(|| applied(1).eq(applied(0)) && applied(2).eq(applied(0))).await;
@@ -294,8 +298,9 @@ async fn with_two_histories() -> Cluster {
     cluster.start([1]).await;
     write(&client, 5..10).await;
     assert_holds(&client, 10).await;
-    // It may have heard of node 1's later boot, and would then prevent the fork by saying so.
-    drop(client);
+    // The client knows of node 1's later boot, and would prevent the fork by saying so in a search
+    // for a leader. One that is under way outlives its client, but not its runtime.
+    block_in_place(|| drop(runtime));
     cluster.stop([0, 1]);
     cluster.wipe(1);
     fs::rename(copy, cluster.directory(1)).unwrap();
