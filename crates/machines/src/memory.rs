@@ -101,7 +101,10 @@ fn serve(records: &mut Records, table: &mut MemoryTable, request: &RecordRequest
     if let Some(directive) = Grants::new(records, limits).poll_upkeep(records, 0) {
         records.apply_directive(table, &directive);
     }
-    if let RecordRequest::Retire(_) | RecordRequest::ForgetIds { .. } = request {
+    if let RecordRequest::Retire(_)
+    | RecordRequest::ForgetIds { .. }
+    | RecordRequest::ForgetExpired { .. } = request
+    {
         // A table drops them when it likes, so half are left for next time.
         let mut lots = [true, false].into_iter().cycle();
         table.retain(|key, record| !records.is_obsolete(key, record) || lots.next() == Some(false));

@@ -175,6 +175,10 @@ impl Meta {
                 self.membership.end_snapshot(nonce);
                 Reply::Done
             }
+            MetaRequest::AdvanceExpiry { now_ms } => {
+                self.membership.advance_expiry(now_ms);
+                Reply::View(self.view())
+            }
             MetaRequest::SetIdWindow { window, revision, .. } => {
                 self.membership.set_id_window(window, revision);
                 Reply::View(self.view())

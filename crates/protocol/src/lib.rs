@@ -11,6 +11,7 @@ pub mod backup;
 pub mod batch;
 mod bytes;
 pub mod compat;
+pub mod expiry;
 pub mod failure;
 pub mod id;
 mod index;
@@ -41,5 +42,6 @@ pub use prefetch::{Lines, prefetch};
 pub use record::{
     AfterImage, BeforeImage, Extras, FencingToken, Record, SnapshotEpoch, Stamp, Tenure, Version,
 };
+pub use self_describing::is_default;
 pub use tag::Tag;
 pub use value::Value;

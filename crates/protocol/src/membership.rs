@@ -152,6 +152,9 @@ pub struct View {
     /// That of the list of access tokens.
     #[serde(default)]
     pub tokens_revision: u64,
+    /// The expiry horizon: the store may drop idle keys whose deadlines are before this.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub expired_before_ms: u64,
 }
 
 crate::self_describing!(View);

@@ -12,6 +12,11 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::Value;
 
+/// For `skip_serializing_if` on a new field, so that it changes no bytes until it is used.
+pub fn is_default<T: Default + PartialEq>(field: &T) -> bool {
+    *field == T::default()
+}
+
 /// Far deeper than any of our types, and far too shallow to overflow a stack.
 const DEPTH_MAX: usize = 64;
 

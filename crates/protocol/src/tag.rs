@@ -10,6 +10,8 @@
 pub enum Tag {
     /// A counter whose count is spread over workers' escrows.
     SplitCounter = 0,
+    /// JSON with a deadline.
+    Expiring = 1,
 }
 
 impl Tag {

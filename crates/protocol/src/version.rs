@@ -29,8 +29,10 @@ impl ClusterVersion {
     pub const BASE: Self = Self(20);
     /// Most renewals are sent and logged as a [`Heartbeat`](crate::membership::Heartbeat).
     pub const HEARTBEATS: Self = Self(21);
+    /// A value may have a deadline.
+    pub const EXPIRY: Self = Self(22);
     /// The last of these.
-    pub const NEWEST: Self = Self::HEARTBEATS;
+    pub const NEWEST: Self = Self(22);
 
     /// Refuses `feature` unless this, the cluster's version, is the one `needed` or a later one.
     pub fn require(self, needed: Self, feature: &str) -> Result<(), Problem> {

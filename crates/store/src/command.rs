@@ -124,7 +124,9 @@ pub(crate) fn is_for_whole_shard(request: &RecordRequest) -> bool {
         | RecordRequest::RetireSlots { .. }
         | RecordRequest::List(_)
         | RecordRequest::ListReverse(_)
-        | RecordRequest::ForgetIds { .. } => true,
+        | RecordRequest::ListUnexpired { .. }
+        | RecordRequest::ForgetIds { .. }
+        | RecordRequest::ForgetExpired { .. } => true,
         RecordRequest::Claim { .. }
         | RecordRequest::WriteBack(_)
         | RecordRequest::Read(_)

@@ -42,6 +42,7 @@ macro_rules! tests {
             records::a_listing_gives_the_keys_with_a_prefix_in_order,
             records::a_record_keeps_its_before_image,
             records::old_ids_are_forgotten,
+            records::expired_keys_are_unlisted_and_then_forgotten_if_idle,
             records::the_dead_keep_no_id_from_being_forgotten,
         );
     };

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
+use leaseflow_protocol::expiry::with_deadline;
 use leaseflow_protocol::id::encode_date;
 use leaseflow_protocol::store::{
     Claimed, Listing, RecordRequest, Reply, Request, Shard, Store, Traces,
@@ -243,12 +244,54 @@ pub async fn the_dead_keep_no_id_from_being_forgotten(store: &dyn Store) {
     assert!(scan_all(store, Space::Id).await.into_keys().eq([Key::id("kept")]));
 }
 
+/// A late after-image does not bring one back.
+pub async fn expired_keys_are_unlisted_and_then_forgotten_if_idle(store: &dyn Store) {
+    let put = async |key: Key, deadline_ms, change: fn(&mut Record)| {
+        let mut record = changed(&claim(store, 1, &key, Vec::new()).await, None);
+        (record.value, record.holder) = (Some(with_deadline("1".into(), deadline_ms)), None);
+        change(&mut record);
+        write_back(store, &key, &record).await;
+        AfterImage { key, record }
+    };
+    let old = put(Key::user("old"), Some(999), |_| {}).await;
+    let kept = [
+        put(Key::user("due"), Some(1000), |_| {}).await,
+        put(Key::user("later"), Some(1001), |_| {}).await,
+        put(Key::user("plain"), None, |_| {}).await,
+        put(Key::user("held"), Some(1), |record| record.holder = Some(Tenure(2))).await,
+        put(Key::user("shared"), Some(1), |record| record.set_sharers([Tenure(2)].into())).await,
+        put(Key::new(Space::Queue, "not a user's"), Some(1), |_| {}).await,
+    ];
+    let mut listed = Vec::new();
+    for shard in store.layout().shards() {
+        let listing = Listing { prefix: String::new(), start: String::new(), limit: 10 };
+        let list = RecordRequest::ListUnexpired { listing, reverse: false, now_ms: 1000 };
+        let reply = insist(store, Request::Records(shard, list)).await;
+        let Reply::Keys(page) = reply else { panic!("a listing got {reply:?}") };
+        listed.extend(page.keys);
+    }
+    listed.sort();
+    assert_eq!(listed, ["later", "plain"]);
+
+    forget(store, |cursor| RecordRequest::ForgetExpired { before_ms: 1000, cursor }).await;
+    for AfterImage { key, record } in &kept {
+        assert_eq!(read(store, key).await, *record);
+    }
+    write_back(store, &old.key, &old.record).await;
+    assert!(read(store, &old.key).await.is_vacant());
+    let reborn = claim(store, 2, &old.key, vec![old.clone()]).await;
+    assert!(reborn.value.is_none() && reborn.token > old.record.token, "{reborn:?}");
+}
+
 async fn forget_ids(store: &dyn Store, before_ms: u64) {
+    forget(store, |cursor| RecordRequest::ForgetIds { before_ms, cursor }).await;
+}
+
+async fn forget(store: &dyn Store, page: impl Fn(Option<Value>) -> RecordRequest) {
     for shard in store.layout().shards() {
         let mut next = Some(None);
         while let Some(cursor) = next {
-            let forget = RecordRequest::ForgetIds { before_ms, cursor };
-            let reply = insist(store, Request::Records(shard, forget)).await;
+            let reply = insist(store, Request::Records(shard, page(cursor))).await;
             let Reply::Page { cursor, .. } = reply else { panic!("forgetting got {reply:?}") };
             next = cursor.map(Some);
         }

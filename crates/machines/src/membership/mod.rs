@@ -25,6 +25,7 @@ use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{IdWindow, SnapshotEpoch, Tenure};
 use serde::{Deserialize, Serialize};
 
+use crate::expiry::ExpiryHorizon;
 use crate::horizon::Horizon;
 use crate::snapshots::Snapshots;
 
@@ -51,6 +52,8 @@ pub(crate) struct Membership {
     pub(crate) version: ClusterVersion,
     #[serde(default)]
     version_floor: ClusterVersion,
+    #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
+    expiry: ExpiryHorizon,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,6 +123,7 @@ impl Membership {
             tokens_revision,
             version: self.version,
             version_floor: self.version_floor,
+            expired_before_ms: self.expiry.before_ms,
         }
     }
 
@@ -151,6 +155,13 @@ impl Membership {
 
     pub(crate) fn set_id_window(&mut self, window: IdWindow, seen: u64) {
         self.horizon.set(window, seen, (self.last_wall_ms, self.clock_ms), &mut self.revision);
+    }
+
+    /// It stands still during a snapshot, since a key that is dropped takes its before-image along.
+    pub(crate) fn advance_expiry(&mut self, worker_ms: u64) {
+        let (_, is_snapshot_open) = self.snapshots.latest();
+        let now_ms = worker_ms.min(self.last_wall_ms);
+        self.revision += u64::from(!is_snapshot_open && self.expiry.advance(now_ms, self.clock_ms));
     }
 
     pub(crate) fn hold_snapshot(&mut self, nonce: u64, is_stalled: bool) -> SnapshotStatus {

@@ -15,8 +15,8 @@
 //!   that *grace period*, until each has resent its grants or has been retired (S5).
 //! - No change reads a row, so every replica applies an entry at the speed of memory.
 //!
-//! Forgetting ids touches no row either. From then on their records count as tombstones, so each
-//! replica can drop them when it likes, and all still give one answer.
+//! Forgetting ids or expired keys touches no row either. From then on their records count as
+//! tombstones, so each replica can drop them when it likes, and all still give one answer.
 
 pub(crate) mod grants;
 mod reads;
@@ -24,6 +24,7 @@ pub(crate) mod resend_queue;
 
 use std::collections::BTreeSet;
 
+use leaseflow_protocol::expiry::deadline_of;
 use leaseflow_protocol::id::split_date;
 use leaseflow_protocol::store::{RecordRequest, Traces};
 use leaseflow_protocol::{AfterImage, Extras, FencingToken, Key, Record, Space, Tenure};
@@ -80,6 +81,8 @@ pub struct Records {
     /// A guess at how many tombstones have been made: now, and by the last two rises of the low-water mark.
     valueless_images: [u64; 3],
     ids_forgotten_before_ms: u64,
+    #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
+    expired_before_ms: u64,
 }
 
 leaseflow_protocol::self_describing!(Records);
@@ -113,12 +116,16 @@ impl Records {
             RecordRequest::ForgetIds { before_ms, .. } => {
                 self.ids_forgotten_before_ms = self.ids_forgotten_before_ms.max(*before_ms);
             }
+            RecordRequest::ForgetExpired { before_ms, .. } => {
+                self.expired_before_ms = self.expired_before_ms.max(*before_ms);
+            }
             // Only a store knows which slots a group has. It sends `Retire` to those that may.
             RecordRequest::RetireSlots { .. }
             | RecordRequest::Read(_)
             | RecordRequest::Scan { .. }
             | RecordRequest::List(_)
-            | RecordRequest::ListReverse(_) => {}
+            | RecordRequest::ListReverse(_)
+            | RecordRequest::ListUnexpired { .. } => {}
         }
     }
 
@@ -163,6 +170,7 @@ impl Records {
         self.low_water_wanted = self.low_water_wanted.max(former.low_water_wanted);
         self.ids_forgotten_before_ms =
             self.ids_forgotten_before_ms.max(former.ids_forgotten_before_ms);
+        self.expired_before_ms = self.expired_before_ms.max(former.expired_before_ms);
     }
 
     /// That of the last entry applied.
@@ -200,6 +208,11 @@ impl Records {
         self.ids_forgotten_before_ms
     }
 
+    /// The same for users' keys whose deadlines are before this.
+    pub fn expired_before_ms(&self) -> u64 {
+        self.expired_before_ms
+    }
+
     /// Whether a table may drop this row, once this state is saved with it. It must drop all
     /// that it has of the key, or an older after-image would show through.
     pub fn is_obsolete(&self, key: &Key, record: &Record) -> bool {
@@ -213,9 +226,15 @@ impl Records {
 
     /// Notes an after-image that is about to be merged, and says whether it may create a record.
     /// [`Self::apply`] calls it. It is for a caller that merges them without decoding them.
-    pub fn admit(&mut self, key: &Key, token: FencingToken, has_value: bool) -> bool {
+    pub fn admit(
+        &mut self,
+        key: &Key,
+        token: FencingToken,
+        has_value: bool,
+        expires: bool,
+    ) -> bool {
         self.valueless_images[0] += u64::from(!has_value);
-        if !has_value || key.space() == Space::Id {
+        if !has_value || key.space() == Space::Id || expires {
             self.low_water_wanted =
                 self.low_water_wanted.max(FencingToken(token.0.saturating_add(1)));
         }
@@ -223,7 +242,12 @@ impl Records {
     }
 
     fn write(&mut self, sink: &mut impl Sink, AfterImage { key, record }: &AfterImage) {
-        sink.merge_record(key, record, self.admit(key, record.token, record.value.is_some()));
+        let expires = deadline_of(key.space(), record.value.as_deref()).is_some();
+        sink.merge_record(
+            key,
+            record,
+            self.admit(key, record.token, record.value.is_some(), expires),
+        );
     }
 
     /// A retired tenure's grant may have a token that has since been given again.
@@ -255,14 +279,16 @@ impl Records {
     }
 
     fn is_forgotten(&self, key: &Key, record: &Record) -> bool {
-        let is_idle_id = key.space() == Space::Id
+        let (space, value) = (key.space(), record.value.as_deref());
+        let date = value.filter(|_| space == Space::Id).and_then(split_date);
+        let is_past = date.is_some_and(|(date_ms, _)| date_ms < self.ids_forgotten_before_ms)
+            || deadline_of(space, value).is_some_and(|it| it < self.expired_before_ms);
+        is_past
             && record.sharers().iter().all(|sharer| self.is_retired(*sharer))
-            && record.holder.is_none_or(|holder| self.is_retired(holder));
-        let date = record.value.as_deref().filter(|_| is_idle_id).and_then(split_date);
-        date.is_some_and(|(date_ms, _)| date_ms < self.ids_forgotten_before_ms)
+            && record.holder.is_none_or(|holder| self.is_retired(holder))
     }
 
-    /// What `record` now means: a forgotten id has no value, and a retired holder is none.
+    /// What `record` now means: a forgotten key has no value, and a retired holder is none.
     fn in_effect(&self, key: &Key, mut record: Record) -> Record {
         if self.is_forgotten(key, &record) {
             record = Record { token: record.token, version: record.version, ..Record::default() };

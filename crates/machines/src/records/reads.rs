@@ -1,6 +1,7 @@
 //! The replies to logged requests, which are read from the table once those are applied.
 
 use leaseflow_protocol::admin::KeyPage;
+use leaseflow_protocol::expiry::is_unexpired;
 use leaseflow_protocol::limits::LISTING_KEYS_MAX;
 use leaseflow_protocol::store::{Claimed, Listing, RecordRequest, Reply};
 use leaseflow_protocol::{AfterImage, Key, Record, Value};
@@ -26,15 +27,18 @@ impl Records {
             RecordRequest::Scan { space, prefix, cursor } => {
                 self.scan(table, &Key::new(*space, prefix), cursor.as_ref())?
             }
-            RecordRequest::List(listing) => list(listing, table.sorted_from(&listing.first()))?,
-            RecordRequest::ListReverse(listing) => {
-                list(listing, table.reversed_from(&listing.last()))?
+            RecordRequest::List(listing) => list(table, listing, false, 0)?,
+            RecordRequest::ListReverse(listing) => list(table, listing, true, 0)?,
+            RecordRequest::ListUnexpired { listing, reverse, now_ms } => {
+                list(table, listing, *reverse, *now_ms)?
             }
             RecordRequest::WriteBack(_)
             | RecordRequest::Retire(_)
             | RecordRequest::RetireSlots { .. } => Reply::Done,
             RecordRequest::RetireThrough(_) => Reply::Traces(self.traces()),
-            RecordRequest::ForgetIds { .. } => Reply::Page { images: Vec::new(), cursor: None },
+            RecordRequest::ForgetIds { .. } | RecordRequest::ForgetExpired { .. } => {
+                Reply::Page { images: Vec::new(), cursor: None }
+            }
         })
     }
 
@@ -78,8 +82,22 @@ impl Records {
     }
 }
 
-fn list<E>(
+fn list<T: Table>(
+    table: &T,
     listing: &Listing,
+    reverse: bool,
+    now_ms: u64,
+) -> Result<Reply, T::Error> {
+    if reverse {
+        page_of(listing, now_ms, table.reversed_from(&listing.last()))
+    } else {
+        page_of(listing, now_ms, table.sorted_from(&listing.first()))
+    }
+}
+
+fn page_of<E>(
+    listing: &Listing,
+    now_ms: u64,
     rows: impl Iterator<Item = Result<AfterImage, E>>,
 ) -> Result<Reply, E> {
     let limit = usize::from(listing.limit.min(LISTING_KEYS_MAX));
@@ -93,7 +111,8 @@ fn list<E>(
             page.next = Some(key.name().to_owned());
             break;
         }
-        page.keys.extend(record.value.map(|_| key.name().to_owned()));
+        let value = record.value.filter(|value| is_unexpired(value, now_ms));
+        page.keys.extend(value.map(|_| key.name().to_owned()));
     }
     Ok(Reply::Keys(page))
 }

@@ -17,7 +17,10 @@ fn a_forgotten_id_stays_forgotten_after_a_move() {
     );
     parent.apply(&mut table, &RecordRequest::ForgetIds { before_ms: 6, cursor: None });
 
+    parent.apply(&mut table, &RecordRequest::ForgetExpired { before_ms: 7, cursor: None });
+
     child.inherit(&parent);
+    assert_eq!(child.expired_before_ms(), 7);
     let Ok(Reply::Records(read)) = child.answer(&table, &RecordRequest::Read(vec![key])) else {
         panic!("not records")
     };

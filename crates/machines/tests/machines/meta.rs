@@ -274,6 +274,28 @@ fn the_horizon_neither_leaps_nor_falls_with_the_wall_clock() {
 }
 
 #[test]
+fn the_expiry_horizon_trails_two_clocks_and_never_leaps_or_falls() {
+    const DAY_MS: u64 = 86_400_000;
+    let mut cluster = Cluster::of(1);
+    let (now_ms, first_ms) = (cluster.wall_ms, cluster.wall_ms - 60_000);
+    let moved_ms = |cluster: &mut Cluster, now_ms| {
+        cluster.apply(MetaRequest::AdvanceExpiry { now_ms });
+        cluster.meta.view().expired_before_ms - first_ms
+    };
+    assert_eq!(moved_ms(&mut cluster, now_ms + DAY_MS), 0, "a worker's clock is ahead");
+    cluster.wall_ms += DAY_MS;
+    cluster.pass(1000, &[1], &[]);
+    assert_eq!(moved_ms(&mut cluster, now_ms + 1000), 1000, "the store's is");
+    cluster.pass(1000, &[1], &[]);
+    assert_eq!(moved_ms(&mut cluster, now_ms + DAY_MS), 3000, "both are");
+    assert_eq!(moved_ms(&mut cluster, now_ms - DAY_MS), 3000);
+
+    cluster.pass(1000, &[1], &[]);
+    cluster.apply(MetaRequest::HoldSnapshot { nonce: 1, is_stalled: false });
+    assert_eq!(moved_ms(&mut cluster, now_ms + DAY_MS), 3000, "a snapshot is open");
+}
+
+#[test]
 fn a_late_setting_of_the_id_window_does_not_undo_a_newer_one() {
     let mut cluster = Cluster::of(1);
     let setting = |cluster: &Cluster, length_ms, horizon_ms| MetaRequest::SetIdWindow {

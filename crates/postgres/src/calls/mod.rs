@@ -3,6 +3,7 @@
 pub(crate) mod batch;
 pub(crate) mod claims;
 pub(crate) mod code;
+mod expired;
 pub(crate) mod journals;
 pub(crate) mod meta;
 pub(crate) mod records;

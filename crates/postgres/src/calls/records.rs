@@ -2,6 +2,7 @@
 
 use leaseflow_machines::PAGE_BYTES;
 use leaseflow_protocol::admin::KeyPage;
+use leaseflow_protocol::expiry::is_unexpired;
 use leaseflow_protocol::id::{encode_date, split_date};
 use leaseflow_protocol::limits::LISTING_KEYS_MAX;
 use leaseflow_protocol::store::{Listing, RecordRequest, Reply, Traces};
@@ -9,6 +10,7 @@ use leaseflow_protocol::{Key, Tenure, Value};
 
 use crate::Error;
 use crate::calls::claims::Claims;
+use crate::calls::expired;
 use crate::calls::rows::{Stored, decode_key, in_order_of, newest_by_key, sorted};
 use crate::error::unsigned;
 use crate::session::Session;
@@ -48,8 +50,18 @@ pub(crate) async fn call(session: &mut Session, request: RecordRequest) -> Resul
         RecordRequest::Scan { space, prefix, cursor } => {
             scan(session, &Key::new(space, &prefix), cursor).await
         }
-        RecordRequest::List(listing) => list(session, &listing, false).await.map(Reply::Keys),
-        RecordRequest::ListReverse(listing) => list(session, &listing, true).await.map(Reply::Keys),
+        RecordRequest::List(listing) => list(session, &listing, false, 0).await,
+        RecordRequest::ListReverse(listing) => list(session, &listing, true, 0).await,
+        RecordRequest::ListUnexpired { listing, reverse, now_ms } => {
+            list(session, &listing, reverse, now_ms).await
+        }
+        RecordRequest::ForgetExpired { before_ms, mut cursor } => {
+            if cursor.is_some() || expired::are_likely(session, before_ms).await? {
+                let (first, _) = rest_of(&Key::user(""), cursor);
+                cursor = expired::remove(session, &first, before_ms).await?;
+            }
+            Ok(Reply::Page { images: Vec::new(), cursor })
+        }
         RecordRequest::ForgetIds { before_ms, cursor } => {
             let (first, beyond) = rest_of(&Key::id(""), cursor);
             let sql = "call leaseflow.forget_ids($1, $2, $3, null)";
@@ -79,13 +91,18 @@ async fn scan(session: &mut Session, prefix: &Key, cursor: Option<Value>) -> Res
     Ok(Reply::Page { images, cursor })
 }
 
-async fn list(session: &mut Session, listing: &Listing, reverse: bool) -> Result<KeyPage, Error> {
+async fn list(
+    session: &mut Session,
+    listing: &Listing,
+    reverse: bool,
+    now_ms: u64,
+) -> Result<Reply, Error> {
     let (first, last, sql) = if reverse {
-        let sql = "select key, value is not null from leaseflow.records \
+        let sql = "select key, substr(value, 1, 9) from leaseflow.records \
                    where key between $1 and $2 order by key desc limit $3";
         (Key::user(&listing.prefix), listing.last(), sql)
     } else {
-        let sql = "select key, value is not null from leaseflow.records \
+        let sql = "select key, substr(value, 1, 9) from leaseflow.records \
                    where key between $1 and $2 order by key limit $3";
         (listing.first(), Key::user(&Listing::end_of(&listing.prefix)), sql)
     };
@@ -97,9 +114,9 @@ async fn list(session: &mut Session, listing: &Listing, reverse: bool) -> Result
         let name = decode_key(row.try_get(0)?)?.name().to_owned();
         if index == usize::from(limit) {
             page.next = Some(name);
-        } else if row.try_get(1)? {
+        } else if row.try_get::<_, Option<&[u8]>>(1)?.is_some_and(|it| is_unexpired(it, now_ms)) {
             page.keys.push(name);
         }
     }
-    Ok(page)
+    Ok(Reply::Keys(page))
 }

@@ -14,7 +14,10 @@ use crate::session::Session;
 pub(crate) const FIRST_SCHEMA: i32 = 13;
 /// From here on it is the cluster's version that shuts programs out.
 pub(crate) const VERSIONED_SCHEMA: i32 = 14;
-const MIGRATIONS: [(i32, &str); 1] = [(14, include_str!("../../sql/migrations/14.sql"))];
+const MIGRATIONS: [(i32, &str); 2] = [
+    (14, include_str!("../../sql/migrations/14.sql")),
+    (15, include_str!("../../sql/migrations/15.sql")),
+];
 
 /// By way of JSON, since the first schema lacks the columns.
 const SURVEY: &str = "select coalesce((columns ->> 'cluster_version')::integer, 19) as version, \

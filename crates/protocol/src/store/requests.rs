@@ -128,6 +128,11 @@ pub enum MetaRequest {
     },
     /// As [`Self::Renew`]. Only [`Self::shortened`] makes one.
     Heartbeat(Heartbeat),
+    /// Moves [the expiry horizon](crate::membership::View::expired_before_ms) on. → [`Reply::View`]
+    AdvanceExpiry {
+        /// By the caller's clock.
+        now_ms: u64,
+    },
 }
 
 impl Request {
@@ -135,6 +140,10 @@ impl Request {
     pub fn version(&self) -> ClusterVersion {
         match self {
             Self::Meta(request) => request.version(),
+            Self::Records(
+                _,
+                RecordRequest::ForgetExpired { .. } | RecordRequest::ListUnexpired { .. },
+            ) => ClusterVersion::EXPIRY,
             Self::Journal(..) | Self::Records(..) => ClusterVersion::UNVERSIONED,
         }
     }
@@ -144,6 +153,7 @@ impl MetaRequest {
     /// The first cluster version that has this request.
     pub fn version(&self) -> ClusterVersion {
         match self {
+            Self::AdvanceExpiry { .. } => ClusterVersion::EXPIRY,
             Self::Heartbeat(_) => ClusterVersion::HEARTBEATS,
             Self::RaiseVersionFloor { .. } => ClusterVersion::BASE,
             _ => ClusterVersion::UNVERSIONED,
@@ -264,6 +274,22 @@ pub enum RecordRequest {
         /// In rising order.
         slots: Vec<u16>,
     },
+    /// As [`Self::ForgetIds`], for users' keys that have [expired](crate::expiry).
+    ForgetExpired {
+        /// Only those whose deadlines are before this.
+        before_ms: u64,
+        /// From the page before, if any.
+        cursor: Option<Value>,
+    },
+    /// As [`Self::List`] or [`Self::ListReverse`], less the keys that have expired.
+    ListUnexpired {
+        /// Which page.
+        listing: Listing,
+        /// Which way.
+        reverse: bool,
+        /// The last deadline that has passed.
+        now_ms: u64,
+    },
 }
 
 impl RecordRequest {
@@ -284,7 +310,9 @@ impl RecordRequest {
             | Self::Scan { .. }
             | Self::List(_)
             | Self::ListReverse(_)
-            | Self::ForgetIds { .. } => (&[], &[]),
+            | Self::ListUnexpired { .. }
+            | Self::ForgetIds { .. }
+            | Self::ForgetExpired { .. } => (&[], &[]),
         };
         keys.iter().chain(images.iter().map(|image| &image.key))
     }

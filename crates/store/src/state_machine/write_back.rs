@@ -9,6 +9,7 @@
 
 use std::ops::Range;
 
+use leaseflow_protocol::expiry::deadline_of;
 use leaseflow_protocol::store::{RecordRequest, Reply, Request};
 use leaseflow_protocol::{Extras, FencingToken, Key, Lines, Stamp, Tenure, Version};
 use postcard::take_from_bytes;
@@ -46,6 +47,7 @@ struct Image {
     key: Key,
     token: FencingToken,
     has_value: bool,
+    expires: bool,
     /// In the slice's bytes.
     operand: Range<usize>,
 }
@@ -127,7 +129,8 @@ impl Slice {
         self.bytes = encode_after(std::mem::take(&mut self.bytes), &(false, Stamp(token, version)));
         self.bytes.extend_from_slice(&after_key[..after_key.len() - rest.len()]);
         let operand = start..self.bytes.len();
-        self.images.push(Image { key, token, has_value: value.is_some(), operand });
+        let expires = deadline_of(key.space(), value).is_some();
+        self.images.push(Image { key, token, has_value: value.is_some(), expires, operand });
         Some(rest)
     }
 }
@@ -146,8 +149,8 @@ impl Applier {
             return Some(Ok(Outcome::KeyRange(Box::new(key_range.clone()))));
         }
         let mut grants = self.leader.as_mut().map(|leader| &mut leader.grants);
-        for Image { key, token, has_value, operand } in &*images {
-            let may_create = records.admit(key, *token, *has_value);
+        for Image { key, token, has_value, expires, operand } in &*images {
+            let may_create = records.admit(key, *token, *has_value, *expires);
             bytes[operand.start] = may_create.into();
             grants.iter_mut().for_each(|grants| grants.handle_merged(key, *token, may_create));
         }

@@ -111,7 +111,12 @@ fn digest_of_rules(version: ClusterVersion) -> String {
 
 #[test]
 fn the_first_tables_and_the_meta_shards_rules_in_each_version_never_change() {
-    let digests = [(19, "fb0606692b717ff5"), (20, "f448b30581b56e54"), (21, "f66f76bcd5f3e126")];
+    let digests = [
+        (19, "fb0606692b717ff5"),
+        (20, "f448b30581b56e54"),
+        (21, "f66f76bcd5f3e126"),
+        (22, "52c4ad4738cf62ba"),
+    ];
     assert_eq!(ClusterVersion(digests[digests.len() - 1].0), ClusterVersion::NEWEST);
     assert_eq!(
         digests.map(|(version, _)| digest_of_rules(ClusterVersion(version))),

@@ -282,6 +282,9 @@ impl Router {
         let listing = match &request {
             Request::Records(_, RecordRequest::List(listing)) => Some((listing.limit, false)),
             Request::Records(_, RecordRequest::ListReverse(listing)) => Some((listing.limit, true)),
+            Request::Records(_, RecordRequest::ListUnexpired { listing, reverse, .. }) => {
+                Some((listing.limit, *reverse))
+            }
             _ => None,
         };
         let sweeping = self.sweep(root, Arc::new(Command::Serve(request)), KeyPlace::default());

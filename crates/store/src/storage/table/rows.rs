@@ -8,6 +8,7 @@ use std::io;
 use std::ops::Range;
 
 use leaseflow_machines::Records;
+use leaseflow_protocol::expiry::split_deadline;
 use leaseflow_protocol::{AfterImage, Key, Record, Space, Stamp};
 use smallvec::SmallVec;
 
@@ -23,6 +24,9 @@ pub(crate) type RowKey = SmallVec<[u8; 64]>;
 pub(crate) fn is_obsolete_row(row_key: &[u8], row: &[u8], records: &Records) -> bool {
     // Most rows are passed over without being copied.
     let may_be = match postcard::from_bytes::<(bool, Stamp, Option<&[u8]>)>(row) {
+        Ok((_, _, Some(value))) if row_key.starts_with(&[Space::User as u8]) => {
+            split_deadline(value).is_some_and(|(at_ms, _)| at_ms < records.expired_before_ms())
+        }
         Ok((_, _, Some(_))) if records.ids_forgotten_before_ms() == 0 => false,
         Ok((_, _, Some(_))) => row_key.starts_with(&[Space::Id as u8]),
         Ok((_, _, None)) => true,
