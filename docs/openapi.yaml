@@ -58,7 +58,7 @@ paths:
                   result: {}
                   writes:
                     type: array
-                    items: { type: object, properties: { key: { type: string }, value: {}, deleted: { const: true } } }
+                    items: { type: object, properties: { key: { type: string }, sortKey: { $ref: "#/components/schemas/SortKey" }, value: {}, deleted: { const: true } } }
                   events:
                     type: array
                     items: { type: object, properties: { topic: { type: string }, value: {} } }
@@ -198,6 +198,7 @@ paths:
       operationId: get
       x-scope: read
       summary: A strictly serializable read
+      description: A sorted collection is refused, with `bad_request`.
       parameters:
         - $ref: "#/components/parameters/Key"
         - $ref: "#/components/parameters/Timeout"
@@ -206,6 +207,44 @@ paths:
           description: The key has a value.
           content: { application/json: { schema: { $ref: "#/components/schemas/Pair" } } }
         "404": { $ref: "#/components/responses/Absent" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/ranges/{key}:
+    post:
+      operationId: range
+      x-scope: read
+      summary: A strictly serializable read of a range of a sorted collection
+      parameters:
+        - $ref: "#/components/parameters/Key"
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                from: { $ref: "#/components/schemas/SortKey", description: Inclusive. }
+                to: { $ref: "#/components/schemas/SortKey", description: Exclusive. }
+                prefix: { $ref: "#/components/schemas/SortKey" }
+                after: { $ref: "#/components/schemas/SortKey", description: The `next` of the page before. }
+                reverse: { type: boolean, default: false }
+                limit: { type: integer, minimum: 1, maximum: 1000, default: 100 }
+      responses:
+        "200":
+          description: It has `next` if it is full. A key with a plain value is refused.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entries]
+                properties:
+                  entries:
+                    type: array
+                    items:
+                      type: object
+                      required: [key, value]
+                      properties: { key: { $ref: "#/components/schemas/SortKey" }, value: {} }
+                  next: { $ref: "#/components/schemas/SortKey" }
         default: { $ref: "#/components/responses/NoOutcome" }
 
   /v1/leases/{key}:
@@ -439,6 +478,20 @@ paths:
       requestBody: { $ref: "#/paths/~1v1~1dry-runs~1%7Bname%7D/post/requestBody" }
       responses:
         "200": { $ref: "#/paths/~1v1~1dry-runs~1%7Bname%7D/post/responses/200" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/by-name/ranges:
+    post:
+      operationId: rangeByName
+      x-scope: read
+      summary: As `range`, with the name where no proxy rewrites it
+      parameters:
+        - $ref: "#/components/parameters/Name"
+        - $ref: "#/components/parameters/Target"
+        - $ref: "#/components/parameters/Timeout"
+      requestBody: { $ref: "#/paths/~1v1~1ranges~1%7Bkey%7D/post/requestBody" }
+      responses:
+        "200": { $ref: "#/paths/~1v1~1ranges~1%7Bkey%7D/post/responses/200" }
         default: { $ref: "#/components/responses/NoOutcome" }
 
   /v1/by-name/outcomes:
@@ -815,16 +868,26 @@ components:
           type: array
           minItems: 1
           items: { type: string, pattern: "^(monitor|read|run|run:.+|consume|consume:.+|deploy|admin)$" }
+    SortKey:
+      type: array
+      minItems: 1
+      maxItems: 8
+      items: { type: [string, number] }
     Pair:
       type: object
       required: [key, value]
       properties:
+        sortKey: { $ref: "#/components/schemas/SortKey", description: "In an export, for an entry of a collection." }
         key: { type: string }
         value: {}
     KeyPage:
       type: object
       required: [keys, next]
       properties:
+        collections:
+          description: With `values`, those of the keys that are sorted collections, if any are. Their values are null.
+          type: array
+          items: { type: string }
         keys: { $ref: "#/components/schemas/Names" }
         values: { type: array, description: "If they were asked for, one for each key." }
         next: { type: [string, "null"] }

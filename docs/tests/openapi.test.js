@@ -116,6 +116,8 @@ test("answers fit their descriptions", async () => {
   await expect(200, "POST /v1/topics/news/ack", { body: '{"ids": ["unknown"]}' });
   await expect(200, "GET /v1/keys/a");
   await expect(404, "GET /v1/keys/absent");
+  await expect(200, "POST /v1/ranges/absent");
+  await expect(400, "POST /v1/by-name/ranges?name=a", { body: '{"limit": 1}' });
   await expect(200, "GET /v1/keys");
   await expect(200, "GET /v1/keys?prefix=&start=a&limit=1");
   await expect(200, "GET /v1/keys?reverse=true&values=true");

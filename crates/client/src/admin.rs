@@ -17,7 +17,7 @@ use leaseflow_protocol::limits::{EVENTS_PER_CALL_MAX, LISTING_KEYS_MAX};
 use leaseflow_protocol::membership::{DeploymentId, View};
 use leaseflow_protocol::overview::Overview;
 use leaseflow_protocol::upgrade::Upgrade;
-use leaseflow_protocol::{item_texts, member_text};
+use leaseflow_protocol::{Tag, item_texts, member_text};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder, Response};
@@ -103,14 +103,23 @@ impl Client {
 
     /// A page of any listing, as long as it can be unless `query` has a limit. If that asks for
     /// values, there is one for each key.
+    /// A collection has no JSON: its value is only [its tag](leaseflow_protocol::collection::is_collection).
     pub async fn list(&self, query: &KeyQuery) -> Result<(KeyPage, Vec<Value>), Error> {
         let query = KeyQuery { limit: query.limit.or(Some(LISTING_KEYS_MAX)), ..query.clone() };
         let response =
             self.request(Method::GET, &format!("/v1/keys?{}", query_of(query)), "").await?;
         let body = body::whole(response, self.timeout).await?;
-        let page = serde_json::from_slice(&body).map_err(unreadable)?;
+        let page: KeyPage = serde_json::from_slice(&body).map_err(unreadable)?;
+        let collections: Vec<String> =
+            serde_json::from_slice(member_text(&body, "collections").unwrap_or(b"[]"))
+                .map_err(unreadable)?;
         let values = item_texts(member_text(&body, "values").unwrap_or_default());
-        Ok((page, values.map(Value::from).collect()))
+        let tagged = |(value, name)| match collections.contains(name) {
+            true => Value::from(&[Tag::Collection as u8][..]),
+            false => Value::from(value),
+        };
+        let values = values.zip(&page.keys).map(tagged).collect();
+        Ok((page, values))
     }
 
     /// One worker's state, and its view of the others.

@@ -2,7 +2,10 @@
 //!
 //! Clients' bytes are decoded only as an [`Operation`], so they cannot name any of the rest.
 
-use leaseflow_protocol::request::Operation;
+use leaseflow_protocol::collection::is_collection;
+use leaseflow_protocol::request::{Operation, Problem};
+use leaseflow_protocol::restore::{Batch, Kind, RestoreStep};
+use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{Id, Value};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +21,8 @@ pub enum Command {
     DryRun(String, Value),
     /// One encoded step in the delivery of events and timers. Answered by `Found`.
     Queue(Value),
+    /// Reads a range of a collection, with options in JSON. Answered by `Found`, and only over HTTP.
+    Range(String, Value),
 }
 
 impl From<Operation> for Command {
@@ -36,7 +41,7 @@ impl Command {
             )
             | Self::Timer(workflow, arguments, _)
             | Self::DryRun(workflow, arguments) => Some((workflow, arguments)),
-            Self::Client(_) | Self::Queue(_) => None,
+            Self::Client(_) | Self::Queue(_) | Self::Range(..) => None,
         }
     }
 
@@ -49,7 +54,7 @@ impl Command {
         match self {
             Self::Client(operation) => operation.dated_id(),
             Self::Timer(.., id) => Some(id),
-            Self::DryRun(..) | Self::Queue(_) => None,
+            Self::DryRun(..) | Self::Queue(_) | Self::Range(..) => None,
         }
     }
 
@@ -57,12 +62,29 @@ impl Command {
         match self {
             Self::Client(operation) => operation.dated_id_mut(),
             Self::Timer(.., id) => Some(id),
-            Self::DryRun(..) | Self::Queue(_) => None,
+            Self::DryRun(..) | Self::Queue(_) | Self::Range(..) => None,
         }
     }
 
     pub(crate) fn is_repeatable(&self) -> bool {
-        self.id().is_some() || matches!(self, Self::Client(it) if it.is_repeatable())
+        match self {
+            Self::Client(operation) => operation.is_repeatable(),
+            Self::Timer(..) | Self::Range(..) => true,
+            Self::DryRun(..) | Self::Queue(_) => false,
+        }
+    }
+
+    /// Refuses what other nodes of a cluster at `version` might not understand.
+    pub(crate) fn check_version(&self, version: ClusterVersion) -> Result<(), Problem> {
+        let collections = || version.require(ClusterVersion::COLLECTIONS, "a sorted collection");
+        match self {
+            Self::Range(..) => collections(),
+            Self::Client(Operation::RestoreStep(RestoreStep::Load {
+                batch: Batch { kind: Kind::Keys | Kind::Pages, pairs },
+                ..
+            })) if pairs.iter().any(|(_, value)| is_collection(value)) => collections(),
+            _ => Ok(()),
+        }
     }
 
     pub(crate) fn is_bulk(&self) -> bool {
@@ -77,6 +99,7 @@ impl Command {
                 workflow.len() + arguments.len()
             }
             Self::Queue(step) => step.len(),
+            Self::Range(name, options) => name.len() + options.len(),
         };
         Operation::OVERHEAD_BYTES + contents + self.id().map_or(0, str::len)
     }

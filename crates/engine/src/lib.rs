@@ -23,7 +23,7 @@
 //! | `peers` | What workers say to each other, and the way round a broken link |
 //! | `placement` | Advice on where keys and work should meet |
 //! | `execute` | Running workflows on copies of their keys, on any thread |
-//! | `layers` | Counters and queues, made of plain keys |
+//! | `layers` | Collections, counters and queues, made of plain keys |
 //! | `transaction` | One run's reads and writes, which is all that a layer sees |
 //! | `health` | Who is sick: another worker, a record group, or this worker's way to the store |
 //! | `recovery`, `membership` | Other tenures' journals, and our own heartbeats. They outlast a tenure. |
@@ -66,6 +66,7 @@ pub use config::Config;
 pub use engine::Engine;
 pub use execute::{Executed, Part};
 pub use ids::Ticket;
+pub use layers::collections::{collection_of_page, entries_in};
 pub use layers::counters::Split;
 pub use layers::queues::{Waiting, batches_of_queues, is_backed_up, is_outbox, messages_in};
 pub use peers::Envelope;

@@ -1,6 +1,7 @@
 //! A command, checked and ready for the engine.
 
 use leaseflow_protocol::access::Bearer;
+use leaseflow_protocol::collection::{Entry, Range, is_collection};
 use leaseflow_protocol::id::{is_id, is_placeholder, unquoted};
 use leaseflow_protocol::limits::{
     ARGUMENTS_BYTES_MAX, ID_BYTES_MAX, IMPORT_BYTES_MAX, IMPORT_KEYS_MAX, KEY_BYTES_MAX,
@@ -16,6 +17,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::command::Command::{self, Client};
 use crate::decision::Decision;
 use crate::ids::Priority;
+use crate::layers::collections::{collection_of_page, is_sound_page};
 use crate::layers::queues::{self, QueueStep, Sender};
 
 /// An id dated further ahead than this is surely a mistake, and would outstay the window.
@@ -71,7 +73,7 @@ impl Submission {
             keys.truncate(WORKFLOW_KEYS_CEILING);
         }
         match &command {
-            Client(Operation::Get { key }) => {
+            Client(Operation::Get { key }) | Command::Range(key, _) => {
                 check_size("the key", key.len(), KEY_BYTES_MAX)?;
                 keys.push(Key::user(key));
             }
@@ -204,7 +206,12 @@ fn shape_hash(workflow: u64, command: &Command) -> u16 {
 fn check_contents(command: &Command) -> Result<(), Problem> {
     command.id().map(check_id).transpose()?;
     match command {
-        Client(Operation::Import { pairs, .. }) => check_import(pairs),
+        Client(Operation::Import { pairs, .. }) => {
+            check_import(pairs, |entry| Entry::from_import(entry).is_some())
+        }
+        Command::Range(_, options) => Range::parse(options)
+            .map(drop)
+            .map_err(|misuse| Problem::new(Code::BadRequest, misuse.to_string_lossy())),
         Client(Operation::Restore { pairs, .. }) => {
             check_batch(pairs)?;
             pairs.iter().try_for_each(|(id, outcome)| check_outcome(id, outcome))
@@ -218,7 +225,8 @@ fn check_contents(command: &Command) -> Result<(), Problem> {
 pub fn check_restorable(Batch { kind, pairs }: &Batch) -> Result<(), Problem> {
     check_batch(pairs)?;
     let prefix = match kind {
-        Kind::Keys => return check_import(pairs),
+        Kind::Keys => return check_import(pairs, is_sound_page),
+        Kind::Pages => return pairs.iter().try_for_each(|(name, page)| check_page(name, page)),
         Kind::Ids => return pairs.iter().try_for_each(|(id, outcome)| check_outcome(id, outcome)),
         Kind::Markers => "t/",
         Kind::Chunks => "c/",
@@ -227,6 +235,13 @@ pub fn check_restorable(Batch { kind, pairs }: &Batch) -> Result<(), Problem> {
         |name: &str, value| name.starts_with(prefix) && queues::check_restored(name, value);
     let unfit = pairs.iter().find(|(name, value)| !is_fit(name, value));
     unfit.map_or(Ok(()), |(name, _)| Err(damaged(&format!("the key {name:?}"))))
+}
+
+fn check_page(name: &str, page: &[u8]) -> Result<(), Problem> {
+    let is_named = collection_of_page(name).is_some_and(|it| it.len() <= KEY_BYTES_MAX);
+    (is_named && is_sound_page(page))
+        .then_some(())
+        .ok_or_else(|| damaged(&format!("the page {name:?}")))
 }
 
 fn check_outcome(id: &str, stored: &[u8]) -> Result<(), Problem> {
@@ -268,11 +283,18 @@ fn check_batch(pairs: &[(String, Value)]) -> Result<(), Problem> {
     check_size("the batch", import_bytes(pairs), IMPORT_BYTES_MAX)
 }
 
-fn check_import(pairs: &[(String, Value)]) -> Result<(), Problem> {
+/// `is_sound` judges each value that is part of a collection.
+fn check_import(pairs: &[(String, Value)], is_sound: fn(&[u8]) -> bool) -> Result<(), Problem> {
     check_batch(pairs)?;
     for (name, value) in pairs {
         check_size("a key", name.len(), KEY_BYTES_MAX)?;
         check_size("a value", value.len(), VALUE_BYTES_CEILING)?;
+        if is_collection(value) {
+            is_sound(value)
+                .then_some(())
+                .ok_or_else(|| damaged(&format!("the collection {name:?}")))?;
+            continue;
+        }
         check_json(value).map_err(|error| {
             Problem::new(Code::BadRequest, format!("the value of {name:?} is not JSON: {error}"))
         })?;

@@ -32,6 +32,8 @@ pub enum Section {
     End(Ending),
     /// As many of the keys that hold events and timers.
     Queues(Vec<(String, Value)>),
+    /// As many pages of sorted collections. Their roots are among the keys.
+    Pages(Vec<(String, Value)>),
 }
 
 /// What a backup has besides keys and ids.

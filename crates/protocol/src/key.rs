@@ -32,11 +32,13 @@ pub enum Space {
     Escrow = b'p',
     /// Events and timers, and the queues that they wait in.
     Queue = b'q',
+    /// The pages of sorted collections, but for their roots.
+    Page = b's',
 }
 
 impl Space {
     /// Every space.
-    pub const ALL: [Self; 4] = [Self::User, Self::Id, Self::Escrow, Self::Queue];
+    pub const ALL: [Self; 5] = [Self::User, Self::Id, Self::Escrow, Self::Page, Self::Queue];
 
     #[inline]
     fn from_tag(tag: u8) -> Option<Self> {

@@ -10,6 +10,7 @@ pub mod advice;
 pub mod backup;
 pub mod batch;
 mod bytes;
+pub mod collection;
 pub mod compat;
 pub mod expiry;
 pub mod failure;

@@ -47,3 +47,18 @@ pub const TOPIC_BYTES_MAX: usize = 128;
 pub const TIMER_DELAY_MS_MAX: u64 = 3653 * 24 * 3600 * 1000;
 /// Events that one call may receive or acknowledge.
 pub const EVENTS_PER_CALL_MAX: usize = 10_000;
+/// Items in a sort key.
+pub const SORT_KEY_ITEMS_MAX: usize = 8;
+/// The length of a sort key, as JSON.
+pub const SORT_KEY_BYTES_MAX: usize = 512;
+/// The same, together with its value.
+pub const COLLECTION_ENTRY_BYTES_MAX: usize = 1024;
+/// Entries that a range gives unless it has a limit of its own.
+pub const RANGE_ENTRIES_DEFAULT: usize = 100;
+/// The highest such limit.
+pub const RANGE_ENTRIES_MAX: usize = 1000;
+/// Puts and deletes of entries in one workflow.
+pub const WORKFLOW_ENTRY_WRITES_MAX: usize = 10_000;
+/// Pages of collections that one workflow may touch. The longest range fits, even if each of its
+/// entries is alone in a leaf, and that in its parent and grandparent.
+pub const WORKFLOW_PAGES_MAX: usize = 4096;

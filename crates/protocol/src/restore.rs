@@ -68,6 +68,8 @@ pub enum Kind {
     Markers,
     /// Events and timers. Those that are due may run as soon as they are loaded.
     Chunks,
+    /// Pages of sorted collections.
+    Pages,
 }
 
 impl Kind {
@@ -76,6 +78,7 @@ impl Kind {
         match self {
             Self::Keys => Some(Space::User),
             Self::Ids => Some(Space::Id),
+            Self::Pages => Some(Space::Page),
             Self::Markers | Self::Chunks => None,
         }
     }

@@ -12,6 +12,8 @@ pub enum Tag {
     SplitCounter = 0,
     /// JSON with a deadline.
     Expiring = 1,
+    /// The root page of a sorted collection. In an import, one of its entries.
+    Collection = 2,
 }
 
 impl Tag {

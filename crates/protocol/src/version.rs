@@ -31,6 +31,8 @@ impl ClusterVersion {
     pub const HEARTBEATS: Self = Self(21);
     /// A value may have a deadline.
     pub const EXPIRY: Self = Self(22);
+    /// There are sorted collections, and a space for their pages.
+    pub const COLLECTIONS: Self = Self(22);
     /// The last of these.
     pub const NEWEST: Self = Self(22);
 

@@ -4,6 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::collection::{Entry, Misuse, Range, SortKey};
 use crate::failure::Failure;
 use crate::limits::TOPIC_BYTES_MAX;
 use crate::membership::DeploymentId;
@@ -37,7 +38,8 @@ impl fmt::Debug for Secret {
     }
 }
 
-/// The transaction cannot go on, and knows why. User code must not be able to catch this.
+/// The transaction cannot go on, and knows why. User code must not be able to catch this, unless
+/// it is a [misuse](Transaction::take_misuse).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stop;
 
@@ -71,6 +73,17 @@ pub trait Transaction {
         Ok(Ok(taken as u64))
     }
 
+    /// Makes a call on the sorted collection `name`, and gives its result as JSON, if it has one.
+    fn sorted(&mut self, _name: &str, _call: SortedCall) -> Result<Option<Value>, Stop> {
+        Err(Stop)
+    }
+
+    /// After a [`Stop`], the rule that the call broke, if that is why. The call then had no effects.
+    /// The runner throws that as an exception, and the transaction may go on.
+    fn take_misuse(&mut self) -> Option<Misuse> {
+        None
+    }
+
     /// Replaces the default limits on the number of keys, and the sizes of names and values.
     fn set_limits(&mut self, _keys: usize, _key_bytes: usize, _value_bytes: usize) {}
 
@@ -100,6 +113,21 @@ pub trait Transaction {
     fn schedule(&mut self, _timer: Schedule<'_>) -> Result<Scheduled, Stop> {
         Err(Stop)
     }
+}
+
+/// What a workflow can do with a sorted collection.
+#[derive(Clone, Debug)]
+pub enum SortedCall {
+    /// Only checks that the key holds nothing else, as every call does.
+    Open,
+    /// Gives an entry's value.
+    Get(SortKey),
+    /// Adds an entry, or replaces it.
+    Put(Entry),
+    /// Removes an entry, if it exists.
+    Delete(SortKey),
+    /// Gives `{ entries, next }`.
+    Range(Range),
 }
 
 /// A workflow to run later.

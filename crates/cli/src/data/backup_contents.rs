@@ -12,8 +12,9 @@ use std::thread;
 use anyhow::{Context, Result};
 use futures::TryStreamExt;
 use leaseflow_client::Download;
-use leaseflow_engine::{batches_of_queues, check_restorable};
+use leaseflow_engine::{batches_of_queues, check_restorable, entries_in};
 use leaseflow_protocol::backup::{self, Ending, Reader, Section};
+use leaseflow_protocol::collection::is_collection;
 use leaseflow_protocol::restore::{Batch, Kind};
 
 use crate::terminal::time;
@@ -39,6 +40,7 @@ impl<R: Read> Batches<R> {
             match self.reader.section()? {
                 Section::Keys(pairs) => self.ready.push_back(Batch { kind: Kind::Keys, pairs }),
                 Section::Ids(pairs) => self.ready.push_back(Batch { kind: Kind::Ids, pairs }),
+                Section::Pages(pairs) => self.ready.push_back(Batch { kind: Kind::Pages, pairs }),
                 Section::Queues(pairs) => {
                     self.ready.extend(batches_of_queues(pairs).context("an outbox is damaged")?);
                 }
@@ -53,6 +55,12 @@ impl<R: Read> Batches<R> {
     pub(crate) fn into_ending(self) -> Ending {
         self.ending.expect("the batches stop only at the end")
     }
+}
+
+/// Each entry of a collection counts as a key, as it does in an import.
+pub(crate) fn keys_in(batch: &Batch) -> usize {
+    let count = |value: &[u8]| if is_collection(value) { entries_in(value).count() } else { 1 };
+    batch.pairs.iter().map(|(_, value)| count(value)).sum()
 }
 
 /// What is in a backup that is whole.
@@ -71,7 +79,7 @@ impl Contents {
         while let Some(batch) = batches.next()? {
             check_restorable(&batch).map_err(|problem| anyhow::anyhow!(problem.message))?;
             match batch.kind {
-                Kind::Keys => keys += batch.pairs.len(),
+                Kind::Keys | Kind::Pages => keys += keys_in(&batch),
                 Kind::Ids => ids += batch.pairs.len(),
                 Kind::Markers | Kind::Chunks => {}
             }
@@ -101,7 +109,7 @@ impl Contents {
             let Ok(batch) = old.next() else { return Ok(self.keys == 0) };
             let Some(batch) = batch else { break };
             match batch.kind {
-                Kind::Keys => keys += batch.pairs.len(),
+                Kind::Keys | Kind::Pages => keys += keys_in(&batch),
                 Kind::Ids => ids += batch.pairs.len(),
                 Kind::Markers | Kind::Chunks => {}
             }

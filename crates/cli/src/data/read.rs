@@ -5,6 +5,7 @@ use std::io::{BufWriter, Write};
 use anyhow::{Context, Result};
 use futures::TryStreamExt;
 use leaseflow_client::KeyQuery;
+use leaseflow_protocol::collection::is_collection;
 use leaseflow_protocol::limits::LISTING_KEYS_MAX;
 
 use crate::output;
@@ -67,6 +68,9 @@ pub(crate) async fn keys(args: KeysArgs) -> Result<()> {
         for (index, key) in page.keys.iter().enumerate() {
             let name = serde_json::to_string(key)?;
             match values.get(index) {
+                Some(value) if is_collection(value) => {
+                    writeln!(out, r#"{{"key":{name},"collection":true}}"#)?;
+                }
                 Some(value) => {
                     let value = String::from_utf8(leaseflow_protocol::on_one_line(value))?;
                     writeln!(out, r#"{{"key":{name},"value":{value}}}"#)?;

@@ -39,6 +39,9 @@ impl Coordinator {
         {
             return self.reply(Origin::Client(ticket), Answer::Refused(problem));
         }
+        if let Err(problem) = submission.command.check_version(self.cx.view.version) {
+            return self.reply(Origin::Client(ticket), Answer::Refused(problem));
+        }
         let (timeout_ms, submission) = (submission.timeout_ms, Arc::new(submission));
         let task = Task {
             submission,
@@ -323,7 +326,7 @@ impl Coordinator {
         let is_optional = |key: &Key| match key.space() {
             Space::Queue => true,
             Space::Id => !job.task.submission.keys.contains(key),
-            Space::User | Space::Escrow => false,
+            Space::User | Space::Escrow | Space::Page => false,
         };
         !outage.lost().is_empty()
             && job.diversions < DIVERSIONS_MAX

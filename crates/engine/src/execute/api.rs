@@ -1,12 +1,15 @@
 //! The `tx` that a workflow is given. It keeps to the limits, and takes each call to its layer.
 
+use leaseflow_protocol::collection::{Misuse, is_collection};
 use leaseflow_protocol::id::is_id;
 use leaseflow_protocol::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX, WORKFLOW_KEYS_MAX};
-use leaseflow_protocol::workflow::{self, NotACounter, Schedule, Scheduled, Stop};
+use leaseflow_protocol::version::ClusterVersion;
+use leaseflow_protocol::workflow::{self, NotACounter, Schedule, Scheduled, SortedCall, Stop};
 use leaseflow_protocol::{Key, Space, Tenure, Value};
 use smallvec::SmallVec;
 
 use super::quoted_ids::stored_name;
+use crate::layers::collections::Collections;
 use crate::layers::counters::{Counters, read_whole, replace};
 use crate::layers::queues::{Posting, Sender};
 use crate::transaction::{Transaction, USUAL_KEYS};
@@ -15,6 +18,7 @@ pub(super) struct Api<'a, 'b> {
     keys: &'a mut Transaction<'b>,
     counters: &'a Counters<'a>,
     posting: Posting<'a>,
+    collections: Collections,
     /// The keys that the workflow has named, which is what its limit counts.
     named: SmallVec<[Key; USUAL_KEYS]>,
     keys_max: usize,
@@ -27,11 +31,13 @@ impl<'a, 'b> Api<'a, 'b> {
         keys: &'a mut Transaction<'b>,
         counters: &'a Counters<'a>,
         sender: Sender<'a>,
+        version: ClusterVersion,
     ) -> Self {
         Self {
             keys,
             counters,
             posting: Posting::new(sender),
+            collections: Collections::new(version),
             named: SmallVec::new(),
             keys_max: WORKFLOW_KEYS_MAX,
             key_bytes_max: KEY_BYTES_MAX,
@@ -40,8 +46,25 @@ impl<'a, 'b> Api<'a, 'b> {
     }
 
     /// For a run that commits: writes what the layers have kept back. Says whether there was room.
-    pub(super) fn finish(self, tenure: Tenure) -> Result<bool, Stop> {
-        self.posting.finish(self.keys, tenure)
+    pub(super) fn finish(mut self, tenure: Tenure) -> Result<bool, Stop> {
+        // Both go on past the other's miss, so that their keys are gathered together.
+        let flushed = self.flush();
+        flushed.and(self.posting.finish(self.keys, tenure))
+    }
+
+    /// For a run whose writes are to be discarded.
+    pub(super) fn abandon(self) {
+        self.keys.miss_unseen_writes();
+    }
+
+    /// Writes the pages of its collections, of which there may prove to be too many.
+    pub(super) fn flush(&mut self) -> Result<(), Stop> {
+        self.collections.flush(self.keys)
+    }
+
+    fn check_plain(&mut self, key: &str) -> Result<(), Stop> {
+        self.check_key(key)?;
+        self.collections.check_plain(self.keys, key)
     }
 
     fn check_key(&mut self, key: &str) -> Result<(), Stop> {
@@ -56,16 +79,26 @@ impl<'a, 'b> Api<'a, 'b> {
 
 impl workflow::Transaction for Api<'_, '_> {
     fn get(&mut self, key: &str) -> Result<Option<Value>, Stop> {
-        self.check_key(key)?;
-        read_whole(self.keys, key)
+        self.check_plain(key)?;
+        // A guess may be any other key's value.
+        Ok(read_whole(self.keys, key)?.filter(|value| !is_collection(value)))
     }
 
     fn set(&mut self, key: &str, value: Option<Value>) -> Result<(), Stop> {
-        self.check_key(key)?;
+        self.check_plain(key)?;
         let bytes = value.as_ref().map_or(0, |value| value.len());
         self.keys.check("bytes in a value", bytes, self.value_bytes_max)?;
         replace(self.keys, key, value);
         Ok(())
+    }
+
+    fn sorted(&mut self, name: &str, call: SortedCall) -> Result<Option<Value>, Stop> {
+        self.check_key(name)?;
+        self.collections.call(self.keys, name, call)
+    }
+
+    fn take_misuse(&mut self) -> Option<Misuse> {
+        self.keys.take_misuse()
     }
 
     fn set_limits(&mut self, keys: usize, key_bytes: usize, value_bytes: usize) {
@@ -77,12 +110,12 @@ impl workflow::Transaction for Api<'_, '_> {
     }
 
     fn add(&mut self, key: &str, amount: u64) -> Result<Result<(), NotACounter>, Stop> {
-        self.check_key(key)?;
+        self.check_plain(key)?;
         Ok(self.counters.count(self.keys, key, amount.into())?.map(drop))
     }
 
     fn take(&mut self, key: &str, amount: u64) -> Result<Result<u64, NotACounter>, Stop> {
-        self.check_key(key)?;
+        self.check_plain(key)?;
         Ok(self.counters.count(self.keys, key, -i128::from(amount))?.map(|change| -change as u64))
     }
 

@@ -3,14 +3,16 @@
 use std::collections::BTreeMap;
 
 use leaseflow_protocol::Value;
+use leaseflow_protocol::collection::{Misuse, SortKey};
 use leaseflow_protocol::request::Outcome;
-use leaseflow_protocol::workflow::{Schedule, Scheduled, Stop, Transaction};
+use leaseflow_protocol::workflow::{Schedule, Scheduled, SortedCall, Stop, Transaction};
 use serde_json::json;
 
 /// All that a workflow has done to a transaction, whose writes the caller then discards.
 #[derive(Default)]
 pub(super) struct Effects {
-    writes: BTreeMap<String, Option<Value>>,
+    /// By key, and for an entry by sort key.
+    writes: BTreeMap<(String, Option<SortKey>), Option<Value>>,
     events: Vec<String>,
     timers: Vec<String>,
 }
@@ -30,10 +32,18 @@ impl Effects {
     pub(super) fn describe(self, outcome: &Outcome) -> Value {
         let ending = match outcome {
             Outcome::Committed { result } => {
-                let write = |(key, value): (&String, &Option<Value>)| match value {
-                    Some(value) => format!(r#"{{"key":{},"value":{}}}"#, json!(key), text(value)),
-                    None => format!(r#"{{"key":{},"deleted":true}}"#, json!(key)),
-                };
+                let write =
+                    |((key, sort_key), value): (&(String, Option<SortKey>), &Option<Value>)| {
+                        let sort_key = sort_key
+                            .as_ref()
+                            .map(|it| format!(r#","sortKey":{}"#, text(&it.to_json())));
+                        let place =
+                            format!(r#""key":{}{}"#, json!(key), sort_key.unwrap_or_default());
+                        match value {
+                            Some(value) => format!(r#"{{{place},"value":{}}}"#, text(value)),
+                            None => format!(r#"{{{place},"deleted":true}}"#),
+                        }
+                    };
                 let writes: Vec<_> = self.writes.iter().map(write).collect();
                 let [writes, events, timers] =
                     [writes, self.events, self.timers].map(|it| it.join(","));
@@ -59,8 +69,27 @@ impl Transaction for Recorder<'_> {
     }
 
     fn set(&mut self, key: &str, value: Option<Value>) -> Result<(), Stop> {
-        self.effects.writes.insert(key.to_owned(), value.clone());
-        self.transaction.set(key, value)
+        self.transaction.set(key, value.clone())?;
+        self.effects.writes.insert((key.to_owned(), None), value);
+        Ok(())
+    }
+
+    fn sorted(&mut self, name: &str, call: SortedCall) -> Result<Option<Value>, Stop> {
+        let result = self.transaction.sorted(name, call.clone())?;
+        let (key, value) = match call {
+            SortedCall::Put(entry) => {
+                let (key, value) = entry.into_parts();
+                (key, Some(value))
+            }
+            SortedCall::Delete(key) => (key, None),
+            _ => return Ok(result),
+        };
+        self.effects.writes.insert((name.to_owned(), Some(key)), value);
+        Ok(result)
+    }
+
+    fn take_misuse(&mut self) -> Option<Misuse> {
+        self.transaction.take_misuse()
     }
 
     fn chores(&self) -> usize {

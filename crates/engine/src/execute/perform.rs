@@ -12,11 +12,11 @@ use super::api::Api;
 use super::dry_run::Effects;
 use super::failure::record_if_failure;
 use super::quoted_ids::{adopt_outcome, stored_name, used_twin};
-use super::restore;
+use super::{direct, restore};
 use crate::command::Command::{self, Client};
 use crate::decision::Decision;
 use crate::ids::Priority;
-use crate::layers::counters::{Counters, read_whole, replace};
+use crate::layers::counters::Counters;
 use crate::layers::queues::{QueueStep, with_pin};
 use crate::submission::Submission;
 use crate::transaction::Transaction;
@@ -48,6 +48,20 @@ fn refuse_if_expired(command: &Command, window: IdWindow) -> Option<Answer> {
 }
 
 pub(super) fn perform(
+    submission: &Submission,
+    setting: (Tenure, &View),
+    counters: &Counters<'_>,
+    transaction: &mut Transaction<'_>,
+    runner: &mut dyn Runner,
+) -> Result<Answer, Stop> {
+    perform_as_spelled(submission, setting, counters, transaction, runner).or_else(|Stop| {
+        let problem = transaction.take_refusal().ok_or(Stop)?;
+        transaction.discard_writes();
+        Ok(Answer::Refused(problem))
+    })
+}
+
+fn perform_as_spelled(
     submission: &Submission,
     (tenure, view): (Tenure, &View),
     counters: &Counters<'_>,
@@ -99,7 +113,10 @@ fn perform_as_named(
             let reply = step.perform(transaction, submission.priority, view)?;
             return Ok(Answer::Found(Some(reply)));
         }
-        Client(Operation::Get { key }) => return Ok(Answer::Found(read_whole(transaction, key)?)),
+        Client(Operation::Get { key }) => return direct::get(key, view.version, transaction),
+        Command::Range(name, range) => {
+            return direct::range(name, range, view.version, transaction);
+        }
         Client(Operation::Outcome { .. }) => return Ok(Answer::Undecided),
         Client(Operation::Cancel { .. }) => {
             aborted("cancelled", "the id was cancelled before it ran".into())
@@ -108,8 +125,7 @@ fn perform_as_named(
             unreachable!("the coordinator takes it, and makes no run of it")
         }
         Client(Operation::Import { pairs, .. }) => {
-            pairs.iter().for_each(|(name, value)| replace(transaction, name, Some(value.clone())));
-            loaded()
+            direct::import(pairs, view.version, transaction).map(|()| loaded())?
         }
         Client(Operation::Restore { pairs, .. }) => {
             restore_ids(transaction, pairs).map(|()| loaded())?
@@ -127,13 +143,11 @@ fn perform_as_named(
             let invocation =
                 Invocation { workflow, arguments, now_unix_ms, seed, secret: submission.secret };
             if let Command::DryRun(..) = command {
-                return dry_run(submission, invocation, counters, transaction, runner);
+                return dry_run(submission, invocation, view, counters, transaction, runner);
             }
-            let mut api = Api::new(transaction, counters, submission.sender());
-            let ending = runner.run(invocation, &mut api);
-            if matches!(ending, Ending::Finished(Outcome::Committed { .. })) {
-                has_room = api.finish(tenure)?;
-            }
+            let api = Api::new(transaction, counters, submission.sender(), view.version);
+            let ending;
+            (ending, has_room) = run(invocation, tenure, api, runner);
             match outcome_of(ending, workflow, transaction)? {
                 Ok(outcome) => outcome,
                 Err(problem) => return Ok(Answer::Refused(problem)),
@@ -171,16 +185,41 @@ fn decide(
     Ok(Answer::Decided { outcome: decision.outcome, replayed: false })
 }
 
+/// Also says whether there was room for its events and timers.
+fn run(
+    invocation: Invocation<'_>,
+    tenure: Tenure,
+    mut api: Api<'_, '_>,
+    runner: &mut dyn Runner,
+) -> (Ending, bool) {
+    let ending = runner.run(invocation, &mut api);
+    match &ending {
+        Ending::Finished(Outcome::Committed { .. }) => {
+            return api
+                .finish(tenure)
+                .map_or((Ending::Stopped, true), |has_room| (ending, has_room));
+        }
+        Ending::Finished(Outcome::Aborted { code, .. }) if code != LIMIT_EXCEEDED => api.abandon(),
+        _ => {}
+    }
+    (ending, true)
+}
+
 fn dry_run(
     submission: &Submission,
     invocation: Invocation<'_>,
+    view: &View,
     counters: &Counters<'_>,
     transaction: &mut Transaction<'_>,
     runner: &mut dyn Runner,
 ) -> Result<Answer, Stop> {
     let mut effects = Effects::default();
-    let mut api = Api::new(transaction, counters, submission.sender());
-    let ending = runner.run(invocation, &mut effects.of(&mut api));
+    let mut api = Api::new(transaction, counters, submission.sender(), view.version);
+    let mut ending = runner.run(invocation, &mut effects.of(&mut api));
+    if matches!(ending, Ending::Finished(Outcome::Committed { .. })) && api.flush().is_err() {
+        ending = Ending::Stopped;
+    }
+    api.abandon();
     transaction.discard_writes();
     let outcome = outcome_of(ending, invocation.workflow, transaction)?;
     Ok(outcome.map_or_else(Answer::Refused, |it| Answer::Found(Some(effects.describe(&it)))))
@@ -194,7 +233,10 @@ fn outcome_of(
 ) -> Result<Result<Outcome, Problem>, Stop> {
     Ok(match ending {
         Ending::Finished(outcome) => Ok(outcome),
-        Ending::Stopped => Ok(aborted(LIMIT_EXCEEDED, transaction.passed_limit().ok_or(Stop)?)),
+        Ending::Stopped => Ok(match transaction.take_misuse() {
+            Some(uncaught) => aborted("exception", uncaught.to_string_lossy().into_owned()),
+            None => aborted(LIMIT_EXCEEDED, transaction.passed_limit().ok_or(Stop)?),
+        }),
         Ending::Refused(problem) => Err(problem),
         Ending::UnknownWorkflow => {
             let message = format!("no workflow named {workflow:?} is deployed");

@@ -10,10 +10,10 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 
 use super::api::Api;
-use crate::ids::{LineId, Priority};
+use crate::ids::Priority;
 use crate::layers::counters::{Counters, ESCROWS_MAX, Owner, Split, merge};
 use crate::layers::queues::Sender;
-use crate::transaction::{Cell, Counting, Transaction};
+use crate::transaction::{Cell, Transaction};
 
 const COUNTERS: [&str; 2] = ["fees", "budget"];
 /// Each miss teaches a run something, and there is only so much to learn.
@@ -93,24 +93,6 @@ impl workflow::Transaction for Keys {
     }
 }
 
-fn cell(key: Key, value: Option<Value>) -> Cell {
-    Cell {
-        line: LineId::default(),
-        key,
-        value,
-        writable: true,
-        carried_from: None,
-        is_contended: false,
-        original: None,
-        sequence_hint: None,
-        is_sequence_news: false,
-        counting: Counting::default(),
-        writes: 0,
-        record_bytes: 0,
-        before_image_bytes: 0,
-    }
-}
-
 impl Keys {
     fn store(&mut self, key: Key, value: Option<Value>) {
         match value {
@@ -132,7 +114,7 @@ impl Keys {
         for _ in 0..RUNS_MAX {
             let cell = |key: &Key| Cell {
                 is_contended: turn.is_contended,
-                ..cell(key.clone(), self.0.get(key).cloned())
+                ..Cell::held(key.clone(), self.0.get(key).cloned())
             };
             let mut cells: Vec<Cell> = gathered.iter().map(cell).collect();
             let indexes: Vec<usize> = (0..cells.len()).collect();
@@ -140,7 +122,8 @@ impl Keys {
             let counters = Counters::new(Some(escrow_owner), turn.folds.then_some(&nobody));
             let priority = Priority { unix_ms: 0, seed: 0 };
             let sender = Sender { priority, id: None, fingerprint: None, is_due_timer: false };
-            let seen = perform(turn, &mut Api::new(&mut transaction, &counters, sender));
+            let seen =
+                perform(turn, &mut Api::new(&mut transaction, &counters, sender, nobody.version));
             if seen.is_ok() && turn.aborts {
                 transaction.discard_writes();
             }
@@ -194,14 +177,14 @@ fn one_workflow_can_merge_as_many_escrows_as_the_limits_allow() {
     let counters: Vec<String> = (0..WORKFLOW_KEYS_MAX).map(|number| number.to_string()).collect();
     let owners: Vec<Owner> = (0..ESCROWS_MAX).map(|it| Owner::named(&it.to_string())).collect();
     let split = Split { pool: 7, owners };
-    let whole = |counter: &String| cell(Key::user(counter), Some(split.encode()));
+    let whole = |counter: &String| Cell::held(Key::user(counter), Some(split.encode()));
     let mut cells: Vec<Cell> = counters.iter().map(whole).collect();
     let indexes: Vec<usize> = (0..WORKFLOW_KEYS_MAX * (1 + ESCROWS_MAX)).collect();
 
     let mut transaction = Transaction::new(&mut cells, &indexes[..counters.len()]);
     counters.iter().for_each(|counter| assert_eq!(merge(&mut transaction, counter), Err(Stop)));
     let found = transaction.wants().into_iter().skip(counters.len());
-    cells.extend(found.rev().map(|want| cell(want.key, Some("1".into()))));
+    cells.extend(found.rev().map(|want| Cell::held(want.key, Some("1".into()))));
 
     let mut transaction = Transaction::new(&mut cells, &indexes);
     let total = Value::from((7 + ESCROWS_MAX).to_string());
@@ -215,8 +198,8 @@ fn one_workflow_can_merge_as_many_escrows_as_the_limits_allow() {
 fn an_import_can_replace_any_counters_within_one_entry() {
     let name = "n".repeat(KEY_BYTES_MAX);
     let owners = (0..ESCROWS_MAX).map(|it| Owner::named(&it.to_string()));
-    let escrow = |owner: Owner| cell(Key::new(Space::Escrow, &owner.escrow_of(&name)), None);
-    let mut cells = vec![Cell { is_contended: true, ..cell(Key::user(&name), None) }];
+    let escrow = |owner: Owner| Cell::held(Key::new(Space::Escrow, &owner.escrow_of(&name)), None);
+    let mut cells = vec![Cell { is_contended: true, ..Cell::held(Key::user(&name), None) }];
     cells.extend(owners.clone().map(escrow));
     for (owner, index) in owners.zip(1..) {
         let indexes = [0, index];

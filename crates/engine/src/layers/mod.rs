@@ -5,5 +5,6 @@
 //! have a [`Space`](leaseflow_protocol::Space), and a value that it keeps in a user's key has a
 //! [`Tag`](leaseflow_protocol::Tag). Workflows reach it through `execute/api.rs`.
 
+pub(crate) mod collections;
 pub(crate) mod counters;
 pub(crate) mod queues;

@@ -208,7 +208,7 @@ impl Leases {
         let is_done_with = cached.is_idle()
             && match cell.key.space() {
                 Space::Id => true,
-                Space::User => {
+                Space::User | Space::Page => {
                     let is_first_use = cached.credit == 1 && !cached.heat.is_hot(cx.now_ms);
                     is_first_use
                         && !cx.placement.retention.keeps(

@@ -168,7 +168,7 @@ impl Line {
         match self.key.space() {
             Space::Id => false,
             Space::Queue => queues::is_index(&self.key),
-            Space::User | Space::Escrow => true,
+            Space::User | Space::Escrow | Space::Page => true,
         }
     }
 

@@ -6,6 +6,7 @@
 
 mod backlogs;
 mod cold_start;
+mod collections;
 mod contention;
 mod counters;
 mod deploys;

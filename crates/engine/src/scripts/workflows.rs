@@ -1,9 +1,10 @@
 //! The workflows that scripts run. Each takes a list of keys, whose values are counts.
 
+use leaseflow_protocol::collection::{Entry, Range, SortKey};
 use leaseflow_protocol::limits::{VALUE_BYTES_CEILING, VALUE_BYTES_MAX};
 use leaseflow_protocol::request::{Code, Outcome, Problem};
 use leaseflow_protocol::workflow::{
-    Ending, Invocation, Runner, Schedule, Scheduled, Stop, Transaction,
+    Ending, Invocation, Runner, Schedule, Scheduled, SortedCall, Stop, Transaction,
 };
 use leaseflow_protocol::{Key, Value};
 
@@ -49,6 +50,9 @@ impl Runner for Workflows {
             }
             "add_and_draw" => {
                 add(transaction, &keys[0]).map(|_| vec![invocation.secret.0[0].into()])
+            }
+            "file_undeclared" | "page_undeclared" | "book_undeclared" => {
+                sorted(transaction, invocation.workflow, &keys)
             }
             "boast" => Ok(vec![u64::MAX; VALUE_BYTES_CEILING / 21]),
             "schedule_undeclared" => schedule(transaction, &keys).map(|()| Vec::new()),
@@ -102,6 +106,40 @@ fn schedule(transaction: &mut dyn Transaction, arguments: &[String]) -> Result<(
         }
     }
     Ok(())
+}
+
+/// Takes a collection, a number and a count. `file` puts that many entries from the number on, and
+/// `page` reads them. `book` reads the number's hundred, and puts it if that has fewer than the count.
+fn sorted(
+    transaction: &mut dyn Transaction,
+    workflow: &str,
+    arguments: &[String],
+) -> Result<Vec<u64>, Stop> {
+    let [number, count] = [1, 2].map(|place| arguments[place].parse::<u64>().unwrap());
+    let put = |transaction: &mut dyn Transaction, number: u64| {
+        let key = SortKey::parse(format!("[{number}]").as_bytes()).unwrap();
+        let entry = Entry::new(key, format!("{number:90}").into()).unwrap();
+        transaction.sorted(&arguments[0], SortedCall::Put(entry)).map(drop)
+    };
+    let options = match workflow {
+        "file_undeclared" => {
+            return (number..number + count)
+                .try_for_each(|it| put(transaction, it))
+                .map(|()| vec![]);
+        }
+        "page_undeclared" => format!(r#"{{"from":[{number}],"limit":{count}}}"#),
+        _ => format!(r#"{{"from":[{}],"to":[{}]}}"#, number / 100 * 100, number / 100 * 100 + 100),
+    };
+    let page = transaction
+        .sorted(&arguments[0], SortedCall::Range(Range::parse(options.as_bytes()).unwrap()))?;
+    let page: serde_json::Value = serde_json::from_slice(&page.unwrap()).unwrap();
+    let found = Vec::from_iter(
+        page["entries"].as_array().unwrap().iter().flat_map(|it| it["value"].as_u64()),
+    );
+    if workflow == "book_undeclared" && (found.len() as u64) < count {
+        put(transaction, number)?;
+    }
+    Ok(found)
 }
 
 /// Takes the next number, and writes a key that is named after it.

@@ -36,6 +36,27 @@ pub(crate) struct Cell {
     pub before_image_bytes: u32,
 }
 
+#[cfg(test)]
+impl Cell {
+    pub(crate) fn held(key: Key, value: Option<Value>) -> Self {
+        Self {
+            line: LineId::default(),
+            key,
+            value,
+            writable: true,
+            carried_from: None,
+            is_contended: false,
+            original: None,
+            sequence_hint: None,
+            is_sequence_news: false,
+            counting: Counting::default(),
+            writes: 0,
+            record_bytes: 0,
+            before_image_bytes: 0,
+        }
+    }
+}
+
 /// A key that a run touched.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Want {

@@ -19,7 +19,9 @@ impl Transaction<'_> {
                 .filter(move |(_, access)| matches!(access, Access::Untouched) != is_touched)
                 .map(|(index, _)| *index)
                 .filter(|index| self.cells[*index].writes > 0)
-                .filter(|index| self.cells[*index].key.space() != Space::Queue)
+                .filter(|index| {
+                    !matches!(self.cells[*index].key.space(), Space::Queue | Space::Page)
+                })
         };
         // Where keys are only changed, and read, runs are chasing pointers that no guess foretells.
         let taken = changed(false)

@@ -4,7 +4,9 @@
 //! keys would find one at each try. A run that *speculates* is given a guess instead, and goes on. It
 //! has no effects, so a wrong guess costs only a key that is gathered in vain.
 
+use leaseflow_protocol::collection::Misuse;
 use leaseflow_protocol::limits::WORKFLOW_KEYS_MAX;
+use leaseflow_protocol::request::Problem;
 use leaseflow_protocol::workflow::Stop;
 use leaseflow_protocol::{Key, Space, Value};
 use smallvec::{SmallVec, smallvec};
@@ -53,6 +55,8 @@ pub(crate) struct Transaction<'a> {
     /// The place of the counter that the run stopped at, with no part of it gathered.
     pub(super) ungathered_counter: Option<usize>,
     passed_limit: Option<String>,
+    misuse: Option<Misuse>,
+    refusal: Option<Problem>,
 }
 
 impl<'a> Transaction<'a> {
@@ -71,6 +75,8 @@ impl<'a> Transaction<'a> {
             sequence_hint: None,
             ungathered_counter: None,
             passed_limit: None,
+            misuse: None,
+            refusal: None,
         };
         transaction.index_new_keys();
         transaction
@@ -129,9 +135,9 @@ impl<'a> Transaction<'a> {
     }
 
     /// `None` if the key is an ungathered key that has not been written.
-    fn value_at(&self, place: usize) -> Option<Option<Value>> {
+    fn value_at(&self, place: usize) -> Option<&Option<Value>> {
         match (&self.accesses[place], self.cell(place)) {
-            (Access::Wrote(value), _) | (_, Some(Cell { value, .. })) => Some(value.clone()),
+            (Access::Wrote(value), _) | (_, Some(Cell { value, .. })) => Some(value),
             (_, None) => None,
         }
     }
@@ -176,7 +182,14 @@ impl<'a> Transaction<'a> {
 
     /// What the key holds, if it is at hand. This does not make the run need the key.
     pub(crate) fn peek(&self, space: Space, name: &str) -> Option<Option<Value>> {
-        self.value_at(self.find(space, name)?)
+        self.value_at(self.find(space, name)?).cloned()
+    }
+
+    /// Whether the key is at hand, with a value that `suits`. Nor does this make the run need it.
+    #[inline]
+    pub(crate) fn holds(&self, space: Space, name: &str, suits: impl Fn(&[u8]) -> bool) -> bool {
+        let Some(place) = self.find(space, name) else { return false };
+        self.value_at(place).is_some_and(|value| value.as_deref().is_some_and(suits))
     }
 
     /// Ends the run, and leaves it to placement whether to gather the counter or an escrow.
@@ -201,10 +214,21 @@ impl<'a> Transaction<'a> {
     }
 
     pub(crate) fn read(&mut self, space: Space, name: &str) -> Result<Option<Value>, Stop> {
+        self.read_if_gathered(space, name).map_or_else(|| self.guess(space, name), Ok)
+    }
+
+    /// `None` is a miss, after which the caller may go on to find other keys.
+    pub(crate) fn read_if_gathered(&mut self, space: Space, name: &str) -> Option<Option<Value>> {
         let place = self.touch(space, name);
-        let value = self.value_at(place);
+        let value = self.value_at(place).cloned();
         self.read_ungathered |= value.is_none();
-        value.map_or_else(|| self.guess(space, name), Ok)
+        value
+    }
+
+    /// For a layer that has missed, and has a guess of its own. Stops a run that may make no more.
+    pub(crate) fn spend_guess(&mut self) -> Result<(), Stop> {
+        self.guesses_left = self.guesses_left.checked_sub(1).ok_or(Stop)?;
+        Ok(())
     }
 
     /// One account is much like another, and the next item of a queue like the last. A key with
@@ -226,6 +250,12 @@ impl<'a> Transaction<'a> {
         self.accesses[place] = Access::Wrote(value);
     }
 
+    /// A write throws if the key is a collection. So even a run whose writes are to be discarded has
+    /// missed any user's key that it wrote unseen.
+    pub(crate) fn miss_unseen_writes(&mut self) {
+        self.read_ungathered |= self.ungathered.iter().any(|key| key.space() == Space::User);
+    }
+
     pub(crate) fn discard_writes(&mut self) {
         for access in self.accesses.iter_mut().filter(|access| matches!(access, Access::Wrote(_))) {
             *access = Access::Read;
@@ -234,6 +264,26 @@ impl<'a> Transaction<'a> {
 
     pub(crate) fn passed_limit(&mut self) -> Option<String> {
         self.passed_limit.take()
+    }
+
+    /// Stops a call that has had no effects, so that it throws.
+    pub(crate) fn misuse(&mut self, misuse: Misuse) -> Stop {
+        self.misuse = Some(misuse);
+        Stop
+    }
+
+    pub(crate) fn take_misuse(&mut self) -> Option<Misuse> {
+        self.misuse.take()
+    }
+
+    /// Stops the run, so that its request is refused and its id stays unused.
+    pub(crate) fn refuse(&mut self, problem: Problem) -> Stop {
+        self.refusal = Some(problem);
+        Stop
+    }
+
+    pub(crate) fn take_refusal(&mut self) -> Option<Problem> {
+        self.refusal.take()
     }
 
     /// Whether the run needs a lease that it was not given.

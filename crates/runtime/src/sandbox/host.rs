@@ -4,20 +4,19 @@
 //! or the console, so the guest is never abandoned inside either.
 
 use std::ffi::{CStr, c_int, c_void};
-use std::{array, ptr, str};
+use std::{array, ptr};
 
 use leaseflow_protocol::Value;
 use leaseflow_protocol::failure::DEAD_LETTERS;
 use leaseflow_protocol::id::{is_id, unquoted};
-use leaseflow_protocol::limits::{KEY_BYTES_MAX, TIMER_DELAY_MS_MAX};
-use leaseflow_protocol::workflow::{NotACounter, Schedule, Scheduled, Stop, Transaction, is_topic};
+use leaseflow_protocol::limits::TIMER_DELAY_MS_MAX;
+use leaseflow_protocol::workflow::{NotACounter, Schedule, Scheduled, is_topic};
 use rquickjs_sys as sys;
 
+use super::access::{Arguments, access, access_with, read_value};
 use super::call::{Call, Failure, MESSAGE_BYTES_MAX, NAME_BYTES_MAX};
-use super::json::{self, Purpose};
 use super::quickjs::{Context, Handle, Kind, Text, Thrown, quickjs};
-use super::{locale, web};
-use crate::isolate::meter_unless;
+use super::{collections, locale, web};
 use crate::limits::Limit;
 
 /// Lines of console output from one call. Later ones are dropped.
@@ -25,11 +24,9 @@ const LINES_LOGGED_MAX: u32 = 100;
 /// JavaScript's `Number.MAX_SAFE_INTEGER`.
 const AMOUNT_MAX: f64 = ((1_u64 << f64::MANTISSA_DIGITS) - 1) as f64;
 
-/// Missing arguments are `undefined`.
-type Arguments<'a> = [&'a Handle; 2];
 type Function = fn(&Call<'_>, Context, Arguments<'_>) -> Result<Handle, Thrown>;
 
-const FUNCTIONS: [(&CStr, Function); 26] = [
+const FUNCTIONS: &[(&CStr, Function)] = &[
     (c"get", get),
     (c"put", put),
     (c"delete", delete),
@@ -37,6 +34,11 @@ const FUNCTIONS: [(&CStr, Function); 26] = [
     (c"take", take),
     (c"emit", emit),
     (c"schedule", schedule),
+    (c"openSorted", collections::open),
+    (c"getEntry", collections::get),
+    (c"putEntry", collections::put),
+    (c"deleteEntry", collections::delete),
+    (c"range", collections::range),
     (c"id", id),
     (c"step", step),
     (c"abort", abort),
@@ -118,17 +120,8 @@ unsafe extern "C" fn on_rejection(
 }
 
 fn get(call: &Call<'_>, context: Context, [key, _]: Arguments<'_>) -> Result<Handle, Thrown> {
-    match access(call, context, key, |transaction, key, _| transaction.get(key))? {
-        Some(json) => {
-            call.allow_for(json.len());
-            let mut held = call.progress.value_read.borrow_mut();
-            *held = json;
-            let value = json::read(call, context, &held);
-            drop(held);
-            value.map_err(|refusal| refusal.throw(context))
-        }
-        None => Ok(context.undefined()),
-    }
+    let value = access(call, context, key, |transaction, key, _| transaction.get(key))?;
+    read_value(call, context, value)
 }
 
 fn put(call: &Call<'_>, context: Context, [key, value]: Arguments<'_>) -> Result<Handle, Thrown> {
@@ -198,24 +191,6 @@ fn id(call: &Call<'_>, context: Context, _: Arguments<'_>) -> Result<Handle, Thr
     Ok(context.string(&call.progress.value_read.borrow()))
 }
 
-/// Does as [`access`] does, and gives `operation` the JSON of `value`.
-fn access_with<T>(
-    call: &Call<'_>,
-    context: Context,
-    [key, value]: Arguments<'_>,
-    operation: impl FnOnce(&mut dyn Transaction, &str, Value) -> Result<T, Stop>,
-) -> Result<T, Thrown> {
-    let start = call.buffers.borrow().json.len();
-    let done = json::write(call, value, Purpose::Value).and_then(|()| {
-        access(call, context, key, |transaction, key, json| {
-            call.allow_for(json.len() - start);
-            operation(transaction, key, Value::from(&json[start..]))
-        })
-    });
-    call.buffers.borrow_mut().json.truncate(start);
-    done
-}
-
 fn delete(call: &Call<'_>, context: Context, [key, _]: Arguments<'_>) -> Result<Handle, Thrown> {
     access(call, context, key, |transaction, key, _| transaction.set(key, None))?;
     Ok(context.undefined())
@@ -244,33 +219,6 @@ fn amount_of(context: Context, amount: &Handle) -> Result<u64, Thrown> {
 
 fn throw_not_a_counter(context: Context) -> Thrown {
     context.throw_type_error(c"the key's value is not a whole number; give a counter its own key")
-}
-
-/// Checks `key`, then gives `operation` the transaction, the key and the JSON written so far.
-fn access<T>(
-    call: &Call<'_>,
-    context: Context,
-    key: &Handle,
-    operation: impl FnOnce(&mut dyn Transaction, &str, &[u8]) -> Result<T, Stop>,
-) -> Result<T, Thrown> {
-    if key.kind() != Kind::String {
-        return Err(context.throw_type_error(c"a key must be a string; check the arguments"));
-    }
-    call.copy_text(key, KEY_BYTES_MAX, Limit::KeySize)?;
-    let buffers = call.buffers.borrow();
-    let Ok(key) = str::from_utf8(&buffers.text) else {
-        drop(buffers);
-        return Err(context.throw_type_error(c"a key must be Unicode, but has a lone surrogate"));
-    };
-    let mut transaction = call.transaction.borrow_mut();
-    let Some(transaction) = transaction.as_deref_mut() else {
-        call.fail(Failure::Misused("tx was used after run had returned; remove async and await"))
-    };
-    let done = meter_unless(|| {
-        let chores = transaction.chores();
-        (operation(transaction, key, &buffers.json), transaction.chores() > chores)
-    });
-    Ok(done.unwrap_or_else(|Stop| call.fail(Failure::Stopped)))
 }
 
 fn step(call: &Call<'_>, context: Context, [name, body]: Arguments<'_>) -> Result<Handle, Thrown> {

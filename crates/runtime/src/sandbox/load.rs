@@ -20,6 +20,7 @@ use crate::limits::{Limit, Limits};
 const PRELUDE: &str = concat!(
     include_str!("prelude.js"),
     include_str!("schemas.js"),
+    include_str!("collections.js"),
     include_str!("date.js"),
     include_str!("locale.js"),
     include_str!("web/globals.js"),

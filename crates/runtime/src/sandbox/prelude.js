@@ -77,7 +77,7 @@ function schedule(name, args, options) {
 
 const { get, put, add, take, emit, step } = host;
 host.tx = Object.defineProperties(
-  { get, put, delete: host.delete, add, take, emit, schedule, step },
+  { get, put, delete: host.delete, add, take, sorted, emit, schedule, step },
   { now: { get: host.now, enumerable: true }, id: { get: host.id, enumerable: true } },
 );
 

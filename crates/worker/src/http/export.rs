@@ -11,11 +11,14 @@ use axum::body::Body;
 use axum::http::{Version, header};
 use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, future, stream};
-use leaseflow_engine::{Waiting, is_backed_up, is_outbox, messages_in};
+use leaseflow_engine::{
+    Waiting, collection_of_page, entries_in, is_backed_up, is_outbox, messages_in,
+};
 use leaseflow_net::access::Caller;
 use leaseflow_protocol::access::Need;
 use leaseflow_protocol::admin::HEARTBEAT_HEADER;
 use leaseflow_protocol::backup::{Ending, Section, Writer};
+use leaseflow_protocol::collection::is_collection;
 use leaseflow_protocol::failure::DEAD_LETTERS;
 use leaseflow_protocol::request::{Code, Problem, import_batches};
 use leaseflow_protocol::{Key, Space, Value, on_one_line};
@@ -51,8 +54,19 @@ struct BackupQuery {
 pub(super) async fn export(call: Call) -> Result<Response, Failure> {
     let ExportQuery { prefix } = call.query()?;
     let snapshot = snapshot(&call).await?;
-    let pages = snapshot.clone().scan(Key::user(&prefix));
-    json_lines(&call, snapshot, pages, |name, value, lines| {
+    let keys = snapshot.clone().scan(Key::user(&prefix));
+    let pages = snapshot.clone().scan_pages(&prefix).map_ok(move |pages| {
+        let by_collection = |(name, page): (String, Value)| {
+            let collection = collection_of_page(&name).filter(|it| it.starts_with(&prefix))?;
+            Some((collection.to_owned(), page))
+        };
+        pages.into_iter().filter_map(by_collection).collect()
+    });
+    json_lines(&call, snapshot, keys.chain(pages), |name, value, lines| {
+        if is_collection(value) {
+            return entries_in(value)
+                .for_each(|entry| spelling::push_entry_line(lines, name, entry));
+        }
         spelling::push_pair(lines, name, &on_one_line(value));
         lines.push(b'\n');
     })
@@ -148,6 +162,7 @@ fn backed_up(
     taken_unix_ms: u64,
 ) -> impl Stream<Item = Result<Vec<Section>, Problem>> {
     let keys = snapshot.clone().scan(Key::user("")).map_ok(|page| sections(page, Section::Keys));
+    let pages = snapshot.clone().scan_pages("").map_ok(|pages| sections(pages, Section::Pages));
     let ids = snapshot.clone().scan(Key::id("")).map_ok(|page| sections(page, Section::Ids));
     let queues = snapshot.clone().scan(Key::new(Space::Queue, "")).map_ok(|mut page| {
         page.retain(|(name, _)| is_backed_up(name));
@@ -158,7 +173,7 @@ fn backed_up(
         let id_window = snapshot.confirm().await?.id_window;
         Ok(vec![Section::End(Ending { nonce: rand::random(), taken_unix_ms, code, id_window })])
     });
-    keys.chain(ids).chain(queues).chain(end)
+    keys.chain(pages).chain(ids).chain(queues).chain(end)
 }
 
 async fn snapshot(call: &Call) -> Result<Arc<Snapshot>, Problem> {

@@ -132,9 +132,11 @@ fn router(shell: Arc<Shell>) -> Router {
         .route("/v1/topics/{topic}/ack", post(topics::acknowledge))
         .route("/v1/keys", get(admin::keys))
         .route("/v1/keys/{*key}", get(operations::get))
+        .route("/v1/ranges/{*key}", post(operations::range))
         .route("/v1/leases/{*key}", get(admin::lease))
         // A wildcard never matches nothing, but the empty string is a key like any other.
         .route("/v1/keys/", get(operations::get))
+        .route("/v1/ranges/", post(operations::range))
         .route("/v1/leases/", get(admin::lease))
         .route(leaseflow_protocol::batch::PATH, get(batch::upgrade).post(operations::posted))
         .route("/v1/deployments", get(admin::deployments).post(admin::deploy))

@@ -21,6 +21,7 @@ pub(super) fn of<'a>(head: &Parts, path: &'a str) -> Option<Need<'a>> {
         batch::PATH => Need::Token,
         "/v1/workflows/{*name}" => Need::Run(path.strip_prefix("/v1/workflows/").unwrap_or(path)),
         "/v1/dry-runs/{*name}" => Need::DryRun,
+        "/v1/ranges/" | "/v1/ranges/{*key}" => Need::Read,
         "/v1/dead-letters" if only_reads => Need::Read,
         "/v1/outcomes/{*id}" if only_reads => Need::Outcome,
         "/v1/outcomes/{*id}" => Need::Cancel,

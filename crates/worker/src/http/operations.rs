@@ -18,6 +18,9 @@ use crate::clients::limits::Reservation;
 use crate::clients::responder::{ReplyTo, Responder};
 use crate::driver::intake::Intake;
 
+/// Room for four sort keys, however they are escaped.
+const RANGE_OPTIONS_BYTES_MAX: usize = 16 << 10;
+
 pub(super) async fn run(call: Call, body: Body) -> Result<Response, Failure> {
     let body = call.read(body, ARGUMENTS_BYTES_MAX).await;
     let workflow = call.subject("")?;
@@ -80,8 +83,23 @@ async fn perform_while_wanted(
 pub(super) async fn dry_run(call: Call, body: Body) -> Result<Response, Failure> {
     let (arguments, reservation) = call.read(body, ARGUMENTS_BYTES_MAX).await?;
     let command = Command::DryRun(call.subject("")?, arguments.into());
-    Ok(match perform(&call, command, reservation).await? {
-        Answer::Found(Some(effects)) => spelling::json(StatusCode::OK, effects.to_vec()),
+    find_json(&call, command, reservation).await
+}
+
+/// The body has the options of a workflow's `range`. An empty one stands for `{}`.
+pub(super) async fn range(call: Call, body: Body) -> Result<Response, Failure> {
+    let (options, reservation) = call.read(body, RANGE_OPTIONS_BYTES_MAX).await?;
+    let options = if options.is_empty() { "{}".into() } else { options.into() };
+    find_json(&call, Command::Range(call.subject("")?, options), reservation).await
+}
+
+async fn find_json(
+    call: &Call,
+    command: Command,
+    reservation: Reservation,
+) -> Result<Response, Failure> {
+    Ok(match perform(call, command, reservation).await? {
+        Answer::Found(Some(found)) => spelling::json(StatusCode::OK, found.to_vec()),
         other => spelling::answer(other, ""),
     })
 }

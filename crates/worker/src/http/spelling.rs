@@ -3,9 +3,10 @@
 use axum::http::{HeaderValue, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 pub(super) use leaseflow_net::access::{Failure, json};
-use leaseflow_protocol::Value;
 use leaseflow_protocol::admin::KeyPage;
+use leaseflow_protocol::collection::is_collection;
 use leaseflow_protocol::request::{Answer, Outcome, Problem, explained};
+use leaseflow_protocol::{Value, on_one_line};
 use serde::Serialize;
 
 /// `subject` is the key or the id that was asked about.
@@ -56,10 +57,25 @@ pub(super) fn push_pair(text: &mut Vec<u8>, key: &str, value: &[u8]) {
     text.push(b'}');
 }
 
+/// Adds a line of `{"key", "sortKey", "value"}`, whose last two are already JSON.
+pub(super) fn push_entry_line(text: &mut Vec<u8>, key: &str, (sort_key, value): (Vec<u8>, &[u8])) {
+    let line = with_member(encode(&serde_json::json!({ "key": key })), "sortKey", &sort_key);
+    text.extend(with_member(line, "value", &on_one_line(value)));
+    text.push(b'\n');
+}
+
+/// A collection has no value, so it gets `null`, and is named under `collections`.
 pub(super) fn page_with_values(page: &KeyPage, values: &[Value]) -> Response {
-    let values: Vec<&[u8]> = values.iter().map(|value| &**value).collect();
+    let collections = page.keys.iter().zip(values).filter(|(_, value)| is_collection(value));
+    let collections: Vec<_> = collections.map(|(name, _)| name).collect();
+    let mut page = encode(page);
+    if !collections.is_empty() {
+        page = with_member(page, "collections", &encode(&collections));
+    }
+    let values: Vec<&[u8]> =
+        values.iter().map(|it| if is_collection(it) { b"null" } else { &**it }).collect();
     let array = [b"[", &*values.join(&b','), b"]"].concat();
-    json(StatusCode::OK, with_member(encode(page), "values", &array))
+    json(StatusCode::OK, with_member(page, "values", &array))
 }
 
 /// Has no `status`, because each of those says something about effects.

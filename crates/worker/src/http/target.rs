@@ -17,7 +17,7 @@ use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use super::call::malformed;
 
 /// Each twin's path after `/v1/by-name/`. The name belongs after its first segment.
-const BY_NAME: [&str; 9] = [
+const BY_NAME: [&str; 10] = [
     "workflows",
     "dry-runs",
     "outcomes",
@@ -25,6 +25,7 @@ const BY_NAME: [&str; 9] = [
     "topics/receive",
     "topics/ack",
     "keys",
+    "ranges",
     "leases",
     "tokens",
 ];

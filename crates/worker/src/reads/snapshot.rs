@@ -8,12 +8,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::{self, BoxFuture, Shared, try_join_all};
-use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use leaseflow_engine::Split;
 use leaseflow_protocol::membership::{DeploymentId, SnapshotStatus, View};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::restore::{MARK, Mark};
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Shard, Store};
+use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{AfterImage, Key, SnapshotEpoch, Space, Value};
 use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::{sleep, timeout};
@@ -109,6 +110,19 @@ impl Snapshot {
         let shards = self.store.layout().shards();
         let pages_of = move |shard| self.clone().scan_shard(shard, prefix.clone()).boxed();
         stream::iter(shards).flat_map_unordered(SHARDS_AT_ONCE_MAX, pages_of)
+    }
+
+    /// The same for the pages of collections. A store of an earlier version has no such space.
+    pub(crate) fn scan_pages(
+        self: Arc<Self>,
+        prefix: &str,
+    ) -> impl Stream<Item = Result<Pairs, Problem>> + use<> {
+        let prefix = Key::new(Space::Page, prefix);
+        let scan = async move {
+            let has_pages = self.confirm().await?.version >= ClusterVersion::COLLECTIONS;
+            Ok(stream::iter(has_pages.then(|| self.scan(prefix))).flatten())
+        };
+        scan.try_flatten_stream()
     }
 
     /// Hands `pages` to a client, and notes how long that takes to come back for each.

@@ -4,6 +4,7 @@
 
 use std::io::{BufRead, Read};
 
+use leaseflow_protocol::collection::{Entry, SortKey};
 use leaseflow_protocol::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
 use leaseflow_protocol::number::check_numbers;
 use leaseflow_protocol::workflow::count_of;
@@ -39,6 +40,13 @@ struct Pair {
     key: String,
     #[serde(rename = "value")]
     _value: IgnoredAny,
+    #[serde(rename = "sortKey", default, deserialize_with = "is_present")]
+    is_entry: bool,
+}
+
+/// Even as `null`, which must not turn an entry into a key.
+fn is_present<'de, D: serde::Deserializer<'de>>(member: D) -> Result<bool, D::Error> {
+    IgnoredAny::deserialize(member).map(|_| true)
 }
 
 /// The names and values in `input`. Blank lines are skipped.
@@ -87,7 +95,7 @@ impl<R: BufRead> Iterator for Lines<R> {
 }
 
 fn parse(line: &[u8], value_bytes_max: usize) -> Result<(String, Value), String> {
-    let Pair { key, .. } = serde_json::from_slice(line).map_err(|error| {
+    let Pair { key, is_entry, .. } = serde_json::from_slice(line).map_err(|error| {
         let rest = line.get(error.column().saturating_sub(1)..).unwrap_or_default();
         match ["NaN", "Infinity"].into_iter().find(|word| rest.starts_with(word.as_bytes())) {
             Some(word) => format!("JSON has no {word}; write null, or a string"),
@@ -105,8 +113,13 @@ fn parse(line: &[u8], value_bytes_max: usize) -> Result<(String, Value), String>
     // It has only been skimmed, which lets through numbers and nesting that nothing can hold.
     check_json(value).map_err(|error| format!("the value cannot be stored: {}", cause(&error)))?;
     // A counter is exact at any size. In any other value, such a number would fail every `tx.get`.
-    if count_of(Some(value)).is_err() {
+    if is_entry || count_of(Some(value)).is_err() {
         check_numbers(value).map_err(|inexact| inexact.to_string())?;
+    }
+    if is_entry {
+        let entry = SortKey::parse(member_text(line, "sortKey").unwrap_or_default())
+            .and_then(|sort_key| Entry::new(sort_key, value.into()));
+        return Ok((key, entry.map_err(|misuse| misuse.to_string_lossy())?.to_import()));
     }
     Ok((key, value.into()))
 }
@@ -181,6 +194,9 @@ mod tests {
             (r#"{"key":"a"}"#.to_owned(), "missing field `value`"),
             (r#"{"key":1,"value":1}"#.to_owned(), "expected a string"),
             (r#"{"key":"a","value":1,"ttl":5}"#.to_owned(), "unknown field `ttl`"),
+            (pair("a", r#"1,"sortKey":null"#), "a sort key must be"),
+            (pair("a", &(text(1020) + r#","sortKey":[1]"#)), "an entry is too large"),
+            (pair("a", r#"12345678901234567890,"sortKey":[1]"#), "12345678901234567890"),
             (pair("a", "1") + "x", "trailing characters"),
             (pair("a", "1e999"), "out of range"),
             (pair("a", r#"{"id":12345678901234567890}"#), "12345678901234567890"),

@@ -42,7 +42,7 @@ const INCOMPLETE: &str = "the import is incomplete; run it again from the start"
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
-    /// JSON lines of {"key", "value"}, or - for standard input.
+    /// JSON lines of {"key", "value"}, with "sortKey" for an entry of a collection, or - for standard input.
     file: PathBuf,
     /// How many batches to have in flight at most. [default: 16 for each URL]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=PARTITIONS_MAX as i64))]

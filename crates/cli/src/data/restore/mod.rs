@@ -23,7 +23,7 @@ use leaseflow_protocol::membership::{Deployment, DeploymentId};
 use leaseflow_protocol::restore::{BATCHES_AHEAD_MAX, Batch, Kind, Mark, RestoreStep, Stage};
 
 use crate::admin::deploy::Note;
-use crate::data::backup_contents::{Contents, from_the_start};
+use crate::data::backup_contents::{Contents, from_the_start, keys_in};
 use crate::data::window::Window;
 use crate::remote::Remote;
 use crate::terminal::time;
@@ -169,7 +169,7 @@ struct Restore {
 impl Restore {
     async fn go_on(&self) -> Result<()> {
         let (window, mut number) = (self.contents.ending.id_window, 0);
-        self.load(&[Kind::Keys, Kind::Ids], &mut number).await?;
+        self.load(&[Kind::Keys, Kind::Pages, Kind::Ids], &mut number).await?;
         self.reach(Stage::Loaded).await?;
         self.load(&[Kind::Markers], &mut number).await?;
         if self.reach(Stage::Loaded).await? == Stage::Loaded {
@@ -236,8 +236,11 @@ impl Restore {
         let wanted = all.filter(|batch| batch.as_ref().map_or(true, |it| kinds.contains(&it.kind)));
         let load = async |(number, batch): (u64, Result<Batch>)| {
             let batch = batch?;
-            let shown =
-                if matches!(batch.kind, Kind::Keys | Kind::Ids) { batch.pairs.len() } else { 0 };
+            let shown = match batch.kind {
+                Kind::Keys | Kind::Pages => keys_in(&batch),
+                Kind::Ids => batch.pairs.len(),
+                Kind::Markers | Kind::Chunks => 0,
+            };
             if !self.mark.has(number) {
                 let step = RestoreStep::Load { nonce, number, batch: batch.clone() };
                 let attempt = async || self.client.restore(step.clone()).await;

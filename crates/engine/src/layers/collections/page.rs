@@ -1,0 +1,125 @@
+//! How one page is named and stored. Backups have pages as they are, so this never changes.
+//!
+//! A page is the tag, its height, and its items in order. An item is two lengths, a key and a value.
+//! A leaf has height 0, and its items are entries. In any other page, an item's value is a [`Child`],
+//! and its key is where that child begins. The first child begins where its parent does.
+
+use leaseflow_protocol::collection::{Entry, SortKey};
+use leaseflow_protocol::{Tag, Value};
+
+const ID_DIGITS: usize = 16;
+const LENGTHS_BYTES: usize = 4;
+
+/// A key and a value, in a page's bytes or on their way there.
+pub(super) type Item<'a> = (&'a [u8], &'a [u8]);
+
+pub(super) fn item_bytes((key, value): &Item<'_>) -> usize {
+    LENGTHS_BYTES + key.len() + value.len()
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Child {
+    pub id: u64,
+    /// It has no fewer items than this, and so no fewer entries.
+    pub floor: u16,
+}
+
+impl Child {
+    const BYTES: usize = 10;
+
+    /// Half leaves room for deletions, which would otherwise each write the parent.
+    pub(super) fn with_items(id: u64, items: usize) -> Self {
+        Self { id, floor: items.div_ceil(2) as u16 }
+    }
+
+    pub(super) fn encode(self) -> Value {
+        [&self.id.to_le_bytes()[..], &self.floor.to_le_bytes()].concat().into()
+    }
+
+    pub(super) fn decode(value: &[u8]) -> Self {
+        let [id @ .., low, high] = <[u8; Self::BYTES]>::try_from(value).expect("a page is sound");
+        Self { id: u64::from_le_bytes(id), floor: u16::from_le_bytes([low, high]) }
+    }
+}
+
+/// The default is an empty leaf.
+#[derive(Clone, Default)]
+pub(super) struct Page(pub Value);
+
+impl Page {
+    pub(super) fn new(height: u8, items: &[Item<'_>]) -> Self {
+        let mut bytes = Vec::with_capacity(2 + items.iter().map(item_bytes).sum::<usize>());
+        bytes.extend([Tag::Collection as u8, height]);
+        for (place, &(key, value)) in items.iter().enumerate() {
+            let key = if height > 0 && place == 0 { &[] } else { key };
+            bytes.extend((key.len() as u16).to_le_bytes());
+            bytes.extend((value.len() as u16).to_le_bytes());
+            bytes.extend_from_slice(key);
+            bytes.extend_from_slice(value);
+        }
+        Self(bytes.into())
+    }
+
+    pub(super) fn height(&self) -> u8 {
+        self.0.get(1).copied().unwrap_or(0)
+    }
+
+    /// Those before `end`, where its parent says that it ends. It has others only if the store has
+    /// lost a split of it.
+    pub(super) fn items(&self, end: &[u8]) -> Vec<Item<'_>> {
+        let mut items = Vec::with_capacity(self.0.len() / 24 + 1);
+        items.extend(items_of(&self.0));
+        items.truncate(items.partition_point(|(key, _)| *key < end));
+        items
+    }
+}
+
+fn items_of(page: &[u8]) -> impl Iterator<Item = Item<'_>> {
+    let mut rest = page.get(2..).unwrap_or_default();
+    std::iter::from_fn(move || {
+        let lengths = rest.split_off(..LENGTHS_BYTES)?;
+        let mut take = |at: usize| {
+            rest.split_off(..usize::from(u16::from_le_bytes([lengths[at], lengths[at + 1]])))
+        };
+        take(0).zip(take(2))
+    })
+}
+
+/// Where the child at `place` ends, in a page that ends at `end`.
+pub(super) fn end_of<'a>(items: &[Item<'a>], place: usize, end: &'a [u8]) -> &'a [u8] {
+    items.get(place + 1).map_or(end, |(key, _)| key)
+}
+
+pub(super) fn page_name(collection: &str, id: u64) -> String {
+    format!("{collection}/{id:0ID_DIGITS$x}")
+}
+
+/// The collection that a page of this name belongs to.
+pub fn collection_of_page(name: &str) -> Option<&str> {
+    name.rsplit_once('/').filter(|(_, id)| id.len() == ID_DIGITS).map(|(collection, _)| collection)
+}
+
+/// The sort keys and values in a root or another page, as JSON. Only a leaf has any.
+pub fn entries_in(page: &[u8]) -> impl Iterator<Item = (Vec<u8>, &[u8])> {
+    let is_leaf = page.starts_with(&[Tag::Collection as u8, 0]);
+    items_of(if is_leaf { page } else { &[] }).map(|(key, value)| {
+        let mut json = Vec::new();
+        SortKey::write_json(key, &mut json).expect("a page is sound");
+        (json, value)
+    })
+}
+
+/// Whether bytes from outside are a page that this layer could have written.
+pub(crate) fn is_sound_page(page: &[u8]) -> bool {
+    let (items, height) = (Vec::from_iter(items_of(page)), page.get(1).copied().unwrap_or(0));
+    let is_sound = |(key, value): &Item<'_>| match height {
+        0 => Entry::checked(key, value).is_some(),
+        _ => value.len() == Child::BYTES,
+    };
+    // A root rises only when it has two children.
+    u32::from(height) < u64::BITS
+        && !items.is_empty()
+        && items.is_sorted_by(|one, next| one.0 < next.0)
+        && items.iter().all(is_sound)
+        && *Page::new(height, &items).0 == *page
+}

@@ -1,0 +1,92 @@
+//! Getting at one collection's pages.
+//!
+//! A page that was not gathered stops nothing here. The walk goes on to its siblings, so that a whole
+//! level is gathered at once.
+
+use leaseflow_protocol::Space;
+use leaseflow_protocol::workflow::Stop;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::page::{Page, page_name};
+use crate::ids::Set;
+use crate::transaction::Transaction;
+
+/// When a page is split. Trees of any shape can be read.
+#[derive(Clone, Copy)]
+pub(super) struct Shape {
+    pub leaf_bytes_max: usize,
+    pub inner_bytes_max: usize,
+    pub items_max: usize,
+}
+
+impl Shape {
+    /// Each write journals a leaf, so those are small. Each level costs a round, so the rest are wide.
+    pub(super) const USUAL: Self =
+        Self { leaf_bytes_max: 2 << 10, inner_bytes_max: 16 << 10, items_max: usize::MAX };
+}
+
+/// The pages that one run has touched, by the hashes of their names.
+pub(super) struct PageBudget {
+    pub touched: Set<u64>,
+    pub pages_max: usize,
+}
+
+pub(super) struct Tree<'a, 'b> {
+    pub keys: &'a mut Transaction<'b>,
+    pub name: &'a str,
+    pub shape: Shape,
+    pub budget: &'a mut PageBudget,
+    /// It has read a page that was not gathered, so what it found or wrote means nothing.
+    pub has_missed: bool,
+}
+
+impl Tree<'_, '_> {
+    /// `None` if it was not gathered. The key must not hold anything but a collection.
+    pub(super) fn root(&mut self) -> Option<Page> {
+        let root = self.keys.read_if_gathered(Space::User, self.name);
+        self.has_missed |= root.is_none();
+        Some(Page(root?.unwrap_or_default()))
+    }
+
+    /// The same for a child of `parent`. If the store has lost it, it is empty, as any lost key is.
+    pub(super) fn child(&mut self, parent: &Page, id: u64) -> Result<Option<Page>, Stop> {
+        let name = self.touch(id)?;
+        let stored = self.keys.read_if_gathered(Space::Page, &name);
+        self.has_missed |= stored.is_none();
+        let is_below = |page: &Page| page.height() < parent.height();
+        Ok(stored.map(|stored| stored.map(Page).filter(is_below).unwrap_or_default()))
+    }
+
+    pub(super) fn write_root(&mut self, page: Option<Page>) {
+        self.keys.write(Space::User, self.name, page.map(|page| page.0));
+    }
+
+    pub(super) fn write(&mut self, id: u64, page: Option<Page>) -> Result<(), Stop> {
+        let name = self.touch(id)?;
+        self.keys.write(Space::Page, &name, page.map(|page| page.0));
+        Ok(())
+    }
+
+    /// An id for a page that is split off the page `id`, which ended at `end`. Every run that would
+    /// split that page finds the same one, so it is gathered once. A run commits only with the new
+    /// page at hand, and so never takes one that is in use.
+    pub(super) fn new_id(&mut self, mut id: u64, end: &[u8]) -> u64 {
+        loop {
+            id = xxh3_64_with_seed(end, id);
+            let name = page_name(self.name, id);
+            if !self.keys.holds(Space::Page, &name, |_| true) {
+                return id;
+            }
+            // Or the next run would not have it, and would try it again.
+            self.keys.read_if_gathered(Space::Page, &name);
+        }
+    }
+
+    fn touch(&mut self, id: u64) -> Result<String, Stop> {
+        let (name, PageBudget { touched, pages_max }) =
+            (page_name(self.name, id), &mut *self.budget);
+        touched.insert(xxh3_64(name.as_bytes()));
+        self.keys.check("pages of collections in a workflow", touched.len(), *pages_max)?;
+        Ok(name)
+    }
+}
