@@ -15,7 +15,13 @@ pub struct Pool {
 impl Pool {
     /// Each connection can be in one pool.
     pub fn new(connections: Vec<Connection>) -> Self {
-        let routes = Arc::new(Routes::new(connections.iter().map(Connection::url)));
+        let urls: Vec<_> = connections.iter().map(|it| it.url().to_owned()).collect();
+        Self::advertised_as(connections, &urls)
+    }
+
+    /// The same, for workers that are dialled at other `urls` than they know themselves by.
+    pub fn advertised_as(connections: Vec<Connection>, urls: &[String]) -> Self {
+        let routes = Arc::new(Routes::new(urls.iter().take(connections.len()).map(String::as_str)));
         connections.iter().for_each(|connection| connection.report_advice_to(&routes));
         Self { connections, routes }
     }

@@ -22,6 +22,7 @@ mod release;
 mod secrets;
 mod server_process;
 mod spec;
+mod sync_stretch;
 
 pub use cluster::{Cluster, Guard};
 pub use cores::Cores;
@@ -29,3 +30,4 @@ pub use lock::ProcessLock;
 pub use node::{Node, Role, StoreKind};
 pub use release::Release;
 pub use spec::{Link, Router, Spec};
+pub use sync_stretch::SyncStretch;

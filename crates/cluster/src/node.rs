@@ -57,6 +57,9 @@ pub struct Node {
     /// What its cluster's store nodes are.
     #[serde(default)]
     pub store_kind: StoreKind,
+    /// The number of its zone, if the cluster has zones.
+    #[serde(default)]
+    pub zone: Option<usize>,
     /// As of the last `up`. [`Node::pid`] finds the present one.
     pub(crate) pid: u32,
     /// Serves `/healthz`, `/readyz` and `/metrics`, and on a worker the whole API.

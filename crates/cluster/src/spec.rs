@@ -28,6 +28,10 @@ pub struct Link<'a> {
     pub from: Option<&'a str>,
     /// Who listens.
     pub to: &'a str,
+    /// The zone of whoever connects, if that is known to have one.
+    pub from_zone: Option<usize>,
+    /// That of whoever listens.
+    pub to_zone: Option<usize>,
     /// Where it really listens.
     pub address: SocketAddr,
 }
@@ -50,6 +54,9 @@ pub struct Spec {
     pub spare_stores: usize,
     /// What they are.
     pub store_kind: StoreKind,
+    /// How many zones the nodes of each role are dealt among. With 0 they are in none.
+    #[serde(default)]
+    pub zones: usize,
     /// The first of [`Spec::port_count`] ports.
     pub base_port: u16,
     /// Added to each worker's command. They override the flags chosen here.
@@ -89,6 +96,7 @@ impl Spec {
             stores,
             spare_stores: 0,
             store_kind: StoreKind::BuiltIn,
+            zones: 0,
             base_port,
             worker_flags: Vec::new(),
             store_flags: Vec::new(),
@@ -163,6 +171,7 @@ impl Spec {
         let mut node = Node {
             role,
             store_kind: self.store_kind,
+            zone: self.zone_of(index),
             pid: 0,
             url: format!("{scheme}://{http_address}"),
             dir: self.dir.join(&name),
@@ -200,7 +209,10 @@ impl Spec {
         if self.secured {
             flag("--tls-dir", &crate::secrets::authority(&self.dir).node_dir(name).display());
         }
-        let stores = self.store_addresses(name, stores);
+        if let Some(zone) = node.zone {
+            flag("--zone", &format!("zone-{zone}"));
+        }
+        let stores = self.store_addresses(node, stores);
         match self.store_kind {
             StoreKind::BuiltIn => {
                 let stores: Vec<_> = stores.iter().map(SocketAddr::to_string).collect();
@@ -215,7 +227,8 @@ impl Spec {
         }
         match role {
             Role::Worker => {
-                let link = Link { from: None, to: name, address: *peer_address };
+                let (address, to_zone) = (*peer_address, node.zone);
+                let link = Link { from: None, to: name, from_zone: None, to_zone, address };
                 flag("--peer-advertise", &(self.router)(link));
             }
             Role::Store => {
@@ -270,12 +283,17 @@ impl Spec {
         (threads.clamp(1, THREADS_MAX), ((bytes >> 20) / nodes as u64).max(CACHE_MIB_MIN))
     }
 
+    fn zone_of(&self, index: usize) -> Option<usize> {
+        index.checked_rem(self.zones)
+    }
+
     /// The store nodes as the node `from` dials them.
-    fn store_addresses(&self, from: &str, ports: &[u16]) -> Vec<SocketAddr> {
+    fn store_addresses(&self, from: &Node, ports: &[u16]) -> Vec<SocketAddr> {
         let dial = |(index, port): (usize, &u16)| {
             let (to, address) = (format!("{}-{index}", Role::Store), loopback(*port));
-            let link = Link { from: Some(from), to: &to, address };
-            if from == to { address } else { (self.router)(link) }
+            let (from_zone, to_zone) = (from.zone, self.zone_of(index));
+            let link = Link { from: Some(&from.name), to: &to, from_zone, to_zone, address };
+            if from.name == to { address } else { (self.router)(link) }
         };
         ports.iter().enumerate().map(dial).collect()
     }

@@ -2,7 +2,9 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use leaseflow_net::tls::Transport;
 use leaseflow_protocol::version::{ClusterVersion, Versions};
@@ -52,6 +54,9 @@ pub struct NodeConfig {
     /// must be memory-backed, so that it is never restored along with an old disk.
     /// With no marker, a starting node waits to hear from its peers.
     pub marker_directory: Option<PathBuf>,
+    /// Each sync of its logs takes at least a time drawn from this. It only slows a node, and is for
+    /// measuring as if on a slower disk: see `journal/zones.md`.
+    pub sync_stretch: Option<RangeInclusive<Duration>>,
 }
 
 impl NodeConfig {
@@ -75,6 +80,7 @@ impl NodeConfig {
             peer_listen,
             http_listen,
             transport: Transport::default(),
+            sync_stretch: None,
             threads: 2,
             cache_mib: 512,
             log_retained_bytes: 64 << 20,

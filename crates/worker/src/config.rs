@@ -14,6 +14,9 @@ pub struct Config {
     /// For people, such as worker-0.
     #[arg(long)]
     pub name: String,
+    /// Where it runs, by the name that store nodes there have as their --zone.
+    #[arg(long, value_name = "NAME")]
+    pub zone: Option<String>,
     /// Where to serve clients.
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7400")]
     pub listen: SocketAddr,

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use clap::{ValueEnum, value_parser};
+use leaseflow_cluster::SyncStretch;
 use tempfile::TempDir;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -76,8 +77,11 @@ pub(crate) struct LoadArgs {
     /// Send plain HTTP instead of the batched protocol
     #[arg(long)]
     http: bool,
-    /// Let the client library learn where requests run, and send them straight there
+    /// Send each request to its entry worker, though the client library has learned a better
     #[arg(long, conflicts_with = "http")]
+    no_learned_routes: bool,
+    /// The default
+    #[arg(long, hide = true, conflicts_with_all = ["http", "no_learned_routes"])]
     learn_routes: bool,
     /// The share of the cities' rides that draw on one global promo, such as 0.2
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = within(0.0, 1.0))]
@@ -134,7 +138,7 @@ pub(crate) struct ClusterArgs {
     /// With --url: the store nodes, so that their CPU and memory are counted
     #[arg(long, value_name = "URLS", value_delimiter = ',', requires = "url")]
     pub(crate) store_urls: Vec<String>,
-    /// Workers to start [default: one for every five cores, and at least two]
+    /// Workers to start [default: one for every five cores, and at least two, and one in each zone]
     #[arg(long)]
     workers: Option<NonZeroUsize>,
     /// Store nodes to start
@@ -161,6 +165,17 @@ pub(crate) struct ClusterArgs {
     /// Start the cluster with TLS and tokens
     #[arg(long, conflicts_with = "url")]
     pub(crate) tls: bool,
+    /// Deal the nodes, and each worker's clients, among this many zones [default: none, or 3 for `lost-zone`]
+    #[arg(long, value_name = "N", conflicts_with_all = ["url", "postgres", "compare", "systems"])]
+    #[arg(value_parser = value_parser!(u16).range(1..=16))]
+    pub(crate) zones: Option<u16>,
+    /// The round trip from one zone to another
+    #[arg(long, value_name = "MS", default_value_t = 1.0, value_parser = within(0.0, 1000.0))]
+    #[arg(requires = "zones")]
+    pub(crate) zone_rtt_ms: f64,
+    /// Stretch each sync of a store node's logs to a time in this range, such as 0.5-1
+    #[arg(long, value_name = "MS-MS", conflicts_with_all = ["url", "postgres", "compare", "systems"])]
+    pub(crate) sync_ms: Option<SyncStretch>,
     #[command(flatten)]
     pub(crate) credentials: leaseflow_client::Credentials,
 }
@@ -172,8 +187,9 @@ impl Args {
 
     /// Where the data that these flags load is saved, or will be.
     pub(crate) fn image(&self) -> Option<PathBuf> {
-        let ClusterArgs { stores, store_flags, .. } = &self.cluster;
-        let contents = format!("{} {stores} {store_flags:?}", self.load.accounts_name()?);
+        let ClusterArgs { stores, store_flags, zones, .. } = &self.cluster;
+        let zones = zones.map(|zones| format!(" {zones}")).unwrap_or_default();
+        let contents = format!("{} {stores} {store_flags:?}{zones}", self.load.accounts_name()?);
         Some(self.load.images.as_ref()?.join(format!("{:016x}", xxh3_64(contents.as_bytes()))))
     }
 }
@@ -190,7 +206,7 @@ impl LoadArgs {
     }
 
     pub(crate) fn protocol(&self) -> Protocol {
-        match (self.http, self.learn_routes) {
+        match (self.http, !self.no_learned_routes) {
             (true, _) => Protocol::Http,
             (false, true) => Protocol::Routed,
             (false, false) => Protocol::Batched,
@@ -224,7 +240,8 @@ impl ClusterArgs {
     }
 
     pub(crate) fn worker_count(&self) -> usize {
-        self.workers.map_or((core_count() / 5).max(2), usize::from)
+        self.workers
+            .map_or((core_count() / 5).max(self.zones.unwrap_or(0).max(2).into()), usize::from)
     }
 }
 

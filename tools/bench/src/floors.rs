@@ -22,6 +22,12 @@ pub(crate) struct Floor {
     pub(crate) p99_ms: f64,
 }
 
+impl Floor {
+    pub(crate) fn of(waits: &Waits) -> Self {
+        Self { p50_ms: waits.quantile_ms(0.5), p99_ms: waits.quantile_ms(0.99) }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Serialize)]
 pub(crate) struct Floors {
     /// Overwriting one block of a file in the cluster's folder.
@@ -68,5 +74,5 @@ async fn sample<T>(once: impl AsyncFn(usize) -> Result<T>) -> Result<Floor> {
         once(index).await?;
         waits.record(Some(before.elapsed()));
     }
-    Ok(Floor { p50_ms: waits.quantile_ms(0.5), p99_ms: waits.quantile_ms(0.99) })
+    Ok(Floor::of(&waits))
 }

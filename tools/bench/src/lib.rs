@@ -5,6 +5,7 @@
 //! - `job` is Kestrel's accounts and requests, and `traffic` says when each is due.
 //! - `load` sends them in an open loop, and `check` judges the answers and the books.
 //! - `testbed` is the cluster under test. Nothing above in this list knows of Leaseflow.
+//! - `zones` puts a distance between its nodes.
 //! - `peers` do the same job on PostgreSQL and Redis. Each, like it, is a `system`.
 //! - A `workload` joins those into set-up, run and check.
 //! - Each `scenario` says what to run and what to look for, and ends in a `report`.
@@ -28,9 +29,11 @@ mod testbed;
 #[cfg(test)]
 mod tests;
 mod threads;
+mod timer;
 mod traffic;
 mod usage;
 mod workload;
+mod zones;
 
 use anyhow::{Result, bail, ensure};
 use tokio::signal::unix::{SignalKind, signal};
@@ -45,7 +48,10 @@ use testbed::Testbed;
 /// that do not balance, and never on a figure.
 ///
 /// Nodes are started from the running program, which must be `leaseflow`.
-pub async fn run(args: Args) -> Result<()> {
+pub async fn run(mut args: Args) -> Result<()> {
+    if args.scenarios.iter().any(|scenario| scenario.loses_a_zone()) {
+        args.cluster.zones.get_or_insert(scenario::ZONES_MIN);
+    }
     let mut interrupted = signal(SignalKind::interrupt())?;
     let mut terminated = signal(SignalKind::terminate())?;
     // Dropping a run stops its cluster and removes its folder.

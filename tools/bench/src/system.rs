@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use indicatif::ProgressBar;
+use leaseflow_cluster::SyncStretch;
 use serde::Serialize;
 
 use crate::args::LoadArgs;
@@ -11,6 +12,7 @@ use crate::floors::Floors;
 use crate::job::{Names, Population};
 use crate::load::Gateway;
 use crate::meter::Meter;
+use crate::zones::Distance;
 
 /// A system that is running, and can be put under load.
 pub(crate) trait Subject {
@@ -79,4 +81,7 @@ pub(crate) struct Setting {
     pub(crate) stores: usize,
     pub(crate) accounts: u64,
     pub(crate) protocol: &'static str,
+    pub(crate) secured: bool,
+    pub(crate) zones: Option<Distance>,
+    pub(crate) sync_stretch: Option<SyncStretch>,
 }

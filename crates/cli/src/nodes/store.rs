@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use leaseflow_cluster::SyncStretch;
 use leaseflow_store::{ClusterId, Node, NodeConfig, NodeIndex, Shape};
 
 use crate::process::{bound_stopping, stop_requested};
@@ -61,6 +62,9 @@ pub(crate) struct Args {
     /// A memory-backed folder, for proof that the disk is current. [default: /dev/shm]
     #[arg(long, value_name = "DIR")]
     marker_dir: Option<PathBuf>,
+    /// Make each sync of the logs take at least a time in this range. For `leaseflow bench`.
+    #[arg(long, hide = true, value_name = "MS-MS")]
+    sync_ms: Option<SyncStretch>,
     #[command(flatten)]
     pub(crate) node: crate::node::Args,
 }
@@ -70,6 +74,7 @@ impl Args {
         let Self { cluster_id, index, dir, stores, peer_listen, listen, .. } = self;
         let mut config = NodeConfig::new(cluster_id, index, dir, stores, peer_listen, listen);
         config.zone = self.zone;
+        config.sync_stretch = self.sync_ms.map(SyncStretch::range);
         config.shape = self.founders.map_or(config.shape, Shape::for_nodes);
         let shape = &mut config.shape;
         shape.replicas = self.replicas.unwrap_or(shape.replicas);

@@ -119,6 +119,23 @@ async fn the_books_balance_through_faults_of_the_store() {
 }
 
 #[tokio::test]
+async fn the_books_balance_through_the_loss_of_a_zone() {
+    let place = Place::new().await;
+    let zones = "--zones 3 --zone-rtt-ms 10 --sync-ms 20-21";
+    let reports =
+        bench(&place, &format!("lost-zone {zones} --tls --seconds 9 --workers 3 --books kept"));
+    assert_eq!(reports.len(), 2);
+    for report in reports {
+        let all = &report["load"]["all"];
+        assert!(report["books"]["receipts"].as_u64() > Some(0));
+        // No commit can beat a round trip and a sync, and the loss must have been felt.
+        assert!(all["p50_ms"].as_f64().is_none_or(|ms| ms >= 30.0), "{all}");
+        assert!(all["resent"].as_u64() > Some(0), "{all}");
+        assert!(report["setting"]["zones"]["one_way"]["p50_ms"].as_f64() > Some(4.5));
+    }
+}
+
+#[tokio::test]
 async fn the_books_balance_through_a_rolling_upgrade() {
     let place = Place::new().await;
     let report = &bench(&place, "rolling-upgrade --tls --seconds 8 --workers 2")[0];

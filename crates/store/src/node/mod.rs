@@ -228,7 +228,8 @@ impl Supervisor {
             refusals: Default::default(),
             is_stopping: false.into(),
         };
-        let Opened { host, committers } = Host::open(context, self.folder.marker())?;
+        let Opened { host, mut committers } = Host::open(context, self.folder.marker())?;
+        committers.iter_mut().for_each(|it| it.sync_stretch.clone_from(&self.config.sync_stretch));
         let (mut logs, mut log_ended) = LogThreads::new();
         self.watch.show(Arc::downgrade(&host), None);
 

@@ -28,7 +28,7 @@ use crate::traffic::{Schedule, Share, Traffic};
 
 /// Time for the senders to start before anything is due.
 const START_DELAY: Duration = Duration::from_millis(200);
-const SENDER_NICENESS: i32 = -15;
+const NICENESS: i32 = -19;
 
 /// One stretch of load, as all its senders share it.
 pub(crate) struct Load {
@@ -92,15 +92,19 @@ impl Load {
     }
 }
 
+/// For a thread that stands for other machines, which would not queue for the cluster's cores.
+/// Without the right to do this, it is only later, and the report says by how much.
+pub(crate) fn go_ahead_of_the_nodes() {
+    _ = setpriority_process(Some(gettid()), NICENESS);
+}
+
 async fn on_own_thread<T: Send + 'static>(
     work: impl AsyncFnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let (mut sender, receiver) = oneshot::channel();
     thread::Builder::new().name("sender".to_owned()).spawn(move || {
-        // A sender stands for clients on other machines, which would not queue for the cluster's
-        // cores. Without the right to do this, it is only later, and the report says by how much.
-        _ = setpriority_process(Some(gettid()), SENDER_NICENESS);
+        go_ahead_of_the_nodes();
         runtime.block_on(async {
             tokio::select! {
                 result = work() => drop(sender.send(result)),

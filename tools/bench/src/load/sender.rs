@@ -203,7 +203,10 @@ async fn exchange(
             return first;
         }
         let deadline = load.start + sent.due + load.traffic.plan.patience;
-        let attempt_at = async move |entry| gateway.send(entry, &sent.call).await;
+        let attempt_at = async move |entry| {
+            let (choice, at_s) = (rand::random::<u16>().into(), load.start.elapsed().as_secs_f64());
+            gateway.send(load.traffic.avoid_lost_zone(entry, choice, at_s), &sent.call).await
+        };
         Box::pin(first.persist(entry, load.traffic.worker_count, deadline, budget, attempt_at))
     };
     persist.await

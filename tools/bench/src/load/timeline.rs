@@ -14,6 +14,8 @@ use crate::traffic::Class;
 
 /// Stands for the wait of a request with no final outcome.
 const NEVER_US: u64 = 3_600_000_000;
+/// Each stretch of this length is judged, as well as the whole.
+const WINDOW_S: usize = 10;
 
 /// Waits, to within 1%, rounded up.
 #[derive(Clone, Debug)]
@@ -71,6 +73,7 @@ pub(crate) struct Summary {
     pub(crate) p50_ms: f64,
     pub(crate) p99_ms: f64,
     pub(crate) p999_ms: f64,
+    pub(crate) worst_ten_seconds_p99_ms: f64,
     pub(crate) worst_second_p99_ms: f64,
     pub(crate) longest_ms: f64,
 }
@@ -147,17 +150,14 @@ impl Timeline {
     /// From the start of `seconds`, until a whole second begins whose p99 is within `limit_ms`.
     pub(crate) fn seconds_until_p99_is_within(&self, limit_ms: f64, seconds: Range<usize>) -> f64 {
         let tenths = self.tenths.as_deref().expect("a run with an event keeps tenths");
-        let is_within = |second: &[Waits]| {
-            let mut waits = Waits::default();
-            second.iter().for_each(|tenth| waits.merge(tenth));
-            waits.quantile_ms(0.99) <= limit_ms
-        };
+        let is_within = |second| joint_p99_ms(second) <= limit_ms;
         let mut later = tenths.windows(10).take(10 * seconds.end - 9).skip(10 * seconds.start);
         later.position(is_within).map_or(f64::INFINITY, |tenths| tenths as f64 / 10.0)
     }
 
     pub(crate) fn summary(&self, classes: &[Class], seconds: Range<usize>) -> Summary {
         let (mut all, mut worst_second_p99_ms) = (Second::default(), 0.0_f64);
+        let mut by_second = Vec::new();
         for index in seconds.clone() {
             let mut waits = Waits::default();
             for second in classes.iter().filter_map(|at| self.by_class[*at as usize].get(index)) {
@@ -169,7 +169,10 @@ impl Timeline {
             }
             worst_second_p99_ms = worst_second_p99_ms.max(waits.quantile_ms(0.99));
             all.waits.merge(&waits);
+            by_second.push(waits);
         }
+        // Seconds that are left over are judged with those before them.
+        let windows = by_second.chunks_exact(WINDOW_S).chain(by_second.rchunks(WINDOW_S).take(1));
         Summary {
             due: all.waits.count(),
             committed: all.committed,
@@ -180,6 +183,7 @@ impl Timeline {
             p50_ms: all.waits.quantile_ms(0.5),
             p99_ms: all.waits.quantile_ms(0.99),
             p999_ms: all.waits.quantile_ms(0.999),
+            worst_ten_seconds_p99_ms: windows.map(joint_p99_ms).fold(0.0, f64::max),
             worst_second_p99_ms,
             longest_ms: all.waits.quantile_ms(1.0),
         }
@@ -201,6 +205,12 @@ impl Timeline {
     fn second(&mut self, class: Class, index: usize) -> &mut Second {
         grown_to(&mut self.by_class[class as usize], index)
     }
+}
+
+fn joint_p99_ms(parts: &[Waits]) -> f64 {
+    let mut waits = Waits::default();
+    parts.iter().for_each(|part| waits.merge(part));
+    waits.quantile_ms(0.99)
 }
 
 fn grown_to<T: Default>(items: &mut Vec<T>, index: usize) -> &mut T {
@@ -238,6 +248,19 @@ mod tests {
         let summary = timeline.summary(&Class::ALL, 0..1);
         assert_eq!((summary.due, summary.committed), (1, 0));
         assert!(summary.p50_ms >= 2000.0);
+    }
+
+    #[test]
+    fn ten_slow_seconds_show_though_the_whole_is_quick() {
+        for slow_ms in [12_000..12_200, 34_000..34_200] {
+            let mut timeline = Timeline::default();
+            for due_ms in 0..35_000 {
+                let wait_ms = if slow_ms.contains(&due_ms) { 50 } else { 1 };
+                timeline.record(ride(Class::Rides, due_ms, Some(due_ms + wait_ms)));
+            }
+            let summary = timeline.summary(&Class::ALL, 0..35);
+            assert!(summary.p99_ms < 2.0 && summary.worst_ten_seconds_p99_ms >= 50.0);
+        }
     }
 
     #[test]

@@ -40,7 +40,17 @@ fn entry_count() -> usize {
 }
 
 fn setting(system: System, accounts: u64) -> Setting {
-    Setting { system, cores: core_count(), workers: 0, stores: REPLICAS, accounts, protocol: "own" }
+    Setting {
+        system,
+        cores: core_count(),
+        workers: 0,
+        stores: REPLICAS,
+        accounts,
+        protocol: "own",
+        secured: false,
+        zones: None,
+        sync_stretch: None,
+    }
 }
 
 fn id_and_ride(names: Names, call: &Call) -> (uuid::Uuid, &Ride) {

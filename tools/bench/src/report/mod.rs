@@ -21,6 +21,7 @@ use crate::system::Setting;
 use crate::threads::ThreadCpu;
 use crate::traffic::Class;
 use crate::workload::Stretch;
+use crate::zones;
 
 /// Below this share of its requests answered in time, a cluster is falling behind.
 const KEPT_UP_SHARE_MIN: f64 = 0.95;
@@ -84,6 +85,8 @@ struct Cpu {
     workers: f64,
     stores: f64,
     generator: f64,
+    /// For the delay between zones, which is neither the generator's nor the cluster's.
+    zones: f64,
 }
 
 /// One second.
@@ -110,10 +113,14 @@ impl Figures {
         let (all, change) = (summary(&Class::ALL), stretch.change(plan.measured()));
         let classes = Class::ALL.map(|class| ClassSummary { class, summary: summary(&[class]) });
         let each_us = |metric| 1e6 * change[metric] / all.committed as f64;
+        let threads = stretch.threads.summary(all.committed, plan.length_s);
+        let delay = threads.iter().find(|thread| thread.name == zones::THREAD_NAME);
+        let zones = delay.map_or(0.0, |thread| thread.cpu_us);
         let cpu_us = Cpu {
             workers: each_us(Metric::WorkerCpuSeconds),
             stores: each_us(Metric::StoreCpuSeconds),
-            generator: each_us(Metric::GeneratorCpuSeconds),
+            generator: each_us(Metric::GeneratorCpuSeconds) - zones,
+            zones,
         };
         Self {
             warm_up_s: plan.warm_up_s,
@@ -124,7 +131,7 @@ impl Figures {
             classes: classes.into_iter().filter(|class| class.summary.due > 0).collect(),
             committed_per_core_second: 1e6 / (cpu_us.workers + cpu_us.stores),
             cpu_us,
-            threads: stretch.threads.summary(all.committed, plan.length_s),
+            threads,
             send_lag_p99_ms: timeline.send_lags.quantile_ms(0.99),
             unsent: timeline.unsent,
             local_share: change.local_share(),
@@ -177,7 +184,7 @@ impl Point {
     }
 
     pub(crate) fn holds(&self) -> bool {
-        self.all.p99_ms <= self.p99_ms_max && self.keeps_up()
+        self.all.p99_ms.max(self.all.worst_ten_seconds_p99_ms) <= self.p99_ms_max && self.keeps_up()
     }
 }
 

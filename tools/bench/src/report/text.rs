@@ -13,13 +13,14 @@ use crate::load::Summary;
 use crate::system::Setting;
 use crate::threads::ThreadCpu;
 use crate::traffic::Class;
+use crate::zones::Distance;
 
 /// A shorter run may not see compaction.
 const SECONDS_MIN: u32 = 60;
 /// Threads that use less of all the CPU than this are only in the JSON.
 const THREAD_SHARE_MIN: f64 = 0.005;
-const WAIT_HEADINGS: [&str; 6] =
-    ["commits/s", "p50 ms", "p99 ms", "p99.9 ms", "worst 1 s", "longest"];
+const WAIT_HEADINGS: [&str; 7] =
+    ["commits/s", "p50 ms", "p99 ms", "p99.9 ms", "worst 10 s", "worst 1 s", "longest"];
 
 /// As many decimals as suit its size.
 pub(super) fn number(value: f64) -> String {
@@ -46,10 +47,12 @@ fn note(out: &mut Formatter<'_>, label: &str, text: &str) -> Result {
 
 impl Display for Report {
     fn fmt(&self, out: &mut Formatter<'_>) -> Result {
-        let Setting { system, cores, workers, stores, accounts, protocol } = self.setting;
+        let Setting { system, cores, workers, stores, accounts, protocol, secured, .. } =
+            self.setting;
+        let secured = if secured { ", secured" } else { "" };
         let nodes = match system {
             System::Leaseflow => {
-                format!("{workers} workers, {stores} store nodes, {protocol} protocol")
+                format!("{workers} workers, {stores} store nodes, {protocol} protocol{secured}")
             }
             peer => format!("{peer} on {stores} servers"),
         };
@@ -60,6 +63,7 @@ impl Display for Report {
             Measured::Moves(costs) => write_costs(out, costs)?,
         }
         write_floors(out, &self.floors)?;
+        write_conditions(out, &self.setting)?;
         write_books(out, &self.books)
     }
 }
@@ -181,7 +185,12 @@ fn label(class: Class) -> &'static str {
 fn write_waits(out: &mut Formatter<'_>, label: &str, summary: &Summary) -> Result {
     let Summary { committed_per_second, p50_ms, p99_ms, p999_ms, .. } = *summary;
     let (worst, longest) = (summary.worst_second_p99_ms, summary.longest_ms);
-    row(out, label, [committed_per_second, p50_ms, p99_ms, p999_ms, worst, longest].map(number))
+    let worst_ten = summary.worst_ten_seconds_p99_ms;
+    row(
+        out,
+        label,
+        [committed_per_second, p50_ms, p99_ms, p999_ms, worst_ten, worst, longest].map(number),
+    )
 }
 
 fn write_threads(out: &mut Formatter<'_>, threads: &[ThreadCpu]) -> Result {
@@ -247,6 +256,14 @@ fn write_floors(out: &mut Formatter<'_>, floors: &Floors) -> Result {
         note(out, "", &format!("{text}. A run without --rate gives the whole curve."))?;
     }
     Ok(())
+}
+
+fn write_conditions(out: &mut Formatter<'_>, setting: &Setting) -> Result {
+    if let Some(Distance { count, rtt_ms, one_way: Floor { p50_ms, p99_ms } }) = setting.zones {
+        let took = format!("one way took p50 {p50_ms:.3}, p99 {p99_ms:.3} ms");
+        note(out, "zones", &format!("{count}, with round trips of {rtt_ms} ms; {took}"))?;
+    }
+    setting.sync_stretch.map_or(Ok(()), |ms| note(out, "syncs", &format!("stretched to {ms} ms")))
 }
 
 fn write_books(out: &mut Formatter<'_>, books: &Books) -> Result {

@@ -3,6 +3,7 @@
 mod faults;
 mod findings;
 mod hot_key;
+mod lost_zone;
 mod plans;
 mod promo;
 mod search;
@@ -16,19 +17,25 @@ use self::search::Search;
 use crate::args::{Args, ClusterArgs, LoadArgs};
 use crate::choices::Scenario;
 use crate::choices::System;
+use crate::finding::Finding;
+use crate::finding::Goal::AtMost;
 use crate::report::{Figures, Measured, Report};
 use crate::system::Subject;
 use crate::testbed::{Consumers, Testbed};
+use crate::traffic::Class;
 use crate::workload::Workload;
 
 /// Below this, an event and the calm on each side of it do not fit in whole seconds.
 const EVENTFUL_SECONDS_MIN: u32 = 6;
+/// With fewer, the loss of one leaves no majority.
+pub(crate) const ZONES_MIN: u16 = 3;
 
 impl Scenario {
     /// What is run when this is asked for.
     pub(crate) fn runs(&self) -> Vec<Self> {
         match self {
             Self::Storm => vec![Self::StormWake, Self::StormReroute],
+            Self::LostZone => vec![Self::LostZoneKilled, Self::LostZoneSilent],
             single => vec![*single],
         }
     }
@@ -37,6 +44,7 @@ impl Scenario {
     pub(crate) fn check_fit(self, args: &Args) -> Result<()> {
         let has_event = self.is_storm()
             || self.hurts_the_store()
+            || self.loses_a_zone()
             || matches!(
                 self,
                 Self::PausedOwner | Self::Overload | Self::HotKey | Self::RollingUpgrade
@@ -49,7 +57,12 @@ impl Scenario {
             self != Self::PausedOwner || args.cluster.url.is_none(),
             "{self} stops a worker's process, so it must start its own cluster; leave out --url"
         );
-        let ClusterArgs { url, postgres, stores, previous, .. } = &args.cluster;
+        let ClusterArgs { url, postgres, stores, previous, zones, .. } = &args.cluster;
+        ensure!(
+            !self.loses_a_zone()
+                || url.is_none() && postgres.is_none() && *stores >= 3 && *zones >= Some(ZONES_MIN),
+            "{self} must start store nodes in three zones or more; leave out --url and --postgres"
+        );
         ensure!(
             !self.hurts_the_store() || url.is_none() && postgres.is_none() && *stores >= 3,
             "{self} must start three store nodes or more; leave out --url and --postgres"
@@ -95,6 +108,8 @@ impl Scenario {
             Self::Transfer,
             Self::KilledLeaderAndWorker,
             Self::RollingUpgrade,
+            Self::LostZoneKilled,
+            Self::LostZoneSilent,
         ];
         ensure!(
             testbed.workers() > 1 || !needs_two.contains(&self),
@@ -139,13 +154,17 @@ impl Scenario {
             // Reading the books can take far longer than the run, and may be cut short.
             eprintln!("{}; checking the books", measured.headline());
         }
-        let books = workload.check().await?;
         let setting = subject.setting(args, plans.population().account_count());
+        let books = workload.check().await?;
         Ok(Report { scenario: self, seed, setting, floors, measured, books })
     }
 
     fn is_storm(self) -> bool {
         matches!(self, Self::StormWake | Self::StormReroute | Self::StormFlood)
+    }
+
+    pub(crate) fn loses_a_zone(self) -> bool {
+        matches!(self, Self::LostZone | Self::LostZoneKilled | Self::LostZoneSilent)
     }
 
     fn hurts_the_store(self) -> bool {
@@ -181,6 +200,9 @@ impl Scenario {
                     }
                     Self::RestartedStore => faults::restart(workload, plan).await?,
                     Self::StalledStores => faults::stall(workload, plan).await?,
+                    Self::LostZoneKilled | Self::LostZoneSilent => {
+                        lost_zone::lose(workload, plan, self == Self::LostZoneSilent).await?
+                    }
                     Self::RollingUpgrade => upgrade::roll(workload, plan).await?,
                     Self::Spikes => {
                         let stretch = workload.run(plan).await?;
@@ -209,9 +231,17 @@ async fn measure_calm(
     rate: Option<u32>,
 ) -> Result<Figures> {
     let mut search = Search::new(plans);
-    let (stretch, findings) = match rate {
+    let (stretch, mut findings) = match rate {
         Some(rate) => (workload.run(plans.full(rate.into())).await?, Vec::new()),
         None => search.confirm_highest(workload).await?,
     };
+    let worst_ms =
+        stretch.timeline.summary(&Class::ALL, stretch.plan.measured()).worst_ten_seconds_p99_ms;
+    findings.push(Finding::new(
+        "p99 of the worst ten seconds",
+        worst_ms,
+        "ms",
+        AtMost(plans.p99_ms_max()),
+    ));
     Ok(Figures::new(&stretch, search.curve, findings))
 }

@@ -105,6 +105,8 @@ impl<'a> Plans<'a> {
             || self.scenario.is_storm()
         {
             plan.event_s = event_start_s..event_start_s + self.shift_s();
+        } else if self.scenario.loses_a_zone() {
+            plan.event_s = event_start_s..event_start_s + self.length_s / 3;
         } else if self.scenario.hurts_the_store() || self.scenario == Scenario::RollingUpgrade {
             plan.event_s = event_start_s..event_start_s + 1;
         }
@@ -161,6 +163,7 @@ impl<'a> Plans<'a> {
             shape,
             event_s: length_s..length_s,
             patience: PATIENCE,
+            is_zone_back: Default::default(),
         }
     }
 }

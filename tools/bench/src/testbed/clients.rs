@@ -23,7 +23,8 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A way to each worker.
 pub(crate) struct Clients {
     names: Names,
-    transport: Transport,
+    /// One for each zone. A request's client is in the zone of its entry worker.
+    transports: Vec<Transport>,
 }
 
 impl Protocol {
@@ -60,21 +61,25 @@ impl Clients {
     /// Must be called within the runtime that will use them.
     pub(crate) fn new(
         urls: &[String],
+        dialled_urls: &[Vec<String>],
         credentials: &Credentials,
         names: Names,
         protocol: Protocol,
     ) -> Result<Self> {
-        let connect = || {
-            urls.iter().map(|url| Connection::new_with(url, credentials)).collect::<Result<_, _>>()
+        let transport = |dialled: &Vec<String>| {
+            let connections = dialled.iter().map(|url| Connection::new_with(url, credentials));
+            Ok(match protocol {
+                Protocol::Batched => Transport::Batched(connections.collect::<Result<_, _>>()?),
+                Protocol::Routed => Transport::Routed(Pool::advertised_as(
+                    connections.collect::<Result<_, _>>()?,
+                    urls,
+                )),
+                Protocol::Http => Transport::Http(
+                    dialled.iter().map(|url| Http::new(url, credentials)).collect::<Result<_>>()?,
+                ),
+            })
         };
-        let transport = match protocol {
-            Protocol::Batched => Transport::Batched(connect()?),
-            Protocol::Routed => Transport::Routed(Pool::new(connect()?)),
-            Protocol::Http => Transport::Http(
-                urls.iter().map(|url| Http::new(url, credentials)).collect::<Result<_>>()?,
-            ),
-        };
-        Ok(Self { names, transport })
+        Ok(Self { names, transports: dialled_urls.iter().map(transport).collect::<Result<_>>()? })
     }
 
     fn id(&self, call: &Call) -> Option<Id> {
@@ -122,7 +127,7 @@ impl Clients {
 
     /// The future is small, since a sender keeps thousands.
     fn call(&self, entry: usize, operation: Operation) -> impl Future<Output = Answer> {
-        match &self.transport {
+        match &self.transports[entry % self.transports.len()] {
             Transport::Batched(workers) => {
                 Either::Left(workers[entry].call(operation, ATTEMPT_TIMEOUT))
             }

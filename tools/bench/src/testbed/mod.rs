@@ -14,11 +14,12 @@ mod subject;
 
 use std::env;
 use std::path::{self, Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow, ensure};
 use leaseflow_client::{Client, Credentials, Lease};
-use leaseflow_cluster::{Cluster, Cores, Guard, Node, Release, Role, Spec};
+use leaseflow_cluster::{Cluster, Cores, Guard, Node, Release, Role, Spec, SyncStretch};
 use leaseflow_harness::Ports;
 use tempfile::TempDir;
 use tokio::process::Command;
@@ -29,6 +30,7 @@ use crate::args::{ClusterArgs, LoadArgs};
 use crate::choices::Scenario;
 use crate::postgres_tuning;
 use crate::traffic::Share;
+use crate::zones::Zones;
 
 /// The example's modules.
 const SOURCES: [(&str, &str); 5] = [
@@ -53,6 +55,10 @@ pub(crate) struct Testbed {
     image: Option<PathBuf>,
     /// Those that its workers were not given.
     spare_cores: Cores,
+    zones: Option<Arc<Zones>>,
+    /// `worker_urls`, as the clients of each zone dial them.
+    dialled_urls: Vec<Vec<String>>,
+    sync_ms: Option<SyncStretch>,
     /// Before `folder`, so that the nodes are gone before their files are.
     own: Option<(Guard, Ports)>,
     folder: TempDir,
@@ -66,15 +72,16 @@ impl Testbed {
         image: Option<PathBuf>,
     ) -> Result<Self> {
         let folder = args.new_folder()?;
-        let mut spare_cores = Cores::default();
+        let (mut spare_cores, mut zones) = (Cores::default(), None);
         let (worker_urls, store_urls, own) = match &args.url {
             Some(url) => {
                 (discover_workers(url, &args.credentials).await?, args.store_urls.clone(), None)
             }
             None => {
-                let (cluster, ports, spec) =
+                let (cluster, ports);
+                (cluster, ports, zones) =
                     start(args, release, folder.path(), image.as_deref()).await?;
-                spare_cores = spec.cores(None);
+                spare_cores = cluster.spec.cores(None);
                 let stores = cluster.with_role(Role::Store).map(|node| node.url.clone()).collect();
                 (cluster.worker_urls(), stores, Some((cluster, ports)))
             }
@@ -86,6 +93,10 @@ impl Testbed {
             clients
                 .push(Client::connect_with([url], &credentials).await?.with_timeout(ADMIN_TIMEOUT));
         }
+        let dialled_urls = match (&zones, &own) {
+            (Some(zones), Some((cluster, _))) => zones.worker_urls(cluster),
+            _ => vec![worker_urls.clone()],
+        };
         Ok(Self {
             clients,
             worker_urls,
@@ -94,6 +105,9 @@ impl Testbed {
             credentials,
             image,
             spare_cores,
+            zones,
+            dialled_urls,
+            sync_ms: args.sync_ms,
             own,
             folder,
         })
@@ -143,6 +157,10 @@ impl Testbed {
 
     pub(crate) fn cluster(&self) -> Result<&Cluster> {
         Ok(&self.own.as_ref().context("only a cluster started here has nodes to signal")?.0)
+    }
+
+    pub(crate) fn zones(&self) -> Result<&Zones> {
+        self.zones.as_deref().context("this cluster has no zones; pass --zones")
     }
 
     /// The store node that leads the most groups.
@@ -195,7 +213,7 @@ async fn start(
     release: &Release,
     folder: &Path,
     image: Option<&Path>,
-) -> Result<(Guard, Ports, Spec)> {
+) -> Result<(Guard, Ports, Option<Arc<Zones>>)> {
     let spec = Spec::new(env::current_exe()?, folder, args.worker_count(), args.stores, 0);
     let spec @ Spec { workers, stores, .. } = spec.on_postgres(args.postgres);
     eprintln!("starting {workers} workers and {stores} store nodes in {}", folder.display());
@@ -209,17 +227,24 @@ async fn start(
         },
         base_port: ports.base(),
         secured: args.tls,
+        zones: args.zones.unwrap_or(0).into(),
         existing_store: image.map(|image| image::restore(image, &spec)).transpose()?,
         ..spec
     };
-    let spec = spec.run_by(release);
+    let mut spec = spec.run_by(release);
+    spec.store_flags.extend(args.sync_ms.map(|stretch| format!("--sync-ms={stretch}")));
+    let start_zones = |_| Zones::start(spec.zones, args.zone_rtt_ms, &spec.cores(None));
+    let zones = args.zones.map(start_zones).transpose()?;
+    if let Some(zones) = &zones {
+        spec.router = zones.router(folder);
+    }
     let cluster = Cluster::up(&spec).await.map_err(|error| match image {
         Some(image) => {
             error.context(format!("if the store has changed, remove {}", image.display()))
         }
         None => error,
     });
-    Ok((cluster?.down_on_drop(), ports, spec))
+    Ok((cluster?.down_on_drop(), ports, zones))
 }
 
 /// In an order that is the same for everyone who asks.

@@ -17,6 +17,7 @@ use crate::postgres_tuning;
 use crate::system::Setting;
 use crate::system::Subject;
 use crate::usage::UsageWatch;
+use crate::zones::Zones;
 
 const BATCHED_SENDER_PER_SECOND: f64 = 60_000.0;
 const HTTP_SENDER_PER_SECOND: f64 = 25_000.0;
@@ -37,6 +38,9 @@ impl Subject for Testbed {
             stores: self.store_urls.len(),
             accounts,
             protocol: args.protocol().name(),
+            secured: self.worker_urls[0].starts_with("https:"),
+            zones: self.zones.as_deref().map(Zones::take_distance),
+            sync_stretch: self.sync_ms,
         }
     }
 
@@ -91,6 +95,8 @@ impl Subject for Testbed {
         if let Some((cluster, _)) = &self.own {
             postgres_tuning::come_to_rest(cluster).await?;
         }
+        // What the load meets is measured from here.
+        self.zones.as_deref().map(Zones::take_distance);
         self.start_together(names).await
     }
 
@@ -109,9 +115,10 @@ impl Subject for Testbed {
     ) -> impl Fn() -> Result<Clients> + Clone + Send + 'static {
         let (urls, protocol) = (self.worker_urls.clone(), args.protocol());
         let (credentials, spare_cores) = (self.credentials.clone(), self.spare_cores.clone());
+        let dialled_urls = self.dialled_urls.clone();
         move || {
             spare_cores.enter();
-            Clients::new(&urls, &credentials, names, protocol)
+            Clients::new(&urls, &dialled_urls, &credentials, names, protocol)
         }
     }
 

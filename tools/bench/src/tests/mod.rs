@@ -30,7 +30,15 @@ async fn run_on(population: Population, vice: Vice) -> (Vault, Vec<Page>, Summar
     ];
     let shape = Shape { read_only_share: 0.3, reads_tariff: true, ..Shape::default() };
     let patience = Duration::from_millis(300);
-    let plan = Plan { warm_up_s: 0, length_s: 1, streams, shape, event_s: 1..1, patience };
+    let plan = Plan {
+        warm_up_s: 0,
+        length_s: 1,
+        streams,
+        shape,
+        event_s: 1..1,
+        patience,
+        is_zone_back: Default::default(),
+    };
     let referee = Arc::new(Referee::new(population.clone()));
     let load = Load::new(Traffic::new(plan, population.clone(), 4), referee, true);
     let (bank, mut ledger) = (Bank::new(&population, vice), Vec::new());

@@ -4,6 +4,7 @@
 //! the requests that are another's.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 
 use arrayvec::ArrayVec;
 use rand::Rng;
@@ -81,8 +82,26 @@ impl Traffic {
                 }
                 _ => entry,
             };
-            return Origin { entry, city, shifted, due_s };
+            return Origin {
+                entry: self.avoid_lost_zone(entry, city, due_s),
+                city,
+                shifted,
+                due_s,
+            };
         }
+    }
+
+    /// `entry`, unless clients know at that moment that its zone is lost. Then `choice` picks another.
+    pub(crate) fn avoid_lost_zone(&self, entry: usize, choice: usize, at_s: f64) -> usize {
+        let Some(lost) = self.plan.shape.lost_zone.filter(|lost| lost.has(entry)) else {
+            return entry;
+        };
+        let away = self.plan.window(self.plan.event_s.clone());
+        if at_s <= away.start as f64 + HEALTH_CHECK_S || self.plan.is_zone_back.load(Relaxed) {
+            return entry;
+        }
+        let mut others = (0..self.worker_count).filter(|other| !lost.has(*other));
+        others.nth(choice % others.clone().count()).expect("it is within their count")
     }
 
     /// Whether `source` sends anything at that moment.

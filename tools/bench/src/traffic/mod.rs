@@ -10,6 +10,8 @@ mod schedule;
 mod tests;
 
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 pub(crate) use self::draw::{SELLER_COUNT, Traffic};
@@ -28,6 +30,8 @@ pub(crate) struct Plan {
     pub(crate) event_s: Range<u32>,
     /// How long after it was due a request is still sent again.
     pub(crate) patience: Duration,
+    /// Set once a lost zone's workers say that they are ready again, as a load balancer would see.
+    pub(crate) is_zone_back: Arc<AtomicBool>,
 }
 
 impl Plan {
@@ -100,6 +104,8 @@ pub(crate) struct Shape {
     pub(crate) copies_all: bool,
     /// A worker that dies when the event starts. A moment later, its cities send to the others.
     pub(crate) dead_entry: Option<usize>,
+    /// The workers that are away during the event. A moment into it, nobody sends to them.
+    pub(crate) lost_zone: Option<Share>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -30,6 +30,10 @@ impl Share {
         Self { index: self.index + index * self.count, count: self.count * count }
     }
 
+    pub(crate) fn has(self, worker: usize) -> bool {
+        worker % self.count == self.index
+    }
+
     pub(crate) fn of<T: Clone>(self, all: &[T]) -> Vec<T> {
         all.iter().skip(self.index).step_by(self.count).cloned().collect()
     }
@@ -90,11 +94,12 @@ impl Iterator for Schedule {
                 continue;
             }
             let origin = traffic.origin(source, due_s, random);
-            if origin.entry % share.count == share.index && Traffic::is_flowing(source, due_s) {
+            if share.has(origin.entry) && Traffic::is_flowing(source, due_s) {
                 let turn = &mut flow.turns[origin.entry];
                 let (class, request) = traffic.request(source, origin, *turn, random);
                 *turn += 1;
                 let copy_entry = traffic.copy_entry(origin.entry, random);
+                let copy_entry = copy_entry.map(|it| traffic.avoid_lost_zone(it, *turn, due_s));
                 let due = Duration::from_secs_f64(due_s);
                 return Some(Arrival { due, entry: origin.entry, copy_entry, class, request });
             }

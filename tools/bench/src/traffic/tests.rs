@@ -17,7 +17,15 @@ fn population() -> Population {
 /// Six seconds, with an event in the middle two, as three senders draw it.
 fn arrivals(source: Source, shape: Shape, worker_count: usize) -> Vec<Arrival> {
     let (streams, patience) = (vec![Stream::constant(source, RATE)], Duration::ZERO);
-    let plan = Plan { warm_up_s: 1, length_s: 5, streams, shape, event_s: 1..3, patience };
+    let plan = Plan {
+        warm_up_s: 1,
+        length_s: 5,
+        streams,
+        shape,
+        event_s: 1..3,
+        patience,
+        is_zone_back: Default::default(),
+    };
     let traffic = Arc::new(Traffic::new(plan, population(), worker_count));
     let schedule = |index| Schedule::new(traffic.clone(), Share { index, count: 3 }, index as u64);
     let mut arrivals: Vec<_> = (0..3).flat_map(schedule).collect();

@@ -297,7 +297,13 @@ mod tests {
     async fn a_cut_delays_one_direction_and_a_dead_node_refuses() {
         let (network, ports) = (Network::default(), Ports::reserve(1).unwrap());
         let node = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
-        let link = Link { from: None, to: "worker-0", address: node.local_addr().unwrap() };
+        let link = Link {
+            from: None,
+            to: "worker-0",
+            from_zone: None,
+            to_zone: None,
+            address: node.local_addr().unwrap(),
+        };
         let address = network.router(ports.base())(link);
         let mut caller = dial(address).await;
         caller.write_all(HELLO).await.unwrap();
@@ -325,7 +331,13 @@ mod tests {
     async fn a_slow_link_delays_bytes_and_keeps_their_order_after_it_heals() {
         let (network, ports) = (Network::default(), Ports::reserve(1).unwrap());
         let node = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
-        let link = Link { from: Some("near"), to: "far", address: node.local_addr().unwrap() };
+        let link = Link {
+            from: Some("near"),
+            to: "far",
+            from_zone: None,
+            to_zone: None,
+            address: node.local_addr().unwrap(),
+        };
         let mut caller = dial(network.router(ports.base())(link)).await;
         let mut callee = node.accept().await.unwrap().0;
         network.degrade("far", Degradation::Slow);
@@ -345,7 +357,13 @@ mod tests {
     async fn only_a_few_dials_that_were_given_up_outlast_a_cut() {
         let (network, ports) = (Network::default(), Ports::reserve(1).unwrap());
         let node = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
-        let link = Link { from: Some("near"), to: "far", address: node.local_addr().unwrap() };
+        let link = Link {
+            from: Some("near"),
+            to: "far",
+            from_zone: None,
+            to_zone: None,
+            address: node.local_addr().unwrap(),
+        };
         let address = network.router(ports.base())(link);
         network.cut("near", "far");
         let mut hang_ups = FuturesUnordered::new();
