@@ -33,6 +33,8 @@ impl ClusterVersion {
     pub const EXPIRY: Self = Self(22);
     /// There are sorted collections, and a space for their pages.
     pub const COLLECTIONS: Self = Self(22);
+    /// The store heals itself, and its nodes vouch for one that has stopped cleanly.
+    pub const HEALING: Self = Self(22);
     /// The last of these.
     pub const NEWEST: Self = Self(22);
 

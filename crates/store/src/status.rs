@@ -36,6 +36,9 @@ pub struct NodeStatus {
     pub knows_its_groups: bool,
     /// Its replicas. Empty while it is not running.
     pub groups: Vec<GroupStatus>,
+    /// The groups that have moved away, whose data it keeps until that has been compared with theirs.
+    #[serde(default)]
+    pub uncompared: Vec<String>,
     /// The other nodes that are slow or out of reach, for it or for any of its clients.
     pub suspicions: Vec<Suspicion>,
 }
@@ -131,6 +134,7 @@ impl NodeStatus {
             fault,
             knows_its_groups,
             groups,
+            uncompared: Vec::new(),
             suspicions,
         }
     }
@@ -154,7 +158,9 @@ impl NodeStatus {
                 .chain(is_leaving.then(|| format!("leaving {}", group.name)))
                 .chain(handover.map(Handover::to_string))
         });
-        [self.state()].into_iter().chain(zone).chain(changes).join(", ")
+        let kept = Some(self.uncompared.len()).filter(|count| *count > 0);
+        let kept = kept.map(|count| format!("keeps its data of {count} groups that have moved"));
+        [self.state()].into_iter().chain(zone).chain(changes).chain(kept).join(", ")
     }
 
     fn state(&self) -> String {

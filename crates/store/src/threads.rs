@@ -9,7 +9,7 @@
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -79,6 +79,17 @@ pub(crate) async fn blocking<T: Send + 'static>(
         RuntimeFlavor::CurrentThread => work(),
         _ => tokio::task::spawn_blocking(work).await?,
     }
+}
+
+/// Returns once nothing else has `shared`. Fails if something keeps it, since the node's restart will end that.
+pub(crate) async fn until_unshared<T: ?Sized>(shared: &Arc<T>) -> io::Result<()> {
+    let waiting = async {
+        while Arc::strong_count(shared) > 1 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let ended = tokio::time::timeout(Duration::from_secs(600), waiting).await;
+    ended.map_err(|_| io::Error::other("a replica that has moved away could not be closed"))
 }
 
 /// Like [`blocking`], for long work that holds no lock and that nobody is waiting for yet.

@@ -122,7 +122,22 @@ pub(crate) async fn rearrange(
         () = stop => bail!(INTERRUPTED),
     }
     eprintln!("Every replica is in its place.");
-    removed.iter().for_each(|node| eprintln!("Store node {node} has none, and can be stopped."));
+    let statuses = if removed.is_empty() { Default::default() } else { store.status().await };
+    for node in removed {
+        match statuses.get(node) {
+            Some(Ok(status)) if status.has_stopped_replicas() => eprintln!(
+                "Store node {node} is out of use, but may hold the only copy of some writes. Keep \
+                 its folder, and see `leaseflow status`."
+            ),
+            Some(Ok(status)) if status.fault.is_none() => {
+                eprintln!("Store node {node} has none, and can be stopped.");
+            }
+            _ => eprintln!(
+                "Store node {node} is out of use. It is down, so its folder has not been compared \
+                 with the others. If you still have that, start the node once more before you delete it."
+            ),
+        }
+    }
     Ok(())
 }
 

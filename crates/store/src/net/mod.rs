@@ -136,6 +136,8 @@ pub(crate) enum Service {
     Contradict,
     /// The caller names entries that are committed, and the replica each again once it has saved that.
     SaveCommits,
+    /// A replica that has moved away names two indexes, and a member says which log it has applied.
+    Summary,
 }
 
 /// The last entry of each group that a worker knows to be committed. See `replica::witnesses`.

@@ -119,6 +119,11 @@ impl Context {
         self.directory.membership(group).nodes().contains(&self.identity.index)
     }
 
+    /// Whether the group is known to have a membership, later than its first, without this node.
+    pub(crate) fn has_moved_away(&self, group: Group) -> bool {
+        self.directory.placement().moved.contains_key(&group) && !self.is_member_of(group)
+    }
+
     pub(crate) fn is_to_lead(&self, group: Group) -> bool {
         let Identity { shape, index, .. } = self.identity;
         self.directory.placement().preferred_leader(shape, group) == Some(index)

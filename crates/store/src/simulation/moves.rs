@@ -139,18 +139,21 @@ fn the_nodes_that_a_group_has_left_do_not_revive_it() {
 }
 
 #[test]
-fn a_replica_that_has_moved_away_is_erased_at_the_next_start() {
-    let mut run = Run::start(THREE_REPLICAS, JOINERS);
-    rearrange(&mut run.world, &[3], &[0]);
-    run.world.run_until("heard", |world| world.status(0).unwrap().groups.is_empty());
-    assert!(run.world.nodes[0].disk.state().durable.has_a_log());
-    run.world.kill(&[0]);
-    run.world.start(0);
-    run.world.run_until("became ready", World::is_ready);
-    assert!(!run.world.nodes[0].disk.state().durable.has_a_log());
-    rearrange(&mut run.world, &[0], &[1]);
-    run.world.kill(&[1, 2]);
-    run.audit(0);
+fn a_replica_that_has_moved_away_is_erased_with_or_without_a_restart_and_can_come_back() {
+    for restarts in [false, true] {
+        let mut run = Run::start(THREE_REPLICAS, JOINERS);
+        rearrange(&mut run.world, &[3], &[0]);
+        run.world.run_until("heard", |world| world.status(0).unwrap().groups.is_empty());
+        assert!(run.world.nodes[0].disk.state().durable.has_a_log());
+        if restarts {
+            run.world.kill(&[0]);
+            run.world.start(0);
+        }
+        run.world.run_until("erased it", |world| !world.nodes[0].disk.state().durable.has_a_log());
+        rearrange(&mut run.world, &[0], &[1]);
+        run.world.kill(&[1, 2]);
+        run.audit(0);
+    }
 }
 
 #[test]

@@ -19,7 +19,7 @@ use super::moves::{JOINERS, THREE_REPLICAS, rearrange};
 use super::scripts::{SHAPE, append, call};
 use super::world::World;
 use crate::shape::{ClusterId, Group, Identity};
-use crate::status::Phase;
+use crate::status::{NodeStatus, Phase};
 use crate::storage::{Disk, LogWrite};
 
 /// Returns the initial nodes' disks as they were before the move. Node 2 is left with no placement
@@ -181,9 +181,13 @@ fn boot_from_old_images() -> (Run, Rc<Cell<u64>>) {
 #[test]
 fn nodes_that_went_on_by_themselves_serve_nothing_once_they_hear_of_the_move() {
     let (mut run, replies) = boot_from_old_images();
+    // Only they have what they acknowledged.
+    run.world.nodes[..3].iter().for_each(|node| node.may_stop_a_replica.set(true));
     (3..6).for_each(|node| run.world.start(node));
     run.world.run_until("heard of the move", |world| {
-        (0..3).all(|node| world.status(node).is_some_and(|status| status.groups.is_empty()))
+        let has_left =
+            |node: NodeStatus| node.groups.iter().all(|it| !it.replicas.contains(&node.index));
+        (0..3).all(|node| world.status(node).is_some_and(has_left))
     });
     run.world.run_for(200);
     let before = replies.get();
@@ -245,7 +249,7 @@ fn go_on_with_removed_nodes(has_markers: bool) {
         rearrange(&mut world, &[3, 4], &[0, 1]);
         world.kill(&[0, 1, 2, 3, 4]);
 
-        world.nodes[2].may_stop_a_replica.set(true);
+        world.nodes[..3].iter().for_each(|node| node.may_stop_a_replica.set(true));
         boot(&mut world, 10);
         // So that only the logs can show it, and not the runs that would belie those markers.
         for node in world.nodes[3..].iter().filter(|_| has_markers) {

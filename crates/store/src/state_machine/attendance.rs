@@ -6,11 +6,15 @@
 
 use std::collections::BTreeMap;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::consensus::LogId;
 use crate::fingerprint::Digests;
 use crate::shape::NodeIndex;
+
+/// How many nodes that were moved away while absent have their digests kept, at up to 20 KB each.
+const DEPARTED_MAX: usize = 8;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Attendance(BTreeMap<NodeIndex, Change>);
@@ -33,10 +37,11 @@ impl Attendance {
         }
     }
 
-    /// Frees the room of those that have left, and may never be back.
+    /// Frees the room of those that left longest ago, and may never be back.
     pub(super) fn keep_digests_of(&mut self, is_member: impl Fn(NodeIndex) -> bool) {
-        let gone = self.0.iter_mut().filter(|(node, _)| !is_member(**node));
-        gone.flat_map(|(_, change)| &mut change.missed).for_each(|it| *it = Digests::default());
+        let gone = self.0.iter_mut().filter(|(node, it)| !is_member(**node) && it.missed.is_some());
+        let earliest = gone.sorted_by_key(|(_, change)| change.id).rev().skip(DEPARTED_MAX);
+        earliest.for_each(|(_, change)| change.missed = Some(Digests::default()));
     }
 
     pub(crate) fn absence_of(&self, node: NodeIndex) -> Option<(LogId, &Digests)> {

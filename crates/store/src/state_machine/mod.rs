@@ -50,7 +50,7 @@ use crate::consensus::{Entry, LogId, Proposal, Types, epoch_of};
 use crate::control::splits::key_range::KeyRange;
 use crate::shape::{Group, NodeIndex, Shape};
 use crate::storage::{Cursor, Table};
-use crate::threads::{background, blocking};
+use crate::threads::{background, blocking, until_unshared};
 
 /// The rest of the buffer is for what is applied before a checkpoint gets under way.
 const CHECKPOINT_FILL: f64 = 0.75;
@@ -122,6 +122,20 @@ impl StateMachine {
         }
         let fill = applier.cache.buffer.fresh_bytes() as f64 / self.buffer_bytes_max as f64;
         (fill / CHECKPOINT_FILL, applier.has_room_to_give_back())
+    }
+
+    /// Returns once its memory is free and its table is closed. Every clone must be on its way out.
+    pub(crate) async fn close(self) -> io::Result<()> {
+        until_unshared(&self.applier).await?;
+        let table = self.applier.lock().cache.table.clone();
+        drop_aside(self).await?;
+        until_unshared(&table).await?;
+        drop_aside(table).await
+    }
+
+    /// The latest that any entry which it has applied names.
+    pub(crate) fn version(&self) -> ClusterVersion {
+        self.applier.lock().state.version
     }
 
     pub(crate) fn key_range(&self) -> KeyRange {
@@ -242,6 +256,14 @@ impl StateMachine {
         let _turn = self.entry_turn.lock().await;
         work(&mut self.applier.lock())
     }
+}
+
+async fn drop_aside(slow_to_drop: impl Send + 'static) -> io::Result<()> {
+    blocking(move || {
+        drop(slow_to_drop);
+        Ok(())
+    })
+    .await
 }
 
 fn encode_answer(answer: &Answer) -> Value {

@@ -60,7 +60,8 @@ pub(crate) trait Disk: Send + Sync + 'static {
     /// An empty table, which is thrown away unless it is adopted.
     fn stage_table(&self, group: Group) -> io::Result<Arc<dyn Table>>;
 
-    /// Deletes a group's table and then its log, neither of which is open.
+    /// Deletes a group's vote, its table and then its log, none of which is open. So a log with no
+    /// vote shows that this was cut short.
     fn erase(&self, group: Group) -> io::Result<()>;
 
     /// Why the group's replica has stopped, if it has. That is erased with its log.

@@ -107,6 +107,11 @@ impl Replica {
             return Ok(now);
         } else {
             self.check_fit_to_vote(&now, &target, raft).await?;
+            for node in &now.voters - &target {
+                if matched(raft, node) < now.since {
+                    self.note_departure(raft, node, matched(raft, node)).await?;
+                }
+            }
             Membership { voters: target, outgoing: now.voters, learners: Nodes::new(), ..now }
         };
         // Choosing the step may have taken a while.

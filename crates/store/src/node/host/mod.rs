@@ -5,9 +5,10 @@
 //!
 //! Any node may come to have any group. A replica is opened once the placement map makes
 //! the node a member, or a peer asks after it. One that has moved away serves nobody,
-//! and is erased at the next start, unless it had stopped: that one waits for an operator.
+//! and is soon [erased](departures), unless it has stopped: that one waits for an operator.
 
 mod claims;
+mod departures;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -60,9 +61,17 @@ pub(crate) struct Host {
 /// Room for one group's replica.
 struct ReplicaSlot {
     group: Group,
-    replica: OnceLock<Arc<Replica>>,
+    replica: parking_lot::RwLock<Option<Arc<Replica>>>,
     is_asked_after: AtomicBool,
+    /// Whether the replica has moved away, and the group is known to have all that it has.
+    is_superseded: AtomicBool,
     runtime: Handle,
+}
+
+impl ReplicaSlot {
+    fn replica(&self) -> Option<Arc<Replica>> {
+        self.replica.read().clone()
+    }
 }
 
 /// A host that has read its disk, and has not started.
@@ -75,27 +84,24 @@ pub(crate) struct Opened {
 impl Host {
     pub(crate) fn open(context: Context, marker: Option<Arc<dyn Marker>>) -> io::Result<Opened> {
         let context = Arc::new(context);
-        let Context { identity, directory, disk, metrics, .. } = context.as_ref();
+        let Context { directory, disk, metrics, .. } = context.as_ref();
         let marks = marker.as_ref().map(|marker| marker.read()).unwrap_or_default();
         let marking = marker.map(|marker| Arc::new((marker, marks.clone()).into()));
         let committer = |tier| Committer::new(disk.clone(), tier, marking.clone(), metrics);
         let (committers, queues) = Tier::ALL.into_iter().map(committer).unzip();
         directory.learn(disk.placement());
         context.draw_first_incarnation()?;
-        for (group, membership) in &directory.placement().moved {
-            let has_left = !membership.nodes().contains(&identity.index);
-            if has_left && disk.stop(*group)?.is_none() && disk.header(*group)? != Header::default()
-            {
-                tracing::info!(%group, "erasing a replica that has moved to another node");
-                // Its mark stays, to expose a copy of this disk from before the move.
-                disk.erase(*group)?;
+        for group in directory.groups().into_iter().filter(|group| context.has_moved_away(*group)) {
+            // It was being erased, or never took part.
+            let header = disk.header(group)?;
+            if header.vote.is_none() && header != Header::default() {
+                disk.erase(group)?;
             }
         }
         let (slots, claim_connections, gateway) = Default::default();
         let host = Self { context, queues, marks, marking, slots, claim_connections, gateway };
         for slot in host.add_slots() {
-            let has_stopped = host.context.disk.stop(slot.group)?.is_some();
-            if has_stopped || host.context.is_member_of(slot.group) {
+            if host.is_wanted(&slot, host.has_a_log(slot.group)?) {
                 host.open_replica(&slot)?;
             }
         }
@@ -116,8 +122,9 @@ impl Host {
             let runtimes = &self.context.runtimes[group.tier() as usize];
             let earlier = slots.keys().filter(|other| other.tier() == group.tier()).count();
             let runtime = runtimes[earlier % runtimes.len()].clone();
-            let (replica, is_asked_after) = Default::default();
-            let slot = Arc::new(ReplicaSlot { group, replica, is_asked_after, runtime });
+            let (replica, is_asked_after, is_superseded) = Default::default();
+            let slot =
+                Arc::new(ReplicaSlot { group, replica, is_asked_after, is_superseded, runtime });
             slots.insert(group, slot.clone());
             slot
         });
@@ -129,22 +136,46 @@ impl Host {
     }
 
     fn open_replica(&self, slot: &ReplicaSlot) -> io::Result<Arc<Replica>> {
-        let (group, mark) = (slot.group, self.marks.get(&slot.group).copied());
+        let group = slot.group;
+        let latest = self.marking.as_ref().and_then(|it| it.lock().1.get(&group).copied());
+        let mark = latest.or_else(|| self.marks.get(&group).copied());
         let queue = self.queues[group.tier() as usize].clone();
         let log = Log::open(group, self.context.disk.clone(), queue, self.marking.clone())?;
         let replica = Arc::new(Replica::open(self.context.clone(), group, log, mark)?);
-        Ok(slot.replica.get_or_init(|| replica).clone())
+        Ok(slot.replica.write().insert(replica).clone())
+    }
+
+    fn has_a_log(&self, group: Group) -> io::Result<bool> {
+        Ok(self.context.disk.header(group)? != Header::default())
+    }
+
+    fn is_wanted(&self, slot: &ReplicaSlot, has_a_log: bool) -> bool {
+        self.context.is_member_of(slot.group)
+            || slot.is_asked_after.load(Ordering::Relaxed)
+            || has_a_log && self.context.has_moved_away(slot.group)
     }
 
     async fn run_replica(self: Arc<Self>, slot: Arc<ReplicaSlot>) -> io::Result<Infallible> {
-        if let Some(replica) = slot.replica.get() {
-            return replica.run().await;
+        loop {
+            let replica = match slot.replica() {
+                Some(replica) => replica,
+                None => self.clone().open_when_wanted(slot.clone()).await?,
+            };
+            tokio::select! {
+                biased;
+                failure = replica.run() => return failure,
+                spare = self.until_spare(&slot, &replica) => spare?,
+            }
+            self.discard(&slot, replica).await?;
         }
-        while !self.context.is_member_of(slot.group) && !slot.is_asked_after.load(Ordering::Relaxed)
-        {
+    }
+
+    async fn open_when_wanted(self: Arc<Self>, slot: Arc<ReplicaSlot>) -> io::Result<Arc<Replica>> {
+        let has_a_log = self.has_a_log(slot.group)?;
+        while !self.is_wanted(&slot, has_a_log) {
             sleep(MEMBERSHIP_CHECK_INTERVAL).await;
         }
-        blocking(move || self.open_replica(&slot)).await?.run().await
+        blocking(move || self.open_replica(&slot)).await
     }
 
     pub(crate) fn context(&self) -> &Context {
@@ -152,11 +183,11 @@ impl Host {
     }
 
     pub(crate) fn replica(&self, group: Group) -> Option<Arc<Replica>> {
-        self.slots().get(&group)?.replica.get().cloned()
+        self.slots().get(&group)?.replica()
     }
 
     fn replicas(&self) -> Vec<Arc<Replica>> {
-        self.slots().values().filter_map(|slot| slot.replica.get().cloned()).collect()
+        self.slots().values().filter_map(|slot| slot.replica()).collect()
     }
 
     /// Hands every group that it leads to another node, and takes on no more.
@@ -224,6 +255,7 @@ impl Host {
             program: Program::speaking(self.context.directory.versions),
             knows_its_groups: is_in_touch && replicas.iter().all(Option::is_some),
             groups: replicas.into_iter().flatten().map(|replica| replica.status()).collect(),
+            uncompared: self.uncompared(),
             suspicions: self.context.directory.detector.suspicions(),
             ..NodeStatus::new(name, zone.clone(), *identity)
         }
@@ -293,8 +325,7 @@ impl Host {
                 // A peer may know of a move that no placement map shows yet, and need this
                 // report to start.
                 slot.is_asked_after.fetch_or(matches!(service, Service::Report), Ordering::Relaxed);
-                let (replica, runtime) =
-                    (slot.replica.get().ok_or_else(missing)?.clone(), &slot.runtime);
+                let (replica, runtime) = (slot.replica().ok_or_else(missing)?, &slot.runtime);
                 let serving = async move { replica.serve(caller.moved_here()?, service).await };
                 AbortOnDropHandle::new(runtime.spawn(serving)).await?
             }

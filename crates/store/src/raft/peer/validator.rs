@@ -19,8 +19,8 @@ use crate::consensus::{LogId, Types, Vote, version_of};
 use crate::membership::Nodes;
 use crate::net::directory::Directory;
 use crate::raft::log::Log;
-use crate::rollback::forks::{Fork, Stake};
-use crate::rollback::startup::{ABANDONMENT_TERMS, Reports};
+use crate::rollback::forks::Fork;
+use crate::rollback::startup::Reports;
 use crate::shape::{Group, NodeIndex};
 
 /// Thousands of times what a group ever skips at once.
@@ -82,11 +82,7 @@ impl Validator {
             && vote.leader_id >= committed.leader_id
             && !fit_one_log(position, committed)
         {
-            let reason = format!("{} went on without writes applied here", self.group);
-            let was_given_up_on =
-                vote.leader_id.term - committed.leader_id.term > ABANDONMENT_TERMS / 2;
-            let stake = if was_given_up_on { Stake::AbandonedWrites } else { Stake::Writes };
-            return Err(self.fork.found(reason, stake));
+            return Err(self.fork.found_overruled(self.group, committed, vote.leader_id));
         }
         Ok(())
     }

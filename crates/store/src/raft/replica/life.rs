@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::TryFutureExt;
 use openraft::raft::VoteRequest;
+use tokio::time::sleep;
 
 use super::Replica;
 use crate::consensus::{Types, Vote, epoch_of};
@@ -21,6 +22,8 @@ use crate::rollback::excerpt;
 use crate::rollback::log_check::Extent;
 use crate::rollback::startup::Startup;
 use crate::threads::blocking;
+
+const RETURN_CHECK_INTERVAL: Duration = Duration::from_millis(40);
 
 impl Replica {
     /// Runs until the disk or Raft fails.
@@ -35,6 +38,9 @@ impl Replica {
     }
 
     async fn take_part(&self) -> io::Result<Infallible> {
+        while self.context.has_moved_away(self.group) {
+            sleep(RETURN_CHECK_INTERVAL).await;
+        }
         let led_before = self.log.header().vote.map(|vote| epoch_of(vote.leader_id));
         self.peers.log_check.record_start();
         let raft = self.start().await?;
@@ -104,6 +110,7 @@ impl Replica {
             (Service::Requests(seen), Some(raft)) => self.serve_requests(caller, seen, raft).await,
             (Service::StepAside, Some(raft)) => self.serve_step_aside(caller, raft).await,
             (Service::Move, Some(raft)) => self.serve_move(caller, raft).await,
+            (Service::Summary, Some(_)) => self.serve_summary(caller).await,
             (Service::Contradict, Some(_)) => self.serve_contradiction(caller).await,
             (Service::SaveCommits, Some(_)) => self.peers.serve_second_rounds(caller).await,
             (Service::Append, Some(raft)) => {

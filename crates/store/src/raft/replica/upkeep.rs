@@ -152,6 +152,13 @@ impl Replica {
                 let moved = PlacementMap::of_group(self.group, Membership::of(&committed));
                 self.context.learn(moved).await?;
             }
+            // Every map that had it may have been lost.
+            let raised_version = self.machine.version();
+            if raised_version > self.context.version() {
+                self.context
+                    .learn(PlacementMap { raised_version, ..PlacementMap::default() })
+                    .await?;
+            }
             let is_member = self.is_member(self.context.identity.index);
             raft.runtime_config().heartbeat(is_member);
             if !is_member {

@@ -9,11 +9,13 @@
 //!
 //! Entries that the leader has dropped are compared with [what it has sent](sent). That tells
 //! nothing after an election, so the follower also [compares the snapshot](absence).
+//! A replica that has [moved away](departure) asks to be compared.
 //!
 //! Either way workers start afresh: see [`stopping`].
 
 mod absence;
 mod compare;
+mod departure;
 pub(crate) mod quarantine;
 mod roll_call;
 pub(crate) mod sent;
@@ -24,6 +26,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use tokio::sync::SetOnce;
 
+use crate::consensus::{Leadership, LogId};
+use crate::rollback::startup::ABANDONMENT_TERMS;
+use crate::shape::Group;
 use crate::storage::Stop;
 
 /// What a forked replica may have that no other does.
@@ -68,6 +73,19 @@ impl Fork {
     pub(crate) fn found(&self, reason: String, stake: Stake) -> io::Error {
         self.finding.set((reason.clone(), stake)).ok();
         io::Error::other(reason)
+    }
+
+    /// For a replica that has `committed` an entry which the log of `leader` lacks.
+    pub(crate) fn found_overruled(
+        &self,
+        group: Group,
+        committed: LogId,
+        leader: Leadership,
+    ) -> io::Error {
+        let was_given_up_on =
+            leader.term.saturating_sub(committed.leader_id.term) > ABANDONMENT_TERMS / 2;
+        let stake = if was_given_up_on { Stake::AbandonedWrites } else { Stake::Writes };
+        self.found(format!("{group} went on without writes applied here"), stake)
     }
 
     pub(crate) async fn wait(&self) -> Stake {

@@ -9,8 +9,10 @@ use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep};
 
 use crate::command::Command;
+use crate::consensus::LogId;
 use crate::raft::Raft;
 use crate::raft::replica::Replica;
+use crate::shape::NodeIndex;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Soon enough that the log still has the digest of each entry since. One that answers has had its
@@ -18,6 +20,21 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const SILENCE_MAX: Duration = Duration::from_millis(500);
 
 impl Replica {
+    /// For a voter that is about to be left out, and has only `matched` so much. The roll may not
+    /// have been called since it first lacked an entry.
+    pub(crate) async fn note_departure(
+        &self,
+        raft: &Raft,
+        node: NodeIndex,
+        matched: Option<LogId>,
+    ) -> io::Result<()> {
+        let note = || Some(Command::Attendance(node, Some(self.log.digests_after(matched))));
+        if self.machine.absent_since(node).is_none() && !self.log_own(raft, None, note()).await {
+            return Err(io::Error::other("its leader has just changed"));
+        }
+        Ok(())
+    }
+
     pub(crate) async fn call_the_roll(&self, raft: &Raft) -> io::Result<Infallible> {
         // Each follower's last answer, and when that was first seen here.
         let mut heard = BTreeMap::new();

@@ -115,6 +115,13 @@ impl Disk for OpenFolder {
     }
 
     fn erase(&self, group: Group) -> io::Result<()> {
+        let header = Header { vote: None, ..self.header(group)? };
+        self.logs_of(group).commit(&[&LogWrite {
+            group,
+            entries: Vec::new(),
+            header,
+            index: None,
+        }])?;
         self.tables.erase(group)?;
         self.logs_of(group).erase(group)
     }

@@ -1,0 +1,105 @@
+//! Scripts in which a node's replicas are moved away while it is down, and it then comes back.
+
+use openraft::EntryPayload;
+
+use super::markers::{
+    JOURNALS, forget, fork_node_1, has_stopped, has_the_write, incarnation, with_a_bystander,
+};
+use super::moves::rearrange;
+use super::scripts::{append, call};
+use super::world::World;
+use crate::consensus::LogId;
+use crate::control::placement::PlacementMap;
+use crate::storage::Disk;
+
+/// Well over what a replica is kept for once it is known to be spare.
+const ERASURE_MS: u64 = 12_000;
+
+fn log_ends(world: &World, node: usize) -> Vec<Option<LogId>> {
+    world.shape.groups().map(|group| world.nodes[node].disk.header(group).unwrap().last).collect()
+}
+
+fn assert_fork_is_found_and_kept(world: &mut World, node: usize) {
+    let (before, ends) = (incarnation(world), log_ends(world, node));
+    world.nodes[node].may_stop_a_replica.set(true);
+    for _ in 0..2 {
+        world.kill(&[node]);
+        world.start(node);
+        world.run_for(ERASURE_MS);
+        assert_eq!(log_ends(world, node), ends, "some of its history was erased");
+        assert!(has_stopped(world, node));
+    }
+    assert_ne!(incarnation(world), before);
+}
+
+/// Only node 0 has a write, since node 1 was put back. It is replaced while it is down.
+fn replaced_with_the_only_copy() -> World {
+    let mut world = forget(with_a_bystander(1 << 10), [append(1)], 300);
+    [1, 2].into_iter().for_each(|node| world.start(node));
+    world.run_for(5000);
+    assert_eq!(has_the_write(&mut world), Some(false));
+    rearrange(&mut world, &[3], &[0]);
+    world
+}
+
+#[test]
+fn a_replaced_node_with_the_only_copy_of_a_write_keeps_all_its_data_and_says_so() {
+    assert_fork_is_found_and_kept(&mut replaced_with_the_only_copy(), 0);
+}
+
+#[test]
+fn a_replaced_node_is_compared_though_both_histories_have_the_same_ids() {
+    for writes in [0, 100] {
+        let mut world = fork_node_1(with_a_bystander(1 << 10), |entries| {
+            entries.truncate(1);
+            entries[0].payload = EntryPayload::Blank;
+        });
+        rearrange(&mut world, &[3], &[1]);
+        (2..writes).for_each(|sequence| drop(call(&mut world, &[0, 2], append(sequence)).unwrap()));
+        let header = |node: usize| world.nodes[node].disk.header(JOURNALS).unwrap();
+        assert!(writes == 0 || header(0).purged > header(1).last);
+        assert_fork_is_found_and_kept(&mut world, 1);
+    }
+}
+
+#[test]
+fn a_replaced_node_erases_nothing_until_a_member_has_answered() {
+    let mut world = with_a_bystander(1 << 20);
+    call(&mut world, &[0], append(1)).unwrap();
+    world.kill(&[1]);
+    rearrange(&mut world, &[3], &[1]);
+    let (before, ends) = (incarnation(&world), log_ends(&world, 1));
+    world.start(1);
+    world.run_until("heard", |world| world.status(1).is_some_and(|it| it.groups.is_empty()));
+    world.kill(&[0, 1, 2, 3]);
+    world.start(1);
+    world.run_for(ERASURE_MS);
+    assert_eq!(log_ends(&world, 1), ends);
+    assert_eq!(world.status(1).unwrap().uncompared.len(), 3);
+    [0, 2, 3].into_iter().for_each(|node| world.start(node));
+    world.run_until("erased it", |world| !world.nodes[1].disk.state().durable.has_a_log());
+    assert_eq!(incarnation(&world), before);
+}
+
+/// As the runbook has it: its placement map is deleted, and every other node is emptied.
+#[test]
+fn an_operator_can_keep_the_history_of_a_node_that_was_replaced() {
+    let mut world = replaced_with_the_only_copy();
+    assert_fork_is_found_and_kept(&mut world, 0);
+    world.kill(&[0, 1, 2, 3]);
+    // A real folder has that in its identity file too.
+    let raised_floor = world.nodes[0].disk.placement().version_floor();
+    world.nodes[0].disk.state().durable.placement =
+        PlacementMap { raised_floor, ..Default::default() };
+    for node in &world.nodes[1..] {
+        let mut disk = node.disk.state();
+        (disk.durable, disk.marks) = Default::default();
+    }
+    (0..4).for_each(|node| world.start(node));
+    world.run_for(5000);
+    world.add_client(async |client| drop(client.go_on_without(1).await));
+    world.run_until("became ready", World::is_ready);
+    assert_eq!(has_the_write(&mut world), Some(true));
+    let version = |world: &World| world.nodes[1].disk.placement().version();
+    world.run_until("recalled its version", |world| version(world) == raised_floor);
+}
