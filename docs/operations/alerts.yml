@@ -108,6 +108,14 @@ groups:
           summary: "Under a quarter of the disk of {{ $labels.instance }} is free."
           action: Grow the volume, add store nodes, or set an id window.
 
+      - alert: LeaseflowStoreDiskIsNearlyFull
+        expr: leaseflow_store_disk_short == 1 or leaseflow_store_disk_full_in_seconds < 4 * 3600
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full, or will be within four hours."
+          action: Grow the volume or add store nodes now. Writes are refused once a group has no majority with room.
+
       - alert: LeaseflowStoreDiskIsSlow
         expr: histogram_quantile(0.99, rate(leaseflow_store_log_sync_seconds_bucket{log="journals"}[5m])) > 0.02
         for: 10m

@@ -6,6 +6,7 @@
 //! does. No request, however malformed, causes a panic.
 
 mod expiry;
+mod full_disks;
 mod horizon;
 mod journals;
 mod membership;

@@ -108,6 +108,7 @@ impl Meta {
         by.is_some_and(|by| !self.tokens.has(&by))
     }
 
+    #[expect(clippy::too_many_lines, reason = "it is one arm for each request")]
     fn carry_out(
         &mut self,
         request: MetaRequest,
@@ -173,6 +174,10 @@ impl Meta {
             }
             MetaRequest::EndSnapshot { nonce } => {
                 self.membership.end_snapshot(nonce);
+                Reply::Done
+            }
+            MetaRequest::ReportFull { node } => {
+                self.membership.report_full(node);
                 Reply::Done
             }
             MetaRequest::AdvanceExpiry { now_ms } => {

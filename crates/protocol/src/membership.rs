@@ -155,6 +155,9 @@ pub struct View {
     /// The expiry horizon: the store may drop idle keys whose deadlines are before this.
     #[serde(default, skip_serializing_if = "crate::is_default")]
     pub expired_before_ms: u64,
+    /// A store node that is needed, and whose disk is too full for writes.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub full_node: Option<String>,
 }
 
 crate::self_describing!(View);

@@ -35,6 +35,8 @@ impl ClusterVersion {
     pub const COLLECTIONS: Self = Self(22);
     /// The store heals itself, and its nodes vouch for one that has stopped cleanly.
     pub const HEALING: Self = Self(22);
+    /// Store nodes tell workers when their disks are nearly full.
+    pub const FULL_DISKS: Self = Self(22);
     /// The last of these.
     pub const NEWEST: Self = Self(22);
 

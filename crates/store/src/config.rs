@@ -50,6 +50,9 @@ pub struct NodeConfig {
     /// How much of its log each group keeps. A replica that has missed more is
     /// sent a whole snapshot.
     pub log_retained_bytes: u64,
+    /// With less than this free on its disk, it has writes refused. By default it is 1 GiB, or a
+    /// quarter of a small disk.
+    pub reserve_mib: Option<u64>,
     /// Where to keep the marker that proves the disk current after a restart. It
     /// must be memory-backed, so that it is never restored along with an old disk.
     /// With no marker, a starting node waits to hear from its peers.
@@ -84,6 +87,7 @@ impl NodeConfig {
             threads: 2,
             cache_mib: 512,
             log_retained_bytes: 64 << 20,
+            reserve_mib: None,
             marker_directory: is_in_memory(SHARED_MEMORY.as_ref())
                 .unwrap_or(false)
                 .then(|| SHARED_MEMORY.into()),

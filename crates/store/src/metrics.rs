@@ -1,6 +1,9 @@
 //! What a node counts, for Prometheus.
 
+use std::sync::Arc;
+
 use axum::response::Response;
+use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -9,7 +12,7 @@ use prometheus_client::registry::Registry;
 
 use crate::config::NodeConfig;
 use crate::shape::{Group, Tier};
-use crate::status::{GroupStatus, NodeStatus, Phase};
+use crate::status::{GroupStatus, NodeStatus, Phase, Room};
 
 type ByGroup<M> = Family<[(&'static str, String); 1], M>;
 type ByLog<M> = Family<[(&'static str, &'static str); 1], M, fn() -> M>;
@@ -23,6 +26,7 @@ pub(crate) struct Metrics {
     log_sync_seconds: ByLog<Histogram>,
     pub snapshots_installed: Counter,
     pub faults: Counter,
+    pub room: Arc<Mutex<Option<Room>>>,
 }
 
 impl Metrics {
@@ -36,6 +40,7 @@ impl Metrics {
             }),
             snapshots_installed: Counter::default(),
             faults: Counter::default(),
+            room: Arc::default(),
         }
     }
 
@@ -55,6 +60,7 @@ impl Metrics {
             log_sync_seconds,
             snapshots_installed,
             faults,
+            room,
         } = self.clone();
         let mut root = Registry::default();
         let registry = root.sub_registry_with_prefix("leaseflow_store");
@@ -69,6 +75,12 @@ impl Metrics {
             let (size, free) = (bytes(disk.f_blocks), bytes(disk.f_bavail));
             registry.register("disk_size_bytes", "The volume that its folder is on", size);
             registry.register("disk_free_bytes", "What it may yet write there", free);
+        }
+        if let Some(Room { full_in_s, is_short, .. }) = *room.lock() {
+            let time = ConstGauge::new(full_in_s.map_or(f64::INFINITY, |it| it as f64));
+            registry.register("disk_full_in_seconds", "At the last hour's rate", time);
+            let is_short = ConstGauge::new(i64::from(is_short));
+            registry.register("disk_short", "Whether it is into its reserve", is_short);
         }
 
         let mut gauge = |name, help, read: &dyn Fn(&GroupStatus) -> u64| {

@@ -41,9 +41,38 @@ pub struct NodeStatus {
     pub uncompared: Vec<String>,
     /// The other nodes that are slow or out of reach, for it or for any of its clients.
     pub suspicions: Vec<Suspicion>,
+    /// Unless it is not running.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub room: Option<Room>,
 }
 
 leaseflow_protocol::self_describing!(NodeStatus);
+
+/// What is left of the volume that a node's folder is on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Room {
+    /// All of it.
+    pub size_bytes: u64,
+    /// What the node may yet write.
+    pub free_bytes: u64,
+    /// At the last hour's rate, if it is filling.
+    pub full_in_s: Option<u64>,
+    /// Whether the node is into its [reserve](crate::NodeConfig::reserve_mib).
+    pub is_short: bool,
+}
+
+impl Room {
+    /// For people, such as `12.5 GiB free for 3 h`.
+    fn describe(self) -> String {
+        let free = format!("{:.1} GiB free", self.free_bytes as f64 / f64::from(1 << 30));
+        match self.full_in_s.map(|seconds| seconds / 60) {
+            Some(minutes @ ..120) => format!("{free} for {minutes} min"),
+            Some(minutes @ ..2880) => format!("{free} for {} h", minutes / 60),
+            Some(minutes @ ..525_600) => format!("{free} for {} days", minutes / 1440),
+            _ => free,
+        }
+    }
+}
 
 /// One replica of one group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,7 +165,13 @@ impl NodeStatus {
             groups,
             uncompared: Vec::new(),
             suspicions,
+            room: None,
         }
+    }
+
+    /// Whether its disk is nearly full.
+    pub fn is_short_of_room(&self) -> bool {
+        self.room.is_some_and(|room| room.is_short)
     }
 
     /// Whether each of its replicas votes, is in touch with a leader, and has nothing in its way.
@@ -160,7 +195,13 @@ impl NodeStatus {
         });
         let kept = Some(self.uncompared.len()).filter(|count| *count > 0);
         let kept = kept.map(|count| format!("keeps its data of {count} groups that have moved"));
-        [self.state()].into_iter().chain(zone).chain(changes).chain(kept).join(", ")
+        [self.state()]
+            .into_iter()
+            .chain(zone)
+            .chain(changes)
+            .chain(kept)
+            .chain(self.room.map(Room::describe))
+            .join(", ")
     }
 
     fn state(&self) -> String {
@@ -205,6 +246,9 @@ pub fn health(
         let status = status.as_ref().ok();
         let groups = status.iter().flat_map(|status| &status.groups);
         let advice = groups.filter_map(|group| group.advice.clone()).unique();
+        let advice = advice.chain(status.filter(|it| it.is_short_of_room()).map(|it| {
+            format!("the disk of {} is nearly full; grow it, or add store nodes", it.name)
+        }));
         StoreHealth {
             name: status.map_or_else(|| format!("store-{index}"), |status| status.name.clone()),
             address: address_of(index).unwrap_or_default(),

@@ -59,6 +59,9 @@ pub(crate) struct Args {
     /// Memory for the node, most of which caches records and gathers changes to them. [default: 512]
     #[arg(long, value_name = "MIB")]
     cache_mib: Option<usize>,
+    /// Disk to keep free. Writes are refused once a group has no majority with this much. [default: 1024]
+    #[arg(long, value_name = "MIB")]
+    reserve_mib: Option<u64>,
     /// A memory-backed folder, for proof that the disk is current. [default: /dev/shm]
     #[arg(long, value_name = "DIR")]
     marker_dir: Option<PathBuf>,
@@ -83,6 +86,7 @@ impl Args {
         config.name = self.name.unwrap_or(config.name);
         config.threads = self.threads.unwrap_or(config.threads);
         config.set_cache_mib(self.cache_mib.unwrap_or(config.cache_mib));
+        config.reserve_mib = self.reserve_mib;
         config.marker_directory = self.marker_dir.or(config.marker_directory);
         config
     }

@@ -11,6 +11,7 @@ mod definitions;
 mod dev;
 mod failures;
 mod fixtures;
+mod full_disks;
 mod going_back;
 mod harness;
 mod id_window;

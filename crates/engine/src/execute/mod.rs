@@ -10,12 +10,13 @@
 //! | `neighbours`, `reconnaissance` | Finding the keys that they missed |
 //! | `perform` | What each kind of command does |
 //! | `api` | What a workflow's calls do, through the [layers](crate::layers) |
-//! | `direct`, `dry_run`, `failure`, `quoted_ids`, `restore` | The rarer cases of those |
+//! | `direct`, `dry_run`, `failure`, `full_disks`, `quoted_ids`, `restore` | The rarer cases of those |
 
 mod api;
 mod direct;
 mod dry_run;
 mod failure;
+mod full_disks;
 mod neighbours;
 mod part;
 mod perform;

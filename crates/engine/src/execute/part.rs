@@ -16,6 +16,7 @@ use leaseflow_protocol::request::{Answer, Code, Operation, Outcome};
 use leaseflow_protocol::workflow::Runner;
 use leaseflow_protocol::{SnapshotEpoch, Tenure, Value, prefetch};
 
+use super::full_disks;
 use super::neighbours::Neighbours;
 use super::perform::{passed_a_limit, perform};
 use super::reconnaissance::{Chain, reconnoitre, sequence_among};
@@ -182,8 +183,10 @@ impl Part {
                 run.has_passed_a_limit |= answer.as_ref().is_ok_and(passed_a_limit);
                 match answer {
                     Ok(answer) if !transaction.has_missed() => {
-                        if transaction.image_bytes(self.keeps_before_images) > RUN_BYTES_MAX {
-                            break RunEnd::Answered(too_large(&run.submission, &transaction));
+                        let (view, keeps) = (&*self.view, self.keeps_before_images);
+                        if let Some(no) = refuse_commit(&run.submission, &transaction, view, keeps)
+                        {
+                            break RunEnd::Answered(no);
                         }
                         journaled_bytes += transaction.commit();
                         break RunEnd::Answered(answer);
@@ -234,6 +237,18 @@ fn refuse_batch(
     let is_import = matches!(submission.command, Command::Client(Operation::Import { .. }));
     (is_import && before_image_bytes() > IMPORT_RECORD_BYTES_MAX)
         .then(|| submission.not_run(Code::Overloaded, reason))
+}
+
+fn refuse_commit(
+    submission: &Submission,
+    transaction: &Transaction<'_>,
+    view: &View,
+    keeps_before_images: bool,
+) -> Option<Answer> {
+    if transaction.image_bytes(keeps_before_images) > RUN_BYTES_MAX {
+        return Some(too_large(submission, transaction));
+    }
+    full_disks::refusal(submission, view, transaction)
 }
 
 /// The limits keep workflows and imports within [`RUN_BYTES_MAX`]. This is for whatever they miss.

@@ -54,6 +54,20 @@ impl Transaction<'_> {
         self.gathered.iter().zip(&self.accesses).map(image_bytes).sum()
     }
 
+    /// Whether it stores anything, and does not shrink its keys. Its outcome is not held against that.
+    pub(crate) fn needs_room(&self) -> bool {
+        let (mut stores, mut growth) = (false, 0);
+        for (index, access) in self.gathered.iter().zip(&self.accesses) {
+            let (Access::Wrote(new), cell) = (access, &self.cells[*index]) else { continue };
+            let bytes = |value: &Value| (cell.key.encoded().len() + value.len()) as isize;
+            stores |= new.is_some();
+            if cell.key.space() != Space::Id {
+                growth += new.as_ref().map_or(0, bytes) - cell.value.as_ref().map_or(0, bytes);
+            }
+        }
+        stores && growth >= 0
+    }
+
     /// Shows the writes to later runs, and gives the most that the run adds to the journal.
     /// Only a key's last value goes there, however often the part writes it.
     pub(crate) fn commit(self) -> usize {

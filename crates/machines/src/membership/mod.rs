@@ -26,6 +26,7 @@ use leaseflow_protocol::{IdWindow, SnapshotEpoch, Tenure};
 use serde::{Deserialize, Serialize};
 
 use crate::expiry::ExpiryHorizon;
+use crate::full_disks::FullDisks;
 use crate::horizon::Horizon;
 use crate::snapshots::Snapshots;
 
@@ -54,6 +55,8 @@ pub(crate) struct Membership {
     version_floor: ClusterVersion,
     #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
     expiry: ExpiryHorizon,
+    #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
+    full_disks: FullDisks,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,6 +127,7 @@ impl Membership {
             version: self.version,
             version_floor: self.version_floor,
             expired_before_ms: self.expiry.before_ms,
+            full_node: self.full_disks.node.clone(),
         }
     }
 
@@ -139,6 +143,7 @@ impl Membership {
         self.clock_ms += wall_ms.saturating_sub(self.last_wall_ms).min(CLOCK_STEP_MS_MAX);
         self.last_wall_ms = wall_ms;
         self.change_snapshots(Snapshots::expire);
+        self.revision += u64::from(self.full_disks.expire(self.clock_ms));
         let has_seen = |revision| behind(&self.members, revision).next().is_none();
         let (_, is_open) = self.snapshots.latest();
         self.horizon.advance((wall_ms, self.clock_ms), has_seen, is_open, &mut self.revision);
@@ -162,6 +167,10 @@ impl Membership {
         let (_, is_snapshot_open) = self.snapshots.latest();
         let now_ms = worker_ms.min(self.last_wall_ms);
         self.revision += u64::from(!is_snapshot_open && self.expiry.advance(now_ms, self.clock_ms));
+    }
+
+    pub(crate) fn report_full(&mut self, node: String) {
+        self.revision += u64::from(self.full_disks.report(node, self.clock_ms));
     }
 
     pub(crate) fn hold_snapshot(&mut self, nonce: u64, is_stalled: bool) -> SnapshotStatus {

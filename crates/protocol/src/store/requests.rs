@@ -133,6 +133,11 @@ pub enum MetaRequest {
         /// By the caller's clock.
         now_ms: u64,
     },
+    /// Has workers refuse writes for the next few seconds. → [`Reply::Done`]
+    ReportFull {
+        /// The store node whose disk is nearly full.
+        node: String,
+    },
 }
 
 impl Request {
@@ -153,6 +158,7 @@ impl MetaRequest {
     /// The first cluster version that has this request.
     pub fn version(&self) -> ClusterVersion {
         match self {
+            Self::ReportFull { .. } => ClusterVersion::FULL_DISKS,
             Self::AdvanceExpiry { .. } => ClusterVersion::EXPIRY,
             Self::Heartbeat(_) => ClusterVersion::HEARTBEATS,
             Self::RaiseVersionFloor { .. } => ClusterVersion::BASE,

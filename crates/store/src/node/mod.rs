@@ -8,6 +8,7 @@ pub(crate) mod embedded;
 pub(crate) mod host;
 mod http;
 mod log_threads;
+mod room;
 #[cfg(test)]
 mod tests;
 
@@ -254,6 +255,7 @@ impl Supervisor {
             tokio::select! {
                 fault = host.clone().run((self.listen)()?) => Err(fault),
                 fault = reclaiming => fault,
+                never = room::watch(&self.config, host.context()) => match never {},
                 _ = log_ended.recv() => Err(io::Error::other("the log has stopped")),
                 _ = self.stopping.wait_for(|stop| *stop) => Ok(()),
             }

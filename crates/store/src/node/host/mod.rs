@@ -257,6 +257,7 @@ impl Host {
             groups: replicas.into_iter().flatten().map(|replica| replica.status()).collect(),
             uncompared: self.uncompared(),
             suspicions: self.context.directory.detector.suspicions(),
+            room: *self.context.metrics.room.lock(),
             ..NodeStatus::new(name, zone.clone(), *identity)
         }
     }

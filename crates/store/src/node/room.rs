@@ -1,0 +1,100 @@
+//! Watching the disk fill, and having workers refuse writes before it is full.
+//!
+//! A node whose disk is full stops, and so could not even take deletes. So each keeps a reserve.
+//! One that is into it tells the membership service, unless its groups can do without it.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use leaseflow_protocol::store::{MetaRequest, Request, Store};
+use leaseflow_protocol::version::ClusterVersion;
+use tokio::time::sleep;
+
+use crate::client::Client;
+use crate::config::NodeConfig;
+use crate::net::Purpose;
+use crate::raft::context::Context;
+use crate::status::{NodeStatus, Room};
+use crate::threads::blocking;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// Several seconds of a busy node's writes.
+const RESERVE_BYTES: u64 = 1 << 30;
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
+/// An hour's, over which merges take room and give it back.
+const SAMPLES_MAX: usize = 360;
+
+/// What has lately been free, the oldest first.
+#[derive(Default)]
+struct Trend(VecDeque<(Instant, u64)>);
+
+impl Trend {
+    /// Gives the seconds until nothing is free, if the disk is filling.
+    fn record(&mut self, now: Instant, free_bytes: u64) -> Option<u64> {
+        if self.0.back().is_none_or(|(last, _)| now - *last >= SAMPLE_INTERVAL) {
+            self.0.push_back((now, free_bytes));
+            self.0.drain(..self.0.len().saturating_sub(SAMPLES_MAX));
+        }
+        let (then, was_free_bytes) = *self.0.front().filter(|_| self.0.len() > 1)?;
+        let taken_bytes = was_free_bytes.checked_sub(free_bytes).filter(|bytes| *bytes > 0)?;
+        Some(((now - then).as_secs_f64() * free_bytes as f64 / taken_bytes as f64) as u64)
+    }
+}
+
+pub(super) async fn watch(config: &NodeConfig, context: &Context) -> Infallible {
+    let (mut trend, mut was_short, mut client) = (Trend::default(), false, None);
+    loop {
+        let directory = config.directory.clone();
+        if let Ok(disk) = blocking(move || Ok(rustix::fs::statvfs(&directory)?)).await {
+            let [size_bytes, free_bytes] =
+                [disk.f_blocks, disk.f_bavail].map(|it| it * disk.f_frsize);
+            let usual_bytes = RESERVE_BYTES.min(size_bytes / 4);
+            let reserve_bytes =
+                config.reserve_mib.map_or(usual_bytes, |mib| mib.saturating_mul(1 << 20));
+            // So that writes are not let in and refused by turns.
+            let margin_bytes = if was_short { reserve_bytes / 8 } else { 0 };
+            let is_short = free_bytes < reserve_bytes.saturating_add(margin_bytes);
+            let full_in_s = trend.record(Instant::now(), free_bytes);
+            *context.metrics.room.lock() =
+                Some(Room { size_bytes, free_bytes, full_in_s, is_short });
+            if is_short && !was_short {
+                tracing::warn!(free_bytes, "the disk is nearly full; grow it, or add store nodes");
+            }
+            was_short = is_short;
+        }
+        if was_short && context.version() >= ClusterVersion::FULL_DISKS && is_needed(context).await
+        {
+            let client = client.get_or_insert_with(|| Client::over(context.directory.copy()));
+            let report = MetaRequest::ReportFull { node: context.name.clone() };
+            client.call(Request::Meta(report)).await.ok();
+        }
+        sleep(CHECK_INTERVAL).await;
+    }
+}
+
+/// Whether any of this node's groups has no quorum of others that are running and have room.
+async fn is_needed(context: &Context) -> bool {
+    let directory = &context.directory;
+    let ask = |node| directory.ask::<NodeStatus>(node, Purpose::Status);
+    let statuses = join_all(directory.nodes().into_iter().map(ask)).await.into_iter().flatten();
+    let roomy = statuses.filter(|it| it.fault.is_none() && !it.is_short_of_room());
+    let roomy = roomy.map(|status| status.index).collect();
+    let mut own = directory.groups().into_iter().filter(|group| context.is_member_of(*group));
+    own.any(|group| !directory.membership(group).is_quorum(&roomy))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_time_until_full_goes_by_the_last_hour() {
+        let (mut trend, start) = (Trend::default(), Instant::now());
+        let mut at = |s, free_bytes| trend.record(start + Duration::from_secs(s), free_bytes);
+        assert_eq!([at(0, 9000), at(1, 8000), at(10, 8000)], [None, None, Some(80)]);
+        let level = (2..=SAMPLES_MAX as u64).map(|step| at(10 * step, 8000));
+        assert!(Vec::from_iter(level).ends_with(&[Some(28_720), None]));
+    }
+}
