@@ -11,7 +11,7 @@ use leaseflow_protocol::admin::HotKey;
 use leaseflow_protocol::membership::{DeploymentId, View};
 use leaseflow_protocol::request::Code;
 use leaseflow_protocol::store::{Groups, Layout, MetaRequest, Reply, Request, Unavailable};
-use leaseflow_protocol::{Key, Record, Tenure, prefetch};
+use leaseflow_protocol::{Key, Record, Tenure};
 
 use crate::action::{Action, Call, OwnPurpose, Purpose};
 use crate::admission::Quotas;
@@ -77,15 +77,20 @@ impl Engine {
 
     /// These requests are about to be handled. Saying so makes that faster, and does nothing else.
     pub fn prefetch<'a>(&self, submissions: impl Iterator<Item = &'a Submission> + Clone) {
-        submissions.clone().for_each(prefetch);
-        submissions.clone().for_each(Submission::prefetch);
+        Submission::prefetch_all(submissions.clone());
         if let Some(current) = &self.current {
             current.prefetch(submissions.flat_map(|submission| &submission.keys));
         }
     }
 
     /// A client's request has arrived.
-    pub fn handle_request(&mut self, now_ms: u64, ticket: Ticket, submission: Submission) {
+    pub fn handle_request(
+        &mut self,
+        now_ms: u64,
+        ticket: Ticket,
+        submission: impl Into<Arc<Submission>>,
+    ) {
+        let submission = submission.into();
         self.stats.count(Counter::Requests);
         if let Some(current) = self.current_at(now_ms).filter(|current| current.is_serving()) {
             current.handle_request(ticket, submission);
@@ -175,6 +180,11 @@ impl Engine {
     /// Changes [`Config::call_interval_ms`].
     pub fn set_call_interval(&mut self, interval_ms: u64) {
         self.config.call_interval_ms = interval_ms;
+    }
+
+    /// Says whether parts run at the same time, as they do at first. If not, no batch is split.
+    pub fn set_parallel(&mut self, is_parallel: bool) {
+        self.current.iter_mut().for_each(|current| current.set_parallel(is_parallel));
     }
 
     /// Says how the store's shards have been split. It is news only if there are more groups, each

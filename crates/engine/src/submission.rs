@@ -140,6 +140,12 @@ impl Submission {
         }
     }
 
+    /// Prefetches these, and then what they point to.
+    pub fn prefetch_all<'a>(submissions: impl Iterator<Item = &'a Self> + Clone) {
+        submissions.clone().for_each(prefetch);
+        submissions.for_each(Self::prefetch);
+    }
+
     /// Prefetches what it points to.
     pub(crate) fn prefetch(&self) {
         prefetch(&self.keys[..]);

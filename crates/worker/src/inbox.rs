@@ -19,7 +19,7 @@ const DEPARTURE_MEMORY: Duration = Duration::from_secs(3600);
 /// The inbox itself is unbounded, since each kind of input has a bound of its own.
 pub(crate) enum Input {
     /// Bounded by the memory that each responder has reserved.
-    Submissions(Vec<(Submission, Responder)>),
+    Submissions(Vec<(Arc<Submission>, Responder)>),
     /// The permit holds the connection back until these are handled.
     Envelopes(Vec<Envelope>, OwnedSemaphorePermit),
     PeerGone(Tenure),

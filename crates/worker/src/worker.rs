@@ -17,8 +17,8 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use crate::admin::{deployments, overview};
 use crate::clients::limits::{ConcurrencyLimits, MemoryBudget};
 use crate::config::Config;
-use crate::driver::event_loop::Driver;
-use crate::driver::{network, queues};
+
+use crate::driver::{event_loop, network, queues};
 use crate::inbox::{Input, Report};
 use crate::reads::records;
 use crate::shell::Shell;
@@ -209,8 +209,8 @@ fn start_shell(
         inputs,
     });
     let (network, outgoing) = mpsc::unbounded_channel();
-    let driver = Driver::new(shell.clone(), profile.clone(), network)?;
-    shell.offload.spawn(Stage::Engine, Box::pin(driver.run(inbox)));
+    let driver = event_loop::start(shell.clone(), profile.clone(), inbox, network)?;
+    shell.offload.spawn(Stage::Engine, Box::pin(driver));
     shell.tasks.spawn(gate.keep(shell.clone()));
     shell.tasks.spawn(unconstrained(network::carry(shell.clone(), outgoing)));
     shell.tasks.spawn(deployments::follow(shell.clone()));

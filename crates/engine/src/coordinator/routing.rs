@@ -33,7 +33,7 @@ const SPARE_KEYS_MAX: usize = 4;
 const CLAIMS_PER_JOB_MAX: usize = 8;
 
 impl Coordinator {
-    pub(crate) fn handle_request(&mut self, ticket: Ticket, submission: Submission) {
+    pub(crate) fn handle_request(&mut self, ticket: Ticket, submission: Arc<Submission>) {
         if self.cx.view.id_window.is_in_force()
             && let Err(problem) = submission.check_first_sent()
         {
@@ -42,7 +42,7 @@ impl Coordinator {
         if let Err(problem) = submission.command.check_version(self.cx.view.version) {
             return self.reply(Origin::Client(ticket), Answer::Refused(problem));
         }
-        let (timeout_ms, submission) = (submission.timeout_ms, Arc::new(submission));
+        let timeout_ms = submission.timeout_ms;
         let task = Task {
             submission,
             discovered: Vec::new(),

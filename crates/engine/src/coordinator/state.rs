@@ -104,6 +104,10 @@ impl Coordinator {
         self.leases.prefetch(keys);
     }
 
+    pub(crate) fn set_parallel(&mut self, is_parallel: bool) {
+        self.scheduler.is_parallel = is_parallel;
+    }
+
     pub(crate) fn next_beat_ms(&self) -> Option<u64> {
         self.cx.pace.next_beat_ms(self.cx.now_ms)
     }

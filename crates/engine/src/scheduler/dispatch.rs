@@ -38,6 +38,8 @@ pub(crate) struct Scheduler {
     /// Something has happened that may let a job run on an idle executor.
     has_news: bool,
     executors: Vec<Executor>,
+    /// Whether they have threads of their own just now.
+    pub is_parallel: bool,
     /// Until then, an executor is expected back at any moment.
     patient_until_ms: u64,
     pace: Pace,
@@ -57,6 +59,7 @@ impl Scheduler {
             virtual_time: 0,
             has_news: false,
             executors,
+            is_parallel: true,
             patient_until_ms: 0,
             pace,
             graph,
@@ -212,7 +215,7 @@ impl Scheduler {
             None => {}
         }
         self.has_news |= batch.len() == jobs_max;
-        let parts_max = if of_suspects { 1 } else { self.idle().count() };
+        let parts_max = if of_suspects || !self.is_parallel { 1 } else { self.idle().count() };
         let parts_max = parts_max.min(batch.len() / self.part_jobs_min(cx));
         for part in self.split(leases, batch, parts_max) {
             let executor = self.idle().next().expect("there is an executor for each part");

@@ -7,18 +7,22 @@
 //! many requests in flight, turns are spaced out, as a network card coalesces interrupts. With
 //! few there is no pause, and nor is there once a turn's own work fills the interval. While a
 //! crowded store has calls wait for a beat, two or three turns in each beat are enough.
+//!
+//! Short workflows run between turns, on the same thread. Once that is the engine's own, a
+//! [`StandIn`] takes the turns during a run that turns out to be long.
 
 use std::future::poll_fn;
-use std::ops::ControlFlow;
+
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::{Duration, Instant};
-use std::{io, mem, thread};
+use std::{io, iter, mem, thread};
 
-use leaseflow_engine::{Action, Engine, Ticket};
+use leaseflow_engine::{Action, Engine, Executed, Submission, Ticket};
 use leaseflow_protocol::advice::Advice;
 use leaseflow_protocol::membership::{Profile, View};
+use leaseflow_protocol::prefetch;
 use leaseflow_protocol::request::{Answer, Code, Problem};
 use slab::Slab;
 use tokio::sync::mpsc;
@@ -26,11 +30,13 @@ use tokio::task::coop::unconstrained;
 use tokio::task::yield_now;
 
 use crate::clients::responder::{ReplyTo, Responder};
-use crate::driver::executors::Executors;
+use crate::driver::executors::{Executors, run_inline};
 use crate::driver::network::Outgoing;
 use crate::inbox::{Input, Report, Standing};
 use crate::shell::Shell;
 use crate::stats::tally::{Tally, WorkflowSlot};
+use crate::threads::offload::Stage;
+use crate::threads::stand_in::StandIn;
 
 const REPORTED_HOT_KEYS_MAX: usize = 20;
 const DURABLE_CLAIMS_WINDOW_FACTOR: usize = 4;
@@ -42,12 +48,31 @@ const TIMER_SLACK: Duration = Duration::from_micros(50);
 /// How often requests are checked for clients that have hung up.
 const SWEEP_INTERVAL_MS: u64 = 100;
 
-pub(crate) struct Driver {
+/// Gives the task, which runs until [`Input::Stop`]. Fails if its threads cannot be started.
+pub(crate) fn start(
     shell: Arc<Shell>,
+    profile: Profile,
+    inbox: mpsc::UnboundedReceiver<Input>,
+    network: mpsc::UnboundedSender<Outgoing>,
+) -> io::Result<impl Future<Output = ()>> {
+    let driver = Box::new(Driver::new(shell, profile, inbox, network)?);
+    let stand_in = StandIn::start(|driver: &mut Box<Driver>| {
+        driver.inputs.extend(iter::from_fn(|| driver.inbox.try_recv().ok()));
+        driver.take_turn();
+    })?;
+    Ok(unconstrained(driver.drive(stand_in)))
+}
+
+struct Driver {
+    shell: Arc<Shell>,
+    inbox: mpsc::UnboundedReceiver<Input>,
+    /// Taken from that, for the next turn.
+    inputs: Vec<Input>,
+    is_stopped: bool,
     engine: Engine,
     origin: Instant,
     /// A ticket is an index into this.
-    requests: Slab<(Responder, WorkflowSlot)>,
+    requests: Slab<(Arc<Submission>, Responder, WorkflowSlot)>,
     /// For the answer that follows it.
     advice: Option<(Ticket, Advice)>,
     next_sweep_ms: u64,
@@ -62,10 +87,10 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
-    /// Fails if the executors' threads cannot be started.
-    pub(crate) fn new(
+    fn new(
         shell: Arc<Shell>,
         profile: Profile,
+        inbox: mpsc::UnboundedReceiver<Input>,
         network: mpsc::UnboundedSender<Outgoing>,
     ) -> io::Result<Self> {
         let mut config = leaseflow_engine::Config {
@@ -80,6 +105,9 @@ impl Driver {
         Ok(Self {
             engine: Engine::new(config, shell.store.layout().clone(), rand::random()),
             origin: Instant::now(),
+            inbox,
+            inputs: Vec::new(),
+            is_stopped: false,
             requests: Slab::new(),
             advice: None,
             next_sweep_ms: 0,
@@ -93,42 +121,44 @@ impl Driver {
         })
     }
 
-    /// Runs until [`Input::Stop`]. It yields after it polls, and never in the middle of draining.
-    pub(crate) async fn run(self, inbox: mpsc::UnboundedReceiver<Input>) {
-        unconstrained(self.drive(inbox)).await;
-    }
-
-    async fn drive(mut self, mut inbox: mpsc::UnboundedReceiver<Input>) {
-        let offload = self.shell.offload.clone();
+    /// It yields after it polls, and never in the middle of draining.
+    async fn drive(mut self: Box<Self>, stand_in: StandIn<Box<Self>>) {
+        let shell = self.shell.clone();
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
-        let mut inputs = Vec::new();
+
         loop {
             // Replies that were read just now reach the inbox by way of the network's task.
             requeue().await;
+            let has_inline_work = self.has_inline_work();
             tokio::select! {
                 biased;
-                _ = inbox.recv_many(&mut inputs, usize::MAX) => {}
+                _ = self.inbox.recv_many(&mut self.inputs, usize::MAX) => {}
                 () = &mut timer => {}
-                () = async {}, if self.has_inline_work() => {}
+                () = async {}, if has_inline_work => {}
             }
             let began = Instant::now();
-            if offload.measure(|| self.take_turn(&mut inputs)).is_break() {
-                // Freeing a large cache would hold up the tenure's recovery, which may share this thread.
-                return drop(thread::Builder::new().spawn(move || drop(self.engine)));
-            }
-            // If the connections share this thread, they now write what it gave them, and read more.
-            yield_now().await;
-            if self.engine.has_code()
-                && let Some(executed) = self.executors.run_inline()
-            {
-                offload.measure(|| {
-                    let now_ms = self.now_ms();
-                    self.engine.handle_executed(now_ms, executed);
-                    self.act(now_ms);
-                });
+            shell.offload.measure(Stage::Engine, || self.take_turn());
+            if !shell.offload.is_on(Stage::Engine) {
+                // The connections share this thread. They now write what it gave them, and read more.
                 yield_now().await;
             }
-
+            if self.has_inline_work()
+                && let Some(part) = self.executors.begin_inline()
+            {
+                let executed;
+                let run = || run_inline(&shell, part);
+                (self, executed) = match shell.offload.is_on(Stage::Engine) {
+                    true => stand_in.lend(self, run),
+                    false => (self, run()),
+                };
+                shell.offload.measure(Stage::Engine, || self.finish_inline(executed));
+                yield_now().await;
+            }
+            if self.is_stopped {
+                // Freeing a large cache would hold up the tenure's recovery, which may share this thread.
+                let engine = self.engine;
+                return drop(thread::Builder::new().spawn(move || drop(engine)));
+            }
             let due = (self.origin + Duration::from_millis(self.engine.poll_timeout())).into();
             if timer.deadline() != due {
                 timer.as_mut().reset(due);
@@ -144,7 +174,14 @@ impl Driver {
         }
     }
 
-    fn take_turn(&mut self, inputs: &mut Vec<Input>) -> ControlFlow<()> {
+    fn finish_inline(&mut self, executed: Executed) {
+        let now_ms = self.now_ms();
+        self.executors.end_inline();
+        self.engine.handle_executed(now_ms, executed);
+        self.act(now_ms);
+    }
+
+    fn take_turn(&mut self) {
         let now_ms = self.now_ms();
         self.update_standing();
         self.update_access();
@@ -156,16 +193,17 @@ impl Driver {
         if mem::replace(&mut self.journal_progress, progress) != progress {
             self.engine.handle_journal_progress(now_ms);
         }
-        inputs.drain(..).try_for_each(|input| self.handle(now_ms, input))?;
+        let mut inputs = mem::take(&mut self.inputs);
+        inputs.drain(..).for_each(|input| self.handle(now_ms, input));
+        self.inputs = inputs;
         self.act(now_ms);
-        ControlFlow::Continue(())
     }
 
     fn now_ms(&self) -> u64 {
         self.origin.elapsed().as_millis() as u64
     }
 
-    fn handle(&mut self, now_ms: u64, input: Input) -> ControlFlow<()> {
+    fn handle(&mut self, now_ms: u64, input: Input) {
         let has_code = self.engine.has_code();
         let engine = &mut self.engine;
         match input {
@@ -178,10 +216,12 @@ impl Driver {
                 }
             }
             Input::Submissions(submissions) => {
-                engine.prefetch(submissions.iter().map(|(submission, _)| submission));
+                prefetch(&submissions[..]);
+                engine.prefetch(submissions.iter().map(|(submission, _)| &**submission));
                 for (submission, responder) in submissions {
                     let slot = self.tally.slot_of(submission.command());
-                    let ticket = Ticket(self.requests.insert((responder, slot)) as u64);
+                    let ticket =
+                        Ticket(self.requests.insert((submission.clone(), responder, slot)) as u64);
                     engine.handle_request(now_ms, ticket, submission);
                 }
             }
@@ -207,19 +247,23 @@ impl Driver {
             }
             Input::Report(reply) => drop(reply.send(self.report())),
             Input::Leave => engine.handle_leaving(now_ms),
-            Input::Stop => return ControlFlow::Break(()),
+            Input::Stop => self.is_stopped = true,
         }
-        ControlFlow::Continue(())
     }
 
     /// Polls the engine, and does what it says.
     fn act(&mut self, now_ms: u64) {
+        if self.is_stopped {
+            return;
+        }
+        self.engine.set_parallel(self.executors.are_parallel());
         self.update_access();
         let (shell, now, mut outgoing) = (&*self.shell, Instant::now(), Outgoing::default());
         for action in self.engine.poll_actions(now_ms) {
             match action {
                 Action::Answer(ticket, answer) => {
-                    let (responder, slot) = self.requests.remove(ticket.0 as usize);
+                    let (submission, responder, slot) = self.requests.remove(ticket.0 as usize);
+                    outgoing.spent.push(submission);
                     self.tally.count(slot, &answer);
                     if !answer.is_overloaded() && !matches!(responder.reply_to, ReplyTo::Step(_)) {
                         let latency = now.saturating_duration_since(responder.received);
@@ -260,7 +304,7 @@ impl Driver {
     fn drop_abandoned(&mut self, now_ms: u64) {
         if now_ms >= self.next_sweep_ms {
             self.next_sweep_ms = now_ms + SWEEP_INTERVAL_MS;
-            for (index, (responder, _)) in &self.requests {
+            for (index, (_, responder, _)) in &self.requests {
                 if responder.is_abandoned() {
                     self.engine.handle_abandoned(now_ms, Ticket(index as u64));
                 }
@@ -307,7 +351,7 @@ impl Driver {
     }
 
     fn has_inline_work(&self) -> bool {
-        self.engine.has_code() && self.executors.has_inline_work()
+        !self.is_stopped && self.engine.has_code() && self.executors.has_inline_work()
     }
 }
 

@@ -20,6 +20,8 @@ pub(crate) struct Executors {
     threads: Vec<Executor>,
     /// Given out, and not started. The engine gives out only a few at a time.
     waiting: Vec<Part>,
+    /// The executor whose part is running inline. Only a stand-in for the driver sees one.
+    inline: Option<usize>,
 }
 
 struct Executor {
@@ -36,25 +38,31 @@ impl Executors {
             let (queue, parts) = mpsc::channel::<Part>();
             spawn_thread("executor", move || {
                 for part in parts {
-                    let executed =
-                        offload.measure(|| part.execute(&mut *sandboxes.of_executor(index)));
+                    let executed = offload
+                        .measure(Stage::Runs, || part.execute(&mut *sandboxes.of_executor(index)));
                     drop(inputs.send(Input::Executed(index, executed)));
                 }
             })?;
             Ok(Executor { queue, unfinished_parts: 0 })
         };
         let threads = (0..shell.config.executors).map(start).collect::<io::Result<_>>()?;
-        Ok(Self { shell: shell.clone(), threads, waiting: Vec::new() })
+        Ok(Self { shell: shell.clone(), threads, waiting: Vec::new(), inline: None })
     }
 
     pub(crate) fn push(&mut self, part: Part) {
         self.waiting.push(part);
     }
 
+    /// Whether parts go to threads, and so run at the same time.
+    pub(crate) fn are_parallel(&self) -> bool {
+        self.inline.is_some() || self.shell.offload.is_on(Stage::Runs)
+    }
+
     /// Sends to their threads all the parts that cannot run inline.
     pub(crate) fn dispatch(&mut self) {
-        let is_offloaded = self.shell.offload.is_on(Stage::Engine);
-        for (index, thread) in self.threads.iter_mut().enumerate() {
+        let is_offloaded = self.are_parallel();
+        let threads = self.threads.iter_mut().enumerate();
+        for (index, thread) in threads.filter(|(index, _)| self.inline != Some(*index)) {
             let is_slow = |part: &Part| part.executor() == index && part.is_large();
             if is_offloaded || thread.unfinished_parts > 0 || self.waiting.iter().any(is_slow) {
                 for part in self.waiting.extract_if(.., |part| part.executor() == index) {
@@ -73,13 +81,23 @@ impl Executors {
         !self.waiting.is_empty()
     }
 
-    /// Runs the next part that [`Self::dispatch`] left, for a time slice at most.
-    pub(crate) fn run_inline(&mut self) -> Option<Executed> {
+    /// The next part that [`Self::dispatch`] left, for [`run_inline`].
+    pub(crate) fn begin_inline(&mut self) -> Option<Part> {
         self.dispatch();
         let part = self.has_inline_work().then(|| self.waiting.remove(0))?;
         assert_eq!(self.threads[part.executor()].unfinished_parts, 0, "parts run in order");
-        let (Shell { offload, sandboxes, .. }, until) = (&*self.shell, Instant::now() + TIME_SLICE);
-        let has_time = || Instant::now() < until;
-        Some(offload.inline(|| part.execute_while(&mut *sandboxes.any_shared(), has_time)))
+        self.inline = Some(part.executor());
+        Some(part)
     }
+
+    pub(crate) fn end_inline(&mut self) {
+        self.inline = None;
+    }
+}
+
+/// Runs `part` on this thread, for a time slice at most.
+pub(crate) fn run_inline(Shell { offload, sandboxes, .. }: &Shell, part: Part) -> Executed {
+    let (executor, until) = (part.executor(), Instant::now() + TIME_SLICE);
+    let has_time = || Instant::now() < until;
+    offload.inline(|| part.execute_while(&mut *sandboxes.of_executor(executor), has_time))
 }

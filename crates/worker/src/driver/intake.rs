@@ -4,6 +4,7 @@
 //! A request that the engine has no room for is refused before either.
 
 use std::mem;
+use std::sync::Arc;
 
 use leaseflow_engine::{Command, Submission};
 use leaseflow_protocol::request::{Answer, Problem};
@@ -21,7 +22,7 @@ pub(crate) struct Intake<'a> {
     shell: &'a Shell,
     sandbox: MutexGuard<'a, Loaded>,
     now_unix_ms: u64,
-    submissions: Vec<(Submission, Responder)>,
+    submissions: Vec<(Arc<Submission>, Responder)>,
 }
 
 impl<'a> Intake<'a> {
@@ -42,7 +43,7 @@ impl<'a> Intake<'a> {
                 .map_err(Answer::Refused)
         });
         match submission {
-            Ok(submission) => self.submissions.push((submission, responder)),
+            Ok(submission) => self.submissions.push((submission.into(), responder)),
             Err(answer) => responder.send(answer, None, self.shell),
         }
     }

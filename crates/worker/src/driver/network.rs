@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use leaseflow_engine::{Call, Envelope};
+use leaseflow_engine::{Call, Envelope, Submission};
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::store::Request;
 use tokio::sync::mpsc;
@@ -28,11 +28,16 @@ pub(crate) struct Outgoing {
     pub(crate) envelopes: Vec<Envelope>,
     /// If it has changed. It has every tenure that a message is sent to.
     pub(crate) view: Option<Arc<View>>,
+    /// Requests that are answered. Memory is far cheaper to free on the thread that allocated it.
+    pub(crate) spent: Vec<Arc<Submission>>,
 }
 
 impl Outgoing {
     pub(crate) fn is_empty(&self) -> bool {
-        self.calls.is_empty() && self.envelopes.is_empty() && self.view.is_none()
+        self.calls.is_empty()
+            && self.envelopes.is_empty()
+            && self.view.is_none()
+            && self.spent.is_empty()
     }
 }
 
@@ -42,22 +47,23 @@ pub(crate) async fn carry(shell: Arc<Shell>, mut outgoing: mpsc::UnboundedReceiv
     let mut replies = FuturesUnordered::new();
     loop {
         tokio::select! {
-            biased;
-            Some(first) = replies.next() => {
-                let others = iter::from_fn(|| replies.next().now_or_never().flatten());
-                shell.tell_engine(Input::Replies(iter::once(first).chain(others).collect()));
-            }
-            next = outgoing.recv() => {
-                let Some(Outgoing { calls, envelopes, view: changed }) = next else { return };
-                for (call, request) in calls {
-                    replies.push(shell.store.call(request).map(|reply| (call, reply)));
+                    biased;
+                    Some(first) = replies.next() => {
+                        let others = iter::from_fn(|| replies.next().now_or_never().flatten());
+                        shell.tell_engine(Input::Replies(iter::once(first).chain(others).collect()));
+                    }
+                    next = outgoing.recv() => {
+                        let Some(Outgoing { calls, envelopes, view: changed, spent }) = next else { return };
+                        for (call, request) in calls {
+                            replies.push(shell.store.call(request).map(|reply| (call, reply)));
+                        }
+                        if let Some(changed) = changed {
+                            view = changed;
+                            peers.forget_retired(&view);
+                        }
+                        envelopes.into_iter().for_each(|envelope| peers.send(envelope, &view));
+        Submission::prefetch_all(spent.iter().map(Arc::as_ref));
+                    }
                 }
-                if let Some(changed) = changed {
-                    view = changed;
-                    peers.forget_retired(&view);
-                }
-                envelopes.into_iter().for_each(|envelope| peers.send(envelope, &view));
-            }
-        }
     }
 }

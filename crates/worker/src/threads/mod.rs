@@ -2,4 +2,5 @@
 
 pub(crate) mod offload;
 pub(crate) mod sandboxes;
+pub(crate) mod stand_in;
 pub(crate) mod tasks;

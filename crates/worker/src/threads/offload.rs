@@ -4,7 +4,8 @@
 //! misses on all that it touches. So a worker does everything *inline*, on one thread, for as
 //! long as one is enough. It *offloads*, for at least a second:
 //!
-//! - the engine and the executors, while its work would fill most of one thread;
+//! - the engine, with the workflows, while its work would fill most of one thread;
+//! - the workflows to the executors, while that thread is as full, and they are much of its work;
 //! - clients' connections too, while they alone would fill half of one;
 //! - all of them after user code has stalled the network's thread, for 200 times the stall.
 //!
@@ -34,6 +35,8 @@ use crate::threads::tasks::Tasks;
 const WINDOW: Duration = Duration::from_millis(20);
 const INLINE_CORES_MAX: f32 = 0.65;
 const INTAKE_CORES_MAX: f32 = 0.5;
+/// Handing runs over adds about this share to the engine's own work, so lighter ones stay with it.
+const HANDOVER_SHARE: f32 = 0.75;
 const BUSY_HOLD: Duration = Duration::from_secs(1);
 /// Work that can be divided gives the network its thread back after this long.
 pub(crate) const TIME_SLICE: Duration = Duration::from_millis(1);
@@ -43,17 +46,20 @@ const HOLD_PER_STALL: u32 = 200;
 /// What can leave the network's thread.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Stage {
-    /// The driver. Workflows then run on the executors' threads.
+    /// The driver.
     Engine,
     /// Clients' connections, with workflows' `keys`.
     Intake,
+    /// Workflows' `run`. It has no tasks, and is with the driver unless it is offloaded.
+    Runs,
 }
 
 #[derive(Clone)]
 pub(crate) struct Offload {
     network: Handle,
-    /// By stage: where it goes, and what `policy` last said.
-    own: Arc<[(Handle, AtomicBool); 2]>,
+    /// By stage: where its tasks go, and what `policy` last said.
+    own: [Handle; 2],
+    are_on: Arc<[AtomicBool; 3]>,
     tasks: Tasks,
     policy: Arc<Mutex<Policy>>,
 }
@@ -61,9 +67,9 @@ pub(crate) struct Offload {
 impl Offload {
     /// Must be called on the network's runtime.
     pub(crate) fn new(engine: Handle, intake: Handle, tasks: Tasks) -> Self {
-        let own = Arc::new([engine, intake].map(|runtime| (runtime, false.into())));
+        let (own, are_on) = ([engine, intake], Arc::default());
         let policy = Arc::new(Mutex::new(Policy::new(Instant::now())));
-        Self { network: Handle::current(), own, tasks, policy }
+        Self { network: Handle::current(), own, are_on, tasks, policy }
     }
 
     /// The same threads and policy, for tasks that are stopped at another time.
@@ -72,17 +78,17 @@ impl Offload {
     }
 
     pub(crate) fn is_on(&self, stage: Stage) -> bool {
-        self.own[stage as usize].1.load(Relaxed)
+        self.are_on[stage as usize].load(Relaxed)
     }
 
-    /// Does `work` for the engine or an executor, on any thread, and counts it.
-    pub(crate) fn measure<T>(&self, work: impl FnOnce() -> T) -> T {
-        self.account(Stage::Engine, false, work)
+    /// Does a stage's `work`, on any thread, and counts it.
+    pub(crate) fn measure<T>(&self, stage: Stage, work: impl FnOnce() -> T) -> T {
+        self.account(stage, false, work)
     }
 
-    /// The same for workflows on the network's thread, which they must not stall.
+    /// The same for workflows on the driver's thread, which they must not stall.
     pub(crate) fn inline<T>(&self, work: impl FnOnce() -> T) -> T {
-        self.account(Stage::Engine, true, work)
+        self.account(Stage::Runs, true, work)
     }
 
     fn account<T>(&self, stage: Stage, may_stall: bool, work: impl FnOnce() -> T) -> T {
@@ -90,8 +96,11 @@ impl Offload {
         let ((result, cpu_time), now) = (with_cpu_time(work), Instant::now());
         let mut policy = self.policy.lock();
         policy.record(now, stage, cpu_time, may_stall);
-        for ((_, is_on), until) in self.own.iter().zip(policy.until) {
-            is_on.store(now < until, Relaxed);
+        for (is_on, until) in self.are_on.iter().zip(policy.until) {
+            // Every thread reads these, so a needless write would cost each a miss.
+            if is_on.load(Relaxed) != (now < until) {
+                is_on.store(now < until, Relaxed);
+            }
         }
         result
     }
@@ -99,7 +108,7 @@ impl Offload {
     /// Runs a task wherever its stage belongs. It moves when it is next woken.
     pub(crate) fn spawn(self: &Arc<Self>, stage: Stage, mut task: BoxFuture<'static, ()>) {
         let (this, is_offloaded) = (self.clone(), self.is_on(stage));
-        let runtime = if is_offloaded { &self.own[stage as usize].0 } else { &self.network };
+        let runtime = if is_offloaded { &self.own[stage as usize] } else { &self.network };
         let _entered = runtime.enter();
         self.tasks.spawn(async move {
             let must_move = poll_fn(|context| {
@@ -108,7 +117,7 @@ impl Offload {
                     _ if is_offloaded != this.is_on(stage) => Poll::Ready(true),
                     Stage::Intake => this.account(stage, !is_offloaded, poll),
                     // The driver measures its own turns.
-                    Stage::Engine => poll(),
+                    Stage::Engine | Stage::Runs => poll(),
                 }
             });
             if must_move.await {
@@ -120,14 +129,14 @@ impl Offload {
 
 struct Policy {
     /// Each stage is offloaded before this moment.
-    until: [Instant; 2],
+    until: [Instant; 3],
     window_began: Instant,
-    window_work: [Duration; 2],
+    window_work: [Duration; 3],
 }
 
 impl Policy {
     fn new(now: Instant) -> Self {
-        Self { until: [now; 2], window_began: now, window_work: Default::default() }
+        Self { until: [now; 3], window_began: now, window_work: Default::default() }
     }
 
     fn record(&mut self, now: Instant, stage: Stage, work: Duration, may_stall: bool) {
@@ -137,8 +146,12 @@ impl Policy {
         self.window_work[stage as usize] += work;
         let window = now.saturating_duration_since(self.window_began);
         if window >= WINDOW {
-            let [engine, intake] = self.window_work.map(|work| work.div_duration_f32(window));
-            let are_busy = [engine + intake > INLINE_CORES_MAX, intake > INTAKE_CORES_MAX];
+            let [engine, intake, runs] = self.window_work.map(|work| work.div_duration_f32(window));
+            let are_busy = [
+                engine + intake + runs > INLINE_CORES_MAX,
+                intake > INTAKE_CORES_MAX,
+                engine + runs > INLINE_CORES_MAX && runs > HANDOVER_SHARE * engine,
+            ];
             for (until, _) in self.until.iter_mut().zip(are_busy).filter(|(_, is_busy)| *is_busy) {
                 *until = (now + BUSY_HOLD).max(*until);
             }
@@ -167,6 +180,18 @@ mod tests {
         assert!(is_on_after(WINDOW / 2, 1.0));
         assert!(is_on_after(BUSY_HOLD / 2, 0.1));
         assert!(!is_on_after(BUSY_HOLD / 2, 0.1));
+    }
+
+    #[test]
+    fn runs_leave_a_full_engines_thread_only_if_they_cost_more_than_handing_them_over() {
+        let leave = |engine: f32, runs: f32| {
+            let began = Instant::now();
+            let (mut policy, now) = (Policy::new(began), began + WINDOW);
+            policy.record(began, Stage::Runs, WINDOW.mul_f32(runs), false);
+            policy.record(now, Stage::Engine, WINDOW.mul_f32(engine), false);
+            now < policy.until[Stage::Runs as usize]
+        };
+        assert_eq!([leave(0.7, 0.25), leave(0.2, 0.4), leave(0.3, 0.6)], [false, false, true]);
     }
 
     #[tokio::test]
