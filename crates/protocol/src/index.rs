@@ -72,8 +72,7 @@ impl Index {
 
     /// Panics unless `number` was inserted with this hash.
     pub fn remove(&mut self, hash: u64, number: u32) {
-        let found = self.run(mark_of(hash)).find(|(_, bucket)| bucket.number == number);
-        let (mut hole, _) = found.expect("every entry is indexed");
+        let mut hole = self.place_of(hash, number);
         let mut place = self.wrap(hole + 1);
         while self.buckets[place].mark != 0 {
             let bucket = self.buckets[place];
@@ -85,6 +84,19 @@ impl Index {
         }
         self.buckets[hole] = EMPTY;
         self.len -= 1;
+    }
+
+    /// Gives an entry another number. Panics unless `old` was inserted with this hash.
+    #[inline]
+    pub fn replace(&mut self, hash: u64, old: u32, new: u32) {
+        self.buckets[self.place_of(hash, old)].number = new;
+    }
+
+    #[inline]
+    fn place_of(&self, hash: u64, number: u32) -> usize {
+        let mark = mark_of(hash);
+        let found = self.run(mark).find(|(_, it)| (it.mark, it.number) == (mark, number));
+        found.expect("every entry is indexed").0
     }
 
     #[inline]

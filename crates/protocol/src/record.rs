@@ -155,3 +155,10 @@ pub struct AfterImage {
     /// Its whole state, so that after-images can be applied in any order.
     pub record: Record,
 }
+
+impl AfterImage {
+    /// Adds to `bytes` what the after-image of these would be in postcard.
+    pub fn encode(key: &Key, record: &Record, bytes: &mut Vec<u8>) {
+        postcard::to_io(&(key, record), bytes).expect("an after-image can be encoded");
+    }
+}

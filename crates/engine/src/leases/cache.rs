@@ -5,10 +5,11 @@
 
 use std::ops;
 
-use leaseflow_protocol::store::Sequence;
-use leaseflow_protocol::{Key, Record, Tenure, Value, prefetch};
+use leaseflow_protocol::store::{Groups, RecordGroup, Sequence};
+use leaseflow_protocol::{Key, Record, Tenure, Value};
 
-use super::index::Index;
+use super::departed::Departed;
+use super::index::{Index, Place};
 use super::line::{Lease, Line};
 use super::pages::Pages;
 use crate::ids::LineId;
@@ -37,18 +38,26 @@ fn rounded_up(bytes: usize) -> usize {
 pub(super) struct Cache {
     tenure: Tenure,
     lines: Pages<Line>,
+    departed: Departed,
     index: Index,
     resident_bytes: usize,
     hand: usize,
 }
 
 impl Cache {
-    pub(super) fn new(tenure: Tenure) -> Self {
-        Self { tenure, lines: Pages::new(), index: Index::new(), resident_bytes: 0, hand: 0 }
+    pub(super) fn new(tenure: Tenure, groups: &Groups) -> Self {
+        Self {
+            tenure,
+            lines: Pages::new(),
+            departed: Departed::new(groups),
+            index: Index::new(),
+            resident_bytes: 0,
+            hand: 0,
+        }
     }
 
     pub(super) fn len(&self) -> usize {
-        self.lines.len()
+        self.lines.len() + self.departed.len()
     }
 
     /// What the held and shared keys take. The others are bounded by the
@@ -61,36 +70,42 @@ impl Cache {
         self.lines.get(line.0)
     }
 
+    /// A key that is packed is not found. It has no lease, and nothing is going on around it.
     pub(super) fn find(&self, key: &Key) -> Option<LineId> {
-        self.index.candidates(key.stable_hash()).find(|line| self[*line].key == *key)
+        let mut lines = self.index.candidates(key.stable_hash()).filter_map(Place::line);
+        lines.find(|line| self[*line].key == *key)
     }
 
     /// Prefetches all that finding these keys will read.
     pub(super) fn prefetch_keys<'a>(&self, keys: impl Iterator<Item = &'a Key> + Clone) {
         keys.clone().for_each(|key| self.index.prefetch(key.stable_hash()));
         let lines = keys.flat_map(|key| self.index.candidates(key.stable_hash()));
-        self.prefetch(lines);
+        self.prefetch(lines.filter_map(Place::line));
     }
 
     pub(super) fn prefetch(&self, lines: impl Iterator<Item = LineId>) {
         lines.for_each(|line| self.lines.prefetch(line.0));
     }
 
-    /// Prefetches all that removing these lines will touch.
-    pub(super) fn prefetch_removal(&self, lines: impl Iterator<Item = LineId> + Clone) {
-        self.prefetch(lines.clone());
-        for cached in lines.filter_map(|line| self.get(line)) {
-            self.index.prefetch(cached.key.stable_hash());
-            cached.record.value.as_deref().and_then(<[u8]>::first).into_iter().for_each(prefetch);
-        }
-    }
-
     pub(super) fn find_or_insert(&mut self, key: &Key, now_ms: u64) -> LineId {
-        if let Some(line) = self.find(key) {
+        let (hash, mut unpacked) = (key.stable_hash(), None);
+        for place in self.index.candidates(hash) {
+            match place {
+                Place::Line(line) if self.lines[line.0].key == *key => return line,
+                Place::Line(_) => {}
+                Place::Departed(ordinal) => {
+                    let insert = |cached| LineId(self.lines.insert(cached));
+                    unpacked =
+                        unpacked.or(self.departed.unpack(key, ordinal, insert).zip(Some(place)));
+                }
+            }
+        }
+        if let Some((line, place)) = unpacked {
+            self.index.replace(hash, place, Place::Line(line));
             return line;
         }
         let line = LineId(self.lines.insert(Line::new(key.clone(), now_ms)));
-        self.index.insert(key.stable_hash(), line);
+        self.index.insert(hash, line);
         line
     }
 
@@ -99,7 +114,29 @@ impl Cache {
         assert_eq!(cached.lease, Lease::None, "a lease is given up before it is forgotten");
         assert!(cached.journaled_at <= written_back, "rule 8: its record is up to date");
         assert!(cached.is_idle(), "rule 9: no attempt or job refers to it");
-        self.index.remove(cached.key.stable_hash(), line);
+        self.index.remove(cached.key.stable_hash(), Place::Line(line));
+    }
+
+    /// Frees the line of a key that was given away, and keeps what is known of it in less room.
+    pub(super) fn pack(&mut self, line: LineId) {
+        let cached = &self.lines[line.0];
+        assert_eq!(cached.lease, Lease::None, "a lease is given up before it is packed");
+        assert!(cached.is_at_rest(), "rule 9: no attempt or job refers to it");
+        self.index.replace(cached.key.stable_hash(), Place::Line(line), self.departed.pack(cached));
+        self.lines.remove(line.0);
+    }
+
+    /// See [`Departed::forget`].
+    pub(super) fn forget_packed(
+        &mut self,
+        written_back: (RecordGroup, Sequence),
+        budget: &mut usize,
+    ) -> Vec<LineId> {
+        self.departed.forget(written_back, budget, &mut self.index)
+    }
+
+    pub(super) fn regroup(&mut self, groups: &Groups) {
+        self.departed.regroup(groups, &mut self.index);
     }
 
     /// Changes a record. The key is held afterwards if the record names us.

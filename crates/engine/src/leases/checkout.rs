@@ -238,6 +238,7 @@ impl Leases {
         }
         if is_done_with {
             self.release(cx, cell.line);
+            self.forget_if_done(cx, cell.line);
         }
     }
 

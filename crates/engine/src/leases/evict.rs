@@ -105,28 +105,27 @@ impl Leases {
         let written_back = cx.commit.write_back.through_for(cx.groups.group_of(&cached.key));
         let is_written_back = cached.journaled_at <= written_back;
         cached.shrink_if_idle();
-        if cached.is_at_rest() && cached.lease == Lease::None && is_written_back {
+        if !cached.is_at_rest() || cached.lease != Lease::None {
+            return;
+        }
+        if is_written_back {
             self.cache.remove(line, written_back);
+        } else if cached.awaits_packing {
+            // Only once, or a key that is asked for again and again could fill a stuck group's log.
+            self.cache.pack(line);
         }
     }
 
     pub(crate) fn regroup(&mut self, groups: &Groups) {
         self.claims.regroup(groups);
-        self.departed.regroup(groups, &self.cache);
+        self.cache.regroup(groups);
     }
 
     pub(crate) fn forget_departed(&mut self, cx: &Context) {
         let mut budget = FORGOTTEN_PER_POLL_MAX;
         for group in cx.groups.all() {
             let through = cx.commit.write_back.through_for(group);
-            let due = || self.departed.due(group, through).take(budget);
-            let count = due().count();
-            if count > 0 {
-                self.cache.prefetch_removal(due());
-            }
-            budget -= count;
-            for _ in 0..count {
-                let line = self.departed.pop(group);
+            for line in self.cache.forget_packed((group, through), &mut budget) {
                 if self.cache.get(line).is_some() {
                     self.forget_if_done(cx, line);
                 }

@@ -35,6 +35,8 @@ pub(super) struct Line {
     pub role: Role,
     /// It was unknown here, and has been claimed. That is an attempt, with nothing to remember.
     pub awaits_first_claim: bool,
+    /// It has been given away, and has not been packed since.
+    pub awaits_packing: bool,
     /// It is on the list of keys to reconcile.
     pub is_dirty: bool,
     /// How many parts may be writing it, all of them this executor's.
@@ -141,6 +143,7 @@ impl Line {
             credit: 0,
             role: Role::default(),
             awaits_first_claim: false,
+            awaits_packing: false,
             is_dirty: false,
             running: 0,
             executor: 0,

@@ -20,7 +20,8 @@
 //! - Nothing that tells of a record leaves before that record is durable (rule 3).
 //!
 //! Most keys, such as ids and receipts, are claimed, used by one job and let go. That path touches
-//! one [`line`](mod@line) and allocates nothing. All else about a key is made when it is first contended.
+//! one [`line`](mod@line) until the job has run, and allocates nothing. The key is then packed among
+//! the [`departed`]. All else about a key is made when it is first contended.
 //!
 //! The logic is level-triggered. An event changes some state and marks the key dirty. Each dirty
 //! key is then [`reconcile`]d, which looks at how things stand and does what they call for. So

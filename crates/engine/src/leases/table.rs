@@ -10,8 +10,8 @@ use smallvec::SmallVec;
 
 use super::cache::Cache;
 use super::claims::Claims;
-use super::departed::Departed;
-use super::line::{Lease, Line, Quantum};
+
+use super::line::{Lease, Quantum};
 use super::outboxes::Outboxes;
 use super::seals::Seals;
 use crate::commit::Waiter;
@@ -26,7 +26,7 @@ pub(crate) struct Leases {
     pub(super) claims: Claims,
     pub(super) dirty: VecDeque<LineId>,
     pub(super) timers: BinaryHeap<Reverse<(u64, LineId)>>,
-    pub(super) departed: Departed,
+
     pub(super) attempts: u64,
     /// How many jobs have become ready so far.
     pub(super) turns: u64,
@@ -87,12 +87,12 @@ pub(crate) enum Stage {
 impl Leases {
     pub(crate) fn new(tenure: Tenure, groups: &Groups) -> Self {
         Self {
-            cache: Cache::new(tenure),
+            cache: Cache::new(tenure, groups),
             jobs: SecondaryMap::new(),
             claims: Claims::new(groups),
             dirty: VecDeque::new(),
             timers: BinaryHeap::new(),
-            departed: Departed::new(groups),
+
             attempts: 0,
             turns: 0,
             youngest: Priority::default(),
@@ -186,13 +186,11 @@ impl Leases {
         let cached = &mut self.cache[line];
         assert_eq!(cached.running, 0, "a key does not leave while an executor has it");
         assert_ne!(holder, Some(cx.tenure), "a key is not handed to its holder");
-        cached.credit = 0;
+        (cached.credit, cached.awaits_packing) = (0, true);
         if let Some(contention) = cached.if_contended() {
             contention.revocation = None;
         }
         self.journal(cx, line, |record| record.pass_to(holder));
-        let Line { key, journaled_at, .. } = &self.cache[line];
-        self.departed.push(cx.groups.group_of(key), *journaled_at, line);
     }
 
     pub(super) fn is_durable(&self, cx: &Context, line: LineId) -> bool {

@@ -41,6 +41,7 @@ impl Groups {
     }
 
     /// The group that has `key`'s record.
+    #[inline]
     pub fn group_of(&self, key: &Key) -> RecordGroup {
         self.owners[key.slot()]
     }
