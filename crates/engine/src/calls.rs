@@ -247,7 +247,7 @@ mod tests {
     fn a_failing_shard_gets_a_few_calls_a_second_and_all_of_them_once_it_answers() {
         let mut calls = RetriedCalls::new(8);
         for _ in 0..8 {
-            calls.push(Request::Records(Shard(0), RecordRequest::WriteBack(Vec::new())));
+            calls.push(Request::Records(Shard(0), RecordRequest::WriteBack(Vec::new().into())));
         }
         let mut failures = 0;
         for now_ms in 0..1000 {

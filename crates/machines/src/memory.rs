@@ -28,7 +28,7 @@ impl MemoryStore {
             Request::Meta(request) => Ok(self.meta.apply(request, wall_ms)),
             Request::Journal(tenure, request) => Ok(self.journals.apply(tenure, request)),
             Request::Records(shard, request) => {
-                let owns_keys = request.keys().all(|key| self.layout.shard_of(key) == shard);
+                let owns_keys = request.keys().all(|key| self.layout.shard_of(&key) == shard);
                 let Some((records, table)) =
                     self.shards.get_mut(usize::from(shard.0)).filter(|_| owns_keys)
                 else {
@@ -110,8 +110,8 @@ fn serve(records: &mut Records, table: &mut MemoryTable, request: &RecordRequest
         table.retain(|key, record| !records.is_obsolete(key, record) || lots.next() == Some(false));
     }
     for key in request.keys() {
-        if table.get(key).is_some_and(|record| records.is_obsolete(key, record)) {
-            table.remove(key);
+        if table.get(&key).is_some_and(|record| records.is_obsolete(&key, record)) {
+            table.remove(&key);
         }
     }
     let Ok(reply) = records.answer(table, request);

@@ -204,7 +204,9 @@ impl Store for PostgresStore {
         };
         let restore_checks = self.restore_checks_for(&request);
         let reply = match Batch::new(request) {
-            Batch::Records(RecordRequest::WriteBack(images)) => write_back(pool, images),
+            Batch::Records(RecordRequest::WriteBack(images)) => {
+                write_back(pool, images.iter().collect())
+            }
             batch => pool.call(batch),
         };
         let Some(restore_checks) = restore_checks else { return reply };
@@ -237,6 +239,6 @@ fn write_back(pool: &Pool, mut images: Vec<AfterImage>) -> PendingReply {
     images.sort_unstable_by(|one, other| one.key.cmp(&other.key));
     let slices = images
         .chunks(WRITE_BACK_IMAGES_MAX)
-        .map(|slice| pool.call(Batch::Records(RecordRequest::WriteBack(slice.to_vec()))));
+        .map(|slice| pool.call(Batch::Records(RecordRequest::WriteBack(slice.to_vec().into()))));
     Box::pin(try_join_all(slices).map_ok(|_| Reply::Done))
 }

@@ -22,6 +22,7 @@ pub mod limits;
 pub mod membership;
 pub mod number;
 pub mod overview;
+mod packed;
 mod prefetch;
 mod problem;
 mod record;
@@ -39,6 +40,7 @@ pub use id::{Id, IdWindow};
 pub use index::Index;
 pub use json::{Fingerprint, check_json, item_texts, member_text, on_one_line};
 pub use key::{Key, SLOT_COUNT, Space};
+pub use packed::{PackedImages, Packer};
 pub use prefetch::{Lines, prefetch};
 pub use record::{
     AfterImage, BeforeImage, Extras, FencingToken, Record, SnapshotEpoch, Stamp, Tenure, Version,

@@ -130,7 +130,7 @@ impl Shape {
     pub(crate) fn owns(&self, group: Group, request: &Request) -> bool {
         let owns_keys = match request {
             Request::Records(_, request) => {
-                request.keys().all(|key| self.group_of_key(key) == group)
+                request.keys().all(|key| self.group_of_key(&key) == group)
             }
             Request::Meta(_) | Request::Journal(..) => true,
         };

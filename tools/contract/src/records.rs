@@ -40,7 +40,7 @@ async fn read(store: &dyn Store, key: &Key) -> Record {
 
 async fn write_back(store: &dyn Store, key: &Key, record: &Record) {
     let images = vec![AfterImage { key: key.clone(), record: record.clone() }];
-    assert_eq!(ask_about(store, key, RecordRequest::WriteBack(images)).await, Reply::Done);
+    assert_eq!(ask_about(store, key, RecordRequest::WriteBack(images.into())).await, Reply::Done);
 }
 
 fn changed(record: &Record, value: Option<Value>) -> Record {

@@ -5,6 +5,7 @@
 
 use leaseflow_protocol::store::{Groups, Layout, RecordGroup, RecordRequest, Request, Shard};
 use leaseflow_protocol::{Key, SLOT_COUNT};
+use std::borrow::Cow;
 
 use crate::dice::Dice;
 use crate::store_client::Order;
@@ -67,7 +68,7 @@ impl Splits {
         let (shard, keys): (_, Vec<_>) = match order {
             Order::Serve(Request::Records(_, RecordRequest::RetireSlots { .. })) => return false,
             Order::Serve(Request::Records(shard, request)) => (shard, request.keys().collect()),
-            Order::Claim(shard, claim) => (shard, claim.keys.iter().collect()),
+            Order::Claim(shard, claim) => (shard, claim.keys.iter().map(Cow::Borrowed).collect()),
             Order::Serve(_) | Order::Resend(..) => return false,
         };
         *shard == groups.shard_of(lost)

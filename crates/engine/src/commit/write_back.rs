@@ -19,7 +19,7 @@ use std::mem;
 use leaseflow_protocol::store::{
     Groups, JournalRequest, RecordGroup, RecordRequest, Request, Sequence,
 };
-use leaseflow_protocol::{AfterImage, Key, Tenure};
+use leaseflow_protocol::{AfterImage, Key, Packer, Tenure};
 
 use super::journal::{Batch, image_bytes};
 use super::tail::Tail;
@@ -43,7 +43,7 @@ const STUCK_MS: u64 = 2000;
 /// What waits to go to one group.
 #[derive(Default)]
 struct Outbox {
-    images: Vec<AfterImage>,
+    images: Packer,
     bytes: usize,
     rewrites: Map<Key, AfterImage>,
     /// The oldest entry that `images` stand for, and the same for `rewrites`.
@@ -149,10 +149,11 @@ impl WriteBack {
     pub(crate) fn lacked_by(&self, group: RecordGroup) -> impl Iterator<Item = AfterImage> {
         let Outbox { images, rewrites, .. } = &self.outboxes[usize::from(group.0)];
         let called = self.calls.requests(Some(group)).flat_map(|request| match request {
-            Request::Records(_, RecordRequest::WriteBack(images)) => images.as_slice(),
+            Request::Records(_, RecordRequest::WriteBack(images)) => images.iter(),
             _ => unreachable!("a record group is sent only write-backs from here"),
         });
-        called.chain(images).chain(rewrites.values()).cloned()
+        let waiting: Vec<_> = images.packed().iter().collect();
+        called.chain(waiting).chain(rewrites.values().cloned())
     }
 
     /// Takes the after-images of the next entry, which must be durable (rule 5).
@@ -206,8 +207,8 @@ impl WriteBack {
         let outbox = &mut self.outboxes[usize::from(group.0)];
         outbox.oldest = Some(outbox.oldest.map_or(sequence, |oldest| oldest.min(sequence)));
         outbox.bytes += image_bytes(&image);
-        outbox.images.push(image);
-        let keys = outbox.images.len();
+        outbox.images.push(&image);
+        let keys = outbox.images.count();
         if keys >= CALL_KEYS_MAX
             || outbox.bytes >= CALL_BYTES_MAX
             || keys >= self.call_keys && self.calls.has_room(Some(group))
@@ -219,8 +220,8 @@ impl WriteBack {
     fn flush(&mut self, group: RecordGroup) {
         let outbox = self.outbox(group);
         let Some(oldest) = outbox.oldest.take() else { return };
-        let next = Vec::with_capacity(outbox.images.len());
-        let images = mem::replace(&mut outbox.images, next);
+        let images = outbox.images.packed();
+        outbox.images.clear();
         let bytes = mem::take(&mut outbox.bytes);
         let request =
             Request::Records(self.groups.shard_of(group), RecordRequest::WriteBack(images));

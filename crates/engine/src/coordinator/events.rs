@@ -6,7 +6,7 @@ use leaseflow_protocol::Tenure;
 use leaseflow_protocol::access::{GoodTokens, RevokedKeys};
 use leaseflow_protocol::membership::{View, rendezvous_hash};
 use leaseflow_protocol::request::Code;
-use leaseflow_protocol::store::{JournalRequest, Reply, Request, Unavailable};
+use leaseflow_protocol::store::{JournalRequest, RecordRequest, Reply, Request, Unavailable};
 
 use super::state::Coordinator;
 use crate::action::{Action, OwnPurpose};
@@ -221,8 +221,8 @@ impl Coordinator {
             cx.pace.record_calls(now_ms);
         }
         while let Some((id, request)) = cx.commit.write_back.poll(now_ms) {
-            if let Request::Records(_, images) = &request {
-                cx.stats.add(Counter::RecordsWrittenBack, images.keys().count());
+            if let Request::Records(_, RecordRequest::WriteBack(images)) = &request {
+                cx.stats.add(Counter::RecordsWrittenBack, images.count());
             }
             actions.push(call(OwnPurpose::WriteBack(id), request));
         }

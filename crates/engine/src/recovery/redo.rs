@@ -104,7 +104,7 @@ impl Redo {
         if matches!(self.state, RedoState::WritingBack { .. }) {
             for request in self.calls.take_all() {
                 if let Request::Records(_, RecordRequest::WriteBack(images)) = request {
-                    self.images.extend(images.into_iter().map(|it| (it.key, it.record)));
+                    self.images.extend(images.iter().map(|it| (it.key, it.record)));
                 }
             }
             self.write_back();
@@ -134,7 +134,7 @@ impl Redo {
         }
         let shard = self.unreported.pop()?;
         let unwritten: BTreeSet<_> =
-            self.pending(shard).flat_map(RecordRequest::keys).map(Key::slot).collect();
+            self.pending(shard).flat_map(RecordRequest::keys).map(|key| key.slot()).collect();
         let owners = self.groups.owners().iter().enumerate();
         let slots = owners
             .filter(|(slot, group)| {
@@ -205,8 +205,8 @@ impl Redo {
 
     fn write_back(&mut self) {
         let mut batches = vec![(Vec::new(), 0); self.groups.all().len()];
-        let mut send = |group, images| {
-            let request = RecordRequest::WriteBack(images);
+        let mut send = |group, images: Vec<_>| {
+            let request = RecordRequest::WriteBack(images.into());
             self.calls.push_for(Some(group), Request::Records(self.groups.shard_of(group), request))
         };
         for (key, record) in mem::take(&mut self.images) {

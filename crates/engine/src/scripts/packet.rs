@@ -48,7 +48,7 @@ impl Packet {
     /// One that names no key is for all of its shard's groups, unless it makes do with any.
     pub(super) fn needs(&self, group: RecordGroup, groups: &Groups) -> bool {
         let Body::Call(_, Request::Records(shard, request)) = &self.body else { return false };
-        let mut owners = request.keys().map(|key| groups.group_of(key)).peekable();
+        let mut owners = request.keys().map(|key| groups.group_of(&key)).peekable();
         *shard == groups.shard_of(group)
             && !matches!(request, RecordRequest::RetireSlots { .. })
             && (owners.peek().is_none() || owners.any(|it| it == group))

@@ -102,7 +102,10 @@ impl Records {
     /// A logged claim takes nothing. It is for what a leader may not say from memory (S4).
     pub fn apply(&mut self, sink: &mut impl Sink, request: &RecordRequest) {
         match request {
-            RecordRequest::Claim { known: images, .. } | RecordRequest::WriteBack(images) => {
+            RecordRequest::WriteBack(images) => {
+                images.iter().for_each(|image| self.write(sink, &image))
+            }
+            RecordRequest::Claim { known: images, .. } => {
                 images.iter().for_each(|image| self.write(sink, image));
             }
             RecordRequest::Retire(tenure) => {

@@ -13,7 +13,7 @@ fn a_forgotten_id_stays_forgotten_after_a_move() {
     let record = Record { value, token: FencingToken(2), ..Record::default() };
     parent.apply(
         &mut table,
-        &RecordRequest::WriteBack(vec![AfterImage { key: key.clone(), record }]),
+        &RecordRequest::WriteBack(vec![AfterImage { key: key.clone(), record }].into()),
     );
     parent.apply(&mut table, &RecordRequest::ForgetIds { before_ms: 6, cursor: None });
 

@@ -38,7 +38,7 @@ impl OneShard {
 
     fn write_back(&mut self, key: &Key, record: &Record) {
         let image = AfterImage { key: key.clone(), record: record.clone() };
-        self.apply(RecordRequest::WriteBack(vec![image]));
+        self.apply(RecordRequest::WriteBack(vec![image].into()));
     }
 
     fn scan(&mut self, cursor: Option<Value>) -> (Vec<Key>, Option<Value>) {

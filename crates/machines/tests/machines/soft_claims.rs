@@ -67,7 +67,7 @@ impl Leader {
     }
 
     fn write_back(&mut self, key: &Key, record: &Record) {
-        self.apply(RecordRequest::WriteBack(vec![image(key, record)]));
+        self.apply(RecordRequest::WriteBack(vec![image(key, record)].into()));
     }
 
     fn log(&mut self, directive: &Directive) {

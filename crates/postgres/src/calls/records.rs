@@ -22,6 +22,7 @@ pub(crate) async fn call(session: &mut Session, request: RecordRequest) -> Resul
             replies.pop().ok_or_else(|| Error::malformed("a reply"))
         }
         RecordRequest::WriteBack(images) => {
+            let images = images.iter().collect();
             session.call("call leaseflow.write_back($1)", &[&newest_by_key(images)?]).await?;
             Ok(Reply::Done)
         }

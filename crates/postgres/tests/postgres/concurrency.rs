@@ -46,7 +46,7 @@ impl Reference {
         match request {
             RecordRequest::Retire(tenure) => self.retired.push(*tenure),
             RecordRequest::WriteBack(images) => {
-                images.iter().for_each(|image| self.write_back(image))
+                images.iter().for_each(|image| self.write_back(&image))
             }
             RecordRequest::Claim { tenure, keys, known } => {
                 known.iter().for_each(|image| self.write_back(image));
@@ -54,8 +54,8 @@ impl Reference {
                 return self.apply(&RecordRequest::Read(keys.clone()));
             }
             _ => {
-                let read = |key| self.read(key).unwrap_or_default();
-                return Reply::Records(request.keys().map(read).collect());
+                let read = |key: &Key| self.read(key).unwrap_or_default();
+                return Reply::Records(request.keys().map(|key| read(&key)).collect());
             }
         }
         Reply::Done
@@ -104,7 +104,7 @@ async fn records_behave_just_as_a_map_in_memory_does() {
         let request = match random.random_range(0..40) {
             0 => RecordRequest::Retire(tenure),
             1..10 => RecordRequest::Read(keys.clone()),
-            10..20 => RecordRequest::WriteBack(known),
+            10..20 => RecordRequest::WriteBack(known.into()),
             _ => RecordRequest::claim(tenure, keys.clone(), known),
         };
         let reply = insist(&store, records(request.clone())).await;
@@ -172,7 +172,7 @@ async fn forgetting_goes_through_every_page_and_spares_ids_that_are_recent_or_he
         record.pass_to((number % 5 == 0).then_some(Tenure(2)));
         images.push(AfterImage { key, record });
     }
-    insist(&store, records(RecordRequest::WriteBack(images))).await;
+    insist(&store, records(RecordRequest::WriteBack(images.into()))).await;
 
     let mut next = Some(None);
     while let Some(cursor) = next {
@@ -204,7 +204,7 @@ async fn overlapping_batches_neither_deadlock_nor_lower_a_token() {
                     images.push(AfterImage { key: key.clone(), record });
                 }
             }
-            insist(&store, records(RecordRequest::WriteBack(images))).await;
+            insist(&store, records(RecordRequest::WriteBack(images.into()))).await;
             let log = std::fs::read_to_string(&servers.primary().log).unwrap();
             assert!(!log.contains("deadlock detected"), "{log}");
         }

@@ -49,7 +49,7 @@ pub(crate) async fn as_worker(urls: &[&str]) -> PostgresStore {
 fn write_back(key: &Key, claimed: &Record, version: u64, value: Option<&str>) -> Request {
     let (version, value) = (Version(version), value.map(Into::into));
     let record = Record { token: claimed.token, version, value, ..Record::default() };
-    records(RecordRequest::WriteBack(vec![AfterImage { key: key.clone(), record }]))
+    records(RecordRequest::WriteBack(vec![AfterImage { key: key.clone(), record }].into()))
 }
 
 #[tokio::test]

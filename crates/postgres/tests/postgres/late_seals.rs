@@ -36,7 +36,7 @@ async fn wake(paused: &PostgresStore, through: u32) {
 
 async fn write_back(worker: &PostgresStore) {
     let image = AfterImage { key: Key::user("key"), record: Record::default() };
-    insist(worker, Request::Records(Shard(1), RecordRequest::WriteBack(vec![image]))).await;
+    insist(worker, Request::Records(Shard(1), RecordRequest::WriteBack(vec![image].into()))).await;
 }
 
 #[tokio::test]

@@ -1,5 +1,7 @@
 //! Each request that a store takes, and the reply that it gives.
 
+use std::borrow::Cow;
+
 use serde::{Deserialize, Serialize};
 
 use super::{Incarnation, Shard, Succession, Traces, bounded};
@@ -11,7 +13,7 @@ use crate::membership::{
 };
 use crate::request::Problem;
 use crate::version::ClusterVersion;
-use crate::{AfterImage, FencingToken, IdWindow, Key, Record, Space, Tenure, Value};
+use crate::{AfterImage, FencingToken, IdWindow, Key, PackedImages, Record, Space, Tenure, Value};
 
 /// A request, and the shard that it is for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -240,7 +242,7 @@ pub enum RecordRequest {
         known: Vec<AfterImage>,
     },
     /// Applies each after-image that has a newer stamp than its record. → [`Reply::Done`]
-    WriteBack(Vec<AfterImage>),
+    WriteBack(PackedImages),
     /// Frees the keys of a tenure whose journal is sealed and written back. → [`Reply::Done`]
     Retire(Tenure),
     /// Changes nothing. A holder that is retired shows as none. → [`Reply::Records`]
@@ -305,12 +307,14 @@ impl RecordRequest {
     }
 
     /// Every key that it names, all of which its shard must own.
-    pub fn keys(&self) -> impl Iterator<Item = &Key> {
+    pub fn keys(&self) -> impl Iterator<Item = Cow<'_, Key>> {
+        let packed = if let Self::WriteBack(images) = self { Some(images) } else { None };
         let (keys, images): (&[Key], &[AfterImage]) = match self {
             Self::Claim { keys, known, .. } => (keys, known),
-            Self::WriteBack(images) => (&[], images),
+
             Self::Read(keys) => (keys, &[]),
-            Self::Retire(_)
+            Self::WriteBack(_)
+            | Self::Retire(_)
             | Self::RetireThrough(_)
             | Self::RetireSlots { .. }
             | Self::Scan { .. }
@@ -320,7 +324,8 @@ impl RecordRequest {
             | Self::ForgetIds { .. }
             | Self::ForgetExpired { .. } => (&[], &[]),
         };
-        keys.iter().chain(images.iter().map(|image| &image.key))
+        let keys = keys.iter().chain(images.iter().map(|image| &image.key)).map(Cow::Borrowed);
+        keys.chain(packed.into_iter().flat_map(PackedImages::keys).map(Cow::Owned))
     }
 }
 

@@ -147,7 +147,7 @@ impl Bookkeeper {
             }
             images.push(AfterImage { key, record });
         }
-        self.ask(shard, RecordRequest::WriteBack(images.clone())).await;
+        self.ask(shard, RecordRequest::WriteBack(images.clone().into())).await;
         self.ask(shard, RecordRequest::Retire(tenure)).await;
         self.note_retirement(shard);
         self.books.extend(images.iter().map(|image| (image.key.clone(), image.record.clone())));

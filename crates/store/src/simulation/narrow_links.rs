@@ -108,7 +108,7 @@ fn so_do_a_large_claim_and_its_answer() {
     let mut world = settled(64 << 20);
     narrow(&["store-0"], &["client-3"]);
     finishes(&mut world, async |client| {
-        let write_back = RecordRequest::WriteBack(vec![large_image()]);
+        let write_back = RecordRequest::WriteBack(vec![large_image()].into());
         insist(&client, Request::Records(Shard(0), write_back)).await;
         insist(&client, claim(1, "small", Vec::new())).await;
         insist(&client, claim(1, "large", Vec::new())).await;
@@ -121,7 +121,7 @@ fn a_tenure_that_is_not_registered_is_granted_a_large_value() {
     let mut world = settled(64 << 20);
     narrow(&["store-0"], &["client-3"]);
     finishes(&mut world, async |client| {
-        let write_back = RecordRequest::WriteBack(vec![large_image()]);
+        let write_back = RecordRequest::WriteBack(vec![large_image()].into());
         insist(&client, Request::Records(Shard(0), write_back)).await;
         insist(&client, claim(1, "large", Vec::new())).await;
     });

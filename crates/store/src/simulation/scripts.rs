@@ -311,7 +311,7 @@ fn a_replay_goes_ahead_of_the_backlog_at_a_slow_new_leader() {
         tokio::time::sleep(Duration::from_millis(50)).await;
         let record = Record { value: Some(vec![b'1'; 500_000].into()), ..Record::default() };
         let images = vec![AfterImage { key: Key::user("large"), record }];
-        let (large, written) = (RecordRequest::WriteBack(images), Cell::new(0));
+        let (large, written) = (RecordRequest::WriteBack(images.into()), Cell::new(0));
         let write_back = async |_| {
             while client.call(Request::Records(Shard(0), large.clone())).await.is_err() {}
             written.set(written.get() + 1);

@@ -104,7 +104,7 @@ async fn hold(client: &Client, key: &Key, tenure: Tenure) {
     let token = FencingToken(1 << 40);
     let record =
         Record { holder: Some(tenure), token, value: Some("held".into()), ..Record::default() };
-    let write_back = RecordRequest::WriteBack(vec![AfterImage { key: key.clone(), record }]);
+    let write_back = RecordRequest::WriteBack(vec![AfterImage { key: key.clone(), record }].into());
     insist(client, Request::Records(client.layout().shard_of(key), write_back)).await;
 }
 
@@ -237,7 +237,7 @@ fn a_parents_floor_stands_still_until_its_child_has_every_page() {
         let key = keys.find(|key| kept.contains(spot_of(key))).unwrap();
         let tombstone =
             AfterImage { key, record: Record { token: FencingToken(1000), ..Record::default() } };
-        let write_back = RecordRequest::WriteBack(vec![tombstone]);
+        let write_back = RecordRequest::WriteBack(vec![tombstone].into());
         client.call(Request::Records(Shard(0), write_back)).await.unwrap();
         sleep(Duration::from_secs(3)).await;
 
@@ -293,7 +293,7 @@ fn a_late_copy_of_a_page_brings_back_no_deleted_value() {
             *record = Record { token: FencingToken(record.token.0 + 1), ..Record::default() };
         }
         let keys = tombstones.iter().map(|image| image.key.clone()).collect();
-        call(RecordRequest::WriteBack(tombstones)).await;
+        call(RecordRequest::WriteBack(tombstones.into())).await;
         // For the low-water mark to pass them, and the table to drop them.
         sleep(Duration::from_secs(10)).await;
 

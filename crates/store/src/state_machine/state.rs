@@ -129,7 +129,7 @@ impl State {
                 }
             }
             (Command::Serve(Request::Records(_, request)), Shard::Records(records)) => {
-                if !request.keys().all(|key| key_range.contains(spot_of(key))) {
+                if !request.keys().all(|key| key_range.contains(spot_of(&key))) {
                     return Effect::Answer(Ok(shown(key_range)));
                 }
                 records.apply(sink, request);

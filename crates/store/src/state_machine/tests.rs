@@ -155,7 +155,7 @@ async fn checkpoints_and_restarts_change_no_answer() {
                 replicas.checkpoint(number, random.random_ratio(1, 8)).await;
                 continue;
             }
-            _ => RecordRequest::WriteBack(vec![image]),
+            _ => RecordRequest::WriteBack(vec![image].into()),
         };
         let (register, low_water_mark) = (vec![Tenure(2)], FencingToken(step / 100));
         replicas
@@ -240,7 +240,7 @@ async fn scans_and_listings_see_through_the_buffer_without_writing_it() {
 async fn a_row_that_was_read_before_a_checkpoint_is_read_again() {
     let (mut replicas, keys) = (Replicas::new(), vec![Key::user("key")]);
     let held = Record { holder: Some(Tenure(1)), token: FencingToken(1), ..Record::default() };
-    replicas.call(RecordRequest::WriteBack(Vec::new())).await;
+    replicas.call(RecordRequest::WriteBack(Vec::new().into())).await;
     let machine = replicas.machines[0].clone();
     assert!(machine.begin_leading(epoch_of(LEADERSHIP), GrantLimits::default()));
     let claim = Claim { tenure: Tenure(2), keys: keys.clone(), known: Vec::new() };
@@ -270,7 +270,7 @@ async fn forgotten_ids_are_merged_away_once_the_floor_has_passed_them() {
     machine.build_snapshot().await.unwrap();
 
     let raise = Directive { epoch, low_water_mark: FencingToken(6), ..Default::default() };
-    replicas.log(Some(raise), RecordRequest::WriteBack(Vec::new())).await;
+    replicas.log(Some(raise), RecordRequest::WriteBack(Vec::new().into())).await;
     assert!(machine.reasons_to_checkpoint().1, "nothing asks for the merge that can drop it");
     machine.build_snapshot().await.unwrap();
     assert!(!machine.reasons_to_checkpoint().1);
@@ -286,7 +286,7 @@ async fn tombstones_are_weighed_against_what_the_last_merge_left() {
         replicas.call(images(keys, |_| Some(tombstone.clone()))).await;
         let raise =
             Directive { epoch, low_water_mark: FencingToken(token + 1), ..Default::default() };
-        replicas.log(Some(raise), RecordRequest::WriteBack(Vec::new())).await;
+        replicas.log(Some(raise), RecordRequest::WriteBack(Vec::new().into())).await;
     };
     let kept = Record { value: Some("1".into()), token: FencingToken(1), ..Record::default() };
     replicas.call(images(late, |_| Some(kept.clone()))).await;

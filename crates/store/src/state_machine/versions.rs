@@ -93,7 +93,7 @@ fn a_leader_lets_in_just_those_appends_and_write_backs_that_decode() {
     let images = vec![AfterImage { key: Key::user("key"), record }; 2];
     let append = JournalRequest::Append { sequence: Sequence(300), entry: "entry".into() };
     let requests = [
-        Request::Records(Shard(0), RecordRequest::WriteBack(images)),
+        Request::Records(Shard(0), RecordRequest::WriteBack(images.into())),
         Request::Journal(Tenure(1), append),
     ];
     let valid = select(requests.map(|request| encode(&Command::Serve(request))).to_vec());

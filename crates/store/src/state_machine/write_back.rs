@@ -55,7 +55,7 @@ struct Image {
 /// How every write-back to `group` begins: all that comes before the number of its after-images.
 pub(super) fn prefix(shape: Shape, group: Group) -> Option<Vec<u8>> {
     let Group::Records(shard) = shape.root_of(group) else { return None };
-    let empty = Request::Records(shard, RecordRequest::WriteBack(Vec::new()));
+    let empty = Request::Records(shard, RecordRequest::WriteBack(Vec::new().into()));
     let mut bytes = encode(&Command::Serve(empty));
     assert_eq!(bytes.pop(), Some(0), "an empty write-back ends with its length");
     Some(bytes)

@@ -20,7 +20,7 @@ async fn decide(client: &Client, date_ms: u64) {
     let mut record = records::put(client, &key, value.into()).await;
     record.pass_to(None);
     let shard = client.layout().shard_of(&key);
-    let release = RecordRequest::WriteBack(vec![AfterImage { key, record }]);
+    let release = RecordRequest::WriteBack(vec![AfterImage { key, record }].into());
     insist(client, Request::Records(shard, release)).await;
 }
 

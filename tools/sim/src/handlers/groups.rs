@@ -57,11 +57,14 @@ impl World {
     }
 
     pub(crate) fn serve_by_log(&mut self, caller: Caller, shard: Shard, order: Order) -> Checked {
-        if let Order::Serve(Request::Records(_, request)) = &order
-            && let RecordRequest::WriteBack(images) | RecordRequest::Claim { known: images, .. } =
-                request
-        {
-            images.iter().try_for_each(|image| self.ledger.check_durable(image))?;
+        match &order {
+            Order::Serve(Request::Records(_, RecordRequest::WriteBack(images))) => {
+                images.iter().try_for_each(|image| self.ledger.check_durable(&image))?;
+            }
+            Order::Serve(Request::Records(_, RecordRequest::Claim { known, .. })) => {
+                known.iter().try_for_each(|image| self.ledger.check_durable(image))?;
+            }
+            _ => {}
         }
         let Some(Leader { grants, .. }) = &self.group(shard).leader else {
             self.respond(Node::Records(shard), caller, Err(no_leader()));

@@ -142,8 +142,8 @@ impl Router {
                 owner_of(&known, shape, root, start.spot())
             }
             Request::Records(shard, keyed) => {
-                let owner = |key| owner_of(&known, shape, root, spot_of(key));
-                let owners: Vec<_> = keyed.keys().map(owner).collect();
+                let owner = |key: &_| owner_of(&known, shape, root, spot_of(key));
+                let owners: Vec<_> = keyed.keys().map(|key| owner(&key)).collect();
                 if !owners.iter().all_equal() {
                     return self.send_in_parts(*shard, keyed, owners, detours);
                 }
@@ -363,9 +363,10 @@ fn part_of(request: &RecordRequest, mut is_kept: impl Iterator<Item = bool>) -> 
     if let RecordRequest::Claim { keys, .. } | RecordRequest::Read(keys) = &mut part {
         keys.retain(|_| is_kept());
     }
-    if let RecordRequest::Claim { known: images, .. } | RecordRequest::WriteBack(images) = &mut part
-    {
-        images.retain(|_| is_kept());
+    match &mut part {
+        RecordRequest::Claim { known, .. } => known.retain(|_| is_kept()),
+        RecordRequest::WriteBack(images) => *images = images.iter().filter(|_| is_kept()).collect(),
+        _ => {}
     }
     part
 }

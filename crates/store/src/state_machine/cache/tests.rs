@@ -162,7 +162,7 @@ impl World {
     }
 
     fn write_back(&mut self, image: AfterImage) {
-        let request = RecordRequest::WriteBack(vec![image]);
+        let request = RecordRequest::WriteBack(vec![image].into());
         self.model.0.apply(&mut self.model.1, &request);
         let command = Command::Serve(Request::Records(Shard(0), request));
         self.machine.applier.lock().apply(&command, (FIRST_LOG_ID, 0), false);
