@@ -180,6 +180,10 @@ impl Coordinator {
                         self.admission.wait(&mut job.seat);
                     }
                 }
+                // The batch's client may be gone, and then they would fill the window until its timeout.
+                (_, Some(Stage::Ready { .. })) if self.scheduler.held.blocks(&self.leases, id) => {
+                    self.admission.excuse(&mut self.jobs[id].seat);
+                }
                 (Phase::Forwarded { .. }, _) => self.review_forward(id),
                 _ => {}
             }

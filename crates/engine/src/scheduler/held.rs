@@ -9,6 +9,7 @@ use leaseflow_protocol::request::Nonce;
 
 use crate::execute::Part;
 use crate::ids::JobId;
+use crate::leases::Leases;
 
 /// In place of an executor's number. No part follows one that is held.
 pub(super) const NO_EXECUTOR: usize = u16::MAX as usize;
@@ -60,6 +61,11 @@ impl Held {
         let has_late = |held: &HeldPart| held.part.runs.iter().any(|run| is_late(run.job));
         let place = self.parts.iter().position(has_late)?;
         Some(self.parts.remove(place))
+    }
+
+    /// Whether a job waits for a key that one of them has.
+    pub(crate) fn blocks(&self, leases: &Leases, job: JobId) -> bool {
+        !self.is_empty() && leases.keys_of(job).any(|key| key.executor == Some(NO_EXECUTOR))
     }
 
     pub(super) fn is_empty(&self) -> bool {

@@ -106,6 +106,18 @@ fn a_batch_that_is_held_takes_up_no_executor() {
 }
 
 #[test]
+fn jobs_that_wait_behind_a_held_batch_leave_the_window_to_others() {
+    let mut world = World::with(|config| config.window_jobs = 4);
+    world.hold_batch(A, import_of("wallet"), u32::MAX);
+    for _ in 0..4 {
+        world.submit(A, "add", &["wallet"], None);
+    }
+    let bystander = world.start(A, "add", &["other"]);
+    world.wait(1000);
+    assert_eq!(world.result(bystander), [1]);
+}
+
+#[test]
 fn a_batch_gets_its_turn_at_a_key_whose_chain_never_ends() {
     let mut world = World::with(|config| config.executors = 1);
     world.place(A, "wallet");
