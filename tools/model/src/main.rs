@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand, ValueEnum};
-use leaseflow_model::{Model, Verdict, leases, soft};
+use leaseflow_model::{Model, Verdict, cuts, leases, soft};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -17,6 +17,9 @@ enum Command {
     /// Claims answered from a leader's memory.
     #[command(subcommand)]
     Soft(Search<soft::Scenario>),
+    /// Commit times, cuts and bases.
+    #[command(subcommand)]
+    Cuts(Search<cuts::Scenario>),
 }
 
 #[derive(Subcommand)]
@@ -42,6 +45,7 @@ fn main() -> ExitCode {
     match Command::parse() {
         Command::Leases(search) => run(search),
         Command::Soft(search) => run(search),
+        Command::Cuts(search) => run(search),
     }
 }
 

@@ -1,4 +1,4 @@
-//! What the steps of both models are written with.
+//! What the steps of the models are written with.
 //!
 //! A step is a method that returns `None` where it is not allowed, so its conditions come first.
 

@@ -1,7 +1,7 @@
 //! Each model holds whole, and breaks without any one of its rules.
 
 use clap::ValueEnum;
-use leaseflow_model::{Model, leases, soft};
+use leaseflow_model::{Model, cuts, leases, soft};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -44,6 +44,16 @@ fn a_soft_grant_is_never_wrong() {
 #[test]
 fn every_rule_of_soft_claims_is_needed() {
     assert_needs_every_rule::<soft::Scenario>();
+}
+
+#[test]
+fn every_cut_is_whole_and_consistent() {
+    assert_holds::<cuts::Scenario>();
+}
+
+#[test]
+fn every_rule_of_cuts_is_needed() {
+    assert_needs_every_rule::<cuts::Scenario>();
 }
 
 #[test]
