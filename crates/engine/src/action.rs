@@ -4,7 +4,9 @@ use leaseflow_protocol::Tenure;
 use leaseflow_protocol::advice::Advice;
 use leaseflow_protocol::request::Answer;
 use leaseflow_protocol::store::{RecordGroup, Request};
+use leaseflow_protocol::time::Timeline;
 
+use crate::archive::SalvageCall;
 use crate::calls::CallId;
 use crate::commit::Append;
 use crate::execute::Part;
@@ -40,6 +42,7 @@ pub(crate) enum Purpose {
     Renew,
     Forget(CallId),
     Recover(Tenure, CallId),
+    Salvage(SalvageCall),
     /// Made under this tenure of our own, and meaningless to any later one.
     Own(Tenure, OwnPurpose),
 }
@@ -48,6 +51,7 @@ pub(crate) enum Purpose {
 pub(crate) enum OwnPurpose {
     Append(Append),
     Trial,
+    Archive(Timeline),
     Claim(ClaimCall),
     WriteBack(CallId),
     /// For that other worker, which cannot reach the shard.

@@ -28,6 +28,8 @@ pub struct Config {
     pub flow_jobs_min: usize,
     /// No job starts while this much of the journal is not written back, which keeps recovery short.
     pub journal_bytes_max: usize,
+    /// With more than this waiting to be uploaded, it is dropped, and the archive has a gap.
+    pub archive_bytes_max: usize,
 
     /// Workflows in one batch.
     pub batch_jobs_max: usize,
@@ -74,6 +76,7 @@ impl Config {
             delay_target_ms: 30,
             flow_jobs_min: 64,
             journal_bytes_max: 32 << 20,
+            archive_bytes_max: 256 << 20,
             batch_jobs_max: 256,
             entry_bytes_max: 1 << 20,
             appends_in_flight_max: 8,

@@ -15,6 +15,7 @@ use leaseflow_protocol::{Key, Record, Tenure};
 
 use crate::action::{Action, Call, OwnPurpose, Purpose};
 use crate::admission::Quotas;
+use crate::archive::{Salvage, Upload, UploadId};
 use crate::config::{Config, TICK_MS};
 use crate::coordinator::Coordinator;
 use crate::execute::Executed;
@@ -37,6 +38,7 @@ pub struct Engine {
     now_ms: u64,
     membership: Membership,
     recoveries: Recoveries,
+    salvage: Salvage,
     forgetting: Forgetting,
     /// The code that the shell has.
     loaded: DeploymentId,
@@ -58,6 +60,7 @@ impl Engine {
             now_ms: 0,
             membership: Membership::new(seed),
             recoveries: Recoveries::default(),
+            salvage: Salvage::default(),
             forgetting: Forgetting::new(),
             loaded: DeploymentId::default(),
             current: None,
@@ -232,6 +235,7 @@ impl Engine {
                     current.handle_store(purpose, reply);
                 }
             }
+            (Purpose::Salvage(call), reply) => self.salvage.handle_store(self.now_ms, call, reply),
             (Purpose::Recover(tenure, call), reply) => {
                 if self.recoveries.handle_store(self.now_ms, tenure, call, reply) {
                     self.stats.count(Counter::Recoveries);
@@ -277,6 +281,7 @@ impl Engine {
 
     fn spread_view(&mut self) {
         let view = &self.membership.view;
+        self.salvage.handle_view(view, self.tenure());
         self.recoveries.handle_view(self.now_ms, view, self.tenure());
         self.forgetting.handle_view(view, self.tenure(), &self.layout);
         if let Some(current) = &mut self.current {
@@ -311,6 +316,9 @@ impl Engine {
             };
             call(purpose, Request::Meta(request));
         }
+        while let Some((id, request)) = self.salvage.poll(self.now_ms) {
+            call(Purpose::Salvage(id), request);
+        }
         while let Some((tenure, id, request)) =
             self.recoveries.poll(self.now_ms, &self.layout, &self.groups)
         {
@@ -322,6 +330,20 @@ impl Engine {
         let calls = self.actions.iter().filter(|action| matches!(action, Action::Store(..)));
         self.stats.add(Counter::StoreCalls, calls.count());
         self.actions.drain(..)
+    }
+
+    /// The next segment to put in the archive. Call it after each [`Engine::poll_actions`].
+    pub fn poll_upload(&mut self) -> Option<Upload> {
+        let own = self.current.as_mut().and_then(|it| it.recorder().poll_upload(self.now_ms));
+        own.or_else(|| self.salvage.poll_upload(self.now_ms))
+    }
+
+    /// An upload is over. One that has not surely succeeded will be given out again.
+    pub fn handle_uploaded(&mut self, now_ms: u64, id: UploadId, succeeded: bool) {
+        if let Some(current) = self.current_at(now_ms) {
+            current.recorder().handle_uploaded(id, succeeded, now_ms);
+        }
+        self.salvage.handle_uploaded(id, succeeded, now_ms);
     }
 
     /// When to call [`Engine::poll_actions`] again, if nothing happens before.

@@ -25,6 +25,7 @@
 //! | `execute` | Running workflows on copies of their keys, on any thread |
 //! | `layers` | Collections, counters and queues, made of plain keys |
 //! | `transaction` | One run's reads and writes, which is all that a layer sees |
+//! | `archive`, `entry` | Commit times and what is to be uploaded, and the format of a journal's entries |
 //! | `health` | Who is sick: another worker, a record group, or this worker's way to the store |
 //! | `recovery`, `membership` | Other tenures' journals, and our own heartbeats. They outlast a tenure. |
 //!
@@ -32,6 +33,7 @@
 
 mod action;
 mod admission;
+mod archive;
 mod calls;
 mod command;
 mod commit;
@@ -40,6 +42,7 @@ mod context;
 mod coordinator;
 mod decision;
 mod engine;
+mod entry;
 mod execute;
 mod health;
 mod ids;
@@ -59,11 +62,13 @@ mod transaction;
 
 pub use action::{Action, Call};
 pub use admission::Quotas;
+pub use archive::{Upload, UploadId};
 pub use calls::CallId;
 pub use command::Command;
-pub use commit::{Entry, Scan};
+pub use commit::Scan;
 pub use config::Config;
 pub use engine::Engine;
+pub use entry::Entry;
 pub use execute::{Executed, Part};
 pub use ids::Ticket;
 pub use layers::collections::{collection_of_page, entries_in};

@@ -122,4 +122,6 @@ pub struct Gauges {
     pub cached_bytes: usize,
     /// The part of the journal that is not written back.
     pub journal_bytes: usize,
+    /// What waits to be uploaded to the archive.
+    pub archive_bytes: usize,
 }

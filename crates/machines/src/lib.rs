@@ -5,6 +5,7 @@
 //! the same requests agree, and the simulator runs the very code that the store
 //! does. No request, however malformed, causes a panic.
 
+mod archive;
 mod expiry;
 mod full_disks;
 mod horizon;

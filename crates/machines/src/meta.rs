@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use leaseflow_protocol::Value;
 use leaseflow_protocol::access::TokenList;
+use leaseflow_protocol::archive::ArchiveRequest;
 use leaseflow_protocol::membership::{self, DeploymentId, ExpiryReason, Note, Profile, View};
 use leaseflow_protocol::store::{MetaRequest, Reply};
 use leaseflow_protocol::version::ClusterVersion;
@@ -101,6 +102,7 @@ impl Meta {
     fn is_by_a_revoked_token(&self, request: &MetaRequest) -> bool {
         let (MetaRequest::Deploy { by, .. }
         | MetaRequest::SetIdWindow { by, .. }
+        | MetaRequest::Archive(ArchiveRequest::Set { by, .. })
         | MetaRequest::RaiseVersionFloor { by, .. }) = request
         else {
             return false;
@@ -129,6 +131,7 @@ impl Meta {
                 self.membership.changes_since(renewal.revision, self.tokens.revision),
             ),
             MetaRequest::View => Reply::View(self.view()),
+            MetaRequest::Archive(request) => self.membership.archive(request),
             MetaRequest::Clock => {
                 Reply::Clock { unix_ms: wall_ms, uptime_ms: self.membership.clock_ms() }
             }
@@ -195,6 +198,9 @@ impl Meta {
     pub fn query(&self, request: &MetaRequest) -> Option<Reply> {
         match request {
             MetaRequest::View => Some(Reply::View(self.view())),
+            MetaRequest::Archive(ArchiveRequest::Status) => {
+                Some(self.membership.archive_progress())
+            }
             MetaRequest::Code(id) => Some(self.code(*id)),
             MetaRequest::Deployments => Some(self.deployments()),
             MetaRequest::Heard(revision) => Some(Reply::Behind(self.membership.behind(*revision))),

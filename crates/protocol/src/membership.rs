@@ -15,6 +15,7 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::time::Archiving;
 use crate::version::{ClusterVersion, Program};
 use crate::{IdWindow, SnapshotEpoch, Tenure};
 
@@ -158,6 +159,12 @@ pub struct View {
     /// A store node that is needed, and whose disk is too full for writes.
     #[serde(default, skip_serializing_if = "crate::is_default")]
     pub full_node: Option<String>,
+    /// Where every tenure must upload its commits, if anywhere.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archive: Option<Box<Archiving>>,
+    /// Retired tenures whose journals are yet to be uploaded and trimmed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unarchived: Vec<Tenure>,
 }
 
 crate::self_describing!(View);

@@ -30,7 +30,7 @@ pub struct Tenure(pub u32);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FencingToken(pub u64);
 
-/// Rises each time a holder journals a change to a key.
+/// Rises each time a holder journals a change to a key. It may be a [time](crate::time).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Version(pub u64);
 

@@ -37,6 +37,8 @@ impl ClusterVersion {
     pub const HEALING: Self = Self(22);
     /// Store nodes tell workers when their disks are nearly full.
     pub const FULL_DISKS: Self = Self(22);
+    /// Commits can be [timed](crate::time), and [archived](crate::archive).
+    pub const ARCHIVE: Self = Self(22);
     /// The last of these.
     pub const NEWEST: Self = Self(22);
 

@@ -200,6 +200,11 @@ pub trait Runner {
         None
     }
 
+    /// The deployment of the last run, if it knows.
+    fn deployment(&self) -> Option<DeploymentId> {
+        None
+    }
+
     /// Hears that the last run was not just a try, and has failed.
     fn report(&mut self, _failure: Failure) {}
 }

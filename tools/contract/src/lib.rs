@@ -41,6 +41,7 @@ macro_rules! tests {
             records::a_scan_gives_each_value_of_its_space_once,
             records::a_listing_gives_the_keys_with_a_prefix_in_order,
             records::a_record_keeps_its_before_image,
+            records::a_deleted_key_is_granted_at_the_time_of_its_deletion,
             records::old_ids_are_forgotten,
             records::expired_keys_are_unlisted_and_then_forgotten_if_idle,
             records::the_dead_keep_no_id_from_being_forgotten,

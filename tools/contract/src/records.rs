@@ -8,6 +8,7 @@ use leaseflow_protocol::id::encode_date;
 use leaseflow_protocol::store::{
     Claimed, Listing, RecordRequest, Reply, Request, Shard, Store, Traces,
 };
+use leaseflow_protocol::time::Tick;
 use leaseflow_protocol::{
     AfterImage, BeforeImage, Key, Record, SnapshotEpoch, Space, Tenure, Value, Version,
 };
@@ -312,4 +313,20 @@ pub async fn every_earlier_holder_is_retired_at_once(store: &dyn Store) {
     assert_eq!(claim(store, 20, &key, Vec::new()).await.holder, None);
     let taken = claim(store, 21, &key, Vec::new()).await;
     assert_eq!((taken.holder, taken.value), (Some(Tenure(21)), held.value));
+}
+
+/// Whoever finds it missing must be timed after that, whether or not its record has been removed.
+pub async fn a_deleted_key_is_granted_at_the_time_of_its_deletion(store: &dyn Store) {
+    for (name, version) in [("counted", Version(900)), ("timed", Tick(7).first_time())] {
+        let key = Key::user(name);
+        let mut deleted = Record { value: None, version, ..put(store, &key, "1".into()).await };
+        deleted.pass_to(None);
+        write_back(store, &key, &deleted).await;
+        let keys = (0..).map(|number| Key::user(&format!("{name}-{number}")));
+        let unused =
+            keys.into_iter().find(|other| other.slot() == key.slot()).expect("some key is");
+        let granted = claim(store, 2, &unused, Vec::new()).await.version;
+        assert_eq!(granted, version.tick().map_or(Version(0), Tick::first_time));
+        assert!(claim(store, 2, &key, Vec::new()).await.version >= granted);
+    }
 }

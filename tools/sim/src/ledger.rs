@@ -19,7 +19,8 @@ use leaseflow_protocol::request::Outcome;
 use leaseflow_protocol::store::{
     Claimed, JournalRequest, Layout, RecordRequest, Reply, Request, Sequence, Shard,
 };
-use leaseflow_protocol::{AfterImage, Key, Record, Space, Stamp, Tenure};
+use leaseflow_protocol::time::Tick;
+use leaseflow_protocol::{AfterImage, Key, Record, Space, Stamp, Tenure, Value};
 
 use crate::group::Group;
 use crate::history::{Cell, History, Receipt, Writer};
@@ -177,6 +178,23 @@ impl Ledger {
     /// What the key truly holds.
     pub(crate) fn value(&self, key: &Key) -> Option<&[u8]> {
         self.latest(key)?.value.as_deref()
+    }
+
+    /// The same for every key, in no order.
+    pub(crate) fn values(&self) -> impl Iterator<Item = (Key, Option<Value>)> {
+        self.states.keys().map(|key| (key.clone(), self.value(key).map(Value::from)))
+    }
+
+    /// Each key that was given a new value in a tick, in no order.
+    pub(crate) fn timed_writes(&self) -> impl Iterator<Item = (Key, Tick)> {
+        self.states.iter().flat_map(|(key, states)| {
+            // Only the store takes an id's value away.
+            let may_be_written = |it: &Record| it.value.is_some() || key.space() != Space::Id;
+            let writes = states
+                .windows(2)
+                .filter(move |it| it[0].value != it[1].value && may_be_written(&it[1]));
+            writes.filter_map(|it| Some((key.clone(), it[1].version.tick()?)))
+        })
     }
 
     /// The same for each of the queues' keys that has a value, by name, in no order.

@@ -13,6 +13,7 @@
 //! | `group`, `store_client` | Soft claims: leaders that grant from memory, and clients that resend |
 //! | `clients`, `workload`, `workflows`, `counting` | Who asks for what |
 //! | `backups`, `id_window` | What operators do meanwhile |
+//! | `archive` | Uploads, and a reader that judges each cut |
 //! | `queues` | Events and timers, with their own clients and checks |
 //! | `history`, `check` | What clients saw, read to `leaseflow_judge` |
 //! | `ledger` | What the store saw, judged as it happens |
@@ -21,6 +22,7 @@
 //! slow, unreachable or repetitive, and a record group's leader may be deposed without knowing it.
 
 mod agenda;
+mod archive;
 mod backups;
 mod check;
 mod clients;
@@ -53,7 +55,16 @@ pub use violation::{Property, Violation};
 
 /// Runs one seed. Every event is logged through `tracing`, at the debug level.
 pub fn simulate(seed: u64) -> Result<Tally, Violation> {
-    let run = || world::World::new(seed).run().map(|(_, tally)| tally);
+    judge(|| world::World::new(seed))
+}
+
+/// The same, with the archive on.
+pub fn simulate_with_archive(seed: u64) -> Result<Tally, Violation> {
+    judge(|| world::World::new(seed).with_archive())
+}
+
+fn judge(world: impl FnOnce() -> world::World + panic::UnwindSafe) -> Result<Tally, Violation> {
+    let run = || world().run().map(|(_, tally)| tally);
     panic::catch_unwind(run).unwrap_or_else(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str);
         let message = message.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();

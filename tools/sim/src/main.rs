@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use indicatif::ProgressBar;
-use leaseflow_sim::{Tally, simulate};
+use leaseflow_sim::{Tally, simulate, simulate_with_archive};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -25,6 +25,9 @@ struct Options {
     /// How many to run at once [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
+    /// Turn the archive on, and check each cut
+    #[arg(long)]
+    archive: bool,
     /// Stop once this many seeds have failed
     #[arg(long, default_value_t = 10)]
     failures_max: u64,
@@ -70,7 +73,7 @@ fn run(options: &Options) -> Totals {
             && offset < options.seeds
         {
             let seed = options.first.wrapping_add(offset);
-            let result = simulate(seed);
+            let result = if options.archive { simulate_with_archive(seed) } else { simulate(seed) };
             progress.inc(1);
             let mut totals = totals.lock().expect("counting does not panic");
             match result {

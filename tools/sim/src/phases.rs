@@ -69,6 +69,9 @@ impl World {
         if self.dice.chance(0.3) {
             self.run_with_queues()?;
         }
+        if let Some(archiving) = self.store.meta().view().archive {
+            self.wait_until(|world| world.check_archive_has_all_through(archiving.tick_max()))?;
+        }
         (0..self.workers.len()).for_each(|worker| self.stop(worker));
         Ok((self.history, self.tally))
     }

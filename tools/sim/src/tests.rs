@@ -11,9 +11,10 @@ use crate::faults::FAULTS;
 use crate::history::{Cell, Receipt};
 use crate::workload::Workload;
 use crate::world::World;
-use crate::{Property, Tally, counting, simulate};
+use crate::{Property, Tally, counting, simulate, simulate_with_archive};
 
 const SEEDS: u64 = 400;
+const ARCHIVE_SEEDS: u64 = 160;
 const THREADS: u64 = 4;
 
 /// What the simulator counts for itself, besides faults and answers.
@@ -92,6 +93,22 @@ fn calls_that_wait_for_a_beat_keep_the_promises() {
         let mut world = World::new(seed);
         world.workers.iter_mut().for_each(|worker| worker.config.call_interval_ms = 1 + seed % 8);
         world.run().unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+    }
+}
+
+#[test]
+fn with_the_archive_on_every_cut_is_whole_and_consistent() {
+    let run_share = |first: u64| {
+        let run =
+            |seed| simulate_with_archive(seed).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+        (first..ARCHIVE_SEEDS).step_by(THREADS as usize).map(run).collect::<Vec<_>>()
+    };
+    let threads: Vec<_> =
+        (0..THREADS).map(|first| thread::spawn(move || run_share(first))).collect();
+    let mut total = Tally::default();
+    threads.into_iter().flat_map(|thread| thread.join().unwrap()).for_each(|it| total.merge(&it));
+    for name in ["gaps", "segments_of_the_retired", "transactions_replayed"] {
+        assert!(total.0[name] > 0, "no seed reached {name}");
     }
 }
 

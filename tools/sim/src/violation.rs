@@ -17,6 +17,8 @@ pub enum Property {
     NoEffects,
     /// A backup holds whole workflows, all that they read from, and all acknowledged before it.
     Snapshot,
+    /// Each cut of the archive has whole transactions, all that they saw, and all of their times.
+    Cut,
     /// Once the faults end, all work finishes and nothing is left behind.
     Progress,
     /// A rule that the promises rest on, or an assertion in the engine.
@@ -42,6 +44,7 @@ impl fmt::Display for Property {
             Self::ExactlyOnce => "promise 4 (exactly once)",
             Self::NoEffects => "promise 5 (an abort has no effects)",
             Self::Snapshot => "a consistent snapshot",
+            Self::Cut => "a consistent cut",
             Self::Progress => "progress",
             Self::Invariant => "invariant",
         })

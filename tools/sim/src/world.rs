@@ -1,10 +1,12 @@
 //! The whole simulated cluster, and all that can happen to it.
 
+use leaseflow_engine::Upload;
 use leaseflow_machines::MemoryStore;
 use leaseflow_protocol::store::{Layout, Shard};
 use leaseflow_protocol::{Key, Record};
 
 use crate::agenda::{Agenda, MS};
+use crate::archive::Archive;
 use crate::backups::Backup;
 use crate::clients::Clients;
 use crate::dice::Dice;
@@ -52,6 +54,9 @@ pub(crate) enum Event {
     },
     /// A backup takes its next step.
     Backup(Box<Backup>),
+    /// A segment reaches the archive.
+    Upload(Box<Upload>),
+    WriteCuts,
 }
 
 pub(crate) struct World {
@@ -71,6 +76,7 @@ pub(crate) struct World {
     pub(crate) tally: Tally,
     /// There is one once workflows emit and schedule.
     pub(crate) queue_log: Option<SharedLog>,
+    pub(crate) archive: Option<Archive>,
     pub(crate) store_timeout_us: u64,
     pub(crate) store_calls: u64,
     pub(crate) events: u64,
@@ -101,6 +107,7 @@ impl World {
             history: History::default(),
             tally: Tally::default(),
             queue_log: None,
+            archive: None,
             store_timeout_us: dice.magnitude(100 * MS..=2000 * MS),
             store_calls: 0,
             events: 0,

@@ -22,10 +22,11 @@ use std::ops::RangeInclusive;
 use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::store::{JournalRequest, Sequence};
 use leaseflow_protocol::{AfterImage, Key, SnapshotEpoch, Tenure, Value};
-use serde::{Deserialize, Serialize};
 
+use crate::archive::Recorder;
 use crate::calls::{Backoff, Pace};
 use crate::config::Config;
+use crate::entry::Entry;
 use crate::ids::{JobId, LineId, Map};
 use crate::peers::Message;
 
@@ -43,28 +44,6 @@ const LIGHT_BYTES_MAX: usize = 256 << 10;
 const EXCUSED_MS_MIN: u64 = 30_000;
 /// Its own bytes earn it more, at 2 Mbit/s. On a slower link its keys are better off elsewhere.
 const EXCUSED_BYTES_PER_MS: usize = 250;
-
-/// What one append holds. A new format is a new variant.
-#[derive(Debug, Serialize, Deserialize)]
-pub enum Entry {
-    /// After-images that take effect together or not at all.
-    AfterImages(Vec<AfterImage>),
-    /// Copies of earlier ones that are not yet written back, so that their entries can be trimmed.
-    Carried(Vec<AfterImage>),
-}
-
-impl Entry {
-    /// `None` if the entry is in a format that this version does not know.
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes).ok()
-    }
-
-    /// Its after-images, whether new or carried.
-    pub fn into_images(self) -> Vec<AfterImage> {
-        let (Self::AfterImages(images) | Self::Carried(images)) = self;
-        images
-    }
-}
 
 /// Roughly what an after-image takes, in a journal or on its way to a record.
 pub(crate) fn image_bytes(image: &AfterImage) -> usize {
@@ -142,6 +121,7 @@ pub(crate) struct Journal {
     progressed_ms: u64,
     /// How long the last durable entry took, if the load was light.
     latency_ms: Option<u64>,
+    pub recorder: Recorder,
 }
 
 impl Journal {
@@ -216,6 +196,11 @@ impl Journal {
         Sequence(self.durable.0 + self.closed.len() as u64).next()
     }
 
+    /// The open entry, and the place in it of the next after-image.
+    pub(crate) fn position(&self) -> (Sequence, usize) {
+        (self.open_sequence(), self.open.images.len())
+    }
+
     /// Adds an after-image, and gives the number of the entry that it will be in.
     pub(crate) fn push(&mut self, image: AfterImage) -> Sequence {
         if !self.replaceable.is_empty() {
@@ -230,7 +215,8 @@ impl Journal {
     pub(crate) fn push_rewrite(&mut self, image: AfterImage) -> Sequence {
         let open = &mut self.open;
         open.bytes += image_bytes(&image);
-        if let Some(place) = self.replaceable.get(&image.key) {
+        // A transcript counts on one new after-image for each key that its part wrote.
+        if let Some(place) = self.replaceable.get(&image.key).filter(|_| !self.recorder.is_on()) {
             open.bytes -= image_bytes(&mem::replace(&mut open.images[*place], image));
         } else {
             self.replaceable.insert(image.key.clone(), open.images.len());
@@ -272,6 +258,7 @@ impl Journal {
         let mut batch = mem::replace(&mut self.open, next);
         let entry = Entry::AfterImages(batch.images);
         let encoded = self.encode(&entry);
+        self.recorder.handle_closed(self.open_sequence(), &encoded);
         batch.images = entry.into_images();
         self.replaceable.clear();
         self.closed_bytes += batch.bytes;
@@ -289,6 +276,7 @@ impl Journal {
     fn encode(&mut self, entry: &Entry) -> Value {
         self.buffer.clear();
         postcard::to_io(entry, &mut self.buffer).expect("after-images can be encoded");
+        self.buffer.extend_from_slice(self.recorder.marks());
         self.buffer.as_slice().into()
     }
 

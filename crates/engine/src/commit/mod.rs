@@ -21,7 +21,6 @@ use leaseflow_protocol::Tenure;
 use leaseflow_protocol::store::Groups;
 
 pub(crate) use self::barrier::Barrier;
-pub use self::journal::Entry;
 use self::journal::Journal;
 pub(crate) use self::journal::{Append, Waiter, image_bytes};
 pub use self::scan::Scan;
@@ -86,6 +85,12 @@ impl Commit {
         write_back.tail.carry =
             Some(Carry { groups: stuck, entries: self.journal.carry(images), bytes });
         count
+    }
+
+    /// Queues the write-backs that have waited long enough, and any trim.
+    pub(crate) fn flush_due(&mut self, now_ms: u64) {
+        self.write_back.tail.first_unarchived = self.journal.recorder.first_needed();
+        self.write_back.flush_due(now_ms);
     }
 
     /// Passes the oldest entry on to write-back if it has become durable, and gives its waiters.

@@ -7,7 +7,7 @@
 use leaseflow_protocol::store::{JournalRequest, Sequence};
 use leaseflow_protocol::{AfterImage, Value};
 
-use super::journal::Entry;
+use crate::entry::Entry;
 
 /// How far one reading of a journal has got.
 #[derive(Clone, Copy, Default)]
@@ -15,6 +15,8 @@ pub struct Scan {
     read: Sequence,
     /// How far it must read, once that is known.
     end: Option<Sequence>,
+    /// Whether it has passed anything that the archive may need.
+    pub(crate) has_marks: bool,
 }
 
 impl Scan {
@@ -32,13 +34,14 @@ impl Scan {
     /// Takes a page, and gives its after-images. Of several about one key, the highest stamp is the
     /// newest. Gives `None`, and stays where it was, if an entry is in an unknown format.
     pub fn take(&mut self, page: &[(Sequence, Value)], end: Sequence) -> Option<Vec<AfterImage>> {
-        let entries = page.iter().map(|(_, entry)| Entry::decode(entry));
+        let entries = page.iter().map(|(_, entry)| Entry::decode_with_marks(entry));
         let entries = entries.collect::<Option<Vec<_>>>()?;
         self.read = page.last().map_or(end, |(sequence, _)| *sequence);
         let last = self.end.get_or_insert(end);
-        if matches!(entries.last(), Some(Entry::Carried(_))) {
+        if matches!(entries.last(), Some((Entry::Carried(_), _))) {
             *last = self.read.next().min(end).max(*last);
         }
-        Some(entries.into_iter().flat_map(Entry::into_images).collect())
+        self.has_marks |= entries.iter().any(|(_, marks)| !marks.is_empty());
+        Some(entries.into_iter().flat_map(|(entry, _)| entry.into_images()).collect())
     }
 }

@@ -39,6 +39,10 @@ pub(super) struct Tail {
     trimmable_bytes: usize,
     trim_due_ms: Option<u64>,
     pub trims_at_once: bool,
+    /// No trim reaches this entry (rule 20).
+    pub first_unarchived: Option<Sequence>,
+    /// The checkpoints that are due to be trimmed through. Only a checkpoint has its carry behind it.
+    due: VecDeque<Sequence>,
 }
 
 impl Tail {
@@ -92,8 +96,11 @@ impl Tail {
         let is_due = |due_ms: &mut u64| {
             self.trims_at_once || now_ms >= *due_ms || self.trimmable_bytes >= TRIM_BYTES
         };
-        self.trim_due_ms.take_if(is_due)?;
-        self.trimmable_bytes = 0;
-        Some(self.checkpoint)
+        if self.trim_due_ms.take_if(is_due).is_some() {
+            self.trimmable_bytes = 0;
+            self.due.push_back(self.checkpoint);
+        }
+        let is_archived = |it: &mut Sequence| self.first_unarchived.is_none_or(|first| *it < first);
+        std::iter::from_fn(|| self.due.pop_front_if(is_archived)).last()
     }
 }

@@ -6,7 +6,9 @@ use leaseflow_protocol::Tenure;
 use leaseflow_protocol::access::{GoodTokens, RevokedKeys};
 use leaseflow_protocol::membership::{View, rendezvous_hash};
 use leaseflow_protocol::request::Code;
-use leaseflow_protocol::store::{JournalRequest, RecordRequest, Reply, Request, Unavailable};
+use leaseflow_protocol::store::{
+    JournalRequest, MetaRequest, RecordRequest, Reply, Request, Unavailable,
+};
 
 use super::state::Coordinator;
 use crate::action::{Action, OwnPurpose};
@@ -50,6 +52,7 @@ impl Coordinator {
             }
         }
         cx.snapshots.enter(view.snapshot, &mut cx.commit.journal);
+        cx.commit.journal.recorder.handle_view(view.archive.as_deref(), cx.tenure, cx.now_ms);
         cx.peers.handle_view(&view, cx.now_ms);
         cx.health.cuts.forget_ended(&view);
         self.access.handle_view(view.tokens_revision);
@@ -122,6 +125,11 @@ impl Coordinator {
             OwnPurpose::Probe(asker, group) => self.handle_probed(asker, group, reply.is_ok()),
             OwnPurpose::Recheck(group) => {
                 cx.health.suspects.handle_read(group, reply.is_ok(), cx.now_ms)
+            }
+            OwnPurpose::Archive(timeline) => {
+                if let Ok(reply) = reply {
+                    cx.commit.journal.recorder.handle_reply(timeline, &reply, cx.now_ms);
+                }
             }
             OwnPurpose::Seal(sharer) => self.leases.seals.handle_reply(sharer, reply),
             OwnPurpose::WriteBack(call) => {
@@ -208,7 +216,7 @@ impl Coordinator {
         self.leases.poll_claims(cx, |claim, request| {
             actions.push(call(OwnPurpose::Claim(claim), request))
         });
-        cx.commit.write_back.flush_due(now_ms);
+        cx.commit.flush_due(now_ms);
         cx.stats.add(Counter::RecordsCarried, cx.commit.carry_if_due(&cx.groups));
         while let Some((append, request)) = cx.commit.journal.poll(cx.pace, now_ms) {
             cx.stats.count(Counter::Appends);
@@ -225,6 +233,14 @@ impl Coordinator {
                 cx.stats.add(Counter::RecordsWrittenBack, images.count());
             }
             actions.push(call(OwnPurpose::WriteBack(id), request));
+        }
+        let (journal, bytes_max) = (&mut cx.commit.journal, cx.config.archive_bytes_max);
+        let own = (tenure, cx.config.profile.name.as_str());
+        if let Some((timeline, request)) =
+            journal.recorder.poll(own, journal.durable(), bytes_max, now_ms)
+        {
+            let request = Request::Meta(MetaRequest::Archive(request));
+            actions.push(call(OwnPurpose::Archive(timeline), request));
         }
         self.leases.forget_departed(cx);
         self.flush(actions);

@@ -52,6 +52,9 @@ impl Coordinator {
         }
         let open = self.cx.commit.journal.open_sequence();
         assert_eq!(open, entry, "rule 10: answers are in the entry that has their writes");
+        let journal = &mut self.cx.commit.journal;
+        let position = part.cells.iter().any(|cell| cell.writes > 0).then(|| journal.position());
+        journal.recorder.end_part(&part.timing, part.snapshot, position);
         self.leases.check_in(&mut self.cx, part.cells, part.snapshot);
         self.cx.deployments.end_part(part.deployment, &mut self.cx.commit.journal);
         for (job, end) in unfinished {

@@ -11,6 +11,7 @@ use leaseflow_protocol::{Key, Record, SnapshotEpoch, Tenure};
 use super::access::Access;
 use crate::action::Action;
 use crate::admission::{Admission, Quotas};
+use crate::archive::Recorder;
 use crate::calls::Pace;
 use crate::commit::{Barrier, Commit, Snapshots};
 use crate::config::Config;
@@ -123,7 +124,12 @@ impl Coordinator {
             cached_keys,
             cached_bytes,
             journal_bytes: self.cx.commit.bytes(),
+            archive_bytes: self.cx.commit.journal.recorder.backlog_bytes(),
         }
+    }
+
+    pub(crate) fn recorder(&mut self) -> &mut Recorder {
+        &mut self.cx.commit.journal.recorder
     }
 
     pub(crate) fn broken_links(&self) -> Vec<String> {

@@ -7,6 +7,7 @@
 use std::borrow::Cow;
 use std::sync::{Arc, Mutex};
 
+use leaseflow_protocol::id::unquoted;
 use leaseflow_protocol::limits::{
     ENTRY_BYTES_MAX, SMALL_ARGUMENTS_BYTES_MAX, VALUE_BYTES_MAX, WORKFLOW_KEYS_CEILING,
     WORKFLOW_KEYS_MAX,
@@ -21,6 +22,7 @@ use super::neighbours::Neighbours;
 use super::perform::{passed_a_limit, perform};
 use super::reconnaissance::{Chain, reconnoitre, sequence_among};
 use super::run::{Run, RunEnd};
+use crate::archive::Timing;
 use crate::command::Command;
 use crate::health::Outage;
 use crate::layers::counters::Counters;
@@ -47,6 +49,7 @@ pub struct Part {
     pub(crate) began_ms: u64,
     /// Its workflows have lately run into their limits.
     pub(crate) has_suspects: bool,
+    pub(crate) timing: Timing,
     /// The latest snapshot that its workflows are after.
     pub(crate) snapshot: SnapshotEpoch,
     /// That snapshot is still open, so their writes keep the old values too.
@@ -148,6 +151,7 @@ impl Part {
     }
 
     /// The same, but `goes_on` is asked after each. Those that did not run are scheduled again.
+    #[allow(clippy::too_many_lines, reason = "it is one loop, on the path of every commit")]
     pub fn execute_while(
         mut self,
         runner: &mut dyn Runner,
@@ -178,6 +182,7 @@ impl Part {
             run.end = loop {
                 let mut transaction = Transaction::new(&mut self.cells, &indexes)
                     .speculating(run.speculates, None)
+                    .explaining(matches!(self.timing, Timing::Timed { .. }))
                     .during(&self.outage);
                 let answer = perform(&run.submission, setting, &counters, &mut transaction, runner);
                 run.has_passed_a_limit |= answer.as_ref().is_ok_and(passed_a_limit);
@@ -188,6 +193,9 @@ impl Part {
                         {
                             break RunEnd::Answered(no);
                         }
+                        let code = || runner.deployment().unwrap_or(self.deployment);
+                        journaled_bytes +=
+                            transcribe(run, &answer, code, &transaction, &mut self.timing);
                         journaled_bytes += transaction.commit();
                         break RunEnd::Answered(answer);
                     }
@@ -225,6 +233,23 @@ impl Part {
         self.journaled_bytes = journaled_bytes;
         Executed(self)
     }
+}
+
+/// Gives how many bytes that adds to the journal.
+fn transcribe(
+    run: &Run,
+    answer: &Answer,
+    code: impl FnOnce() -> DeploymentId,
+    transaction: &Transaction<'_>,
+    timing: &mut Timing,
+) -> usize {
+    let (Timing::Timed { transcript, .. }, command) = (timing, &run.submission.command) else {
+        return 0;
+    };
+    let commits =
+        matches!(answer, Answer::Decided { outcome: Outcome::Committed { .. }, replayed: false });
+    let workflow = command.call().filter(|_| commits).map(|(name, _)| (name, code()));
+    transaction.transcribe(workflow, command.id().map(unquoted).as_deref(), transcript)
 }
 
 /// The answer for a batch that would keep too much of what it replaces.

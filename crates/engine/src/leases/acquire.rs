@@ -274,6 +274,7 @@ impl Leases {
     ) {
         assert_ne!(self.cache[line].lease, Lease::Held, "a held key is not adopted again");
         assert!(record.token > self.cache[line].record.token, "rule 7: a token is adopted once");
+        cx.commit.journal.recorder.observe(&record);
         cx.snapshots.enter_that_of(&record, &mut cx.commit.journal);
         self.cache.update(line, |cached| *cached = record);
         self.end_attempt(line);

@@ -3,9 +3,10 @@
 //! A key that may be written is with one executor at a time, though perhaps in two of its parts.
 //! Those are checked in in the order that they were checked out.
 
-use leaseflow_protocol::{BeforeImage, SnapshotEpoch, Space, Tenure, Version};
+use leaseflow_protocol::time::FIRST_TIME;
+use leaseflow_protocol::{BeforeImage, Record, SnapshotEpoch, Space, Tenure, Version};
 
-use super::table::{Leases, Need, Stage, next_version};
+use super::table::{Leases, Need, Stage};
 use crate::context::Context;
 use crate::ids::{JobId, LineId};
 use crate::layers::counters::{Owner, Split};
@@ -204,7 +205,9 @@ impl Leases {
             cached.contention_mut().sequence_hint =
                 Some((sequence_hint, cx.now_ms + SEQUENCE_MEMORY_MS));
         }
-        let is_newborn = cached.record.version == Version(0) && cell.writes > 0;
+        let Record { version, value, .. } = &cached.record;
+        let is_newborn = cell.writes > 0
+            && (*version == Version(0) || value.is_none() && *version >= FIRST_TIME);
         let is_done_with = cached.is_idle()
             && match cell.key.space() {
                 Space::Id => true,
@@ -274,7 +277,7 @@ impl Leases {
             if needs_before_image {
                 record.set_before_image(Some(BeforeImage { snapshot, value: old }));
             }
-            next_version(record);
+            cx.commit.journal.recorder.stamp(record);
         });
         if is_done_with {
             return;

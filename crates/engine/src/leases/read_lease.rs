@@ -65,6 +65,7 @@ impl Leases {
             cx.stats.count(Counter::StaleGrants);
             return self.resume(line, AttemptState::ToAsk);
         }
+        cx.commit.journal.recorder.observe(&record);
         cx.snapshots.enter_that_of(&record, &mut cx.commit.journal);
         self.cache.take_read_lease(line, record);
         self.end_attempt(line);

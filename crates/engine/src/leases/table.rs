@@ -4,7 +4,8 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
 use leaseflow_protocol::store::Groups;
-use leaseflow_protocol::{AfterImage, Key, Record, Tenure};
+use leaseflow_protocol::time::FIRST_TIME;
+use leaseflow_protocol::{AfterImage, Key, Record, Tenure, Version};
 use slotmap::SecondaryMap;
 use smallvec::SmallVec;
 
@@ -190,7 +191,14 @@ impl Leases {
         if let Some(contention) = cached.if_contended() {
             contention.revocation = None;
         }
-        self.journal(cx, line, |record| record.pass_to(holder));
+        let is_timing = cx.commit.journal.recorder.is_on();
+        self.journal(cx, line, |record| {
+            record.pass_to(holder);
+            // Once the archive is off, a time only takes room.
+            if record.version >= FIRST_TIME && !is_timing {
+                record.version = Version(1);
+            }
+        });
     }
 
     pub(super) fn is_durable(&self, cx: &Context, line: LineId) -> bool {

@@ -3,7 +3,7 @@
 //! 1. Seal it, which fences its worker. Where it ends is now final.
 //! 2. Read its untrimmed tail, and write the newest after-image of each key back to its record.
 //! 3. Retire the tenure at each record shard, which frees its keys there.
-//! 4. Trim the journal, and retire the tenure in the membership service.
+//! 4. Trim the journal, unless the archive needs it, and retire the tenure in the membership service.
 //!
 //! There is no undo, since a journal has only whole workflows. Each step is idempotent, so anyone
 //! may do this, at the same time as anyone else. The cost follows the tail, never the number of
@@ -16,6 +16,7 @@
 use std::collections::BTreeSet;
 use std::mem;
 
+use leaseflow_protocol::archive::ArchiveRequest;
 use leaseflow_protocol::store::{
     Groups, JournalRequest, Layout, MetaRequest, RecordGroup, RecordRequest, Reply, Request,
     Sequence, Shard, Unavailable,
@@ -168,6 +169,11 @@ impl Redo {
             && self.retires
         {
             self.state = RedoState::Leaving;
+            if self.scan.has_marks {
+                let retire = MetaRequest::Archive(ArchiveRequest::Retire(self.tenure));
+                self.calls.push(Request::Meta(retire));
+                return;
+            }
             self.calls.push(Request::Journal(self.tenure, JournalRequest::Trim { through: end }));
             self.calls.push(Request::Meta(MetaRequest::Retire(self.tenure)));
         }

@@ -11,6 +11,7 @@ use super::held::{Held, NO_EXECUTOR};
 use super::job::{Job, Jobs};
 use super::queue::{Queue, Target};
 use super::runaways::{RUNAWAY_MS_MIN, Runaways};
+use crate::archive::Timing;
 use crate::config::Config;
 use crate::context::Context;
 use crate::execute::{Part, Run, RunEnd};
@@ -305,7 +306,8 @@ impl Scheduler {
         }
         cx.stats.count(Counter::Parts);
         let (number, carry) = (state.dispatched, Some(Arc::clone(&state.carry)));
-        self.parts.push(Part { executor, number, carry, began_ms: cx.now_ms, ..part });
+        let timing = cx.commit.journal.recorder.begin_part(cx.now_ms);
+        self.parts.push(Part { executor, number, carry, timing, began_ms: cx.now_ms, ..part });
     }
 
     /// This is the moment at which the jobs take effect, if their append turns out to be durable.
@@ -355,6 +357,7 @@ impl Scheduler {
             carry: None,
             began_ms: cx.now_ms,
             has_suspects: false,
+            timing: Timing::Unstarted,
             snapshot,
             keeps_before_images: !cx.view.has_snapshot_ended(snapshot),
             deployment: cx.deployments.begin_part(),

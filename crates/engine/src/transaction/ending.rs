@@ -3,6 +3,7 @@
 use std::mem;
 use std::sync::Arc;
 
+use leaseflow_protocol::feed::Change;
 use leaseflow_protocol::{Key, Space, Value};
 
 use super::cell::{IMAGE_OVERHEAD_BYTES, SequenceHint, Want};
@@ -51,7 +52,9 @@ impl Transaction<'_> {
             let value_bytes = value.as_ref().map_or(0, |value| value.len());
             IMAGE_OVERHEAD_BYTES + cell.key.encoded().len() + value_bytes + kept_bytes as usize
         };
-        self.gathered.iter().zip(&self.accesses).map(image_bytes).sum()
+        let changes = self.explained.iter().flat_map(|explained| &explained.changes);
+        let images = self.gathered.iter().zip(&self.accesses).map(image_bytes);
+        images.chain(changes.map(Change::size_bytes)).sum()
     }
 
     /// Whether it stores anything, and does not shrink its keys. Its outcome is not held against that.

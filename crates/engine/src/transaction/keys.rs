@@ -5,6 +5,7 @@
 //! has no effects, so a wrong guess costs only a key that is gathered in vain.
 
 use leaseflow_protocol::collection::Misuse;
+use leaseflow_protocol::feed::Change;
 use leaseflow_protocol::limits::WORKFLOW_KEYS_MAX;
 use leaseflow_protocol::request::Problem;
 use leaseflow_protocol::workflow::Stop;
@@ -33,6 +34,14 @@ pub(super) enum Access {
     Wrote(Option<Value>),
 }
 
+/// What layers have said of their writes.
+#[derive(Default)]
+pub(super) struct Explained {
+    pub changes: Vec<Change>,
+    /// What each key had been written with when it was last explained.
+    pub values: Map<Key, Option<Value>>,
+}
+
 pub(crate) struct Transaction<'a> {
     pub(super) cells: &'a mut [Cell],
     /// The cells of the keys that were gathered for this run.
@@ -57,6 +66,8 @@ pub(crate) struct Transaction<'a> {
     passed_limit: Option<String>,
     misuse: Option<Misuse>,
     refusal: Option<Problem>,
+    /// Only while the archive is on.
+    pub(super) explained: Option<Explained>,
 }
 
 impl<'a> Transaction<'a> {
@@ -77,6 +88,7 @@ impl<'a> Transaction<'a> {
             passed_limit: None,
             misuse: None,
             refusal: None,
+            explained: None,
         };
         transaction.index_new_keys();
         transaction
@@ -88,6 +100,11 @@ impl<'a> Transaction<'a> {
         sequence_hint: Option<&'a SequenceHint>,
     ) -> Self {
         Self { guesses_left: if speculates { GUESSES_MAX } else { 0 }, sequence_hint, ..self }
+    }
+
+    pub(crate) fn explaining(mut self, explains: bool) -> Self {
+        self.explained = explains.then(Explained::default);
+        self
     }
 
     pub(crate) fn during(self, outage: &'a Outage) -> Self {
@@ -125,7 +142,7 @@ impl<'a> Transaction<'a> {
             .map_or_else(|| &self.ungathered[place - self.gathered.len()], |cell| &cell.key)
     }
 
-    fn find(&self, space: Space, name: &str) -> Option<usize> {
+    pub(super) fn find(&self, space: Space, name: &str) -> Option<usize> {
         let mut places = (self.cursor..self.accesses.len()).chain(0..self.cursor);
         let is_wanted = |place: &usize| self.key(*place).is(space, name);
         if self.places.is_empty() {
@@ -257,6 +274,7 @@ impl<'a> Transaction<'a> {
     }
 
     pub(crate) fn discard_writes(&mut self) {
+        self.explained.iter_mut().for_each(|explained| *explained = Explained::default());
         for access in self.accesses.iter_mut().filter(|access| matches!(access, Access::Wrote(_))) {
             *access = Access::Read;
         }

@@ -7,9 +7,11 @@
 //! |---|---|
 //! | `cell` | A copy of one key |
 //! | `keys` | Reads and writes |
+//! | `changes` | What the writes mean to a user, for the change feed |
 //! | `ending` | For the executor: committing a run, or learning from its miss |
 
 mod cell;
+mod changes;
 mod ending;
 mod keys;
 

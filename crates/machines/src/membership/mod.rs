@@ -9,6 +9,7 @@
 //! - Only an expired tenure is retired. Until then it is a member, and may still be committing.
 //! - The revision rises whenever the view changes.
 
+mod archiving;
 mod failure_detector;
 mod succession;
 mod versions;
@@ -25,6 +26,7 @@ use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{IdWindow, SnapshotEpoch, Tenure};
 use serde::{Deserialize, Serialize};
 
+use crate::archive::Archive;
 use crate::expiry::ExpiryHorizon;
 use crate::full_disks::FullDisks;
 use crate::horizon::Horizon;
@@ -49,6 +51,8 @@ pub(crate) struct Membership {
     snapshots: Snapshots,
     horizon: Horizon,
     succession: Option<Succession>,
+    #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
+    archive: Archive,
     #[serde(default)]
     pub(crate) version: ClusterVersion,
     #[serde(default)]
@@ -124,6 +128,8 @@ impl Membership {
             id_date_ms: self.horizon.id_date_ms(),
             forget_ids_before_ms: self.horizon.forget_before_ms,
             tokens_revision,
+            archive: self.archive.archiving(self.now()).map(Box::new),
+            unarchived: self.archive.untrimmed.iter().copied().collect(),
             version: self.version,
             version_floor: self.version_floor,
             expired_before_ms: self.expiry.before_ms,
@@ -147,6 +153,7 @@ impl Membership {
         let has_seen = |revision| behind(&self.members, revision).next().is_none();
         let (_, is_open) = self.snapshots.latest();
         self.horizon.advance((wall_ms, self.clock_ms), has_seen, is_open, &mut self.revision);
+        self.advance_archive();
     }
 
     pub(crate) fn behind(&self, revision: u64) -> Vec<Tenure> {
@@ -240,6 +247,7 @@ impl Membership {
             accused_ms: 0,
         };
         self.members.insert(tenure, state);
+        self.archive.begin(tenure, self.now());
         Some(tenure)
     }
 
@@ -293,8 +301,10 @@ impl Membership {
     }
 
     pub(crate) fn retire(&mut self, tenure: Tenure) {
-        if self.members.get(&tenure).is_some_and(|state| !state.is_live()) {
-            self.members.remove(&tenure);
+        if self.members.get(&tenure).is_some_and(|state| !state.is_live())
+            && let Some(state) = self.members.remove(&tenure)
+        {
+            self.retire_from_archive(tenure, &state.member.profile.name);
             self.revision += 1;
         }
     }

@@ -34,6 +34,7 @@ impl Membership {
             last => Tenure(last.saturating_add(TENURES_SKIPPED)),
         };
         self.succession = Some(Succession { incarnation, earlier, is_complete: false });
+        self.succeed_in_archive();
         for tenure in self.members.keys().copied().collect::<Vec<_>>() {
             self.give_up_on(tenure, ExpiryReason::Superseded);
         }
@@ -46,6 +47,7 @@ impl Membership {
         assert!(self.live().next().is_none(), "rule 16: no tenure begins during a succession");
         self.succession = Some(Succession { is_complete: true, ..done });
         self.members.clear();
+        self.succeed_in_archive();
         self.tenures_begun = done.earlier.0;
         // Records may have before-images for snapshots that have been forgotten here.
         self.snapshots.skip_to(SnapshotEpoch(u64::from(done.earlier.0) * SNAPSHOTS_PER_TENURE));

@@ -245,6 +245,10 @@ impl Grants {
         assert!(record.holder.is_none(), "rule 4: a claim takes only a key that is free");
         record.pass_to(Some(taker));
         record.token = record.token.max(self.mark.token).max(records.low_water_mark);
+        // Whoever finds the key missing comes after its deletion, though the row has gone (rule 18).
+        if record.value.is_none() {
+            record.version = record.version.max(records.latest_time);
+        }
         let image = AfterImage { key: key.clone(), record: record.clone() };
         self.contents_bytes += contents_bytes(&image);
         let number = self.next();

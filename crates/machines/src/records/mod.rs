@@ -27,7 +27,8 @@ use std::collections::BTreeSet;
 use leaseflow_protocol::expiry::deadline_of;
 use leaseflow_protocol::id::split_date;
 use leaseflow_protocol::store::{RecordRequest, Traces};
-use leaseflow_protocol::{AfterImage, Extras, FencingToken, Key, Record, Space, Tenure};
+use leaseflow_protocol::time::FIRST_TIME;
+use leaseflow_protocol::{AfterImage, Extras, FencingToken, Key, Record, Space, Tenure, Version};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -78,6 +79,9 @@ pub struct Records {
     /// Above the token of any record that may become a tombstone without a further after-image.
     #[serde(rename = "floor_wanted")]
     low_water_wanted: FencingToken,
+    /// The latest [time](leaseflow_protocol::time) of any after-image, which outlasts its row.
+    #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
+    latest_time: Version,
     /// A guess at how many tombstones have been made: now, and by the last two rises of the low-water mark.
     valueless_images: [u64; 3],
     ids_forgotten_before_ms: u64,
@@ -170,6 +174,7 @@ impl Records {
         self.retired |= &former.retired;
         self.drop_retired();
         self.low_water_mark = self.low_water_mark.max(former.low_water_mark);
+        self.latest_time = self.latest_time.max(former.latest_time);
         self.low_water_wanted = self.low_water_wanted.max(former.low_water_wanted);
         self.ids_forgotten_before_ms =
             self.ids_forgotten_before_ms.max(former.ids_forgotten_before_ms);
@@ -227,6 +232,14 @@ impl Records {
         record.token < self.low_water_mark && (is_tombstone() || self.is_forgotten(key, record))
     }
 
+    /// Notes the version of an after-image that is about to be merged, as [`Self::admit`] does the rest.
+    #[inline]
+    pub fn admit_version(&mut self, version: Version) {
+        if version >= FIRST_TIME {
+            self.latest_time = self.latest_time.max(version);
+        }
+    }
+
     /// Notes an after-image that is about to be merged, and says whether it may create a record.
     /// [`Self::apply`] calls it. It is for a caller that merges them without decoding them.
     pub fn admit(
@@ -245,6 +258,7 @@ impl Records {
     }
 
     fn write(&mut self, sink: &mut impl Sink, AfterImage { key, record }: &AfterImage) {
+        self.admit_version(record.version);
         let expires = deadline_of(key.space(), record.value.as_deref()).is_some();
         sink.merge_record(
             key,

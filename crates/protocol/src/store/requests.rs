@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{Incarnation, Shard, Succession, Traces, bounded};
 use crate::access::{TokenHash, TokenList};
 use crate::admin::KeyPage;
+use crate::archive::{ArchiveRequest, Progress, Uploaded};
 use crate::limits::KEY_BYTES_MAX;
 use crate::membership::{
     Changes, Deployment, DeploymentId, Heartbeat, Note, Profile, Renewal, SnapshotStatus, View,
@@ -140,6 +141,8 @@ pub enum MetaRequest {
         /// The store node whose disk is nearly full.
         node: String,
     },
+    /// About the archive.
+    Archive(ArchiveRequest),
 }
 
 impl Request {
@@ -162,6 +165,7 @@ impl MetaRequest {
         match self {
             Self::ReportFull { .. } => ClusterVersion::FULL_DISKS,
             Self::AdvanceExpiry { .. } => ClusterVersion::EXPIRY,
+            Self::Archive(_) => ClusterVersion::ARCHIVE,
             Self::Heartbeat(_) => ClusterVersion::HEARTBEATS,
             Self::RaiseVersionFloor { .. } => ClusterVersion::BASE,
             _ => ClusterVersion::UNVERSIONED,
@@ -442,6 +446,15 @@ pub enum Reply {
     Refused(Problem),
     /// The token that the request was made by is no longer good.
     Revoked,
+    /// How the archive stands.
+    Archive(Box<Progress>),
+    /// How one tenure's uploads stand.
+    Archived {
+        /// The archive's clock.
+        clock_ms: u64,
+        /// What the store has been told.
+        uploaded: Uploaded,
+    },
 }
 
 impl Reply {

@@ -45,6 +45,7 @@ struct Slice {
 
 struct Image {
     key: Key,
+    version: Version,
     token: FencingToken,
     has_value: bool,
     expires: bool,
@@ -130,7 +131,14 @@ impl Slice {
         self.bytes.extend_from_slice(&after_key[..after_key.len() - rest.len()]);
         let operand = start..self.bytes.len();
         let expires = deadline_of(key.space(), value).is_some();
-        self.images.push(Image { key, token, has_value: value.is_some(), expires, operand });
+        self.images.push(Image {
+            key,
+            version,
+            token,
+            has_value: value.is_some(),
+            expires,
+            operand,
+        });
         Some(rest)
     }
 }
@@ -149,7 +157,8 @@ impl Applier {
             return Some(Ok(Outcome::KeyRange(Box::new(key_range.clone()))));
         }
         let mut grants = self.leader.as_mut().map(|leader| &mut leader.grants);
-        for Image { key, token, has_value, expires, operand } in &*images {
+        for Image { key, version, token, has_value, expires, operand } in &*images {
+            records.admit_version(*version);
             let may_create = records.admit(key, *token, *has_value, *expires);
             bytes[operand.start] = may_create.into();
             grants.iter_mut().for_each(|grants| grants.handle_merged(key, *token, may_create));

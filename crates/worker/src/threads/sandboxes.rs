@@ -117,6 +117,10 @@ impl Runner for Loaded {
         self.code.as_ref().map(|(sandbox, _)| (self.deployment, sandbox.stack()))
     }
 
+    fn deployment(&self) -> Option<DeploymentId> {
+        Some(self.deployment)
+    }
+
     fn report(&mut self, failure: Failure) {
         self.failures.record(&failure);
     }

@@ -3,6 +3,7 @@
 //! A part of the world keeps its state in a module of its own, which knows nothing of the whole.
 //! What touches several parts is here.
 
+mod archiving;
 mod backups;
 mod clients;
 mod failovers;
@@ -47,6 +48,8 @@ impl World {
                 Event::Strand { giver, claimer, shard, until_us } => {
                     self.strand(giver, claimer, shard, until_us);
                 }
+                Event::Upload(upload) => self.land_upload(&upload)?,
+                Event::WriteCuts => self.write_cuts()?,
                 Event::Backup(backup) => self.back_up(backup)?,
             }
         }

@@ -145,6 +145,7 @@ impl World {
                     }
                 }
                 Input::LeaderEpoch(shard, epoch) => process.store.handle_epoch(shard, epoch),
+                Input::Uploaded(id, succeeded) => engine.handle_uploaded(now_ms, id, succeeded),
                 Input::Executed(executed) => engine.handle_executed(now_ms, executed),
             }
         }
@@ -154,6 +155,8 @@ impl World {
         let (engine, _) = self.workers[index].engine_and_tasks();
         let actions: Vec<Action> = engine.poll_actions(now_ms).collect();
         let timeout_us = now_us + engine.poll_timeout().saturating_sub(now_ms).max(1) * MS;
+        let uploads: Vec<_> = std::iter::from_fn(|| engine.poll_upload()).collect();
+        uploads.into_iter().for_each(|upload| self.begin_upload(index, upload));
         self.poll_by(index, timeout_us);
         actions.into_iter().try_for_each(|action| self.perform(index, action))?;
         self.call_store(index)

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::mem;
 
 use leaseflow_protocol::collection::{Misuse, SortKey, is_collection};
+use leaseflow_protocol::feed::Edit;
 use leaseflow_protocol::limits::{WORKFLOW_ENTRY_WRITES_MAX, WORKFLOW_PAGES_MAX};
 use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::workflow::{SortedCall, Stop};
@@ -115,9 +116,15 @@ impl Collections {
     pub(crate) fn flush(&mut self, keys: &mut Transaction<'_>) -> Result<(), Stop> {
         let mut has_missed = false;
         for (name, updates) in mem::take(&mut self.pending) {
-            let mut tree = self.tree(keys, &name);
-            update::apply(&mut tree, &Vec::from_iter(updates))?;
+            keys.begin_change(&name);
+            let (mut tree, updates) = (self.tree(keys, &name), Vec::from_iter(updates));
+            update::apply(&mut tree, &updates)?;
             has_missed |= tree.has_missed;
+            let edit = |(key, value): (SortKey, _)| Edit::SetEntry {
+                sort_key: key.to_json().into(),
+                value,
+            };
+            keys.end_change(&name, || updates.into_iter().map(edit));
         }
         if has_missed { Err(Stop) } else { Ok(()) }
     }

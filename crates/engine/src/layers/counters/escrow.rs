@@ -2,6 +2,7 @@
 
 use std::cell::OnceCell;
 
+use leaseflow_protocol::feed::Edit;
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::workflow::{NotACounter, Stop, count_of};
 use leaseflow_protocol::{Key, Space, Value};
@@ -45,7 +46,9 @@ pub(crate) fn merge(keys: &mut Transaction<'_>, key: &str) -> Result<Option<Valu
     // One escrow may be this run's own doing, over and over.
     keys.chores += usize::from(split.owners.len() > 1);
     let total = Some(split.total(drain(keys, &split.escrows(key))?));
+    keys.begin_change(key);
     keys.write(Space::User, key, total.clone());
+    keys.end_change(key, || None);
     Ok(total)
 }
 
@@ -113,6 +116,18 @@ impl<'a> Counters<'a> {
 
     /// Changes a counter by up to `change` without taking it below zero, and gives the change made.
     pub(crate) fn count(
+        &self,
+        keys: &mut Transaction<'_>,
+        key: &str,
+        change: i128,
+    ) -> Result<Result<i128, NotACounter>, Stop> {
+        keys.begin_change(key);
+        let made = self.count_unexplained(keys, key, change)?;
+        keys.end_change(key, || made.as_ref().ok().filter(|it| **it != 0).map(|it| Edit::Add(*it)));
+        Ok(made)
+    }
+
+    fn count_unexplained(
         &self,
         keys: &mut Transaction<'_>,
         key: &str,

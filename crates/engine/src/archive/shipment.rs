@@ -1,0 +1,165 @@
+//! One tenure's segments, from their first entry until the store knows that they are uploaded.
+//!
+//! A segment is uploaded only when it is complete. So whoever uploads it, however late or often,
+//! uploads the same transactions.
+
+use std::collections::BTreeMap;
+
+use leaseflow_protocol::archive::{Report, Uploaded};
+use leaseflow_protocol::feed::Transaction;
+use leaseflow_protocol::store::Sequence;
+use leaseflow_protocol::time::{Archiving, Tick, Timeline};
+use leaseflow_protocol::{Tenure, Value};
+
+use super::transcript::Mark;
+use crate::entry::Entry;
+
+const UPLOADS_AT_ONCE_MAX: usize = 8;
+const RETRY_PAUSE_MS: u64 = 250;
+
+/// Names a segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct UploadId {
+    /// Where it belongs.
+    pub timeline: Timeline,
+    /// Which transactions it has,
+    pub tick: Tick,
+    /// and whose.
+    pub tenure: Tenure,
+}
+
+/// A segment for the shell to put in the archive. It must then call `Engine::handle_uploaded`.
+#[derive(Debug)]
+pub struct Upload {
+    /// Which.
+    pub id: UploadId,
+    /// Where to.
+    pub archive: Archiving,
+    entries: Vec<Value>,
+}
+
+impl Upload {
+    /// Its transactions, an entry's at a time. This is work for another thread than the engine's.
+    pub fn transactions(&self) -> impl Iterator<Item = Vec<Transaction>> {
+        let read = |entry: &Value| {
+            let (entry, marks) = Entry::decode_with_marks(entry)?;
+            let (mut images, mut transactions) = (entry.into_images(), Vec::new());
+            for mark in Mark::decode_all(marks)?.iter().filter(|it| it.tick() == self.id.tick) {
+                mark.read(&mut images, &mut transactions)?;
+            }
+            Some(transactions)
+        };
+        self.entries.iter().map(move |it| read(it).expect("a transcript fits its after-images"))
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Waiting { until_ms: u64 },
+    Uploading,
+    Uploaded,
+}
+
+struct Segment {
+    first: Sequence,
+    last: Sequence,
+    entries: Vec<Value>,
+    is_late: bool,
+    state: State,
+}
+
+pub(super) struct Shipment {
+    pub archive: Archiving,
+    tenure: Tenure,
+    segments: BTreeMap<Tick, Segment>,
+    /// Of the entries that are not uploaded.
+    pub bytes: usize,
+    /// The segments through this tick are durable, and will take no more entries.
+    pub complete: Option<Tick>,
+    /// What the store has acknowledged.
+    pub known: Uploaded,
+}
+
+impl Shipment {
+    pub(super) fn new(archive: Archiving, tenure: Tenure) -> Self {
+        let (segments, bytes, complete, known) = Default::default();
+        Self { archive, tenure, segments, bytes, complete, known }
+    }
+
+    /// Notes a part of `entry`. Entries must come in order.
+    pub(super) fn add(&mut self, (tick, is_late): (Tick, bool), sequence: Sequence, entry: &Value) {
+        let segment = self.segments.entry(tick).or_insert_with(|| Segment {
+            first: sequence,
+            last: Sequence::default(),
+            entries: Vec::new(),
+            is_late,
+            state: State::Waiting { until_ms: 0 },
+        });
+        segment.is_late |= is_late;
+        if std::mem::replace(&mut segment.last, sequence) < sequence {
+            segment.entries.push(entry.clone());
+            self.bytes += entry.len();
+        }
+    }
+
+    /// The tick of the oldest segment that the store does not know to be uploaded.
+    pub(super) fn oldest(&self) -> Option<Tick> {
+        self.segments.keys().next().copied()
+    }
+
+    /// The first entry that another worker would need, if this tenure ended now.
+    pub(super) fn first_needed(&self) -> Option<Sequence> {
+        let unexposed = self.segments.range(self.known.exposed.map_or(Tick(0), Tick::next)..);
+        unexposed.map(|(_, segment)| segment.first).min()
+    }
+
+    pub(super) fn poll_upload(&mut self, now_ms: u64) -> Option<Upload> {
+        let left = self.segments.range_mut(..=self.complete?);
+        let (&tick, segment) = left
+            .filter(|(_, segment)| segment.state != State::Uploaded)
+            .take(UPLOADS_AT_ONCE_MAX)
+            .find(
+                |(_, it)| matches!(it.state, State::Waiting { until_ms } if until_ms <= now_ms),
+            )?;
+        segment.state = State::Uploading;
+        let id = UploadId { timeline: self.archive.timeline, tick, tenure: self.tenure };
+        Some(Upload { id, archive: self.archive.clone(), entries: segment.entries.clone() })
+    }
+
+    pub(super) fn handle_uploaded(&mut self, id: UploadId, succeeded: bool, now_ms: u64) {
+        let is_own = (id.timeline, id.tenure) == (self.archive.timeline, self.tenure);
+        let Some(segment) = self.segments.get_mut(&id.tick).filter(|_| is_own) else { return };
+        if succeeded {
+            segment.state = State::Uploaded;
+            self.bytes -= segment.entries.drain(..).map(|entry| entry.len()).sum::<usize>();
+        } else if segment.state == State::Uploading {
+            segment.state = State::Waiting { until_ms: now_ms + RETRY_PAUSE_MS };
+        }
+    }
+
+    /// The last tick that is complete and uploaded, as all before it are.
+    pub(super) fn closed(&self) -> Option<Tick> {
+        let missing = self.segments.iter().find(|(_, segment)| segment.state != State::Uploaded);
+        self.complete.min(Some(missing.map_or(Tick(u64::MAX), |(tick, _)| tick.previous())))
+    }
+
+    pub(super) fn report(&self, tick: Tick, exposed: Option<Tick>) -> Report {
+        let closed = self.closed();
+        let segments = self.segments.iter().take_while(|(tick, _)| Some(**tick) <= closed);
+        Report {
+            timeline: self.archive.timeline,
+            tenure: self.tenure,
+            tick,
+            uploaded: Uploaded { closed, exposed },
+            segments: segments.map(|(tick, segment)| (*tick, segment.is_late)).collect(),
+        }
+    }
+
+    pub(super) fn handle_reply(&mut self, Uploaded { closed, exposed }: Uploaded) {
+        self.known.closed = self.known.closed.max(closed);
+        self.known.exposed = self.known.exposed.max(exposed);
+        while let Some(done) = self.segments.first_entry().filter(|it| Some(*it.key()) <= closed) {
+            self.bytes -= done.remove().entries.iter().map(|entry| entry.len()).sum::<usize>();
+        }
+    }
+}

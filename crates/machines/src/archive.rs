@@ -1,0 +1,272 @@
+//! Resolving [cuts](leaseflow_protocol::archive): which ticks every tenure has uploaded.
+//!
+//! - Every tenure is *owing* from its beginning until its journal's tail is uploaded, and no tick is
+//!   resolved before all that are owing have closed it (rule 20).
+//! - A timeline's first cut is after every transaction that was not timed for it.
+//! - Whatever may have lost a transaction ends the timeline, and is remembered as a gap.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use leaseflow_protocol::Tenure;
+use leaseflow_protocol::archive::{Cut, Gap, Progress, Report, Setting, Status, Uploaded};
+use leaseflow_protocol::time::{Archiving, TICK_MS, Tick, Timeline};
+use serde::{Deserialize, Serialize};
+
+/// Cuts that may wait to be written: twenty minutes' worth.
+const PENDING_MAX: usize = 2400;
+const CUTS_PER_REPLY_MAX: usize = 32;
+const GAPS_MAX: usize = 64;
+/// A tenure that is so many ticks behind is said to be waited for.
+const LAGGING_TICKS: u64 = 6;
+
+/// The wall clock, and the membership service's logical one.
+#[derive(Clone, Copy)]
+pub(crate) struct Now {
+    pub wall_ms: u64,
+    pub uptime_ms: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Archive {
+    pub owner: String,
+    pub settings: u64,
+    /// What the archive's clock is ahead of the logical one.
+    lead_ms: u64,
+    timeline: Timeline,
+    running: Option<Running>,
+    /// Retired tenures whose journals are yet to be uploaded and trimmed.
+    pub untrimmed: BTreeSet<Tenure>,
+    /// What is known of the latest archive, even once it is off.
+    span: Span,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Span {
+    url: String,
+    earliest_ms: Option<u64>,
+    latest_ms: Option<u64>,
+    /// By the logical clock: when the latest cut was, or else when the archive was started.
+    covered_ms: u64,
+    gaps: Vec<Gap>,
+}
+
+/// One timeline.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Running {
+    keep_ms: u64,
+    owing: BTreeMap<Tenure, Uploaded>,
+    /// The tick of its first cut, once every tenure has heard of it.
+    first: Option<Tick>,
+    /// The first tick that has yet to end.
+    open: Tick,
+    pending: BTreeMap<Tick, Cut>,
+    /// The last cut in the archive, and its time.
+    written: Option<(Tick, u64)>,
+    has_base: bool,
+    scanned_keys: Option<u64>,
+}
+
+impl Archive {
+    pub(crate) fn clock_ms(&self, now: Now) -> u64 {
+        // There is always a tick before the present one.
+        (now.uptime_ms + TICK_MS).saturating_add(self.lead_ms)
+    }
+
+    pub(crate) fn archiving(&self, now: Now) -> Option<Archiving> {
+        self.running.as_ref().map(|_| Archiving {
+            url: self.span.url.clone(),
+            owner: self.owner.clone(),
+            timeline: self.timeline,
+            clock_ms: self.clock_ms(now),
+        })
+    }
+
+    pub(crate) fn is_in(&self, timeline: Timeline) -> bool {
+        self.running.is_some() && self.timeline == timeline
+    }
+
+    pub(crate) fn skip(&mut self, skipped_ms: u64) {
+        self.lead_ms = self.lead_ms.saturating_add(skipped_ms);
+    }
+
+    pub(crate) fn set(
+        &mut self,
+        setting: Option<Setting>,
+        after: Timeline,
+        members: Vec<Tenure>,
+        now: Now,
+    ) {
+        self.settings += 1;
+        let Some(Setting { url, keep_ms }) = setting else {
+            self.note_gap("the archive was stopped");
+            self.running = None;
+            return;
+        };
+        match &mut self.running {
+            Some(running) if url == self.span.url => return running.keep_ms = keep_ms,
+            None if url == self.span.url && after > Timeline::default() => {}
+            _ => self.span = Span { url, ..Span::default() },
+        }
+        (self.timeline, self.span.covered_ms) = (self.timeline.max(after), now.uptime_ms);
+        self.begin_timeline(keep_ms, members, now);
+    }
+
+    fn begin_timeline(&mut self, keep_ms: u64, members: Vec<Tenure>, now: Now) {
+        self.timeline = Timeline(now.wall_ms.max(self.timeline.0.saturating_add(1)));
+        let owing = members.into_iter().map(|tenure| (tenure, Uploaded::default())).collect();
+        self.running = Some(Running { keep_ms, owing, ..Running::default() });
+    }
+
+    /// Says whether there was one.
+    pub(crate) fn break_timeline(&mut self, reason: &str, members: Vec<Tenure>, now: Now) -> bool {
+        let Some(Running { keep_ms, .. }) = self.running else { return false };
+        self.note_gap(reason);
+        self.begin_timeline(keep_ms, members, now);
+        true
+    }
+
+    fn note_gap(&mut self, reason: &str) {
+        let Span { latest_ms: Some(from_ms), gaps, .. } = &mut self.span else { return };
+        if gaps.last().is_none_or(|gap| gap.to_ms.is_some()) {
+            gaps.push(Gap { from_ms: *from_ms, to_ms: None, reason: reason.to_owned() });
+        }
+        if gaps.len() > GAPS_MAX {
+            gaps[1].from_ms = gaps[0].from_ms;
+            gaps[1].reason = "several gaps, with times between them that can be restored".into();
+            gaps.remove(0);
+        }
+    }
+
+    /// A new tenure starts from a view whose clock is at least this far on.
+    pub(crate) fn begin(&mut self, tenure: Tenure, now: Now) {
+        let closed = Some(Tick::at(self.clock_ms(now)).previous());
+        if let Some(running) = &mut self.running {
+            running.owing.insert(tenure, Uploaded { closed, exposed: None });
+        }
+    }
+
+    /// Says whether some of its transactions were only in its memory.
+    pub(crate) fn retire(&mut self, tenure: Tenure) -> bool {
+        let Some(running) = &mut self.running else { return false };
+        let Uploaded { closed, exposed } = running.owing.get(&tenure).copied().unwrap_or_default();
+        if closed.is_some() {
+            self.untrimmed.insert(tenure);
+        } else {
+            // The first cut is yet to be chosen, and will be after all that it did.
+            running.owing.remove(&tenure);
+        }
+        closed.is_some() && exposed > closed
+    }
+
+    pub(crate) fn trimmed(&mut self, tenure: Tenure) {
+        if self.running.as_ref().is_none_or(|running| !running.owing.contains_key(&tenure)) {
+            self.untrimmed.remove(&tenure);
+        }
+    }
+
+    /// Ends the ticks that the clock has passed. `present` is what a cut made now would say.
+    pub(crate) fn advance(&mut self, now: Now, present: &Cut) {
+        let clock_ms = self.clock_ms(now);
+        let (Some(running), tick) = (&mut self.running, Tick::at(clock_ms)) else { return };
+        if running.first.is_none() {
+            if running.owing.values().any(|uploaded| uploaded.closed.is_none()) {
+                return;
+            }
+            (running.first, running.open) = (Some(tick.next()), tick.next());
+        }
+        while running.open < tick {
+            let cut = running.pending.entry(running.open).or_default();
+            cut.unix_ms = now.wall_ms.saturating_sub(clock_ms - running.open.end_ms());
+            (cut.deployment, cut.id_window) = (present.deployment, present.id_window);
+            running.open = running.open.next();
+        }
+    }
+
+    pub(crate) fn is_overdue(&self) -> bool {
+        self.running.as_ref().is_some_and(|running| running.pending.len() > PENDING_MAX)
+    }
+
+    /// Gives how the tenure then stands, unless it owes nothing more.
+    pub(crate) fn report(&mut self, report: &Report, now: Now) -> Option<Uploaded> {
+        let running = self.running.as_mut().filter(|_| self.timeline == report.timeline)?;
+        let known = running.owing.get_mut(&report.tenure)?;
+        for &(tick, is_late) in &report.segments {
+            if Some(tick) > known.closed && running.first.is_some_and(|first| tick > first) {
+                running.pending.entry(tick).or_default().tenures.insert(report.tenure);
+                if is_late {
+                    running.pending.range_mut(tick..).for_each(|(_, it)| it.unix_ms = now.wall_ms);
+                }
+            }
+        }
+        known.closed = known.closed.max(report.uploaded.closed);
+        // Once it is retired, somebody may be counting on its journal.
+        if !self.untrimmed.contains(&report.tenure) {
+            known.exposed = known.exposed.max(report.uploaded.exposed);
+        }
+        if known.closed == Some(Tick(u64::MAX)) {
+            running.owing.remove(&report.tenure);
+        }
+        running.owing.get(&report.tenure).copied()
+    }
+
+    pub(crate) fn written(&mut self, through: Tick) {
+        let Some(running) = &mut self.running else { return };
+        while let Some(entry) = running.pending.first_entry().filter(|it| *it.key() <= through) {
+            running.written = Some((*entry.key(), entry.remove().unix_ms));
+        }
+        if let Some((tick, unix_ms)) = running.written.filter(|_| running.has_base) {
+            self.span.latest_ms = Some(unix_ms);
+            self.span.covered_ms = tick.previous().end_ms().saturating_sub(self.lead_ms);
+        }
+    }
+
+    pub(crate) fn scanned(&mut self, keys: Option<u64>) {
+        self.running.iter_mut().for_each(|running| running.scanned_keys = keys);
+    }
+
+    pub(crate) fn restorable(&mut self, from_ms: u64, earliest_ms: u64) {
+        self.scanned(None);
+        self.running.iter_mut().for_each(|running| running.has_base = true);
+        let Span { gaps, .. } = &mut self.span;
+        gaps.iter_mut().for_each(|gap| gap.to_ms = gap.to_ms.or(Some(from_ms)));
+        gaps.retain(|gap| gap.to_ms > Some(earliest_ms));
+        self.span.earliest_ms = Some(earliest_ms);
+        self.written(Tick::default());
+    }
+
+    /// Those that hold the next cut up.
+    pub(crate) fn lagging(&self, now: Now) -> impl Iterator<Item = Tenure> {
+        let due = Tick(Tick::at(self.clock_ms(now)).0.saturating_sub(LAGGING_TICKS));
+        let owing = self.running.iter().flat_map(|running| &running.owing);
+        owing.filter(move |(_, it)| it.closed < Some(due)).map(|(tenure, _)| *tenure)
+    }
+
+    pub(crate) fn progress(&self, waiting_for: Vec<String>, now: Now) -> Progress {
+        let (running, span) = (self.running.as_ref(), &self.span);
+        Progress {
+            status: Status {
+                url: running.map(|_| span.url.clone()),
+                keep_ms: running.map(|running| running.keep_ms),
+                earliest_ms: span.earliest_ms,
+                latest_ms: span.latest_ms,
+                lag_ms: running.map(|_| now.uptime_ms.saturating_sub(span.covered_ms)),
+                scanned_keys: running.and_then(|running| running.scanned_keys),
+                gaps: span.gaps.clone(),
+                waiting_for,
+            },
+            settings: self.settings,
+            owner: self.owner.clone(),
+            archiving: self.archiving(now),
+            written: running.and_then(|running| running.written).map(|(tick, _)| tick),
+            resolved: running.map(Running::resolved).unwrap_or_default(),
+        }
+    }
+}
+
+impl Running {
+    fn resolved(&self) -> Vec<(Tick, Cut)> {
+        let is_closed = |tick: Tick| self.owing.values().all(|it| it.closed >= Some(tick));
+        let resolved = self.pending.range(..self.open).take_while(|(tick, _)| is_closed(**tick));
+        resolved.take(CUTS_PER_REPLY_MAX).map(|(tick, cut)| (*tick, cut.clone())).collect()
+    }
+}

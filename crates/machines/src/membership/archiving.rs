@@ -1,0 +1,110 @@
+//! The membership service's part in the [archive](crate::archive): it knows who may be committing.
+
+use leaseflow_protocol::Tenure;
+use leaseflow_protocol::archive::{ArchiveRequest, Cut, Report};
+use leaseflow_protocol::store::Reply;
+use leaseflow_protocol::time::Tick;
+
+use super::Membership;
+use crate::archive::Now;
+
+/// A store that has gone back may have records with times that its clock has yet to reach again.
+const SUCCESSION_SKIPS_MS: u64 = 3_600_000;
+const WENT_BACK: &str = "the store was restarted or restored, and may have lost commits";
+
+impl Membership {
+    pub(super) fn now(&self) -> Now {
+        Now { wall_ms: self.last_wall_ms, uptime_ms: self.clock_ms }
+    }
+
+    fn tenures(&self) -> Vec<Tenure> {
+        self.members.keys().copied().collect()
+    }
+
+    pub(crate) fn archive(&mut self, request: ArchiveRequest) -> Reply {
+        match request {
+            ArchiveRequest::Report(report) => return self.hear_report(&report),
+            ArchiveRequest::Break(timeline, reason) => {
+                if self.archive.is_in(timeline) {
+                    self.break_timeline(&reason);
+                }
+                return Reply::Done;
+            }
+            ArchiveRequest::Retire(tenure) => {
+                self.retire(tenure);
+                let is_gone = !self.members.contains_key(&tenure);
+                self.revision += u64::from(is_gone && self.archive.untrimmed.insert(tenure));
+                return Reply::Done;
+            }
+            ArchiveRequest::Trimmed(tenure) => {
+                self.archive.trimmed(tenure);
+                self.revision += 1;
+                return Reply::Done;
+            }
+            ArchiveRequest::Name(name) if self.archive.owner.is_empty() => {
+                self.archive.owner = name
+            }
+            ArchiveRequest::Set { setting, after, seen, .. } if seen == self.archive.settings => {
+                self.archive.set(setting, after, self.tenures(), self.now());
+                self.revision += 1;
+            }
+            ArchiveRequest::Scanned(timeline, keys) if self.archive.is_in(timeline) => {
+                self.archive.scanned(Some(keys));
+            }
+            ArchiveRequest::Written(timeline, through) if self.archive.is_in(timeline) => {
+                self.archive.written(through);
+            }
+            ArchiveRequest::Restorable { timeline, from_ms, earliest_ms }
+                if self.archive.is_in(timeline) =>
+            {
+                self.archive.restorable(from_ms, earliest_ms);
+            }
+            _ => {}
+        }
+        self.archive_progress()
+    }
+
+    pub(crate) fn archive_progress(&self) -> Reply {
+        let name_of = |tenure: Tenure| match self.members.get(&tenure) {
+            Some(state) => state.member.profile.name.clone(),
+            None => format!("{tenure}, which has ended"),
+        };
+        let waiting_for = self.archive.lagging(self.now()).map(name_of).collect();
+        Reply::Archive(Box::new(self.archive.progress(waiting_for, self.now())))
+    }
+
+    fn hear_report(&mut self, report: &Report) -> Reply {
+        let clock_ms = self.archive.clock_ms(self.now());
+        if self.archive.is_in(report.timeline) && report.tick > Tick::at(clock_ms).next() {
+            self.archive.skip(report.tick.end_ms() - clock_ms);
+            self.break_timeline(WENT_BACK);
+        }
+        let uploaded = self.archive.report(report, self.now());
+        uploaded.map_or(Reply::Done, |uploaded| Reply::Archived { clock_ms, uploaded })
+    }
+
+    fn break_timeline(&mut self, reason: &str) {
+        self.revision += u64::from(self.archive.break_timeline(reason, self.tenures(), self.now()));
+    }
+
+    pub(super) fn advance_archive(&mut self) {
+        let (deployment, id_window) = (self.deployment, self.horizon.window);
+        self.archive.advance(self.now(), &Cut { deployment, id_window, ..Cut::default() });
+        if self.archive.is_overdue() {
+            self.break_timeline("no cut could be written for 20 minutes");
+        }
+    }
+
+    pub(super) fn retire_from_archive(&mut self, tenure: Tenure, name: &str) {
+        if self.archive.retire(tenure) {
+            self.break_timeline(&format!("{name} ended before it could upload its commits"));
+        }
+    }
+
+    pub(super) fn succeed_in_archive(&mut self) {
+        if self.archive.settings > 0 {
+            self.archive.skip(SUCCESSION_SKIPS_MS);
+            self.break_timeline(WENT_BACK);
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! The archive, as far as the store knows of it: which cuts are complete, and which are written.
+//!
+//! Each tenure uploads its own transactions of each [`Tick`] as one *segment*, and [reports](Report)
+//! that. A tick that all have reported is *resolved*. The oldest worker then writes its [`Cut`],
+//! which names its segments. Whatever breaks the run of cuts leaves a [`Gap`], and begins a new
+//! [`Timeline`].
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::access::TokenHash;
+use crate::membership::DeploymentId;
+use crate::time::{Archiving, Tick, Timeline};
+use crate::{IdWindow, Tenure};
+
+/// A request about the archive. One that names a timeline changes nothing in any other.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ArchiveRequest {
+    /// → `Reply::Archive`, as do all that name no other reply
+    Status,
+    /// Gives the cluster this name as an [owner](Archiving::owner), unless it has one.
+    Name(String),
+    /// Turns it on, or changes how long it keeps things, or turns it off.
+    Set {
+        /// `None` for off.
+        setting: Option<Setting>,
+        /// The latest timeline that the archive has already.
+        after: Timeline,
+        /// [`Progress::settings`], as the caller saw it. If it has risen, nothing changes.
+        seen: u64,
+        /// The token that asked. If it is off the list, nothing changes. → `Reply::Revoked`
+        by: Option<TokenHash>,
+    },
+    /// → `Reply::Archived`, or `Reply::Done` if the tenure owes that timeline nothing
+    Report(Report),
+    /// Says that some transactions can never be uploaded, and why. → `Reply::Done`
+    Break(Timeline, String),
+    /// As `MetaRequest::Retire`, for a tenure whose journal is left untrimmed. → `Reply::Done`
+    Retire(Tenure),
+    /// Says that such a journal is now trimmed. → `Reply::Done`
+    Trimmed(Tenure),
+    /// Says that the cuts through this one are in the archive.
+    Written(Timeline, Tick),
+    /// Says how many keys the next base has so far.
+    Scanned(Timeline, u64),
+    /// Says that the timeline has a base.
+    Restorable {
+        /// Which.
+        timeline: Timeline,
+        /// Its first cut that can be restored, in Unix milliseconds.
+        from_ms: u64,
+        /// The same for the whole archive.
+        earliest_ms: u64,
+    },
+}
+
+/// What an operator chooses.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct Setting {
+    /// `file:///a/shared/folder` or `s3://bucket/prefix`.
+    pub url: String,
+    /// How far back a restore can go.
+    pub keep_ms: u64,
+}
+
+/// How far one tenure's uploads have got. All of it only rises, so reports may come in any order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Uploaded {
+    /// All that it will ever commit up to the end of this tick is durable, and in the archive.
+    pub closed: Option<Tick>,
+    /// It may trim what it committed up to here, uploaded or not, so its end would leave a gap.
+    pub exposed: Option<Tick>,
+}
+
+/// From a tenure, or from whoever uploads the tail of one that is retired.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// Where it uploads to.
+    pub timeline: Timeline,
+    /// Whose transactions.
+    pub tenure: Tenure,
+    /// The tick that its clock is in.
+    pub tick: Tick,
+    /// What it has done, and would like to expose.
+    pub uploaded: Uploaded,
+    /// The closed ticks that have segments, each with whether it was left well after its end.
+    pub segments: Vec<(Tick, bool)>,
+}
+
+/// A consistent state: the cut before, and the segments of one more tick.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    /// By the store's wall clock. No transaction in it began later.
+    pub unix_ms: u64,
+    /// Those that have segments.
+    pub tenures: BTreeSet<Tenure>,
+    /// The one that was current.
+    pub deployment: DeploymentId,
+    /// Its horizon is past every id that had been forgotten.
+    pub id_window: IdWindow,
+}
+
+/// A time that cannot be restored to, and of which the feed may lack commits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Gap {
+    /// The last cut before it, in Unix milliseconds.
+    pub from_ms: u64,
+    /// The first that can be restored after it, once there is one.
+    pub to_ms: Option<u64>,
+    /// For people.
+    pub reason: String,
+}
+
+/// What `GET /v1/archive` gives. Times are in Unix milliseconds, by the store's clock.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Status {
+    /// `None` while it is off.
+    pub url: Option<String>,
+    /// How far back it keeps things.
+    pub keep_ms: Option<u64>,
+    /// The first cut that can be restored.
+    pub earliest_ms: Option<u64>,
+    /// The last.
+    pub latest_ms: Option<u64>,
+    /// How long ago that was, or else how long ago the archive was started.
+    pub lag_ms: Option<u64>,
+    /// How many keys the next base has so far, while one is being made.
+    pub scanned_keys: Option<u64>,
+    /// The latest few, oldest first.
+    pub gaps: Vec<Gap>,
+    /// The workers whose uploads the next cut has been waiting for.
+    pub waiting_for: Vec<String>,
+}
+
+/// All that the store knows of the archive.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Progress {
+    /// For operators.
+    pub status: Status,
+    /// How often the setting has been changed.
+    pub settings: u64,
+    /// Empty until the cluster has been [named](ArchiveRequest::Name).
+    pub owner: String,
+    /// `None` while it is off.
+    pub archiving: Option<Archiving>,
+    /// The timeline's last cut that is in the archive.
+    pub written: Option<Tick>,
+    /// The next few after that, if they are resolved.
+    pub resolved: Vec<(Tick, Cut)>,
+}
+
+crate::self_describing!(Progress);
+
+impl Archiving {
+    /// No transaction that had begun when this was made is in a later tick (rule 19).
+    pub fn tick_max(&self) -> Tick {
+        Tick::at(self.clock_ms).next()
+    }
+}

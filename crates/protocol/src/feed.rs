@@ -1,0 +1,97 @@
+//! Transactions as the archive keeps them: what they stored, and what that meant to a user.
+//!
+//! A restore replays the [`Write`]s. The change feed gives the [`Change`]s, in which escrows, pages,
+//! ids and queues never show. Most writes are their own change, and are kept only once.
+
+use serde::{Deserialize, Serialize};
+
+use crate::membership::DeploymentId;
+use crate::{Key, SnapshotEpoch, Value, Version};
+
+/// One change to a user's key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change {
+    /// The key, or the collection.
+    pub key: Key,
+    /// What was done to it.
+    pub edit: Edit,
+}
+
+impl Change {
+    /// About what it takes when it is encoded, and no less.
+    pub fn size_bytes(&self) -> usize {
+        let (name_bytes, value) = match &self.edit {
+            Edit::Set(value) => (0, value.as_ref()),
+            Edit::Add(_) => (0, None),
+            Edit::SetEntry { sort_key, value } => (sort_key.len(), value.as_ref()),
+        };
+        32 + self.key.encoded().len() + name_bytes + value.map_or(0, |value| value.len())
+    }
+}
+
+/// What a [`Change`] does. It is stored, so a new kind goes at the end.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Edit {
+    /// A put, or with `None` a delete. The value is as it is stored: JSON, perhaps with a deadline.
+    Set(Option<Value>),
+    /// A counter's change.
+    Add(i128),
+    /// A put in a collection, or with no value a delete.
+    SetEntry {
+        /// As JSON.
+        sort_key: Value,
+        /// As JSON.
+        value: Option<Value>,
+    },
+}
+
+/// What a [`Write`] is to a user.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Meaning {
+    /// Nothing, or what [`Transaction::explained`] says.
+    Hidden,
+    /// An [`Edit::Set`].
+    Set,
+    /// The outcome of the transaction's own id.
+    Outcome,
+}
+
+/// What a transaction left in one key, of any space.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Write {
+    /// Which.
+    pub key: Key,
+    /// As it is stored.
+    pub value: Option<Value>,
+    /// For the feed.
+    pub meaning: Meaning,
+}
+
+/// One transaction that wrote anything. That includes a run which aborted under an id.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transaction {
+    /// Its [time](crate::time). Those of one tenure that share a time keep their order.
+    pub time: Version,
+    /// The latest snapshot that it is after.
+    pub snapshot: SnapshotEpoch,
+    /// Its name and its code, if it is a workflow that committed.
+    pub workflow: Option<(Value, DeploymentId)>,
+    /// One for each key.
+    pub writes: Vec<Write>,
+    /// The changes that are not just one of the writes, in order. They come before those that are.
+    pub explained: Vec<Change>,
+}
+
+impl Transaction {
+    /// The id that it ran under.
+    pub fn id(&self) -> Option<&str> {
+        Some(self.writes.iter().find(|write| write.meaning == Meaning::Outcome)?.key.name())
+    }
+
+    /// Applied in order to the state before it, these give the state after it.
+    pub fn changes(&self) -> impl Iterator<Item = (&Key, Edit)> {
+        let sets = self.writes.iter().filter(|write| write.meaning == Meaning::Set);
+        let explained = self.explained.iter().map(|change| (&change.key, change.edit.clone()));
+        explained.chain(sets.map(|write| (&write.key, Edit::Set(write.value.clone()))))
+    }
+}

@@ -1,0 +1,119 @@
+//! An archive in memory, and a reader of it that judges each cut as it is written.
+//!
+//! The reader replays the transactions in the feed's order, once as a restore would, and once as
+//! a user of the feed would. Each run must have read what the replay has been through, so no cut has
+//! a transaction without one that it saw.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use leaseflow_engine::{Split, UploadId};
+use leaseflow_protocol::archive::Cut;
+use leaseflow_protocol::feed::{Edit, Transaction};
+use leaseflow_protocol::time::{Tick, Timeline};
+use leaseflow_protocol::workflow::count_of;
+use leaseflow_protocol::{Key, Space, Value};
+
+use crate::history::{Cell, History, Run, Writer};
+use crate::violation::{Checked, require, violated};
+
+#[derive(Default)]
+pub(crate) struct Archive {
+    pub(crate) segments: BTreeMap<UploadId, Vec<Transaction>>,
+    pub(crate) down_until_us: u64,
+    pub(crate) outage_chance: f64,
+    pub(crate) replay: Option<Replay>,
+}
+
+/// One timeline, from its base on.
+pub(crate) struct Replay {
+    pub(crate) timeline: Timeline,
+    /// The cut that the base follows, the first that it serves, and the last that is replayed.
+    pub(crate) after: Tick,
+    pub(crate) good_from: Tick,
+    pub(crate) reached: Tick,
+    pub(crate) stored: BTreeMap<Key, Option<Value>>,
+    /// Users' keys, by the feed's changes alone, from `good_from` on.
+    pub(crate) fed: Option<BTreeMap<Key, Value>>,
+    pub(crate) seen: BTreeSet<Value>,
+    pub(crate) written: BTreeSet<(Key, Tick)>,
+}
+
+impl Archive {
+    pub(crate) fn put(&mut self, id: UploadId, transactions: Vec<Transaction>) -> Checked {
+        let first = self.segments.entry(id).or_insert_with(|| transactions.clone());
+        let is_read = |it: &Replay| it.timeline == id.timeline && it.after < id.tick;
+        let is_same = *first == transactions || !self.replay.as_ref().is_some_and(is_read);
+        require!(is_same, Cut, "{id:?} was {first:?}, and is now {transactions:?}");
+        *first = transactions;
+        Ok(())
+    }
+
+    /// Gives how many transactions it had.
+    pub(crate) fn replay(&mut self, tick: Tick, cut: &Cut, history: &History) -> Checked<u64> {
+        let replay = self.replay.as_mut().expect("it has a base");
+        require!(tick == replay.reached.next(), Cut, "cut {tick} follows {}", replay.reached);
+        let mut transactions = Vec::new();
+        for &tenure in &cut.tenures {
+            let id = UploadId { timeline: replay.timeline, tick, tenure };
+            let Some(segment) = self.segments.get(&id) else { violated!(Cut, "{id:?} is missing") };
+            transactions.extend(segment);
+        }
+        transactions.sort_by_key(|transaction| transaction.time);
+        transactions.iter().try_for_each(|it| replay.apply(it, tick, history))?;
+        replay.reached = tick;
+        if tick >= replay.good_from && (replay.fed.is_none() || !transactions.is_empty()) {
+            let restored = replay.users_keys();
+            let fed = replay.fed.get_or_insert_with(|| restored.clone());
+            let odd = fed.keys().chain(restored.keys()).find(|it| fed.get(it) != restored.get(it));
+            let odd = odd.map(|key| (key, fed.get(key), restored.get(key)));
+            require!(odd.is_none(), Cut, "at cut {tick}, the feed and a restore differ in {odd:?}");
+        }
+        Ok(transactions.len() as u64)
+    }
+}
+
+impl Replay {
+    fn apply(&mut self, transaction: &Transaction, tick: Tick, history: &History) -> Checked {
+        for write in &transaction.writes {
+            self.stored.insert(write.key.clone(), write.value.clone());
+            self.seen.extend(write.value.clone());
+            self.written.insert((write.key.clone(), tick));
+        }
+        let Some(fed) = &mut self.fed else { return Ok(()) };
+        let cell = transaction.writes.iter().find_map(|write| Cell::parse(write.value.as_ref()?));
+        if let Some(Cell { by: Writer::Run(run), .. }) = cell {
+            require!(transaction.workflow.is_some(), Cut, "run {run} is no workflow in the feed");
+            let Run { reads, writes, .. } = &history.runs[run];
+            for (key, read) in reads {
+                let held = fed.get(&Key::user(key));
+                // A later write of a key that it only read may be timed before it.
+                let is_overtaken = writes.iter().all(|(written, _)| written != key)
+                    && read.as_ref().is_none_or(|read| self.seen.contains(read));
+                require!(
+                    held == read.as_ref() || is_overtaken,
+                    Cut,
+                    "run {run} read {key} as {read:?}, not {held:?}"
+                );
+            }
+        }
+        for (key, edit) in transaction.changes() {
+            let count = count_of(fed.remove(key).as_deref());
+            let value = match (edit, count) {
+                (Edit::Set(value), _) => value,
+                (Edit::Add(change), Ok(count)) => Some((count + change).to_string().into()),
+                (edit, _) => violated!(Cut, "the feed does {edit:?} to {key:?}"),
+            };
+            fed.extend(value.map(|value| (key.clone(), value)));
+        }
+        Ok(())
+    }
+
+    fn users_keys(&self) -> BTreeMap<Key, Value> {
+        let total = |key: &Key, value: &Value| {
+            let Some(split) = Split::decode(value) else { return value.clone() };
+            split.total(split.escrows(key.name()).iter().map(|it| self.stored.get(it)?.clone()))
+        };
+        let users = self.stored.iter().filter(|(key, _)| key.space() == Space::User);
+        users.filter_map(|(key, value)| Some((key.clone(), total(key, value.as_ref()?)))).collect()
+    }
+}
