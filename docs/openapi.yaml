@@ -58,7 +58,7 @@ paths:
                   result: {}
                   writes:
                     type: array
-                    items: { type: object, properties: { key: { type: string }, sortKey: { $ref: "#/components/schemas/SortKey" }, value: {}, deleted: { const: true } } }
+                    items: { type: object, properties: { key: { type: string }, sortKey: { $ref: "#/components/schemas/SortKey" }, value: {}, expiresAtMs: { type: integer }, deleted: { const: true } } }
                   events:
                     type: array
                     items: { type: object, properties: { topic: { type: string }, value: {} } }
@@ -880,6 +880,7 @@ components:
         sortKey: { $ref: "#/components/schemas/SortKey", description: "In an export, for an entry of a collection." }
         key: { type: string }
         value: {}
+        expiresAtMs: { type: integer, description: "In an export, for a key with a deadline." }
     KeyPage:
       type: object
       required: [keys, next]

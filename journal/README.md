@@ -20,6 +20,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Learned routes](learned-routes.md): skipping the hop
 - [A consistent cut](consistent-cut.md), without stopping commits
 - [Forgetting ids](id-window.md), with no trust in clocks
+- [Keys that expire](expiry.md), by two clocks
 - [Confirming batches](confirmed-batches.md): a killed import undoes nothing, with no clock
 - [The store's time](store-time.md), from a majority of its nodes' clocks
 - [Events and timers](events.md): queues made of ordinary keys

@@ -9,7 +9,11 @@ export interface Transaction {
   /** A copy of the key's value, or `undefined`. `T` is not checked at run time. */
   get<T = any>(key: string): NoInfer<T> | undefined;
   /** Writes a JSON value. Anything that JSON cannot carry throws a `TypeError`. */
-  put(key: string, value: string | number | boolean | object | null): void;
+  put(key: string, value: string | number | boolean | object | null, options?: PutOptions): void;
+  /** When the key expires, in Unix milliseconds, or `undefined`. */
+  expiresAt(key: string): number | undefined;
+  /** Gives the key a deadline in Unix milliseconds, if it exists. `null` takes the deadline away. */
+  expire(key: string, atMs: number | null): void;
   /** Removes the key, if it exists. */
   delete(key: string): void;
   /** Adds a whole amount, from 0 up, to a counter: a key that holds a whole number, or nothing. */
@@ -27,6 +31,10 @@ export interface Transaction {
   /** The id of the request or the timer, if it has one. */
   readonly id: string | undefined;
 }
+
+/** When a key expires: milliseconds from `tx.now`, or Unix milliseconds. With neither it never does. */
+export type PutOptions =
+  { ttlMs?: number; expiresAtMs?: never } | { expiresAtMs?: number; ttlMs?: never };
 
 /**
  * Milliseconds from now, or Unix milliseconds. An `id` is for one timer. Scheduling it again changes

@@ -2,6 +2,7 @@
 
 use leaseflow_protocol::access::Bearer;
 use leaseflow_protocol::collection::{Entry, Range, is_collection};
+use leaseflow_protocol::expiry::{DEADLINE_MS_MAX, split_deadline};
 use leaseflow_protocol::id::{is_id, is_placeholder, unquoted};
 use leaseflow_protocol::limits::{
     ARGUMENTS_BYTES_MAX, ID_BYTES_MAX, IMPORT_BYTES_MAX, IMPORT_KEYS_MAX, KEY_BYTES_MAX,
@@ -294,14 +295,16 @@ fn check_import(pairs: &[(String, Value)], is_sound: fn(&[u8]) -> bool) -> Resul
     check_batch(pairs)?;
     for (name, value) in pairs {
         check_size("a key", name.len(), KEY_BYTES_MAX)?;
-        check_size("a value", value.len(), VALUE_BYTES_CEILING)?;
+        let expiring = split_deadline(value).filter(|(at_ms, _)| *at_ms <= DEADLINE_MS_MAX);
+        let json = expiring.map_or(&**value, |(_, json)| json);
+        check_size("a value", json.len(), VALUE_BYTES_CEILING)?;
         if is_collection(value) {
             is_sound(value)
                 .then_some(())
                 .ok_or_else(|| damaged(&format!("the collection {name:?}")))?;
             continue;
         }
-        check_json(value).map_err(|error| {
+        check_json(json).map_err(|error| {
             Problem::new(Code::BadRequest, format!("the value of {name:?} is not JSON: {error}"))
         })?;
     }

@@ -14,6 +14,11 @@ pub const DEADLINE_MS_MAX: u64 = 8_640_000_000_000_000;
 /// Clocks that are no further apart than this agree.
 pub const CLOCK_TOLERANCE_MS: u64 = 100;
 
+/// A user's number of milliseconds, rounded up, if it can be a deadline.
+pub fn whole_ms(number_ms: f64) -> Option<u64> {
+    (0.0..=DEADLINE_MS_MAX as f64).contains(&number_ms).then(|| number_ms.ceil() as u64)
+}
+
 /// What to store for `json` with that deadline, if it has one.
 pub fn with_deadline(json: Value, deadline_ms: Option<u64>) -> Value {
     let Some(deadline_ms) = deadline_ms else { return json };
@@ -30,6 +35,12 @@ pub fn split_deadline(stored: &[u8]) -> Option<(u64, &[u8])> {
 #[inline]
 pub fn deadline_of(space: Space, stored: Option<&[u8]>) -> Option<u64> {
     Some(split_deadline(stored.filter(|_| space == Space::User)?)?.0)
+}
+
+/// What follows `"value":` in an object that shows a user's stored value.
+pub fn spelled(stored: &Value) -> Value {
+    let Some((deadline_ms, json)) = split_deadline(stored) else { return stored.clone() };
+    [json, format!(r#","expiresAtMs":{deadline_ms}"#).as_bytes()].concat().into()
 }
 
 /// Whether a user's stored value has no deadline, or one after `now_ms`.

@@ -5,6 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::collection::{Entry, Misuse, Range, SortKey};
+use crate::expiry::StoreTime;
 use crate::failure::Failure;
 use crate::limits::TOPIC_BYTES_MAX;
 use crate::membership::DeploymentId;
@@ -54,11 +55,21 @@ pub trait Transaction {
     /// Writes a JSON value, or deletes the key if there is none.
     fn set(&mut self, key: &str, value: Option<Value>) -> Result<(), Stop>;
 
+    /// Writes a JSON value that [expires](crate::expiry). A transaction with no clocks behind it stops.
+    fn set_expiring(&mut self, _key: &str, _value: Value, _deadline: Deadline) -> Result<(), Stop> {
+        Err(Stop)
+    }
+
+    /// The key's deadline in Unix milliseconds, if it has one.
+    fn expires_at(&mut self, key: &str) -> Result<Option<u64>, Stop> {
+        self.get(key).map(|_| None)
+    }
+
     /// Adds to a counter. An implementation may be cleverer than this, but no different.
     fn add(&mut self, key: &str, amount: u64) -> Result<Result<(), NotACounter>, Stop> {
         let Ok(count) = count_of(self.get(key)?.as_deref()) else { return Ok(Err(NotACounter)) };
         if amount > 0 {
-            self.set(key, Some((count + i128::from(amount)).to_string().into()))?;
+            set_count(self, key, count + i128::from(amount))?;
         }
         Ok(Ok(()))
     }
@@ -68,7 +79,7 @@ pub trait Transaction {
         let Ok(count) = count_of(self.get(key)?.as_deref()) else { return Ok(Err(NotACounter)) };
         let taken = count.clamp(0, amount.into());
         if taken > 0 {
-            self.set(key, Some((count - taken).to_string().into()))?;
+            set_count(self, key, count - taken)?;
         }
         Ok(Ok(taken as u64))
     }
@@ -128,6 +139,30 @@ pub enum SortedCall {
     Delete(SortKey),
     /// Gives `{ entries, next }`.
     Range(Range),
+}
+
+/// A counter keeps its deadline.
+fn set_count(keys: &mut (impl Transaction + ?Sized), key: &str, count: i128) -> Result<(), Stop> {
+    let value = count.to_string().into();
+    match keys.expires_at(key)? {
+        Some(unix_ms) => keys.set_expiring(key, value, Deadline::At { unix_ms }),
+        None => keys.set(key, Some(value)),
+    }
+}
+
+/// When a key expires. Neither number is above [the last deadline](crate::expiry::DEADLINE_MS_MAX).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Deadline {
+    /// At a time.
+    At {
+        /// One that has passed deletes the key.
+        unix_ms: u64,
+    },
+    /// A while after `tx.now`.
+    After {
+        /// How long.
+        ttl_ms: u64,
+    },
 }
 
 /// A workflow to run later.
@@ -203,6 +238,11 @@ pub trait Runner {
     /// The deployment of the last run, if it knows.
     fn deployment(&self) -> Option<DeploymentId> {
         None
+    }
+
+    /// The store's time just now, by which keys expire.
+    fn store_time(&self) -> StoreTime {
+        StoreTime::default()
     }
 
     /// Hears that the last run was not just a try, and has failed.

@@ -48,7 +48,7 @@ pub(crate) struct Shell {
     /// keeps a receiver until its client has all that came before.
     pub(crate) is_drained: watch::Sender<bool>,
     pub(crate) metrics: Metrics,
-    pub(crate) queues: Queues,
+    pub(crate) queues: Arc<Queues>,
     /// What is waiting in them, if this is the worker that watches that.
     pub(crate) queued: Mutex<Option<overview::Backlog>>,
     /// Wakes the queues' loops.

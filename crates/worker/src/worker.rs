@@ -186,10 +186,11 @@ fn start_shell(
     let peer_listener = TcpListener::from_std(peer_listener.try_clone()?)?;
     let (inputs, inbox) = mpsc::unbounded_channel();
     let (tasks, gate) = (Tasks::default(), Arc::new(Gate::new(store)));
+    let queues = Arc::new(Queues::new(gate.layout().clone()));
     let shell = Arc::new(Shell {
         offload: Arc::new(offload.for_tasks(tasks.clone())),
-        sandboxes: Arc::new(Sandboxes::new(config.intake_threads() + 1, config.executors)),
-        queues: Queues::new(gate.layout().clone()),
+        sandboxes: Arc::new(Sandboxes::new(config.intake_threads() + 1, config.executors, &queues)),
+        queues,
         queued: Default::default(),
         queue_news: Default::default(),
         keyring: config.transport.is_secured().then(Arc::default),

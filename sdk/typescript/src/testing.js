@@ -56,7 +56,7 @@ class Testbed {
   /** @param {string} key */
   async get(key) {
     checkName("a key", key);
-    const body = await this.#ask({ get: { key } });
+    const body = await this.#ask({ get: { key, now: Math.floor(this.now) } });
     return body.status ? resultOf(body) : body.value && fromJson(body.value);
   }
 

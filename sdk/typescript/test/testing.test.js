@@ -66,3 +66,12 @@ test("a module that does not load fails the first call, with its file and line",
   const bed = new Testbed(new URL("cluster.js", import.meta.url));
   await assert.rejects(bed.get("a"), /cluster\.js:3/);
 });
+
+test("keys expire by its own clock", async () => {
+  const testbed = open();
+  await testbed.run("lend", "book");
+  await testbed.advance(59_999);
+  assert.equal(await testbed.get("book"), 1);
+  await testbed.advance(1);
+  assert.equal(await testbed.get("book"), undefined);
+});

@@ -59,3 +59,7 @@ export const later = workflow({
   run: (tx, { name, args, options }: { name: string; args?: unknown; options: any }) =>
     tx.schedule(name, args, options),
 });
+
+export const lend = workflow({
+  run: (tx, key: string) => tx.put(key, 1, { ttlMs: 60_000 }),
+});

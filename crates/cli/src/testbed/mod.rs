@@ -31,11 +31,27 @@ pub(crate) struct Args {
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Question {
-    Run { workflow: String, arguments: String, id: Option<String>, now: u64 },
-    Get { key: String },
-    Put { values: BTreeMap<String, String> },
-    Advance { from: u64, to: u64 },
-    Events { topic: String },
+    Run {
+        workflow: String,
+        arguments: String,
+        id: Option<String>,
+        now: u64,
+    },
+    Get {
+        key: String,
+        #[serde(default)]
+        now: u64,
+    },
+    Put {
+        values: BTreeMap<String, String>,
+    },
+    Advance {
+        from: u64,
+        to: u64,
+    },
+    Events {
+        topic: String,
+    },
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
@@ -59,7 +75,7 @@ fn ask(testbed: &Testbed, question: Question) -> Result<Json> {
             let id = id.map(Into::into);
             testbed.run(Operation::Run { workflow, arguments: arguments.into(), id }, now)
         }
-        Question::Get { key } => testbed.run(Operation::Get { key }, 0),
+        Question::Get { key, now } => testbed.run(Operation::Get { key }, now),
         Question::Put { values } => {
             let pairs = values.into_iter().map(|(key, value)| (key, value.into())).collect();
             testbed.run(Operation::Import { id: new_id(), pairs }, 0)

@@ -6,16 +6,18 @@
 use leaseflow_client::{Answer, Operation};
 use leaseflow_engine::{Action, Command, Config, Engine, Submission, Ticket};
 use leaseflow_machines::MemoryStore;
+use leaseflow_protocol::Key;
+use leaseflow_protocol::expiry::StoreTime;
 use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 use leaseflow_protocol::membership::Profile;
 use leaseflow_protocol::store::Layout;
-use leaseflow_protocol::workflow::Secret;
+use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Secret, Transaction};
 use leaseflow_runtime::Sandbox;
 
 pub(super) struct Solo {
     pub(super) engine: Engine,
     pub(super) store: MemoryStore,
-    sandbox: Sandbox,
+    sandbox: Clocked,
     now_ms: u64,
     /// Also seeds each request, so that random numbers are the same in every run of a test.
     requests: u64,
@@ -32,6 +34,7 @@ impl Solo {
         };
         let store = MemoryStore::new(Layout::even(1));
         let engine = Engine::new(Config::new(profile), store.layout().clone(), 0);
+        let sandbox = Clocked { sandbox, unix_ms: 0 };
         let mut solo = Self { engine, store, sandbox, now_ms: 0, requests: 0 };
         while !solo.engine.is_ready() {
             solo.step();
@@ -42,6 +45,7 @@ impl Solo {
     /// `now_unix_ms` is what a workflow sees as `tx.now`.
     pub(super) fn perform(&mut self, command: Command, now_unix_ms: u64) -> Answer {
         self.requests += 1;
+        self.sandbox.unix_ms = now_unix_ms;
         let (seed, runner) = (self.requests, &mut self.sandbox);
         match Submission::new(
             command,
@@ -86,5 +90,25 @@ impl Solo {
             }
         }
         answered
+    }
+}
+
+/// A sandbox whose store has the test's own time.
+struct Clocked {
+    sandbox: Sandbox,
+    unix_ms: u64,
+}
+
+impl Runner for Clocked {
+    fn keys(&mut self, invocation: Invocation<'_>) -> Vec<Key> {
+        self.sandbox.keys(invocation)
+    }
+
+    fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending {
+        self.sandbox.run(invocation, transaction)
+    }
+
+    fn store_time(&self) -> StoreTime {
+        StoreTime::at(self.unix_ms)
     }
 }

@@ -9,6 +9,7 @@ mod bench;
 mod commands;
 mod definitions;
 mod dev;
+mod expiry;
 mod failures;
 mod fixtures;
 mod full_disks;

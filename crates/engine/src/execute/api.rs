@@ -3,14 +3,16 @@
 use leaseflow_protocol::collection::{Misuse, is_collection};
 use leaseflow_protocol::id::is_id;
 use leaseflow_protocol::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX, WORKFLOW_KEYS_MAX};
-use leaseflow_protocol::version::ClusterVersion;
-use leaseflow_protocol::workflow::{self, NotACounter, Schedule, Scheduled, SortedCall, Stop};
+use leaseflow_protocol::workflow::{
+    self, Deadline, NotACounter, Schedule, Scheduled, SortedCall, Stop,
+};
 use leaseflow_protocol::{Key, Space, Tenure, Value};
 use smallvec::SmallVec;
 
 use super::quoted_ids::stored_name;
 use crate::layers::collections::Collections;
-use crate::layers::counters::{Counters, read_whole, replace};
+use crate::layers::counters::{Counters, replace};
+use crate::layers::expiry::Expiry;
 use crate::layers::queues::{Posting, Sender};
 use crate::transaction::{Transaction, USUAL_KEYS};
 
@@ -19,6 +21,7 @@ pub(super) struct Api<'a, 'b> {
     counters: &'a Counters<'a>,
     posting: Posting<'a>,
     collections: Collections,
+    expiry: Expiry<'a>,
     /// The keys that the workflow has named, which is what its limit counts.
     named: SmallVec<[Key; USUAL_KEYS]>,
     keys_max: usize,
@@ -31,13 +34,14 @@ impl<'a, 'b> Api<'a, 'b> {
         keys: &'a mut Transaction<'b>,
         counters: &'a Counters<'a>,
         sender: Sender<'a>,
-        version: ClusterVersion,
+        expiry: Expiry<'a>,
     ) -> Self {
         Self {
             keys,
             counters,
             posting: Posting::new(sender),
-            collections: Collections::new(version),
+            collections: Collections::new(expiry.view.version),
+            expiry,
             named: SmallVec::new(),
             keys_max: WORKFLOW_KEYS_MAX,
             key_bytes_max: KEY_BYTES_MAX,
@@ -81,7 +85,11 @@ impl workflow::Transaction for Api<'_, '_> {
     fn get(&mut self, key: &str) -> Result<Option<Value>, Stop> {
         self.check_plain(key)?;
         // A guess may be any other key's value.
-        Ok(read_whole(self.keys, key)?.filter(|value| !is_collection(value)))
+        Ok(self
+            .expiry
+            .read(self.keys, key)?
+            .map(|(json, _)| json)
+            .filter(|value| !is_collection(value)))
     }
 
     fn set(&mut self, key: &str, value: Option<Value>) -> Result<(), Stop> {
@@ -92,8 +100,19 @@ impl workflow::Transaction for Api<'_, '_> {
         Ok(())
     }
 
+    fn set_expiring(&mut self, key: &str, value: Value, deadline: Deadline) -> Result<(), Stop> {
+        self.set(key, Some(value.clone()))?;
+        self.expiry.write(self.keys, key, value, deadline)
+    }
+
+    fn expires_at(&mut self, key: &str) -> Result<Option<u64>, Stop> {
+        self.check_plain(key)?;
+        Ok(self.expiry.read(self.keys, key)?.and_then(|(_, deadline_ms)| deadline_ms))
+    }
+
     fn sorted(&mut self, name: &str, call: SortedCall) -> Result<Option<Value>, Stop> {
         self.check_key(name)?;
+        self.expiry.read_if_expiring(self.keys, name)?;
         self.collections.call(self.keys, name, call)
     }
 
@@ -111,12 +130,15 @@ impl workflow::Transaction for Api<'_, '_> {
 
     fn add(&mut self, key: &str, amount: u64) -> Result<Result<(), NotACounter>, Stop> {
         self.check_plain(key)?;
-        Ok(self.counters.count(self.keys, key, amount.into())?.map(drop))
+        Ok(self.expiry.count(self.counters, self.keys, key, amount.into())?.map(drop))
     }
 
     fn take(&mut self, key: &str, amount: u64) -> Result<Result<u64, NotACounter>, Stop> {
         self.check_plain(key)?;
-        Ok(self.counters.count(self.keys, key, -i128::from(amount))?.map(|change| -change as u64))
+        Ok(self
+            .expiry
+            .count(self.counters, self.keys, key, -i128::from(amount))?
+            .map(|change| -change as u64))
     }
 
     fn id(&self) -> Option<&str> {

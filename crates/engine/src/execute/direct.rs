@@ -2,50 +2,71 @@
 
 use leaseflow_protocol::Value;
 use leaseflow_protocol::collection::{Entry, Range};
+use leaseflow_protocol::expiry::split_deadline;
 use leaseflow_protocol::request::{Answer, Code, Problem};
-use leaseflow_protocol::version::ClusterVersion;
-use leaseflow_protocol::workflow::{SortedCall, Stop};
+use leaseflow_protocol::workflow::{Deadline, SortedCall, Stop};
 
 use crate::layers::collections::Collections;
-use crate::layers::counters::{read_whole, replace};
+use crate::layers::counters::replace;
+use crate::layers::expiry::Expiry;
 use crate::transaction::Transaction;
 
 pub(super) fn get(
     name: &str,
-    version: ClusterVersion,
+    expiry: Expiry<'_>,
     keys: &mut Transaction<'_>,
 ) -> Result<Answer, Stop> {
-    Collections::new(version).check_plain(keys, name).map_err(|Stop| refuse_misuse(name, keys))?;
-    read_whole(keys, name).map(Answer::Found)
+    Collections::new(expiry.view.version)
+        .check_plain(keys, name)
+        .map_err(|Stop| refuse_misuse(name, keys))?;
+    Ok(Answer::Found(expiry.read(keys, name)?.map(|(json, _)| json)))
 }
 
 pub(super) fn range(
     name: &str,
     options: &[u8],
-    version: ClusterVersion,
+    expiry: Expiry<'_>,
     keys: &mut Transaction<'_>,
 ) -> Result<Answer, Stop> {
     let range = Range::parse(options).expect("a submission has been checked");
-    let page = Collections::new(version).call(keys, name, SortedCall::Range(range));
+    expiry.read_if_expiring(keys, name)?;
+    let page = Collections::new(expiry.view.version).call(keys, name, SortedCall::Range(range));
     page.map(Answer::Found).map_err(|Stop| refuse_misuse(name, keys))
 }
 
 /// The batch is refused if it would put a value over a collection, or an entry into a value.
 pub(super) fn import(
     pairs: &[(String, Value)],
-    version: ClusterVersion,
+    expiry: Expiry<'_>,
     keys: &mut Transaction<'_>,
 ) -> Result<(), Stop> {
-    let mut collections = Collections::for_import(version);
+    let mut collections = Collections::for_import(expiry.view.version);
     for (name, value) in pairs {
         let written = match Entry::from_import(value) {
-            Some(entry) => collections.call(keys, name, SortedCall::Put(entry)).map(drop),
-            None => (collections.check_plain(keys, name))
-                .map(|()| replace(keys, name, Some(value.clone()))),
+            Some(entry) => {
+                expiry.read_if_expiring(keys, name)?;
+                collections.call(keys, name, SortedCall::Put(entry)).map(drop)
+            }
+            None => {
+                (collections.check_plain(keys, name)).and_then(|()| put(name, value, expiry, keys))
+            }
         };
         written.map_err(|Stop| refuse_misuse(name, keys))?;
     }
     collections.flush(keys)
+}
+
+fn put(
+    name: &str,
+    value: &Value,
+    expiry: Expiry<'_>,
+    keys: &mut Transaction<'_>,
+) -> Result<(), Stop> {
+    if let Some((unix_ms, json)) = split_deadline(value) {
+        return expiry.write(keys, name, json.into(), Deadline::At { unix_ms });
+    }
+    replace(keys, name, Some(value.clone()));
+    Ok(())
 }
 
 /// Where no workflow runs, nothing can be thrown.

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use leaseflow_protocol::Value;
 use leaseflow_protocol::collection::{Misuse, SortKey};
+use leaseflow_protocol::expiry::{spelled, with_deadline};
 use leaseflow_protocol::request::Outcome;
-use leaseflow_protocol::workflow::{Schedule, Scheduled, SortedCall, Stop, Transaction};
+use leaseflow_protocol::workflow::{Deadline, Schedule, Scheduled, SortedCall, Stop, Transaction};
 use serde_json::json;
 
 /// All that a workflow has done to a transaction, whose writes the caller then discards.
@@ -40,7 +41,9 @@ impl Effects {
                         let place =
                             format!(r#""key":{}{}"#, json!(key), sort_key.unwrap_or_default());
                         match value {
-                            Some(value) => format!(r#"{{{place},"value":{}}}"#, text(value)),
+                            Some(value) => {
+                                format!(r#"{{{place},"value":{}}}"#, text(&spelled(value)))
+                            }
                             None => format!(r#"{{{place},"deleted":true}}"#),
                         }
                     };
@@ -72,6 +75,17 @@ impl Transaction for Recorder<'_> {
         self.transaction.set(key, value.clone())?;
         self.effects.writes.insert((key.to_owned(), None), value);
         Ok(())
+    }
+
+    fn set_expiring(&mut self, key: &str, value: Value, deadline: Deadline) -> Result<(), Stop> {
+        self.transaction.set_expiring(key, value.clone(), deadline)?;
+        let stored = self.expires_at(key)?.map(|at_ms| with_deadline(value, Some(at_ms)));
+        self.effects.writes.insert((key.to_owned(), None), stored);
+        Ok(())
+    }
+
+    fn expires_at(&mut self, key: &str) -> Result<Option<u64>, Stop> {
+        self.transaction.expires_at(key)
     }
 
     fn sorted(&mut self, name: &str, call: SortedCall) -> Result<Option<Value>, Stop> {

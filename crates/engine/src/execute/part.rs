@@ -162,13 +162,12 @@ impl Part {
         let mut carry = carry.lock().expect("a panic stops the process");
         carry.pass_to(self.number, &mut self.cells);
         let (mut journaled_bytes, setting) = (0, (self.tenure, &*self.view));
-        let mut neighbours = Neighbours::default();
-        let mut chain = Chain::new();
+        let (mut neighbours, mut chain) = (Neighbours::default(), Chain::new());
+        let (store_time, keeps) = (runner.store_time(), self.keeps_before_images);
         for run in &mut self.runs {
             let indexes = &self.cell_indexes[run.cells.clone()];
             let record_bytes = indexes.iter().map(|index| self.cells[*index].record_bytes as usize);
-            let before_image_bytes =
-                || if self.keeps_before_images { record_bytes.sum() } else { 0 };
+            let before_image_bytes = || if keeps { record_bytes.sum() } else { 0 };
             if let Some(answer) = refuse_batch(&run.submission, before_image_bytes) {
                 run.end = RunEnd::Answered(answer);
                 continue;
@@ -183,13 +182,14 @@ impl Part {
                 let mut transaction = Transaction::new(&mut self.cells, &indexes)
                     .speculating(run.speculates, None)
                     .explaining(matches!(self.timing, Timing::Timed { .. }))
-                    .during(&self.outage);
+                    .during(&self.outage)
+                    .at(store_time);
                 let answer = perform(&run.submission, setting, &counters, &mut transaction, runner);
                 run.has_passed_a_limit |= answer.as_ref().is_ok_and(passed_a_limit);
                 match answer {
                     Ok(answer) if !transaction.has_missed() => {
-                        let (view, keeps) = (&*self.view, self.keeps_before_images);
-                        if let Some(no) = refuse_commit(&run.submission, &transaction, view, keeps)
+                        if let Some(no) =
+                            refuse_commit(&run.submission, &transaction, setting.1, keeps)
                         {
                             break RunEnd::Answered(no);
                         }

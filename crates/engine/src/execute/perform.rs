@@ -17,6 +17,7 @@ use crate::command::Command::{self, Client};
 use crate::decision::Decision;
 use crate::ids::Priority;
 use crate::layers::counters::Counters;
+use crate::layers::expiry::Expiry;
 use crate::layers::queues::{QueueStep, with_pin};
 use crate::submission::Submission;
 use crate::transaction::Transaction;
@@ -57,7 +58,10 @@ pub(super) fn perform(
     perform_as_spelled(submission, setting, counters, transaction, runner).or_else(|Stop| {
         let problem = transaction.take_refusal().ok_or(Stop)?;
         transaction.discard_writes();
-        Ok(Answer::Refused(problem))
+        Ok(match problem.code {
+            Code::Unavailable => submission.not_run(problem.code, &problem.message),
+            _ => Answer::Refused(problem),
+        })
     })
 }
 
@@ -107,15 +111,16 @@ fn perform_as_named(
         return Ok(refusal);
     }
     let mut has_room = true;
+    let expiry = Expiry { now_ms: submission.priority.unix_ms, view };
     let outcome = match command {
         Command::Queue(step) => {
             let step = QueueStep::decode(step).expect("a submission has been checked");
             let reply = step.perform(transaction, submission.priority, view)?;
             return Ok(Answer::Found(Some(reply)));
         }
-        Client(Operation::Get { key }) => return direct::get(key, view.version, transaction),
+        Client(Operation::Get { key }) => return direct::get(key, expiry, transaction),
         Command::Range(name, range) => {
-            return direct::range(name, range, view.version, transaction);
+            return direct::range(name, range, expiry, transaction);
         }
         Client(Operation::Outcome { .. }) => return Ok(Answer::Undecided),
         Client(Operation::Cancel { .. }) => {
@@ -125,7 +130,7 @@ fn perform_as_named(
             unreachable!("the coordinator takes it, and makes no run of it")
         }
         Client(Operation::Import { pairs, .. }) => {
-            direct::import(pairs, view.version, transaction).map(|()| loaded())?
+            direct::import(pairs, expiry, transaction).map(|()| loaded())?
         }
         Client(Operation::Restore { pairs, .. }) => {
             restore_ids(transaction, pairs).map(|()| loaded())?
@@ -143,9 +148,9 @@ fn perform_as_named(
             let invocation =
                 Invocation { workflow, arguments, now_unix_ms, seed, secret: submission.secret };
             if let Command::DryRun(..) = command {
-                return dry_run(submission, invocation, view, counters, transaction, runner);
+                return dry_run(submission, invocation, expiry, counters, transaction, runner);
             }
-            let api = Api::new(transaction, counters, submission.sender(), view.version);
+            let api = Api::new(transaction, counters, submission.sender(), expiry);
             let ending;
             (ending, has_room) = run(invocation, tenure, api, runner);
             match outcome_of(ending, workflow, transaction)? {
@@ -208,13 +213,13 @@ fn run(
 fn dry_run(
     submission: &Submission,
     invocation: Invocation<'_>,
-    view: &View,
+    expiry: Expiry<'_>,
     counters: &Counters<'_>,
     transaction: &mut Transaction<'_>,
     runner: &mut dyn Runner,
 ) -> Result<Answer, Stop> {
     let mut effects = Effects::default();
-    let mut api = Api::new(transaction, counters, submission.sender(), view.version);
+    let mut api = Api::new(transaction, counters, submission.sender(), expiry);
     let mut ending = runner.run(invocation, &mut effects.of(&mut api));
     if matches!(ending, Ending::Finished(Outcome::Committed { .. })) && api.flush().is_err() {
         ending = Ending::Stopped;

@@ -12,6 +12,7 @@ use proptest::prelude::*;
 use super::api::Api;
 use crate::ids::Priority;
 use crate::layers::counters::{Counters, ESCROWS_MAX, Owner, Split, merge};
+use crate::layers::expiry::Expiry;
 use crate::layers::queues::Sender;
 use crate::transaction::{Cell, Transaction};
 
@@ -122,8 +123,15 @@ impl Keys {
             let counters = Counters::new(Some(escrow_owner), turn.folds.then_some(&nobody));
             let priority = Priority { unix_ms: 0, seed: 0 };
             let sender = Sender { priority, id: None, fingerprint: None, is_due_timer: false };
-            let seen =
-                perform(turn, &mut Api::new(&mut transaction, &counters, sender, nobody.version));
+            let seen = perform(
+                turn,
+                &mut Api::new(
+                    &mut transaction,
+                    &counters,
+                    sender,
+                    Expiry { now_ms: 0, view: &nobody },
+                ),
+            );
             if seen.is_ok() && turn.aborts {
                 transaction.discard_writes();
             }

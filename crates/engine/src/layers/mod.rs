@@ -7,4 +7,5 @@
 
 pub(crate) mod collections;
 pub(crate) mod counters;
+pub(crate) mod expiry;
 pub(crate) mod queues;

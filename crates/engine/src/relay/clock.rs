@@ -9,6 +9,7 @@
 
 use std::sync::{Mutex, MutexGuard};
 
+use leaseflow_protocol::expiry::{CLOCK_TOLERANCE_MS, StoreTime};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 
@@ -16,8 +17,8 @@ use super::host::Host;
 
 /// The store's clocks are read again this long after they were asked for, or if ours jumps.
 const CLOCK_READING_MS: u64 = 1000;
-/// A lead this small may only be the time that the reading took.
-const CLOCK_TOLERANCE_MS: u64 = 100;
+/// Keys go on expiring for this long without another, which outlasts an election.
+const EXPIRY_READING_MS: u64 = 10_000;
 
 /// The store's clocks, as they were last read.
 #[derive(Clone, Copy)]
@@ -27,6 +28,7 @@ struct Reading {
     /// The same by its steady one.
     steady_ms: u64,
     round_trip_ms: u64,
+    store_ms: u64,
     lead_ms: u64,
     uptime_ms: u64,
 }
@@ -50,10 +52,24 @@ impl Reading {
     }
 
     fn counted_on(self, own_ms: u64, steady_ms: u64) -> Option<Now> {
-        let elapsed_ms = steady_ms.checked_sub(self.steady_ms)?;
-        let is_fresh = self.round_trip_ms + elapsed_ms < CLOCK_READING_MS
-            && own_ms.abs_diff(self.own_ms + elapsed_ms) < CLOCK_TOLERANCE_MS;
-        is_fresh.then(|| self.at(own_ms, elapsed_ms))
+        let elapsed_ms = self.elapsed_ms(own_ms, steady_ms)?;
+        (self.round_trip_ms + elapsed_ms < CLOCK_READING_MS).then(|| self.at(own_ms, elapsed_ms))
+    }
+
+    /// Unless either of this worker's clocks has jumped since.
+    fn elapsed_ms(self, own_ms: u64, steady_ms: u64) -> Option<u64> {
+        let elapsed_ms = steady_ms.saturating_sub(self.steady_ms);
+        (own_ms.abs_diff(self.own_ms + elapsed_ms) < CLOCK_TOLERANCE_MS).then_some(elapsed_ms)
+    }
+
+    fn store_time(self, own_ms: u64, steady_ms: u64) -> StoreTime {
+        match self.elapsed_ms(own_ms, steady_ms) {
+            Some(elapsed_ms @ ..EXPIRY_READING_MS) => {
+                let earliest_ms = self.store_ms + elapsed_ms;
+                StoreTime { earliest_ms, latest_ms: earliest_ms + self.round_trip_ms }
+            }
+            _ => StoreTime { earliest_ms: self.store_ms, ..StoreTime::default() },
+        }
     }
 }
 
@@ -70,6 +86,10 @@ impl Clock {
         self.reading().map_or(0, |reading| reading.lead_ms)
     }
 
+    pub(super) fn store_time(&self, own_ms: u64, steady_ms: u64) -> StoreTime {
+        self.reading().map(|reading| reading.store_time(own_ms, steady_ms)).unwrap_or_default()
+    }
+
     pub(super) async fn now(&self, host: &impl Host) -> Result<Now, Problem> {
         let (reading, asked_ms) = (*self.reading(), host.steady_ms());
         if let Some(now) = reading.and_then(|it| it.counted_on(host.unix_ms(), asked_ms)) {
@@ -82,7 +102,7 @@ impl Clock {
         let (own_ms, steady_ms) = (host.unix_ms(), host.steady_ms());
         let round_trip_ms = steady_ms - asked_ms;
         let lead_ms = own_ms.saturating_sub(store_ms + CLOCK_TOLERANCE_MS);
-        let reading = Reading { own_ms, steady_ms, round_trip_ms, lead_ms, uptime_ms };
+        let reading = Reading { own_ms, steady_ms, round_trip_ms, store_ms, lead_ms, uptime_ms };
         *self.reading() = Some(reading);
         Ok(reading.at(own_ms, 0))
     }

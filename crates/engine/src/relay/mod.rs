@@ -13,12 +13,14 @@
 //! | `state` | What one worker's loops share |
 //! | `delivery` | From outboxes to indexes |
 //! | `consumer`, `timers` | From indexes to whoever receives events, and to timers' workflows |
+//! | `reclaiming` | Having the store drop expired keys |
 
 mod batch_size;
 mod clock;
 mod consumer;
 mod delivery;
 mod host;
+mod reclaiming;
 mod state;
 mod timers;
 

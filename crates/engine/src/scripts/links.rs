@@ -208,8 +208,7 @@ fn a_forward_that_no_worker_would_have_sent_is_refused() {
     world.resume(A);
     world.wait(300);
     let envelope = world.intercept(A, Kind::Pong);
-    let (get, mut workflows) =
-        (Operation::Get { key: "x".into() }, Workflows { are_deployed: true, runs: 0 });
+    let (get, mut workflows) = (Operation::Get { key: "x".into() }, Workflows::deployed());
     let mut submission =
         Submission::new(get, 1000, world.now_ms, 0, Secret::default(), &mut workflows).unwrap();
     submission.command = crate::Command::Queue("garbage".into());

@@ -11,6 +11,7 @@ mod contention;
 mod counters;
 mod deploys;
 mod events;
+mod expiry;
 mod gathering;
 mod hints;
 mod host;

@@ -1,16 +1,26 @@
 //! The workflows that scripts run. Each takes a list of keys, whose values are counts.
 
 use leaseflow_protocol::collection::{Entry, Range, SortKey};
+use leaseflow_protocol::expiry::StoreTime;
 use leaseflow_protocol::limits::{VALUE_BYTES_CEILING, VALUE_BYTES_MAX};
 use leaseflow_protocol::request::{Code, Outcome, Problem};
 use leaseflow_protocol::workflow::{
-    Ending, Invocation, Runner, Schedule, Scheduled, SortedCall, Stop, Transaction,
+    Deadline, Ending, Invocation, Runner, Schedule, Scheduled, SortedCall, Stop, Transaction,
 };
 use leaseflow_protocol::{Key, Value};
+
+pub(super) const TTL_MS: u64 = 3_600_000;
 
 pub(super) struct Workflows {
     pub are_deployed: bool,
     pub runs: usize,
+    pub store_time: StoreTime,
+}
+
+impl Workflows {
+    pub(super) fn deployed() -> Self {
+        Self { are_deployed: true, runs: 0, store_time: StoreTime::default() }
+    }
 }
 
 impl Runner for Workflows {
@@ -18,6 +28,10 @@ impl Runner for Workflows {
         let names: Vec<String> = serde_json::from_slice(invocation.arguments).unwrap();
         let is_declared = !invocation.workflow.ends_with("_undeclared");
         names.iter().filter(|_| is_declared).map(|name| Key::user(name)).collect()
+    }
+
+    fn store_time(&self) -> StoreTime {
+        self.store_time
     }
 
     fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending {
@@ -54,6 +68,8 @@ impl Runner for Workflows {
             "file_undeclared" | "page_undeclared" | "book_undeclared" => {
                 sorted(transaction, invocation.workflow, &keys)
             }
+            "lend" => lend(transaction, &keys[0]).map(Vec::from_iter),
+            "add_and_abort" => return add_and_abort(transaction, &keys[0]),
             "boast" => Ok(vec![u64::MAX; VALUE_BYTES_CEILING / 21]),
             "schedule_undeclared" => schedule(transaction, &keys).map(|()| Vec::new()),
             "bloat" => {
@@ -197,4 +213,15 @@ fn chase(transaction: &mut dyn Transaction, list: &str) -> Result<u64, Stop> {
         link = next;
     }
     Ok(link)
+}
+
+/// Gives the deadline.
+fn lend(transaction: &mut dyn Transaction, key: &str) -> Result<Option<u64>, Stop> {
+    transaction.set_expiring(key, "1".into(), Deadline::After { ttl_ms: TTL_MS })?;
+    transaction.expires_at(key)
+}
+
+fn add_and_abort(transaction: &mut dyn Transaction, key: &str) -> Ending {
+    let aborted = Outcome::Aborted { code: "no".into(), message: String::new() };
+    add(transaction, key).map_or(Ending::Stopped, |_| Ending::Finished(aborted))
 }

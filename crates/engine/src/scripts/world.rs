@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use leaseflow_machines::MemoryStore;
 use leaseflow_protocol::access::{Bearer, GoodTokens};
+use leaseflow_protocol::expiry::StoreTime;
 use leaseflow_protocol::membership::Profile;
 use leaseflow_protocol::request::{Answer, Operation, Outcome};
 use leaseflow_protocol::store::{
@@ -46,6 +47,8 @@ pub(super) struct World {
     pub lost_group: Option<RecordGroup>,
     pub groups: Groups,
     pub store_clock_error_ms: i64,
+    /// What runs are told of that clock.
+    pub store_time: StoreTime,
     /// The token that requests are sent with.
     pub bearer: Option<Bearer>,
     /// A batch that is held is confirmed at once, under the same ticket.
@@ -96,6 +99,7 @@ impl World {
             runs_in_a_part_max: 0,
             broken_links: Vec::new(),
             store_clock_error_ms: 0,
+            store_time: StoreTime::default(),
             lost_shard: None,
             lost_shard_grants: false,
             lost_until_ms: u64::MAX,
@@ -183,7 +187,7 @@ impl World {
             unix_ms,
             seed,
             Secret([self.tickets as u8; 16]),
-            &mut Workflows { are_deployed: true, runs: 0 },
+            &mut Workflows::deployed(),
         );
         let submission = submission.unwrap().on_behalf_of(self.bearer);
         self.engines[worker].handle_request(self.now_ms, Ticket(self.tickets), submission);
@@ -448,7 +452,7 @@ impl World {
             match action {
                 Action::Answer(ticket, Answer::Held(nonce)) if self.confirms => {
                     let (confirm, now_ms) = (Operation::Confirm(nonce), self.now_ms);
-                    let runner = &mut Workflows { are_deployed: true, runs: 0 };
+                    let runner = &mut Workflows::deployed();
                     let submission =
                         Submission::new(confirm, 10_000, now_ms, 0, Secret::default(), runner)
                             .unwrap();
@@ -459,7 +463,11 @@ impl World {
                 }
                 Action::Advise(..) => self.advice_count += 1,
                 Action::Execute(part) => {
-                    let mut workflows = Workflows { are_deployed: !self.lacks_code, runs: 0 };
+                    let mut workflows = Workflows {
+                        are_deployed: !self.lacks_code,
+                        runs: 0,
+                        store_time: self.store_time,
+                    };
                     let mut looks = 0..self.looks_in_time;
                     let executed = part.execute_while(&mut workflows, || looks.next().is_some());
                     self.runs_in_a_part_max = self.runs_in_a_part_max.max(workflows.runs);

@@ -5,6 +5,7 @@
 //! has no effects, so a wrong guess costs only a key that is gathered in vain.
 
 use leaseflow_protocol::collection::Misuse;
+use leaseflow_protocol::expiry::StoreTime;
 use leaseflow_protocol::feed::Change;
 use leaseflow_protocol::limits::WORKFLOW_KEYS_MAX;
 use leaseflow_protocol::request::Problem;
@@ -68,6 +69,10 @@ pub(crate) struct Transaction<'a> {
     refusal: Option<Problem>,
     /// Only while the archive is on.
     pub(super) explained: Option<Explained>,
+    /// As the part began.
+    pub(crate) store_time: StoreTime,
+    /// The places of the keys that are deleted even if the writes are discarded.
+    expired: Vec<usize>,
 }
 
 impl<'a> Transaction<'a> {
@@ -89,6 +94,8 @@ impl<'a> Transaction<'a> {
             misuse: None,
             refusal: None,
             explained: None,
+            store_time: StoreTime::default(),
+            expired: Vec::new(),
         };
         transaction.index_new_keys();
         transaction
@@ -105,6 +112,10 @@ impl<'a> Transaction<'a> {
     pub(crate) fn explaining(mut self, explains: bool) -> Self {
         self.explained = explains.then(Explained::default);
         self
+    }
+
+    pub(crate) fn at(self, store_time: StoreTime) -> Self {
+        Self { store_time, ..self }
     }
 
     pub(crate) fn during(self, outage: &'a Outage) -> Self {
@@ -273,11 +284,18 @@ impl<'a> Transaction<'a> {
         self.read_ungathered |= self.ungathered.iter().any(|key| key.space() == Space::User);
     }
 
+    /// A delete that is the engine's and not the run's, so that no abort undoes it.
+    pub(crate) fn delete_regardless(&mut self, space: Space, name: &str) {
+        self.write(space, name, None);
+        self.expired.push(self.cursor);
+    }
+
     pub(crate) fn discard_writes(&mut self) {
         self.explained.iter_mut().for_each(|explained| *explained = Explained::default());
         for access in self.accesses.iter_mut().filter(|access| matches!(access, Access::Wrote(_))) {
             *access = Access::Read;
         }
+        self.expired.iter().for_each(|place| self.accesses[*place] = Access::Wrote(None));
     }
 
     pub(crate) fn passed_limit(&mut self) -> Option<String> {

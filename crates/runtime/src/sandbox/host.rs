@@ -16,7 +16,7 @@ use rquickjs_sys as sys;
 use super::access::{Arguments, access, access_with, read_value};
 use super::call::{Call, Failure, MESSAGE_BYTES_MAX, NAME_BYTES_MAX};
 use super::quickjs::{Context, Handle, Kind, Text, Thrown, quickjs};
-use super::{collections, locale, web};
+use super::{collections, expiry, locale, web};
 use crate::limits::Limit;
 
 /// Lines of console output from one call. Later ones are dropped.
@@ -29,6 +29,9 @@ type Function = fn(&Call<'_>, Context, Arguments<'_>) -> Result<Handle, Thrown>;
 const FUNCTIONS: &[(&CStr, Function)] = &[
     (c"get", get),
     (c"put", put),
+    (c"putExpiring", expiry::put),
+    (c"expire", expiry::expire),
+    (c"expiresAt", expiry::expires_at),
     (c"delete", delete),
     (c"add", add),
     (c"take", take),

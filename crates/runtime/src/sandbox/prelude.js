@@ -75,9 +75,29 @@ function schedule(name, args, options) {
   return host.schedule(`${time} ${id ?? ""} ${name}`, args ?? null);
 }
 
-const { get, put, add, take, emit, step } = host;
+const { put: putPlain, putExpiring } = host;
+
+function put(key, value, options) {
+  if (options === undefined) return putPlain(key, value);
+  const { ttlMs, expiresAtMs } = options ?? {};
+  const isKnown = (name) => name === "ttlMs" || name === "expiresAtMs";
+  if (
+    typeof options !== "object" ||
+    options === null ||
+    options instanceof Date ||
+    !Object.keys(options).every(isKnown) ||
+    (ttlMs !== undefined && expiresAtMs !== undefined)
+  ) {
+    throw new TypeError("the options of tx.put are either { ttlMs } or { expiresAtMs }");
+  }
+  if (ttlMs !== undefined) return putExpiring(key, [value, ttlMs, true]);
+  if (expiresAtMs !== undefined) return putExpiring(key, [value, expiresAtMs, false]);
+  return putPlain(key, value);
+}
+
+const { get, add, take, expire, expiresAt, emit, step } = host;
 host.tx = Object.defineProperties(
-  { get, put, delete: host.delete, add, take, sorted, emit, schedule, step },
+  { get, put, delete: host.delete, add, take, expire, expiresAt, sorted, emit, schedule, step },
   { now: { get: host.now, enumerable: true }, id: { get: host.id, enumerable: true } },
 );
 

@@ -25,6 +25,9 @@ pub(crate) fn start(shell: &Arc<Shell>) {
     let (relay, sweeper) = (shell.clone(), shell.clone());
     shell.tasks.spawn(async move { relay.queues.deliver(&relay.host()).await });
     shell.tasks.spawn(async move { sweeper.queues.sweep(&sweeper.host()).await });
+    let (timekeeper, reclaimer) = (shell.clone(), shell.clone());
+    shell.tasks.spawn(async move { timekeeper.queues.keep_time(&timekeeper.host()).await });
+    shell.tasks.spawn(async move { reclaimer.queues.reclaim(&reclaimer.host()).await });
     // These call workflows' `keys`, as clients' connections do, so they are offloaded with those.
     for _ in 0..TIMER_BATCHES_MAX {
         let (first, late) = (shell.clone(), shell.clone());

@@ -19,6 +19,7 @@ use leaseflow_protocol::access::Need;
 use leaseflow_protocol::admin::HEARTBEAT_HEADER;
 use leaseflow_protocol::backup::{Ending, Section, Writer};
 use leaseflow_protocol::collection::is_collection;
+use leaseflow_protocol::expiry::{is_unexpired, spelled};
 use leaseflow_protocol::failure::DEAD_LETTERS;
 use leaseflow_protocol::request::{Code, Problem, import_batches};
 use leaseflow_protocol::{Key, Space, Value, on_one_line};
@@ -53,6 +54,8 @@ struct BackupQuery {
 
 pub(super) async fn export(call: Call) -> Result<Response, Failure> {
     let ExportQuery { prefix } = call.query()?;
+    // Before the snapshot, since a deadline may be put off just after it.
+    let now_ms = call.shell.queues.expired_through_ms(&call.shell.host()).unwrap_or(0);
     let snapshot = snapshot(&call).await?;
     let keys = snapshot.clone().scan(Key::user(&prefix));
     let pages = snapshot.clone().scan_pages(&prefix).map_ok(move |pages| {
@@ -62,13 +65,15 @@ pub(super) async fn export(call: Call) -> Result<Response, Failure> {
         };
         pages.into_iter().filter_map(by_collection).collect()
     });
-    json_lines(&call, snapshot, keys.chain(pages), |name, value, lines| {
+    json_lines(&call, snapshot, keys.chain(pages), move |name, value, lines| {
         if is_collection(value) {
             return entries_in(value)
                 .for_each(|entry| spelling::push_entry_line(lines, name, entry));
         }
-        spelling::push_pair(lines, name, &on_one_line(value));
-        lines.push(b'\n');
+        if is_unexpired(value, now_ms) {
+            spelling::push_pair(lines, name, &on_one_line(&spelled(value)));
+            lines.push(b'\n');
+        }
     })
 }
 

@@ -14,6 +14,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use leaseflow_engine::{Host, Split};
 use leaseflow_protocol::admin::{KeyPage, KeyQuery};
+use leaseflow_protocol::expiry::split_deadline;
 use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 use leaseflow_protocol::request::{Answer, Operation, Problem};
 use leaseflow_protocol::store::{Listing, RecordRequest, Reply, Request};
@@ -43,11 +44,12 @@ pub(crate) async fn page(shell: &Shell, query: KeyQuery) -> Result<KeyPage, Prob
     }
     let (shards, limit) = (shell.store.layout().shards(), limit.unwrap_or(KEYS_DEFAULT));
     let share = limit.min(2 * limit / shards.len() as u16 + SPARE_KEYS);
-    let request = if reverse {
-        let start = start.unwrap_or_else(|| Listing::end_of(&prefix));
-        RecordRequest::ListReverse(Listing { prefix, start, limit: share })
-    } else {
-        RecordRequest::List(Listing { prefix, start: start.unwrap_or_default(), limit: share })
+    let start = start.or_else(|| reverse.then(|| Listing::end_of(&prefix))).unwrap_or_default();
+    let listing = Listing { prefix, start, limit: share };
+    let request = match shell.queues.expired_through_ms(&shell.host()) {
+        Some(now_ms) => RecordRequest::ListUnexpired { listing, reverse, now_ms },
+        None if reverse => RecordRequest::ListReverse(listing),
+        None => RecordRequest::List(listing),
     };
     let ask = async |shard| match shell.ask_store(Request::Records(shard, request.clone())).await {
         Reply::Keys(page) => Ok(page),
@@ -79,6 +81,7 @@ pub(crate) async fn values(shell: &Shell, page: &mut KeyPage) -> Result<Vec<Valu
                 plain => plain,
             };
             let Some(value) = value else { continue };
+            let value = split_deadline(&value).map(|(_, json)| json.into()).unwrap_or(value);
             bytes += value.len();
             page.keys.push(name.clone());
             values.push(value);

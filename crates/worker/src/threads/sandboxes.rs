@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
+use leaseflow_engine::Queues;
 use leaseflow_protocol::Key;
+use leaseflow_protocol::expiry::StoreTime;
 use leaseflow_protocol::failure::{FAILURE_CODES, Failure};
 use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::request::Outcome;
@@ -15,6 +17,7 @@ use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Transaction};
 use leaseflow_runtime::{Bundle, Console, KeyPatterns, Limits, LoadError, Sandbox};
 use parking_lot::{Mutex, MutexGuard};
 
+use crate::clock::{steady_ms, unix_ms};
 use crate::stats::failures::Failures;
 
 /// A `keys` that takes this long and gives nothing has run into a limit.
@@ -31,9 +34,9 @@ pub(crate) struct Sandboxes {
 }
 
 impl Sandboxes {
-    pub(crate) fn new(shared: usize, executors: usize) -> Self {
+    pub(crate) fn new(shared: usize, executors: usize, queues: &Arc<Queues>) -> Self {
         let failures = Arc::<Failures>::default();
-        let one = |_| Mutex::new(Loaded { failures: failures.clone(), ..Loaded::default() });
+        let one = |_| Mutex::new(Loaded::nothing(failures.clone(), queues.clone()));
         let empty = |count| (0..count).map(one).collect();
         Self { shared: empty(shared), executors: empty(executors), failures }
     }
@@ -76,7 +79,6 @@ impl Sandboxes {
 }
 
 /// The code that is being served.
-#[derive(Default)]
 pub(crate) struct Loaded {
     /// Before the first deployment there is none.
     code: Option<(Sandbox, KeyPatterns)>,
@@ -84,6 +86,14 @@ pub(crate) struct Loaded {
     banned_until: HashMap<String, Instant>,
     deployment: DeploymentId,
     failures: Arc<Failures>,
+    queues: Arc<Queues>,
+}
+
+impl Loaded {
+    fn nothing(failures: Arc<Failures>, queues: Arc<Queues>) -> Self {
+        let (banned_until, deployment) = Default::default();
+        Self { code: None, banned_until, deployment, failures, queues }
+    }
 }
 
 impl Runner for Loaded {
@@ -121,6 +131,10 @@ impl Runner for Loaded {
         Some(self.deployment)
     }
 
+    fn store_time(&self) -> StoreTime {
+        self.queues.store_time(unix_ms(), steady_ms())
+    }
+
     fn report(&mut self, failure: Failure) {
         self.failures.record(&failure);
     }
@@ -144,8 +158,9 @@ mod tests {
         let tenth = Limits { load_cpu_ms: Limits::default().load_cpu_ms / 10, ..Limits::default() };
         let is_late = |rounds: &u64| Sandbox::load(&counting_to(*rounds), tenth).is_err();
         let rounds = (20..40).map(|bits| 1 << bits).find(is_late).unwrap();
+        let queues = Arc::new(Queues::new(leaseflow_protocol::store::Layout::even(1)));
         let switched =
-            Sandboxes::new(1, 0).switch(DeploymentId(1), &counting_to(12 * rounds), false);
+            Sandboxes::new(1, 0, &queues).switch(DeploymentId(1), &counting_to(12 * rounds), false);
         assert_eq!(switched.unwrap(), ["main"]);
     }
 }

@@ -5,6 +5,7 @@
 use std::io::{BufRead, Read};
 
 use leaseflow_protocol::collection::{Entry, SortKey};
+use leaseflow_protocol::expiry::{whole_ms, with_deadline};
 use leaseflow_protocol::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
 use leaseflow_protocol::number::check_numbers;
 use leaseflow_protocol::workflow::count_of;
@@ -42,6 +43,8 @@ struct Pair {
     _value: IgnoredAny,
     #[serde(rename = "sortKey", default, deserialize_with = "is_present")]
     is_entry: bool,
+    #[serde(rename = "expiresAtMs")]
+    deadline_ms: Option<f64>,
 }
 
 /// Even as `null`, which must not turn an entry into a key.
@@ -95,13 +98,14 @@ impl<R: BufRead> Iterator for Lines<R> {
 }
 
 fn parse(line: &[u8], value_bytes_max: usize) -> Result<(String, Value), String> {
-    let Pair { key, is_entry, .. } = serde_json::from_slice(line).map_err(|error| {
-        let rest = line.get(error.column().saturating_sub(1)..).unwrap_or_default();
-        match ["NaN", "Infinity"].into_iter().find(|word| rest.starts_with(word.as_bytes())) {
-            Some(word) => format!("JSON has no {word}; write null, or a string"),
-            None => format!(r#"it is not {{"key": …, "value": …}}: {}"#, cause(&error)),
-        }
-    })?;
+    let Pair { key, is_entry, deadline_ms, .. } =
+        serde_json::from_slice(line).map_err(|error| {
+            let rest = line.get(error.column().saturating_sub(1)..).unwrap_or_default();
+            match ["NaN", "Infinity"].into_iter().find(|word| rest.starts_with(word.as_bytes())) {
+                Some(word) => format!("JSON has no {word}; write null, or a string"),
+                None => format!(r#"it is not {{"key": …, "value": …}}: {}"#, cause(&error)),
+            }
+        })?;
     let value = member_text(line, "value").ok_or("it is not an object")?;
     if key.len() > KEY_BYTES_MAX {
         return Err(format!("the key has {} bytes, over the limit of {KEY_BYTES_MAX}", key.len()));
@@ -116,12 +120,19 @@ fn parse(line: &[u8], value_bytes_max: usize) -> Result<(String, Value), String>
     if is_entry || count_of(Some(value)).is_err() {
         check_numbers(value).map_err(|inexact| inexact.to_string())?;
     }
+    let deadline_ms = match deadline_ms.map(whole_ms) {
+        Some(_) if is_entry => return Err("an entry of a collection cannot expire".to_owned()),
+        Some(None) => {
+            return Err("expiresAtMs must be Unix milliseconds, from 0 to 8.64e15".to_owned());
+        }
+        deadline_ms => deadline_ms.flatten(),
+    };
     if is_entry {
         let entry = SortKey::parse(member_text(line, "sortKey").unwrap_or_default())
             .and_then(|sort_key| Entry::new(sort_key, value.into()));
         return Ok((key, entry.map_err(|misuse| misuse.to_string_lossy())?.to_import()));
     }
-    Ok((key, value.into()))
+    Ok((key, with_deadline(value.into(), deadline_ms)))
 }
 
 /// For a line that has been refused: what it is instead, if that is plain to see.
@@ -197,6 +208,8 @@ mod tests {
             (pair("a", r#"1,"sortKey":null"#), "a sort key must be"),
             (pair("a", &(text(1020) + r#","sortKey":[1]"#)), "an entry is too large"),
             (pair("a", r#"12345678901234567890,"sortKey":[1]"#), "12345678901234567890"),
+            (pair("a", r#"1,"expiresAtMs":-1"#), "expiresAtMs must be"),
+            (pair("a", r#"1,"expiresAtMs":1,"sortKey":[1]"#), "cannot expire"),
             (pair("a", "1") + "x", "trailing characters"),
             (pair("a", "1e999"), "out of range"),
             (pair("a", r#"{"id":12345678901234567890}"#), "12345678901234567890"),

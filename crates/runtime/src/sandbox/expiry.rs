@@ -1,0 +1,58 @@
+//! The methods of `tx` that set and read deadlines. A bad one throws before anything is written.
+
+use leaseflow_protocol::expiry::whole_ms;
+use leaseflow_protocol::workflow::Deadline;
+
+use super::access::{Arguments, access, access_with};
+use super::call::Call;
+use super::quickjs::{Context, Handle, Kind, Thrown};
+
+/// The prelude gives the value, a number of milliseconds, and whether those count from now.
+pub(super) fn put(
+    call: &Call<'_>,
+    context: Context,
+    [key, rest]: Arguments<'_>,
+) -> Result<Handle, Thrown> {
+    let number_ms = milliseconds_of(context, &rest.item(1)?)?;
+    let deadline = match rest.item(2)?.kind() {
+        Kind::Boolean(true) => Deadline::After { ttl_ms: number_ms },
+        _ => Deadline::At { unix_ms: number_ms },
+    };
+    access_with(call, context, [key, &rest.item(0)?], |transaction, key, value| {
+        transaction.set_expiring(key, value, deadline)
+    })?;
+    Ok(context.undefined())
+}
+
+pub(super) fn expire(
+    call: &Call<'_>,
+    context: Context,
+    [key, at]: Arguments<'_>,
+) -> Result<Handle, Thrown> {
+    let at_ms = (at.kind() != Kind::Null).then(|| milliseconds_of(context, at)).transpose()?;
+    access(call, context, key, |transaction, key, _| match (transaction.get(key)?, at_ms) {
+        (Some(value), Some(unix_ms)) => {
+            transaction.set_expiring(key, value, Deadline::At { unix_ms })
+        }
+        (Some(value), None) => transaction.set(key, Some(value)),
+        (None, _) => Ok(()),
+    })?;
+    Ok(context.undefined())
+}
+
+pub(super) fn expires_at(
+    call: &Call<'_>,
+    context: Context,
+    [key, _]: Arguments<'_>,
+) -> Result<Handle, Thrown> {
+    let at_ms = access(call, context, key, |transaction, key, _| transaction.expires_at(key))?;
+    Ok(at_ms.map_or(context.undefined(), |at_ms| context.number(at_ms as f64)))
+}
+
+fn milliseconds_of(context: Context, number: &Handle) -> Result<u64, Thrown> {
+    match number.kind() {
+        Kind::Number(number) if let Some(ms) = whole_ms(number) => Ok(ms),
+        _ => Err(context
+            .throw_type_error(c"a deadline must be a number of milliseconds, from 0 to 8.64e15")),
+    }
+}

@@ -1,0 +1,46 @@
+# Keys that expire
+
+**The problem.** Kestrel's peak makes 2 billion keys in 42 minutes. Ids had a window, but a receipt could go only by a timer of
+its own, which costs more than the receipt.
+
+## Who deletes a key
+
+`tx.now` comes from the worker that took the request, and does not rise along the serial order. If a deadline only filtered reads,
+one run could see a hold gone and a later one see it alive. So the run that finds a deadline passed deletes the key, under its lease.
+
+The plan was a transaction of its own, before each run, over all the run's keys. We delete as the key is read, and mark that write as one
+that an abort keeps. That costs nothing for keys that are declared and not read, and needs no second kind of commit. A run with only a read lease
+misses, as for any write.
+
+## Which clock
+
+A deadline has passed when `tx.now` and the store's clock both say so. A worker reads the store's each second, and so knows it
+between two bounds. If the deadline is between them, or there has been no reading for 10 s, the run is `unavailable`. Making it wait in the engine
+would have needed a new kind of waiting, for a case that arises only when the meta group is down.
+
+A clock that is *behind* was not in the plan, and destroys more: a day behind, `ttlMs: HOUR` gives a deadline that has passed for everybody else.
+A run cannot tell a slow clock from a request that has waited, so `ttlMs` counts from the store's clock only once `tx.now` is 30 s behind it.
+A smaller error shortens a life by that much.
+
+## Keys that nobody touches
+
+The store drops idle keys that are behind the *expiry horizon*, as it forgets ids. That horizon never falls, since replicas drop rows at
+different times. If it ever got ahead, no short-lived key could be written until time caught up. So it has three guards:
+
+- It trails the earlier of the store's clock and the sweeping worker's by a minute. PostgreSQL's clock is one machine's, so the store's alone would not do.
+- It moves at most twice as fast as the store's logical clock. A cluster that was stopped for a week takes a week to catch up, which delays only the disk.
+- It stands still during a snapshot, since a dropped row takes its before-image along. For the same reason no deadline behind it may be written.
+
+**On PostgreSQL** these were weighed, and only the last was built:
+
+| Option | Why not |
+|---|---|
+| A partial index on deadlines | An index on `value` ends heap-only updates, for every key. |
+| A table of deadlines, kept by a trigger | A new table stops an earlier dump being restored over the schema. |
+| A scan of all users' keys each 30 s | It costs those who use no deadline. |
+| **That scan, only if a 4 MiB sample has an expired key** | Chosen. It keeps no state, and its cost follows the garbage. |
+
+## Listings
+
+A listing reads names from the store, which has no clock for it. Reading each page's values to filter them would have doubled its cost,
+so the request now carries the time.
