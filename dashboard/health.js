@@ -13,6 +13,15 @@ const VERDICTS = {
   Superseded: "belongs to an earlier incarnation of the store",
 };
 
+const HEALING_TONES = {
+  paused: "warn",
+  waiting: "plain",
+  healing: "warn",
+  balancing: "plain",
+  splitting: "plain",
+  stuck: "bad",
+};
+
 export function workerState({ verdict, vitals }, deployment) {
   if (verdict) return ["bad", `${VERDICTS[verdict] ?? verdict}, being recovered`];
   if (!vitals) return ["bad", "does not answer"];
@@ -34,10 +43,17 @@ export function clusterState({ overview, problem }) {
   const states = [...workers.map((it) => workerState(it, deployment)), ...stores.map(storeState)];
   const troubled = states.filter(([tone]) => tone !== "good").length;
   if (stores.some((store) => store.is_awaited)) return ["bad", "The store is waiting"];
+  const activity = healingOf(stores)?.activity;
+  if (activity === "stuck") return ["bad", "The store cannot heal"];
+  if (activity === "healing") return ["warn", "The store is healing"];
   if (troubled > 0) return ["warn", `${plural(troubled, "node")} not ready`];
   const links = brokenLinks(workers).length;
   if (links > 0) return ["warn", `${plural(links, "link")} broken`];
   return ["good", "All nodes ready"];
+}
+
+function healingOf(stores) {
+  return stores.find((store) => store.healing)?.healing;
 }
 
 /** Each once, though both of its ends may report it. */
@@ -54,9 +70,12 @@ export function notices({ overview, problem }) {
   const awaited = stores.filter((store) => store.is_awaited).map((store) => store.name);
   const silent = workers.filter((worker) => !worker.vitals && !worker.verdict).length;
   const advice = new Set(stores.flatMap((store) => store.advice));
+  const healing = healingOf(stores);
+  const healingTone = HEALING_TONES[healing?.activity];
   return [
     awaited.length > 0 && ["bad", `The store is waiting for ${awaited.join(" and ")}.`],
     ...[...advice].map((words) => ["warn", `The store says: ${words}.`]),
+    healingTone && [healingTone, `Healing: ${healing.note}.`],
     ...brokenLinks(workers).map((ends) => [
       "warn",
       `The link between ${ends} is broken; work goes round it.`,

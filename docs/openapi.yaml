@@ -1092,6 +1092,14 @@ components:
         is_ready: { type: boolean }
         state: { type: [string, "null"], description: For people. Null if it did not answer. }
         is_awaited: { type: boolean }
+        is_sound: { type: boolean, description: Whether it is ready but for any groups that it is still copying. }
+        healing:
+          type: [object, "null"]
+          description: What the store is doing by itself. Only the node that decides that has it.
+          required: [activity, note]
+          properties:
+            activity: { enum: [idle, "off", paused, waiting, healing, balancing, splitting, stuck] }
+            note: { type: string, description: For people. }
         program: { $ref: "#/components/schemas/Program" }
         advice: { type: array, items: { type: string } }
     WorkflowCounts:

@@ -1,11 +1,21 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import test from "node:test";
-import { workerState } from "../health.js";
+import { clusterState, notices, workerState } from "../health.js";
 
 test("every verdict of the API is put into words", () => {
   const api = readFileSync(new URL("../../docs/openapi.yaml", import.meta.url), "utf8");
   for (const verdict of /enum: \[null, (Expired.*)\]/.exec(api)[1].split(", ")) {
     assert.doesNotMatch(workerState({ verdict })[1], new RegExp(verdict));
   }
+});
+
+test("healing is announced unless there is nothing to say", () => {
+  const live = (activity) => {
+    const store = { state: "ready", is_ready: true, advice: [], healing: { activity, note: "so" } };
+    return { overview: { workers: [], stores: [store] } };
+  };
+  assert.deepEqual(notices(live("idle")), []);
+  assert.deepEqual(notices(live("healing")), [["warn", "Healing: so."]]);
+  assert.deepEqual(clusterState(live("stuck")), ["bad", "The store cannot heal"]);
 });

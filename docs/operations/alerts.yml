@@ -93,6 +93,22 @@ groups:
           summary: "{{ $labels.instance }} does not vote. One more failure may stop the store."
           action: Start or replace it. If it runs, its /readyz says what it waits for.
 
+      - alert: LeaseflowStoreCannotHeal
+        expr: max(leaseflow_store_healing{activity="stuck"}) == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: A store node is dead, and its replicas cannot be made again.
+          action: "`leaseflow status` says why. Start that node, or add one in its zone."
+
+      - alert: LeaseflowStoreHealingIsHeldUp
+        expr: max(leaseflow_store_healing{activity=~"paused|waiting|healing"}) == 1
+        for: 6h
+        labels: { severity: ticket }
+        annotations:
+          summary: Healing has been paused, waiting or at work for six hours.
+          action: "`leaseflow status` says which. End a forgotten pause with `leaseflow stores resume`."
+
       - alert: LeaseflowStoreDiskIsFailing
         expr: increase(leaseflow_store_faults_total[10m]) > 0
         labels: { severity: page }

@@ -179,6 +179,12 @@ async fn growing_the_store_to_six_replacing_a_node_and_restarting_each_in_turn()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn losing_a_store_node_for_good_and_taking_a_frozen_one_for_dead() {
+    others_take_over_in("lose-store-node,pause-store-leader", "--spare-stores 1 --hold-seconds 7")
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_upgrade_amid_faults_is_undone_and_then_finalized_through_crashes() {
     let faults = "upgrade,kill-leader-and-worker,isolate-store-leader,pause-worker,old-disk";
     others_take_over_in(faults, "--reboots sometimes").await;

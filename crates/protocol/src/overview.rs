@@ -136,6 +136,51 @@ pub struct StoreHealth {
     pub advice: Vec<String>,
     /// What it runs. `None` if it did not answer.
     pub program: Option<Program>,
+    /// Whether it is ready but for any groups that it is still copying.
+    #[serde(default)]
+    pub is_sound: bool,
+    /// What the store is doing by itself. Only the node that decides that has it.
+    #[serde(default)]
+    pub healing: Option<Healing>,
+}
+
+/// What a store is doing to keep its groups whole and even.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Healing {
+    /// For programs.
+    pub activity: HealingActivity,
+    /// For people, such as `moving meta from store node 0 to node 3`.
+    pub note: String,
+}
+
+/// The kinds of [`Healing`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HealingActivity {
+    /// There is nothing to do.
+    Idle,
+    /// It is turned off, or an upgrade is not finalized.
+    Off,
+    /// An operator has paused it.
+    Paused,
+    /// For a node that is not yet taken for dead, or for an operator's command.
+    Waiting,
+    /// A dead node's replicas are being made again.
+    Healing,
+    /// Replicas are being evened out.
+    Balancing,
+    /// A group is being split.
+    Splitting,
+    /// A dead node has replicas that cannot be made again.
+    Stuck,
+}
+
+impl HealingActivity {
+    /// Each of them.
+    pub const ALL: [Self; 8] = {
+        use HealingActivity::*;
+        [Idle, Off, Paused, Waiting, Healing, Balancing, Splitting, Stuck]
+    };
 }
 
 /// A hot key, and where it is.

@@ -43,6 +43,7 @@ impl Command {
     pub(crate) fn version(&self) -> ClusterVersion {
         match self {
             Self::Serve(request) => request.version(),
+            Self::Step(SplitStep::CreateChildAsOf(..)) => ClusterVersion::HEALING,
             Self::Step(_) | Self::Resend(_) => ClusterVersion::UNVERSIONED,
             Self::Attendance(..) => ClusterVersion::BASE,
         }
@@ -79,6 +80,8 @@ pub(crate) enum SplitStep {
     Refill(Group),
     /// Every replica of this child has its records, as of this entry of its log. → [`Outcome::KeyRange`]
     DropCopies(Group, LogId),
+    /// As `CreateChild`, on any nodes, unless there is a later desired placement than this. → [`Outcome::KeyRange`]
+    CreateChildAsOf(Group, Nodes, DesiredPlacement),
 }
 
 /// All that a parent knows about some places that it has released.
@@ -140,7 +143,7 @@ pub(crate) type Stepped = Result<Membership, NoStep>;
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum NoStep {
     NotYet(String),
-    /// The leader knows of a later desired placement than the caller's.
+    /// The leader knows of a later desired placement than the caller's, or a controller's choice is out of date.
     TakenOver,
 }
 

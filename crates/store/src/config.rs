@@ -9,6 +9,7 @@ use std::time::Duration;
 use leaseflow_net::tls::Transport;
 use leaseflow_protocol::version::{ClusterVersion, Versions};
 
+use crate::control::healing::state::HealingConfig;
 use crate::shape::{ClusterId, Identity, NodeIndex, Shape, Tier};
 
 const SHARED_MEMORY: &str = "/dev/shm";
@@ -57,6 +58,8 @@ pub struct NodeConfig {
     /// must be memory-backed, so that it is never restored along with an old disk.
     /// With no marker, a starting node waits to hear from its peers.
     pub marker_directory: Option<PathBuf>,
+    /// When the store changes itself.
+    pub healing: HealingConfig,
     /// Each sync of its logs takes at least a time drawn from this. It only slows a node, and is for
     /// measuring as if on a slower disk: see `journal/zones.md`.
     pub sync_stretch: Option<RangeInclusive<Duration>>,
@@ -85,6 +88,7 @@ impl NodeConfig {
             transport: Transport::default(),
             sync_stretch: None,
             threads: 2,
+            healing: HealingConfig::default(),
             cache_mib: 512,
             log_retained_bytes: 64 << 20,
             reserve_mib: None,

@@ -10,7 +10,7 @@
 //! | Module | Is |
 //! |---|---|
 //! | `node` | A real process: threads, ports, and the replicas that it hosts |
-//! | `control` | Which nodes and keys each group has, and changing that: moves, splits and upgrades |
+//! | `control` | Which nodes and keys each group has, and changing that: moves, splits, healing and upgrades |
 //! | `health` | The failure detector, and replacing leaders that are gone or impaired |
 //! | `rollback` | What Raft lacks: the guards against disks that go back |
 //! | `raft` | Plain Raft: a replica, its log, and its peers |
@@ -49,6 +49,7 @@ mod threads;
 
 pub use client::Client;
 pub use config::{Error, NodeConfig};
+pub use control::healing::state::{HealingConfig, Silence};
 pub use control::moves::operator::Progress;
 pub use control::splits::operator::GroupCounts;
 pub use health::detector::Suspicion;

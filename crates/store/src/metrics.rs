@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::response::Response;
+use leaseflow_protocol::overview::HealingActivity;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -83,6 +84,14 @@ impl Metrics {
             registry.register("disk_short", "Whether it is into its reserve", is_short);
         }
 
+        let healing = ByGroup::<Gauge>::default();
+        for activity in HealingActivity::ALL {
+            let is_now = status.healing.as_ref().is_some_and(|it| it.activity == activity);
+            let label = format!("{activity:?}").to_lowercase();
+            healing.get_or_create(&[("activity", label)]).set(is_now.into());
+        }
+        registry.register("healing", "What the store is doing by itself", healing);
+
         let mut gauge = |name, help, read: &dyn Fn(&GroupStatus) -> u64| {
             let family = ByGroup::<Gauge>::default();
             for group in &status.groups {
@@ -97,6 +106,7 @@ impl Metrics {
         gauge("voting", "Whether the replica has started", &|group| {
             (group.phase == Phase::Voting).into()
         });
+        gauge("table_bytes", "What its table takes on disk", &|group| group.table_bytes);
         gauge("term", "Rises with each election", &|group| group.term);
         gauge("unapplied_entries", "Entries in the log and not yet applied", &|group| {
             group.last_index.unwrap_or(0).saturating_sub(group.applied_index.unwrap_or(0))

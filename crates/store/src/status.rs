@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use itertools::Itertools;
-use leaseflow_protocol::overview::StoreHealth;
+use leaseflow_protocol::overview::{Healing, StoreHealth};
 use leaseflow_protocol::store::Unavailable;
 use leaseflow_protocol::version::Program;
 use serde::{Deserialize, Serialize};
 
+use crate::control::healing::state::Silence;
 use crate::control::splits::key_range::{KeyRange, Stage};
 use crate::health::detector::Suspicion;
 use crate::shape::{ClusterId, Group, Identity, NodeIndex, Shape};
@@ -44,6 +45,15 @@ pub struct NodeStatus {
     /// Unless it is not running.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub room: Option<Room>,
+    /// The other nodes that do not answer it at all.
+    #[serde(default)]
+    pub silences: Vec<Silence>,
+    /// Whether an operator's command has just asked it to move a replica.
+    #[serde(default)]
+    pub is_commanded: bool,
+    /// What the store is doing by itself, if this node decides that.
+    #[serde(default)]
+    pub healing: Option<Healing>,
 }
 
 leaseflow_protocol::self_describing!(NodeStatus);
@@ -95,12 +105,21 @@ pub struct GroupStatus {
     pub last_index: Option<u64>,
     /// The last entry that it has applied.
     pub applied_index: Option<u64>,
+    /// What its table takes on disk.
+    #[serde(default)]
+    pub table_bytes: u64,
     /// The new group that it is giving a share to, if any.
     pub handover: Option<Handover>,
     /// The nodes that it cannot go on without.
     pub awaiting: Vec<NodeIndex>,
     /// Why it is waiting, what an operator can do, and what that risks.
     pub advice: Option<String>,
+}
+
+impl GroupStatus {
+    fn is_ready(&self) -> bool {
+        self.phase == Phase::Voting && self.leader.is_some() && self.advice.is_none()
+    }
 }
 
 /// How far a group has got with giving a new one its share.
@@ -164,6 +183,9 @@ impl NodeStatus {
             knows_its_groups,
             groups,
             uncompared: Vec::new(),
+            silences: Vec::new(),
+            is_commanded: false,
+            healing: None,
             suspicions,
             room: None,
         }
@@ -176,10 +198,15 @@ impl NodeStatus {
 
     /// Whether each of its replicas votes, is in touch with a leader, and has nothing in its way.
     pub fn is_ready(&self) -> bool {
-        let is_ready = |group: &GroupStatus| {
-            group.phase == Phase::Voting && group.leader.is_some() && group.advice.is_none()
+        self.knows_its_groups && self.groups.iter().all(GroupStatus::is_ready)
+    }
+
+    /// The same, but for the groups that it is only copying.
+    pub(crate) fn is_sound(&self) -> bool {
+        let is_sound = |group: &GroupStatus| {
+            group.is_ready() || group.joining.contains(&self.index) && group.phase != Phase::Stopped
         };
-        self.knows_its_groups && self.groups.iter().all(is_ready)
+        self.knows_its_groups && self.groups.iter().all(is_sound)
     }
 
     /// For people, such as `ready, leads 3 of 9 groups, in zone west`.
@@ -255,6 +282,8 @@ pub fn health(
             is_ready: status.is_some_and(NodeStatus::is_ready),
             state: status.map(NodeStatus::describe),
             program: status.map(|status| status.program.clone()),
+            is_sound: status.is_some_and(NodeStatus::is_sound),
+            healing: status.and_then(|status| status.healing.clone()),
             is_awaited: awaited.contains(&index),
             advice: advice.chain(links.get(&index).cloned()).collect(),
         }

@@ -15,7 +15,7 @@ use rand::rngs::StdRng;
 use rustix::process::{Resource, getrlimit};
 
 use crate::deploy::Deployer;
-use crate::faults::{Nemesis, Testbed};
+use crate::faults::{Fault, Nemesis, Testbed};
 use crate::history::{Event, Recorder};
 use crate::load::{Bulk, Guests, Load, Posts};
 use crate::workload::Mix;
@@ -83,7 +83,10 @@ async fn start_unless_given(args: &Args, binary: &Path, dir: &Path) -> Result<Op
     let base_port = args.base_port.unwrap_or(0);
     let spec = Spec::new(binary, dir.join("cluster"), workers, stores, base_port);
     let spec = Spec { spare_stores, secured: args.tls, ..spec }.on_postgres(args.postgres);
-    let spec = Spec { worker_flags: args.worker_flags.clone(), ..spec };
+    let mut spec = Spec { worker_flags: args.worker_flags.clone(), ..spec };
+    if args.faults().contains(&Fault::LoseStoreNode) {
+        spec.store_flags.push("--replace-after=3s".into());
+    }
     let release = if args.upgrades() { Release::before(binary) } else { Release::of(binary) };
     Ok(Some(Testbed::start(spec.run_by(&release)).await?))
 }

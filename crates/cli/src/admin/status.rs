@@ -8,11 +8,11 @@ use std::fmt::{self, Display, Formatter};
 use std::io::Write;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::{FutureExt, select_ok};
 use leaseflow_client::{Code, Problem, Status};
 use leaseflow_protocol::membership::Profile;
-use leaseflow_protocol::overview::{HeldKey, Overview, StoreHealth};
+use leaseflow_protocol::overview::{HeldKey, Overview, StoreHealth, WorkerHealth};
 use leaseflow_protocol::version::Program;
 use leaseflow_store::NodeStatus;
 use serde::de::DeserializeOwned;
@@ -30,6 +30,9 @@ pub(crate) struct Args {
     /// Print one JSON object.
     #[arg(long)]
     json: bool,
+    /// Exit with 1, and say why, unless every group has all its replicas up and every worker is ready.
+    #[arg(long)]
+    check: bool,
     #[command(flatten)]
     remote: Remote,
 }
@@ -46,6 +49,8 @@ struct Report {
     stores: Vec<StoreHealth>,
     /// The store nodes that some replica cannot go on without.
     awaiting: Vec<String>,
+    /// What `--check` fails for.
+    problems: Vec<String>,
 }
 
 /// What any node answers to `GET /v1/status`.
@@ -57,7 +62,7 @@ enum Answer {
     Waiting(Problem),
 }
 
-pub(crate) async fn run(Args { json, remote }: Args) -> Result<()> {
+pub(crate) async fn run(Args { json, check, remote }: Args) -> Result<()> {
     let ask = async |url| get(&remote, url, "status").await.map(|answer| (url, answer));
     let ((url, answer), _) =
         select_ok(remote.urls.iter().map(|url| ask(url).boxed_local())).await?;
@@ -70,7 +75,31 @@ pub(crate) async fn run(Args { json, remote }: Args) -> Result<()> {
         Answer::Waiting(problem) => bail!(problem.message),
     };
     let printed = if json { serde_json::to_string_pretty(&report)? } else { report.to_string() };
-    Ok(writeln!(output::stdout()?, "{}", printed.trim_end())?)
+    writeln!(output::stdout()?, "{}", printed.trim_end())?;
+    if check {
+        ensure!(report.problems.is_empty(), "{}", report.problems.join("; "));
+        ensure!(report.worker.is_some(), "{url} knows only of itself; give --check a worker's URL");
+    }
+    Ok(())
+}
+
+fn problems(workers: &[WorkerHealth], stores: &[StoreHealth]) -> Vec<String> {
+    let workers =
+        workers.iter().filter_map(|WorkerHealth { name, vitals, expiry_reason, .. }| {
+            Some(match vitals {
+                _ if expiry_reason.is_some() => format!("{name} is being recovered"),
+                Some(vitals) => {
+                    format!("{name} is not ready: {}", vitals.reason_not_ready.as_ref()?)
+                }
+                None => format!("{name} does not answer"),
+            })
+        });
+    let stores = stores.iter().filter(|store| !store.is_ready && !store.is_sound);
+    let stores = stores.map(|StoreHealth { name, state, .. }| match state {
+        Some(state) => format!("{name} is not ready: {state}"),
+        None => format!("{name} has replicas, and does not answer"),
+    });
+    workers.chain(stores).collect()
 }
 
 async fn get<T: DeserializeOwned>(remote: &Remote, url: &str, what: &str) -> Result<T> {
@@ -93,14 +122,22 @@ impl Report {
         });
         let awaited = stores.iter().filter(|store| store.is_awaited);
         let awaiting = awaited.map(|store| store.name.clone()).collect();
-        Self { worker: Some(worker), hot_keys, broken_links: links.collect(), stores, awaiting }
+        let problems = problems(&workers, &stores);
+        Self {
+            worker: Some(worker),
+            hot_keys,
+            broken_links: links.collect(),
+            stores,
+            awaiting,
+            problems,
+        }
     }
 
     fn of_store(url: &str, status: NodeStatus) -> Self {
         let awaiting = status.awaiting().iter().map(|index| format!("store-{index}")).collect();
         let statuses = BTreeMap::from([(status.index, Ok(status))]);
         let stores = leaseflow_store::health(&statuses, |_| Some(url.to_owned()));
-        Self { stores, awaiting, ..Self::default() }
+        Self { problems: problems(&[], &stores), stores, awaiting, ..Self::default() }
     }
 }
 
@@ -126,6 +163,9 @@ impl Display for Report {
             let state = state.as_deref().unwrap_or("does not answer");
             let program = program.as_ref().map_or(String::new(), Program::briefly);
             writeln!(out, "  {name:<12} {address:<24} {program:<12} {state}")?;
+        }
+        if let Some(healing) = self.stores.iter().find_map(|store| store.healing.as_ref()) {
+            writeln!(out, "\nHealing: {}.", healing.note)?;
         }
         for advice in self.stores.iter().flat_map(|store| &store.advice).collect::<BTreeSet<_>>() {
             writeln!(out, "\nThe store says: {advice}.")?;

@@ -1,6 +1,7 @@
 //! `leaseflow stores` and `go-on-without`: changing the store's nodes and groups, while it serves.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use leaseflow_net::tls::Transport;
@@ -50,6 +51,16 @@ pub(crate) enum Command {
         #[command(flatten)]
         access: Access,
     },
+    /// Hold healing off, for maintenance: the store moves and splits nothing by itself.
+    Pause {
+        /// For how long, such as 1h. [default: until `stores resume`]
+        #[arg(long = "for", value_name = "TIME", value_parser = humantime::parse_duration)]
+        length: Option<Duration>,
+        #[command(flatten)]
+        access: Access,
+    },
+    /// End a pause.
+    Resume(Access),
 }
 
 /// How an operator reaches the store itself, with no worker between.
@@ -79,6 +90,19 @@ pub(crate) async fn run(command: Command) -> Result<()> {
             rearrange(&access, &[new], &[old]).await
         }
         Command::Balance(access) => rearrange(&access, &[], &[]).await,
+        Command::Pause { length, access } => {
+            access.connect().await?.pause_healing(length.unwrap_or(Duration::MAX)).await?;
+            match length.map(humantime::format_duration) {
+                Some(length) => eprintln!("Healing is paused for {length}."),
+                None => eprintln!("Healing is paused until `leaseflow stores resume`."),
+            }
+            Ok(())
+        }
+        Command::Resume(access) => {
+            access.connect().await?.pause_healing(Duration::ZERO).await?;
+            eprintln!("Healing is not paused.");
+            Ok(())
+        }
         Command::Spread { journal_groups, record_groups, access } => {
             spread(&access, journal_groups, record_groups).await
         }

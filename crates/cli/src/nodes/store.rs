@@ -3,6 +3,7 @@
 use std::fs;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use leaseflow_cluster::SyncStretch;
@@ -68,8 +69,26 @@ pub(crate) struct Args {
     /// Make each sync of the logs take at least a time in this range. For `leaseflow bench`.
     #[arg(long, hide = true, value_name = "MS-MS")]
     sync_ms: Option<SyncStretch>,
+    /// How long a node is silent before its replicas are made again on others. With `never`, the
+    /// store moves and splits nothing by itself. Give every node the same.
+    #[arg(long, value_name = "TIME", default_value = "5m", value_parser = parse_delay)]
+    replace_after: Delay,
+    /// The size of table at which record groups are split. [default: 16384]
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..))]
+    split_above_mib: Option<u32>,
     #[command(flatten)]
     pub(crate) node: crate::node::Args,
+}
+
+/// `None` is for ever. It has a name so that clap does not take the flag for an optional one.
+type Delay = Option<Duration>;
+
+fn parse_delay(text: &str) -> Result<Delay> {
+    if text == "never" {
+        return Ok(None);
+    }
+    let delay = humantime::parse_duration(text).ok().filter(|delay| delay.as_secs() >= 1);
+    delay.map(Some).context("give a second or more, such as 90s or 5m, or `never`")
 }
 
 impl Args {
@@ -88,6 +107,10 @@ impl Args {
         config.set_cache_mib(self.cache_mib.unwrap_or(config.cache_mib));
         config.reserve_mib = self.reserve_mib;
         config.marker_directory = self.marker_dir.or(config.marker_directory);
+        config.healing.replace_after = self.replace_after;
+        if let Some(mib) = self.split_above_mib {
+            config.healing.split_above_bytes = u64::from(mib) << 20;
+        }
         config
     }
 }

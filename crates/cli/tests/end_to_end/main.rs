@@ -15,6 +15,7 @@ mod fixtures;
 mod full_disks;
 mod going_back;
 mod harness;
+mod healing;
 mod id_window;
 mod ids;
 mod late;

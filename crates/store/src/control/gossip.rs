@@ -54,6 +54,7 @@ impl Context {
     pub(crate) async fn exchange_placements(&self, nodes: &Nodes) -> io::Result<Nodes> {
         let exchanges = nodes.iter().map(async |&node| {
             let swapped = self.swap_placements(node).await;
+            self.healing.record_gossip(node, swapped.is_ok());
             let Ok(theirs) = swapped.inspect_err(|error| self.log_refusal(node, error)) else {
                 return Ok(Some(node));
             };

@@ -2,10 +2,11 @@
 //!
 //! Every node has a [`placement`] map of groups to nodes, which [`gossip`] keeps level. An [`operator`]
 //! states a [`desired`] placement, and a [`plan`] chooses the [`moves`] and [`splits`] that lead there.
-//! Leaders take the steps. An [`upgrade`] spreads by the same map.
+//! Leaders take the steps. [`healing`] does the same with no operator. An [`upgrade`] spreads by the same map.
 
 pub(crate) mod desired;
 mod gossip;
+pub(crate) mod healing;
 pub(crate) mod moves;
 mod operator;
 pub(crate) mod placement;

@@ -15,6 +15,7 @@ use leaseflow_protocol::version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
 use super::desired::DesiredPlacement;
+use super::healing::state::Pause;
 use crate::consensus::LogId;
 use crate::control::splits::key_range::{Copies, KeyRange, Stage};
 use crate::membership::{FIRST_LOG_ID, Membership, Nodes};
@@ -77,6 +78,11 @@ pub(crate) struct PlacementMap {
     pub moved: BTreeMap<Group, Membership>,
     /// Nodes that an operator has ever asked to remove.
     pub dismissed: Nodes,
+    /// Nodes that a controller has ever taken for dead.
+    #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
+    pub excused: Nodes,
+    #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
+    pub pause: Pause,
     /// The latest that has been drawn. Zero where none is known.
     pub incarnation: Incarnation,
     /// Which store all of this is about.
@@ -144,6 +150,9 @@ impl PlacementMap {
         is_news |= self.creation.merge(other.creation);
         is_news |= !other.dismissed.is_subset(&self.dismissed);
         self.dismissed.extend(other.dismissed);
+        is_news |= !other.excused.is_subset(&self.excused) || self.pause < other.pause;
+        self.excused.extend(other.excused);
+        self.pause = self.pause.max(other.pause);
         if self.desired < other.desired {
             (self.desired, is_news) = (other.desired, true);
         }
@@ -200,10 +209,20 @@ impl PlacementMap {
             .then(|| Membership::founding(founding.initial_nodes.clone()))
     }
 
-    /// Whether `node` was removed, and so may be stopped for good.
+    /// Whether an operator has removed `node`, and has not asked for it since.
+    pub(crate) fn is_unwanted(&self, node: NodeIndex) -> bool {
+        self.dismissed.contains(&node) && !self.desired.nodes.contains(&node)
+    }
+
+    /// Whether nobody is to wait for `node` while it has no replicas.
+    pub(crate) fn is_excused(&self, node: NodeIndex) -> bool {
+        self.dismissed.contains(&node) || self.excused.contains(&node)
+    }
+
+    /// Whether `node` was removed or replaced, and so may be stopped for good.
     pub(crate) fn has_left(&self, shape: Shape, node: NodeIndex) -> bool {
         let is_member = |group| self.membership(shape, group).nodes().contains(&node);
-        self.dismissed.contains(&node) && !self.groups(shape).any(is_member)
+        self.is_excused(node) && !self.groups(shape).any(is_member)
     }
 
     /// Who should lead `group` whenever it can, so that every node leads about as many.

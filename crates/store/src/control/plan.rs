@@ -42,14 +42,19 @@ struct Gain {
 /// what they have, and get no more.
 pub(super) fn moves(mut placement: Placement, zones: &Zones, down: &Nodes) -> Vec<Move> {
     let mut moves = Vec::new();
-    while let Some(next) = best_move(&placement, zones, down) {
+    while let Some(next) = best_move(&placement, zones, down, |_| true) {
         placement.insert(next.group, next.applied_to(&placement[&next.group]));
         moves.push(next);
     }
     moves
 }
 
-fn best_move(placement: &Placement, zones: &Zones, down: &Nodes) -> Option<Move> {
+pub(super) fn best_move(
+    placement: &Placement,
+    zones: &Zones,
+    down: &Nodes,
+    is_allowed: impl Fn(Move) -> bool,
+) -> Option<Move> {
     let replicas = placement.values().flatten().copied().counts();
     let of_kind = placement
         .iter()
@@ -73,6 +78,7 @@ fn best_move(placement: &Placement, zones: &Zones, down: &Nodes) -> Option<Move>
             evens_its_kind: evening(of_kind.get(&(kind, from)), of_kind.get(&(kind, to))),
         }
     };
+    let candidates = candidates.filter(|candidate| is_allowed(*candidate));
     candidates.max_by_key(|candidate| gain(*candidate)).filter(|best| gain(*best) > Gain::default())
 }
 
@@ -86,17 +92,22 @@ pub(super) fn initial_nodes(
     let mut chosen = Nodes::new();
     for _ in 0..count {
         let next = zones.keys().filter(|node| !chosen.contains(node)).min_by_key(|node| {
-            let had = || placement.iter().filter(|(_, voters)| voters.contains(node));
-            let of_kind = had().filter(|(other, _)| discriminant(*other) == discriminant(&group));
-            (neighbours(&(&chosen | &[**node].into()), zones), had().count(), of_kind.count())
+            (neighbours(&(&chosen | &[**node].into()), zones), load(placement, group, **node))
         });
         chosen.extend(next.copied());
     }
     chosen
 }
 
+/// How many replicas `node` has: in all, and of the same kind as `group`.
+pub(super) fn load(placement: &Placement, group: Group, node: NodeIndex) -> (usize, usize) {
+    let had = || placement.iter().filter(|(_, voters)| voters.contains(&node));
+    let of_kind = had().filter(|(other, _)| discriminant(*other) == discriminant(&group));
+    (had().count(), of_kind.count())
+}
+
 /// How many pairs of `voters` share a zone.
-fn neighbours(voters: &Nodes, zones: &Zones) -> isize {
+pub(super) fn neighbours(voters: &Nodes, zones: &Zones) -> isize {
     let named = voters.iter().filter_map(|node| zones.get(node)?.as_ref());
     named.counts().values().map(|count| (count * (count - 1) / 2) as isize).sum()
 }

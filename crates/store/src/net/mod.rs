@@ -103,11 +103,17 @@ pub(crate) enum Purpose {
     Claims,
     /// A worker sends what it has witnessed, as a [`Testimony`], and the node `()`.
     Testimony,
+    /// The caller sends the revision and the length of a pause in healing, and the node the pause.
+    Pause,
 }
 
 impl Purpose {
     pub(crate) fn patience(self) -> Duration {
-        if let Self::Replica(_, Service::Move) = self { MOVE_TIMEOUT } else { DIAL_TIMEOUT }
+        if let Self::Replica(_, Service::Move | Service::Heal) = self {
+            MOVE_TIMEOUT
+        } else {
+            DIAL_TIMEOUT
+        }
     }
 }
 
@@ -138,6 +144,8 @@ pub(crate) enum Service {
     SaveCommits,
     /// A replica that has moved away names two indexes, and a member says which log it has applied.
     Summary,
+    /// As `Move`, from a controller, which also names the membership that it has seen.
+    Heal,
 }
 
 /// The last entry of each group that a worker knows to be committed. See `replica::witnesses`.

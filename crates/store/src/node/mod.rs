@@ -30,6 +30,7 @@ use tokio::sync::watch;
 use self::host::{Host, Opened};
 use self::log_threads::LogThreads;
 use crate::config::{Error, NodeConfig};
+use crate::control::healing::state::HealingState;
 use crate::metrics::Metrics;
 use crate::net::directory::Directory;
 use crate::net::{Connection, Purpose, tuned};
@@ -228,6 +229,7 @@ impl Supervisor {
             has_gossiped: false.into(),
             refusals: Default::default(),
             is_stopping: false.into(),
+            healing: HealingState::new(self.config.healing),
         };
         let Opened { host, mut committers } = Host::open(context, self.folder.marker())?;
         committers.iter_mut().for_each(|it| it.sync_stretch.clone_from(&self.config.sync_stretch));

@@ -10,6 +10,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Mutex, SetOnce};
 use tokio::time::Instant;
 
+use crate::control::healing::state::HealingState;
 use crate::control::placement::Boot;
 use crate::membership::Nodes;
 use crate::metrics::Metrics;
@@ -47,6 +48,7 @@ pub(crate) struct Context {
     /// Why each node is turning this one away, so that each reason is logged once.
     pub refusals: parking_lot::Mutex<BTreeMap<NodeIndex, String>>,
     pub is_stopping: AtomicBool,
+    pub healing: HealingState,
 }
 
 /// What a node knows of its present boot.
@@ -106,7 +108,7 @@ impl Context {
         directory.detector.time_ms(own_ms, 1 + peers.count())
     }
 
-    /// For a replica that is opened now. It is less once the node has more record groups.
+    /// For each replica. It is less once the node has more record groups.
     pub(crate) fn buffer_share_bytes(&self) -> usize {
         let groups = self.directory.groups().into_iter();
         let records = groups.filter(|group| matches!(group, Group::Records(_)));

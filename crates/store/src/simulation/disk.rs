@@ -314,6 +314,10 @@ impl Table for SimulatedTable {
         self.rows.lock().unwrap().len() as u64
     }
 
+    fn size_bytes(&self) -> u64 {
+        self.rows.lock().unwrap().iter().map(|(key, row)| (key.len() + row.len()) as u64).sum()
+    }
+
     fn drop_ranges(&self, ranges: &[Range<Vec<u8>>]) -> io::Result<()> {
         self.rows.lock().unwrap().retain(|key, _| !ranges.iter().any(|keys| keys.contains(key)));
         self.flush()

@@ -23,6 +23,7 @@ use super::bad_links::{self, PORT};
 use super::disk::{Durable, SimulatedDisk};
 use super::runtime::NEXT_SEED;
 use crate::client::Client;
+use crate::control::healing::state::{HealingConfig, HealingState};
 use crate::metrics::Metrics;
 use crate::net::directory::Directory;
 use crate::net::{Connection, Network};
@@ -68,6 +69,8 @@ pub(super) struct SimulatedNode {
     pub addresses_given: Cell<NodeIndex>,
     /// What it is given at its next start.
     pub zone: Cell<Option<&'static str>>,
+    /// The same. At first it is off, so that replicas stay where a script puts them.
+    pub healing: Cell<HealingConfig>,
     /// The newest cluster version of the program that it runs from its next start.
     pub newest: Cell<ClusterVersion>,
     /// Whether it is meant to set its data aside, which the simulation does not carry out.
@@ -156,6 +159,7 @@ impl World {
             stopping: Notify::new(),
             addresses_given: self.shape.nodes.max(index + 1).into(),
             zone: Cell::default(),
+            healing: HealingConfig { replace_after: None, ..Default::default() }.into(),
             newest: ClusterVersion::NEWEST.into(),
             has_forked: Cell::new(false),
             may_stop_a_replica: Cell::new(false),
@@ -166,7 +170,7 @@ impl World {
         self.sim.host(name.clone(), move || {
             let context = Context {
                 name: name.clone(),
-                zone: node.zone.get().map(Into::into),
+                zone: None,
                 boot_id: 0,
                 identity,
                 directory: directory_of(&name, node.addresses_given.get(), identity.shape),
@@ -186,6 +190,7 @@ impl World {
                 has_gossiped: false.into(),
                 refusals: Default::default(),
                 is_stopping: false.into(),
+                healing: HealingState::default(),
             };
             let node = node.clone();
             async move {
@@ -337,6 +342,8 @@ impl SimulatedNode {
 
     async fn run(&self, mut context: Context) -> io::Result<()> {
         context.directory.versions.newest = self.newest.get();
+        context.healing.config = self.healing.get();
+        context.zone = self.zone.get().map(Into::into);
         // A real folder is refused by its identity file.
         if self.disk.state().durable.placement.version_floor() > self.newest.get() {
             return Ok(());

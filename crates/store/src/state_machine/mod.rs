@@ -24,7 +24,7 @@ mod write_back;
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use futures::{Stream, TryStreamExt};
 use leaseflow_protocol::Value;
@@ -73,7 +73,7 @@ pub(crate) struct StateMachine {
     /// The last cluster version that this node speaks.
     newest: ClusterVersion,
     write_back_prefix: Option<Vec<u8>>,
-    buffer_bytes_max: usize,
+    buffer_bytes_max: Arc<AtomicUsize>,
     budget: Arc<CacheBudget>,
     /// Claims take it on other threads. So it is held only briefly, and never for the disk.
     applier: Arc<Spinning<Applier>>,
@@ -102,7 +102,7 @@ impl StateMachine {
             shape,
             newest,
             write_back_prefix: write_back::prefix(shape, group),
-            buffer_bytes_max,
+            buffer_bytes_max: Arc::new(buffer_bytes_max.into()),
             budget,
             applier: Arc::new(Spinning(applier.into())),
             read_ns: Arc::default(),
@@ -120,7 +120,7 @@ impl StateMachine {
         if let Some(rows) = applier.cache.table.rows_left_by_compaction() {
             applier.table_rows = applier.table_rows.min(rows);
         }
-        let fill = applier.cache.buffer.fresh_bytes() as f64 / self.buffer_bytes_max as f64;
+        let fill = applier.cache.buffer.fresh_bytes() as f64 / self.buffer_bytes_max() as f64;
         (fill / CHECKPOINT_FILL, applier.has_room_to_give_back())
     }
 
@@ -131,6 +131,19 @@ impl StateMachine {
         drop_aside(self).await?;
         until_unshared(&table).await?;
         drop_aside(table).await
+    }
+
+    fn buffer_bytes_max(&self) -> usize {
+        self.buffer_bytes_max.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn limit_buffer(&self, bytes: usize) {
+        self.buffer_bytes_max.store(bytes, Ordering::Relaxed);
+    }
+
+    pub(crate) async fn table_bytes(&self) -> io::Result<u64> {
+        let table = self.applier.lock().cache.table.clone();
+        blocking(move || Ok(table.size_bytes())).await
     }
 
     /// The latest that any entry which it has applied names.
@@ -204,7 +217,7 @@ impl StateMachine {
             let before = applier.applied.last_log_id.replace(entry.log_id);
             assert!(before < Some(entry.log_id), "entries are applied once, and in order");
             applier.history.record(before, entry.log_id);
-            applier.cache.buffer.fresh_bytes() >= self.buffer_bytes_max
+            applier.cache.buffer.fresh_bytes() >= self.buffer_bytes_max()
         };
         drop(turn);
         if is_full {
@@ -334,7 +347,8 @@ impl RaftStateMachine<Types> for StateMachine {
         let Contents::Incoming(table) = contents else {
             return Err(io::Error::other("a table is never behind its own snapshot"));
         };
-        let Self { group, shape, newest, buffer_bytes_max, .. } = *self;
+        let Self { group, shape, newest, .. } = *self;
+        let buffer_bytes_max = self.buffer_bytes_max();
         let (_turn, applier) = (self.entry_turn.lock().await, self.applier.clone());
         let budget = self.budget.clone();
         // Dropping the old table deletes its files, so that too may block.

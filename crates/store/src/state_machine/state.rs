@@ -149,8 +149,10 @@ impl State {
         match (step, &mut self.shard) {
             (SplitStep::CreateChild(_, initial_nodes), _)
                 if !key_range.desired.admits(initial_nodes) => {}
+            (SplitStep::CreateChildAsOf(.., desired), _) if key_range.desired > *desired => {}
             (
                 SplitStep::CreateChild(child, initial_nodes)
+                | SplitStep::CreateChildAsOf(child, initial_nodes, _)
                 | SplitStep::RestoreChild(child, initial_nodes),
                 _,
             ) => key_range.create_child(shape, group, *child, initial_nodes),

@@ -180,6 +180,11 @@ pub(crate) trait Table: Send + Sync + 'static {
 
     fn row_count_estimate(&self) -> u64;
 
+    /// About what it takes on disk.
+    fn size_bytes(&self) -> u64 {
+        0
+    }
+
     /// That estimate as of the last compaction, if one has ended since the last checkpoint. It never waits.
     fn rows_left_by_compaction(&self) -> Option<u64> {
         None

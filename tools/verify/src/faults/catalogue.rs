@@ -92,6 +92,9 @@ pub enum Fault {
     CrashInMove,
     /// Kill store nodes and a holder while slots move to new groups, and then finish moving them
     CrashInSpread,
+    /// Kill a leader for good, wait for the store to heal, and reboot the rest. With this, the store
+    /// takes a node for dead after 3 s in every other fault too
+    LoseStoreNode,
     /// Kill a PostgreSQL standby
     KillStandby,
     /// Kill a PostgreSQL primary, and start it again
@@ -104,6 +107,10 @@ pub enum Fault {
 
 impl Fault {
     pub(crate) fn needs_spares(self) -> bool {
+        self.removes_nodes() || self == Self::LoseStoreNode
+    }
+
+    pub(super) fn removes_nodes(self) -> bool {
         matches!(self, Self::ReshapeStore | Self::CrashInMove)
     }
 
@@ -162,6 +169,7 @@ impl<'a> Nemesis<'a> {
             Fault::ReshapeStore => self.reshape_store().await,
             Fault::CrashInMove => self.crash_in_move().await,
             Fault::CrashInSpread => self.crash_in_spread().await,
+            Fault::LoseStoreNode => self.lose_store_node().await,
             Fault::KillStandby => self.kill_standby().await,
             Fault::RestartPrimary => self.restart_primary().await,
             Fault::PromoteStandby => self.promote_standby().await,

@@ -101,7 +101,7 @@ impl<'a> Nemesis<'a> {
     }
 
     /// Damage can lie unnoticed for long, and two damaged disks are more than is promised for.
-    async fn replace_corrupted_disk(&mut self) -> Result<()> {
+    pub(super) async fn replace_corrupted_disk(&mut self) -> Result<()> {
         let Some(store) = self.corrupted.take() else { return Ok(()) };
         self.testbed.kill(&[store]).await?;
         disk::wipe(&store.dir)?;

@@ -10,6 +10,7 @@ mod dialler;
 mod disk;
 mod disk_faults;
 mod failovers;
+mod healing;
 mod network;
 mod node_faults;
 mod operations;

@@ -23,6 +23,7 @@ const SPREAD_FOR_NODES_MAX: usize = 24;
 impl<'a> Nemesis<'a> {
     /// Shrinks the store first, if it has grown before.
     pub(super) async fn reshape_store(&mut self) -> Result<Damage<'a>> {
+        self.empty_spares().await?;
         let mut steps = Vec::new();
         let founders = usize::from(self.args.stores);
         let mut in_use = self.others(Role::Store, &self.spares);
@@ -49,6 +50,7 @@ impl<'a> Nemesis<'a> {
 
     /// The command is killed too, and run again once the nodes are back.
     pub(super) async fn crash_in_move(&mut self) -> Result<Damage<'a>> {
+        self.empty_spares().await?;
         let old = self.aim(Role::Store).await?;
         let change = [old, std::mem::replace(&mut self.spares[0], old)];
         let patience = MOVES_WINDOW.mul_f64(self.random.random());
@@ -93,7 +95,7 @@ impl<'a> Nemesis<'a> {
         Ok(Damage { description: "restart every node in turn".into(), ..Damage::default() })
     }
 
-    async fn change_stores(&self, change: &str, nodes: &[&Node]) -> Result<()> {
+    pub(super) async fn change_stores(&self, change: &str, nodes: &[&Node]) -> Result<()> {
         let stores = self.testbed.nodes(Role::Store);
         let indexes = nodes.iter().filter_map(|node| {
             stores.iter().position(|store| store.name == node.name).map(|index| index.to_string())

@@ -101,11 +101,22 @@ impl Testbed {
     }
 
     async fn groups_where(&self, gauge: &str, store: &Node) -> Result<Vec<String>> {
-        let metrics = self.http.get(format!("{}/metrics", store.url)).send().await?.text().await?;
+        let metrics = self.metrics_of(store).await?;
         let prefix = format!("leaseflow_store_{gauge}{{group=\"");
         let groups =
             metrics.lines().filter_map(|line| line.strip_prefix(&prefix)?.strip_suffix("\"} 1"));
         Ok(groups.map(String::from).collect())
+    }
+
+    async fn metrics_of(&self, node: &Node) -> Result<String> {
+        Ok(self.http.get(format!("{}/metrics", node.url)).send().await?.text().await?)
+    }
+
+    /// Whether one of `stores` says that there is nothing to heal or to balance.
+    pub(super) async fn is_whole(&self, stores: &[&Node]) -> bool {
+        let all =
+            futures::future::join_all(stores.iter().map(|store| self.metrics_of(store))).await;
+        all.iter().flatten().any(|it| it.contains("leaseflow_store_healing{activity=\"idle\"} 1"))
     }
 
     pub(super) async fn are_ready(&self, nodes: &[&Node]) -> bool {

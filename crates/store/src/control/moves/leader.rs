@@ -33,9 +33,39 @@ const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
 const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
 const SILENCE_MAX: Duration = Duration::from_millis(500);
 
+#[derive(Clone, Copy)]
+enum Asker {
+    Operator,
+    /// It chose its target for the membership of this entry.
+    Controller {
+        since: Option<LogId>,
+    },
+}
+
 impl Replica {
     pub(crate) async fn serve_move(&self, mut caller: Connection, raft: &Raft) -> io::Result<()> {
         let (desired, target): (DesiredPlacement, Nodes) = caller.receive().await?;
+        self.context.healing.record_command();
+        self.serve_step(caller, desired, target, Asker::Operator, raft).await
+    }
+
+    pub(crate) async fn serve_healing(
+        &self,
+        mut caller: Connection,
+        raft: &Raft,
+    ) -> io::Result<()> {
+        let (desired, target, since) = caller.receive().await?;
+        self.serve_step(caller, desired, target, Asker::Controller { since }, raft).await
+    }
+
+    async fn serve_step(
+        &self,
+        mut caller: Connection,
+        desired: DesiredPlacement,
+        target: Nodes,
+        asker: Asker,
+        raft: &Raft,
+    ) -> io::Result<()> {
         if leader_in_touch(raft, SILENCE_MAX) != Some(self.context.identity.index) {
             return Err(io::Error::other("this replica does not lead"));
         }
@@ -53,7 +83,7 @@ impl Replica {
             if self.is_log_behind_a_successors(raft).await && self.step_down(raft, true).await {
                 return Ok(slow);
             }
-            Ok(self.step_towards(&desired, target, raft).await)
+            Ok(self.step_towards(&desired, target, asker, raft).await)
         };
         let stepped = caller.while_open(stepping).await?;
         caller.send(&stepped).await
@@ -80,6 +110,7 @@ impl Replica {
         &self,
         desired: &DesiredPlacement,
         target: Nodes,
+        asker: Asker,
         raft: &Raft,
     ) -> Stepped {
         self.check_desired(desired)?;
@@ -93,6 +124,11 @@ impl Replica {
             return Err(NoStep::NotYet("its last step has not reached a majority".into()));
         }
         self.context.learn(PlacementMap::of_group(self.group, now.clone())).await?;
+        if let Asker::Controller { since } = asker
+            && (since != now.since || self.context.healing.is_commanded())
+        {
+            return Err(NoStep::TakenOver);
+        }
 
         let newcomers = &target - &now.voters;
         let next = if !now.outgoing.is_empty() {

@@ -11,6 +11,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use leaseflow_protocol::store::{Shard, Unavailable};
+use leaseflow_protocol::version::ClusterVersion;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::Client;
@@ -84,8 +85,13 @@ impl Client {
             }
             // A command that was stopped as it began may have left a desired placement from before a removal.
             let has_left = |node| self.directory.placement().has_left(self.shape(), node);
-            let nodes: Nodes =
+            let mut nodes: Nodes =
                 desired.nodes.iter().copied().filter(|node| !has_left(*node)).collect();
+            // The store may have taken others into use by itself.
+            let known = self.directory.placement();
+            if known.version() >= ClusterVersion::HEALING {
+                nodes.extend(in_use().into_iter().filter(|node| !known.is_unwanted(*node)));
+            }
             // Or one that was to bring a removed node back. If too few are left, this takes over.
             let is_too_narrow = nodes.len() < self.shape().replicas.into();
             let nodes = if is_too_narrow { &in_use() | &desired.nodes } else { nodes };
@@ -153,7 +159,10 @@ impl Client {
             } else {
                 let nodes = plan::initial_nodes(&placement, zones, child, shape.replicas.into());
                 placement.entry(child).or_insert(nodes.clone());
-                SplitStep::CreateChild(child, nodes)
+                match desired.admits(&nodes) {
+                    true => SplitStep::CreateChild(child, nodes),
+                    false => SplitStep::CreateChildAsOf(child, nodes, desired.clone()),
+                }
             };
             self.await_settled(desired, child, step, report)
         };

@@ -26,9 +26,11 @@ use tokio::time::{interval, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::client::Router;
+use crate::control::healing::controller::control;
 use crate::control::placement::PlacementMap;
 use crate::net::{Connection, Introduction, Purpose, Service, Testimony};
 use crate::raft::context::Context;
+use crate::raft::leader_in_touch;
 use crate::raft::log::Log;
 use crate::raft::log::commit::{Committer, Marking, Queue};
 use crate::raft::replica::Replica;
@@ -43,6 +45,7 @@ const CONNECTIONS_MAX: usize = 32 << 10;
 /// The rest are kept for peers.
 const CLIENT_CONNECTIONS_MAX: usize = 28 << 10;
 const MEMBERSHIP_CHECK_INTERVAL: Duration = Duration::from_millis(40);
+const LEADER_SILENCE_MAX: Duration = Duration::from_secs(2);
 
 pub(crate) struct Host {
     context: Arc<Context>,
@@ -190,6 +193,11 @@ impl Host {
         self.slots().values().filter_map(|slot| slot.replica()).collect()
     }
 
+    fn leads_meta(&self) -> bool {
+        let leader = || leader_in_touch(self.replica(Group::Meta)?.raft.get()?, LEADER_SILENCE_MAX);
+        leader() == Some(self.context.identity.index)
+    }
+
     /// Hands every group that it leads to another node, and takes on no more.
     pub(crate) async fn hand_over(&self) {
         self.context.is_stopping.store(true, Ordering::Relaxed);
@@ -217,6 +225,8 @@ impl Host {
         let host = self.clone();
         replicas
             .spawn(async move { discard_settled_forks(&host.context, || host.replicas()).await });
+        let host = self.clone();
+        replicas.spawn(async move { control(&host.context, || host.leads_meta()).await });
         let Context { directory, identity, .. } = self.context.as_ref();
         replicas.spawn(directory.clone().probe_nodes(Some(identity.index)).map(Ok));
         loop {
@@ -256,6 +266,9 @@ impl Host {
             knows_its_groups: is_in_touch && replicas.iter().all(Option::is_some),
             groups: replicas.into_iter().flatten().map(|replica| replica.status()).collect(),
             uncompared: self.uncompared(),
+            silences: self.context.healing.silences(),
+            is_commanded: self.context.healing.is_commanded(),
+            healing: self.context.healing.report.lock().clone(),
             suspicions: self.context.directory.detector.suspicions(),
             room: *self.context.metrics.room.lock(),
             ..NodeStatus::new(name, zone.clone(), *identity)
@@ -298,6 +311,7 @@ impl Host {
                 let serving = async move { detector.serve(caller.moved_here()?, wall_ms).await };
                 AbortOnDropHandle::new(runtime.spawn(serving)).await?
             }
+            Purpose::Pause => self.context.serve_pause(caller).await,
             Purpose::BootId => caller.send(&self.context.boot_id).await,
             Purpose::Status => caller.send(&self.status()).await,
             Purpose::GoOnWithout(node) => {

@@ -65,6 +65,7 @@ impl Replica {
             failure = self.judge_witnesses(raft) => failure,
             failure = self.raise_children() => failure,
             failure = self.drop_copies(raft) => failure,
+            failure = self.track_sizes() => failure,
             failure = self.bound_log(raft) => failure,
             failure = self.log.save_commits_when_idle(), if has_peers => failure,
         }
@@ -110,6 +111,7 @@ impl Replica {
             (Service::Requests(seen), Some(raft)) => self.serve_requests(caller, seen, raft).await,
             (Service::StepAside, Some(raft)) => self.serve_step_aside(caller, raft).await,
             (Service::Move, Some(raft)) => self.serve_move(caller, raft).await,
+            (Service::Heal, Some(raft)) => self.serve_healing(caller, raft).await,
             (Service::Summary, Some(_)) => self.serve_summary(caller).await,
             (Service::Contradict, Some(_)) => self.serve_contradiction(caller).await,
             (Service::SaveCommits, Some(_)) => self.peers.serve_second_rounds(caller).await,

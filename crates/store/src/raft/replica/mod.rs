@@ -9,7 +9,7 @@ mod submissions;
 mod upkeep;
 
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use leaseflow_machines::{Claim, SoftAnswer};
@@ -49,6 +49,8 @@ pub(crate) struct Replica {
     submitted: tokio::sync::Mutex<Submitted>,
     /// Whether it leads, but its quorum answers too late for Raft to take a proposal.
     is_too_far: AtomicBool,
+    /// As it was last measured.
+    table_bytes: AtomicU64,
     upkeep_wanted: Notify,
     /// Told again and again, for as long as the placement map has the group elsewhere.
     moved_away: Notify,
@@ -118,6 +120,7 @@ impl Replica {
             requests,
             submitted: submitted.into(),
             is_too_far: false.into(),
+            table_bytes: 0.into(),
             upkeep_wanted: Notify::new(),
             moved_away: Notify::new(),
             receiving_snapshot: tokio::sync::Mutex::default(),
@@ -142,6 +145,7 @@ impl Replica {
         let overdue = self.peers.log_check.overdue(self.log.header().last);
         let mut status =
             GroupStatus::new(self.group, &self.context, &startup, overdue, &key_range, raft);
+        status.table_bytes = self.table_bytes.load(Ordering::Relaxed);
         if self.is_too_far.load(Ordering::Relaxed) {
             status.advice = Some(proposer::TOO_FAR.into());
         }

@@ -31,6 +31,7 @@ const SNAPSHOT_GRACE: Duration = Duration::from_secs(5);
 /// need. One waits for its turn only until it is this much fuller, so that no entry has to wait.
 const TURN_LEEWAY: f64 = 0.25;
 
+const SIZE_INTERVAL: Duration = Duration::from_secs(1);
 const BALANCE_INTERVAL: Duration = Duration::from_millis(250);
 /// How many checks in a row the preferred leader must pass, so that one that
 /// keeps failing does not keep taking its group down with it.
@@ -141,6 +142,15 @@ impl Replica {
                 self.transfer_to(preferred, raft).await;
                 steady_checks = 0;
             }
+        }
+    }
+
+    /// Keeps up with the size of its table, and with its share of a node that gains or loses groups.
+    pub(super) async fn track_sizes(&self) -> io::Result<Infallible> {
+        loop {
+            self.table_bytes.store(self.machine.table_bytes().await?, Ordering::Relaxed);
+            sleep(SIZE_INTERVAL).await;
+            self.machine.limit_buffer(self.context.buffer_share_bytes());
         }
     }
 

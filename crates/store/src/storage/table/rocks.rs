@@ -216,6 +216,11 @@ impl Table for RocksTable {
         self.database.property_int_value(ESTIMATE_NUM_KEYS).ok().flatten().unwrap_or(0)
     }
 
+    fn size_bytes(&self) -> u64 {
+        let size = self.database.property_int_value(rocksdb::properties::LIVE_SST_FILES_SIZE);
+        size.ok().flatten().unwrap_or(0)
+    }
+
     fn rows_left_by_compaction(&self) -> Option<u64> {
         self.reclaimer.rows_left()
     }
