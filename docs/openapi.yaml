@@ -16,6 +16,7 @@ paths:
       operationId: run
       x-scope: run:{name}
       summary: Run a workflow, as one strictly serializable transaction
+      description: A query is run in the same way. It stores nothing, and any id is ignored.
       parameters:
         - { name: name, in: path, required: true, schema: { type: string } }
         - $ref: "#/components/parameters/IdempotencyKey"
@@ -935,6 +936,7 @@ components:
         ready: { type: boolean }
         serving: { type: integer, description: The deployment that it has loaded. }
         workflows: { $ref: "#/components/schemas/Names" }
+        queries: { $ref: "#/components/schemas/Names", description: Those of the workflows that only read. }
         view: { $ref: "#/components/schemas/View" }
         departed:
           $ref: "#/components/schemas/Names"

@@ -3,13 +3,26 @@
 
 import { call, target } from "../api.js";
 import { element } from "../dom.js";
-import { badge, card, empty, field, form, hint, json, notice, padded } from "../parts.js";
+import {
+  badge,
+  card,
+  column,
+  empty,
+  field,
+  form,
+  hint,
+  json,
+  notice,
+  padded,
+  table,
+} from "../parts.js";
 
 export const title = "Keys";
 export const purpose = "A listing is not a snapshot. Reading a key is strictly serializable.";
 export const icon = "M15 4a5 5 0 1 1-3.5 8.5L4 20v-4l6.3-5.3A5 5 0 0 1 15 4zM16 8h.01";
 
 const VALUE_MEMBER = ',"value":';
+const ENTRIES_SHOWN = 20;
 
 export function open(parameters) {
   const chosen = parameters.get("key");
@@ -60,13 +73,31 @@ async function read(details, key) {
   const { status, body, text } = await call("GET", target("keys", key));
   const value = () => json(text.slice(text.indexOf(VALUE_MEMBER) + VALUE_MEMBER.length, -1));
   const problem = () => notice(status === 404 ? "plain" : "bad", body.message);
+  // Of the keys that a listing gives, only a collection is refused so.
+  const entries = status === 400 && (await range(element("div.stack"), key));
   details.replaceChildren(
     padded(
       heading,
-      status === 200 ? value() : problem(),
+      entries || (status === 200 ? value() : problem()),
       lease.status === 200 && holder(lease.body),
     ),
   );
+}
+
+/** Adds the next entries of a sorted collection to `pages`. Each page is one transaction. */
+async function range(pages, key, after) {
+  const options = { body: JSON.stringify({ after, limit: ENTRIES_SHOWN }) };
+  const { status, body } = await call("POST", target("ranges", key), options);
+  const shown = (part) => (entry) => element("code", JSON.stringify(entry[part]));
+  const columns = [column("Sort key", shown("key")), column("Value", shown("value"))];
+  pages.append(
+    status === 200 ? table(body.entries, columns, "No more entries.") : notice("bad", body.message),
+  );
+  if (body.next) {
+    const onclick = () => (more.remove(), range(pages, key, body.next));
+    const more = pages.appendChild(element("button", { onclick }, "Show more entries"));
+  }
+  return pages;
 }
 
 const holder = ({ holder, token }) =>

@@ -39,10 +39,17 @@ export function open(parameters) {
   );
 }
 
+/** The workflows that store no id, and so have no outcome to link to. */
+let queries = [];
+
 async function offerWorkflows(select, chosen, result) {
   const { status, body } = await call("GET", "v1/status");
   if (status !== 200) return result.replaceChildren(padded(notice("bad", body.message)));
-  select.append(...body.workflows.map((name) => new Option(name, name, false, name === chosen)));
+  const label = (name) => (body.queries.includes(name) ? `${name} (query)` : name);
+  queries = body.queries;
+  select.append(
+    ...body.workflows.map((name) => new Option(label(name), name, false, name === chosen)),
+  );
 }
 
 /** The last id that this page made. Only for that does it know when it was first sent. */
@@ -67,7 +74,9 @@ async function run({ workflow, args, id }, result) {
   result.replaceChildren(
     outcome(answer, answer.headers.has("idempotent-replayed") && badge("blue", "replayed")),
     padded(
-      hint(`${took}, under the id `, link("outcomes", { id: sentId }, element("code", sentId))),
+      queries.includes(workflow.value)
+        ? hint(`${took}. A query stores nothing.`)
+        : hint(`${took}, under the id `, link("outcomes", { id: sentId }, element("code", sentId))),
     ),
   );
 }

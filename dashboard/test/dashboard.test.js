@@ -144,6 +144,23 @@ pageTest(
   },
 );
 
+pageTest("a collection is shown in pages, and a query can read it", "keys", async (page) => {
+  await run(home, "file", { key: "filed", count: 30 });
+  await run(home, "calls", [["sorted.put", "filed", [MARKUP], MARKUP]]);
+  await page.getByLabel("Prefix").fill("filed");
+  await press(page, "List");
+  await press(page, "filed");
+  await seeRow(page, "[19]", '{"number":19}');
+  await press(page, "Show more entries");
+  await seeRow(page, JSON.stringify([MARKUP]));
+
+  await go(page, "Run");
+  await page.getByLabel("Workflow").selectOption({ label: "look (query)" });
+  await page.getByLabel("Arguments").fill('[["sorted.get", "filed", [29]]]');
+  await press(page, "Run");
+  await see(page, "Answer", /"number": 29.*A query stores nothing/s);
+});
+
 pageTest("a name that a browser or a proxy would tidy is shown as itself", "keys", async (page) => {
   await run(home, "put", { key: "..", value: "two dots" });
   await run(home, "put", { key: ".//a", value: "two slashes" });

@@ -116,7 +116,11 @@ test("answers fit their descriptions", async () => {
   await expect(200, "POST /v1/topics/news/ack", { body: '{"ids": ["unknown"]}' });
   await expect(200, "GET /v1/keys/a");
   await expect(404, "GET /v1/keys/absent");
-  await expect(200, "POST /v1/ranges/absent");
+  await expect(200, "POST /v1/workflows/file", { body: '{"key": "filed", "count": 2}' });
+  await expect(200, "POST /v1/dry-runs/file", { body: '{"key": "filed", "count": 3}' });
+  await expect(200, "POST /v1/workflows/look", { body: "[]", headers });
+  await expect(200, "POST /v1/ranges/filed", { body: '{"limit": 1}' });
+  await expect(400, "GET /v1/keys/filed");
   await expect(400, "POST /v1/by-name/ranges?name=a", { body: '{"limit": 1}' });
   await expect(200, "GET /v1/keys");
   await expect(200, "GET /v1/keys?prefix=&start=a&limit=1");

@@ -25,6 +25,7 @@ func TestCalls(t *testing.T) {
 		t.Run("a large integer is refused or exact", func(t *testing.T) { testLargeIntegers(t, client) })
 		t.Run("text that is not UTF-8 is refused", func(t *testing.T) { testBrokenText(t, client) })
 		t.Run("an id replays, and can be looked up or cancelled", func(t *testing.T) { testIDs(t, client) })
+		t.Run("a query stores no id", func(t *testing.T) { testQueries(t, client) })
 		t.Run("any key and any value can be read", func(t *testing.T) { testKeys(t, client) })
 		t.Run("keys are listed over several pages", func(t *testing.T) { testListing(t, client) })
 		t.Run("only handled events are acknowledged", func(t *testing.T) { testEvents(t, client) })
@@ -52,6 +53,19 @@ func testAnswers(t *testing.T, client *leaseflow.Client) {
 
 	err = client.Run(ctx, "increment", object{"keys": []string{"told"}}, new(string))
 	equal(t, string(as[*leaseflow.DecodeError](t, err).JSON), "[2]")
+}
+
+func testQueries(t *testing.T, client *leaseflow.Client) {
+	id := leaseflow.ID{Name: "query"}
+	for count := 1; count <= 2; count++ {
+		counts(t, count, client, "queried")
+		var seen []int
+		ok(t, client.Run(ctx, "look", [][]string{{"get", "queried"}}, &seen, leaseflow.WithID(id)))
+		equal(t, seen, []int{count})
+	}
+	outcome, err := client.Outcome(ctx, id)
+	ok(t, err)
+	equal(t, outcome == nil, true)
 }
 
 func testLargeIntegers(t *testing.T, client *leaseflow.Client) {

@@ -1,6 +1,7 @@
 // Types for "leaseflow/testing". README.md is the guide.
 
 import type { AnyWorkflows, ArgumentsOf, Event, NameIn, ResultOf } from "./client.js";
+import type { Page, RangeOptions } from "./workflow.js";
 
 /** A private Leaseflow for one test: the real engine and runtime, on a store in memory. */
 export class Testbed<Module = AnyWorkflows> {
@@ -25,6 +26,15 @@ export class Testbed<Module = AnyWorkflows> {
 
   /** As a client's. */
   get<T = any>(key: string): Promise<NoInfer<T> | undefined>;
+
+  /** The keys that begin with `prefix`, in order. */
+  keys(prefix?: string): AsyncIterable<string>;
+
+  /** The same, each with its value. That of a sorted collection is `null`. */
+  entries<T = any>(prefix?: string): AsyncIterable<[string, NoInfer<T>]>;
+
+  /** What `tx.sorted(key).range(options)` would give. */
+  range<T = any>(key: string, options?: RangeOptions): Promise<Page<NoInfer<T>>>;
 
   /** Moves `now` on, and runs each timer at its time, with those that they schedule in turn. */
   advance(ms: number): Promise<void>;

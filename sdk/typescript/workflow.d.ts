@@ -20,6 +20,8 @@ export interface Transaction {
   add(key: string, amount: number): void;
   /** Takes as much of `amount` as a counter has above zero, and returns what it took. */
   take(key: string, amount: number): number;
+  /** The sorted collection at a key. It throws if that holds a value. No type is checked at run time. */
+  sorted<T = any, Key extends SortKey = any[]>(key: string): Sorted<T, Key>;
   /** Adds an event to a topic, if the workflow commits. */
   emit(topic: string, value: string | number | boolean | object | null): void;
   /** Has a workflow run once at a later time, if this one commits. Returns its id. */
@@ -35,6 +37,50 @@ export interface Transaction {
 /** When a key expires: milliseconds from `tx.now`, or Unix milliseconds. With neither it never does. */
 export type PutOptions =
   { ttlMs?: number; expiresAtMs?: never } | { expiresAtMs?: number; ttlMs?: never };
+
+/** What a query is given. The other methods throw. */
+export interface ReadTransaction extends Pick<Transaction, "get" | "expiresAt" | "step" | "now"> {
+  sorted<T = any, Key extends SortKey = any[]>(key: string): Pick<Sorted<T, Key>, "get" | "range">;
+}
+
+/**
+ * 1 to 8 strings and finite numbers, compared item by item: numbers by value and before all strings,
+ * strings by their UTF-8 bytes, and a prefix before what extends it.
+ */
+export type SortKey = readonly (string | number)[];
+
+/** Entries in the order of their sort keys. It counts as one key, and exists while it has any. */
+export interface Sorted<T = any, Key extends SortKey = any[]> {
+  /** A copy of the entry's value, or `undefined`. */
+  get(key: Key): T | undefined;
+  /** Writes an entry. Its sort key and value may be 1 KiB of JSON together. */
+  put(key: Key, value: T): void;
+  /** Removes the entry, if it exists. */
+  delete(key: Key): void;
+  /** The first `limit` entries that fit the options, with this workflow's own writes. */
+  range(options?: RangeOptions): Page<T, Key>;
+}
+
+export interface RangeOptions {
+  /** The lowest sort key, inclusive, in either direction. */
+  from?: SortKey;
+  /** The highest, exclusive. */
+  to?: SortKey;
+  /** Keeps the sort keys that begin with these items. */
+  prefix?: SortKey;
+  /** The `next` of the page before. */
+  after?: SortKey | null;
+  /** The last entry comes first. */
+  reverse?: boolean;
+  /** 100 by default, and at most 1,000. */
+  limit?: number;
+}
+
+export interface Page<T = any, Key extends SortKey = any[]> {
+  entries: { key: Key; value: T }[];
+  /** Set if the page is full. The same call with this as `after` goes on. It is JSON. */
+  next?: (string | number)[];
+}
 
 /**
  * Milliseconds from now, or Unix milliseconds. An `id` is for one timer. Scheduling it again changes
@@ -91,6 +137,20 @@ export function workflow<Input, Output, Result = unknown>(
 export function workflow<Arguments = any, Result = unknown>(
   definition: Workflow<Arguments, Result>,
 ): Workflow<Arguments, Result>;
+
+export interface Query<Arguments = any, Result = unknown> extends Workflow<Arguments, Result> {
+  run(tx: ReadTransaction, args: Arguments): Synchronous<Result>;
+}
+
+/** Defines a query whose arguments are checked. */
+export function query<Input, Output, Result = unknown>(
+  definition: { args: Schema<Input, Output> } & Query<NoInfer<Output>, Result>,
+): Query<Input, Result>;
+
+/** Defines a workflow that only reads. It is run like any other, but stores nothing, not even an id. */
+export function query<Arguments = any, Result = unknown>(
+  definition: Query<Arguments, Result>,
+): Query<Arguments, Result>;
 
 /** Ends the workflow with no effects. It cannot be caught. */
 export function abort(code: string, message?: string): never;

@@ -3,7 +3,7 @@
 //! Clients' bytes are decoded only as an [`Operation`], so they cannot name any of the rest.
 
 use leaseflow_protocol::collection::is_collection;
-use leaseflow_protocol::request::{Operation, Problem};
+use leaseflow_protocol::request::{Mode, Operation, Problem};
 use leaseflow_protocol::restore::{Batch, Kind, RestoreStep};
 use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{Id, Value};
@@ -23,6 +23,8 @@ pub enum Command {
     Queue(Value),
     /// Reads a range of a collection, with options in JSON. Answered by `Found`, and only over HTTP.
     Range(String, Value),
+    /// Runs a query with arguments. It has no id, whatever its client sent.
+    Query(String, Value, Option<Mode>),
 }
 
 impl From<Operation> for Command {
@@ -32,6 +34,21 @@ impl From<Operation> for Command {
 }
 
 impl Command {
+    /// Turns a client's run into a query, if it calls one. With no id to store, it claims none.
+    pub(crate) fn or_query(self, is_query: impl Fn(&str) -> bool) -> Self {
+        match self {
+            Self::Client(Operation::Run { workflow, arguments, .. }) if is_query(&workflow) => {
+                Self::Query(workflow, arguments, None)
+            }
+            Self::Client(Operation::RunWith { workflow, arguments, mode, .. })
+                if is_query(&workflow) =>
+            {
+                Self::Query(workflow, arguments, Some(mode))
+            }
+            other => other,
+        }
+    }
+
     /// The workflow that it calls, if any, and the arguments.
     pub fn call(&self) -> Option<(&str, &Value)> {
         match self {
@@ -40,6 +57,7 @@ impl Command {
                 | Operation::RunWith { workflow, arguments, .. },
             )
             | Self::Timer(workflow, arguments, _)
+            | Self::Query(workflow, arguments, _)
             | Self::DryRun(workflow, arguments) => Some((workflow, arguments)),
             Self::Client(_) | Self::Queue(_) | Self::Range(..) => None,
         }
@@ -54,7 +72,7 @@ impl Command {
         match self {
             Self::Client(operation) => operation.dated_id(),
             Self::Timer(.., id) => Some(id),
-            Self::DryRun(..) | Self::Queue(_) | Self::Range(..) => None,
+            Self::DryRun(..) | Self::Queue(_) | Self::Range(..) | Self::Query(..) => None,
         }
     }
 
@@ -62,14 +80,14 @@ impl Command {
         match self {
             Self::Client(operation) => operation.dated_id_mut(),
             Self::Timer(.., id) => Some(id),
-            Self::DryRun(..) | Self::Queue(_) | Self::Range(..) => None,
+            Self::DryRun(..) | Self::Queue(_) | Self::Range(..) | Self::Query(..) => None,
         }
     }
 
     pub(crate) fn is_repeatable(&self) -> bool {
         match self {
             Self::Client(operation) => operation.is_repeatable(),
-            Self::Timer(..) | Self::Range(..) => true,
+            Self::Timer(..) | Self::Range(..) | Self::Query(..) => true,
             Self::DryRun(..) | Self::Queue(_) => false,
         }
     }
@@ -99,6 +117,11 @@ impl Command {
                 workflow.len() + arguments.len()
             }
             Self::Queue(step) => step.len(),
+            Self::Query(workflow, arguments, mode) => {
+                workflow.len()
+                    + arguments.len()
+                    + mode.as_ref().map_or(0, |Mode::Traced(it)| it.len())
+            }
             Self::Range(name, options) => name.len() + options.len(),
         };
         Operation::OVERHEAD_BYTES + contents + self.id().map_or(0, str::len)

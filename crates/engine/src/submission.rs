@@ -60,8 +60,9 @@ impl Submission {
         secret: Secret,
         runner: &mut dyn Runner,
     ) -> Result<Self, Problem> {
-        let command = command.into();
+        let command: Command = command.into();
         check_contents(&command)?;
+        let command = command.or_query(|workflow| runner.is_query(workflow));
         let (mut keys, mut fingerprint) = (Vec::new(), None);
         if let Some((workflow, arguments)) = command.call() {
             check_size("the workflow's name", workflow.len(), KEY_BYTES_MAX)?;

@@ -113,6 +113,9 @@ pub struct Status {
     pub serving: DeploymentId,
     /// The workflows of that deployment.
     pub workflows: Vec<String>,
+    /// Those of them that are queries.
+    #[serde(default)]
+    pub queries: Vec<String>,
     /// Every worker, and the deployment that they should serve.
     pub view: View,
     /// The names of the last few workers that it saw go within the hour, and not come back.

@@ -39,6 +39,8 @@ impl ClusterVersion {
     pub const FULL_DISKS: Self = Self(22);
     /// Commits can be [timed](crate::time), and [archived](crate::archive).
     pub const ARCHIVE: Self = Self(22);
+    /// A deployment may have queries, and workers send those on with no id.
+    pub const QUERIES: Self = Self(22);
     /// The last of these.
     pub const NEWEST: Self = Self(22);
 

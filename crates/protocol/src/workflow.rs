@@ -229,6 +229,11 @@ pub trait Runner {
     /// Runs the workflow. The caller discards its writes unless it commits.
     fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending;
 
+    /// Whether the workflow is a *query*, which may only read.
+    fn is_query(&self, _workflow: &str) -> bool {
+        false
+    }
+
     /// The deployment of the last run, and its stack if it threw. Failures are recorded only
     /// where the runner has this.
     fn backtrace(&self) -> Option<(DeploymentId, Vec<String>)> {

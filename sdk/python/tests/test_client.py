@@ -92,6 +92,13 @@ def test_a_result_an_abort_and_a_refusal_are_told_apart(client):
     assert client.get("told") == 1
 
 
+def test_a_query_stores_no_id(client):
+    for count in [1, 2]:
+        client.run("increment", {"keys": ["queried"]})
+        assert client.run("look", [["get", "queried"]], id="query") == [count]
+    assert client.outcome("query") is None
+
+
 def test_a_mistaken_type_is_refused_and_not_taken_for_something_else(client):
     for call in [
         lambda: client.ack("news", "one-id"),

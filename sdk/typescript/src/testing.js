@@ -60,6 +60,32 @@ class Testbed {
     return body.status ? resultOf(body) : body.value && fromJson(body.value);
   }
 
+  async *keys(prefix = "") {
+    for await (const [key] of this.#read(prefix)) yield key;
+  }
+
+  async *entries(prefix = "") {
+    for await (const [key, value] of this.#read(prefix)) yield [key, fromJson(value)];
+  }
+
+  /** Only a collection refuses to be read. @param {string} prefix */
+  async *#read(prefix) {
+    checkName("a prefix", prefix);
+    for (const key of (await this.#ask({ list: { prefix } })).keys) {
+      const { status, value } = await this.#ask({ get: { key, now: Math.floor(this.now) } });
+      if (status || value) yield [key, value ?? "null"];
+    }
+  }
+
+  /** @param {string} key @param {object} options */
+  async range(key, options = {}) {
+    checkName("a key", key);
+    const body = await this.#ask({
+      range: { key, options: toJson(options), now: Math.floor(this.now) },
+    });
+    return body.status ? resultOf(body) : fromJson(body.value);
+  }
+
   /** @param {number} ms */
   async advance(ms) {
     const from = Math.floor(this.now);

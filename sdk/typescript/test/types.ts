@@ -1,5 +1,6 @@
 // Never run. `tsc` fails if any line that is marked as an error is accepted.
 
+import { query } from "leaseflow";
 import { Client } from "leaseflow/client";
 import { Testbed } from "leaseflow/testing";
 import type * as workflows from "./workflows.ts";
@@ -20,3 +21,11 @@ await client.run("increment", { key: "a" });
 await new Testbed<typeof workflows>("workflows.ts").run("misbehave", "politely");
 
 (await new Client().run("anything", { at: "all" })).goes;
+
+(await client.run("look", [["get", "a"]])) satisfies unknown[];
+// @ts-expect-error: a query cannot write.
+query({ run: (tx) => tx.put("a", 1) });
+// @ts-expect-error: nor to a collection.
+query({ run: (tx) => tx.sorted("a").delete([1]) });
+// @ts-expect-error: a sort key is an array.
+query({ run: (tx) => tx.sorted("a").range({ from: 1 }) });

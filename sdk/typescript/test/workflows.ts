@@ -1,6 +1,6 @@
 // The deployment that both SDKs are tested against.
 
-import { abort, workflow } from "leaseflow";
+import { abort, query, workflow, type Transaction } from "leaseflow";
 
 export const notAWorkflow = 7;
 
@@ -62,4 +62,32 @@ export const later = workflow({
 
 export const lend = workflow({
   run: (tx, key: string) => tx.put(key, 1, { ttlMs: 60_000 }),
+});
+
+type Call = [method: string, key: string, ...rest: any[]];
+
+/** Calls methods of `tx`, or with "sorted." those of a collection. Gives what each gave or threw. */
+const perform = (tx: any, calls: Call[]): any[] =>
+  calls.map(([method, key, ...rest]) => {
+    try {
+      if (method === "sorted") return typeof tx.sorted(key);
+      const [, own] = method.split(".");
+      return (own ? tx.sorted(key)[own](...rest) : tx[method](key, ...rest)) ?? null;
+    } catch (error) {
+      return String(error);
+    }
+  });
+
+export const calls = workflow({ run: perform });
+export const look = query({ run: perform });
+
+export const file = workflow({
+  run(tx, { key, count }: { key: string; count: number }) {
+    for (let number = 0; number < count; number++) tx.sorted(key).put([number], { number });
+  },
+});
+
+/** Its abort says what the calls gave. */
+export const regret = workflow({
+  run: (tx: Transaction, calls: Call[]) => abort("regretted", JSON.stringify(perform(tx, calls))),
 });

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use leaseflow_client::{Answer, Operation, Outcome, Problem, Value, new_id};
-use leaseflow_engine::Event;
+use leaseflow_engine::{Command, Event};
 use leaseflow_runtime::{Console, Limits, Sandbox, compile};
 use serde::Deserialize;
 use serde_json::{Value as Json, json};
@@ -52,6 +52,14 @@ enum Question {
     Events {
         topic: String,
     },
+    List {
+        prefix: String,
+    },
+    Range {
+        key: String,
+        options: String,
+        now: u64,
+    },
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
@@ -76,6 +84,10 @@ fn ask(testbed: &Testbed, question: Question) -> Result<Json> {
             testbed.run(Operation::Run { workflow, arguments: arguments.into(), id }, now)
         }
         Question::Get { key, now } => testbed.run(Operation::Get { key }, now),
+        Question::List { prefix } => return Ok(json!({"keys": testbed.keys(&prefix)})),
+        Question::Range { key, options, now } => {
+            testbed.run(Command::Range(key, options.into()), now)
+        }
         Question::Put { values } => {
             let pairs = values.into_iter().map(|(key, value)| (key, value.into())).collect();
             testbed.run(Operation::Import { id: new_id(), pairs }, 0)

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 
 use anyhow::{Result, anyhow, bail};
 use futures::FutureExt;
-use leaseflow_client::{Answer, Operation, Problem};
+use leaseflow_client::{Answer, Problem};
 use leaseflow_engine::{Command, Event, Host, Queues, Receive};
 use leaseflow_protocol::limits::EVENTS_PER_CALL_MAX;
 use leaseflow_protocol::store::{Reply, Request};
@@ -27,10 +27,14 @@ impl Testbed {
     }
 
     /// `now_unix_ms` is what a workflow sees as `tx.now`.
-    pub(super) fn run(&self, operation: Operation, now_unix_ms: u64) -> Answer {
-        let answer = self.solo.borrow_mut().perform(operation.into(), now_unix_ms);
+    pub(super) fn run(&self, command: impl Into<Command>, now_unix_ms: u64) -> Answer {
+        let answer = self.solo.borrow_mut().perform(command.into(), now_unix_ms);
         self.flush();
         answer
+    }
+
+    pub(super) fn keys(&self, prefix: &str) -> Vec<String> {
+        self.solo.borrow_mut().keys(prefix)
     }
 
     /// Runs each timer that is due by `to_ms`, at its own time or else at `from_ms`.

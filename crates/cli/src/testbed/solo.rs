@@ -4,14 +4,14 @@
 //! or run into a timeout, however slow its machine.
 
 use leaseflow_client::{Answer, Operation};
-use leaseflow_engine::{Action, Command, Config, Engine, Submission, Ticket};
+use leaseflow_engine::{Action, Command, Config, Engine, Redo, Submission, Ticket};
 use leaseflow_machines::MemoryStore;
-use leaseflow_protocol::Key;
 use leaseflow_protocol::expiry::StoreTime;
 use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 use leaseflow_protocol::membership::Profile;
 use leaseflow_protocol::store::Layout;
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Secret, Transaction};
+use leaseflow_protocol::{Key, Space};
 use leaseflow_runtime::Sandbox;
 
 pub(super) struct Solo {
@@ -69,6 +69,22 @@ impl Solo {
         }
     }
 
+    /// In order. As a listing does, it first has the journal written back.
+    pub(super) fn keys(&mut self, prefix: &str) -> Vec<String> {
+        let tenure = self.engine.tenure().expect("the engine is ready");
+        let mut redo = Redo::new(tenure, self.store.layout().clone());
+        while let Some((call, request)) = redo.poll(self.now_ms) {
+            redo.handle(self.now_ms, call, self.store.apply(request, self.now_ms));
+        }
+        assert!(redo.is_done(), "a store in memory answers every call");
+        let keys = self.store.records().filter(|(key, record)| {
+            key.space() == Space::User && key.name().starts_with(prefix) && record.value.is_some()
+        });
+        let mut names = Vec::from_iter(keys.map(|(key, _)| key.name().to_owned()));
+        names.sort_unstable();
+        names
+    }
+
     fn step(&mut self) -> Option<Answer> {
         let actions: Vec<_> = self.engine.poll_actions(self.now_ms).collect();
         if actions.is_empty() {
@@ -106,6 +122,10 @@ impl Runner for Clocked {
 
     fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending {
         self.sandbox.run(invocation, transaction)
+    }
+
+    fn is_query(&self, workflow: &str) -> bool {
+        self.sandbox.is_query(workflow)
     }
 
     fn store_time(&self) -> StoreTime {

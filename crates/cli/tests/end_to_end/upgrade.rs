@@ -9,7 +9,7 @@ use leaseflow_protocol::version::ClusterVersion;
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use crate::harness::{Api, BINARY, Place, TestCluster, eventually, leaseflow};
+use crate::harness::{Api, BINARY, Finished, Place, TestCluster, WORKFLOWS, eventually, leaseflow};
 
 const OLD: u32 = ClusterVersion::NEWEST.0 - 1;
 const NEW: u32 = ClusterVersion::NEWEST.0;
@@ -69,6 +69,25 @@ impl Upgrading {
             .unwrap()
     }
 
+    /// Collections and queries, which the previous release would not understand.
+    fn try_new_features(&self, expect: impl Fn(Finished)) {
+        let entry = r#"{"key":"sorted","sortKey":[1],"value":2}"#;
+        expect(self.api.command_with_input(&["import", "-"], entry));
+        let source = "import { workflow } from 'leaseflow';
+            export const file = workflow({ run(tx, n) { while (n--) tx.sorted('sorted').put([n], n); } });";
+        let source = format!("{source} export * from {WORKFLOWS:?};");
+        self.api.command(&["deploy", &self.test.place.write("file.ts", &source)]).succeeds();
+        expect(self.api.command(&["run", "file", "500", "--id", "filing"]));
+        let source = "import { query } from 'leaseflow';
+            export const last = query({ run: (tx) => tx.sorted('sorted').get([499]) });";
+        expect(self.api.command(&[
+            "deploy",
+            "--allow-removing",
+            &self.test.place.write("query.ts", source),
+        ]));
+        self.api.command(&["backup", &self.test.place.write("backup", "")]).succeeds();
+    }
+
     async fn roll_undo_and_finalize(&mut self) {
         let finalize = ["upgrade", "finalize"];
         assert!(self.api.command(&finalize).succeeds().contains(&format!("version {OLD}")));
@@ -84,6 +103,7 @@ impl Upgrading {
         assert!(self.api.command(&["upgrade", "status"]).succeeds().contains("It can be raised"));
         assert_eq!(self.status()["can_be_undone"], true);
 
+        self.try_new_features(|it| it.fails_saying("upgrade finalize"));
         for newest in [OLD, NEW] {
             for node in &nodes {
                 self.swap(node, newest).await;
@@ -102,6 +122,12 @@ impl Upgrading {
         for node in &nodes {
             self.swap(node, NEW).await;
         }
+        self.try_new_features(|it| drop(it.succeeds()));
+        assert!(self.api.command(&["run", "last", "--id", "filing"]).succeeds().contains("499"));
+        assert_eq!(
+            self.api.command(&["export", "--prefix", "sorted"]).succeeds().lines().count(),
+            500
+        );
     }
 }
 

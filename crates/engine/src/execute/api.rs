@@ -27,6 +27,7 @@ pub(super) struct Api<'a, 'b> {
     keys_max: usize,
     key_bytes_max: usize,
     value_bytes_max: usize,
+    is_query: bool,
 }
 
 impl<'a, 'b> Api<'a, 'b> {
@@ -46,7 +47,12 @@ impl<'a, 'b> Api<'a, 'b> {
             keys_max: WORKFLOW_KEYS_MAX,
             key_bytes_max: KEY_BYTES_MAX,
             value_bytes_max: VALUE_BYTES_MAX,
+            is_query: false,
         }
+    }
+
+    pub(super) fn for_query(self, is_query: bool) -> Self {
+        Self { is_query, ..self }
     }
 
     /// For a run that commits: writes what the layers have kept back. Says whether there was room.
@@ -64,6 +70,11 @@ impl<'a, 'b> Api<'a, 'b> {
     /// Writes the pages of its collections, of which there may prove to be too many.
     pub(super) fn flush(&mut self) -> Result<(), Stop> {
         self.collections.flush(self.keys)
+    }
+
+    fn check_writable(&mut self) -> Result<(), Stop> {
+        let rule = c"a query only reads; to write, emit or schedule, define it with workflow()";
+        if self.is_query { Err(self.keys.misuse(rule)) } else { Ok(()) }
     }
 
     fn check_plain(&mut self, key: &str) -> Result<(), Stop> {
@@ -93,6 +104,7 @@ impl workflow::Transaction for Api<'_, '_> {
     }
 
     fn set(&mut self, key: &str, value: Option<Value>) -> Result<(), Stop> {
+        self.check_writable()?;
         self.check_plain(key)?;
         let bytes = value.as_ref().map_or(0, |value| value.len());
         self.keys.check("bytes in a value", bytes, self.value_bytes_max)?;
@@ -111,6 +123,9 @@ impl workflow::Transaction for Api<'_, '_> {
     }
 
     fn sorted(&mut self, name: &str, call: SortedCall) -> Result<Option<Value>, Stop> {
+        if matches!(call, SortedCall::Put(_) | SortedCall::Delete(_)) {
+            self.check_writable()?;
+        }
         self.check_key(name)?;
         self.expiry.read_if_expiring(self.keys, name)?;
         self.collections.call(self.keys, name, call)
@@ -129,11 +144,13 @@ impl workflow::Transaction for Api<'_, '_> {
     }
 
     fn add(&mut self, key: &str, amount: u64) -> Result<Result<(), NotACounter>, Stop> {
+        self.check_writable()?;
         self.check_plain(key)?;
         Ok(self.expiry.count(self.counters, self.keys, key, amount.into())?.map(drop))
     }
 
     fn take(&mut self, key: &str, amount: u64) -> Result<Result<u64, NotACounter>, Stop> {
+        self.check_writable()?;
         self.check_plain(key)?;
         Ok(self
             .expiry
@@ -150,10 +167,12 @@ impl workflow::Transaction for Api<'_, '_> {
     }
 
     fn emit(&mut self, topic: &str, body: Value) -> Result<(), Stop> {
+        self.check_writable()?;
         self.posting.emit(self.keys, topic, body)
     }
 
     fn schedule(&mut self, timer: Schedule<'_>) -> Result<Scheduled, Stop> {
+        self.check_writable()?;
         assert!(timer.id.is_none_or(is_id), "the runner checks an id");
         let id = timer.id.map(|spelled| stored_name(spelled, self.keys)).transpose()?;
         self.posting.schedule(self.keys, Schedule { id: id.as_deref(), ..timer })

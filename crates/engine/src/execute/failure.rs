@@ -30,6 +30,7 @@ pub(super) fn record_if_failure(
     let Some((deployment, stack)) = runner.backtrace() else { return true };
     let traceparent = match &submission.command {
         Command::Client(Operation::RunWith { mode: Mode::Traced(parent), .. })
+        | Command::Query(.., Some(Mode::Traced(parent)))
             if is_traceparent(parent) =>
         {
             Some(parent.clone())

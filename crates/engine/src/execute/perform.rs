@@ -119,9 +119,7 @@ fn perform_as_named(
             return Ok(Answer::Found(Some(reply)));
         }
         Client(Operation::Get { key }) => return direct::get(key, expiry, transaction),
-        Command::Range(name, range) => {
-            return direct::range(name, range, expiry, transaction);
-        }
+        Command::Range(name, range) => return direct::range(name, range, expiry, transaction),
         Client(Operation::Outcome { .. }) => return Ok(Answer::Undecided),
         Client(Operation::Cancel { .. }) => {
             aborted("cancelled", "the id was cancelled before it ran".into())
@@ -138,11 +136,14 @@ fn perform_as_named(
         Client(Operation::RestoreStep(step)) => {
             return restore::perform(step, submission, tenure, transaction);
         }
+        // It may write by now, and has no id to keep it from doing so twice.
+        Command::Query(workflow, ..) if !runner.is_query(workflow) => return Ok(redeployed()),
         Client(
             Operation::Run { workflow, arguments, .. }
             | Operation::RunWith { workflow, arguments, .. },
         )
         | Command::Timer(workflow, arguments, _)
+        | Command::Query(workflow, arguments, _)
         | Command::DryRun(workflow, arguments) => {
             let Priority { unix_ms: now_unix_ms, seed } = submission.priority;
             let invocation =
@@ -194,9 +195,10 @@ fn decide(
 fn run(
     invocation: Invocation<'_>,
     tenure: Tenure,
-    mut api: Api<'_, '_>,
+    api: Api<'_, '_>,
     runner: &mut dyn Runner,
 ) -> (Ending, bool) {
+    let mut api = api.for_query(runner.is_query(invocation.workflow));
     let ending = runner.run(invocation, &mut api);
     match &ending {
         Ending::Finished(Outcome::Committed { .. }) => {
@@ -219,7 +221,8 @@ fn dry_run(
     runner: &mut dyn Runner,
 ) -> Result<Answer, Stop> {
     let mut effects = Effects::default();
-    let mut api = Api::new(transaction, counters, submission.sender(), expiry);
+    let mut api = Api::new(transaction, counters, submission.sender(), expiry)
+        .for_query(runner.is_query(invocation.workflow));
     let mut ending = runner.run(invocation, &mut effects.of(&mut api));
     if matches!(ending, Ending::Finished(Outcome::Committed { .. })) && api.flush().is_err() {
         ending = Ending::Stopped;
@@ -268,6 +271,11 @@ fn restore_ids(transaction: &mut Transaction<'_>, pairs: &[(String, Value)]) -> 
         transaction.write(Space::Id, name, Some(restored));
     }
     Ok(())
+}
+
+fn redeployed() -> Answer {
+    let message = "a deploy has changed this query while it was on its way; ask again";
+    Answer::Refused(Problem::new(Code::Unavailable, message))
 }
 
 fn loaded() -> Outcome {

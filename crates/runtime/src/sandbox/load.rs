@@ -42,6 +42,7 @@ pub(super) struct Workflow {
     pub keys: Permanent,
     pub run: Permanent,
     pub limits: Limits,
+    pub is_query: bool,
 }
 
 impl Workflow {
@@ -133,6 +134,7 @@ fn register(call: &Call<'_>, list: &Handle, workflows: &RefCell<Workflows>) -> R
         let row = list.item(index)?;
         let field = |index| row.item(index).map(Permanent::new);
         let (definition, keys, run) = (field(1)?, field(2)?, field(3)?);
+        let is_query = row.item(5)?.kind() == Kind::Boolean(true);
         call.copy_text(&row.item(4)?, MESSAGE_BYTES_MAX, Limit::Memory)?;
         let changed = call.limits.with(&call.buffers.borrow().text);
         let limits = changed.map_err(|fault| call.buffers.borrow_mut().message = fault.into());
@@ -143,7 +145,7 @@ fn register(call: &Call<'_>, list: &Handle, workflows: &RefCell<Workflows>) -> R
             call.fail(Failure::Threw)
         };
         let name = String::from_utf8_lossy(&buffers.text).into_owned();
-        workflows.borrow_mut().insert(name, Workflow { definition, keys, run, limits });
+        workflows.borrow_mut().insert(name, Workflow { definition, keys, run, limits, is_query });
     }
     Ok(())
 }

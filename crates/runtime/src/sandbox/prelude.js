@@ -25,6 +25,15 @@ export function workflow(definition) {
   return definition;
 }
 
+const queries = new WeakSet();
+
+export function query(definition) {
+  // A copy, so that a workflow that is made of the same definition stays one.
+  const own = workflow(Object.assign(Object.create(Object(definition)), definition));
+  queries.add(own);
+  return own;
+}
+
 export const abort = host.abort;
 
 export function allowAtLoad(...names) {
@@ -38,7 +47,8 @@ host.listWorkflows = (module) => {
   const rows = workflows.map(([name, definition]) => {
     workflowsByName.set(name, definition);
     const { keys, run } = definition.args ? withSchema(definition) : definition;
-    return [name, definition, keys, run, JSON.stringify(definition.limits ?? {})];
+    const isQuery = queries.has(definition);
+    return [name, definition, keys, run, JSON.stringify(definition.limits ?? {}), isQuery];
   });
   warmSchemas();
   endLeniency();
@@ -53,6 +63,7 @@ function schedule(name, args, options) {
   if (!target) {
     throw new TypeError(`cannot schedule ${show(name)}: no workflow of that name is exported`);
   }
+  if (queries.has(target)) throw new TypeError(`cannot schedule ${name}: a query has no effects`);
   if ((afterMs === undefined) === (atMs === undefined) || !Number.isFinite(afterMs ?? atMs)) {
     throw new TypeError("tx.schedule needs either afterMs or atMs, as a number of milliseconds");
   }

@@ -13,6 +13,7 @@ use leaseflow_protocol::admin::Deployments;
 use leaseflow_protocol::membership::{DeploymentId, Note};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request, Store};
+use leaseflow_protocol::workflow::Runner;
 use leaseflow_runtime::{Bundle, Limits, LoadError, Sandbox};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::spawn_blocking;
@@ -58,13 +59,13 @@ async fn load(shell: &Shell, id: DeploymentId) -> Result<Vec<String>, String> {
     .await
 }
 
-/// Loads `code` and throws it away, to name its workflows or say what is wrong with it.
+/// Loads `code` and throws it away, to name its workflows, and say whether any is a query.
 /// `permit` lasts as long as the loading, even if the caller gives up.
 pub(crate) async fn try_out(
     code: Value,
     limits: Limits,
     permit: OwnedSemaphorePermit,
-) -> Result<Vec<String>, Problem> {
+) -> Result<(Vec<String>, bool), Problem> {
     off_the_runtime(move || {
         let _permit = permit;
         let bundle = Bundle::decode(&code)
@@ -73,7 +74,9 @@ pub(crate) async fn try_out(
             let ours = matches!(error, LoadError::System(_));
             Problem::new(if ours { Code::Unavailable } else { Code::BadRequest }, error.to_string())
         })?;
-        Ok(sandbox.workflows())
+        let workflows = sandbox.workflows();
+        let has_queries = workflows.iter().any(|name| sandbox.is_query(name));
+        Ok((workflows, has_queries))
     })
     .await
 }

@@ -19,6 +19,8 @@ use leaseflow_protocol::membership::{DeploymentId, Note};
 use leaseflow_protocol::overview::Overview;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::upgrade::Upgrade;
+use leaseflow_protocol::version::ClusterVersion;
+use leaseflow_protocol::workflow::Runner;
 use leaseflow_protocol::{IdWindow, Key, Value};
 use leaseflow_runtime::Limits;
 use serde::Deserialize;
@@ -75,7 +77,11 @@ async fn switch_to(
     let limits = if options.was_accepted { limits.once_accepted() } else { limits };
     let seen = call.number(REPLACES_HEADER)?.map(DeploymentId);
     call.confirm_afresh().await?;
-    let workflows = deployments::try_out(code.clone(), limits, permit).await?;
+    let (workflows, has_queries) = deployments::try_out(code.clone(), limits, permit).await?;
+    if has_queries {
+        let version = call.ask(call.shell.current_view()).await?.version;
+        version.require(ClusterVersion::QUERIES, "a query")?;
+    }
     let [author, message] = [options.author, options.message]
         .map(|text| text[..text.floor_char_boundary(NOTE_BYTES_MAX)].to_owned());
     let note = Note { author, message, token: call.caller.rights().token_name().map(String::from) };
@@ -199,12 +205,15 @@ pub(super) async fn status(call: Call) -> Reply<Status> {
     let hot_keys = shell.report_for(&caller).await.hot_keys;
     let standing = shell.standing.borrow().clone();
     let deployment = shell.deployment.borrow().clone();
+    let loaded = shell.sandboxes.any_shared();
+    let queries = deployment.workflows.iter().filter(|it| loaded.is_query(it)).cloned().collect();
     Ok(Json(Status {
         name: shell.config.name.clone(),
         tenure: standing.tenure,
         ready: shell.reason_not_ready().is_none(),
         serving: deployment.id,
         workflows: deployment.workflows,
+        queries,
         view: view.unwrap_or_else(|| (*standing.view).clone()),
         departed: standing.departed(),
         hot_keys,

@@ -123,6 +123,10 @@ impl Runner for Loaded {
         ending
     }
 
+    fn is_query(&self, workflow: &str) -> bool {
+        self.code.as_ref().is_some_and(|(sandbox, _)| sandbox.is_query(workflow))
+    }
+
     fn backtrace(&self) -> Option<(DeploymentId, Vec<String>)> {
         self.code.as_ref().map(|(sandbox, _)| (self.deployment, sandbox.stack()))
     }

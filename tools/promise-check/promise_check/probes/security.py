@@ -24,6 +24,7 @@ ALLOWED = {
     "GET /v1/deployments": MONITORS,
     "GET /v1/keys/k": READERS,
     "GET /v1/keys?prefix=": READERS,
+    "POST /v1/ranges/k": READERS,
     "GET /v1/leases/k": READERS,
     "GET /v1/outcomes/i": READERS,
     "GET /v1/export": READERS,
