@@ -92,6 +92,9 @@ pub(crate) struct LoadArgs {
     /// Emit an event from each settle, and consume those at every worker
     #[arg(long, conflicts_with_all = ["counters", "compare", "systems"])]
     pub(crate) events: bool,
+    /// File each settle's receipt in its rider's sorted collection too
+    #[arg(long, conflicts_with_all = ["counters", "events", "compare", "systems"])]
+    pub(crate) filed: bool,
     /// Set the cluster's id window to this, which cannot be undone [default: leave it alone]
     #[arg(long, value_name = "SECONDS", value_parser = value_parser!(u32).range(1..))]
     pub(crate) id_window: Option<u32>,

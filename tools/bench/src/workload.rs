@@ -61,7 +61,10 @@ impl<'a, S: Subject> Workload<'a, S> {
             let run = if args.part.count > 1 { seed } else { rand::random() };
             Names::lasting(&name, run, args.books.is_some())
         });
-        let population = population.with_counters(args.counters).with_old_rides(args.old_receipts);
+        let population = population
+            .with_counters(args.counters)
+            .with_filing(args.filed)
+            .with_old_rides(args.old_receipts);
         testbed
             .set_up(
                 names,

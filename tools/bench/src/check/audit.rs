@@ -4,6 +4,7 @@
 //! bytes here, and a ride five with its line in the ledger.
 
 use std::collections::{BTreeSet, HashMap};
+use std::hash::BuildHasher;
 
 use super::ledger::{NO_RECEIPT, digest};
 use super::{Page, Violations};
@@ -46,6 +47,8 @@ pub(crate) struct Audit<'a> {
     unspent_promos: BTreeSet<u32>,
     short_promos: BTreeSet<u32>,
     created_cents: i128,
+    /// The sum of the digests of the rides that should be filed, less those that are.
+    unfiled: u64,
     books: Books,
 }
 
@@ -65,6 +68,7 @@ impl<'a> Audit<'a> {
             unspent_promos: BTreeSet::new(),
             short_promos: BTreeSet::new(),
             created_cents: 0,
+            unfiled: 0,
             books: Books { were_read: true, ..Books::unread(ledger) },
         };
         for page in ledger {
@@ -113,12 +117,21 @@ impl<'a> Audit<'a> {
             }
             Some(_) => {
                 self.books.receipts += 1;
+                if self.population.files_rides {
+                    let facts = [receipt.riders[0], receipt.driver, receipt.fare, receipt.discount];
+                    self.unfiled = self.unfiled.wrapping_add(filing_digest(ticket, facts));
+                }
                 self.short_promos
                     .extend(receipt.promo.filter(|_| receipt.discount < DISCOUNT_CENTS));
                 return self.explain(receipt.postings());
             }
         };
         self.object(format!("{ticket:?} {fault}: {receipt:?}"));
+    }
+
+    /// Notes an entry of a rider's collection: the rider, the driver, the fare and the discount.
+    pub(crate) fn filed(&mut self, ticket: Ticket, facts: [u32; 4]) {
+        self.unfiled = self.unfiled.wrapping_sub(filing_digest(ticket, facts));
     }
 
     /// Notes that an old ride's receipt is there, just as it was loaded.
@@ -141,6 +154,9 @@ impl<'a> Audit<'a> {
 
     pub(crate) fn finish(mut self) -> Books {
         let violations = &mut self.books.violations;
+        if self.unfiled != 0 {
+            violations.add("the riders' collections differ from the receipts".to_owned());
+        }
         if self.created_cents != 0 {
             violations.add(format!("money is not conserved: {:+} cents", self.created_cents));
         }
@@ -185,4 +201,8 @@ impl<'a> Audit<'a> {
             }
         }
     }
+}
+
+fn filing_digest(Ticket { page, line }: Ticket, facts: [u32; 4]) -> u64 {
+    foldhash::quality::FixedState::default().hash_one((page, line, facts))
 }

@@ -64,6 +64,8 @@ pub(crate) struct Population {
     savings_count: u32,
     global_promo_cents: i64,
     has_counters: bool,
+    /// Each ride is also filed in its rider's collection.
+    pub(crate) files_rides: bool,
     padding_bytes: u32,
     old_ride_count: u32,
 }
@@ -77,6 +79,7 @@ impl Population {
             savings_count: 0,
             global_promo_cents: AMPLE_CENTS,
             has_counters: false,
+            files_rides: false,
             padding_bytes: 0,
             old_ride_count: 0,
         }
@@ -97,6 +100,10 @@ impl Population {
 
     pub(crate) fn with_counters(self, has_counters: bool) -> Self {
         Self { has_counters, ..self }
+    }
+
+    pub(crate) fn with_filing(self, files_rides: bool) -> Self {
+        Self { files_rides, ..self }
     }
 
     pub(crate) fn with_old_rides(self, old_ride_count: u32) -> Self {

@@ -168,6 +168,15 @@ struct Line<'a> {
     #[serde(borrow)]
     key: Cow<'a, str>,
     value: &'a RawValue,
+    #[serde(rename = "sortKey")]
+    sort_key: Option<&'a RawValue>,
+}
+
+#[derive(Deserialize)]
+struct FiledRide<'a> {
+    driver: &'a str,
+    fare: u32,
+    discount: u32,
 }
 
 #[derive(Deserialize)]
@@ -211,6 +220,7 @@ enum Entry {
     Receipt(Ticket, Box<Receipt>),
     ReceiptOfOtherRun(Box<Receipt>),
     OldReceipt(u32),
+    Filed(Ticket, [u32; 4]),
     Unrelated,
     /// No workflow of this run could have written this line.
     Strange(String),
@@ -222,7 +232,15 @@ impl Entry {
     }
 
     fn parse(line: &str, names: Names, population: &Population) -> Option<Self> {
-        let Line { key, value } = serde_json::from_str(line).ok()?;
+        let Line { key, value, sort_key } = serde_json::from_str(line).ok()?;
+        if let Some(sort_key) = sort_key {
+            let id = serde_json::from_str::<(u64, &str)>(sort_key.get()).ok();
+            let ticket = id.and_then(|(_, id)| names.ticket(Uuid::try_parse(id).ok()?));
+            let Some(ticket) = ticket else { return Some(Self::Unrelated) };
+            let FiledRide { driver, fare, discount } = serde_json::from_str(value.get()).ok()?;
+            let rider = names.index(key.strip_prefix("rides:")?)?;
+            return Some(Self::Filed(ticket, [rider, names.index(driver)?, fare, discount]));
+        }
         if let Some(account) = names.account(&key) {
             return Some(Self::Balance(account, cents_in(value.get()).ok()?));
         }
@@ -249,6 +267,7 @@ impl Entry {
             Self::Receipt(ticket, receipt) => audit.receipt(ticket, &receipt),
             Self::ReceiptOfOtherRun(receipt) => audit.receipt_of_other_run(*receipt),
             Self::OldReceipt(number) => audit.old_receipt(number),
+            Self::Filed(ticket, facts) => audit.filed(ticket, facts),
             Self::Unrelated => {}
             Self::Strange(line) => {
                 audit.object(format!("the export has a line that should not be there: {line}"));

@@ -33,7 +33,8 @@ use crate::traffic::Share;
 use crate::zones::Zones;
 
 /// The example's modules.
-const SOURCES: [(&str, &str); 5] = [
+const SOURCES: [(&str, &str); 6] = [
+    ("filed.ts", include_str!("../../../../examples/kestrel/filed.ts")),
     ("events.ts", include_str!("../../../../examples/kestrel/events.ts")),
     ("counters.ts", include_str!("../../../../examples/kestrel/counters.ts")),
     ("index.ts", include_str!("../../../../examples/kestrel/index.ts")),
@@ -134,6 +135,7 @@ impl Testbed {
         let entry = match (args.counters, args.events) {
             (true, _) => "counters.ts",
             (_, true) => "events.ts",
+            _ if args.filed => "filed.ts",
             _ => "index.ts",
         };
         command
