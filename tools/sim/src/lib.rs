@@ -11,7 +11,7 @@
 //! | `world` | The whole cluster, made of the parts below |
 //! | `worker`, `network`, `faults` | Its machines, and all that goes wrong with them |
 //! | `group`, `store_client` | Soft claims: leaders that grant from memory, and clients that resend |
-//! | `clients`, `workload`, `workflows`, `counting` | Who asks for what |
+//! | `clients`, `workload`, `workflows`, `counting`, `shelves` | Who asks for what |
 //! | `backups`, `id_window` | What operators do meanwhile |
 //! | `archive` | Uploads, and a reader that judges each cut |
 //! | `queues` | Events and timers, with their own clients and checks |
@@ -37,6 +37,7 @@ mod ledger;
 mod network;
 mod phases;
 mod queues;
+mod shelves;
 mod splits;
 mod store_client;
 mod tally;
@@ -53,9 +54,16 @@ use std::panic;
 pub use tally::Tally;
 pub use violation::{Property, Violation};
 
-/// Runs one seed. Every event is logged through `tracing`, at the debug level.
+/// Runs one seed. One in eight is then run again, with work on sorted collections mixed in. Every
+/// event is logged through `tracing`, at the debug level.
 pub fn simulate(seed: u64) -> Result<Tally, Violation> {
-    judge(|| world::World::new(seed))
+    let mut tally = judge(|| world::World::new(seed))?;
+    if seed % 8 == 1 {
+        let mut second = judge(|| world::World::new(seed).with_shelves())?;
+        second.0.retain(|name, _| *name == "pages_read");
+        tally.merge(&second);
+    }
+    Ok(tally)
 }
 
 /// The same, with the archive on.

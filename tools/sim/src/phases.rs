@@ -147,8 +147,7 @@ impl World {
             }
             requests.extend(operation.id().map(|_| request));
         }
-        requests
-            .extend(keys.into_iter().map(|key| self.history.add_request(Operation::Get { key })));
+        requests.extend(keys.into_iter().map(|key| self.add_read(key)));
         for (place, request) in requests.into_iter().enumerate() {
             self.insist_on(request, place as u64 * 200);
         }

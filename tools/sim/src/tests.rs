@@ -18,7 +18,7 @@ const ARCHIVE_SEEDS: u64 = 160;
 const THREADS: u64 = 4;
 
 /// What the simulator counts for itself, besides faults and answers.
-const RARE_EVENTS: [&str; 30] = [
+const RARE_EVENTS: [&str; 31] = [
     "ambushes",
     "appends_after_seal",
     "claims_after_removal",
@@ -39,6 +39,7 @@ const RARE_EVENTS: [&str; 30] = [
     "ids_expired",
     "links_parked",
     "overtaken_grants_stranded",
+    "pages_read",
     "pasts_read",
     "queue_pages",
     "replies_of_earlier_epochs",

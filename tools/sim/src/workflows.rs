@@ -4,6 +4,8 @@
 //! No choice that a workflow makes depends on which run it is, so a serial
 //! script has one right result.
 
+use std::ops::Range;
+
 use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::request::{Operation, Outcome};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop, Transaction};
@@ -13,8 +15,10 @@ use serde::{Deserialize, Serialize};
 use crate::counting::Step;
 use crate::history::{Cell, History, Receipt, Run, Writer};
 use crate::queues::workflows as posts;
+use crate::shelves;
 
 const WORKFLOW: &str = "program";
+const QUERY: &str = "query";
 const LIMIT_EXCEEDED: &str = "limit_exceeded";
 /// What is in an account that has never been written.
 pub(crate) const OPENING_BALANCE: u64 = 100;
@@ -37,6 +41,9 @@ pub(crate) enum Program {
     Overwrite { key: String, number: u64 },
     /// Works on counters, adds one to each of some other keys, and perhaps aborts.
     Count { steps: Vec<(String, Step)>, writes: Vec<String>, commits: bool },
+    /// Reads a range. Given a slot and a capacity, it fills that slot if the range has fewer entries,
+    /// and otherwise deletes the first.
+    Shelve { shelf: String, slots: Range<u64>, change: Option<(u64, usize)> },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -55,7 +62,8 @@ impl Arguments {
 
     pub(crate) fn to_operation(&self, id: Option<Id>) -> Operation {
         let arguments = serde_json::to_vec(self).expect("arguments are plain data").into();
-        Operation::Run { workflow: WORKFLOW.into(), arguments, id }
+        let is_query = id.is_none() && matches!(self.program, Program::Shelve { change: None, .. });
+        Operation::Run { workflow: if is_query { QUERY } else { WORKFLOW }.into(), arguments, id }
     }
 }
 
@@ -67,7 +75,9 @@ impl Program {
             Self::Transfer { from, to, .. } => vec![from.clone(), to.clone()],
             Self::Audit { accounts: keys } | Self::Toggle { keys } => keys.clone(),
             Self::Follow { keys, .. } => keys[..1].to_vec(),
-            Self::Enrol { counter: key } | Self::Overwrite { key, .. } => vec![key.clone()],
+            Self::Enrol { counter: key }
+            | Self::Shelve { shelf: key, .. }
+            | Self::Overwrite { key, .. } => vec![key.clone()],
             Self::Count { steps, writes, .. } => {
                 steps.iter().map(|(key, _)| key).chain(writes).cloned().collect()
             }
@@ -109,6 +119,16 @@ impl Program {
                     keys.set(name, (!exists).then_some(0))?;
                 }
             }
+            Self::Shelve { shelf, slots, change } => {
+                let taken = keys.range(shelf, slots.clone())?;
+                match *change {
+                    Some((slot, capacity)) if taken.len() < capacity => {
+                        keys.set(&shelves::key_of(shelf, slot), Some(slot))?
+                    }
+                    Some(_) => keys.set(&taken[0], None)?,
+                    None => {}
+                }
+            }
             Self::Overwrite { key, number } => keys.set(key, Some(*number))?,
             Self::Count { steps, writes, commits } => {
                 steps.iter().try_for_each(|(key, step)| keys.count(key, *step))?;
@@ -130,7 +150,7 @@ struct Noted<'a> {
 
 impl Noted<'_> {
     fn get(&mut self, key: &str) -> Result<Option<u64>, Stop> {
-        let value = self.transaction.get(key)?;
+        let value = shelves::get(self.transaction, key)?;
         let number = value.as_deref().and_then(Cell::parse).map(|cell| cell.number);
         self.receipt.numbers.push(number);
         match self.run.writes.iter().find(|(written, _)| written == key) {
@@ -145,7 +165,14 @@ impl Noted<'_> {
         let value = number.map(|number| Cell { by, number, padding }.to_value());
         self.run.writes.retain(|(written, _)| written != key);
         self.run.writes.push((key.into(), value.clone()));
-        self.transaction.set(key, value)
+        shelves::set(self.transaction, key, value)
+    }
+
+    /// Gives the slots that have entries.
+    fn range(&mut self, shelf: &str, slots: Range<u64>) -> Result<Vec<String>, Stop> {
+        let found = shelves::range(self.transaction, shelf, slots)?;
+        self.run.reads.extend(found.iter().cloned());
+        Ok(found.into_iter().filter_map(|(key, value)| value.map(|_| key)).collect())
     }
 
     fn count(&mut self, key: &str, step: Step) -> Result<(), Stop> {
@@ -197,6 +224,10 @@ impl Runner for History {
         });
         self.runs.push(Run { outcome: outcome.clone(), ..noted.run });
         outcome.map_or(Ending::Stopped, Ending::Finished)
+    }
+
+    fn is_query(&self, workflow: &str) -> bool {
+        workflow == QUERY
     }
 
     fn backtrace(&self) -> Option<(DeploymentId, Vec<String>)> {

@@ -30,6 +30,7 @@ enum Kind {
     TwoHot,
     ReadMostly,
     Count,
+    Shelve,
 }
 
 /// Read-mostly keys and counters come up most, since it takes much use to share or split one.
@@ -74,6 +75,15 @@ impl Workload {
         (self.kinds, self.tariff_write_chance) = (vec![Kind::ReadMostly], 0.2);
     }
 
+    /// Half of all requests are then on sorted collections.
+    pub(crate) fn dwell_on_shelves(&mut self) {
+        self.kinds.resize(2 * self.kinds.len(), Kind::Shelve);
+    }
+
+    pub(crate) fn has_shelves(&self) -> bool {
+        matches!(self.kinds.last(), Some(Kind::Shelve))
+    }
+
     /// Makes up request number `request`. If it is a workflow, it uses `reused_id`.
     pub(crate) fn operation(
         &mut self,
@@ -111,9 +121,14 @@ impl Workload {
                 return Operation::Get { key: dice.pick(&COUNTERS).into() };
             }
             Kind::Count => self.count(dice),
+            Kind::Shelve => self.shelve(dice),
         };
-        let has_id = matches!(program, Program::Toggle { .. } | Program::Count { .. })
-            || dice.chance(self.id_chance);
+        let has_id = matches!(
+            program,
+            Program::Toggle { .. }
+                | Program::Count { .. }
+                | Program::Shelve { change: Some(_), .. }
+        ) || dice.chance(self.id_chance);
         let mut declared = program.known_keys();
         declared.retain(|_| !dice.chance(self.undeclared_chance));
         if dice.chance(self.undeclared_chance / 4.0) {
@@ -154,6 +169,18 @@ impl Workload {
         }
         let (from, to) = (dice.pick(&accounts), dice.pick(&accounts));
         Program::Transfer { from, to, amount: dice.within(1..=120) }
+    }
+
+    fn shelve(&self, dice: &mut Dice) -> Program {
+        let first = dice.below(self.family_size) as u64;
+        let count = dice.within(1..=2 * self.keys_max);
+        let change = (first + dice.within(0..=count - 1), dice.within(1..=count) as usize);
+        let shelf = dice.pick(&["shelf/0", "shelf/1"]).into();
+        Program::Shelve {
+            shelf,
+            slots: first..first + count,
+            change: dice.chance(0.7).then_some(change),
+        }
     }
 
     fn read_mostly(&self, dice: &mut Dice) -> Program {

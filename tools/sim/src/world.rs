@@ -119,6 +119,11 @@ impl World {
         world
     }
 
+    pub(crate) fn with_shelves(mut self) -> Self {
+        self.clients.workload.dwell_on_shelves();
+        self
+    }
+
     /// With the usual threshold, a key is seldom shared again once it has been written.
     /// The races of read leases need many revocations, close together.
     fn share_eagerly(&mut self) {

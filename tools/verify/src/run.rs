@@ -6,10 +6,14 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow, bail};
+use leaseflow_client::Credentials;
 use leaseflow_cluster::{Release, Role, Spec};
+use leaseflow_protocol::admin::Status;
+use leaseflow_protocol::version::ClusterVersion;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rustix::process::{Resource, getrlimit};
@@ -21,6 +25,8 @@ use crate::load::{Bulk, Guests, Load, Posts};
 use crate::workload::Mix;
 use crate::{Args, Report};
 
+const STATUS_INTERVAL: Duration = Duration::from_secs(1);
+const TASKS_PER_SORTED_TASK: u32 = 10;
 const FILE_COUNT_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Loads a cluster, harms it if it is our own, and checks what it answered.
@@ -91,6 +97,27 @@ async fn start_unless_given(args: &Args, binary: &Path, dir: &Path) -> Result<Op
     Ok(Some(Testbed::start(spec.run_by(&release)).await?))
 }
 
+/// Begins once every worker has seen any upgrade finalized, since some would refuse it until then.
+async fn load_collections(
+    load: &Arc<Load>,
+    mix: &mut Mix,
+    args: &Args,
+    urls: &[String],
+    credentials: &Credentials,
+) -> ! {
+    let version_at = async |url: &str| {
+        let response = credentials.http(url)?.build()?.get(format!("{url}/v1/status"));
+        let body = response.timeout(STATUS_INTERVAL).send().await?.bytes().await?;
+        anyhow::Ok(serde_json::from_slice::<Status>(&body)?.view.version)
+    };
+    for url in urls {
+        while !version_at(url).await.is_ok_and(|it| it >= ClusterVersion::COLLECTIONS) {
+            tokio::time::sleep(STATUS_INTERVAL).await;
+        }
+    }
+    load.generate(mix, args.rate.div_ceil(TASKS_PER_SORTED_TASK)).await
+}
+
 async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Result<()> {
     let binary = args.binary.clone().map_or_else(std::env::current_exe, Ok)?;
     let testbed = start_unless_given(args, &binary, dir).await?;
@@ -105,7 +132,7 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
     let posts = Posts::new(&urls, credentials, args.post_rate)?;
     let guests = Guests::new(&urls, own.as_ref(), recorder).await?;
 
-    let mut mix = Mix::new(seed, urls.len());
+    let [mut mix, mut sorted] = [Mix::new, Mix::sorted].map(|mix| mix(seed, urls.len()));
     let random = StdRng::seed_from_u64(seed);
     let mut nemesis = testbed.as_ref().map(|testbed| Nemesis {
         testbed,
@@ -125,18 +152,17 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
             .collect(),
     });
     let faults = async {
-        match &mut nemesis {
-            Some(nemesis) => nemesis.run().await,
-            None => {
-                tokio::time::sleep(args.duration()).await;
-                Ok(())
-            }
+        if let Some(nemesis) = &mut nemesis {
+            return nemesis.run().await;
         }
+        tokio::time::sleep(args.duration()).await;
+        Ok(())
     };
     let harmed = tokio::select! {
         harmed = faults => harmed,
         never = load.generate(&mut mix, args.rate) => never,
         never = bulk.generate(recorder) => never,
+        never = load_collections(load, &mut sorted, args, &urls, credentials) => never,
         never = posts.generate() => never,
         never = guests.generate() => never,
     };
@@ -151,7 +177,7 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
         None => true,
     };
     if is_up {
-        recorder.note(load.read_everything(&mix).await).await;
+        recorder.note(load.read_everything([&mix, &sorted]).await).await;
         recorder.note(bulk.read_everything().await).await;
         recorder.note(posts.drain().await).await;
         recorder.note(guests.check_counts().await).await;

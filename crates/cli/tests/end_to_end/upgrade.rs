@@ -73,18 +73,22 @@ impl Upgrading {
     fn try_new_features(&self, expect: impl Fn(Finished)) {
         let entry = r#"{"key":"sorted","sortKey":[1],"value":2}"#;
         expect(self.api.command_with_input(&["import", "-"], entry));
-        let source = "import { workflow } from 'leaseflow';
-            export const file = workflow({ run(tx, n) { while (n--) tx.sorted('sorted').put([n], n); } });";
-        let source = format!("{source} export * from {WORKFLOWS:?};");
-        self.api.command(&["deploy", &self.test.place.write("file.ts", &source)]).succeeds();
+        let deploy = |name: &str, source: &str| {
+            let source = format!(
+                "import {{ {name} }} from 'leaseflow'; export * from {WORKFLOWS:?}; {source}"
+            );
+            self.api.command(&[
+                "deploy",
+                "--allow-removing",
+                &self.test.place.write("new.ts", &source),
+            ])
+        };
+        let file = "export const file = workflow({
+            run(tx, count) { while (count--) tx.sorted('sorted').put([count], count); } });";
+        deploy("workflow", file).succeeds();
         expect(self.api.command(&["run", "file", "500", "--id", "filing"]));
-        let source = "import { query } from 'leaseflow';
-            export const last = query({ run: (tx) => tx.sorted('sorted').get([499]) });";
-        expect(self.api.command(&[
-            "deploy",
-            "--allow-removing",
-            &self.test.place.write("query.ts", source),
-        ]));
+        let last = "export const last = query({ run: (tx) => tx.sorted('sorted').get([499]) });";
+        expect(deploy("query", last));
         self.api.command(&["backup", &self.test.place.write("backup", "")]).succeeds();
     }
 

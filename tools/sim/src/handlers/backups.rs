@@ -13,6 +13,7 @@ use leaseflow_protocol::{AfterImage, Key, SnapshotEpoch, Space, Value};
 use crate::agenda::MS;
 use crate::backups::Backup;
 use crate::history::Snapshot;
+use crate::shelves;
 use crate::violation::Checked;
 use crate::world::{Event, World};
 
@@ -25,7 +26,12 @@ impl World {
             opened: None,
             unsettled: None,
             unread: shards
-                .flat_map(|shard| [(shard, Space::User, None), (shard, Space::Id, None)])
+                .flat_map(|shard| {
+                    [Space::User, Space::Id, Space::Page].map(|space| (shard, space, None))
+                })
+                .filter(|(_, space, _)| {
+                    *space != Space::Page || self.clients.workload.has_shelves()
+                })
                 .collect(),
             values: BTreeMap::new(),
         };
@@ -107,6 +113,8 @@ impl World {
                 self.tally
                     .add("pasts_read", (record.value_at(epoch) != record.value.as_ref()).into());
                 let value = record.value_at(epoch).map(|value| self.total(&key, value, epoch));
+                self.tally.add("pages_read", (key.space() == Space::Page).into());
+                backup.values.extend(value.iter().flat_map(|value| shelves::slots_in(&key, value)));
                 backup.values.extend(value.map(|value| (key, value)));
             }
         }

@@ -11,8 +11,10 @@ use tracing::debug;
 
 use crate::agenda::MS;
 use crate::history::Receipt;
+use crate::shelves;
 use crate::violation::{Checked, require, violated};
 use crate::worker::Input;
+use crate::workflows::{Arguments, Program};
 use crate::world::{Event, World};
 
 /// The pause before a retry stops doubling after this many.
@@ -167,9 +169,22 @@ impl World {
             && let Some(receipt) = Receipt::of(outcome)
             && let Some((key, _)) = self.history.runs[receipt.run].writes.first()
         {
-            let request = self.history.add_request(Operation::Get { key: key.clone() });
+            let request = self.add_read(key.clone());
             self.plan_send(request, 0);
         }
+    }
+
+    /// A repeatable request for one key's value. Only a workflow can read a slot of a collection.
+    pub(crate) fn add_read(&mut self, key: String) -> usize {
+        if shelves::locate(&key).is_none() {
+            return self.history.add_request(Operation::Get { key });
+        }
+        let program = Program::Append { reads: vec![key], writes: Vec::new() };
+        let request = self.history.requests.len();
+        let (id, declared) = (self.new_id(request), Vec::new());
+        self.history.add_request(
+            Arguments { request, program, declared, padding_bytes: 0 }.to_operation(Some(id)),
+        )
     }
 
     /// The worker has died, and taken its connections with it.

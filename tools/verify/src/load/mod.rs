@@ -116,12 +116,12 @@ impl Load {
     }
 
     /// Reads every list and counter, audits every bank, and looks up every id ever sent.
-    pub(crate) async fn read_everything(&self, mix: &Mix) -> Result<()> {
+    pub(crate) async fn read_everything(&self, mixes: [&Mix; 2]) -> Result<()> {
         let lookups = std::mem::take(&mut *self.ids.lock()).into_iter().map(|id| {
             let envelope = self.envelope(Purpose::Final, id as usize);
             (Envelope { number: id, ..envelope }, Request::Outcome { id })
         });
-        let lists = mix.lists();
+        let lists = mixes.map(Mix::lists).concat();
         let reads = lists.chunks(LISTS_PER_FINAL_READ).map(|keys| keys.iter().map(Step::read));
         let audits = (0..BANK_COUNT).map(|bank| Job::Audit { bank });
         let jobs =

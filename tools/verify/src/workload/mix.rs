@@ -21,6 +21,10 @@ const YOUNG_COLD_KEY_COUNT: u32 = 32;
 /// Three hundred takes want a little more than this.
 const TOP_UP: i64 = 12_000;
 
+const COLLECTION_COUNT: u32 = 4;
+/// As ranges, side by side.
+const LISTS_PER_COLLECTION: u32 = 8;
+
 /// Something for one client to do.
 pub(crate) struct Task {
     /// Where it is sent first.
@@ -55,17 +59,24 @@ pub(crate) struct Mix {
     random: StdRng,
     worker_count: usize,
     task_count: u32,
+    /// All its jobs are on lists in sorted collections.
+    is_sorted: bool,
 }
 
 impl Mix {
     pub(crate) fn new(seed: u64, worker_count: usize) -> Self {
-        Self { random: StdRng::seed_from_u64(seed), worker_count, task_count: 0 }
+        Self { random: StdRng::seed_from_u64(seed), worker_count, task_count: 0, is_sorted: false }
+    }
+
+    pub(crate) fn sorted(seed: u64, worker_count: usize) -> Self {
+        Self { is_sorted: true, ..Self::new(seed, worker_count) }
     }
 
     pub(crate) fn next_task(&mut self) -> Task {
         self.task_count += 1;
         let worker = self.random.random_range(0..self.worker_count);
         let manner = match self.random.random_range(0..100) {
+            choice if self.is_sorted => self.on_collections(choice),
             0..10 => Manner::Get(self.shared_key()),
             10..20 => Manner::Once(self.read_only()),
             20..33 => Manner::Once(self.update()),
@@ -90,6 +101,10 @@ impl Mix {
         let family = |name: &str, count: u32| {
             (0..count).map(|index| format!("{name}/{index}")).collect::<Vec<_>>()
         };
+        if self.is_sorted {
+            let lists = (0..COLLECTION_COUNT * LISTS_PER_COLLECTION).map(sorted_list);
+            return lists.filter(|_| self.task_count > 0).collect();
+        }
         let mut keys = HOT_KEYS.map(String::from).to_vec();
         keys.extend(family("read-mostly", READ_MOSTLY_KEY_COUNT));
         keys.extend(family("warm", WARM_KEY_COUNT));
@@ -98,6 +113,24 @@ impl Mix {
             keys.extend(family(&format!("private/{worker}"), PRIVATE_KEY_COUNT));
         }
         keys
+    }
+
+    fn on_collections(&mut self, choice: u32) -> Manner {
+        let mut step = || {
+            let list = self.random.random_range(0..COLLECTION_COUNT * LISTS_PER_COLLECTION);
+            let (append, hidden) = (self.random.random(), self.random.random_ratio(1, 5));
+            Step { append, hidden, ..Step::read(sorted_list(list)) }
+        };
+        let mut steps = vec![step(), step()];
+        // It ties their order to that of all other jobs.
+        steps.push(Step::read(self.key("warm", WARM_KEY_COUNT)));
+        let job = Job::Lists { steps, abort: self.random.random_ratio(1, 10) };
+        match choice {
+            0..30 => Manner::Once(job),
+            30..80 => Manner::Retried(job),
+            80..90 => Manner::Copied(job),
+            _ => Manner::Cancelled(job),
+        }
     }
 
     fn write(&mut self) -> Job {
@@ -200,4 +233,8 @@ impl Mix {
         let bound = self.random.random_range(1..=BANK_COUNT);
         self.random.random_range(0..bound)
     }
+}
+
+fn sorted_list(number: u32) -> String {
+    format!("sorted/{}#{}", number / LISTS_PER_COLLECTION, number % LISTS_PER_COLLECTION)
 }

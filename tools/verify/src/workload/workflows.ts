@@ -3,7 +3,7 @@
 // Each returns an account of what it saw and did, which names its job. So an
 // outcome can be checked however it was learned: as an answer, a replay or a lookup.
 
-import { workflow, abort } from "leaseflow";
+import { workflow, abort, type Transaction } from "leaseflow";
 
 const TAIL_LENGTH = 8;
 const ACCOUNTS_PER_BANK = 8;
@@ -24,6 +24,33 @@ type Step = {
   or?: string;
 };
 
+function plainList(tx: Transaction, job: Job, key: string) {
+  const list: List = tx.get(job.prefix + key) ?? { length: 0, tail: [] };
+  const append = () => {
+    const tail = [...list.tail, job.number].slice(-TAIL_LENGTH);
+    tx.put(job.prefix + key, { length: list.length + 1, tail });
+  };
+  return { list, append };
+}
+
+/**
+ * `sorted/0#3` is a range of the collection `sorted/0`, with an entry for each element. No two jobs
+ * put the same one, so only the range keeps them from taking one place. Entries are large, so that
+ * pages keep being split and freed.
+ */
+function sortedList(tx: Transaction, job: Job, key: string) {
+  const [name, part] = key.split("#");
+  const sorted = tx.sorted(job.prefix + name);
+  const { entries, next } = sorted.range({ prefix: [part], reverse: true, limit: TAIL_LENGTH });
+  const tail = entries.map((entry) => entry.key[2]).reverse();
+  const list: List = { length: entries[0]?.key[1] ?? 0, tail };
+  const append = () => {
+    sorted.put([part, list.length + 1, job.number], "-".repeat(job.number % 900));
+    if (next) sorted.delete(entries[TAIL_LENGTH - 1].key);
+  };
+  return { list, append };
+}
+
 export const verify_lists = workflow({
   keys: (job: Job & { steps: Step[]; abort?: boolean }) =>
     job.steps.filter((step) => !step.hidden).map((step) => job.prefix + step.key),
@@ -32,12 +59,11 @@ export const verify_lists = workflow({
     let previousLength = 0;
     for (const step of job.steps) {
       const key = step.or && previousLength % 2 === 1 ? step.or : step.key;
-      const list: List = tx.get(job.prefix + key) ?? { length: 0, tail: [] };
+      const { list, append } = (key.startsWith("sorted/") ? sortedList : plainList)(tx, job, key);
       previousLength = list.length;
       lists[key] ??= { ...list, appended: 0 };
       if (step.append) {
-        const tail = [...list.tail, job.number].slice(-TAIL_LENGTH);
-        tx.put(job.prefix + key, { length: list.length + 1, tail });
+        append();
         lists[key].appended += 1;
       }
     }
