@@ -22,25 +22,37 @@ test("a bad ride is refused, and its id can be used again", async () => {
   // @ts-expect-error: the types come from the schema.
   await assert.rejects(client.run("ride", { rider: "cy", driver: "di" }), /cents/);
   const good = { rider: "cy", driver: "di", cents: 1 };
-  assert.equal(await client.run("ride", good, { id: "ride-1" }), 1);
+  assert.equal(await client.run("ride", good, { id: "ride-1" }), "ride-1");
 });
 
-test("a rider's last 20 receipts come from a workflow, or from a listing", async () => {
-  for (let cents = 1; cents <= 105; cents++) {
-    await client.run("ride", { rider: "ann", driver: "di", cents });
+test("a statement has the rides of its dates, in pages, whatever is added meanwhile", async () => {
+  /** @type {Testbed<typeof import("./index.ts")>} */
+  const rides = new Testbed(MODULE);
+  for (let cents = 1; cents <= 100; cents++) {
+    rides.now = Math.floor(cents / 10) * DAY_MS;
+    await rides.run("ride", { rider: "ann", driver: "di", cents }, { id: `r${100 + cents}` });
   }
-  await client.run("ride", { rider: "anne", driver: "di", cents: 1 });
-  const receipts = await client.run("lastReceipts", { rider: "ann" });
+  const week = { rider: "ann", fromMs: 2 * DAY_MS, toMs: 5 * DAY_MS };
+  const first = await rides.run("statement", week);
+  rides.now = week.toMs - 1;
+  await rides.run("ride", { rider: "ann", driver: "di", cents: 999 });
+  const second = await rides.run("statement", { ...week, after: first.next });
+  assert.deepEqual([first.receipts.length, second.next], [20, undefined]);
   assert.deepEqual(
-    receipts.map((receipt) => receipt?.cents),
-    Array.from({ length: 20 }, (_, back) => 105 - back),
+    [...first.receipts, ...second.receipts].map((receipt) => receipt.cents),
+    Array.from({ length: 30 }, (_, back) => 49 - back),
   );
-  const listed = [];
-  for await (const [, receipt] of client.entries("receipt:ann:", { reverse: true, limit: 20 })) {
-    listed.push(receipt);
-  }
-  assert.deepEqual(listed, receipts);
-  assert.equal((await client.run("lastReceipts", { rider: "ann", count: 100 })).length, 100);
+});
+
+test("a rider has three open holds at most, until a ride or a release ends one", async () => {
+  const rider = "bo";
+  const tries = Array.from({ length: 20 }, () => client.run("hold", { rider, cents: 500 }));
+  const held = (await Promise.allSettled(tries)).flatMap((it) => ("value" in it ? it.value : []));
+  const open = async () => (await client.run("openHolds", { rider })).map(({ hold }) => hold);
+  assert.deepEqual([await open(), held.length], [held.sort(), 3]);
+  await client.run("ride", { rider, driver: "di", cents: 500, hold: held[0] });
+  await client.run("release", { rider, hold: held[1] });
+  assert.deepEqual(await open(), [held[2]]);
 });
 
 test("midnight comes once a night", async () => {

@@ -1,45 +1,82 @@
-// Rides with numbered receipts, and a payout to every driver each night.
+// Rides with a statement by date, a rider's open holds, and a payout to every driver each night.
 
-import { abort, workflow, type Transaction } from "leaseflow";
+import { abort, query, workflow, type Transaction } from "leaseflow";
 import { z } from "zod";
 
 const DAY_MS = 24 * 3600_000;
-const RECEIPTS_SHOWN = 20;
+const HOLD_MS = 10 * 60_000;
+const OPEN_HOLDS_MAX = 3;
 
-/** With no colon, one rider's prefix never begins another's. */
 const Name = z.string().regex(/^[\w-]{1,64}$/);
+const Cents = z.int().positive();
 
 interface Receipt {
   driver: string;
   cents: number;
-  atMs: number;
 }
 
-/** The zeros make the order of the names that of the numbers. */
-const receiptKey = (rider: string, number: number) =>
-  `receipt:${rider}:${String(number).padStart(10, "0")}`;
+interface Hold {
+  cents: number;
+  untilMs: number;
+}
 
+const idOf = (tx: Transaction) => tx.id ?? abort("no_id", "send this with an id");
+
+/** Files a receipt by date, and ends the ride's hold. Its id tells apart two rides of one instant. */
 export const ride = workflow({
-  args: z.object({ rider: Name, driver: Name, cents: z.int().positive() }),
-  keys: ({ rider, driver }) => [`rides:${rider}`, `earnings:${driver}`],
-  run(tx, { rider, driver, cents }) {
-    const number = (tx.get<number>(`rides:${rider}`) ?? 0) + 1;
-    tx.put(`rides:${rider}`, number);
-    tx.put(receiptKey(rider, number), { driver, cents, atMs: tx.now });
+  args: z.object({ rider: Name, driver: Name, cents: Cents, hold: z.string().max(256).optional() }),
+  keys: ({ rider, driver }) => [`rides:${rider}`, `holds:${rider}`, `earnings:${driver}`],
+  run(tx, { rider, driver, cents, hold }) {
+    tx.sorted<Receipt>(`rides:${rider}`).put([tx.now, idOf(tx)], { driver, cents });
     tx.add(`earnings:${driver}`, cents);
-    return number;
+    if (hold) tx.sorted(`holds:${rider}`).delete([hold]);
+    return idOf(tx);
   },
 });
 
-/** Newest first, and all of one moment. */
-export const lastReceipts = workflow({
-  args: z.object({ rider: Name, count: z.int().min(1).max(100).default(RECEIPTS_SHOWN) }),
-  limits: { keys: 101 },
+/** Newest first. For the next page, send the same arguments with `next` as `after`. */
+export const statement = query({
+  args: z.object({
+    rider: Name,
+    fromMs: z.int().default(0),
+    toMs: z.int().default(Number.MAX_SAFE_INTEGER),
+    limit: z.int().min(1).max(100).default(20),
+    after: z.array(z.string().or(z.number())).optional(),
+  }),
   keys: ({ rider }) => [`rides:${rider}`],
-  run(tx, { rider, count }) {
-    const last = tx.get<number>(`rides:${rider}`) ?? 0;
-    const numbers = Array.from({ length: Math.min(count, last) }, (_, back) => last - back);
-    return numbers.map((number) => tx.get<Receipt>(receiptKey(rider, number)));
+  run(tx, { rider, fromMs, toMs, limit, after }) {
+    const rides = tx.sorted<Receipt, [number, string]>(`rides:${rider}`);
+    const page = rides.range({ from: [fromMs], to: [toMs], reverse: true, limit, after });
+    const receipts = page.entries.map(({ key: [atMs, id], value }) => ({ id, atMs, ...value }));
+    return { receipts, next: page.next };
+  },
+});
+
+/** However many come at once, no more than three are open: a range has no phantoms. */
+export const hold = workflow({
+  args: z.object({ rider: Name, cents: Cents }),
+  keys: ({ rider }) => [`holds:${rider}`],
+  run(tx, { rider, cents }) {
+    const holds = tx.sorted<Hold>(`holds:${rider}`);
+    if (holds.range().entries.length >= OPEN_HOLDS_MAX) abort("too_many_holds", rider);
+    holds.put([idOf(tx)], { cents, untilMs: tx.now + HOLD_MS });
+    tx.schedule("release", { rider, hold: idOf(tx) }, { afterMs: HOLD_MS });
+    return idOf(tx);
+  },
+});
+
+export const release = workflow({
+  args: z.object({ rider: Name, hold: z.string().max(256) }),
+  keys: ({ rider }) => [`holds:${rider}`],
+  run: (tx, { rider, hold }) => tx.sorted(`holds:${rider}`).delete([hold]),
+});
+
+export const openHolds = query({
+  args: z.object({ rider: Name }),
+  keys: ({ rider }) => [`holds:${rider}`],
+  run(tx, { rider }) {
+    const { entries } = tx.sorted<Hold, [string]>(`holds:${rider}`).range();
+    return entries.map(({ key: [hold], value }) => ({ hold, ...value }));
   },
 });
 
