@@ -8,12 +8,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use leaseflow_engine::{Split, UploadId};
 use leaseflow_protocol::archive::Cut;
+use leaseflow_protocol::collection::is_collection;
 use leaseflow_protocol::feed::{Edit, Transaction};
 use leaseflow_protocol::time::{Tick, Timeline};
 use leaseflow_protocol::workflow::count_of;
 use leaseflow_protocol::{Key, Space, Value};
 
 use crate::history::{Cell, History, Run, Writer};
+use crate::shelves;
 use crate::violation::{Checked, require, violated};
 
 #[derive(Default)]
@@ -97,9 +99,13 @@ impl Replay {
             }
         }
         for (key, edit) in transaction.changes() {
+            let key = &match &edit {
+                Edit::SetEntry { sort_key, .. } => shelves::slot_key(key.name(), sort_key),
+                _ => key.clone(),
+            };
             let count = count_of(fed.remove(key).as_deref());
             let value = match (edit, count) {
-                (Edit::Set(value), _) => value,
+                (Edit::Set(value) | Edit::SetEntry { value, .. }, _) => value,
                 (Edit::Add(change), Ok(count)) => Some((count + change).to_string().into()),
                 (edit, _) => violated!(Cut, "the feed does {edit:?} to {key:?}"),
             };
@@ -114,6 +120,10 @@ impl Replay {
             split.total(split.escrows(key.name()).iter().map(|it| self.stored.get(it)?.clone()))
         };
         let users = self.stored.iter().filter(|(key, _)| key.space() == Space::User);
-        users.filter_map(|(key, value)| Some((key.clone(), total(key, value.as_ref()?)))).collect()
+        let users =
+            users.filter_map(|(key, value)| Some((key.clone(), total(key, value.as_ref()?))));
+        let pages = self.stored.iter().filter_map(|(key, value)| Some((key, value.as_ref()?)));
+        let slots = pages.flat_map(|(key, value)| shelves::slots_in(key, value));
+        users.filter(|(_, value)| !is_collection(value)).chain(slots).collect()
     }
 }

@@ -57,18 +57,23 @@ pub use violation::{Property, Violation};
 /// Runs one seed. One in eight is then run again, with work on sorted collections mixed in. Every
 /// event is logged through `tracing`, at the debug level.
 pub fn simulate(seed: u64) -> Result<Tally, Violation> {
-    let mut tally = judge(|| world::World::new(seed))?;
-    if seed % 8 == 1 {
-        let mut second = judge(|| world::World::new(seed).with_shelves())?;
-        second.0.retain(|name, _| *name == "pages_read");
-        tally.merge(&second);
-    }
-    Ok(tally)
+    judge_twice(seed, world::World::new)
 }
 
 /// The same, with the archive on.
 pub fn simulate_with_archive(seed: u64) -> Result<Tally, Violation> {
-    judge(|| world::World::new(seed).with_archive())
+    judge_twice(seed, |seed| world::World::new(seed).with_archive())
+}
+
+/// The second run counts for nothing else, so every other branch must be reached by a first.
+fn judge_twice(seed: u64, world: fn(u64) -> world::World) -> Result<Tally, Violation> {
+    let mut tally = judge(|| world(seed))?;
+    if seed % 8 == 1 {
+        let mut second = judge(|| world(seed).with_shelves())?;
+        second.0.retain(|name, _| *name == "pages_read");
+        tally.merge(&second);
+    }
+    Ok(tally)
 }
 
 fn judge(world: impl FnOnce() -> world::World + panic::UnwindSafe) -> Result<Tally, Violation> {

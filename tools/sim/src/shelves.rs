@@ -26,6 +26,10 @@ fn slot_of(sort_key: &[u8]) -> u64 {
     serde_json::from_slice::<(u64, String)>(sort_key).expect("a sort key is kept as it was put").0
 }
 
+pub(crate) fn slot_key(shelf: &str, sort_key: &[u8]) -> Key {
+    Key::user(&key_of(shelf, slot_of(sort_key)))
+}
+
 /// The collection and the sort key, if `key` is a slot.
 pub(crate) fn locate(key: &str) -> Option<(&str, SortKey)> {
     let (shelf, slot) = key.split_once('#')?;
@@ -72,7 +76,10 @@ pub(crate) fn range(
 
 /// The slots that a stored key holds, if it is a leaf.
 pub(crate) fn slots_in(key: &Key, value: &Value) -> Vec<(Key, Value)> {
+    if !matches!(key.space(), Space::User | Space::Page) {
+        return Vec::new();
+    }
     let shelf = collection_of_page(key.name()).filter(|_| key.space() == Space::Page);
-    let slot = |sort_key: &[u8]| Key::user(&key_of(shelf.unwrap_or(key.name()), slot_of(sort_key)));
-    entries_in(value).map(|(sort_key, value)| (slot(&sort_key), value.into())).collect()
+    let shelf = shelf.unwrap_or(key.name());
+    entries_in(value).map(|(sort_key, value)| (slot_key(shelf, &sort_key), value.into())).collect()
 }

@@ -170,7 +170,10 @@ impl World {
             && let Some((key, _)) = self.history.runs[receipt.run].writes.first()
         {
             let request = self.add_read(key.clone());
-            self.plan_send(request, 0);
+            match self.history.requests[request].id() {
+                Some(_) => self.insist_on(request, 0),
+                None => self.plan_send(request, 0),
+            }
         }
     }
 
