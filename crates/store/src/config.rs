@@ -121,6 +121,11 @@ impl NodeConfig {
         self.bytes_for_reading() - self.block_cache_bytes()
     }
 
+    /// The most of those two that the generations' filters may take.
+    pub(crate) fn filter_bytes_max(&self) -> usize {
+        self.bytes_for_reading() / 4 * 3
+    }
+
     /// A sixth is left for what the allocator adds to them.
     fn records_bytes(&self) -> usize {
         ((self.cache_mib - OVERHEAD_MIB.min(self.cache_mib / 2)) << 20) / 6 * 5

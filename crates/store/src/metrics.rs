@@ -1,6 +1,7 @@
 //! What a node counts, for Prometheus.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use axum::response::Response;
 use leaseflow_protocol::overview::HealingActivity;
@@ -13,9 +14,11 @@ use prometheus_client::registry::Registry;
 
 use crate::config::NodeConfig;
 use crate::shape::{Group, Tier};
+use crate::state_machine::CacheBudget;
 use crate::status::{GroupStatus, NodeStatus, Phase, Room};
 
 type ByGroup<M> = Family<[(&'static str, String); 1], M>;
+type ByPart<M> = Family<[(&'static str, &'static str); 1], M>;
 type ByLog<M> = Family<[(&'static str, &'static str); 1], M, fn() -> M>;
 
 /// Clones count together.
@@ -28,6 +31,8 @@ pub(crate) struct Metrics {
     pub snapshots_installed: Counter,
     pub faults: Counter,
     pub room: Arc<Mutex<Option<Room>>>,
+    filter_keys: ByPart<Gauge>,
+    filter_bits_per_key: ByPart<Gauge<f64, AtomicU64>>,
 }
 
 impl Metrics {
@@ -42,6 +47,8 @@ impl Metrics {
             snapshots_installed: Counter::default(),
             faults: Counter::default(),
             room: Arc::default(),
+            filter_keys: Family::default(),
+            filter_bits_per_key: Family::default(),
         }
     }
 
@@ -53,6 +60,17 @@ impl Metrics {
         self.log_sync_seconds.get_or_create(&[("log", tier.name())]).clone()
     }
 
+    pub(crate) fn note_filters(&self, budget: &CacheBudget) {
+        let total = budget.total();
+        for (part, census) in [("mutable", total.mutable), ("generations", total.generations)] {
+            let label = [("part", part)];
+            self.filter_keys.get_or_create(&label).set(census.keys as i64);
+            // More than a whole hash would mean nothing, and there may be no keys at all.
+            let bits = 8.0 * census.filter_bytes as f64 / census.keys as f64;
+            self.filter_bits_per_key.get_or_create(&label).set(bits.min(u64::BITS.into()));
+        }
+    }
+
     pub(crate) fn render(&self, status: &NodeStatus, config: &NodeConfig) -> Response {
         let Self {
             requests,
@@ -62,6 +80,8 @@ impl Metrics {
             snapshots_installed,
             faults,
             room,
+            filter_keys,
+            filter_bits_per_key,
         } = self.clone();
         let mut root = Registry::default();
         let registry = root.sub_registry_with_prefix("leaseflow_store");
@@ -71,6 +91,8 @@ impl Metrics {
         registry.register("log_sync_seconds", "Time for one group commit", log_sync_seconds);
         registry.register("snapshots_installed", "Snapshots from leaders", snapshots_installed);
         registry.register("faults", "Times that the node had to reopen its disk", faults);
+        registry.register("filter_keys", "Keys that its tables' filters answer for", filter_keys);
+        registry.register("filter_bits_per_key", "The memory that those have", filter_bits_per_key);
         if let Ok(disk) = rustix::fs::statvfs(&config.directory) {
             let bytes = |blocks| ConstGauge::new((blocks * disk.f_frsize) as i64);
             let (size, free) = (bytes(disk.f_blocks), bytes(disk.f_bavail));

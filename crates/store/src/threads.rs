@@ -51,6 +51,11 @@ pub(crate) fn runtime_of_one_thread(name: &'static str, helpers_max: usize) -> i
     Ok(runtime)
 }
 
+/// On Linux this is for one thread, and needs no privilege.
+pub(crate) fn lower_priority() {
+    rustix::process::nice(BACKGROUND_NICENESS).ok();
+}
+
 /// Does `work` on a thread of its own, since none may raise its priority again. If there is none
 /// to be had, does it here, at the usual priority.
 fn in_background<T: Send>(work: impl FnOnce() -> T + Send) -> T {
@@ -58,8 +63,7 @@ fn in_background<T: Send>(work: impl FnOnce() -> T + Send) -> T {
     let mut run = || work.take().expect("it is run once")();
     let done = thread::scope(|scope| {
         let thread = thread::Builder::new().name("checkpoint".into()).spawn_scoped(scope, || {
-            // On Linux this is for one thread, and needs no privilege.
-            rustix::process::nice(BACKGROUND_NICENESS).ok();
+            lower_priority();
             run()
         });
         Some(thread.ok()?.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))

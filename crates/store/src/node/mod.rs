@@ -250,6 +250,7 @@ impl Supervisor {
                 loop {
                     tokio::time::sleep(RECLAIM_INTERVAL).await;
                     note_progress();
+                    host.note_filters();
                     let disk = disk.clone();
                     blocking(move || disk.reclaim()).await?;
                 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -20,7 +20,8 @@ use crate::control::placement::PlacementMap;
 use crate::raft::log::index::Index;
 use crate::rollback::creation::Creation;
 use crate::shape::{Group, Identity};
-use crate::storage::table::rows::is_obsolete_row;
+use crate::storage::table::generations::memory::{Contents, MemoryFiles, tiny_settings};
+use crate::storage::table::generations::{Current, Layered, Settings};
 use crate::storage::{Cursor, Disk, Header, LogWrite, Marker, Marks, Sorted, Stop, Table, Visit};
 
 type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -31,6 +32,7 @@ pub(super) struct Durable {
     logs: BTreeMap<Group, (Header, BTreeMap<u64, Entry>)>,
     indexes: BTreeMap<Group, Index>,
     tables: BTreeMap<Group, Rows>,
+    pub generations: BTreeMap<Group, Contents>,
     stops: BTreeMap<Group, Option<Stop>>,
     pub placement: PlacementMap,
 }
@@ -103,6 +105,7 @@ pub(super) struct State {
     /// Which table is each group's own, by the order in which they were made.
     adopted: BTreeMap<Group, u64>,
     tables_made: u64,
+    table_settings: Vec<Weak<Settings>>,
     random: SmallRng,
 }
 
@@ -124,6 +127,7 @@ impl SimulatedDisk {
             compactions_asked: 0,
             adopted: BTreeMap::new(),
             tables_made: 0,
+            table_settings: Vec::new(),
             random: SmallRng::seed_from_u64(seed),
         })))
     }
@@ -145,10 +149,25 @@ impl SimulatedDisk {
         tokio::time::sleep(Duration::from_millis(ms)).await;
     }
 
-    fn table(&self, group: Group, rows: Rows) -> SimulatedTable {
-        let mut state = self.state();
-        state.tables_made += 1;
-        SimulatedTable { disk: self.clone(), group, number: state.tables_made, rows: rows.into() }
+    fn table(&self, group: Group, rows: Rows, files: Contents) -> io::Result<Arc<dyn Table>> {
+        let (settings, files) = (Arc::new(tiny_settings()), MemoryFiles::holding(files));
+        let mutable = {
+            let mut state = self.state();
+            settings.handle_version_floor(state.durable.placement.version_floor());
+            state.table_settings.push(Arc::downgrade(&settings));
+            state.tables_made += 1;
+            let (disk, number, generations) = (self.clone(), state.tables_made, Current::default());
+            SimulatedTable {
+                disk,
+                group,
+                number,
+                rows: rows.into(),
+                generations,
+                files: files.clone(),
+            }
+        };
+        let current = mutable.generations.clone();
+        Ok(Arc::new(Layered::open(Arc::new(mutable), current, Arc::new(files), settings)?))
     }
 }
 
@@ -191,9 +210,10 @@ impl Disk for SimulatedDisk {
 
     fn open_table(&self, group: Group) -> io::Result<Arc<dyn Table>> {
         let rows = self.state().durable.tables.get(&group).cloned().unwrap_or_default();
-        let table = self.table(group, rows);
+        let files = self.state().durable.generations.get(&group).cloned().unwrap_or_default();
+        let table = self.table(group, rows, files)?;
         table.adopt()?;
-        Ok(Arc::new(table))
+        Ok(table)
     }
 
     fn delete_other_tables(&self, _: Group) -> io::Result<()> {
@@ -201,12 +221,13 @@ impl Disk for SimulatedDisk {
     }
 
     fn stage_table(&self, group: Group) -> io::Result<Arc<dyn Table>> {
-        Ok(Arc::new(self.table(group, Rows::new())))
+        self.table(group, Rows::new(), Contents::new())
     }
 
     fn erase(&self, group: Group) -> io::Result<()> {
         let mut state = self.writable()?;
         state.durable.tables.remove(&group);
+        state.durable.generations.remove(&group);
         state.durable.logs.remove(&group);
         state.durable.indexes.remove(&group);
         state.durable.stops.remove(&group);
@@ -227,7 +248,10 @@ impl Disk for SimulatedDisk {
     }
 
     fn save_placement(&self, placement: &PlacementMap) -> io::Result<()> {
-        self.writable()?.durable.placement = placement.clone();
+        let mut state = self.writable()?;
+        state.durable.placement = placement.clone();
+        let open = state.table_settings.iter().filter_map(Weak::upgrade);
+        open.for_each(|settings| settings.handle_version_floor(placement.version_floor()));
         Ok(())
     }
 
@@ -252,11 +276,14 @@ impl Marker for SimulatedDisk {
     }
 }
 
+/// The mutable part of one. Its generations are the real ones, in memory.
 struct SimulatedTable {
     disk: SimulatedDisk,
     group: Group,
     number: u64,
     rows: Mutex<Rows>,
+    generations: Current,
+    files: MemoryFiles,
 }
 
 impl Table for SimulatedTable {
@@ -269,7 +296,7 @@ impl Table for SimulatedTable {
     }
 
     fn for_each(&self, keys: Range<Vec<u8>>, visit: Visit<'_>) -> io::Result<()> {
-        self.rows.lock().unwrap().range(keys).for_each(|(key, row)| visit(key, row));
+        self.rows.lock().unwrap().range(keys).all(|(key, row)| visit(key, row));
         Ok(())
     }
 
@@ -299,6 +326,7 @@ impl Table for SimulatedTable {
         let mut state = self.disk.writable()?;
         if state.adopted.get(&self.group) == Some(&self.number) {
             state.durable.tables.insert(self.group, self.rows.lock().unwrap().clone());
+            state.durable.generations.insert(self.group, self.files.contents());
         } else if state.has_no_room_for_snapshots {
             return Err(io::ErrorKind::StorageFull.into());
         }
@@ -307,7 +335,7 @@ impl Table for SimulatedTable {
 
     fn drop_obsolete(&self, records: leaseflow_machines::Records, compactions: u64) {
         self.disk.state().compactions_asked = compactions;
-        self.rows.lock().unwrap().retain(|key, row| !is_obsolete_row(key, row, &records));
+        self.rows.lock().unwrap().retain(|key, row| !self.generations.lets_go(key, row, &records));
     }
 
     fn row_count_estimate(&self) -> u64 {

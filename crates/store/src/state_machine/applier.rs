@@ -81,6 +81,8 @@ pub(super) struct Leader {
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(super) struct Obsolete {
     ids_before_ms: u64,
+    /// The last expiry horizon that had any of the table's deadlines before it.
+    expired_before_ms: u64,
     tombstones: u64,
     pub slots_before: u16,
     /// Rises whenever enough ids or tombstones have gathered to be worth a compaction.
@@ -115,6 +117,12 @@ impl Applier {
         };
         let root = shape.root_of(group);
         let slots = shape.slots_of(group).filter(|slot| shape.group_of_slot(*slot) == root);
+        let reclaimed = table.reclaimed().unwrap_or_default();
+        let reclaimed = Obsolete {
+            ids_before_ms: reclaimed.ids_forgotten_before_ms(),
+            tombstones: reclaimed.tombstones(),
+            ..Obsolete::default()
+        };
         Ok(Self {
             table_rows: table.row_count_estimate(),
             cache: Cache::new(table, slots.collect(), budget),
@@ -126,8 +134,7 @@ impl Applier {
             group,
             shape,
             page_bytes: PAGE_BYTES_MAX.min(buffer_bytes_max / 2),
-            // The last boot may have ended before its compaction did, so this one asks again.
-            reclaimed: Obsolete::default(),
+            reclaimed,
             forgetting: Forgetting::default(),
         })
     }
@@ -142,13 +149,18 @@ impl Applier {
         let slots_before = self.state.key_range.first_slot_kept(self.shape);
         let (ids_before_ms, tombstones) = (self.forgetting.passed_before_ms, records.tombstones());
         let rows = self.table_rows + self.cache.buffer.fresh_rows() as u64;
-        let Obsolete { compactions, .. } = self.reclaimed;
+        let Obsolete { compactions, mut expired_before_ms, .. } = self.reclaimed;
+        let horizon_ms = records.expired_before_ms();
+        if horizon_ms > expired_before_ms && self.cache.table.has_deadlines_before(horizon_ms) {
+            expired_before_ms = horizon_ms;
+        }
         if ids_before_ms > self.reclaimed.ids_before_ms
             || tombstones.saturating_sub(self.reclaimed.tombstones) > rows / ROWS_PER_TOMBSTONE_MIN
         {
-            Obsolete { ids_before_ms, tombstones, slots_before, compactions: compactions + 1 }
+            let compactions = compactions + 1;
+            Obsolete { ids_before_ms, expired_before_ms, tombstones, slots_before, compactions }
         } else {
-            Obsolete { slots_before, ..self.reclaimed }
+            Obsolete { expired_before_ms, slots_before, ..self.reclaimed }
         }
     }
 

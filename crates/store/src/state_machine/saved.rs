@@ -103,7 +103,7 @@ impl io::Write for Parts {
 
 /// Every row of a table at one moment, and how far it had applied the log by then.
 pub(super) fn export(table: Arc<dyn Table>) -> io::Result<(Applied, Cursor)> {
-    let mut rows = table.cursor(APPLIED_KEY);
+    let mut rows = table.export();
     let first = rows.next().transpose()?;
     let applied = first.as_ref().map(|(_, bytes)| decode(bytes)).transpose()?;
     Ok((applied.unwrap_or_default(), Box::new(first.map(Ok).into_iter().chain(rows))))

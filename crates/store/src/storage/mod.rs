@@ -16,8 +16,10 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use derive_more::{Add, Sub};
 use futures::future::BoxFuture;
 use leaseflow_machines::Records;
+use leaseflow_protocol::{Lines, Space};
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 
@@ -146,27 +148,59 @@ impl LogWrite {
 /// Keys and their values in order, as they were when the cursor was made.
 pub(crate) type Cursor = Box<dyn Iterator<Item = io::Result<(Vec<u8>, Vec<u8>)>> + Send>;
 
-/// Is given a key and its row.
-pub(crate) type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]);
+/// Is given a key and its row, and says whether to go on.
+pub(crate) type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> bool;
+
+/// The memory that it takes to find some keys.
+#[derive(Clone, Copy, Default, Add, Sub)]
+pub(crate) struct Census {
+    pub keys: usize,
+    pub filter_bytes: usize,
+    pub index_bytes: usize,
+}
 
 /// Changes, in the order of their keys.
 pub(crate) type Sorted<'a, 'rows> = &'a mut dyn Iterator<Item = (&'rows [u8], Change<'rows>)>;
 
 /// An ordered map with no log of its own. A crash may undo the writes since the
 /// last flush, but only whole ones, and only the latest.
+///
+/// It may keep some rows in [generations](table::generations). The rest are its *mutable part*.
 pub(crate) trait Table: Send + Sync + 'static {
     fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>>;
 
     /// What [`Self::get`] would give for each, at less cost.
     fn get_many(&self, keys: &[&[u8]]) -> io::Result<Vec<Option<Vec<u8>>>>;
 
-    /// Visits the rows of `keys`, at less cost than a cursor would.
+    /// Visits the mutable part's rows of `keys`, at less cost than a cursor would.
     fn for_each(&self, keys: Range<Vec<u8>>, visit: Visit<'_>) -> io::Result<()>;
+
+    /// Visits the others, in any order, and some that the mutable part hides. Call it second.
+    fn for_each_in_generations(&self, _keys: Range<Vec<u8>>, _: Visit<'_>) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// It never waits for the disk.
+    fn may_be_in_generations(&self, _: Space, _stable_hash: u64) -> bool {
+        false
+    }
+
+    /// Notes the lines which that reads.
+    fn locate_in_generations(&self, _: Space, _stable_hash: u64, _: &mut Lines) {}
+
+    fn census_of_generations(&self) -> Census {
+        Census::default()
+    }
 
     fn cursor(self: Arc<Self>, from: &[u8]) -> Cursor;
 
     /// The rows before `end`, last first.
     fn cursor_back(self: Arc<Self>, end: &[u8]) -> Cursor;
+
+    /// Rows that make a copy of this table, if they are written to a staged one.
+    fn export(self: Arc<Self>) -> Cursor {
+        self.cursor(&[])
+    }
 
     /// Makes all of `changes` at once.
     fn write(&self, changes: Sorted<'_, '_>) -> io::Result<()>;
@@ -178,6 +212,25 @@ pub(crate) trait Table: Send + Sync + 'static {
     /// entries before it could replay differently.
     fn drop_obsolete(&self, records: Records, compactions: u64);
 
+    /// The `records` of the last such rise that it has finished with, in this boot or another.
+    fn reclaimed(&self) -> Option<Records> {
+        None
+    }
+
+    /// Whether it may have rows to drop, once it is told of this expiry horizon. It never waits.
+    fn has_deadlines_before(&self, _horizon_ms: u64) -> bool {
+        false
+    }
+
+    /// Whether writes that can wait had better.
+    fn is_compaction_behind(&self) -> bool {
+        false
+    }
+
+    /// For one that is about to be closed. A write that waits for compaction then fails.
+    fn stop_compacting(&self) {}
+
+    /// Of the mutable part.
     fn row_count_estimate(&self) -> u64;
 
     /// About what it takes on disk.

@@ -111,6 +111,10 @@ impl Host {
         Ok(Opened { host: Arc::new(host), committers })
     }
 
+    pub(super) fn note_filters(&self) {
+        self.context.metrics.note_filters(&self.context.cache_budget);
+    }
+
     /// Makes room for the groups that are new to the placement map, and returns those slots.
     fn add_slots(&self) -> Vec<Arc<ReplicaSlot>> {
         let mut slots = self.slots.write().expect("nothing panics while it holds the slots");

@@ -15,11 +15,13 @@ pub(super) struct Filter {
 }
 
 impl Filter {
-    /// Too few `bytes_max` cost only false positives.
-    pub(super) fn of(hashes: &[u64], bytes_max: usize) -> Self {
-        let words_max = (bytes_max / size_of::<u64>()).max(1);
-        let wanted = hashes.len() * HEADROOM / KEYS_PER_WORD_MAX;
-        let words = wanted.clamp(words_max.div_ceil(HEADROOM), words_max);
+    /// It takes up to half of `slot_bytes` for headroom, and nearly all if its keys need that. Too
+    /// few cost only false positives.
+    pub(super) fn of(hashes: &[u64], slot_bytes: usize) -> Self {
+        let half = (slot_bytes / 2 / size_of::<u64>()).max(1);
+        let needed = hashes.len() / KEYS_PER_WORD_MAX;
+        let roomy = (needed * HEADROOM).clamp(half.div_ceil(HEADROOM), half);
+        let words = roomy.max((needed * 3 / 2).min(half * 7 / 4));
         let keys_max = words * KEYS_PER_WORD_MAX;
         // Written now, so that no claim waits for the pages to be mapped.
         let words = (0..words).map(|_| std::hint::black_box(0)).collect();
@@ -27,7 +29,7 @@ impl Filter {
         for hash in hashes {
             filter.insert(*hash);
         }
-        filter
+        Self { keys: hashes.len(), ..filter }
     }
 
     /// Call it once it has all its keys. It is not worth making again until they have doubled.
@@ -64,6 +66,14 @@ impl Filter {
         self.keys > self.keys_max
     }
 
+    pub(super) fn mark_full(&mut self) {
+        self.keys_max = 0;
+    }
+
+    pub(super) fn keys(&self) -> usize {
+        self.keys
+    }
+
     pub(super) fn size_bytes(&self) -> usize {
         size_of_val(&*self.words)
     }
@@ -78,7 +88,7 @@ mod tests {
     #[test]
     fn a_filter_misses_no_key_and_is_seldom_wrong_until_it_is_full() {
         let hash = |number: u32| xxh3_64(&number.to_le_bytes());
-        let mut filter = Filter::of(&Vec::from_iter((0..10_000).map(hash)), 512 << 10);
+        let mut filter = Filter::of(&Vec::from_iter((0..10_000).map(hash)), 1 << 20);
         let last = (10_000..).find(|number| filter.insert(hash(*number)) && filter.is_full());
         assert!((80_000..81_000).contains(&last.unwrap()));
         assert!((0..=last.unwrap()).all(|number| filter.may_have(hash(number))));

@@ -8,9 +8,11 @@
 //! and a checkpoint never touches them. These always hold:
 //!
 //! - A cached row is the latest, or else an obsolete one that the table has dropped.
-//! - Every key of the table or of the buffer is in its slot's filter, if the slot has one.
+//! - Every key of the table's mutable part or of the buffer is in its slot's filter, if the slot has
+//!   one. The table's generations have filters of their own.
 //! - No id is cached, since only a retry reads one.
 
+mod budget;
 mod filter;
 mod rows;
 #[cfg(test)]
@@ -18,50 +20,21 @@ mod tests;
 mod warming;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::Ordering;
 
 use leaseflow_machines::Sink;
-use leaseflow_protocol::{Key, Lines, Record, SLOT_COUNT, Space};
+use leaseflow_protocol::{Key, Lines, Record, Space};
 
+pub(crate) use self::budget::CacheBudget;
+use self::budget::Share;
 use self::filter::Filter;
 use self::rows::Rows;
 use super::buffer::Buffer;
-use crate::shape::Shape;
 use crate::storage::Table;
 use crate::storage::table::arena::ARENA_BYTES_MAX;
 use crate::storage::table::changes::{encode_operand, may_create, settle};
 
-/// The memory that all of a node's caches share.
-pub(crate) struct CacheBudget {
-    bytes_max: usize,
-    /// For one slot. A node has filters for every replica, and they take half at most.
-    filter_bytes_max: usize,
-    /// For one slot, of rows that are loaded before anybody asks for them.
-    preload_bytes_max: usize,
-    used_bytes: AtomicUsize,
-    /// Held for a scan that no leader is waiting for. A node's tables grow at one pace, so their
-    /// filters all fill up together.
-    scan_turn: tokio::sync::Mutex<()>,
-}
-
 impl CacheBudget {
-    pub(crate) fn new(bytes_max: usize, shape: Shape) -> Arc<Self> {
-        let slots_led = SLOT_COUNT.div_ceil(shape.nodes.into());
-        let filter_bytes_max = bytes_max / 2 / usize::from(shape.replicas) / slots_led;
-        let preload_bytes_max = (bytes_max / 3 * 2 / slots_led).min(ARENA_BYTES_MAX / 2);
-        let (used_bytes, scan_turn) = Default::default();
-        Arc::new(Self { bytes_max, filter_bytes_max, preload_bytes_max, used_bytes, scan_turn })
-    }
-
-    fn used_bytes(&self) -> usize {
-        self.used_bytes.load(Ordering::Relaxed)
-    }
-
-    /// Whether rows that nobody has read may be cached too. They never evict any.
-    fn has_room_to_spare(&self) -> bool {
-        self.used_bytes() < self.bytes_max / 4 * 3
-    }
-
     /// Makes a change to `slot`, and pays for it. Whichever slot grows while the node is over its
     /// budget evicts its old rows, and its young ones become old.
     fn change<T>(&self, slot: &mut Slot, change: impl FnOnce(&mut Slot) -> T) -> T {
@@ -91,7 +64,10 @@ pub(super) struct Cache {
     keeps_rows: bool,
     /// Whether it has had every filter, and has loaded its rows since it was told to keep them.
     is_warm: bool,
+    /// The most that the table's mutable part has had since the filters were last made to shrink.
+    table_rows_max: u64,
     budget: Arc<CacheBudget>,
+    share: Share,
     scratch: Vec<u8>,
 }
 
@@ -103,6 +79,8 @@ struct Slot {
     young: Rows,
     old: Rows,
     is_preloaded: bool,
+    /// While a scan makes its next filter, the hashes of the keys which that may miss.
+    latecomers: Option<Vec<u64>>,
 }
 
 impl Cache {
@@ -113,8 +91,22 @@ impl Cache {
     ) -> Self {
         let count = own_slots.iter().max().map_or(0, |last| last + 1);
         let slots = (0..count).map(|_| Slot::default()).collect();
-        let (buffer, keeps_rows, is_warm, scratch) = Default::default();
-        Self { table, buffer, own_slots, slots, keeps_rows, is_warm, budget, scratch }
+        let (buffer, keeps_rows, is_warm, table_rows_max, mut share, scratch) = Default::default();
+        let generations = table.census_of_generations();
+        let first = Share { slots: own_slots.len(), generations, ..Share::default() };
+        budget.change_share(&mut share, first);
+        Self {
+            table,
+            buffer,
+            own_slots,
+            slots,
+            keeps_rows,
+            is_warm,
+            table_rows_max,
+            budget,
+            share,
+            scratch,
+        }
     }
 
     /// Notes the lines at which a lookup of `key` begins.
@@ -128,12 +120,16 @@ impl Cache {
     pub(super) fn locate_row(&self, key: &Key, lines: &mut Lines) {
         let Some(slot) = self.slots.get(key.slot()) else { return };
         slot.generations(key).for_each(|rows| rows.locate(key, lines));
+        if slot.surely_lacks(key.stable_hash()) {
+            self.table.locate_in_generations(key.space(), key.stable_hash(), lines);
+        }
     }
 
     /// The row of `key`, if that is known without the table. Empty if it has none.
     pub(super) fn peek(&self, key: &Key) -> Option<&[u8]> {
         let slot = self.slots.get(key.slot())?;
-        if slot.filter.as_ref().is_some_and(|filter| !filter.may_have(key.stable_hash())) {
+        let hash = key.stable_hash();
+        if slot.surely_lacks(hash) && !self.table.may_be_in_generations(key.space(), hash) {
             return Some(&[]);
         }
         slot.generations(key).find_map(|rows| rows.get(key))
@@ -152,10 +148,10 @@ impl Cache {
     /// Makes changes, of which the table learns at the next checkpoint.
     pub(super) fn merge<'a>(&mut self, operands: impl Iterator<Item = (&'a Key, &'a [u8])>) {
         let has_room = self.keeps_rows && self.budget.has_room_to_spare();
-        let changes = self.buffer.fresh();
+        let (changes, table) = (self.buffer.fresh(), &*self.table);
         for (key, operand) in operands {
             let is_new = self.slots.get_mut(key.slot()).is_some_and(|slot| {
-                self.budget.change(slot, |slot| slot.merge(key, operand, has_room))
+                self.budget.change(slot, |slot| slot.merge(key, operand, has_room, table))
             });
             changes.add(key, operand, is_new);
         }
@@ -175,10 +171,16 @@ impl Drop for Cache {
     fn drop(&mut self) {
         let bytes = self.slots.iter().map(Slot::size_bytes).sum();
         self.budget.used_bytes.fetch_sub(bytes, Ordering::Relaxed);
+        self.budget.change_share(&mut self.share, Share::default());
     }
 }
 
 impl Slot {
+    /// Whether neither the buffer nor the table's mutable part has such a key.
+    fn surely_lacks(&self, hash: u64) -> bool {
+        self.filter.as_ref().is_some_and(|filter| !filter.may_have(hash))
+    }
+
     fn has_rows(&self) -> bool {
         self.young.len() + self.old.len() > 0
     }
@@ -197,18 +199,24 @@ impl Slot {
         [&self.young, &self.old].into_iter().filter(move |rows| !is_id && rows.len() > 0)
     }
 
-    /// Says whether the key is surely new. Even one that is may have its dropped tombstone here.
-    fn merge(&mut self, key: &Key, operand: &[u8], has_room: bool) -> bool {
+    /// Says whether it [surely lacked](Self::surely_lacks) the key. Even then its dropped tombstone
+    /// may be here, or its row from a generation.
+    fn merge(&mut self, key: &Key, operand: &[u8], has_room: bool, table: &dyn Table) -> bool {
+        self.latecomers.iter_mut().for_each(|hashes| hashes.push(key.stable_hash()));
         let is_new = self.filter.as_mut().is_some_and(|filter| filter.insert(key.stable_hash()));
         if key.space() == Space::Id {
             return is_new;
         }
         let replaces = |row: &[u8]| std::ptr::eq(settle(row, operand), operand);
+        let is_first = is_new
+            && has_room
+            && may_create(operand)
+            && !table.may_be_in_generations(key.space(), key.stable_hash());
         if let Some(row) = self.young.get(key) {
             if replaces(row) {
                 self.young.put(key, operand);
             }
-        } else if self.old.get(key).map_or(is_new && has_room && may_create(operand), replaces) {
+        } else if self.old.get(key).map_or(is_first, replaces) {
             if has_room { &mut self.old } else { &mut self.young }.put(key, operand);
         }
         is_new

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
+use std::sync::atomic::AtomicUsize;
 
 use leaseflow_machines::{
     Claim, Directive, GrantLimits, Grants, LeaderEpoch, MemoryTable, Records, Sink,
 };
 use leaseflow_protocol::store::{RecordRequest, Request, Shard};
 use leaseflow_protocol::version::ClusterVersion;
-use leaseflow_protocol::{AfterImage, FencingToken, Key, Record, Tenure, Version};
+use leaseflow_protocol::{AfterImage, FencingToken, Key, Record, SLOT_COUNT, Tenure, Version};
 use openraft::storage::RaftStateMachine;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
@@ -20,7 +21,7 @@ use super::*;
 use crate::command::{Chunk, ClaimOutcome, Command, SplitStep};
 use crate::control::splits::key_range::KeyPlace;
 use crate::membership::FIRST_LOG_ID;
-use crate::shape::Group;
+use crate::shape::{Group, Shape};
 use crate::state_machine::{Applied, Contents, StateMachine};
 use crate::storage::table::rows::is_obsolete_row;
 use crate::storage::{Cursor, Sorted, Visit};
@@ -59,8 +60,12 @@ impl Table for TestTable {
 
     fn for_each(&self, keys: Range<Vec<u8>>, visit: Visit<'_>) -> io::Result<()> {
         let is_last_space = keys.start[0] == Space::Queue as u8;
-        self.rows.lock().range(keys).for_each(|(key, row)| visit(key, row));
+        self.rows.lock().range(keys).all(|(key, row)| visit(key, row));
         if is_last_space { self.finish_read(()) } else { Ok(()) }
+    }
+
+    fn for_each_in_generations(&self, _: Range<Vec<u8>>, _: Visit<'_>) -> io::Result<()> {
+        self.finish_read(())
     }
 
     fn cursor(self: Arc<Self>, _: &[u8]) -> Cursor {
@@ -319,11 +324,38 @@ async fn keys_written_during_a_scan_are_in_its_filter_and_not_cached_stale() {
         world.lock().checkpoint();
         during_next_read(&world, |world| {
             world.keys.clone().iter().for_each(|key| world.write(key));
-            world.checkpoint();
+            assert!(world.checkpoint(), "a scan holds up no checkpoint");
         });
         warm(&world, keeps_rows).await;
         check_claim(&world, keys).await;
     }
+}
+
+#[tokio::test]
+async fn keys_written_while_rows_are_loaded_are_not_cached_stale() {
+    let world = World::new(64 << 20, 0);
+    let keys = world.lock().keys.clone();
+    world.lock().checkpoint();
+    warm(&world, false).await;
+    during_next_read(&world, |world| {
+        world.keys[..6].to_vec().iter().for_each(|key| world.write(key));
+        world.checkpoint();
+    });
+    warm(&world, true).await;
+    assert!(world.lock().table.during_read.lock().is_none());
+    check_claim(&world, keys).await;
+}
+
+#[test]
+fn a_slots_share_of_memory_follows_the_slots_that_its_node_has() {
+    let budget = CacheBudget::new(1 << 20, SHAPE);
+    let cache = |slots: Range<u16>| {
+        Cache::new(Arc::<TestTable>::default(), slots.collect(), budget.clone())
+    };
+    let (_kept, moved) = (cache(0..256), cache(256..1024));
+    assert_eq!(budget.slot_bytes(), 1 << 10);
+    drop(moved);
+    assert_eq!(budget.slot_bytes(), 4 << 10);
 }
 
 fn ids_among(keys: &[Key]) -> usize {

@@ -6,7 +6,7 @@
 //! data/chart             which nodes have each group, as last heard
 //! data/log/TIER/         raft-engine: the logs and votes of one tier's groups
 //! data/log/TIER/extents  how much of that must be there
-//! data/tables/GROUP/N/   RocksDB: one group's table
+//! data/tables/GROUP/N/   one group's table: RocksDB, and generations/
 //! data/condemned         why all of data/ is to be quarantined
 //! damaged-TIME/          a data/ that was quarantined
 //! ```
@@ -15,6 +15,8 @@
 //! everything [aside](quarantine) and starts as an empty replica, which the startup check already makes safe.
 //! But data that may be the only copy of a write stays where it is, and its node stays stopped.
 
+#[cfg(test)]
+mod generation_faults;
 mod identity;
 #[cfg(test)]
 mod inject;

@@ -43,13 +43,17 @@ impl OpenFolder {
         let mut placement = placement::read(data)?;
         // A map that was lost, or not yet saved, would let the previous release in again.
         placement.raised_floor = placement.raised_floor.max(format);
+        let logs = [open_logs(Tier::Journals)?, open_logs(Tier::Records)?];
+        let tables = Tables::open(data, config, suspects.clone())?;
+        let floor = identity::write(data, config.identity(), placement.version_floor())?;
+        tables.generations.handle_version_floor(floor);
         Ok(Self {
             data: data.into(),
             identity: config.identity(),
             placement,
             quarantine: quarantine::unreplaced(&config.directory)?,
-            logs: [open_logs(Tier::Journals)?, open_logs(Tier::Records)?],
-            tables: Tables::open(data, config, suspects.clone())?,
+            logs,
+            tables,
             suspects: suspects.clone(),
             condemned: OnceLock::new(),
         })
@@ -64,7 +68,7 @@ impl OpenFolder {
     }
 
     pub(super) fn verify_table(&self, group: Group, suspicion: &Fault) -> io::Result<()> {
-        self.tables.current(group, self.header(group)?)?.verify(&suspicion.to_string())
+        self.tables.verify(group, self.header(group)?, &suspicion.to_string())
     }
 
     /// Gives back the space of purged entries and deleted files. Call it now and then.
@@ -140,6 +144,7 @@ impl Disk for OpenFolder {
 
     fn save_placement(&self, placement: &PlacementMap) -> io::Result<()> {
         identity::write(&self.data, self.identity, placement.version_floor())?;
+        self.tables.generations.handle_version_floor(placement.version_floor());
         placement::write(&self.data, placement)
     }
 

@@ -51,7 +51,7 @@ impl Contents {
 }
 
 #[derive(Clone, Copy, Debug)]
-enum Harm {
+pub(super) enum Harm {
     Remove,
     CutAt(u64),
     FlipAt(u64),
@@ -62,7 +62,7 @@ enum Harm {
 }
 
 impl Harm {
-    fn inflict(self, path: &Path) -> io::Result<()> {
+    pub(super) fn inflict(self, path: &Path) -> io::Result<()> {
         let (file, bytes) = (File::options().write(true).open(path)?, fs::read(path)?);
         match self {
             Self::Remove => fs::remove_file(path),
@@ -82,7 +82,7 @@ impl Harm {
     }
 
     /// Both ends of a file have structure that a random place would seldom hit.
-    fn all_for(bytes: &[u8], places: usize, random: &mut StdRng) -> Vec<Self> {
+    pub(super) fn all_for(bytes: &[u8], places: usize, random: &mut StdRng) -> Vec<Self> {
         let mut harms = vec![Self::Remove, Self::AddJunk];
         if let Some(last) = bytes.iter().rposition(|byte| *byte != 0) {
             let anywhere = (0..places).map(|_| random.random_range(0..=last));

@@ -21,7 +21,7 @@ use rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilt
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio_util::sync::CancellationToken;
 
-use crate::storage::table::rows::is_obsolete_row;
+use super::generations::Current;
 
 const NAME: &CStr = c"obsolete rows";
 /// A busy table gains about six sorted runs meanwhile.
@@ -40,6 +40,7 @@ pub(crate) struct Turn {
 #[derive(Clone)]
 pub(super) struct Compactions {
     turn: Turn,
+    generations: Current,
     saved: Arc<parking_lot::Mutex<Saved>>,
     closing: CancellationToken,
 }
@@ -52,8 +53,8 @@ struct Saved {
 }
 
 impl Compactions {
-    pub(super) fn taking(turn: Turn) -> Self {
-        Self { turn, saved: Arc::default(), closing: CancellationToken::new() }
+    pub(super) fn taking(turn: Turn, generations: Current) -> Self {
+        Self { turn, generations, saved: Arc::default(), closing: CancellationToken::new() }
     }
 
     pub(super) fn handle_saved(&self, records: Records) {
@@ -90,12 +91,13 @@ impl CompactionFilterFactory for Compactions {
 
     /// RocksDB calls this on a compaction's own thread, before it has written anything.
     fn create(&mut self, context: CompactionFilterContext) -> Compaction {
+        let generations = self.generations.clone();
         if !context.is_full_compaction {
-            return Compaction { _turn: self.await_lesser_turn(), records: None };
+            return Compaction { _turn: self.await_lesser_turn(), records: None, generations };
         }
         let (turn, saved) = (self.await_turn(), &mut *self.saved.lock());
         let records = std::mem::replace(&mut saved.before_last_compaction, saved.latest.clone());
-        Compaction { _turn: turn, records }
+        Compaction { _turn: turn, records, generations }
     }
 
     fn name(&self) -> &CStr {
@@ -107,12 +109,13 @@ impl CompactionFilterFactory for Compactions {
 pub(super) struct Compaction {
     _turn: Option<OwnedMutexGuard<()>>,
     records: Option<Arc<Records>>,
+    generations: Current,
 }
 
 impl CompactionFilter for Compaction {
     fn filter(&mut self, _level: u32, key: &[u8], row: &[u8]) -> Decision {
         match &self.records {
-            Some(records) if is_obsolete_row(key, row, records) => Decision::Remove,
+            Some(records) if self.generations.lets_go(key, row, records) => Decision::Remove,
             _ => Decision::Keep,
         }
     }
@@ -125,7 +128,7 @@ impl CompactionFilter for Compaction {
 #[test]
 fn a_lesser_merge_waits_for_another_but_not_for_a_whole_one_or_once_it_is_closed() {
     let turn = Turn::default();
-    let [first, second] = [(); 2].map(|()| Compactions::taking(turn.clone()));
+    let [first, second] = [(); 2].map(|()| Compactions::taking(turn.clone(), Current::default()));
     let (_whole, lesser) = (first.await_turn(), first.await_lesser_turn());
     assert!(lesser.is_some());
     let waiting = thread::spawn(move || second.await_lesser_turn());

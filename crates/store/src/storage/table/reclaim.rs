@@ -4,6 +4,7 @@
 //! of a whole table drops some, which costs no write of its own. So that an idle table shrinks
 //! too, such compactions are also asked for. However often, they take only a small share of the time.
 
+use std::fs;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
@@ -14,44 +15,60 @@ use leaseflow_machines::Records;
 use parking_lot::Mutex;
 use rocksdb::properties::{ESTIMATE_NUM_KEYS, LIVE_SST_FILES_SIZE};
 use rocksdb::{CompactOptions, DB};
+use serde::{Deserialize, Serialize};
 
 use super::compaction::Compactions;
+use crate::storage::seal;
 
 /// A forced compaction is followed by a second's rest for each so many bytes that it wrote. Its
 /// own length would be a poor measure, since it waits for every other thread.
 const BYTES_PER_SECOND_OF_REST: u64 = 512 << 10;
 /// A table as small as this needs none.
 const FREE_BYTES: u64 = 32 << 20;
+const REST_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const PROGRESS: &str = "reclaimed";
 
 /// Compacts a whole table in the background when asked, and stops when it is dropped.
 pub(super) struct Reclaimer {
-    database: Arc<DB>,
-    compactions: Compactions,
+    shared: Arc<Shared>,
     compactions_asked: AtomicU64,
     /// Holds one request, since a compaction meets all that were made before it began.
     requests: SyncSender<()>,
-    requested: Arc<Mutex<Receiver<()>>>,
-    /// About how many the last compaction left. `None` after each checkpoint, which adds rows.
-    rows_left: Arc<Mutex<Option<u64>>>,
     /// `None` until one could be started.
     thread: Mutex<Option<JoinHandle<()>>>,
+}
+
+struct Shared {
+    database: Arc<DB>,
+    compactions: Compactions,
+    requested: Mutex<Receiver<()>>,
+    /// About how many the last compaction left. `None` after each checkpoint, which adds rows.
+    rows_left: Mutex<Option<u64>>,
+    progress: Mutex<Progress>,
+}
+
+/// Saved, so that a start compacts only if the last boot left that undone. Its loss costs one compaction.
+#[derive(Default, Serialize, Deserialize)]
+struct Progress {
+    /// What came with the last request that was met.
+    reclaimed: Option<Records>,
+    is_owing: bool,
+    /// What came with the last request, until its compaction begins.
+    #[serde(skip)]
+    wanted: Option<Records>,
+    #[serde(skip)]
+    has_been_asked: bool,
 }
 
 impl Reclaimer {
     /// `database` must have been opened with `compactions` as its filter.
     pub(super) fn start(database: Arc<DB>, compactions: Compactions) -> Self {
         let (requests, requested) = sync_channel(1);
-        let (requested, thread) = (Arc::new(requested.into()), None.into());
-        let (compactions_asked, rows_left) = (0.into(), Arc::default());
-        let reclaimer = Self {
-            database,
-            compactions,
-            compactions_asked,
-            requests,
-            requested,
-            rows_left,
-            thread,
-        };
+        let saved = fs::read(database.path().join(PROGRESS)).unwrap_or_default();
+        let progress = Mutex::new(seal::open(&saved).unwrap_or_default());
+        let (requested, rows_left) = (requested.into(), None.into());
+        let shared = Arc::new(Shared { database, compactions, requested, rows_left, progress });
+        let reclaimer = Self { shared, compactions_asked: 0.into(), requests, thread: None.into() };
         reclaimer.start_thread();
         reclaimer
     }
@@ -60,62 +77,88 @@ impl Reclaimer {
     fn start_thread(&self) {
         let mut thread = self.thread.lock();
         if thread.is_none() {
-            let (database, compactions) = (self.database.clone(), self.compactions.clone());
-            let (requested, rows_left) = (self.requested.clone(), self.rows_left.clone());
-            let work =
-                move || compact_when_asked(&database, &requested.lock(), &compactions, &rows_left);
+            let shared = self.shared.clone();
+            let work = move || shared.compact_when_asked();
             *thread = thread::Builder::new().name("reclaim".into()).spawn(work).ok();
         }
     }
 
     pub(super) fn drop_obsolete(&self, records: Records, compactions: u64) {
         self.start_thread();
-        self.compactions.handle_saved(records);
-        *self.rows_left.lock() = None;
-        if self.compactions_asked.fetch_max(compactions, Ordering::Relaxed) < compactions {
+        self.shared.compactions.handle_saved(records.clone());
+        *self.shared.rows_left.lock() = None;
+        let has_risen =
+            self.compactions_asked.fetch_max(compactions, Ordering::Relaxed) < compactions;
+        let mut progress = self.shared.progress.lock();
+        if has_risen || progress.is_owing && !progress.has_been_asked {
+            (progress.is_owing, progress.has_been_asked) = (true, true);
+            progress.wanted = Some(records);
+            self.shared.save(&progress);
             self.request_compaction();
         }
     }
 
+    pub(super) fn reclaimed(&self) -> Option<Records> {
+        self.shared.progress.lock().reclaimed.clone()
+    }
+
     pub(super) fn rows_left(&self) -> Option<u64> {
-        *self.rows_left.lock()
+        *self.shared.rows_left.lock()
     }
 
     pub(super) fn request_compaction(&self) {
         self.requests.try_send(()).ok();
     }
+
+    pub(super) fn stop_compacting(&self) {
+        // Together, or a compaction that this cuts short would be saved as done.
+        let _progress = self.shared.progress.lock();
+        self.shared.database.cancel_all_background_work(false);
+        self.shared.compactions.close();
+    }
 }
 
-fn compact_when_asked(
-    database: &DB,
-    requested: &Receiver<()>,
-    compactions: &Compactions,
-    rows_left: &Mutex<Option<u64>>,
-) {
-    let mut options = CompactOptions::default();
-    options.set_exclusive_manual_compaction(false);
-    let mut next_at = Instant::now();
-    while requested.recv().is_ok() {
-        while !compactions.is_closed() && Instant::now() < next_at {
-            thread::park_timeout(next_at.saturating_duration_since(Instant::now()));
+impl Shared {
+    fn save(&self, progress: &Progress) {
+        fs::write(self.database.path().join(PROGRESS), seal::close(progress)).ok();
+    }
+
+    fn compact_when_asked(&self) {
+        let Self { database, compactions, .. } = self;
+        let count = |name| database.property_int_value(name).ok().flatten().unwrap_or(0);
+        let mut options = CompactOptions::default();
+        options.set_exclusive_manual_compaction(false);
+        let (requested, mut next_at, mut rows) = (self.requested.lock(), Instant::now(), 0);
+        while requested.recv().is_ok() {
+            // A rest ends early once most rows have left, as they do for generations.
+            while Instant::now() < next_at
+                && !compactions.is_closed()
+                && count(ESTIMATE_NUM_KEYS) >= rows / 2
+            {
+                thread::park_timeout(REST_CHECK_INTERVAL);
+            }
+            if compactions.is_closed() {
+                return;
+            }
+            let wanted = self.progress.lock().wanted.take();
+            // The first settles every operand, and only the second can drop what that leaves.
+            (0..2).for_each(|_| database.compact_range_opt(None::<&[u8]>, None::<&[u8]>, &options));
+            rows = count(ESTIMATE_NUM_KEYS);
+            *self.rows_left.lock() = Some(rows);
+            let rest_bytes = count(LIVE_SST_FILES_SIZE).saturating_sub(FREE_BYTES);
+            next_at = Instant::now() + Duration::from_secs(rest_bytes / BYTES_PER_SECOND_OF_REST);
+            let mut progress = self.progress.lock();
+            if wanted.is_some() && !compactions.is_closed() {
+                (progress.reclaimed, progress.is_owing) = (wanted, progress.wanted.is_some());
+                self.save(&progress);
+            }
         }
-        if compactions.is_closed() {
-            return;
-        }
-        // The first settles every operand, and only the second can drop what that leaves.
-        (0..2).for_each(|_| database.compact_range_opt(None::<&[u8]>, None::<&[u8]>, &options));
-        let rows = database.property_int_value(ESTIMATE_NUM_KEYS).ok().flatten();
-        *rows_left.lock() = rows;
-        let bytes = database.property_int_value(LIVE_SST_FILES_SIZE).ok().flatten().unwrap_or(0);
-        let rest_seconds = bytes.saturating_sub(FREE_BYTES) / BYTES_PER_SECOND_OF_REST;
-        next_at = Instant::now() + Duration::from_secs(rest_seconds);
     }
 }
 
 impl Drop for Reclaimer {
     fn drop(&mut self) {
-        self.database.cancel_all_background_work(false);
-        self.compactions.close();
+        self.stop_compacting();
         self.request_compaction();
         if let Some(thread) = self.thread.get_mut().take() {
             thread.thread().unpark();

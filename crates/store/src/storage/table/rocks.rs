@@ -8,17 +8,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::{io, iter};
 
 use leaseflow_machines::Records;
-use rocksdb::properties::ESTIMATE_NUM_KEYS;
+use rocksdb::properties::{ESTIMATE_NUM_KEYS, NUM_RUNNING_COMPACTIONS, num_files_at_level};
 use rocksdb::{
     DB, DBRawIterator, DEFAULT_COLUMN_FAMILY_NAME, ErrorKind, IngestExternalFileOptions, Options,
     ReadOptions, WriteBatch, WriteOptions,
 };
 
 use super::compaction::Compactions;
-use super::generation::Generation;
 use super::reclaim::Reclaimer;
 use super::sst;
-use super::tuning::Tuning;
+use super::table_folder::TableFolder;
+use super::tuning::{COMPACTED_SORTED_RUNS_MIN, Tuning};
 use crate::storage::damage::{DiskPart, Fault, Suspects, names_a_shortage};
 use crate::storage::table::changes::Change;
 use crate::storage::{Cursor, Sorted, Table, Visit};
@@ -33,10 +33,10 @@ const PEEK_FILES_MAX: i32 = 20;
 
 pub(crate) struct RocksTable {
     reclaimer: Reclaimer,
-    /// Before `generation`, so that it is closed before its files are deleted.
+    /// Before `folder`, so that it is closed before its files are deleted.
     database: Arc<DB>,
     sst_options: Options,
-    generation: Generation,
+    folder: TableFolder,
     suspects: Suspects,
     /// The last boot may have ended between dropping rows and freeing their space.
     may_owe_a_compaction: AtomicBool,
@@ -44,7 +44,7 @@ pub(crate) struct RocksTable {
 
 impl RocksTable {
     pub(super) fn open(
-        generation: Generation,
+        folder: TableFolder,
         is_new: bool,
         tuning: &Tuning,
         compactions: Compactions,
@@ -55,14 +55,14 @@ impl RocksTable {
         options.set_compaction_filter_factory(compactions.clone());
         // Its one family is named only because reading many rows at once needs a handle.
         let family = [(DEFAULT_COLUMN_FAMILY_NAME, options.clone())];
-        let opened = DB::open_cf_with_opts(&options, generation.path(), family);
-        let place = DiskPart::Table(generation.group);
+        let opened = DB::open_cf_with_opts(&options, folder.path(), family);
+        let place = DiskPart::Table(folder.group);
         let database = Arc::new(opened.map_err(|error| suspects.report(place, fault_of(&error)))?);
         Ok(Self {
             reclaimer: Reclaimer::start(database.clone(), compactions),
             database,
             sst_options: tuning.sst.clone(),
-            generation,
+            folder,
             suspects,
             may_owe_a_compaction: true.into(),
         })
@@ -88,7 +88,7 @@ impl RocksTable {
             files.retain(|file| complaint.contains(&file.name));
         }
         for file in &files {
-            let path = self.generation.path().join(file.name.trim_start_matches('/'));
+            let path = self.folder.path().join(file.name.trim_start_matches('/'));
             match File::open(&path).and_then(|mut file| io::copy(&mut file, &mut io::sink())) {
                 // A compaction has read it since, and RocksDB's own reads find one that is lost.
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
@@ -130,7 +130,7 @@ impl RocksTable {
     fn ingest(&self, changes: Sorted<'_, '_>) -> io::Result<()> {
         // Only an insert waits while compaction is too far behind.
         self.check(self.insert(&mut iter::empty()))?;
-        let path = self.generation.path().join(NEXT_SST);
+        let path = self.folder.path().join(NEXT_SST);
         sst::write(&path, changes, &self.sst_options)?;
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
@@ -151,7 +151,7 @@ impl RocksTable {
     }
 
     fn check<T>(&self, result: Result<T, rocksdb::Error>) -> io::Result<T> {
-        let place = DiskPart::Table(self.generation.group);
+        let place = DiskPart::Table(self.folder.group);
         result.map_err(|error| self.suspects.report(place, fault_of(&error)))
     }
 }
@@ -175,8 +175,8 @@ impl Table for RocksTable {
         let mut rows = self.database.raw_iterator_opt(options);
         rows.seek(keys.start);
         while let Some((key, row)) = rows.item() {
-            if !row.is_empty() {
-                visit(key, row);
+            if !row.is_empty() && !visit(key, row) {
+                break;
             }
             rows.next();
         }
@@ -210,6 +210,21 @@ impl Table for RocksTable {
 
     fn drop_obsolete(&self, records: Records, compactions: u64) {
         self.reclaimer.drop_obsolete(records, compactions);
+    }
+
+    fn reclaimed(&self) -> Option<Records> {
+        self.reclaimer.reclaimed()
+    }
+
+    fn is_compaction_behind(&self) -> bool {
+        let runs = self.database.property_int_value(num_files_at_level(0));
+        let running = self.database.property_int_value(NUM_RUNNING_COMPACTIONS);
+        runs.is_ok_and(|runs| runs > Some(COMPACTED_SORTED_RUNS_MIN as u64))
+            && running.is_ok_and(|count| count > Some(0))
+    }
+
+    fn stop_compacting(&self) {
+        self.reclaimer.stop_compacting();
     }
 
     fn row_count_estimate(&self) -> u64 {
@@ -247,7 +262,7 @@ impl Table for RocksTable {
 
     fn adopt(&self) -> io::Result<()> {
         self.flush()?;
-        self.generation.adopt()
+        self.folder.adopt()
     }
 }
 

@@ -11,6 +11,7 @@ use leaseflow_machines::Records;
 use leaseflow_protocol::expiry::split_deadline;
 use leaseflow_protocol::{AfterImage, Key, Record, Space, Stamp};
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::codec::decode;
 use crate::control::splits::key_range::KeyPlace;
@@ -87,6 +88,14 @@ pub(crate) fn key_of(row_key: &[u8]) -> io::Result<Key> {
     let name = row_key.get(size_of::<Stem>()..).and_then(|name| str::from_utf8(name).ok());
     let key = space.zip(name).map(|(space, name)| Key::new(space, name));
     key.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "a row has no key"))
+}
+
+/// The [`Key::stable_hash`] of the key of a record's row.
+pub(crate) fn hash_of(row_key: &[u8]) -> u64 {
+    let [space, _, _, ..] = *row_key else { return 0 };
+    let mut encoded = RowKey::from_slice(&row_key[size_of::<Stem>() - 1..]);
+    encoded[0] = space;
+    xxh3_64(&encoded)
 }
 
 pub(crate) fn image_of(row_key: &[u8], row: &[u8]) -> io::Result<AfterImage> {

@@ -8,9 +8,11 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use super::compaction::{Compactions, Turn};
-use super::generation::{Generation, generations, has_rows, latest_adopted};
+use super::generations::files::Directory;
+use super::generations::{Current, Layered, Settings};
 use super::paced_deletion::PacedDeletion;
 use super::rocks::RocksTable;
+use super::table_folder::{TableFolder, folder_numbers, has_rows, latest_adopted};
 use super::tuning::Tuning;
 use crate::config::NodeConfig;
 use crate::shape::Group;
@@ -18,11 +20,15 @@ use crate::storage::damage::{DiskPart, Fault, Suspects};
 use crate::storage::durable::sync_directory;
 use crate::storage::{Header, Table};
 
+type Opened = (Arc<Layered>, Arc<RocksTable>);
+
 pub(crate) struct Tables {
     root: PathBuf,
     tuning: Tuning,
     paced_deletion: Mutex<PacedDeletion>,
     pub turn: Turn,
+    pub generations: Arc<Settings>,
+    block_cache_bytes: usize,
     suspects: Suspects,
 }
 
@@ -34,6 +40,8 @@ impl Tables {
             paced_deletion: PacedDeletion::of(root.clone()).into(),
             root,
             turn: Turn::default(),
+            generations: Settings::new(node.buffer_bytes_max(), node.filter_bytes_max()).into(),
+            block_cache_bytes: node.block_cache_bytes(),
             tuning: Tuning::new(node).map_err(io::Error::other)?,
             suspects,
         })
@@ -48,32 +56,51 @@ impl Tables {
     }
 
     /// `log` is the header of the group's log.
-    pub(crate) fn current(&self, group: Group, log: Header) -> io::Result<Arc<RocksTable>> {
+    pub(crate) fn current(&self, group: Group, log: Header) -> io::Result<Arc<Layered>> {
+        Ok(self.current_with_mutable_part(group, log)?.0)
+    }
+
+    /// Reads what `complaint` names.
+    pub(crate) fn verify(&self, group: Group, log: Header, complaint: &str) -> io::Result<()> {
+        let (table, mutable) = self.current_with_mutable_part(group, log)?;
+        Directory::named_in(complaint)
+            .map_or_else(|| mutable.verify(complaint), |it| table.verify(it))
+    }
+
+    pub(super) fn current_with_mutable_part(
+        &self,
+        group: Group,
+        log: Header,
+    ) -> io::Result<Opened> {
         let home = self.root.join(group.to_string());
         fs::create_dir_all(&home)?;
         sync_directory(&self.root)?;
         let table = match latest_adopted(&home)? {
-            Some(current) => self.open_generation(group, current, false)?,
+            Some(current) => self.open_folder(group, current, false)?,
             // An empty table will do only if the log can fill it again.
             None if log.purged.is_some() || log.last.is_none() && has_rows(&home)? => {
                 return Err(self.report_lost(group, &home));
             }
-            None => self.stage(group)?,
+            None => self.open_next(group)?,
         };
-        table.adopt()?;
+        table.0.adopt()?;
         Ok(table)
     }
 
-    pub(crate) fn stage(&self, group: Group) -> io::Result<Arc<RocksTable>> {
+    pub(crate) fn stage(&self, group: Group) -> io::Result<Arc<Layered>> {
+        Ok(self.open_next(group)?.0)
+    }
+
+    fn open_next(&self, group: Group) -> io::Result<Opened> {
         let home = self.root.join(group.to_string());
-        let next = generations(&home)?.into_iter().max().map_or(0, |latest| latest + 1);
-        self.open_generation(group, next, true)
+        let next = folder_numbers(&home)?.into_iter().max().map_or(0, |latest| latest + 1);
+        self.open_folder(group, next, true)
     }
 
     pub(crate) fn delete_others(&self, group: Group) -> io::Result<()> {
         let home = self.root.join(group.to_string());
         let Some(current) = latest_adopted(&home)? else { return Ok(()) };
-        let mut others = generations(&home)?.into_iter().filter(|found| *found != current);
+        let mut others = folder_numbers(&home)?.into_iter().filter(|found| *found != current);
         others.try_for_each(|other| fs::remove_dir_all(home.join(other.to_string())))
     }
 
@@ -86,6 +113,9 @@ impl Tables {
     }
 
     pub(crate) fn reclaim(&self) {
+        // The row cache pays for the rest of the generations' filters.
+        let paid_bytes = (self.generations.filter_bytes() / 3).min(self.block_cache_bytes / 8 * 7);
+        self.tuning.cache.clone().set_capacity(self.block_cache_bytes - paid_bytes);
         self.paced_deletion.lock().work();
     }
 
@@ -98,11 +128,14 @@ impl Tables {
         self.suspects.report(DiskPart::Table(group), Fault::Corrupt(reason))
     }
 
-    fn open_generation(&self, group: Group, number: u64, new: bool) -> io::Result<Arc<RocksTable>> {
+    fn open_folder(&self, group: Group, number: u64, new: bool) -> io::Result<Opened> {
         let home = self.root.join(group.to_string());
-        let generation = Generation { group, home, number, is_adopted: (!new).into() };
-        let (compactions, suspects) =
-            (Compactions::taking(self.turn.clone()), self.suspects.clone());
-        Ok(Arc::new(RocksTable::open(generation, new, &self.tuning, compactions, suspects)?))
+        let folder = TableFolder { group, home, number, is_adopted: (!new).into() };
+        let files = Arc::new(Directory::within(&folder.path(), group, self.suspects.clone()));
+        let (current, suspects) = (Current::default(), self.suspects.clone());
+        let compactions = Compactions::taking(self.turn.clone(), current.clone());
+        let mutable = Arc::new(RocksTable::open(folder, new, &self.tuning, compactions, suspects)?);
+        let table = Layered::open(mutable.clone(), current, files, self.generations.clone())?;
+        Ok((table.into(), mutable))
     }
 }

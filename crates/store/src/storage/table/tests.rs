@@ -67,11 +67,12 @@ fn a_table_is_merged_whole_only_in_its_turn_and_can_be_closed_while_it_waits() {
 #[test]
 fn a_few_rows_that_are_very_large_go_straight_to_a_file() {
     let scratch = tempfile::tempdir().unwrap();
-    let table = open(scratch.path()).current(GROUP, Default::default()).unwrap();
+    let opened = open(scratch.path()).current_with_mutable_part(GROUP, Default::default());
+    let (table, mutable) = opened.unwrap();
     let (keys, row) = (Vec::from_iter((0..48_u8).map(|key| [key])), vec![7; 256 << 10]);
     table.write(&mut [(&keys[0][..], Change::Put(b"older"))].into_iter()).unwrap();
     table.write(&mut keys.iter().map(|key| (&key[..], Change::Put(&row)))).unwrap();
-    assert_eq!(table.memtable_rows(), 0);
+    assert_eq!(mutable.memtable_rows(), 0);
     assert!(keys.iter().all(|key| table.get(key).unwrap().as_ref() == Some(&row)));
 }
 

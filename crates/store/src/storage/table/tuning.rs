@@ -20,7 +20,7 @@ const PACING_INTERVAL_US: i64 = 5000;
 const MEMTABLE_BYTES_MAX: usize = 32 << 20;
 
 /// A compaction takes at least this many sorted runs, and then any older one that is no larger than they.
-const COMPACTED_SORTED_RUNS_MIN: i32 = 16;
+pub(super) const COMPACTED_SORTED_RUNS_MIN: i32 = 16;
 /// Beyond this many, sorted runs are compacted whatever their sizes, since each costs every cache miss.
 const SORTED_RUNS_WANTED_MAX: i32 = 28;
 /// Beyond this share of the oldest sorted run, a table is compacted whole. Only such compactions
@@ -37,6 +37,7 @@ pub(super) struct Tuning {
     pub table: Options,
     /// For writing a sorted run that a table will ingest.
     pub sst: Options,
+    pub cache: Cache,
 }
 
 impl Tuning {
@@ -61,7 +62,7 @@ impl Tuning {
         blocks.set_partition_filters(true);
         blocks.set_metadata_block_size(FILTER_PIECE_BYTES);
         table.set_block_based_table_factory(&blocks);
-        Ok(Self { table, sst })
+        Ok(Self { table, sst, cache })
     }
 }
 

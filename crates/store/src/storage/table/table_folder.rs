@@ -15,7 +15,7 @@ use crate::storage::durable::sync_directory;
 
 const ADOPTED: &str = "adopted";
 
-pub(super) fn generations(home: &Path) -> io::Result<Vec<u64>> {
+pub(super) fn folder_numbers(home: &Path) -> io::Result<Vec<u64>> {
     let names = fs::read_dir(home)?.map(|entry| Ok(entry?.file_name()));
     let names = names.collect::<io::Result<Vec<_>>>()?;
     Ok(names.iter().filter_map(|name| name.to_str()?.parse().ok()).collect())
@@ -23,7 +23,7 @@ pub(super) fn generations(home: &Path) -> io::Result<Vec<u64>> {
 
 pub(super) fn latest_adopted(home: &Path) -> io::Result<Option<u64>> {
     let mut latest = None;
-    for number in generations(home)? {
+    for number in folder_numbers(home)? {
         if home.join(number.to_string()).join(ADOPTED).try_exists()? {
             latest = latest.max(Some(number));
         }
@@ -33,7 +33,7 @@ pub(super) fn latest_adopted(home: &Path) -> io::Result<Option<u64>> {
 
 /// Whether any of the folders has ever been given rows.
 pub(super) fn has_rows(home: &Path) -> io::Result<bool> {
-    for number in generations(home)? {
+    for number in folder_numbers(home)? {
         for entry in fs::read_dir(home.join(number.to_string()))? {
             if entry?.path().extension().is_some_and(|ending| ending == "sst") {
                 return Ok(true);
@@ -44,7 +44,7 @@ pub(super) fn has_rows(home: &Path) -> io::Result<bool> {
 }
 
 /// A table's folder, which goes when it is dropped unless it is its group's own.
-pub(super) struct Generation {
+pub(super) struct TableFolder {
     pub group: Group,
     pub home: PathBuf,
     pub number: u64,
@@ -52,7 +52,7 @@ pub(super) struct Generation {
     pub is_adopted: AtomicBool,
 }
 
-impl Generation {
+impl TableFolder {
     pub(super) fn path(&self) -> PathBuf {
         self.home.join(self.number.to_string())
     }
@@ -68,7 +68,7 @@ impl Generation {
     }
 }
 
-impl Drop for Generation {
+impl Drop for TableFolder {
     fn drop(&mut self) {
         let is_replaced = || latest_adopted(&self.home).is_ok_and(|it| it > Some(self.number));
         if !self.is_adopted.load(Ordering::Relaxed) || is_replaced() {

@@ -1,0 +1,69 @@
+//! What the generations of all a node's tables share. Only the version affects what is correct.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use leaseflow_protocol::version::ClusterVersion;
+use tokio::sync::Semaphore;
+
+/// Sealing takes about this much memory for each row, and may take as much as one buffer.
+const SEALING_BYTES_PER_ROW: usize = 16;
+/// Any more would take the cores and the disk that commits need.
+const MERGES_MAX: usize = 2;
+
+pub(crate) struct Settings {
+    /// Fewer rows than this make no file, but stay in the mutable part until a sweep.
+    pub(super) young_rows_min: usize,
+    /// A lane is merged once it has this many young generations, however small they are.
+    pub(super) young_count_max: usize,
+    /// Sealed generations have just this many rows, so that their filters can be interleaved.
+    pub(super) sealed_rows: usize,
+    /// How many rows one step of a sweep reads. Checkpoints wait for it.
+    pub(super) sweep_rows: usize,
+    /// A lane that has gained nothing for this long is merged.
+    pub(super) idle: Duration,
+    /// How often generations are sampled, and how long one with few dead rows waits for more.
+    pub(super) patience: Duration,
+    /// A simulation has no threads, so there a table is tended at its checkpoints.
+    pub(super) has_threads: bool,
+    /// Filters that do not fit are read from their files.
+    pub(super) filter_bytes_max: usize,
+    pub(super) filter_bytes: Arc<AtomicUsize>,
+    pub(super) merge_turns: Semaphore,
+    /// A table has its rows twice until its sweep ends.
+    pub(super) sweep_turn: Arc<Semaphore>,
+    pub(super) is_allowed: AtomicBool,
+}
+
+impl Settings {
+    pub(crate) fn new(buffer_bytes_max: usize, filter_bytes_max: usize) -> Self {
+        Self {
+            young_rows_min: 1 << 10,
+            young_count_max: 48,
+            sealed_rows: 1 << (buffer_bytes_max / SEALING_BYTES_PER_ROW).max(1).ilog2(),
+            sweep_rows: 256 << 10,
+            idle: Duration::from_secs(60),
+            patience: Duration::from_secs(300),
+            has_threads: true,
+            filter_bytes_max,
+            filter_bytes: Arc::default(),
+            merge_turns: Semaphore::new(MERGES_MAX),
+            sweep_turn: Semaphore::new(1).into(),
+            is_allowed: false.into(),
+        }
+    }
+
+    /// Call it once no program that lacks `floor` can open this disk, or be sent its tables.
+    pub(crate) fn handle_version_floor(&self, floor: ClusterVersion) {
+        self.is_allowed.fetch_or(floor >= ClusterVersion::GENERATIONS, Ordering::Relaxed);
+    }
+
+    pub(super) fn is_allowed(&self) -> bool {
+        self.is_allowed.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn filter_bytes(&self) -> usize {
+        self.filter_bytes.load(Ordering::Relaxed)
+    }
+}
