@@ -7,7 +7,7 @@
 use std::convert::Infallible;
 use std::future::pending;
 use std::io;
-use std::ops::ControlFlow;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -92,24 +92,27 @@ async fn read(
     mut calls: Reader<impl AsyncRead + Unpin>,
     outbox: &Arc<Outbox>,
 ) -> io::Result<Infallible> {
+    let mut worked = Duration::ZERO;
     loop {
         outbox.wait_for_room().await;
         let first = calls.next().await?;
+        worked += submit_group(shell, caller, outbox, first, &mut calls)?;
         // Otherwise a client that never pauses would keep its own answers from being written.
-        if submit_group(shell, caller, outbox, first, &mut calls)?.is_break() {
+        if worked >= GROUP_TIME_MAX {
+            worked = Duration::ZERO;
             tokio::task::yield_now().await;
         }
     }
 }
 
-/// Submits `first`, and the calls that have arrived behind it. Breaks if it had to stop before their end.
+/// Submits `first`, and the calls that have arrived behind it. Says how long that took.
 fn submit_group(
     shell: &Shell,
     caller: &Caller,
     outbox: &Arc<Outbox>,
     first: Call,
     calls: &mut Reader<impl AsyncRead + Unpin>,
-) -> io::Result<ControlFlow<()>> {
+) -> io::Result<Duration> {
     let (rights, mut intake) = (caller.rights(), Intake::new(shell));
     let (may_read, received) = (rights.allow(Need::Read), Instant::now());
     let mut next = Some(first);
@@ -136,9 +139,9 @@ fn submit_group(
             }
         }
         if received.elapsed() >= GROUP_TIME_MAX {
-            return Ok(ControlFlow::Break(()));
+            break;
         }
         next = calls.buffered()?;
     }
-    Ok(ControlFlow::Continue(()))
+    Ok(received.elapsed())
 }

@@ -7,10 +7,10 @@
 //! - the engine, with the workflows, while its work would fill most of one thread;
 //! - the workflows to the executors, while that thread is as full, and they are much of its work;
 //! - clients' connections too, while they alone would fill half of one;
-//! - all of them after user code has stalled the network's thread, for 200 times the stall.
+//! - the engine, and a stage whose user code has stalled its thread, for 200 times the stall.
 //!
 //! The runtime's CPU limit bounds one stall, far below a lease. So user code can delay a
-//! renewal only by that much, and hold the network up for only 0.5% of the time.
+//! renewal only by that much, and hold the network up for only 1% of the time.
 //!
 //! Work is the CPU time of the engine, of user code and of clients' connections. The process's
 //! would not do: wake-ups and system calls expand to fill whatever threads it is using.
@@ -141,7 +141,10 @@ impl Policy {
 
     fn record(&mut self, now: Instant, stage: Stage, work: Duration, may_stall: bool) {
         if may_stall && work >= STALL_MIN {
-            self.until = self.until.map(|until| until.max(now + work * HOLD_PER_STALL));
+            for stage in [stage, Stage::Engine] {
+                let until = &mut self.until[stage as usize];
+                *until = (now + work * HOLD_PER_STALL).max(*until);
+            }
         }
         self.window_work[stage as usize] += work;
         let window = now.saturating_duration_since(self.window_began);
