@@ -63,13 +63,14 @@ impl Submission {
         let command: Command = command.into();
         check_contents(&command)?;
         let command = command.or_query(|workflow| runner.is_query(workflow));
-        let (mut keys, mut fingerprint) = (Vec::new(), None);
+        let (mut keys, mut fingerprint, mut members) = (Vec::new(), None, None);
         if let Some((workflow, arguments)) = command.call() {
             check_size("the workflow's name", workflow.len(), KEY_BYTES_MAX)?;
             check_size("the arguments", arguments.len(), ARGUMENTS_BYTES_MAX)?;
-            fingerprint = Some(Fingerprint::of(workflow, arguments).map_err(|error| {
+            let parsed = Fingerprint::with_members(workflow, arguments).map_err(|error| {
                 Problem::new(Code::BadRequest, format!("the arguments are refused: {error}"))
-            })?);
+            })?;
+            (fingerprint, members) = (Some(parsed.0), Some(parsed.1));
             keys = runner.keys(Invocation { workflow, arguments, now_unix_ms, seed, secret });
             keys.retain(|key| key.encoded().len() <= 1 + KEY_BYTES_MAX);
             keys.truncate(WORKFLOW_KEYS_CEILING);
@@ -103,7 +104,7 @@ impl Submission {
             keys.iter().map(|key| key.encoded().len() + KEY_OVERHEAD_BYTES).sum();
         let bytes = (JOB_OVERHEAD_BYTES + command.size_bytes() + key_bytes) as u32;
         let workflow = workflow_hash(&command);
-        let shape = shape_hash(workflow, &command);
+        let shape = shape_hash(workflow, members);
         Ok(Self {
             command,
             fingerprint,
@@ -204,10 +205,9 @@ pub(crate) fn workflow_hash(command: &Command) -> u64 {
 
 /// Tells a workflow's requests apart by about how many members their arguments have. An optional
 /// one may bring a key, and then the same place in `keys` is not the same kind of key.
-fn shape_hash(workflow: u64, command: &Command) -> u16 {
-    let Some((_, arguments)) = command.call() else { return workflow as u16 };
-    let members = arguments.windows(2).filter(|pair| pair == b"\":").take(MEMBERS_MAX).count();
-    xxh3_64_with_seed(&[members as u8], workflow) as u16
+fn shape_hash(workflow: u64, members: Option<usize>) -> u16 {
+    let Some(members) = members else { return workflow as u16 };
+    xxh3_64_with_seed(&[members.min(MEMBERS_MAX) as u8], workflow) as u16
 }
 
 /// Checks all that would be stored just as it came.

@@ -11,7 +11,7 @@ use sha2::{Digest, Sha256};
 use smallvec::SmallVec;
 
 use crate::Value;
-use crate::number::check_numbers;
+use crate::number::{SHORT_INTEGER_END, check_numbers};
 
 /// Ends a string or an array. It is no part of any UTF-8, and begins no value.
 const END: u8 = 0xff;
@@ -19,7 +19,16 @@ const END: u8 = 0xff;
 const USUAL_BYTES: usize = 512;
 const USUAL_MEMBERS: usize = 12;
 
-type Buffer = SmallVec<[u8; USUAL_BYTES]>;
+/// What the one pass over a text has found.
+#[derive(Default)]
+struct Parsed {
+    /// See [`Canonical`].
+    bytes: SmallVec<[u8; USUAL_BYTES]>,
+    /// Of all its objects.
+    members: usize,
+    /// Only its spelling can tell whether some number would be rounded.
+    has_doubtful_number: bool,
+}
 
 /// A digest of a workflow's name and arguments. Spacing, the order of an
 /// object's members and the spelling of numbers and strings do not change it.
@@ -30,10 +39,18 @@ impl Fingerprint {
     /// Fails as [`check_json`] does, and on a number that a workflow would round, which
     /// would also match its neighbours.
     pub fn of(workflow: &str, arguments: &[u8]) -> serde_json::Result<Self> {
+        Self::with_members(workflow, arguments).map(|(fingerprint, _)| fingerprint)
+    }
+
+    /// The same, and how many members the arguments have at all depths.
+    pub fn with_members(workflow: &str, arguments: &[u8]) -> serde_json::Result<(Self, usize)> {
         let name = Sha256::new_with_prefix(b"w").chain_update(workflow).chain_update([END]);
-        let canonical = canonical(arguments)?;
-        check_numbers(arguments).map_err(de::Error::custom)?;
-        Ok(Self::finish(name.chain_update(canonical)))
+        let mut parsed = Parsed::default();
+        parse(arguments, &mut parsed)?;
+        if parsed.has_doubtful_number {
+            check_numbers(arguments).map_err(de::Error::custom)?;
+        }
+        Ok((Self::finish(name.chain_update(&parsed.bytes)), parsed.members))
     }
 
     /// A digest of a batch of names and values, byte for byte.
@@ -54,7 +71,7 @@ impl Fingerprint {
 /// Fails unless `text` is one JSON value that a workflow can read. Parsing it as a
 /// `serde_json::Value` or `RawValue` would not do: they reserve a member's name.
 pub fn check_json(text: &[u8]) -> serde_json::Result<()> {
-    canonical(text).map(drop)
+    parse(text, &mut Parsed::default())
 }
 
 /// A member of a well-formed object, as it is spelled. `RawValue` would refuse some that a
@@ -92,20 +109,20 @@ fn take<'a, T: DeserializeOwned>(rest: &mut &'a [u8]) -> Option<(T, &'a [u8])> {
     Some((item, text.trim_ascii_start()))
 }
 
-fn canonical(text: &[u8]) -> serde_json::Result<Buffer> {
+fn parse(text: &[u8], parsed: &mut Parsed) -> serde_json::Result<()> {
     let mut parser = serde_json::Deserializer::from_slice(text);
-    let mut bytes = Buffer::new();
-    Canonical(&mut bytes).deserialize(&mut parser)?;
-    parser.end().map(|()| bytes)
+    Canonical(parsed).deserialize(&mut parser)?;
+    parser.end()
 }
 
 /// Appends a value as it is parsed, in a form that only an equal value has or begins with.
-struct Canonical<'a>(&'a mut Buffer);
+struct Canonical<'a>(&'a mut Parsed);
 
 impl Canonical<'_> {
+    #[inline]
     fn push<E>(self, kind: u8, contents: &[u8]) -> Result<(), E> {
-        self.0.push(kind);
-        self.0.extend_from_slice(contents);
+        self.0.bytes.push(kind);
+        self.0.bytes.extend_from_slice(contents);
         Ok(())
     }
 }
@@ -134,14 +151,17 @@ impl<'de> de::Visitor<'de> for Canonical<'_> {
     }
 
     fn visit_i64<E>(self, value: i64) -> Result<(), E> {
+        self.0.has_doubtful_number |= value.unsigned_abs() >= SHORT_INTEGER_END;
         self.push(b'i', &i128::from(value).to_le_bytes())
     }
 
     fn visit_u64<E>(self, value: u64) -> Result<(), E> {
+        self.0.has_doubtful_number |= value >= SHORT_INTEGER_END;
         self.push(b'i', &i128::from(value).to_le_bytes())
     }
 
     fn visit_f64<E>(self, value: f64) -> Result<(), E> {
+        self.0.has_doubtful_number = true;
         if value.fract() == 0.0 && value.abs() < 1e30 {
             self.push(b'i', &(value as i128).to_le_bytes())
         } else {
@@ -155,28 +175,29 @@ impl<'de> de::Visitor<'de> for Canonical<'_> {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<(), A::Error> {
-        self.0.push(b'[');
+        self.0.bytes.push(b'[');
         while items.next_element_seed(Canonical(self.0))?.is_some() {}
         self.push(END, &[])
     }
 
     /// An object becomes its hash, or sorting would move the deepest bytes once for each level.
     fn visit_map<A: MapAccess<'de>>(self, mut object: A) -> Result<(), A::Error> {
-        let (start, mut members) = (self.0.len(), SmallVec::<[_; USUAL_MEMBERS]>::new());
+        let (start, mut members) = (self.0.bytes.len(), SmallVec::<[_; USUAL_MEMBERS]>::new());
         let mut next = start;
         while object.next_key_seed(Canonical(self.0))?.is_some() {
-            let name = next..self.0.len();
+            let name = next..self.0.bytes.len();
             object.next_value_seed(Canonical(self.0))?;
-            members.push((name, next..self.0.len()));
-            next = self.0.len();
+            members.push((name, next..self.0.bytes.len()));
+            next = self.0.bytes.len();
         }
+        self.0.members += members.len();
         // Of two members with one name the last counts, as it does for the workflow.
         members.reverse();
-        members.sort_by_key(|(name, _)| &self.0[name.clone()]);
-        members.dedup_by_key(|(name, _)| &self.0[name.clone()]);
+        members.sort_by_key(|(name, _)| &self.0.bytes[name.clone()]);
+        members.dedup_by_key(|(name, _)| &self.0.bytes[name.clone()]);
         let mut hasher = Sha256::new();
-        members.into_iter().for_each(|(_, whole)| hasher.update(&self.0[whole]));
-        self.0.truncate(start);
+        members.into_iter().for_each(|(_, whole)| hasher.update(&self.0.bytes[whole]));
+        self.0.bytes.truncate(start);
         self.push(b'{', &hasher.finalize())
     }
 }

@@ -12,6 +12,9 @@ const FLOAT_MIN: f64 = 1e21;
 /// No number is rounded that is this short and has no exponent.
 const SHORT_BYTES_MAX: usize = f64::DIGITS as usize;
 
+/// So nor is any integer below this, if it is spelled as one.
+pub(crate) const SHORT_INTEGER_END: u64 = 10_u64.pow(f64::DIGITS);
+
 /// A number that a workflow would round, as it was spelled. An error shows only its start.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
