@@ -37,7 +37,7 @@ pub struct Config {
     pub entry_bytes_max: usize,
     /// Appends that may await the store at once.
     pub appends_in_flight_max: usize,
-    /// Keys in one claim, or in one write-back while that is keeping up.
+    /// Keys in one write-back while that is keeping up. A claim has no more, and a bound of its own.
     pub call_keys_max: usize,
     /// Claims and appends that are not full leave only this often.
     pub call_interval_ms: u64,

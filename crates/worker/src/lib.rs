@@ -46,4 +46,5 @@ mod threads;
 mod worker;
 
 pub use config::Config;
+pub use driver::pacing::rest_network;
 pub use worker::Worker;

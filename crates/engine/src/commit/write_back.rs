@@ -19,7 +19,7 @@ use std::mem;
 use leaseflow_protocol::store::{
     Groups, JournalRequest, RecordGroup, RecordRequest, Request, Sequence,
 };
-use leaseflow_protocol::{AfterImage, Key, Packer, Tenure};
+use leaseflow_protocol::{AfterImage, Key, Packer, Tenure, prefetch};
 
 use super::journal::{Batch, image_bytes};
 use super::tail::Tail;
@@ -164,6 +164,7 @@ impl WriteBack {
             "rule 5: only the next durable entry goes"
         );
         let may_advance = self.tail.push(batch.bytes);
+        batch.images.iter().filter_map(|image| image.record.value.as_deref()).for_each(prefetch);
         let mut rewrites = batch.rewrites.into_iter().peekable();
         for (place, image) in batch.images.into_iter().enumerate() {
             let group = self.groups.group_of(&image.key);

@@ -9,7 +9,7 @@ use leaseflow_protocol::store::{Groups, RecordGroup, Sequence};
 use leaseflow_protocol::{Key, Record, Tenure, Value};
 
 use super::departed::Departed;
-use super::index::{Index, Place};
+use super::index::{Index, Place, hash_of};
 use super::line::{Lease, Line};
 use super::pages::Pages;
 use crate::ids::LineId;
@@ -72,14 +72,14 @@ impl Cache {
 
     /// A key that is packed is not found. It has no lease, and nothing is going on around it.
     pub(super) fn find(&self, key: &Key) -> Option<LineId> {
-        let mut lines = self.index.candidates(key.stable_hash()).filter_map(Place::line);
+        let mut lines = self.index.candidates(hash_of(key)).filter_map(Place::line);
         lines.find(|line| self[*line].key == *key)
     }
 
     /// Prefetches all that finding these keys will read.
     pub(super) fn prefetch_keys<'a>(&self, keys: impl Iterator<Item = &'a Key> + Clone) {
-        keys.clone().for_each(|key| self.index.prefetch(key.stable_hash()));
-        let lines = keys.flat_map(|key| self.index.candidates(key.stable_hash()));
+        keys.clone().for_each(|key| self.index.prefetch(hash_of(key)));
+        let lines = keys.flat_map(|key| self.index.candidates(hash_of(key)));
         self.prefetch(lines.filter_map(Place::line));
     }
 
@@ -88,7 +88,7 @@ impl Cache {
     }
 
     pub(super) fn find_or_insert(&mut self, key: &Key, now_ms: u64) -> LineId {
-        let (hash, mut unpacked) = (key.stable_hash(), None);
+        let (hash, mut unpacked) = (hash_of(key), None);
         for place in self.index.candidates(hash) {
             match place {
                 Place::Line(line) if self.lines[line.0].key == *key => return line,
@@ -114,7 +114,7 @@ impl Cache {
         assert_eq!(cached.lease, Lease::None, "a lease is given up before it is forgotten");
         assert!(cached.journaled_at <= written_back, "rule 8: its record is up to date");
         assert!(cached.is_idle(), "rule 9: no attempt or job refers to it");
-        self.index.remove(cached.key.stable_hash(), Place::Line(line));
+        self.index.remove(hash_of(&cached.key), Place::Line(line));
     }
 
     /// Frees the line of a key that was given away, and keeps what is known of it in less room.
@@ -122,7 +122,7 @@ impl Cache {
         let cached = &self.lines[line.0];
         assert_eq!(cached.lease, Lease::None, "a lease is given up before it is packed");
         assert!(cached.is_at_rest(), "rule 9: no attempt or job refers to it");
-        self.index.replace(cached.key.stable_hash(), Place::Line(line), self.departed.pack(cached));
+        self.index.replace(hash_of(&cached.key), Place::Line(line), self.departed.pack(cached));
         self.lines.remove(line.0);
     }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::iter;
 
 use leaseflow_protocol::store::{Claimed, RecordGroup, RecordRequest, Reply, Request, Unavailable};
-use leaseflow_protocol::{AfterImage, Key, Stamp};
+use leaseflow_protocol::{AfterImage, Key, Stamp, prefetch};
 
 use super::claims::{ClaimCall, Wanted};
 use super::line::AttemptState;
@@ -121,6 +121,7 @@ impl Leases {
             Ok(Reply::Claimed(answers)) => Some(answers),
             _ => None,
         };
+        answers.as_deref().into_iter().for_each(prefetch);
         let batch = self.claims.finish(call, answers.is_some(), cx.now_ms);
         self.cache.prefetch(batch.iter().map(|(line, _)| *line));
         let answers = answers.into_iter().flatten().map(Some).chain(iter::repeat(None));

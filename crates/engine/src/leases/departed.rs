@@ -10,7 +10,7 @@ use std::mem;
 use leaseflow_protocol::store::{Groups, RecordGroup, Sequence};
 use leaseflow_protocol::{AfterImage, Key};
 
-use super::index::{Index, Ordinal, Place};
+use super::index::{Index, Ordinal, Place, hash_of};
 use super::line::Line;
 use crate::ids::LineId;
 use crate::placement::Heat;
@@ -92,7 +92,7 @@ impl Departed {
         image.clear();
         AfterImage::encode(key, record, &mut image);
         let departure =
-            Departure { hash: key.stable_hash(), journaled_at, heat, end: 0, unpacked: None };
+            Departure { hash: hash_of(key), journaled_at, heat, end: 0, unpacked: None };
         let place = self.log_of(key).push(departure, &image);
         (self.buffer, self.packed) = (image, self.packed + 1);
         place

@@ -1,6 +1,6 @@
 //! From a key's hash to its place in the cache.
 
-use leaseflow_protocol::prefetch;
+use leaseflow_protocol::{Key, Space, prefetch};
 
 use crate::ids::LineId;
 
@@ -50,6 +50,12 @@ impl Place {
     pub(super) fn line(self) -> Option<LineId> {
         if let Self::Line(line) = self { Some(line) } else { None }
     }
+}
+
+/// What `key` is indexed by. Ids are never kept, so all are in one table, which stays in cache.
+pub(super) fn hash_of(key: &Key) -> u64 {
+    let hash = key.stable_hash();
+    if key.space() == Space::Id { u64::from(hash as u32) } else { hash }
 }
 
 fn table_of(hash: u64) -> usize {

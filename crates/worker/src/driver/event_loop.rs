@@ -1,18 +1,12 @@
 //! The task that owns the engine: the worker's event loop.
 //!
 //! In each *turn* it hands the engine everything that has arrived, and only then polls it. So
-//! the busier the worker is, the more each batch, append and write carries.
-//!
-//! Most of what a small turn costs is wake-ups and system calls, here and at the store. So with
-//! many requests in flight, turns are spaced out, as a network card coalesces interrupts. With
-//! few there is no pause, and nor is there once a turn's own work fills the interval. While a
-//! crowded store has calls wait for a beat, two or three turns in each beat are enough.
+//! the busier the worker is, the more each batch, append and write carries. [`Pacing`] spaces them.
 //!
 //! Short workflows run between turns, on the same thread. Once that is the engine's own, a
 //! [`StandIn`] takes the turns during a run that turns out to be long.
 
 use std::future::poll_fn;
-
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
@@ -32,6 +26,7 @@ use tokio::task::yield_now;
 use crate::clients::responder::{ReplyTo, Responder};
 use crate::driver::executors::{Executors, run_inline};
 use crate::driver::network::Outgoing;
+use crate::driver::pacing::{Load, Pacing};
 use crate::inbox::{Input, Report, Standing};
 use crate::shell::Shell;
 use crate::stats::tally::{Tally, WorkflowSlot};
@@ -40,15 +35,16 @@ use crate::threads::stand_in::StandIn;
 
 const REPORTED_HOT_KEYS_MAX: usize = 20;
 const DURABLE_CLAIMS_WINDOW_FACTOR: usize = 4;
-/// From the start of one turn to the next, for each request in flight.
-const INTERVAL_PER_REQUEST: Duration = Duration::from_micros(10);
-const INTERVAL_MAX: Duration = Duration::from_micros(200);
-/// The kernel may lengthen any sleep by this much.
-const TIMER_SLACK: Duration = Duration::from_micros(50);
+
+/// A call costs the store about as much as a hundred of its after-images.
+const WRITE_BACK_KEYS: usize = 512;
+/// The memory of more requests than this would not stay in the core's cache until it was used.
+const PREFETCHED_MAX: usize = 256;
 /// How often requests are checked for clients that have hung up.
 const SWEEP_INTERVAL_MS: u64 = 100;
 
 /// Gives the task, which runs until [`Input::Stop`]. Fails if its threads cannot be started.
+/// Call it on the network's thread.
 pub(crate) fn start(
     shell: Arc<Shell>,
     profile: Profile,
@@ -77,6 +73,8 @@ struct Driver {
     advice: Option<(Ticket, Advice)>,
     next_sweep_ms: u64,
     network: mpsc::UnboundedSender<Outgoing>,
+    network_thread: thread::Thread,
+    pacing: Pacing,
     /// The last that the network was given.
     view: Arc<View>,
     executors: Executors,
@@ -95,6 +93,7 @@ impl Driver {
     ) -> io::Result<Self> {
         let mut config = leaseflow_engine::Config {
             executors: shell.config.executors,
+            call_keys_max: WRITE_BACK_KEYS,
             cache_bytes_max: shell.config.cache_mib.saturating_mul(1 << 20),
             ..leaseflow_engine::Config::new(profile)
         };
@@ -112,6 +111,8 @@ impl Driver {
             advice: None,
             next_sweep_ms: 0,
             network,
+            network_thread: thread::current(),
+            pacing: Pacing::new(Instant::now()),
             view: Arc::default(),
             executors: Executors::start(&shell)?,
             tally: Tally::default(),
@@ -136,7 +137,8 @@ impl Driver {
                 () = &mut timer => {}
                 () = async {}, if has_inline_work => {}
             }
-            let began = Instant::now();
+            let load = self.load();
+            self.pacing.begin_turn(Instant::now(), load);
             shell.offload.measure(Stage::Engine, || self.take_turn());
             if !shell.offload.is_on(Stage::Engine) {
                 // The connections share this thread. They now write what it gave them, and read more.
@@ -163,15 +165,38 @@ impl Driver {
             if timer.deadline() != due {
                 timer.as_mut().reset(due);
             }
-            let interval = INTERVAL_MAX.min(INTERVAL_PER_REQUEST * self.requests.len() as u32);
-            let interval = interval * (1 + 2 * self.shell.store.call_interval_ms() as u32);
-            let pause = interval.saturating_sub(began.elapsed() + TIMER_SLACK);
+            let pause = self.pacing.pause(Instant::now());
             if !pause.is_zero() && !self.has_inline_work() {
                 // The thread itself sleeps, so that no socket can wake it.
                 thread::sleep(pause);
                 yield_now().await;
             }
         }
+    }
+
+    fn load(&self) -> Load {
+        let arrivals = |input: &Input| match input {
+            Input::Submissions(submissions) => submissions.len(),
+            Input::Envelopes(envelopes, _) => envelopes.len(),
+            _ => 0,
+        };
+        Load {
+            arrivals: self.inputs.iter().map(arrivals).sum(),
+            in_flight: self.engine.gauges().jobs,
+            feeds_executors: self.executors.are_parallel(),
+            call_interval_ms: self.shell.store.call_interval_ms(),
+        }
+    }
+
+    /// Another core wrote them. Asked for together, they take about as long as one would.
+    fn prefetch_inputs(&self) {
+        let groups = self.inputs.iter().filter_map(|input| match input {
+            Input::Submissions(submissions) => Some(submissions),
+            _ => None,
+        });
+        let submissions = groups.flatten().take(PREFETCHED_MAX);
+        submissions.clone().for_each(prefetch);
+        self.engine.prefetch(submissions.map(|(submission, _)| &**submission));
     }
 
     fn finish_inline(&mut self, executed: Executed) {
@@ -193,6 +218,7 @@ impl Driver {
         if mem::replace(&mut self.journal_progress, progress) != progress {
             self.engine.handle_journal_progress(now_ms);
         }
+        self.prefetch_inputs();
         let mut inputs = mem::take(&mut self.inputs);
         inputs.drain(..).for_each(|input| self.handle(now_ms, input));
         self.inputs = inputs;
@@ -216,8 +242,6 @@ impl Driver {
                 }
             }
             Input::Submissions(submissions) => {
-                prefetch(&submissions[..]);
-                engine.prefetch(submissions.iter().map(|(submission, _)| &**submission));
                 for (submission, responder) in submissions {
                     let slot = self.tally.slot_of(submission.command());
                     let ticket =
@@ -284,8 +308,12 @@ impl Driver {
             shell.keyring.iter().for_each(|keyring| keyring.hear_of(self.view.tokens_revision));
         }
         if !outgoing.is_empty() {
+            let is_apart =
+                shell.offload.is_on(Stage::Engine) && !shell.offload.is_on(Stage::Intake);
+            outgoing.rests_until = is_apart.then(|| self.pacing.network_rests_until());
             // This fails only once the worker has stopped.
             drop(self.network.send(outgoing));
+            self.network_thread.unpark();
         }
         if self.engine.has_code() {
             self.executors.dispatch();

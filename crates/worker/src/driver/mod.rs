@@ -4,4 +4,5 @@ pub(crate) mod event_loop;
 pub(crate) mod executors;
 pub(crate) mod intake;
 pub(crate) mod network;
+pub(crate) mod pacing;
 pub(crate) mod queues;

@@ -9,6 +9,7 @@
 
 use std::iter;
 use std::sync::Arc;
+use std::time::Instant;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -17,6 +18,7 @@ use leaseflow_protocol::membership::View;
 use leaseflow_protocol::store::Request;
 use tokio::sync::mpsc;
 
+use crate::driver::pacing::allow_rest;
 use crate::inbox::Input;
 use crate::peers::Peers;
 use crate::shell::Shell;
@@ -30,6 +32,8 @@ pub(crate) struct Outgoing {
     pub(crate) view: Option<Arc<View>>,
     /// Requests that are answered. Memory is far cheaper to free on the thread that allocated it.
     pub(crate) spent: Vec<Arc<Submission>>,
+    /// If the engine has its own thread, and no intake threads wait for news of their sockets.
+    pub(crate) rests_until: Option<Instant>,
 }
 
 impl Outgoing {
@@ -47,23 +51,24 @@ pub(crate) async fn carry(shell: Arc<Shell>, mut outgoing: mpsc::UnboundedReceiv
     let mut replies = FuturesUnordered::new();
     loop {
         tokio::select! {
-                    biased;
-                    Some(first) = replies.next() => {
-                        let others = iter::from_fn(|| replies.next().now_or_never().flatten());
-                        shell.tell_engine(Input::Replies(iter::once(first).chain(others).collect()));
-                    }
-                    next = outgoing.recv() => {
-                        let Some(Outgoing { calls, envelopes, view: changed, spent }) = next else { return };
-                        for (call, request) in calls {
-                            replies.push(shell.store.call(request).map(|reply| (call, reply)));
+                            biased;
+                            Some(first) = replies.next() => {
+                                let others = iter::from_fn(|| replies.next().now_or_never().flatten());
+                                shell.tell_engine(Input::Replies(iter::once(first).chain(others).collect()));
+                            }
+                            next = outgoing.recv() => {
+                                let Some(Outgoing { calls, envelopes, view: changed, spent, rests_until }) = next else { return };
+        allow_rest(rests_until);
+                                for (call, request) in calls {
+                                    replies.push(shell.store.call(request).map(|reply| (call, reply)));
+                                }
+                                if let Some(changed) = changed {
+                                    view = changed;
+                                    peers.forget_retired(&view);
+                                }
+                                envelopes.into_iter().for_each(|envelope| peers.send(envelope, &view));
+                Submission::prefetch_all(spent.iter().map(Arc::as_ref));
+                            }
                         }
-                        if let Some(changed) = changed {
-                            view = changed;
-                            peers.forget_retired(&view);
-                        }
-                        envelopes.into_iter().for_each(|envelope| peers.send(envelope, &view));
-        Submission::prefetch_all(spent.iter().map(Arc::as_ref));
-                    }
-                }
     }
 }
