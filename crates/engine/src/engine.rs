@@ -185,7 +185,7 @@ impl Engine {
         self.config.call_interval_ms = interval_ms;
     }
 
-    /// Says whether parts run at the same time, as they do at first. If not, no batch is split.
+    /// Says whether parts run at the same time, as they do at first. If not, one is out at a time.
     pub fn set_parallel(&mut self, is_parallel: bool) {
         self.current.iter_mut().for_each(|current| current.set_parallel(is_parallel));
     }

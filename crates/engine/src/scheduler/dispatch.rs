@@ -27,6 +27,8 @@ const PARTS_PER_BATCH_MAX: usize = 8;
 const PATIENCE_MS: u64 = 2;
 /// A batch of slow workflows is smaller, since all that comes after it must wait.
 const BATCH_MS_MAX: f32 = 5.0;
+/// A part that runs on the engine's own thread is still in the core's cache when it comes back.
+const SERIAL_JOBS_MAX: usize = 96;
 /// With fewer jobs waiting than this, a chain is keeping up, and more parts would only cost more.
 const FOLLOWING_JOBS_MIN: usize = 8;
 /// A chain loses nothing by short parts. Its answers, and any job that shares a key with it, wait less.
@@ -141,13 +143,18 @@ impl Scheduler {
         (0..self.executors.len()).filter(|index| self.executors[*index].parts() == 0)
     }
 
+    /// If parts run in turn, a second could not start sooner, and most jobs would be searched in vain.
+    fn has_room(&self) -> bool {
+        self.idle().count() >= if self.is_parallel { 1 } else { self.executors.len() }
+    }
+
     /// Dispatches all that should run now.
     pub(crate) fn poll(&mut self, cx: &mut Context, leases: &mut Leases, jobs: &Jobs) {
         if cx.commit.journal.is_full() {
             return;
         }
         self.start_confirmed(cx);
-        while self.has_news && self.queue.unexamined() > 0 && self.idle().next().is_some() {
+        while self.has_news && self.queue.unexamined() > 0 && self.has_room() {
             if cx.now_ms < self.patient_until_ms && self.queue.unexamined() < self.part_jobs_min(cx)
             {
                 break;
@@ -156,13 +163,14 @@ impl Scheduler {
             if self.runaways.have_turn(cx.now_ms) {
                 self.start_batch(cx, leases, jobs, true);
             }
-            if self.idle().next().is_some() {
+            if self.has_room() {
                 self.start_batch(cx, leases, jobs, false);
             }
         }
         for index in 0..self.executors.len() {
             let executor = &self.executors[index];
-            if executor.parts() == 1
+            if self.is_parallel
+                && executor.parts() == 1
                 && executor.follow_at_jobs.is_some_and(|jobs| self.queue.len() >= jobs)
             {
                 self.follow(cx, leases, jobs, index);
@@ -201,6 +209,7 @@ impl Scheduler {
     ) {
         let is_eligible = |job| self.runaways.is_suspect(&jobs[job].task.submission) == of_suspects;
         let jobs_max = self.jobs_within(BATCH_MS_MAX, cx);
+        let jobs_max = if self.is_parallel { jobs_max } else { jobs_max.min(SERIAL_JOBS_MAX) };
         let mut batch =
             self.queue.choose(leases, Target::IdleExecutors, jobs_max, is_eligible, cx.now_ms);
         if batch.is_empty() {

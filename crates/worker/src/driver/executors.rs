@@ -53,14 +53,18 @@ impl Executors {
         self.waiting.push(part);
     }
 
-    /// Whether parts go to threads, and so run at the same time.
-    pub(crate) fn are_parallel(&self) -> bool {
+    fn are_offloaded(&self) -> bool {
         self.inline.is_some() || self.shell.offload.is_on(Stage::Runs)
+    }
+
+    /// Whether a further part could run beside those that are out.
+    pub(crate) fn are_parallel(&self) -> bool {
+        self.are_offloaded() || self.threads.iter().any(|thread| thread.unfinished_parts > 0)
     }
 
     /// Sends to their threads all the parts that cannot run inline.
     pub(crate) fn dispatch(&mut self) {
-        let is_offloaded = self.are_parallel();
+        let is_offloaded = self.are_offloaded();
         let threads = self.threads.iter_mut().enumerate();
         for (index, thread) in threads.filter(|(index, _)| self.inline != Some(*index)) {
             let is_slow = |part: &Part| part.executor() == index && part.is_large();
