@@ -1037,6 +1037,7 @@ components:
         stores: { type: array, items: { $ref: "#/components/schemas/StoreHealth" } }
         hot_keys: { type: array, items: { $ref: "#/components/schemas/HotKey" } }
         workflows: { type: array, items: { $ref: "#/components/schemas/WorkflowCounts" } }
+        traces: { type: array, items: { $ref: "#/components/schemas/TraceStats" } }
         latest_aborts: { type: array, items: { $ref: "#/components/schemas/LatestAbort" } }
         failures: { type: array, items: { $ref: "#/components/schemas/Failure" } }
         backlog:
@@ -1116,6 +1117,18 @@ components:
         undecided: { type: integer }
         committed_per_second: { type: number }
         aborted_per_second: { type: number }
+    TraceStats:
+      type: object
+      description: How a workflow's runs were made, since each worker loaded the deployment.
+      required: [workflow, traced, checked, interpreted, differences, paths, obstacle]
+      properties:
+        workflow: { type: string }
+        traced: { type: integer }
+        checked: { type: integer, description: "Made by the interpreter, and a trace agreed." }
+        interpreted: { type: integer }
+        differences: { type: integer, description: One turns its traces off at that worker. }
+        paths: { type: integer }
+        obstacle: { type: [string, "null"], description: What last kept a path from being learned. }
     Failure:
       type: object
       required: [unix_ms, id, workflow, deployment, code, message, stack, traceparent, arguments]

@@ -55,6 +55,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Rust for the system, TypeScript for its users](language.md)
 - [Running workflows](function-runtime.md): a heap that is rolled back
 - [What a call costs](call-cost.md): our own JSON reader, and immortal objects
+- [Learned traces](traces.md): running a workflow without the interpreter
 - [The same answers as Node](same-as-node.md): mending QuickJS, and comparing generated programs
 - [The shell](worker-shell.md) around the engine, [its CPU and memory](worker-speed.md), [its threads and delays](worker-threads.md), and [the engine's thread and the graph](engine-thread.md)
 - [One thread](one-thread.md): a worker runs everything inline until it needs more, and spaces its turns

@@ -12,6 +12,7 @@
 //! - A string that is too long passes the memory limit, and so cannot be caught.
 //!
 //! The files in `quickjs/` make it compute what Node does. `journal/same-as-node.md` lists how.
+//! Those called `inspect` let traces read its heap and run its regular expressions.
 //!
 //! The source is `rquickjs-sys`'s, which also supplies the bindings and the other C files. The
 //! linker takes our interpreter, since it comes first and is the only one with `JS_SealRuntime`.
@@ -27,7 +28,7 @@ const PACKAGE: &str = "rquickjs-sys-0.15.0";
 const PACKAGE_VARIABLE: &str = "RQUICKJS_SYS_DIR";
 /// Each file that we build, and its patches in order.
 const PATCHED: [(&str, &[&str]); 3] = [
-    ("quickjs.c", &["quickjs.patch", "quickjs/language.patch"]),
+    ("quickjs.c", &["quickjs.patch", "quickjs/language.patch", "quickjs/inspect.patch"]),
     ("libregexp.c", &["quickjs/regexp.patch"]),
     ("dtoa.c", &["quickjs/numbers.patch"]),
 ];
@@ -48,6 +49,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         }
         whole += &text;
     }
+    whole += &fs::read_to_string("quickjs/inspect.c")?;
     let patched = PathBuf::from(env::var("OUT_DIR")?).join("quickjs.c");
     fs::write(&patched, whole)?;
 

@@ -3,7 +3,7 @@
 import { chart } from "../chart.js";
 import { element } from "../dom.js";
 import { rate } from "../feed.js";
-import { ago, count, sum } from "../format.js";
+import { ago, count, percent, sum } from "../format.js";
 import { badge, card, column, hint, link, name, numeric, table } from "../parts.js";
 
 export const title = "Workflows";
@@ -17,7 +17,7 @@ const codeBadge = (code, text = code) => badge(isError(code) ? "bad" : "warn", t
 const series = (label, tone, counter) => [label, tone, (traffic) => rate(traffic, counter)];
 
 export function draw({
-  overview: { workflows, latest_aborts, backlog, gathered_unix_ms },
+  overview: { workflows, traces = [], latest_aborts, backlog, gathered_unix_ms },
   history,
 }) {
   return [
@@ -31,6 +31,7 @@ export function draw({
         column("Aborts by code", ({ aborted }) => element("div.wrap", byCode(aborted))),
       ),
     ),
+    card("Traces", hint("A traced run takes about a tenth of the CPU"), traceTable(traces)),
     element(
       "div.columns",
       chart("Events, a second", history, [
@@ -67,6 +68,23 @@ export const workflowTable = (workflows, ...details) =>
       ...details,
     ],
     ["Nothing is deployed. Try ", element("code", "leaseflow deploy FILE"), "."],
+  );
+
+const runs = ({ traced, checked, interpreted }) => traced + checked + interpreted;
+
+const traceTable = (traces) =>
+  table(
+    traces,
+    [
+      column("Workflow", ({ workflow }) => name(workflow)),
+      numeric("Runs", (stats) => count(runs(stats))),
+      numeric("Traced", (stats) => percent(1 - stats.interpreted / runs(stats))),
+      numeric("Paths", ({ paths }) => count(paths)),
+      column("Last stopped by", ({ obstacle, differences }) =>
+        differences > 0 ? badge("bad", obstacle) : (obstacle ?? ""),
+      ),
+    ],
+    "Nothing has run with traces on.",
   );
 
 function backlogTable(backlog) {

@@ -29,6 +29,13 @@ groups:
           summary: "{{ $labels.workflow }} aborts with {{ $labels.code }}."
           action: "`leaseflow failures` has its ids and stacks. Roll back or fix it, and see failures.md."
 
+      - alert: LeaseflowTraceDiffered
+        expr: leaseflow_trace_differences_total > 0
+        labels: { severity: page }
+        annotations:
+          summary: "A trace on {{ $labels.instance }} differed from the interpreter, and is now off there."
+          action: "`leaseflow status` names the workflow. Restart the workers with `--traces off`, check what it wrote, and report it."
+
       - alert: LeaseflowConsumersAreBehind
         expr: min_over_time(max by (topic) (leaseflow_backlog_events)[15m:]) > 10000
         labels: { severity: ticket }

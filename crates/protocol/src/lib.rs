@@ -34,6 +34,7 @@ pub mod self_describing;
 pub mod store;
 mod tag;
 pub mod time;
+pub mod traces;
 pub mod upgrade;
 mod value;
 pub mod version;

@@ -11,6 +11,7 @@ use crate::Tenure;
 use crate::admin::HotKey;
 use crate::failure::Failure;
 use crate::membership::{DeploymentId, ExpiryReason};
+use crate::traces::TraceStats;
 use crate::version::{ClusterVersion, Program};
 
 /// The cluster, as one worker last gathered it.
@@ -35,6 +36,9 @@ pub struct Overview {
     pub hot_keys: Vec<HeldKey>,
     /// The deployed workflows, by name.
     pub workflows: Vec<WorkflowCounts>,
+    /// How those that have run were run, by name.
+    #[serde(default)]
+    pub traces: Vec<TraceStats>,
     /// The last abort of each kind, newest first.
     pub latest_aborts: Vec<LatestAbort>,
     /// The latest failures that workers have logged, newest first.

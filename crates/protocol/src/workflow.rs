@@ -127,7 +127,7 @@ pub trait Transaction {
 }
 
 /// What a workflow can do with a sorted collection.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum SortedCall {
     /// Only checks that the key holds nothing else, as every call does.
     Open,

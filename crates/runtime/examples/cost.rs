@@ -5,13 +5,13 @@
 use std::error::Error;
 use std::hint::black_box;
 use std::path::PathBuf;
-use std::{env, fs};
+use std::{env, fs, slice};
 
 use foldhash::HashMap;
 use leaseflow_protocol::Value;
 use leaseflow_protocol::request::Outcome;
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Secret, Stop, Transaction};
-use leaseflow_runtime::{Bundle, KeyPatterns, Limits, Sandbox, compile};
+use leaseflow_runtime::{Bundle, KeyPatterns, Limits, Sandbox, Tracing, compile};
 use serde_json::json;
 
 const KESTREL: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/kestrel/index.ts");
@@ -69,6 +69,7 @@ enum Entry {
     Keys,
     Patterns,
     Run,
+    Traced,
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -92,6 +93,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     for (label, path, workflows, arguments, entry) in [
         ("an empty workflow", &small, &["empty"][..], "null", Entry::Run),
         ("Kestrel's run", &kestrel, &["settle"], KESTREL_RIDE, Entry::Run),
+        ("Kestrel's run, traced", &kestrel, &["settle"], KESTREL_RIDE, Entry::Traced),
         ("Kestrel's keys", &kestrel, &["settle"], KESTREL_RIDE, Entry::Keys),
         (
             "Kestrel's keys, from learned patterns",
@@ -102,6 +104,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         ),
         ("no schema, beside zod", &schemas, &["unchecked"], KESTREL_RIDE, Entry::Run),
         ("zod as args", &schemas, &["checked"], KESTREL_RIDE, Entry::Run),
+        ("zod as args, traced", &schemas, &["checked"], KESTREL_RIDE, Entry::Traced),
         ("zod, parsing in run", &schemas, &["parses"], KESTREL_RIDE, Entry::Run),
         ("zod, not warmed", &schemas, &["cold"], KESTREL_RIDE, Entry::Run),
         ("zod, built in run", &schemas, &["builds"], KESTREL_RIDE, Entry::Run),
@@ -110,6 +113,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         ("500 workflows, all in use by turns", &many, &names, RIDE, Entry::Run),
         ("one beside a table of 100,000 objects", &with_table, &["settle"], RIDE, Entry::Run),
         ("rewriting 55 KB of records", &small, &["rewrite"], r#""records""#, Entry::Run),
+        ("the same, which cannot be traced", &small, &["rewrite"], r#""records""#, Entry::Traced),
         ("rewriting 55 KB of integers", &small, &["rewrite"], r#""numbers""#, Entry::Run),
         ("rewriting 55 KB of fractions", &small, &["rewrite"], r#""fractions""#, Entry::Run),
         ("rewriting 55 KB of one map", &small, &["rewrite"], r#""map""#, Entry::Run),
@@ -126,6 +130,10 @@ fn main() -> Result<(), Box<dyn Error>> {
 /// Each round's time for one call, in order.
 fn measure(bundle: &Bundle, workflows: &[&str], arguments: &[u8], entry: Entry) -> [f64; ROUNDS] {
     let mut sandbox = Sandbox::load(bundle, Limits::default()).expect("the module loads");
+    if let Entry::Traced = entry {
+        Sandbox::trace(slice::from_mut(&mut sandbox), Tracing::default())
+            .expect("it can be traced");
+    }
     let mut patterns = KeyPatterns::new(bundle);
     let (mut values, mut workflows) = (values(), workflows.iter().cycle());
     let mut time_us = |calls: usize| {
@@ -143,7 +151,7 @@ fn measure(bundle: &Bundle, workflows: &[&str], arguments: &[u8], entry: Entry) 
                 Entry::Patterns => {
                     assert!(!patterns.keys(invocation, || sandbox.keys(invocation)).is_empty())
                 }
-                Entry::Run => match sandbox.run(invocation, &mut values) {
+                Entry::Run | Entry::Traced => match sandbox.run(invocation, &mut values) {
                     Ending::Finished(Outcome::Committed { .. }) => {}
                     ending => panic!("{ending:?}"),
                 },

@@ -11,6 +11,10 @@ const CPU_MS_CEILING: usize = 500;
 pub(crate) const MEMORY_BYTES_CEILING: usize = 128 << 20;
 /// A URL is parsed outside the call's memory, and without a pause, so it needs a bound of its own.
 pub(crate) const URL_BYTES_MAX: usize = 256 << 10;
+/// Longer messages, stacks and lines of output are cut here.
+pub(crate) const MESSAGE_BYTES_MAX: usize = 4 << 10;
+/// Longer abort codes and step names are cut here.
+pub(crate) const NAME_BYTES_MAX: usize = 256;
 /// No machine is this much slower than another, yet a load that went astray would still end.
 const ACCEPTED_CPU_FACTOR: u32 = 100;
 /// Showing console output takes some, and a trial drops that.

@@ -44,12 +44,27 @@ pub struct Config {
     /// Write what workflows pass to console.log in the log.
     #[arg(long)]
     pub log_console: bool,
+    /// Whether workflows' usual paths run as learned traces, and not in the interpreter.
+    #[arg(long, value_enum, default_value_t)]
+    pub traces: TraceMode,
     /// Workers turn away peers that give another.
     #[arg(skip)]
     pub cluster_id: String,
     /// How it connects. With TLS, every client also needs a token.
     #[arg(skip)]
     pub transport: Transport,
+}
+
+/// What a worker does with learned traces.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum TraceMode {
+    /// Use them, and check one run in 1,024 against the interpreter.
+    #[default]
+    On,
+    /// Make every run in the interpreter, and check its trace against that.
+    Check,
+    /// Learn none.
+    Off,
 }
 
 fn threads() -> RangedU64ValueParser<usize> {

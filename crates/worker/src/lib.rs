@@ -45,6 +45,6 @@ mod succession;
 mod threads;
 mod worker;
 
-pub use config::Config;
+pub use config::{Config, TraceMode};
 pub use driver::pacing::rest_network;
 pub use worker::Worker;

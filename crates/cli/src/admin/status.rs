@@ -13,6 +13,7 @@ use futures::future::{FutureExt, select_ok};
 use leaseflow_client::{Code, Problem, Status};
 use leaseflow_protocol::membership::Profile;
 use leaseflow_protocol::overview::{HeldKey, Overview, StoreHealth, WorkerHealth};
+use leaseflow_protocol::traces::TraceStats;
 use leaseflow_protocol::version::Program;
 use leaseflow_store::NodeStatus;
 use serde::de::DeserializeOwned;
@@ -42,6 +43,8 @@ pub(crate) struct Args {
 struct Report {
     /// The worker that was asked. There is none if the URL is a store node's.
     worker: Option<Status>,
+    /// How each workflow has been run.
+    traces: Vec<TraceStats>,
     /// Of the whole cluster, hottest first.
     hot_keys: Vec<HeldKey>,
     /// Pairs of workers that reach each other only through a third.
@@ -114,7 +117,10 @@ async fn get<T: DeserializeOwned>(remote: &Remote, url: &str, what: &str) -> Res
 }
 
 impl Report {
-    fn of_cluster(worker: Status, Overview { workers, hot_keys, stores, .. }: Overview) -> Self {
+    fn of_cluster(
+        worker: Status,
+        Overview { workers, traces, hot_keys, stores, .. }: Overview,
+    ) -> Self {
         // Each once, though both of its ends may report it.
         let links = workers.iter().flat_map(|worker| {
             let others = worker.vitals.iter().flat_map(|vitals| &vitals.broken_links);
@@ -125,6 +131,7 @@ impl Report {
         let problems = problems(&workers, &stores);
         Self {
             worker: Some(worker),
+            traces,
             hot_keys,
             broken_links: links.collect(),
             stores,
@@ -147,6 +154,7 @@ impl Display for Report {
         for [one, other] in &self.broken_links {
             writeln!(out, "The link between {one} and {other} is broken; work goes round it.\n")?;
         }
+        write_traces(out, &self.traces)?;
         if !self.hot_keys.is_empty() {
             writeln!(out, "Hot keys")?;
             for HeldKey { holder, hot } in self.hot_keys.iter().take(HOT_KEYS_MAX) {
@@ -176,6 +184,20 @@ impl Display for Report {
         }
         Ok(())
     }
+}
+
+fn write_traces(out: &mut Formatter<'_>, traces: &[TraceStats]) -> fmt::Result {
+    if traces.is_empty() {
+        return Ok(());
+    }
+    writeln!(out, "Runs made as traces")?;
+    for stats in traces {
+        let (name, percent) = (stats.workflow.escape_debug().to_string(), 100.0 * stats.share());
+        let why = stats.obstacle.as_ref().map(|it| format!("stopped by {}", it.escape_debug()));
+        let line = format!("  {percent:>8.1}%  {name:<24} {}", why.unwrap_or_default());
+        writeln!(out, "{}", line.trim_end())?;
+    }
+    writeln!(out)
 }
 
 fn write_workers(out: &mut Formatter<'_>, status: &Status) -> fmt::Result {

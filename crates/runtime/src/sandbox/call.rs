@@ -18,12 +18,8 @@ use super::loading::{Impurity, Loading};
 use super::quickjs::{Atom, Context, Handle, Items, Permanent, Thrown, quickjs};
 use crate::bundle::Bundle;
 use crate::isolate::{allow_tick, halt};
-use crate::limits::{Limit, Limits};
+use crate::limits::{Limit, Limits, MESSAGE_BYTES_MAX};
 
-/// Longer messages, stacks and lines of output are cut here.
-pub(super) const MESSAGE_BYTES_MAX: usize = 4 << 10;
-/// Longer abort codes and step names are cut here.
-pub(super) const NAME_BYTES_MAX: usize = 256;
 /// Of the stack that shows who read the clock, or drew, while the bundle loaded.
 const STACK_BYTES_MAX: usize = 64 << 10;
 

@@ -1,23 +1,23 @@
 //! The functions that user code can call: `tx`'s methods, `abort`, the clock and the console.
 //!
 //! Each copies its arguments out of the guest before it calls the transaction
-//! or the console, so the guest is never abandoned inside either.
+//! or the console, so the guest is never abandoned inside either. Traces do some of them
+//! too, so a change to one of those needs the same in `trace/replay.rs`.
 
 use std::ffi::{CStr, c_int, c_void};
 use std::{array, ptr};
 
 use leaseflow_protocol::Value;
 use leaseflow_protocol::failure::DEAD_LETTERS;
-use leaseflow_protocol::id::{is_id, unquoted};
-use leaseflow_protocol::limits::TIMER_DELAY_MS_MAX;
-use leaseflow_protocol::workflow::{NotACounter, Schedule, Scheduled, is_topic};
+use leaseflow_protocol::workflow::{NotACounter, is_topic};
 use rquickjs_sys as sys;
 
 use super::access::{Arguments, access, access_with, read_value};
-use super::call::{Call, Failure, MESSAGE_BYTES_MAX, NAME_BYTES_MAX};
+use super::call::{Call, Failure};
 use super::quickjs::{Context, Handle, Kind, Text, Thrown, quickjs};
 use super::{collections, expiry, locale, web};
-use crate::limits::Limit;
+use crate::limits::{Limit, MESSAGE_BYTES_MAX, NAME_BYTES_MAX};
+use crate::timers;
 
 /// Lines of console output from one call. Later ones are dropped.
 const LINES_LOGGED_MAX: u32 = 100;
@@ -76,6 +76,13 @@ pub(super) fn functions(context: Context) -> Result<Handle, Thrown> {
     Ok(host)
 }
 
+/// Which of these a C function is, from its address and QuickJS's "magic" number.
+pub(super) fn name_of(address: usize, index: c_int) -> Option<&'static str> {
+    let (name, _) = FUNCTIONS.get(usize::try_from(index).ok()?)?;
+    name.to_str().ok().filter(|_| address == dispatch as *const () as usize)
+}
+
+#[inline(never)]
 unsafe extern "C" fn dispatch(
     context: *mut sys::JSContext,
     _this: sys::JSValue,
@@ -150,40 +157,12 @@ fn emit(call: &Call<'_>, context: Context, arguments: Arguments<'_>) -> Result<H
     Ok(context.undefined())
 }
 
-const ID_REUSED: &CStr =
-    c"id_reused: this timer's id was first used with another workflow or other \
-    arguments, so it would never run; give it another id, or none";
-
-/// The prelude has checked the options, and joined them as "TIME ID WORKFLOW". ID may be empty.
 fn schedule(call: &Call<'_>, context: Context, arguments: Arguments<'_>) -> Result<Handle, Thrown> {
-    let is_near = |at_ms: &u64| *at_ms <= call.now_unix_ms.saturating_add(TIMER_DELAY_MS_MAX);
-    let broken_rule = access_with(call, context, arguments, |transaction, options, arguments| {
-        let mut options = options.splitn(3, ' ');
-        let at_ms = options.next().and_then(|at_ms| at_ms.parse().ok()).filter(is_near);
-        let id = options.next().filter(|id| !id.is_empty());
-        let (Some(at_ms), true, Some(workflow)) = (at_ms, id.is_none_or(is_id), options.next())
-        else {
-            return Ok(Some(
-                c"a timer may be at most ten years ahead; its time is in milliseconds",
-            ));
-        };
-        // It would only replay this run's outcome. But a timer may repeat itself.
-        let is_own =
-            id.zip(transaction.id()).is_some_and(|(id, own)| unquoted(id) == unquoted(own));
-        if is_own && !transaction.is_timer()? {
-            return Ok(Some(c"a timer with this run's own id would never run; give it another id"));
-        }
-        let (Scheduled::New(id) | Scheduled::Repeat(id)) =
-            transaction.schedule(Schedule { workflow, arguments, at_ms, id })?
-        else {
-            return Ok(Some(ID_REUSED));
-        };
-        *call.progress.value_read.borrow_mut() = id.into();
-        Ok(None)
+    let scheduled = access_with(call, context, arguments, |transaction, options, arguments| {
+        let id = timers::schedule(transaction, options, arguments, call.now_unix_ms)?;
+        Ok(id.map(|id| *call.progress.value_read.borrow_mut() = id.into()))
     })?;
-    if let Some(rule) = broken_rule {
-        return Err(context.throw_type_error(rule));
-    }
+    scheduled.map_err(|rule| context.throw_type_error(rule))?;
     Ok(context.string(&call.progress.value_read.borrow()))
 }
 

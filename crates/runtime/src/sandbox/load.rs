@@ -10,12 +10,12 @@ use std::{ptr, str};
 use foldhash::HashMap;
 use rquickjs_sys as sys;
 
-use super::call::{Call, Failure, MESSAGE_BYTES_MAX, Program};
+use super::call::{Call, Failure, Program};
 use super::host;
 use super::quickjs::{Context, Handle, Kind, Permanent, Thrown, quickjs};
 use crate::bundle::{BUILT_IN_MODULE, Module};
 use crate::isolate::Allocator;
-use crate::limits::{Limit, Limits};
+use crate::limits::{Limit, Limits, MESSAGE_BYTES_MAX};
 
 const PRELUDE: &str = concat!(
     include_str!("prelude.js"),
@@ -38,6 +38,8 @@ const WORKFLOWS_MAX: u32 = 10_000;
 const BYTES_BEFORE_COLLECTING: i64 = 8 << 20;
 
 pub(super) struct Workflow {
+    /// Its place among the bundle's.
+    pub number: usize,
     pub definition: Permanent,
     pub keys: Permanent,
     pub run: Permanent,
@@ -145,7 +147,10 @@ fn register(call: &Call<'_>, list: &Handle, workflows: &RefCell<Workflows>) -> R
             call.fail(Failure::Threw)
         };
         let name = String::from_utf8_lossy(&buffers.text).into_owned();
-        workflows.borrow_mut().insert(name, Workflow { definition, keys, run, limits, is_query });
+        let number = index as usize;
+        workflows
+            .borrow_mut()
+            .insert(name, Workflow { number, definition, keys, run, limits, is_query });
     }
     Ok(())
 }

@@ -14,6 +14,7 @@ mod patterns;
 mod schemas;
 mod seeding;
 mod support;
+mod traces;
 mod tsconfig;
 mod typescript;
 mod values;

@@ -51,10 +51,11 @@ async fn load(shell: &Shell, id: DeploymentId) -> Result<Vec<String>, String> {
     else {
         return Err("the store no longer has its code".to_owned());
     };
-    let (sandboxes, log_console) = (shell.sandboxes.clone(), shell.config.log_console);
+    let sandboxes = shell.sandboxes.clone();
+    let (log_console, traces) = (shell.config.log_console, shell.config.traces);
     off_the_runtime(move || {
         let bundle = Bundle::decode(&code).map_err(|error| error.to_string())?;
-        sandboxes.switch(id, &bundle, log_console).map_err(|error| error.to_string())
+        sandboxes.switch(id, &bundle, log_console, traces).map_err(|error| error.to_string())
     })
     .await
 }

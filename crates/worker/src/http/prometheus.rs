@@ -7,6 +7,7 @@ use leaseflow_engine::Counter as EngineCounter;
 use leaseflow_protocol::admin::HotKey;
 use leaseflow_protocol::failure::FAILURE_CODES;
 use leaseflow_protocol::overview::{Backlog, WorkflowCounts};
+use leaseflow_protocol::traces::TraceStats;
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -34,6 +35,7 @@ pub(super) async fn metrics(call: Call) -> Response {
     let ours = registry.sub_registry_with_prefix("leaseflow");
     register_worker(ours, shell, report);
     register_workflows(ours, &report.tally.counts());
+    register_traces(ours, &shell.sandboxes.trace_stats());
     register_latencies(ours, &report.tally);
     register_hot_keys(ours, &report.hot_keys);
     shell.queued.lock().iter().for_each(|backlog| register_backlog(ours, backlog));
@@ -86,6 +88,21 @@ fn register_workflows(registry: &mut Registry, workflows: &[WorkflowCounts]) {
     }
     registry.register("workflow_answers", "Answers to each deployed workflow's requests", answers);
     registry.register("workflow_aborts", "Its aborts, by their code", aborts);
+}
+
+fn register_traces(registry: &mut Registry, workflows: &[TraceStats]) {
+    let runs = Pairs::<Counter>::default();
+    for TraceStats { workflow, traced, checked, interpreted, .. } in workflows {
+        for (way, count) in [("traced", traced), ("checked", checked), ("interpreted", interpreted)]
+        {
+            runs.get_or_create(&[("workflow", workflow.clone()), ("way", way.into())])
+                .inc_by(*count);
+        }
+    }
+    registry.register("workflow_runs", "Runs of this deployment here, by how they were made", runs);
+    let differences: u64 = workflows.iter().map(|it| it.differences).sum();
+    let help = "Times that a trace of this deployment was not as the interpreter";
+    registry.register("trace_differences", help, ConstCounter::new(differences));
 }
 
 fn register_latencies(registry: &mut Registry, tally: &Tally) {

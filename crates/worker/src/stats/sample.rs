@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use leaseflow_protocol::admin::HotKey;
 use leaseflow_protocol::failure::Failure;
 use leaseflow_protocol::overview::{Backlog, LatestAbort, Vitals, WorkflowCounts};
+use leaseflow_protocol::traces::TraceStats;
 use serde::{Deserialize, Serialize};
 
 use crate::stats::metrics::LatencyCounts;
@@ -17,6 +18,8 @@ pub(crate) struct Sample {
     pub(crate) latencies: LatencyCounts,
     pub(crate) hot_keys: Vec<HotKey>,
     pub(crate) workflows: Vec<WorkflowCounts>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) traces: Vec<TraceStats>,
     pub(crate) latest_aborts: Vec<LatestAbort>,
     pub(crate) failures: Vec<Failure>,
     /// Only one worker has it.

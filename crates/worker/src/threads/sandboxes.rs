@@ -3,6 +3,7 @@
 //! A new deployment is loaded elsewhere and then swapped in, so switching holds
 //! no thread up, and a failure to load leaves the old code in place.
 
+use std::mem;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,11 +14,15 @@ use leaseflow_protocol::expiry::StoreTime;
 use leaseflow_protocol::failure::{FAILURE_CODES, Failure};
 use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::request::Outcome;
+use leaseflow_protocol::traces::TraceStats;
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Transaction};
-use leaseflow_runtime::{Bundle, Console, KeyPatterns, Limits, LoadError, Sandbox};
+use leaseflow_runtime::{
+    Bundle, Console, KeyPatterns, Limits, LoadError, Sandbox, Traces, Tracing,
+};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::clock::{steady_ms, unix_ms};
+use crate::config::TraceMode;
 use crate::stats::failures::Failures;
 
 /// A `keys` that takes this long and gives nothing has run into a limit.
@@ -31,6 +36,8 @@ pub(crate) struct Sandboxes {
     shared: Vec<Mutex<Loaded>>,
     executors: Vec<Mutex<Loaded>>,
     pub(crate) failures: Arc<Failures>,
+    /// Those of the code that is being served.
+    traces: Mutex<Option<Traces>>,
 }
 
 impl Sandboxes {
@@ -38,7 +45,11 @@ impl Sandboxes {
         let failures = Arc::<Failures>::default();
         let one = |_| Mutex::new(Loaded::nothing(failures.clone(), queues.clone()));
         let empty = |count| (0..count).map(one).collect();
-        Self { shared: empty(shared), executors: empty(executors), failures }
+        Self { shared: empty(shared), executors: empty(executors), failures, traces: None.into() }
+    }
+
+    pub(crate) fn trace_stats(&self) -> Vec<TraceStats> {
+        self.traces.lock().as_ref().map(Traces::stats).unwrap_or_default()
     }
 
     pub(crate) fn any_shared(&self) -> MutexGuard<'_, Loaded> {
@@ -55,6 +66,7 @@ impl Sandboxes {
         deployment: DeploymentId,
         bundle: &Bundle,
         log_console: bool,
+        mode: TraceMode,
     ) -> Result<Vec<String>, LoadError> {
         let load = |_| {
             let console: Console = Box::new(|line| tracing::info!(target: "workflow", "{line}"));
@@ -65,7 +77,9 @@ impl Sandboxes {
             )
         };
         let slots = self.shared.iter().chain(&self.executors);
-        let sandboxes = slots.clone().map(load).collect::<Result<Vec<_>, _>>()?;
+        let mut sandboxes = slots.clone().map(load).collect::<Result<Vec<_>, _>>()?;
+        let traces = trace(&mut sandboxes, mode);
+        let _old = mem::replace(&mut *self.traces.lock(), traces);
         let workflows = sandboxes.first().map(Sandbox::workflows).unwrap_or_default();
         for (slot, sandbox) in slots.zip(sandboxes) {
             let _old = {
@@ -76,6 +90,17 @@ impl Sandboxes {
         }
         Ok(workflows)
     }
+}
+
+/// Traces are only for speed, so the code is served without them if need be.
+fn trace(sandboxes: &mut [Sandbox], mode: TraceMode) -> Option<Traces> {
+    let tracing = match mode {
+        TraceMode::On => Tracing::default(),
+        TraceMode::Check => Tracing { runs_per_check: 1, ..Tracing::default() },
+        TraceMode::Off => return None,
+    };
+    let traces = Sandbox::trace(sandboxes, tracing);
+    traces.inspect_err(|error| tracing::warn!("this deployment runs without traces: {error}")).ok()
 }
 
 /// The code that is being served.
@@ -163,8 +188,12 @@ mod tests {
         let is_late = |rounds: &u64| Sandbox::load(&counting_to(*rounds), tenth).is_err();
         let rounds = (20..40).map(|bits| 1 << bits).find(is_late).unwrap();
         let queues = Arc::new(Queues::new(leaseflow_protocol::store::Layout::even(1)));
-        let switched =
-            Sandboxes::new(1, 0, &queues).switch(DeploymentId(1), &counting_to(12 * rounds), false);
+        let switched = Sandboxes::new(1, 0, &queues).switch(
+            DeploymentId(1),
+            &counting_to(12 * rounds),
+            false,
+            TraceMode::On,
+        );
         assert_eq!(switched.unwrap(), ["main"]);
     }
 }

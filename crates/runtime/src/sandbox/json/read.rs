@@ -8,9 +8,9 @@
 
 use leaseflow_protocol::number::check_numbers;
 
-use super::plain::plain_prefix;
 use crate::isolate::halt;
 use crate::limits::Limit;
+use crate::plain::plain_prefix;
 use crate::sandbox::call::{Buffers, Call};
 use crate::sandbox::quickjs::{Atom, Context, Handle, Items, Thrown};
 

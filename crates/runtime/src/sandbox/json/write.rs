@@ -8,9 +8,9 @@ use std::{iter, str};
 
 use leaseflow_protocol::number::{EXACT_INTEGER_MAX, is_inexact_integer};
 
-use super::plain::plain_prefix;
 use crate::isolate::halt;
 use crate::limits::Limit;
+use crate::plain::plain_prefix;
 use crate::sandbox::call::{Buffers, Call, Failure, Program};
 use crate::sandbox::quickjs::{Handle, Kind, Text, Thrown};
 

@@ -24,7 +24,7 @@ const SEEDS: Range<u64> = 0..8;
 const PROGRAMS_PER_SEED: usize = 100;
 const STATEMENTS_PER_PROGRAM: usize = 12;
 
-fn seeds() -> Range<u64> {
+pub(crate) fn seeds() -> Range<u64> {
     let Ok(seeds) = env::var("SEEDS") else { return SEEDS };
     let (first, end) = seeds.split_once("..").expect("SEEDS is like 1000..2000");
     first.parse().unwrap()..end.parse().unwrap()

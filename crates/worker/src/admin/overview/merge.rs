@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use leaseflow_protocol::admin::HotKey;
 use leaseflow_protocol::overview::{HeldKey, LatestAbort, Overview, WorkerHealth, WorkflowCounts};
+use leaseflow_protocol::traces::TraceStats;
 
 use crate::stats::failures;
 use crate::stats::metrics::Latencies;
@@ -27,6 +28,7 @@ pub(super) fn merge(surveyed: Vec<Surveyed>) -> Overview {
     let mut overview = Overview::default();
     let mut latencies = Latencies::default();
     let mut workflows = BTreeMap::<String, WorkflowCounts>::new();
+    let mut traces = BTreeMap::<String, TraceStats>::new();
     let mut aborts = Vec::<LatestAbort>::new();
     for (mut worker, sample) in surveyed {
         if let Some(sample) = sample {
@@ -36,6 +38,9 @@ pub(super) fn merge(surveyed: Vec<Surveyed>) -> Overview {
             }
             for counts in &sample.workflows {
                 add_counts(workflows.entry(counts.name.clone()).or_default(), counts);
+            }
+            for stats in &sample.traces {
+                traces.entry(stats.workflow.clone()).or_default().add(stats);
             }
             let held = |hot| HeldKey { holder: worker.name.clone(), hot };
             overview.hot_keys.extend(sample.hot_keys.iter().cloned().map(held));
@@ -52,6 +57,7 @@ pub(super) fn merge(surveyed: Vec<Surveyed>) -> Overview {
     overview.workers.sort_by_cached_key(|worker| (worker.name.len(), worker.name.clone()));
     overview.hot_keys = hottest(mem::take(&mut overview.hot_keys));
     overview.workflows = workflows.into_values().collect();
+    overview.traces = traces.into_values().collect();
     overview.latest_aborts = keep_latest(aborts);
     overview.failures = failures::keep_latest(overview.failures, FAILURES_MAX);
     overview

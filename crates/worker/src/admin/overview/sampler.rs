@@ -89,6 +89,7 @@ impl Reading {
             latencies: latencies.counts(),
             hot_keys: hot_keys.clone(),
             workflows,
+            traces: shell.sandboxes.trace_stats(),
             latest_aborts: tally.latest_aborts(),
             failures: shell.sandboxes.failures.latest(),
             backlog: shell.queued.lock().clone(),

@@ -5,7 +5,7 @@
 /// It tests a word at a time. A subtraction borrows only from the bytes after one that
 /// matches, so the lowest bit that is set marks the first match exactly.
 #[inline]
-pub(super) fn plain_prefix(text: &[u8]) -> usize {
+pub(crate) fn plain_prefix(text: &[u8]) -> usize {
     const ONES: u64 = u64::from_le_bytes([1; 8]);
     let (words, rest) = text.as_chunks::<8>();
     for (index, word) in words.iter().enumerate() {

@@ -1,0 +1,404 @@
+/* Describing a sealed heap to `sandbox/inspect.rs`, which says what each description holds.
+
+   Nothing here allocates in the heap, writes to it or runs JavaScript, so the host may call it
+   between two calls of the guest. Whatever a trace could not follow is described as unknown. */
+
+enum {
+    ITEM_UNKNOWN, ITEM_UNDEFINED, ITEM_NULL, ITEM_BOOLEAN, ITEM_NUMBER, ITEM_LATIN1, ITEM_UTF16,
+    ITEM_SYMBOL, ITEM_PATTERN, ITEM_WORD, ITEM_NAME, ITEM_FOREIGN_NAME,
+    /* these have descriptions of their own */
+    ITEM_OBJECT, ITEM_LAZY_FUNCTION, ITEM_CODE, ITEM_CELL, ITEM_ROOTS,
+};
+
+typedef struct {
+    JSContext *ctx;
+    void (*emit)(void *listener, int item, uint64_t word, const void *start);
+    void *listener;
+} Describer;
+
+static void describe_item(Describer *d, int item, uint64_t word)
+{
+    d->emit(d->listener, item, word, NULL);
+}
+
+static void describe_name(Describer *d, const char *name)
+{
+    d->emit(d->listener, ITEM_NAME, strlen(name), name);
+}
+
+static void describe_pointer(Describer *d, JSObject *p)
+{
+    describe_item(d, p ? ITEM_OBJECT : ITEM_UNDEFINED, (uintptr_t)p);
+}
+
+static void describe_value(Describer *d, JSValueConst v)
+{
+    JSString *str = JS_VALUE_GET_PTR(v);
+
+    switch (JS_VALUE_GET_NORM_TAG(v)) {
+    case JS_TAG_UNDEFINED:
+        return describe_item(d, ITEM_UNDEFINED, 0);
+    case JS_TAG_NULL:
+        return describe_item(d, ITEM_NULL, 0);
+    case JS_TAG_BOOL:
+        return describe_item(d, ITEM_BOOLEAN, JS_VALUE_GET_BOOL(v));
+    case JS_TAG_INT:
+        return describe_item(d, ITEM_NUMBER, float64_as_uint64(JS_VALUE_GET_INT(v)));
+    case JS_TAG_FLOAT64:
+        return describe_item(d, ITEM_NUMBER, float64_as_uint64(JS_VALUE_GET_FLOAT64(v)));
+    case JS_TAG_STRING:
+        return d->emit(d->listener, str->is_wide_char ? ITEM_UTF16 : ITEM_LATIN1, str->len, strv(str));
+    case JS_TAG_SYMBOL:
+        return describe_item(d, ITEM_SYMBOL, js_get_atom_index(d->ctx->rt, str));
+    case JS_TAG_OBJECT:
+        return describe_pointer(d, JS_VALUE_GET_OBJ(v));
+    default:
+        return describe_item(d, ITEM_UNKNOWN, 0);
+    }
+}
+
+/* An atom that is an index is given as a number. */
+static void describe_atom(Describer *d, JSAtom atom)
+{
+    if (__JS_AtomIsTaggedInt(atom))
+        describe_value(d, js_int32(__JS_AtomToUInt32(atom)));
+    else if (d->ctx->rt->atom_array[atom]->atom_type == JS_ATOM_TYPE_STRING)
+        describe_value(d, JS_MKPTR(JS_TAG_STRING, d->ctx->rt->atom_array[atom]));
+    else
+        describe_item(d, ITEM_SYMBOL, atom);
+}
+
+/* A global or sticky one has state. */
+static void describe_pattern(Describer *d, JSString *bytecode)
+{
+    if (!bytecode || lre_get_flags(str8(bytecode)) & (LRE_FLAG_GLOBAL | LRE_FLAG_STICKY))
+        describe_item(d, ITEM_UNKNOWN, 0);
+    else
+        d->emit(d->listener, ITEM_PATTERN, bytecode->len, str8(bytecode));
+}
+
+#define CONSTRUCTOR(name, function, magic) JS_CFUNC_MAGIC_DEF(name, 0, (JSCFunctionMagic *)function, magic)
+static const JSCFunctionListEntry named_constructors[] = {
+    CONSTRUCTOR("Array", js_array_constructor, 0),
+    CONSTRUCTOR("BigInt", js_bigint_constructor, 0),
+    CONSTRUCTOR("Boolean", js_boolean_constructor, 0),
+    CONSTRUCTOR("Error", js_error_constructor, -1),
+    CONSTRUCTOR("Map", js_map_constructor, 0),
+    CONSTRUCTOR("Number", js_number_constructor, 0),
+    CONSTRUCTOR("RegExp", js_regexp_constructor, 0),
+    CONSTRUCTOR("Set", js_map_constructor, MAGIC_SET),
+    CONSTRUCTOR("String", js_string_constructor, 0),
+};
+
+#define OWNER(name, list) { name, list, countof(list) }
+static const struct {
+    const char *name;
+    const JSCFunctionListEntry *list;
+    int count;
+} owners[] = {
+    OWNER("", named_constructors),
+    OWNER("", js_global_funcs),
+    OWNER("Array", js_array_funcs),
+    OWNER("Array.prototype", js_array_proto_funcs),
+    OWNER("ArrayIterator", js_array_iterator_proto_funcs),
+    OWNER("Function.prototype", js_function_proto_funcs),
+    OWNER("JSON", js_json_funcs),
+    OWNER("Map.prototype", js_map_proto_funcs),
+    OWNER("MapIterator", js_map_iterator_proto_funcs),
+    OWNER("Math", js_math_funcs),
+    OWNER("Number", js_number_funcs),
+    OWNER("Number.prototype", js_number_proto_funcs),
+    OWNER("Object", js_object_funcs),
+    OWNER("Object.prototype", js_object_proto_funcs),
+    OWNER("Reflect", js_reflect_funcs),
+    OWNER("RegExp.prototype", js_regexp_proto_funcs),
+    OWNER("Set.prototype", js_set_proto_funcs),
+    OWNER("SetIterator", js_set_iterator_proto_funcs),
+    OWNER("String", js_string_funcs),
+    OWNER("String.prototype", js_string_proto_funcs),
+    OWNER("WeakSet.prototype", js_weak_set_proto_funcs),
+};
+
+/* A function is known by the C code that it runs, whatever user code has called it since. */
+static void describe_native(Describer *d, JSCFunctionType function, int magic)
+{
+    const JSCFunctionListEntry *e;
+
+    describe_name(d, "native");
+    for (int i = 0; i < countof(owners); i++) {
+        for (e = owners[i].list; e < owners[i].list + owners[i].count; e++) {
+            bool is_getter = e->def_type == JS_DEF_CGETSET || e->def_type == JS_DEF_CGETSET_MAGIC;
+            if ((is_getter || e->def_type == JS_DEF_CFUNC) && e->magic == magic &&
+                (is_getter ? e->u.getset.get : e->u.func.cfunc).generic == function.generic) {
+                describe_name(d, owners[i].name);
+                return describe_name(d, e->name);
+            }
+        }
+    }
+    d->emit(d->listener, ITEM_FOREIGN_NAME, magic, function.generic);
+}
+
+static bool is_dense_array(JSObject *p)
+{
+    return p->fast_array && p->extensible && (get_shape_prop(p->shape)->flags & JS_PROP_WRITABLE) &&
+           JS_VALUE_GET_TAG(p->prop[0].u.value) == JS_TAG_INT &&
+           JS_VALUE_GET_INT(p->prop[0].u.value) == p->u.array.count;
+}
+
+/* Returns false if there is no more to be said of it. */
+static bool describe_kind(Describer *d, JSObject *p)
+{
+    struct list_head *el;
+
+    switch (p->class_id) {
+    case JS_CLASS_OBJECT:
+        describe_name(d, "plain");
+        return true;
+    case JS_CLASS_STRING:
+    case JS_CLASS_NUMBER:
+    case JS_CLASS_BOOLEAN:
+        if (p != JS_VALUE_GET_OBJ(d->ctx->class_proto[p->class_id]))
+            break;
+        /* fall through */
+    case JS_CLASS_MODULE_NS:
+        describe_name(d, "namespace");
+        return true;
+    case JS_CLASS_ARRAY:
+        if (!is_dense_array(p))
+            break;
+        describe_name(d, "array");
+        describe_item(d, ITEM_WORD, p->u.array.count);
+        for (int i = 0; i < p->u.array.count; i++)
+            describe_value(d, p->u.array.u.values[i]);
+        return true;
+    case JS_CLASS_BYTECODE_FUNCTION:
+        describe_name(d, "closure");
+        describe_item(d, ITEM_CODE, (uintptr_t)p->u.func.function_bytecode);
+        describe_pointer(d, p->u.func.home_object);
+        describe_item(d, ITEM_WORD, p->is_constructor);
+        describe_item(d, ITEM_WORD, p->u.func.function_bytecode->closure_var_count);
+        for (int i = 0; i < p->u.func.function_bytecode->closure_var_count; i++)
+            describe_item(d, ITEM_CELL, (uintptr_t)p->u.func.var_refs[i]);
+        return true;
+    case JS_CLASS_C_FUNCTION:
+        describe_native(d, p->u.cfunc.c_function, p->u.cfunc.magic);
+        return true;
+    case JS_CLASS_REGEXP:
+        describe_name(d, "regexp");
+        describe_pattern(d, p->u.regexp.bytecode);
+        return true;
+    case JS_CLASS_MAP:
+    case JS_CLASS_SET:
+    case JS_CLASS_WEAKSET:
+        describe_name(d, p->class_id == JS_CLASS_MAP ? "map" : p->class_id == JS_CLASS_SET ? "set" : "weak set");
+        describe_item(d, ITEM_WORD, p->u.map_state->record_count);
+        list_for_each(el, &p->u.map_state->records) {
+            JSMapRecord *record = list_entry(el, JSMapRecord, link);
+            if (!record->empty) {
+                describe_value(d, record->key);
+                describe_value(d, p->class_id == JS_CLASS_MAP ? record->value : record->key);
+            }
+        }
+        return true;
+    }
+    describe_name(d, "opaque");
+    return false;
+}
+
+static void describe_object(Describer *d, JSObject *p)
+{
+    if (!describe_kind(d, p))
+        return;
+    describe_pointer(d, p->shape->proto);
+    describe_item(d, ITEM_WORD, p->extensible);
+    for (int i = p->class_id == JS_CLASS_ARRAY; i < p->shape->prop_count; i++) {
+        JSShapeProperty *prs = &get_shape_prop(p->shape)[i];
+        JSProperty *pr = &p->prop[i];
+        if (prs->atom == JS_ATOM_NULL)
+            continue;
+        describe_atom(d, prs->atom);
+        /* a private name is never listed, whatever its flags say */
+        bool is_private = JS_AtomGetKind(d->ctx, prs->atom) == JS_ATOM_KIND_PRIVATE;
+        describe_item(d, ITEM_WORD, (prs->flags & JS_PROP_ENUMERABLE) && !is_private);
+        switch (prs->flags & JS_PROP_TMASK) {
+        case JS_PROP_GETSET:
+            describe_name(d, "accessor");
+            describe_pointer(d, pr->u.getset.getter);
+            describe_pointer(d, pr->u.getset.setter);
+            break;
+        case JS_PROP_VARREF:
+            describe_name(d, "cell");
+            describe_item(d, ITEM_CELL, (uintptr_t)pr->u.var_ref);
+            break;
+        default:
+            describe_name(d, prs->flags & JS_PROP_WRITABLE ? "writable" : "constant");
+            if (!(prs->flags & JS_PROP_TMASK))
+                describe_value(d, pr->u.value);
+            else if (js_autoinit_get_id(pr) == JS_AUTOINIT_ID_PROP &&
+                     ((JSCFunctionListEntry *)pr->u.init.opaque)->def_type == JS_DEF_CFUNC)
+                describe_item(d, ITEM_LAZY_FUNCTION, (uintptr_t)pr);
+            else
+                describe_item(d, ITEM_UNKNOWN, 0);
+        }
+    }
+}
+
+static const char *const opcode_names[] = {
+#define FMT(f)
+#define DEF(id, size, n_pop, n_push, f) #id,
+#define def(id, size, n_pop, n_push, f)
+#include "quickjs-opcode.h"
+};
+
+/* The instruction's number: a constant, an index, a count or the place that it jumps to. */
+static int32_t operand_of(const uint8_t *code, int pos)
+{
+    int op = code[pos];
+    const uint8_t *rest = code + pos + 1;
+
+    switch (short_opcode_info(op).fmt) {
+    case OP_FMT_none_int:     return op - OP_push_0;
+    case OP_FMT_none_loc:     return (op - OP_get_loc0) & 3;
+    case OP_FMT_none_arg:     return (op - OP_get_arg0) & 3;
+    case OP_FMT_none_var_ref: return (op - OP_get_var_ref0) & 3;
+    case OP_FMT_npopx:        return op - OP_call0;
+    case OP_FMT_i8:           return get_i8(rest);
+    case OP_FMT_i16:          return get_i16(rest);
+    case OP_FMT_label8:       return pos + 1 + get_i8(rest);
+    case OP_FMT_label16:      return pos + 1 + get_i16(rest);
+    case OP_FMT_label:        return pos + 1 + get_i32(rest);
+    case OP_FMT_atom_u8:      return rest[4];
+    case OP_FMT_u8: case OP_FMT_loc8: case OP_FMT_const8:
+        return rest[0];
+    case OP_FMT_u16: case OP_FMT_npop: case OP_FMT_loc: case OP_FMT_arg: case OP_FMT_var_ref:
+        return get_u16(rest);
+    case OP_FMT_i32: case OP_FMT_const:
+        return get_i32(rest);
+    default:
+        return 0;
+    }
+}
+
+/* The short forms of an instruction are given its name, and all that push a constant are "push". */
+static void describe_instruction(Describer *d, JSFunctionBytecode *b, int pos)
+{
+    int op = b->byte_code_buf[pos], fmt = short_opcode_info(op).fmt;
+    int32_t operand = operand_of(b->byte_code_buf, pos);
+    const char *name = opcode_names[op];
+    size_t len = strlen(name);
+
+    if (fmt == OP_FMT_none_int || op == OP_push_i8 || op == OP_push_i16 || op == OP_push_i32 ||
+        op == OP_push_const || op == OP_push_const8)
+        len = strlen("push");
+    while (fmt != OP_FMT_none && fmt != OP_FMT_atom && op != OP_get_loc0_loc1 && is_digit(name[len - 1]))
+        len--;
+    d->emit(d->listener, ITEM_NAME, len, name);
+    describe_item(d, ITEM_WORD, pos);
+    describe_item(d, ITEM_WORD, (uint32_t)operand);
+    if (fmt == OP_FMT_atom || fmt == OP_FMT_atom_u8)
+        describe_atom(d, get_u32(b->byte_code_buf + pos + 1));
+    else if (op == OP_fclosure || op == OP_fclosure8)
+        describe_item(d, ITEM_CODE, (uintptr_t)JS_VALUE_GET_PTR(b->cpool[operand]));
+    else if (op != OP_push_const && op != OP_push_const8)
+        describe_value(d, js_int32(operand));
+    else if (b->byte_code_buf[pos + short_opcode_info(op).size] == OP_regexp)
+        describe_pattern(d, JS_VALUE_GET_STRING(b->cpool[operand]));
+    else
+        describe_value(d, b->cpool[operand]);
+}
+
+static void describe_code(Describer *d, JSFunctionBytecode *b)
+{
+    describe_atom(d, b->filename ? b->filename : JS_ATOM_empty_string);
+    describe_item(d, ITEM_WORD, b->func_kind == JS_FUNC_NORMAL);
+    describe_item(d, ITEM_WORD, b->is_strict_mode);
+    describe_item(d, ITEM_WORD, b->is_derived_class_constructor);
+    describe_item(d, ITEM_WORD, b->arg_count);
+    describe_item(d, ITEM_WORD, b->var_count);
+    describe_item(d, ITEM_WORD, b->stack_size);
+    describe_item(d, ITEM_WORD, b->closure_var_count);
+    for (int i = 0; i < b->closure_var_count; i++) {
+        int type = b->closure_var[i].closure_type;
+        describe_name(d, type == JS_CLOSURE_LOCAL ? "loc" : type == JS_CLOSURE_ARG ? "arg" : "var_ref");
+        describe_item(d, ITEM_WORD, b->closure_var[i].var_idx);
+    }
+    for (int pos = 0; pos < b->byte_code_len; pos += short_opcode_info(b->byte_code_buf[pos]).size) {
+        /* each search starts from the top, so a long function gives its own place instead */
+        int col = b->col_num, line = b->pc2line_len < 2048 ? find_line_num(d->ctx, b, pos, &col) : b->line_num;
+        describe_instruction(d, b, pos);
+        describe_item(d, ITEM_WORD, (uint32_t)line);
+        describe_item(d, ITEM_WORD, (uint32_t)col);
+    }
+}
+
+static void describe_roots(Describer *d)
+{
+    static const int classes[] = {
+        JS_CLASS_OBJECT, JS_CLASS_ARRAY, JS_CLASS_STRING, JS_CLASS_NUMBER, JS_CLASS_BOOLEAN,
+        JS_CLASS_BYTECODE_FUNCTION, JS_CLASS_REGEXP, JS_CLASS_MAP, JS_CLASS_SET,
+        JS_CLASS_ARRAY_ITERATOR, JS_CLASS_MAP_ITERATOR, JS_CLASS_SET_ITERATOR,
+    };
+    static const JSAtom symbols[] = {
+        JS_ATOM_Symbol_iterator, JS_ATOM_Symbol_hasInstance, JS_ATOM_Symbol_species,
+    };
+
+    describe_value(d, d->ctx->global_obj);
+    describe_value(d, d->ctx->global_var_obj);
+    for (int i = 0; i < countof(classes); i++)
+        describe_value(d, d->ctx->class_proto[classes[i]]);
+    for (int i = 0; i < countof(symbols); i++)
+        describe_atom(d, symbols[i]);
+}
+
+void JS_Describe(JSContext *ctx, int item, void *thing,
+                 void (*emit)(void *, int, uint64_t, const void *), void *listener)
+{
+    Describer describer = { ctx, emit, listener }, *d = &describer;
+    const JSCFunctionListEntry *e;
+
+    switch (item) {
+    case ITEM_OBJECT:
+        return describe_object(d, thing);
+    case ITEM_LAZY_FUNCTION:
+        e = ((JSProperty *)thing)->u.init.opaque;
+        describe_native(d, e->u.func.cfunc, e->magic);
+        describe_value(d, ctx->function_proto);
+        describe_item(d, ITEM_WORD, true);
+        for (int i = 0; i < 2; i++) {
+            describe_atom(d, i ? JS_ATOM_name : JS_ATOM_length);
+            describe_item(d, ITEM_WORD, false);
+            describe_name(d, "constant");
+            describe_item(d, ITEM_UNKNOWN, 0);
+        }
+        return;
+    case ITEM_CODE:
+        return describe_code(d, thing);
+    case ITEM_CELL:
+        return describe_value(d, thing ? *((JSVarRef *)thing)->pvalue : JS_UNINITIALIZED);
+    default:
+        return describe_roots(d);
+    }
+}
+
+/* Runs a pattern on ASCII, outside any runtime. Returns 1 if it matches, 0 if it does not, and
+   less if it has not said within so many steps. */
+int JS_MatchPattern(const uint8_t *bytecode, const uint8_t *text, int len, int steps)
+{
+    uint8_t *slots[lre_get_alloc_count(bytecode) + 1];
+    REExecContext s;
+
+    memset(slots, 0, sizeof(slots));
+    memset(&s, 0, offsetof(REExecContext, stack_buf));
+    s.cbuf = text;
+    s.cbuf_end = text + len;
+    s.capture_count = lre_get_capture_count(bytecode);
+    s.slot_count = lre_get_alloc_count(bytecode);
+    s.is_unicode = (lre_get_flags(bytecode) & (LRE_FLAG_UNICODE | LRE_FLAG_UNICODE_SETS)) != 0;
+    s.interrupt_counter = steps;
+    s.stack_buf = s.static_stack_buf;
+    s.stack_size = countof(s.static_stack_buf);
+    int ret = lre_exec_backtrack(&s, slots, bytecode + RE_HEADER_LEN, text);
+    if (s.stack_buf != s.static_stack_buf)
+        lre_realloc(NULL, s.stack_buf, 0);
+    return ret;
+}

@@ -1,0 +1,39 @@
+//! The rules of `tx.schedule`, for the interpreter and for traces alike.
+
+use std::ffi::CStr;
+
+use leaseflow_protocol::Value;
+use leaseflow_protocol::id::{is_id, unquoted};
+use leaseflow_protocol::limits::TIMER_DELAY_MS_MAX;
+use leaseflow_protocol::workflow::{Schedule, Scheduled, Stop, Transaction};
+
+const ID_REUSED: &CStr =
+    c"id_reused: this timer's id was first used with another workflow or other \
+    arguments, so it would never run; give it another id, or none";
+
+/// Gives the timer's id, or the rule that it breaks.
+///
+/// The prelude has checked the options, and joined them as "TIME ID WORKFLOW". ID may be empty.
+pub(crate) fn schedule(
+    transaction: &mut dyn Transaction,
+    options: &str,
+    arguments: Value,
+    now_unix_ms: u64,
+) -> Result<Result<String, &'static CStr>, Stop> {
+    let is_near = |at_ms: &u64| *at_ms <= now_unix_ms.saturating_add(TIMER_DELAY_MS_MAX);
+    let mut options = options.splitn(3, ' ');
+    let at_ms = options.next().and_then(|at_ms| at_ms.parse().ok()).filter(is_near);
+    let id = options.next().filter(|id| !id.is_empty());
+    let (Some(at_ms), true, Some(workflow)) = (at_ms, id.is_none_or(is_id), options.next()) else {
+        return Ok(Err(c"a timer may be at most ten years ahead; its time is in milliseconds"));
+    };
+    // It would only replay this run's outcome. But a timer may repeat itself.
+    let is_own = id.zip(transaction.id()).is_some_and(|(id, own)| unquoted(id) == unquoted(own));
+    if is_own && !transaction.is_timer()? {
+        return Ok(Err(c"a timer with this run's own id would never run; give it another id"));
+    }
+    Ok(match transaction.schedule(Schedule { workflow, arguments, at_ms, id })? {
+        Scheduled::New(id) | Scheduled::Repeat(id) => Ok(id),
+        Scheduled::IdReused => Err(ID_REUSED),
+    })
+}
