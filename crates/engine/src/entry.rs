@@ -13,6 +13,12 @@ pub enum Entry {
 }
 
 impl Entry {
+    /// All that comes before the after-images of an [`Entry::AfterImages`] with so many.
+    pub(crate) fn head(count: usize) -> Vec<u8> {
+        const VARIANT: u32 = 0;
+        postcard::to_stdvec(&(VARIANT, count)).expect("it is plain data")
+    }
+
     /// `None` if the entry is in a format that this version does not know.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         Some(Self::decode_with_marks(bytes)?.0)

@@ -44,6 +44,13 @@ impl Packer {
         AfterImage::encode(&image.key, &image.record, &mut self.bytes);
     }
 
+    /// The same, for what [`AfterImage::encode`] has made.
+    #[inline]
+    pub fn push_encoded(&mut self, image: &[u8]) {
+        self.count += 1;
+        self.bytes.extend_from_slice(image);
+    }
+
     /// All that it has.
     pub fn packed(&self) -> PackedImages {
         PackedImages { count: self.count, bytes: self.bytes.as_slice().into() }

@@ -161,4 +161,9 @@ impl AfterImage {
     pub fn encode(key: &Key, record: &Record, bytes: &mut Vec<u8>) {
         postcard::to_io(&(key, record), bytes).expect("an after-image can be encoded");
     }
+
+    /// The inverse of that. Panics on any other bytes, so they must not come from outside.
+    pub fn decode(bytes: &[u8]) -> Self {
+        postcard::from_bytes(bytes).expect("this process encoded it")
+    }
 }

@@ -21,13 +21,13 @@ use std::ops::RangeInclusive;
 
 use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::store::{JournalRequest, Sequence};
-use leaseflow_protocol::{AfterImage, Key, SnapshotEpoch, Tenure, Value};
+use leaseflow_protocol::{AfterImage, Key, Record, SnapshotEpoch, Tenure};
 
+use super::batch::{Batch, OpenBatch, image_bytes};
 use crate::archive::Recorder;
 use crate::calls::{Backoff, Pace};
 use crate::config::Config;
-use crate::entry::Entry;
-use crate::ids::{JobId, LineId, Map};
+use crate::ids::{JobId, LineId};
 use crate::peers::Message;
 
 /// Answers and grants queue behind full entries, so new work stops when this many have no
@@ -44,11 +44,6 @@ const LIGHT_BYTES_MAX: usize = 256 << 10;
 const EXCUSED_MS_MIN: u64 = 30_000;
 /// Its own bytes earn it more, at 2 Mbit/s. On a slower link its keys are better off elsewhere.
 const EXCUSED_BYTES_PER_MS: usize = 250;
-
-/// Roughly what an after-image takes, in a journal or on its way to a record.
-pub(crate) fn image_bytes(image: &AfterImage) -> usize {
-    16 + image.key.encoded().len() + image.record.value_bytes()
-}
 
 /// Something that waits for the journal.
 pub(crate) enum Waiter {
@@ -73,20 +68,10 @@ pub(crate) struct Append {
     rewinds: u64,
 }
 
-/// One entry's after-images.
-#[derive(Default)]
-pub(super) struct Batch {
-    pub images: Vec<AfterImage>,
-    /// The places of those whose keys will probably be written again soon, in order.
-    pub rewrites: Vec<usize>,
-    pub bytes: usize,
-}
-
 /// An entry that takes no more after-images.
 struct Closed {
     batch: Batch,
     waiters: Vec<Waiter>,
-    encoded: Value,
     /// When it was first sent, put off by any stall since.
     sent_ms: Option<u64>,
     /// The same, stalls or not.
@@ -97,11 +82,8 @@ struct Closed {
 pub(crate) struct Journal {
     entry_bytes_max: usize,
     in_flight_max: usize,
-    open: Batch,
+    open: OpenBatch,
     waiters: Vec<Waiter>,
-    /// The place of each key whose last after-image in the open entry is a rewrite.
-    replaceable: Map<Key, usize>,
-    buffer: Vec<u8>,
     /// Not known to be durable, oldest first. The first `sent` are in flight.
     closed: VecDeque<Closed>,
     sent: usize,
@@ -185,7 +167,7 @@ impl Journal {
     /// Bytes that move are no excuse for ever: they may only trickle, or be sent again and again.
     pub(crate) fn handle_progress(&mut self, now_ms: u64) {
         let in_flight = self.closed.iter().take(self.in_flight_max);
-        let bytes: usize = in_flight.map(|entry| entry.encoded.len()).sum();
+        let bytes: usize = in_flight.map(|entry| entry.batch.encoded.len()).sum();
         let excused_ms = EXCUSED_MS_MIN + (bytes / EXCUSED_BYTES_PER_MS) as u64;
         if self.waiting_since_ms.is_some_and(|since_ms| now_ms <= since_ms + excused_ms) {
             self.progressed_ms = now_ms;
@@ -198,31 +180,19 @@ impl Journal {
 
     /// The open entry, and the place in it of the next after-image.
     pub(crate) fn position(&self) -> (Sequence, usize) {
-        (self.open_sequence(), self.open.images.len())
+        (self.open_sequence(), self.open.count)
     }
 
     /// Adds an after-image, and gives the number of the entry that it will be in.
-    pub(crate) fn push(&mut self, image: AfterImage) -> Sequence {
-        if !self.replaceable.is_empty() {
-            self.replaceable.remove(&image.key);
-        }
-        self.open.bytes += image_bytes(&image);
-        self.open.images.push(image);
+    pub(crate) fn push(&mut self, key: &Key, record: &Record) -> Sequence {
+        self.open.push(key, record);
         self.open_sequence()
     }
 
     /// The same, for a new value of a key that is often written. An entry keeps only the last.
-    pub(crate) fn push_rewrite(&mut self, image: AfterImage) -> Sequence {
-        let open = &mut self.open;
-        open.bytes += image_bytes(&image);
+    pub(crate) fn push_rewrite(&mut self, key: &Key, record: &Record) -> Sequence {
         // A transcript counts on one new after-image for each key that its part wrote.
-        if let Some(place) = self.replaceable.get(&image.key).filter(|_| !self.recorder.is_on()) {
-            open.bytes -= image_bytes(&mem::replace(&mut open.images[*place], image));
-        } else {
-            self.replaceable.insert(image.key.clone(), open.images.len());
-            open.rewrites.push(open.images.len());
-            open.images.push(image);
-        }
+        self.open.push_rewrite(key, record, self.recorder.is_on());
         self.open_sequence()
     }
 
@@ -250,38 +220,20 @@ impl Journal {
     }
 
     fn close(&mut self) {
-        if self.open.images.is_empty() && self.waiters.is_empty() {
+        if self.open.is_empty() && self.waiters.is_empty() {
             return;
         }
         assert!(self.sent <= self.closed.len(), "rule 2: waiters join an entry that is unsent");
-        let next = Batch { images: Vec::with_capacity(self.open.images.len()), ..Batch::default() };
-        let mut batch = mem::replace(&mut self.open, next);
-        let entry = Entry::AfterImages(batch.images);
-        let encoded = self.encode(&entry);
-        self.recorder.handle_closed(self.open_sequence(), &encoded);
-        batch.images = entry.into_images();
-        self.replaceable.clear();
+        let batch = self.open.close(self.recorder.marks());
+        self.recorder.handle_closed(self.open_sequence(), &batch.encoded);
         self.closed_bytes += batch.bytes;
         let next = Vec::with_capacity(self.waiters.len());
         let waiters = mem::replace(&mut self.waiters, next);
-        self.closed.push_back(Closed {
-            batch,
-            waiters,
-            encoded,
-            sent_ms: None,
-            first_sent_ms: None,
-        });
+        self.closed.push_back(Closed { batch, waiters, sent_ms: None, first_sent_ms: None });
     }
 
-    fn encode(&mut self, entry: &Entry) -> Value {
-        self.buffer.clear();
-        postcard::to_io(entry, &mut self.buffer).expect("after-images can be encoded");
-        self.buffer.extend_from_slice(self.recorder.marks());
-        self.buffer.as_slice().into()
-    }
-
-    pub(super) fn undurable_images(&self) -> impl Iterator<Item = &AfterImage> {
-        self.closed.iter().flat_map(|entry| &entry.batch.images).chain(&self.open.images)
+    pub(super) fn undurable_images(&self) -> impl Iterator<Item = AfterImage> {
+        self.closed.iter().flat_map(|entry| entry.batch.images()).chain(self.open.images())
     }
 
     /// Appends `images` again, in entries of their own, which give write-back nothing more to do.
@@ -295,13 +247,11 @@ impl Journal {
                 bytes += image_bytes(&image);
                 carried.push(image);
             }
-            let batch = Batch { bytes, ..Batch::default() };
-            let encoded = self.encode(&Entry::Carried(carried));
+            let batch = Batch::carrying(carried);
             self.closed_bytes += bytes;
             self.closed.push_back(Closed {
                 batch,
                 waiters: Vec::new(),
-                encoded,
                 sent_ms: None,
                 first_sent_ms: None,
             });
@@ -326,7 +276,7 @@ impl Journal {
         let closed = self.closed.get_mut(self.sent)?;
         closed.sent_ms.get_or_insert(now_ms);
         closed.first_sent_ms.get_or_insert(now_ms);
-        let entry = closed.encoded.clone();
+        let entry = closed.batch.encoded.clone();
         self.backoff.take_turn(now_ms);
         self.sent += 1;
         self.waiting_since_ms.get_or_insert(now_ms);

@@ -11,6 +11,7 @@
 //! ```
 
 mod barrier;
+mod batch;
 mod journal;
 mod scan;
 mod snapshots;
@@ -21,8 +22,9 @@ use leaseflow_protocol::Tenure;
 use leaseflow_protocol::store::Groups;
 
 pub(crate) use self::barrier::Barrier;
+pub(crate) use self::batch::image_bytes;
 use self::journal::Journal;
-pub(crate) use self::journal::{Append, Waiter, image_bytes};
+pub(crate) use self::journal::{Append, Waiter};
 pub use self::scan::Scan;
 pub(crate) use self::snapshots::Snapshots;
 use self::tail::Carry;
@@ -80,7 +82,7 @@ impl Commit {
         let stuck: Vec<_> = groups.all().filter(|it| write_back.is_stuck(*it)).collect();
         let mut images: Vec<_> = stuck.iter().flat_map(|it| write_back.lacked_by(*it)).collect();
         let undurable = self.journal.undurable_images();
-        images.extend(undurable.filter(|it| stuck.contains(&groups.group_of(&it.key))).cloned());
+        images.extend(undurable.filter(|it| stuck.contains(&groups.group_of(&it.key))));
         let (count, bytes) = (images.len(), images.iter().map(image_bytes).sum());
         write_back.tail.carry =
             Some(Carry { groups: stuck, entries: self.journal.carry(images), bytes });

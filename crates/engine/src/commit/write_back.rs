@@ -21,7 +21,7 @@ use leaseflow_protocol::store::{
 };
 use leaseflow_protocol::{AfterImage, Key, Packer, Tenure, prefetch};
 
-use super::journal::{Batch, image_bytes};
+use super::batch::{Batch, image_bytes};
 use super::tail::Tail;
 use crate::calls::{CallId, RetriedCalls};
 use crate::config::{Config, TICK_MS};
@@ -59,6 +59,16 @@ struct Outbox {
     is_stuck: bool,
     /// The group that it was split from, which has its after-images up to this entry.
     parent: Option<(RecordGroup, Sequence)>,
+}
+
+impl Outbox {
+    /// Notes an after-image that has just become durable.
+    fn count(&mut self, bytes: usize, now_ms: u64) -> &mut Self {
+        self.since_ms.get_or_insert(now_ms);
+        self.journaled_bytes += bytes;
+        self.lacked_bytes += bytes;
+        self
+    }
 }
 
 pub(crate) struct WriteBack {
@@ -164,22 +174,18 @@ impl WriteBack {
             "rule 5: only the next durable entry goes"
         );
         let may_advance = self.tail.push(batch.bytes);
-        batch.images.iter().filter_map(|image| image.record.value.as_deref()).for_each(prefetch);
-        let mut rewrites = batch.rewrites.into_iter().peekable();
-        for (place, image) in batch.images.into_iter().enumerate() {
-            let group = self.groups.group_of(&image.key);
-            let outbox = self.outbox(group);
-            outbox.since_ms.get_or_insert(now_ms);
-            let bytes = image_bytes(&image);
-            outbox.journaled_bytes += bytes;
-            outbox.lacked_bytes += bytes;
-            if rewrites.next_if_eq(&place).is_some() {
-                outbox.oldest_rewrite.get_or_insert(sequence);
-                let replaced = outbox.rewrites.insert(image.key.clone(), image);
-                outbox.lacked_bytes -= replaced.as_ref().map_or(0, image_bytes);
-            } else {
-                self.add(group, image, sequence);
-            }
+        prefetch(&*batch.encoded);
+        for (span, image) in batch.spans() {
+            let (group, bytes) = (self.groups.owners()[span.slot as usize], span.bytes as usize);
+            self.outbox(group).count(bytes, now_ms).images.push_encoded(image);
+            self.handle_added(group, bytes, sequence);
+        }
+        for image in batch.rewrites {
+            let outbox =
+                self.outbox(self.groups.group_of(&image.key)).count(image_bytes(&image), now_ms);
+            outbox.oldest_rewrite.get_or_insert(sequence);
+            let replaced = outbox.rewrites.insert(image.key.clone(), image);
+            outbox.lacked_bytes -= replaced.as_ref().map_or(0, image_bytes);
         }
         if may_advance {
             self.advance(now_ms);
@@ -205,10 +211,14 @@ impl WriteBack {
     }
 
     fn add(&mut self, group: RecordGroup, image: AfterImage, sequence: Sequence) {
+        self.outbox(group).images.push(&image);
+        self.handle_added(group, image_bytes(&image), sequence);
+    }
+
+    fn handle_added(&mut self, group: RecordGroup, bytes: usize, sequence: Sequence) {
         let outbox = &mut self.outboxes[usize::from(group.0)];
         outbox.oldest = Some(outbox.oldest.map_or(sequence, |oldest| oldest.min(sequence)));
-        outbox.bytes += image_bytes(&image);
-        outbox.images.push(&image);
+        outbox.bytes += bytes;
         let keys = outbox.images.count();
         if keys >= CALL_KEYS_MAX
             || outbox.bytes >= CALL_BYTES_MAX

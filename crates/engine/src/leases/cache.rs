@@ -110,11 +110,12 @@ impl Cache {
     }
 
     pub(super) fn remove(&mut self, line: LineId, written_back: Sequence) {
-        let cached = self.lines.remove(line.0);
+        let cached = &self.lines[line.0];
         assert_eq!(cached.lease, Lease::None, "a lease is given up before it is forgotten");
         assert!(cached.journaled_at <= written_back, "rule 8: its record is up to date");
         assert!(cached.is_idle(), "rule 9: no attempt or job refers to it");
         self.index.remove(hash_of(&cached.key), Place::Line(line));
+        self.lines.remove(line.0);
     }
 
     /// Frees the line of a key that was given away, and keeps what is known of it in less room.

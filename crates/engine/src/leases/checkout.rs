@@ -6,6 +6,7 @@
 use leaseflow_protocol::time::FIRST_TIME;
 use leaseflow_protocol::{BeforeImage, Record, SnapshotEpoch, Space, Tenure, Version};
 
+use super::line::Line;
 use super::table::{Leases, Need, Stage};
 use crate::context::Context;
 use crate::ids::{JobId, LineId};
@@ -282,8 +283,9 @@ impl Leases {
         if is_done_with {
             return;
         }
-        let (image, journal) = (self.change(cx, line, |_| {}), &mut cx.commit.journal);
+        let (Line { key, record, .. }, journal) =
+            (self.change(cx, line, |_| {}), &mut cx.commit.journal);
         self.cache[line].journaled_at =
-            if is_rewrite { journal.push_rewrite(image) } else { journal.push(image) };
+            if is_rewrite { journal.push_rewrite(key, record) } else { journal.push(key, record) };
     }
 }

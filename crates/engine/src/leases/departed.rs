@@ -67,10 +67,6 @@ impl Log {
     }
 }
 
-fn decode(image: &[u8]) -> AfterImage {
-    postcard::from_bytes(image).expect("it was encoded here")
-}
-
 impl Departed {
     pub(super) fn new(groups: &Groups) -> Self {
         let logs = groups.all().map(|_| Log::default()).collect();
@@ -109,7 +105,8 @@ impl Departed {
         let place = ordinal.after(log.popped);
         let Departure { journaled_at, heat, .. } =
             *log.departures.get(place).filter(|it| it.unpacked.is_none())?;
-        let image = Some(decode(&log.image(place))).filter(|image| image.key == *key)?;
+        let image =
+            Some(AfterImage::decode(&log.image(place))).filter(|image| image.key == *key)?;
         let mut cached = Line::new(image.key, 0);
         (cached.record, cached.journaled_at, cached.heat) = (image.record, journaled_at, heat);
         let line = *log.departures[place].unpacked.insert(insert(cached));
@@ -154,7 +151,7 @@ impl Departed {
         for log in old.logs {
             for (place, departure) in log.departures.iter().enumerate() {
                 let image = log.image(place);
-                let moved = self.log_of(&decode(&image).key).push(*departure, &image);
+                let moved = self.log_of(&AfterImage::decode(&image).key).push(*departure, &image);
                 if departure.unpacked.is_none() {
                     index.replace(departure.hash, log.ordinal(place), moved);
                 }

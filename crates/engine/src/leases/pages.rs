@@ -66,9 +66,10 @@ impl<T> Pages<T> {
         u32::try_from(place).expect("memory runs out before places do")
     }
 
-    pub(super) fn remove(&mut self, place: u32) -> T {
+    pub(super) fn remove(&mut self, place: u32) {
+        assert!(self.get(place).is_some(), "an item is removed once");
         self.free.push(place);
-        self.at_mut(place).take().expect("an item is removed once")
+        *self.at_mut(place) = None;
     }
 }
 
@@ -98,7 +99,8 @@ mod tests {
         let mut pages = Pages::new();
         let mut places: Vec<u32> = (0..count).map(|item| pages.insert(item)).collect();
         for item in (0..count).step_by(7) {
-            assert_eq!(pages.remove(places[item]), item);
+            assert_eq!(pages[places[item]], item);
+            pages.remove(places[item]);
             assert_eq!(pages.get(places[item]), None);
         }
         for item in (0..count).step_by(7) {

@@ -5,14 +5,13 @@ use std::collections::{BinaryHeap, VecDeque};
 
 use leaseflow_protocol::store::Groups;
 use leaseflow_protocol::time::FIRST_TIME;
-use leaseflow_protocol::{AfterImage, Key, Record, Tenure, Version};
+use leaseflow_protocol::{Key, Record, Tenure, Version};
 use slotmap::SecondaryMap;
 use smallvec::SmallVec;
 
 use super::cache::Cache;
 use super::claims::Claims;
-
-use super::line::{Lease, Quantum};
+use super::line::{Lease, Line, Quantum};
 use super::outboxes::Outboxes;
 use super::seals::Seals;
 use crate::commit::Waiter;
@@ -27,7 +26,6 @@ pub(crate) struct Leases {
     pub(super) claims: Claims,
     pub(super) dirty: VecDeque<LineId>,
     pub(super) timers: BinaryHeap<Reverse<(u64, LineId)>>,
-
     pub(super) attempts: u64,
     /// How many jobs have become ready so far.
     pub(super) turns: u64,
@@ -149,13 +147,13 @@ impl Leases {
         }
     }
 
-    /// Changes a held key's record, and gives the after-image for the caller to journal.
+    /// Changes a held key's record, and gives its line for the caller to journal.
     pub(super) fn change(
         &mut self,
         cx: &Context,
         line: LineId,
         change: impl FnOnce(&mut Record),
-    ) -> AfterImage {
+    ) -> &Line {
         assert_eq!(self.cache[line].lease, Lease::Held, "only a held key is changed");
         let before = self.cache[line].record.stamp();
         self.cache.update(line, |record| {
@@ -169,7 +167,7 @@ impl Leases {
         });
         let cached = &self.cache[line];
         assert!(cached.record.stamp() >= before, "a key's stamp never falls");
-        AfterImage { key: cached.key.clone(), record: cached.record.clone() }
+        cached
     }
 
     pub(super) fn journal(
@@ -178,8 +176,8 @@ impl Leases {
         line: LineId,
         change: impl FnOnce(&mut Record),
     ) {
-        let image = self.change(cx, line, change);
-        self.cache[line].journaled_at = cx.commit.journal.push(image);
+        let Line { key, record, .. } = self.change(cx, line, change);
+        self.cache[line].journaled_at = cx.commit.journal.push(key, record);
     }
 
     /// Journals that a held key goes to `holder`, or to nobody.
