@@ -19,6 +19,7 @@ mod descriptors;
 mod files;
 mod folder;
 mod listener;
+mod read_ahead;
 #[cfg(test)]
 mod tests;
 mod transport;

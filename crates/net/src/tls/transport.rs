@@ -22,6 +22,7 @@ use tokio_util::either::Either;
 use crate::tls::Error;
 use crate::tls::descriptors::{Port, Probation, is_kept_for_peers, outside_reserve};
 use crate::tls::folder::{Folder, PeerCertificate};
+use crate::tls::read_ahead::ReadAhead;
 use crate::tls::trust::node_name;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -49,7 +50,7 @@ pub struct Stream {
 }
 
 struct Secured {
-    stream: TlsStream<TcpStream>,
+    stream: TlsStream<ReadAhead>,
     certificate: Option<PeerCertificate>,
 }
 
@@ -88,7 +89,7 @@ impl Transport {
     pub async fn connect(&self, stream: TcpStream) -> io::Result<Stream> {
         let Some(folder) = &self.folder else { return Ok(Stream::plain(stream)) };
         let connector = TlsConnector::from(folder.trust().for_dialing.clone());
-        let stream = timeout(HANDSHAKE_TIMEOUT, connector.connect(node_name(), stream)).await??;
+        let stream = timeout(HANDSHAKE_TIMEOUT, connector.connect(node_name(), ReadAhead::new(stream))).await??;
         Stream::secured(stream.into(), folder)
     }
 
@@ -99,7 +100,7 @@ impl Transport {
             Port::Peer => folder.trust().for_peers.clone(),
             Port::Http => folder.trust().for_clients.clone(),
         });
-        let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
+        let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(ReadAhead::new(stream))).await??;
         Stream::secured(stream.into(), folder)
     }
 }
@@ -115,7 +116,7 @@ impl Stream {
         Self { socket: Either::Left(stream), probation: None }
     }
 
-    fn secured(stream: TlsStream<TcpStream>, folder: &Arc<Folder>) -> io::Result<Self> {
+    fn secured(stream: TlsStream<ReadAhead>, folder: &Arc<Folder>) -> io::Result<Self> {
         let chain = stream.get_ref().1.peer_certificates();
         let certificate = chain.map(|chain| PeerCertificate::new(chain, folder));
         let mut secured = Secured { stream, certificate };
@@ -137,7 +138,7 @@ impl Stream {
     pub fn has_a_peers_descriptor(&self) -> bool {
         is_kept_for_peers(match &self.socket {
             Either::Left(plain) => plain,
-            Either::Right(secured) => secured.stream.get_ref().0,
+            Either::Right(secured) => &secured.stream.get_ref().0.socket,
         })
     }
 
@@ -145,14 +146,14 @@ impl Stream {
     pub fn move_here(&mut self) -> io::Result<()> {
         let socket = match &mut self.socket {
             Either::Left(plain) => plain,
-            Either::Right(secured) => secured.stream.get_mut().0,
+            Either::Right(secured) => &mut secured.stream.get_mut().0.socket,
         };
         *socket =
             TcpStream::from_std(outside_reserve(socket.as_fd().try_clone_to_owned()?)?.into())?;
         Ok(())
     }
 
-    fn io(&mut self) -> io::Result<Either<&mut TcpStream, &mut TlsStream<TcpStream>>> {
+    fn io(&mut self) -> io::Result<Either<&mut TcpStream, &mut TlsStream<ReadAhead>>> {
         Ok(match &mut self.socket {
             Either::Left(plain) => Either::Left(plain),
             Either::Right(secured) => Either::Right(secured.checked()?),
@@ -161,7 +162,7 @@ impl Stream {
 }
 
 impl Secured {
-    fn checked(&mut self) -> io::Result<&mut TlsStream<TcpStream>> {
+    fn checked(&mut self) -> io::Result<&mut TlsStream<ReadAhead>> {
         self.certificate.as_ref().map_or(Ok(()), PeerCertificate::check)?;
         Ok(&mut self.stream)
     }
