@@ -11,7 +11,7 @@ const SEED: u64 = 19;
 
 pub(super) fn close(value: &impl Serialize) -> Vec<u8> {
     let body = encode(value);
-    encode(&(checksum(&body), body))
+    [encode(&(checksum(&body), body.len())), body].concat()
 }
 
 pub(super) fn open<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {

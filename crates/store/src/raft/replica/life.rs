@@ -7,7 +7,8 @@ use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
-use futures::TryFutureExt;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use openraft::raft::VoteRequest;
 use tokio::time::sleep;
 
@@ -49,26 +50,31 @@ impl Replica {
             self.catch_up(raft).await?;
             self.balance_leaders(raft).await
         };
-        tokio::select! {
-            biased;
-            failure = self.propose(raft) => failure,
-            failure = self.peers.hold_second_rounds(raft), if has_peers => failure,
-            failure = self.lead(raft, led_before.unwrap_or_default()) => failure,
-            failure = living => failure,
-            failure = self.replace_impaired_leaders(raft) => failure,
-            failure = self.peers.survey_ahead(), if has_peers => failure,
-            failure = self.copy_longer_logs(raft) => failure,
-            failure = self.give_up_longer_logs(raft) => failure,
-            failure = self.publish_placement(raft) => failure,
-            failure = self.expose_fork(raft) => failure,
-            failure = self.call_the_roll(raft), if has_peers => failure,
-            failure = self.judge_witnesses(raft) => failure,
-            failure = self.raise_children() => failure,
-            failure = self.drop_copies(raft) => failure,
-            failure = self.track_sizes() => failure,
-            failure = self.bound_log(raft) => failure,
-            failure = self.log.save_commits_when_idle(), if has_peers => failure,
+        let mut tasks = vec![
+            self.propose(raft).boxed(),
+            self.lead(raft, led_before.unwrap_or_default()).boxed(),
+            living.boxed(),
+            self.replace_impaired_leaders(raft).boxed(),
+            self.copy_longer_logs(raft).boxed(),
+            self.give_up_longer_logs(raft).boxed(),
+            self.publish_placement(raft).boxed(),
+            self.expose_fork(raft).boxed(),
+            self.judge_witnesses(raft).boxed(),
+            self.raise_children().boxed(),
+            self.drop_copies(raft).boxed(),
+            self.track_sizes().boxed(),
+            self.bound_log(raft).boxed(),
+        ];
+        if has_peers {
+            tasks.extend([
+                self.peers.hold_second_rounds(raft).boxed(),
+                self.peers.survey_ahead().boxed(),
+                self.call_the_roll(raft).boxed(),
+                self.log.save_commits_when_idle().boxed(),
+            ]);
         }
+        // Unlike a select, this polls only the one that was woken, and every request wakes the first.
+        FuturesUnordered::from_iter(tasks).select_next_some().await
     }
 
     /// A replica that has moved away only reports. Its log may not show the move, and with others

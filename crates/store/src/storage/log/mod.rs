@@ -28,7 +28,7 @@ use super::log::fail_stop::FailStop;
 use super::log::guard::Guard;
 use crate::codec::{decode, encode_after};
 use crate::config::NodeConfig;
-use crate::consensus::Entry;
+use crate::consensus::{Entry, entry_bytes};
 use crate::raft::log::index::Index;
 use crate::shape::{Group, Tier};
 use crate::storage::{Header, LogWrite, Stop};
@@ -264,8 +264,9 @@ impl Logs {
 }
 
 fn to_stored(entry: &Entry) -> BytesValue {
-    let number = number(entry.log_id.index).to_le_bytes().to_vec();
-    BytesValue { value: encode_after(number, entry), ..BytesValue::default() }
+    let mut value = Vec::with_capacity(entry_bytes(entry));
+    value.extend(number(entry.log_id.index).to_le_bytes());
+    BytesValue { value: encode_after(value, entry), ..BytesValue::default() }
 }
 
 /// Raft counts entries from 0, and raft-engine from 1.
