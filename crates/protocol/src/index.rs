@@ -6,6 +6,9 @@
 
 use std::mem;
 
+use crate::Lines;
+
+const USUAL_RUN_BUCKETS: usize = 6;
 const BUCKETS_MIN: usize = 8;
 
 /// It holds no keys, so whoever looks one up must check each [candidate](Self::candidates).
@@ -50,6 +53,12 @@ impl Index {
     #[inline]
     pub fn start(&self, hash: u64) -> &impl Sized {
         &self.buckets[self.wrap(hash as usize)]
+    }
+
+    /// Notes the lines that a search for `hash` is likely to read.
+    #[inline]
+    pub fn locate(&self, hash: u64, lines: &mut Lines) {
+        lines.add(self.start(hash), USUAL_RUN_BUCKETS * size_of::<Bucket>());
     }
 
     /// The numbers whose keys may have this hash. There is seldom more than one.

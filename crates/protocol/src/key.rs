@@ -65,7 +65,7 @@ impl Key {
         let mut encoded = SmallVec::<[u8; USUAL_BYTES_MAX]>::new();
         encoded.push(space as u8);
         pieces.into_iter().for_each(|piece| encoded.extend_from_slice(piece.as_bytes()));
-        Self::hashed(Bytes::new(&encoded))
+        Self::hashed(&encoded)
     }
 
     /// A key that workflows can touch.
@@ -80,22 +80,26 @@ impl Key {
 
     /// The inverse of [`Key::encoded`], or `None` if these bytes are no key.
     pub fn decode(encoded: Value) -> Option<Self> {
-        Self::checked(Bytes::new(&encoded))
+        Self::from_encoded(&encoded)
+    }
+
+    /// The same, for bytes that lie elsewhere.
+    #[inline]
+    pub fn from_encoded(encoded: &[u8]) -> Option<Self> {
+        Self::is_encoding(encoded).then(|| Self::hashed(encoded))
     }
 
     /// Whether [`Key::decode`] would take these bytes.
     #[inline]
     pub fn is_encoding(encoded: &[u8]) -> bool {
         let [tag, name @ ..] = encoded else { return false };
-        Space::from_tag(*tag).is_some() && str::from_utf8(name).is_ok()
+        Space::from_tag(*tag).is_some() && (name.is_ascii() || str::from_utf8(name).is_ok())
     }
 
-    fn checked(encoded: Encoded) -> Option<Self> {
-        Self::is_encoding(&encoded).then(|| Self::hashed(encoded))
-    }
-
-    fn hashed(encoded: Encoded) -> Self {
-        Self { hash: xxh3_64(&encoded), encoded }
+    /// It hashes the original, since reading a copy that was just made stalls the processor.
+    #[inline]
+    fn hashed(encoded: &[u8]) -> Self {
+        Self { hash: xxh3_64(encoded), encoded: Bytes::new(encoded) }
     }
 
     /// The key as it is stored and sent. The order is by space, then by name.
@@ -169,7 +173,21 @@ impl Serialize for Key {
 
 impl<'de> Deserialize<'de> for Key {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Self::checked(Bytes::deserialize(deserializer)?)
-            .ok_or_else(|| de::Error::custom("not a key"))
+        struct Visitor;
+
+        impl de::Visitor<'_> for Visitor {
+            type Value = Key;
+
+            fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                formatter.write_str("bytes")
+            }
+
+            #[inline]
+            fn visit_bytes<E: de::Error>(self, bytes: &[u8]) -> Result<Key, E> {
+                Key::from_encoded(bytes).ok_or_else(|| E::custom("not a key"))
+            }
+        }
+
+        deserializer.deserialize_bytes(Visitor)
     }
 }

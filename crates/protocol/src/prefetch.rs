@@ -23,7 +23,7 @@ pub struct Lines(Vec<usize>);
 
 impl Default for Lines {
     fn default() -> Self {
-        Self(Vec::with_capacity(64))
+        Self(Vec::with_capacity(128))
     }
 }
 
@@ -31,8 +31,17 @@ impl Lines {
     /// Notes the lines of so many `bytes` from `start`.
     #[inline]
     pub fn add<T>(&mut self, start: *const T, bytes: usize) {
-        let first = start.addr() - start.addr() % LINE_BYTES;
-        self.0.extend((first..start.addr() + bytes).step_by(LINE_BYTES));
+        let (mut line, end) = (start.addr() - start.addr() % LINE_BYTES, start.addr() + bytes);
+        while line < end {
+            self.0.push(line);
+            line += LINE_BYTES;
+        }
+    }
+
+    /// Notes the lines of `value`, without reading it.
+    #[inline]
+    pub fn add_whole<T>(&mut self, value: &T) {
+        self.add(value, size_of::<T>());
     }
 
     /// Starts loading them all, and forgets them.

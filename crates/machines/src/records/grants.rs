@@ -265,15 +265,17 @@ impl Grants {
     /// Notes where the grants of `key` are indexed.
     #[inline]
     pub fn locate_index(&self, key: &Key, lines: &mut Lines) {
-        lines.add(self.by_key.start(key.stable_hash()), 1);
+        self.by_key.locate(key.stable_hash(), lines);
     }
 
     /// Notes where the grants of `key` are.
+    #[inline]
     pub fn locate_grants(&self, key: &Key, lines: &mut Lines) {
         self.places_of(key).for_each(|place| lines.add(&self.queue[place], SLOT_BYTES));
     }
 
     /// Drops the grants that an applied after-image covers. [`Self::watch`] calls it.
+    #[inline]
     pub fn handle_merged(&mut self, key: &Key, token: FencingToken, may_create: bool) {
         while let Some(number) = self.covered_by(key, token) {
             assert!(may_create, "the floor has passed a grant");
@@ -376,6 +378,7 @@ impl Grants {
     }
 
     /// Where in the queue the grants of `key` may be.
+    #[inline]
     fn places_of(&self, key: &Key) -> impl Iterator<Item = usize> {
         let numbers = self.by_key.candidates(key.stable_hash());
         numbers.map(|number| number.wrapping_sub(self.oldest as u32) as usize)

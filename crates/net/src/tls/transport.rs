@@ -89,7 +89,9 @@ impl Transport {
     pub async fn connect(&self, stream: TcpStream) -> io::Result<Stream> {
         let Some(folder) = &self.folder else { return Ok(Stream::plain(stream)) };
         let connector = TlsConnector::from(folder.trust().for_dialing.clone());
-        let stream = timeout(HANDSHAKE_TIMEOUT, connector.connect(node_name(), ReadAhead::new(stream))).await??;
+        let stream =
+            timeout(HANDSHAKE_TIMEOUT, connector.connect(node_name(), ReadAhead::new(stream)))
+                .await??;
         Stream::secured(stream.into(), folder)
     }
 

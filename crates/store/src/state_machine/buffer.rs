@@ -47,6 +47,12 @@ impl Buffer {
         self.fresh.row_over(key, self.frozen.row_over(key, stored))
     }
 
+    #[inline]
+    pub(super) fn locate_bucket(&self, key: &Key, lines: &mut Lines) {
+        self.fresh.locate_bucket(key, lines);
+    }
+
+    #[inline]
     pub(super) fn locate_end(&self, key: &Key, lines: &mut Lines) {
         self.fresh.locate_end(key, lines);
     }

@@ -15,6 +15,7 @@ use leaseflow_protocol::{Lines, Record, Value};
 
 use super::StateMachine;
 use super::applier::{Applier, Leader};
+use super::prefetch::{Access, Level};
 use super::state::Shard;
 use crate::codec::decode;
 use crate::command::{ClaimOutcome, Command, SplitStep};
@@ -145,6 +146,11 @@ impl Applier {
         stored: &[Option<Vec<u8>>],
         now_ms: u64,
     ) -> io::Result<Result<ClaimOutcome, Vec<usize>>> {
+        let (mut lines, mut next) = (Lines::default(), Some(Level::Slots));
+        while let Some(level) = next {
+            next = self.locate(claim.keys.iter(), (Access::Claim, level), &mut lines);
+            lines.prefetch();
+        }
         let (key_range, root) = (&self.state.key_range, self.shape.root_of(self.group));
         if !claim.keys.iter().all(|key| self.shape.group_of_key(key) == root) {
             return Ok(Ok(ClaimOutcome::Misrouted));
@@ -161,14 +167,6 @@ impl Applier {
         if granting.as_ref().is_some_and(|it| spots().any(|spot| spot < it.places.start.spot())) {
             return Ok(Ok(ClaimOutcome::NotNow));
         }
-        let mut lines = Lines::default();
-        for key in &claim.keys {
-            self.cache.locate_index(key, &mut lines);
-            grants.locate_index(key, &mut lines);
-        }
-        lines.prefetch();
-        claim.keys.iter().for_each(|key| self.cache.locate_row(key, &mut lines));
-        lines.prefetch();
         let (mut rows, mut missed) = (Vec::with_capacity(claim.keys.len()), Vec::new());
         for (place, key) in claim.keys.iter().enumerate() {
             if let Some(row) = self.cache.peek(key) {

@@ -12,6 +12,8 @@ mod cache;
 mod history;
 mod leader;
 mod lock;
+mod prefetch;
+mod raw_image;
 mod records;
 mod saved;
 mod screening;

@@ -11,33 +11,24 @@ use std::ops::Range;
 
 use leaseflow_protocol::expiry::deadline_of;
 use leaseflow_protocol::store::{RecordRequest, Reply, Request};
-use leaseflow_protocol::{Extras, FencingToken, Key, Lines, Stamp, Tenure, Version};
+use leaseflow_protocol::{FencingToken, Key, Lines, Version};
 use postcard::take_from_bytes;
-use serde::Deserialize;
 
 use super::StateMachine;
 use super::applier::Applier;
+use super::prefetch::{Access, Level};
+use super::raw_image::RawImage;
 use super::state::{Shard, State};
-use crate::codec::{encode, encode_after};
+use crate::codec::encode;
 use crate::command::{Answer, Command, Outcome};
 use crate::control::splits::key_range::spot_of;
 use crate::shape::{Group, Shape};
 
 /// The most that a claim waits to see applied.
 const SLICE_IMAGES: usize = 48;
-
-/// A [`Record`](leaseflow_protocol::Record) that leaves its value where it is.
-#[derive(Deserialize)]
-struct BorrowedRecord<'a> {
-    value: Option<&'a [u8]>,
-    _holder: Option<Tenure>,
-    token: FencingToken,
-    version: Version,
-    _extras: Extras,
-}
+const USUAL_SLICE_BYTES: usize = 8 << 10;
 
 /// Some after-images, as operands.
-#[derive(Default)]
 struct Slice {
     images: Vec<Image>,
     bytes: Vec<u8>,
@@ -65,7 +56,7 @@ pub(super) fn prefix(shape: Shape, group: Group) -> Option<Vec<u8>> {
 /// Whether [`StateMachine::apply_write_back`] would take all of it. It copies nothing.
 pub(super) fn is_well_formed(encoded: &[u8]) -> bool {
     let skip_image = |rest, _| {
-        let ((key, _), rest) = take_from_bytes::<(&[u8], BorrowedRecord<'_>)>(rest).ok()?;
+        let (RawImage { key, .. }, rest) = RawImage::take(rest)?;
         Key::is_encoding(key).then_some(rest)
     };
     take_from_bytes::<usize>(encoded)
@@ -81,7 +72,9 @@ impl StateMachine {
     /// Takes what follows the [`prefix`]. `None` if it is malformed.
     pub(super) fn apply_write_back(&self, encoded: &[u8]) -> Option<Answer> {
         let (count, mut rest) = take_from_bytes::<usize>(encoded).ok()?;
-        let (mut slice, mut lines) = (Slice::default(), Lines::default());
+        let images = Vec::with_capacity(count.min(SLICE_IMAGES));
+        let bytes = Vec::with_capacity(rest.len().min(USUAL_SLICE_BYTES));
+        let (mut slice, mut lines) = (Slice { images, bytes }, Lines::default());
         for remaining in (0..count).rev() {
             rest = slice.push(rest)?;
             if remaining == 0 || slice.images.len() == SLICE_IMAGES {
@@ -98,23 +91,9 @@ impl StateMachine {
 
     /// Waiting for memory is most of the work, so the lock is held only to learn what to wait for.
     fn prefetch(&self, images: &[Image], lines: &mut Lines) {
-        let keys = || images.iter().map(|image| &image.key);
-        let applier = self.applier.lock();
-        for key in keys() {
-            applier.cache.locate_index(key, lines);
-            applier.cache.buffer.locate_end(key, lines);
-            applier.leader.iter().for_each(|leader| leader.grants.locate_index(key, lines));
-        }
-        let is_leader = applier.leader.is_some();
-        drop(applier);
-        lines.prefetch();
-        if is_leader {
-            let applier = self.applier.lock();
-            for key in keys() {
-                applier.cache.locate_row(key, lines);
-                applier.leader.iter().for_each(|leader| leader.grants.locate_grants(key, lines));
-            }
-            drop(applier);
+        let (keys, mut next) = (images.iter().map(|image| &image.key), Some(Level::Slots));
+        while let Some(level) = next {
+            next = self.applier.lock().locate(keys.clone(), (Access::WriteBack, level), lines);
             lines.prefetch();
         }
     }
@@ -123,12 +102,12 @@ impl StateMachine {
 impl Slice {
     /// Takes the first after-image in `encoded`, and returns the rest.
     fn push<'a>(&mut self, encoded: &'a [u8]) -> Option<&'a [u8]> {
-        let (key, after_key) = take_from_bytes::<Key>(encoded).ok()?;
-        let (BorrowedRecord { value, token, version, .. }, rest) =
-            take_from_bytes(after_key).ok()?;
-        let start = self.bytes.len();
-        self.bytes = encode_after(std::mem::take(&mut self.bytes), &(false, Stamp(token, version)));
-        self.bytes.extend_from_slice(&after_key[..after_key.len() - rest.len()]);
+        let (RawImage { key, record, value, stamp, token, version }, rest) =
+            RawImage::take(encoded)?;
+        let (key, start) = (Key::from_encoded(key)?, self.bytes.len());
+        self.bytes.push(false.into());
+        self.bytes.extend_from_slice(stamp);
+        self.bytes.extend_from_slice(record);
         let operand = start..self.bytes.len();
         let expires = deadline_of(key.space(), value).is_some();
         self.images.push(Image {

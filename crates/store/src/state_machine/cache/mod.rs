@@ -109,14 +109,27 @@ impl Cache {
         }
     }
 
+    /// Notes what [`Self::locate_index`] will read.
+    #[inline]
+    pub(super) fn locate_slot(&self, key: &Key, lines: &mut Lines) {
+        self.slots.get(key.slot()).inspect(|slot| lines.add_whole(*slot));
+    }
+
     /// Notes the lines at which a lookup of `key` begins.
     pub(super) fn locate_index(&self, key: &Key, lines: &mut Lines) {
         let Some(slot) = self.slots.get(key.slot()) else { return };
         slot.filter.iter().for_each(|filter| lines.add(filter.word_of(key.stable_hash()), 1));
-        slot.generations(key).for_each(|rows| lines.add(rows.index.start(key.stable_hash()), 1));
+        slot.generations(key).for_each(|rows| rows.index.locate(key.stable_hash(), lines));
     }
 
-    /// Notes the lines that those lead to.
+    /// Notes what [`Self::locate_row`] will read.
+    #[inline]
+    pub(super) fn locate_chunk(&self, key: &Key, lines: &mut Lines) {
+        let Some(slot) = self.slots.get(key.slot()) else { return };
+        slot.generations(key).for_each(|rows| rows.locate_chunk(key, lines));
+    }
+
+    /// Notes where the row of `key` is cached.
     pub(super) fn locate_row(&self, key: &Key, lines: &mut Lines) {
         let Some(slot) = self.slots.get(key.slot()) else { return };
         slot.generations(key).for_each(|rows| rows.locate(key, lines));

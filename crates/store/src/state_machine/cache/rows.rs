@@ -23,8 +23,20 @@ impl Rows {
         self.index.candidates(key.stable_hash()).find(|it| self.arena.get(*it).0 == key.encoded())
     }
 
+    #[inline]
+    pub(super) fn locate_chunk(&self, key: &Key, lines: &mut Lines) {
+        self.index
+            .candidates(key.stable_hash())
+            .take(1)
+            .for_each(|it| self.arena.locate_chunk(it, lines));
+    }
+
+    #[inline]
     pub(super) fn locate(&self, key: &Key, lines: &mut Lines) {
-        self.index.candidates(key.stable_hash()).for_each(|it| self.arena.locate(it, lines));
+        self.index
+            .candidates(key.stable_hash())
+            .take(1)
+            .for_each(|it| self.arena.locate(it, lines));
     }
 
     pub(super) fn get(&self, key: &Key) -> Option<&[u8]> {

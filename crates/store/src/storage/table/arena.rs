@@ -53,11 +53,13 @@ impl Arena {
         u32::from(chunk) << 16 | u32::from(offset)
     }
 
+    #[inline]
     fn bytes_from(&self, address: Address) -> &[u8] {
         let chunk = self.full.get(address as usize >> 16).map_or(&*self.last, |chunk| chunk);
         &chunk[address as u16 as usize..]
     }
 
+    #[inline]
     pub(crate) fn get(&self, address: Address) -> (&[u8], &[u8]) {
         let (header, rest) =
             self.bytes_from(address).split_first_chunk().expect("every row has a header");
@@ -79,11 +81,19 @@ impl Arena {
         fits
     }
 
+    /// Notes what [`Self::locate`] will read.
+    #[inline]
+    pub(crate) fn locate_chunk(&self, address: Address, lines: &mut Lines) {
+        self.full.get(address as usize >> 16).inspect(|chunk| lines.add_whole(*chunk));
+    }
+
+    #[inline]
     pub(crate) fn locate(&self, address: Address, lines: &mut Lines) {
         lines.add(self.bytes_from(address).as_ptr(), USUAL_ROW_BYTES);
     }
 
     /// Notes where the next rows will go.
+    #[inline]
     pub(crate) fn locate_end(&self, lines: &mut Lines) {
         lines.add(self.last.as_ptr_range().end, 2 * USUAL_ROW_BYTES);
     }

@@ -14,9 +14,8 @@
 
 use std::borrow::Cow;
 
-use foldhash::HashMap;
 use itertools::Itertools;
-use leaseflow_protocol::{Key, Lines, Record, Stamp};
+use leaseflow_protocol::{Key, Lines, Record, SLOT_COUNT, Space, Stamp};
 
 use super::arena::{Address, Arena};
 use super::rows::{Stem, stem_of};
@@ -25,6 +24,10 @@ use super::rows::{Stem, stem_of};
 const OVERHEAD_BYTES: usize = 12;
 /// Set in the tag of a change that creates its row.
 const CREATES: u32 = 1;
+/// The place of a bucket that does not exist.
+const NOWHERE: u16 = u16::MAX;
+/// Keys are sorted by so many bytes at a time, which leaves room in a `u128` for a change's number.
+const DIGIT_BYTES: usize = 12;
 
 /// What is to become of one row.
 #[derive(Clone, Debug, PartialEq)]
@@ -84,7 +87,9 @@ fn is_newer(operand: &[u8], stored: &[u8]) -> bool {
 /// reaches, and each is sorted within the processor's cache.
 #[derive(Clone, Default)]
 pub(crate) struct Changes {
-    buckets: HashMap<Stem, Bucket>,
+    buckets: Vec<Bucket>,
+    /// Where each is, by slot and then by space. A hash map's could not be prefetched.
+    places: Vec<[u16; Space::ALL.len()]>,
     len: usize,
     size_bytes: usize,
 }
@@ -92,9 +97,17 @@ pub(crate) struct Changes {
 /// Changes in the order that they were made.
 #[derive(Clone, Default)]
 struct Bucket {
+    stem: Stem,
     operands: Arena,
     /// Where each is, and a tag of some bits of its key's hash and [`CREATES`].
     list: Vec<(Address, u32)>,
+}
+
+/// Where [`Changes::places`] has the bucket of `stem`.
+#[inline]
+fn slot_and_space([tag, high, low]: Stem) -> (usize, usize) {
+    let space = Space::ALL.iter().position(|space| *space as u8 == tag);
+    (u16::from_be_bytes([high, low]).into(), space.expect("a stem begins with a space"))
 }
 
 fn tag_of(key: &Key) -> u32 {
@@ -123,7 +136,16 @@ impl Changes {
     /// rather than merged, which costs the table less at every later read and merge.
     pub(crate) fn add(&mut self, key: &Key, operand: &[u8], is_new: bool) {
         let stem = stem_of(key);
-        let Bucket { operands, list } = self.buckets.entry(stem).or_default();
+        let (slot, space) = slot_and_space(stem);
+        if self.places.is_empty() {
+            self.places = vec![[NOWHERE; _]; SLOT_COUNT];
+        }
+        let place = &mut self.places[slot][space];
+        if *place == NOWHERE {
+            *place = self.buckets.len() as u16;
+            self.buckets.push(Bucket { stem, ..Bucket::default() });
+        }
+        let Bucket { operands, list, .. } = &mut self.buckets[usize::from(*place)];
         let before_bytes = operands.size_bytes();
         let tag = tag_of(key) | u32::from(is_new && may_create(operand));
         list.push((operands.push([&stem, &key.encoded()[1..]], operand), tag));
@@ -131,9 +153,22 @@ impl Changes {
         self.len += 1;
     }
 
+    #[inline]
+    fn bucket(&self, stem: Stem) -> Option<&Bucket> {
+        let (slot, space) = slot_and_space(stem);
+        self.buckets.get(usize::from(self.places.get(slot)?[space]))
+    }
+
+    /// Notes what [`Self::locate_end`] will read.
+    #[inline]
+    pub(crate) fn locate_bucket(&self, key: &Key, lines: &mut Lines) {
+        self.bucket(stem_of(key)).inspect(|bucket| lines.add_whole(*bucket));
+    }
+
     /// Notes where a change to `key` would go.
+    #[inline]
     pub(crate) fn locate_end(&self, key: &Key, lines: &mut Lines) {
-        if let Some(Bucket { operands, list }) = self.buckets.get(&stem_of(key)) {
+        if let Some(Bucket { operands, list, .. }) = self.bucket(stem_of(key)) {
             lines.add(list.as_ptr_range().end, 1);
             operands.locate_end(lines);
         }
@@ -141,7 +176,7 @@ impl Changes {
 
     /// The row of `key` once its changes have been made to `stored`.
     pub(crate) fn row_over<'a>(&'a self, key: &Key, stored: &'a [u8]) -> &'a [u8] {
-        let Some(bucket) = self.buckets.get(&stem_of(key)) else { return stored };
+        let Some(bucket) = self.bucket(stem_of(key)) else { return stored };
         let alike = bucket.list.iter().filter(|(_, tag)| tag & !CREATES == tag_of(key));
         let operands = alike.map(|(address, _)| bucket.operands.get(*address));
         let own = operands.filter(|it| it.0[size_of::<Stem>()..] == key.encoded()[1..]);
@@ -150,16 +185,16 @@ impl Changes {
 
     /// The operands to keys with `stem`, in the order that they were made.
     pub(crate) fn of_stem(&self, stem: Stem) -> impl Iterator<Item = (&[u8], &[u8])> {
-        let bucket = self.buckets.get(&stem).into_iter();
+        let bucket = self.bucket(stem).into_iter();
         bucket.flat_map(|bucket| bucket.list.iter().map(|it| bucket.operands.get(it.0)))
     }
 
     /// One for each key from `first` on, in the order of the keys.
     pub(crate) fn sorted_from(&self, first: Vec<u8>) -> impl Iterator<Item = (&[u8], Change<'_>)> {
         let first_stem: Stem = first_bytes(&first);
-        let buckets = self.buckets.iter().filter(|(stem, _)| **stem >= first_stem);
-        let buckets = buckets.sorted_unstable_by_key(|(stem, _)| **stem);
-        buckets.flat_map(move |(_, bucket)| bucket.sorted_from(&first))
+        let buckets = self.buckets.iter().filter(|bucket| bucket.stem >= first_stem);
+        let buckets = buckets.sorted_unstable_by_key(|bucket| bucket.stem);
+        buckets.flat_map(move |bucket| bucket.sorted_from(&first))
     }
 
     /// The same for the keys before `end`, last first.
@@ -168,9 +203,9 @@ impl Changes {
         end: Vec<u8>,
     ) -> impl Iterator<Item = (&[u8], Change<'_>)> {
         let last_stem: Stem = first_bytes(&end);
-        let buckets = self.buckets.iter().filter(|(stem, _)| **stem <= last_stem);
-        let buckets = buckets.sorted_unstable_by_key(|(stem, _)| **stem).rev();
-        let rows = buckets.flat_map(|(_, bucket)| bucket.sorted_from(&[]).into_iter().rev());
+        let buckets = self.buckets.iter().filter(|bucket| bucket.stem <= last_stem);
+        let buckets = buckets.sorted_unstable_by_key(|bucket| bucket.stem).rev();
+        let rows = buckets.flat_map(|bucket| bucket.sorted_from(&[]).into_iter().rev());
         rows.skip_while(move |(key, _)| **key >= *end)
     }
 }
@@ -180,41 +215,67 @@ impl Bucket {
         let mut lines = Lines::default();
         self.list.iter().for_each(|(address, _)| self.operands.locate(*address, &mut lines));
         lines.prefetch();
-        let get = |number: u32| self.operands.get(self.list[number as usize].0);
+        let changes = Vec::from_iter(self.list.iter().map(|it| self.operands.get(it.0)));
+        let get = |number: u32| changes[number as usize];
         let wanted =
             (0..self.list.len() as u32).filter(|it| first.is_empty() || get(*it).0 >= first);
-        let mut order = Vec::from_iter(wanted.map(|number| (0, number)));
+        let mut order = Vec::with_capacity(changes.len());
+        order.extend(wanted.map(|number| Sortable::new(&[], number)));
         sort(&mut order, |number| get(number).0);
-        let keys = order.chunk_by(|one, next| one.0 == next.0 && get(one.1).0 == get(next.1).0);
+        let keys = order.chunk_by(|one, next| {
+            one.ties_with(next) && get(one.number()).0 == get(next.number()).0
+        });
         let combined = keys.map(|same| {
-            let (key, creates) = (get(same[0].1).0, self.list[same[0].1 as usize].1 & CREATES != 0);
-            match combine(same.iter().map(|it| get(it.1).1)).expect("no operand is empty") {
+            let earliest = same[0].number();
+            let (key, creates) = (get(earliest).0, self.list[earliest as usize].1 & CREATES != 0);
+            match combine(same.iter().map(|it| get(it.number()).1)).expect("no operand is empty") {
                 Cow::Borrowed(row) if creates => (key, Change::Put(row)),
                 operand => (key, Change::Merge(operand)),
             }
         });
-        combined.collect()
+        let mut sorted = Vec::with_capacity(order.len());
+        sorted.extend(combined);
+        sorted
     }
 }
 
-/// A radix sort of numbers by their keys, eight bytes at a time: words are much quicker to compare
-/// than keys. Those with the same key stay in their order.
-fn sort<'a>(numbers: &mut [(u64, u32)], key_of: impl Fn(u32) -> &'a [u8]) {
-    let mut tied = vec![(numbers, size_of::<Stem>())];
-    while let Some((numbers, depth)) = tied.pop() {
+/// Some bytes of a change's key, and then its number. Words are much quicker to compare than keys.
+#[derive(Clone, Copy)]
+struct Sortable(u128);
+
+impl Sortable {
+    fn new(digits: &[u8], number: u32) -> Self {
+        Self(
+            u128::from_be_bytes(first_bytes(digits)) >> u32::BITS << u32::BITS | u128::from(number),
+        )
+    }
+
+    fn number(self) -> u32 {
+        self.0 as u32
+    }
+
+    fn ties_with(&self, other: &Self) -> bool {
+        self.0 >> u32::BITS == other.0 >> u32::BITS
+    }
+}
+
+/// A radix sort of changes by their keys. Those with the same key stay in their order.
+fn sort<'a>(changes: &mut [Sortable], key_of: impl Fn(u32) -> &'a [u8]) {
+    let mut tied = vec![(changes, size_of::<Stem>())];
+    while let Some((changes, depth)) = tied.pop() {
         let mut has_digits = false;
-        for (digit, number) in &mut *numbers {
-            let rest = key_of(*number).get(depth..).unwrap_or_default();
-            *digit = u64::from_be_bytes(first_bytes(rest));
+        for change in &mut *changes {
+            let rest = key_of(change.number()).get(depth..).unwrap_or_default();
+            *change = Sortable::new(rest, change.number());
             has_digits |= !rest.is_empty();
         }
         if has_digits {
-            numbers.sort_unstable_by_key(|(digit, _)| *digit);
-            let ties = numbers.chunk_by_mut(|one, other| one.0 == other.0);
-            tied.extend(ties.filter(|tie| tie.len() > 1).map(|tie| (tie, depth + 8)));
+            changes.sort_unstable_by_key(|change| change.0);
+            let ties = changes.chunk_by_mut(Sortable::ties_with);
+            tied.extend(ties.filter(|tie| tie.len() > 1).map(|tie| (tie, depth + DIGIT_BYTES)));
         } else {
             // They differ at most in how many zeros they end with.
-            numbers.sort_unstable_by_key(|(_, number)| (key_of(*number).len(), *number));
+            changes.sort_unstable_by_key(|it| (key_of(it.number()).len(), it.number()));
         }
     }
 }
