@@ -244,6 +244,8 @@ async fn a_row_that_was_read_before_a_checkpoint_is_read_again() {
     let machine = replicas.machines[0].clone();
     assert!(machine.begin_leading(epoch_of(LEADERSHIP), GrantLimits::default()));
     let claim = Claim { tenure: Tenure(2), keys: keys.clone(), known: Vec::new() };
+    // While reads are quick they are made in place, and no checkpoint can come between.
+    machine.read_ns.store(u32::MAX.into(), std::sync::atomic::Ordering::Relaxed);
     let claiming = loop {
         // Until it has to wait for the thread that reads the row, as it nearly always does.
         let mut claiming = Box::pin(machine.claim(&claim, 0));
