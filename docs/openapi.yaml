@@ -320,6 +320,10 @@ paths:
       summary: Every user key, with its value at one consistent snapshot
       parameters:
         - { name: prefix, in: query, schema: { type: string, default: "" } }
+        - name: cursor
+          in: query
+          description: Whether to say, in the header Leaseflow-Cursor, where the change feed continues it.
+          schema: { type: boolean, default: false }
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200":
@@ -350,18 +354,100 @@ paths:
   /v1/backup:
     get:
       operationId: backup
-      x-scope: admin
+      x-scope: backup
       summary: Every key and id, and the deployment, at one consistent snapshot
       parameters:
-        - name: allow_partial
-          in: query
-          description: Without this, it is refused while a restore is unfinished.
-          schema: { type: boolean, default: false }
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200":
           description: What `leaseflow restore` reads. A failure breaks the stream off.
           content: { application/octet-stream: { schema: {} } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/restore:
+    post:
+      operationId: restoreStep
+      x-scope: admin
+      summary: Take one step of a restore. It is for `leaseflow restore`, and may change.
+      requestBody:
+        required: true
+        content: { application/json: { schema: {} } }
+      responses:
+        "200":
+          description: How the restore stands.
+          content: { application/json: { schema: { type: object } } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/restore/batches:
+    post:
+      operationId: restoreBatch
+      x-scope: admin
+      summary: Load one batch of a restore. It is for `leaseflow restore`, and may change.
+      requestBody:
+        required: true
+        content: { application/octet-stream: { schema: {} } }
+      responses:
+        "200":
+          description: It is loaded.
+          content: { application/json: { schema: { type: "null" } } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/archive:
+    parameters:
+      - $ref: "#/components/parameters/Timeout"
+    get:
+      operationId: archive
+      x-scope: monitor
+      summary: What the archive can restore, its lag and its gaps
+      responses:
+        "200":
+          description: How it stands.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Archive" } } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+    put:
+      operationId: startArchive
+      x-scope: admin
+      summary: Turn the archive on, or change how long it keeps things
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [url, keepMs]
+              properties:
+                url: { type: string, description: "`file:///a/shared/folder` or `s3://bucket/prefix`." }
+                keepMs: { type: integer, minimum: 1000 }
+      responses:
+        "200":
+          description: It is on. It can be restored once it has `latestMs`.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Archive" } } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+    delete:
+      operationId: stopArchive
+      x-scope: admin
+      summary: Turn the archive off
+      responses:
+        "200":
+          description: It is off.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Archive" } } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/changes:
+    get:
+      operationId: changes
+      x-scope: read
+      summary: Every committed transaction's changes, in order
+      parameters:
+        - { name: after, in: query, description: A cursor., schema: { type: string } }
+        - { name: prefix, in: query, schema: { type: string, default: "" } }
+        - { name: share, in: query, description: One part of the keys., schema: { type: string, pattern: "^[0-9]+/[0-9]+$" } }
+        - { name: follow, in: query, schema: { type: boolean, default: false } }
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The schema is that of each line. A failure breaks the stream off.
+          content: { application/jsonl: { schema: { $ref: "#/components/schemas/FeedLine" } } }
         default: { $ref: "#/components/responses/NoOutcome" }
 
   /v1/id-window:
@@ -832,6 +918,7 @@ components:
             - id_reused
             - invalid_arguments
             - upgrade_pending
+            - cursor_expired
             - method_not_allowed
             - not_found
             - overloaded
@@ -868,7 +955,7 @@ components:
         scopes:
           type: array
           minItems: 1
-          items: { type: string, pattern: "^(monitor|read|run|run:.+|consume|consume:.+|deploy|admin)$" }
+          items: { type: string, pattern: "^(monitor|read|run|run:.+|consume|consume:.+|deploy|backup|admin)$" }
     SortKey:
       type: array
       minItems: 1
@@ -960,6 +1047,59 @@ components:
         tokens_revision: { type: integer }
         version: { type: integer, description: The cluster's version. }
         version_floor: { type: integer, description: A worker that lacks this version cannot join. }
+        archive: { type: object, description: "Where workers upload their commits, while the archive is on." }
+        unarchived: { type: array, items: { type: integer } }
+        load: { type: object, description: "The restore into this cluster, if there has been one." }
+    Archive:
+      type: object
+      description: Times are in Unix milliseconds, by the store's clock.
+      required: [url, keepMs, earliestMs, latestMs, lagMs, scannedKeys, gaps, waitingFor]
+      properties:
+        url: { type: [string, "null"], description: Null while it is off. }
+        keepMs: { type: [integer, "null"] }
+        earliestMs: { type: [integer, "null"], description: The first cut that can be restored. }
+        latestMs: { type: [integer, "null"], description: The last. }
+        lagMs: { type: [integer, "null"] }
+        scannedKeys: { type: [integer, "null"], description: How far the next base has got. }
+        gaps:
+          type: array
+          items:
+            type: object
+            required: [fromMs, toMs, reason]
+            properties:
+              fromMs: { type: integer }
+              toMs: { type: [integer, "null"] }
+              reason: { type: string }
+        waitingFor: { type: array, items: { type: string } }
+    FeedLine:
+      type: object
+      description: A transaction, a cut or a gap.
+      required: [cursor]
+      properties:
+        cursor: { type: string }
+        workflow: { type: string }
+        id: { type: string }
+        deployment: { type: integer }
+        changes:
+          type: array
+          items:
+            type: object
+            required: [key]
+            properties:
+              key: { type: string }
+              sortKey: { type: array }
+              value: {}
+              expiresAtMs: { type: integer }
+              deleted: { const: true }
+              add: { type: integer }
+        resolved: { type: string }
+        gap:
+          type: object
+          required: [from, to, reason]
+          properties:
+            from: { type: string }
+            to: { type: string }
+            reason: { type: string }
     Program:
       type: [object, "null"]
       description: What a node runs, and the cluster versions that it speaks. Null if it did not answer.

@@ -19,6 +19,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Counters](counters.md): one key that outruns one thread
 - [Learned routes](learned-routes.md): skipping the hop
 - [A consistent cut](consistent-cut.md), without stopping commits
+- [The archive](archive.md): any second, with no pause
 - [Forgetting ids](id-window.md), with no trust in clocks
 - [Keys that expire](expiry.md), by two clocks
 - [Confirming batches](confirmed-batches.md): a killed import undoes nothing, with no clock

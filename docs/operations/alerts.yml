@@ -82,6 +82,20 @@ groups:
           summary: "The journal of {{ $labels.instance }} stays long, so recovering it would be slow."
           action: The store's record groups cannot keep up. Check their disks and CPU.
 
+      - alert: LeaseflowArchiveIsBehind
+        expr: leaseflow_archive_lag_seconds > 30
+        labels: { severity: page }
+        annotations:
+          summary: The latest commits cannot be restored, and the archive may soon have a gap.
+          action: Run `leaseflow archive status`, and read the logs of the workers that it waits for.
+
+      - alert: LeaseflowArchiveHasAGap
+        expr: time() - leaseflow_archive_last_gap_timestamp_seconds < 3600
+        labels: { severity: ticket }
+        annotations:
+          summary: Some commits of the last hour may be missing from the archive and the feed.
+          action: See `leaseflow archive status` for why. Readers of the feed must begin again with an export.
+
   - name: leaseflow-store
     rules:
       - alert: LeaseflowStoreGroupHasNoLeader

@@ -133,6 +133,18 @@ test("answers fit their descriptions", async () => {
   await expect(200, "POST /v1/deployments/1/rollback");
   await expect(400, "POST /v1/deployments/99/rollback");
   await expect(200, "GET /v1/backup");
+  await expect(200, "POST /v1/restore", { body: '"abandon"' });
+  await expect(400, "POST /v1/restore/batches", { body: "not a batch" });
+  await expect(400, "GET /v1/changes");
+  const archive = { url: `file://${cluster.dir}/archive`, keepMs: 60_000 };
+  await expect(200, "PUT /v1/archive", { body: JSON.stringify(archive) });
+  await expect(200, "GET /v1/export?cursor=true");
+  await expect(200, run, { body: '{"keys": ["a"]}' });
+  await expect(200, "GET /v1/changes");
+  await expect(410, "GET /v1/changes?after=1-20000000000-0-0");
+  await expect(200, "GET /v1/archive");
+  await expect(200, "GET /v1/status");
+  await expect(200, "DELETE /v1/archive");
   await expect(200, "GET /v1/upgrade");
   await expect(200, "POST /v1/upgrade/finalize");
   await expect(200, "PUT /v1/id-window", { body: '{"length_ms": null, "horizon_ms": 0}' });

@@ -29,8 +29,8 @@ use clap::{CommandFactory, FromArgMatches, Parser};
 use leaseflow_protocol::version::{Program, Versions};
 use tokio::runtime::{self, Runtime};
 
-use crate::admin::{deploy, failures, id_window, status, stores, tokens, upgrade};
-use crate::data::{backup, dead_letters, each, import, read, restore, run};
+use crate::admin::{archive, deploy, failures, id_window, status, stores, tokens, upgrade};
+use crate::data::{backup, changes, dead_letters, each, import, read, restore, run};
 use crate::nodes::{certs, cluster, store, worker};
 
 /// Short TypeScript workflows over shared keys, each one strictly serializable transaction.
@@ -76,6 +76,11 @@ enum Command {
     Backup(backup::Args),
     /// Load a backup into an empty cluster of any size.
     Restore(restore::Args),
+    /// Back up continuously, to a folder or to S3.
+    #[command(subcommand)]
+    Archive(archive::Command),
+    /// Print every committed transaction's changes, from the archive.
+    Changes(changes::Args),
     /// Show or set how long ids are kept.
     IdWindow(id_window::Args),
     /// Add, remove and replace store nodes while the cluster serves.
@@ -206,6 +211,8 @@ fn run(command: Command) -> Result<ExitCode> {
             Command::Export(args) => read::export(args).await?,
             Command::Backup(args) => backup::run(args).await?,
             Command::Restore(args) => restore::run(args).await?,
+            Command::Archive(command) => archive::run(command).await?,
+            Command::Changes(args) => changes::run(args).await?,
             Command::IdWindow(args) => id_window::run(args).await?,
             Command::Bench(args) => leaseflow_bench::run(*args).await?,
             Command::Verify(args) => leaseflow_verify::run(args).await?,

@@ -34,4 +34,10 @@ impl Remote {
         client.check_is_of_one_cluster().await?;
         Ok(client.with_timeout(self.timeout()))
     }
+
+    /// A client for each URL, which asks that worker first.
+    pub(crate) async fn connect_to_each(&self) -> Result<Vec<Client>> {
+        let client = self.connect().await?;
+        Ok((0..self.urls.len()).map(|turn| client.shifted(turn)).collect())
+    }
 }

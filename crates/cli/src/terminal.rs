@@ -2,9 +2,10 @@
 
 use std::fmt;
 use std::io::{self, IsTerminal};
-use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use leaseflow_protocol::time::calendar_time;
 
 /// Fails unless the operator agrees, with `--yes` or else at the terminal.
 pub(crate) fn confirm(warning: &str, has_agreed: bool) -> Result<()> {
@@ -32,9 +33,18 @@ pub(crate) fn printable(text: &str) -> String {
     shown
 }
 
-/// A time for people. One that no calendar has is shown as the last that does.
+/// A time for people.
 pub(crate) fn time(unix_ms: u64) -> impl fmt::Display {
-    const YEAR_9999_UNIX_MS: u64 = 253_370_764_800_000;
-    let since_epoch = Duration::from_millis(unix_ms.min(YEAR_9999_UNIX_MS));
-    humantime::format_rfc3339_seconds(UNIX_EPOCH + since_epoch)
+    humantime::format_rfc3339_seconds(calendar_time(unix_ms))
+}
+
+/// The same, to the millisecond.
+pub(crate) fn exact_time(unix_ms: u64) -> impl fmt::Display {
+    humantime::format_rfc3339_millis(calendar_time(unix_ms))
+}
+
+/// It is drawn only at a terminal.
+pub(crate) fn progress_bar(doing: &'static str, steps: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template("{msg} {bar} {percent}%, {eta} left");
+    ProgressBar::new(steps).with_style(style.expect("it is well formed")).with_message(doing)
 }

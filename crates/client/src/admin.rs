@@ -177,11 +177,6 @@ impl Client {
         self.download("backup", "").await
     }
 
-    /// The same, though it may have only part of what a restore is loading.
-    pub async fn partial_backup(&self) -> Result<Download, Error> {
-        self.download("backup", "?allow_partial=true").await
-    }
-
     /// JSON lines, each a [`DeadLetter`](leaseflow_protocol::failure::DeadLetter), as an export's.
     pub async fn dead_letters(&self) -> Result<Download, Error> {
         self.lines("dead-letters", "").await
@@ -257,9 +252,17 @@ impl Client {
         Err(Error::Refused(Problem::new(Code::Unavailable, message)))
     }
 
-    /// Nothing marks their end, so only its type tells a proxy's page from all that there is.
     async fn lines(&self, what: &'static str, query: &str) -> Result<Download, Error> {
         let response = self.request(Method::GET, &format!("/v1/{what}{query}"), "").await?;
+        self.lines_of(response, what)
+    }
+
+    /// Nothing marks their end, so only its type tells a proxy's page from all that there is.
+    pub(crate) fn lines_of(
+        &self,
+        response: Response,
+        what: &'static str,
+    ) -> Result<Download, Error> {
         let kind = response.headers().get(CONTENT_TYPE);
         if !kind.is_some_and(|kind| kind.as_bytes().starts_with(JSON_LINES.as_bytes())) {
             return Err(unreadable(format!("it is not {JSON_LINES}, so no worker gave it")));
@@ -289,7 +292,7 @@ impl Client {
         self.call::<TokenSpecs>(Method::DELETE, &path, "").await.map(drop)
     }
 
-    async fn call<T: DeserializeOwned>(
+    pub(crate) async fn call<T: DeserializeOwned>(
         &self,
         verb: Method,
         path: &str,
@@ -302,7 +305,7 @@ impl Client {
         serde_json::from_slice(&body::whole(response, self.timeout).await?).map_err(unreadable)
     }
 
-    async fn request(
+    pub(crate) async fn request(
         &self,
         method: Method,
         path: &str,
@@ -376,11 +379,11 @@ fn target(collection: &str, name: &str, verb: &str) -> String {
     }
 }
 
-fn encode(text: &str) -> impl Display {
+pub(crate) fn encode(text: &str) -> impl Display {
     utf8_percent_encode(text, NON_ALPHANUMERIC)
 }
 
-fn query_of(query: impl Serialize) -> String {
+pub(crate) fn query_of(query: impl Serialize) -> String {
     serde_urlencoded::to_string(query).expect("a query is plain data")
 }
 
@@ -389,7 +392,7 @@ fn none_has_joined() -> Error {
     Error::Refused(Problem::new(Code::Unavailable, message))
 }
 
-fn unreadable(error: impl Display) -> Error {
+pub(crate) fn unreadable(error: impl Display) -> Error {
     unknown(format!("the answer is unreadable: {error}"))
 }
 

@@ -1,12 +1,14 @@
 //! The batches of imports and restores.
 //!
-//! Nobody can look one up or cancel it later. So a worker runs one only once it has been confirmed,
+//! Nobody can look an import's up or cancel it later. So a worker runs one only once it has been confirmed,
 //! and then as of a moment before that. None takes effect after its call has ended.
 
+use bytes::Bytes;
+use leaseflow_protocol::load::{Load, LoadStep};
 use leaseflow_protocol::request::import_batches;
-use leaseflow_protocol::restore::{Mark, RestoreStep};
+use reqwest::Method;
 
-use crate::client::{decided, failure};
+use crate::client::decided;
 use crate::{Answer, Client, Code, Error, Operation, Outcome, Problem, Value, new_id};
 
 impl Client {
@@ -28,15 +30,15 @@ impl Client {
         committed(self.submit(batch).await)
     }
 
-    /// Takes one step in the restore of a backup, and gives the cluster's mark, if it has one.
-    pub async fn restore(&self, step: RestoreStep) -> Result<Option<Mark>, Error> {
-        match self.submit(Operation::RestoreStep(step)).await {
-            Answer::Found(None) => Ok(None),
-            Answer::Found(Some(mark)) => {
-                Mark::decode(&mark).map(Some).ok_or_else(|| failure(Answer::Found(Some(mark))))
-            }
-            other => Err(failure(other)),
-        }
+    /// Takes one step of a restore, and gives how that then stands. It may be repeated.
+    pub async fn take_load_step(&self, step: &LoadStep) -> Result<Load, Error> {
+        let body = serde_json::to_vec(step).expect("a step is plain data");
+        self.call(Method::POST, "/v1/restore", body).await
+    }
+
+    /// Loads an encoded [batch](leaseflow_protocol::load::LoadBatch). It may be repeated.
+    pub async fn load_batch(&self, batch: Bytes) -> Result<(), Error> {
+        self.call(Method::POST, "/v1/restore/batches", batch).await
     }
 }
 

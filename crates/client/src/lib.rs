@@ -14,6 +14,7 @@
 //! ```
 
 mod admin;
+mod archive;
 mod body;
 mod budget;
 mod bulk;

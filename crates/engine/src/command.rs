@@ -2,9 +2,7 @@
 //!
 //! Clients' bytes are decoded only as an [`Operation`], so they cannot name any of the rest.
 
-use leaseflow_protocol::collection::is_collection;
 use leaseflow_protocol::request::{Mode, Operation, Problem};
-use leaseflow_protocol::restore::{Batch, Kind, RestoreStep};
 use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{Id, Value};
 use serde::{Deserialize, Serialize};
@@ -97,10 +95,6 @@ impl Command {
         let collections = || version.require(ClusterVersion::COLLECTIONS, "a sorted collection");
         match self {
             Self::Range(..) => collections(),
-            Self::Client(Operation::RestoreStep(RestoreStep::Load {
-                batch: Batch { kind: Kind::Keys | Kind::Pages, pairs },
-                ..
-            })) if pairs.iter().any(|(_, value)| is_collection(value)) => collections(),
             _ => Ok(()),
         }
     }

@@ -73,9 +73,11 @@ pub use execute::{Executed, Part};
 pub use ids::Ticket;
 pub use layers::collections::{collection_of_page, entries_in};
 pub use layers::counters::Split;
-pub use layers::queues::{Waiting, batches_of_queues, is_backed_up, is_outbox, messages_in};
+pub use layers::queues::{
+    Requeue, Waiting, batches_of_queues, is_backed_up, is_outbox, messages_in,
+};
 pub use peers::Envelope;
 pub use recovery::Redo;
 pub use relay::{Event, Host, Queues, Receive};
 pub use stats::{Counter, Gauges, Stats};
-pub use submission::{Submission, check_restorable};
+pub use submission::{Submission, check_loaded, check_restorable};

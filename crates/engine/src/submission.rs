@@ -9,7 +9,8 @@ use leaseflow_protocol::limits::{
     VALUE_BYTES_CEILING, WORKFLOW_KEYS_CEILING,
 };
 use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
-use leaseflow_protocol::restore::{Batch, Kind, MARK, RestoreStep};
+use leaseflow_protocol::restore::{Batch, Kind};
+use leaseflow_protocol::workflow::count_of;
 use leaseflow_protocol::workflow::{Invocation, Runner, Secret};
 use leaseflow_protocol::{Fingerprint, Key, Space, Value, check_json, prefetch};
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,8 @@ use crate::command::Command::{self, Client};
 use crate::decision::Decision;
 use crate::ids::Priority;
 use crate::layers::collections::{collection_of_page, is_sound_page};
+use crate::layers::counters::Split;
+use crate::layers::queues::Requeue;
 use crate::layers::queues::{self, QueueStep, Sender};
 
 /// An id dated further ahead than this is surely a mistake, and would outstay the window.
@@ -88,7 +91,6 @@ impl Submission {
                 fingerprint = Some(Fingerprint::of_pairs(pairs));
                 keys.extend(pairs.iter().map(|(name, _)| Key::id(name)));
             }
-            Client(Operation::RestoreStep(step)) => keys = keys_of_restore(step),
             Command::Queue(step) => {
                 keys = QueueStep::decode(step).ok_or_else(|| damaged("the step"))?.keys();
             }
@@ -181,15 +183,11 @@ impl Submission {
     }
 }
 
-/// Those that are known before it runs.
-fn keys_of_restore(step: &RestoreStep) -> Vec<Key> {
-    let mut keys = vec![Key::new(Space::Queue, MARK)];
-    if let RestoreStep::Load { batch: Batch { kind, pairs }, .. } = step
-        && let Some(space) = kind.space()
-    {
-        keys.extend(pairs.iter().map(|(name, _)| Key::new(space, name)));
-    }
-    keys
+pub(crate) fn earlier_restore() -> Problem {
+    Problem::new(
+        Code::BadRequest,
+        "restore with the same release of `leaseflow` as the workers run",
+    )
 }
 
 /// Tells workflows apart, and the commands that run none, where a collision does no harm.
@@ -224,7 +222,7 @@ fn check_contents(command: &Command) -> Result<(), Problem> {
             check_batch(pairs)?;
             pairs.iter().try_for_each(|(id, outcome)| check_outcome(id, outcome))
         }
-        Client(Operation::RestoreStep(RestoreStep::Load { batch, .. })) => check_restorable(batch),
+        Client(Operation::RestoreStep(_)) => Err(earlier_restore()),
         _ => Ok(()),
     }
 }
@@ -243,6 +241,20 @@ pub fn check_restorable(Batch { kind, pairs }: &Batch) -> Result<(), Problem> {
         |name: &str, value| name.starts_with(prefix) && queues::check_restored(name, value);
     let unfit = pairs.iter().find(|(name, value)| !is_fit(name, value));
     unfit.map_or(Ok(()), |(name, _)| Err(damaged(&format!("the key {name:?}"))))
+}
+
+/// Whether a worker would load this key, of any space.
+pub fn check_loaded(key: &Key, value: Option<&Value>) -> Result<(), Problem> {
+    let (name, Some(value)) = (key.name(), value) else { return Ok(()) };
+    let is_fit = match key.space() {
+        Space::User if Split::is_split(value) => Split::decode(value).is_some(),
+        Space::User => return check_import(&[(name.to_owned(), value.clone())], is_sound_page),
+        Space::Id => return check_outcome(name, value),
+        Space::Page => return check_page(name, value),
+        Space::Escrow => count_of(Some(value)).is_ok(),
+        Space::Queue => Requeue::could_make(name, value),
+    };
+    is_fit.then_some(()).ok_or_else(|| damaged(&format!("the key {name:?}")))
 }
 
 fn check_page(name: &str, page: &[u8]) -> Result<(), Problem> {

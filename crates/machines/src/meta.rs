@@ -102,6 +102,7 @@ impl Meta {
     fn is_by_a_revoked_token(&self, request: &MetaRequest) -> bool {
         let (MetaRequest::Deploy { by, .. }
         | MetaRequest::SetIdWindow { by, .. }
+        | MetaRequest::ReplaceLoad { by, .. }
         | MetaRequest::Archive(ArchiveRequest::Set { by, .. })
         | MetaRequest::RaiseVersionFloor { by, .. }) = request
         else {
@@ -131,6 +132,10 @@ impl Meta {
                 self.membership.changes_since(renewal.revision, self.tokens.revision),
             ),
             MetaRequest::View => Reply::View(self.view()),
+            MetaRequest::ReplaceLoad { load, tenures, .. } => {
+                self.membership.replace_load(*load, tenures);
+                Reply::Done
+            }
             MetaRequest::Archive(request) => self.membership.archive(request),
             MetaRequest::Clock => {
                 Reply::Clock { unix_ms: wall_ms, uptime_ms: self.membership.clock_ms() }

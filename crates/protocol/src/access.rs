@@ -13,7 +13,7 @@ use crate::request::{Code, Operation, Problem};
 use crate::workflow::is_topic;
 
 /// One thing that a token allows. In text: `monitor`, `read`, `run:NAME`, `run`,
-/// `consume:TOPIC`, `consume`, `deploy`, `admin`.
+/// `consume:TOPIC`, `consume`, `deploy`, `backup`, `admin`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display)]
 #[display(rename_all = "snake_case")]
 #[serde(try_from = "String", into = "String")]
@@ -38,6 +38,8 @@ pub enum Scope {
     /// The same for any topic.
     #[display("consume")]
     ConsumeAny,
+    /// Taking a backup, which has every key and outcome.
+    Backup,
 }
 
 /// What a call asks of its caller.
@@ -61,6 +63,8 @@ pub enum Need<'a> {
     DryRun,
     /// See [`Scope::Deploy`].
     Deploy,
+    /// See [`Scope::Backup`].
+    Backup,
     /// See [`Scope::Admin`].
     Admin,
 }
@@ -100,6 +104,7 @@ impl<'a> Need<'a> {
             }
             Self::Cancel | Self::DryRun => has(Scope::RunAny) && has(Scope::Read),
             Self::Deploy => has(Scope::Deploy),
+            Self::Backup => has(Scope::Backup),
             Self::Admin => false,
         };
         is_met || has(Scope::Admin)
@@ -116,6 +121,7 @@ impl fmt::Display for Need<'_> {
             Self::Consume(topic) => write!(formatter, "the scope consume:{topic:.128}"),
             Self::Cancel | Self::DryRun => write!(formatter, "the scopes run and read"),
             Self::Deploy => write!(formatter, "the scope deploy"),
+            Self::Backup => write!(formatter, "the scope backup"),
             Self::Admin => write!(formatter, "the scope admin"),
         }
     }
@@ -151,11 +157,12 @@ impl FromStr for Scope {
             ("run", _) => Self::RunAny,
             ("consume", _) => Self::ConsumeAny,
             ("deploy", _) => Self::Deploy,
+            ("backup", _) => Self::Backup,
             ("admin", _) => Self::Admin,
             (_, Some(workflow)) if !workflow.is_empty() => Self::Run(workflow.to_owned()),
             _ => {
                 return Err(
-                    "a scope is monitor, read, run:WORKFLOW, run, consume:TOPIC, consume, deploy or admin, \
+                    "a scope is monitor, read, run:WORKFLOW, run, consume:TOPIC, consume, deploy, backup or admin, \
                      with the exact name of a workflow or a topic",
                 );
             }

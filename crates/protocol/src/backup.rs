@@ -10,6 +10,7 @@ use std::io::{self, ErrorKind, Read};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::access::{TokenHash, TokenSpec};
 use crate::limits::{DEPLOYMENT_BYTES_MAX, IMPORT_BYTES_MAX};
 use crate::{IdWindow, Value};
 
@@ -34,6 +35,8 @@ pub enum Section {
     Queues(Vec<(String, Value)>),
     /// As many pages of sorted collections. Their roots are among the keys.
     Pages(Vec<(String, Value)>),
+    /// The access tokens, if there are any.
+    Tokens(Vec<(TokenHash, TokenSpec)>),
 }
 
 /// What a backup has besides keys and ids.

@@ -3,7 +3,10 @@
 //! A restore replays the [`Write`]s. The change feed gives the [`Change`]s, in which escrows, pages,
 //! ids and queues never show. Most writes are their own change, and are kept only once.
 
-use serde::{Deserialize, Serialize};
+use std::str::FromStr;
+
+use derive_more::Display;
+use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::membership::DeploymentId;
 use crate::{Key, SnapshotEpoch, Value, Version};
@@ -93,5 +96,74 @@ impl Transaction {
         let sets = self.writes.iter().filter(|write| write.meaning == Meaning::Set);
         let explained = self.explained.iter().map(|change| (&change.key, change.edit.clone()));
         explained.chain(sets.map(|write| (&write.key, Edit::Set(write.value.clone()))))
+    }
+}
+
+/// Has the cursor from which the feed continues an export.
+pub const CURSOR_HEADER: &str = "leaseflow-cursor";
+
+/// What `GET /v1/changes` takes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct FeedQuery {
+    /// A cursor. With none, the feed begins at the earliest that is kept.
+    pub after: Option<String>,
+    /// Only the changes to keys that begin with this.
+    pub prefix: String,
+    /// Only those to this share of the keys.
+    pub share: Option<Share>,
+    /// Whether to go on for ever.
+    #[serde(deserialize_with = "switch")]
+    pub follow: bool,
+}
+
+fn switch<'de, D: Deserializer<'de>>(deserializer: D) -> Result<bool, D::Error> {
+    match &*String::deserialize(deserializer)? {
+        "true" | "1" | "" => Ok(true),
+        "false" | "0" => Ok(false),
+        _ => Err(de::Error::custom("it is true or false")),
+    }
+}
+
+/// One of several parts of the keys, by their hashes. In text, such as `2/8`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Display)]
+#[display("{number}/{count}")]
+#[serde(try_from = "String", into = "String")]
+pub struct Share {
+    number: u64,
+    count: u64,
+}
+
+impl Share {
+    /// Whether `key` is in it. That never changes.
+    pub fn has(self, key: &Key) -> bool {
+        key.stable_hash() % self.count + 1 == self.number
+    }
+}
+
+impl FromStr for Share {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = |(number, count): (&str, &str)| {
+            Some(Self { number: number.parse().ok()?, count: count.parse().ok()? })
+        };
+        let share =
+            text.split_once('/').and_then(parse).filter(|it| (1..=it.count).contains(&it.number));
+        share.ok_or("a share is from 1/N to N/N, such as 2/8")
+    }
+}
+
+impl TryFrom<String> for Share {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.parse()
+    }
+}
+
+impl From<Share> for String {
+    fn from(share: Share) -> Self {
+        share.to_string()
     }
 }

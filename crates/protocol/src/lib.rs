@@ -21,6 +21,7 @@ mod index;
 mod json;
 mod key;
 pub mod limits;
+pub mod load;
 pub mod membership;
 pub mod number;
 pub mod overview;

@@ -15,6 +15,7 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::load::Load;
 use crate::time::Archiving;
 use crate::version::{ClusterVersion, Program};
 use crate::{IdWindow, SnapshotEpoch, Tenure};
@@ -96,7 +97,7 @@ pub enum ExpiryReason {
     Resigned,
     /// It kept a record group's new leader waiting for its grants.
     Awaited,
-    /// The store has become another incarnation.
+    /// The store has become another incarnation, or a restore into it has begun or ended.
     Superseded,
 }
 
@@ -165,11 +166,20 @@ pub struct View {
     /// Retired tenures whose journals are yet to be uploaded and trimmed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unarchived: Vec<Tenure>,
+    /// The restore into this cluster, if there has been one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub load: Option<Box<Load>>,
 }
 
 crate::self_describing!(View);
 
 impl View {
+    /// Whether nothing may run, because a restore has not ended.
+    #[inline]
+    pub fn is_closed(&self) -> bool {
+        self.load.as_ref().is_some_and(|load| load.stage.is_closed())
+    }
+
     /// Whether some member may still run the code of an earlier deployment.
     pub fn is_deploying(&self) -> bool {
         self.members.iter().any(|member| (1..self.deployment.0).contains(&member.serving.0))

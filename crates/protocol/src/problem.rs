@@ -51,4 +51,6 @@ pub enum Code {
     InvalidArguments,
     /// It needs a later [cluster version](crate::version), or that cannot be raised yet.
     UpgradePending,
+    /// What follows a cursor of the change feed is no longer kept. Only HTTP has it.
+    CursorExpired,
 }

@@ -50,7 +50,7 @@ pub enum Operation {
         /// Ids and their values, from a backup.
         pairs: Vec<(String, Value)>,
     },
-    /// One step in the restore of a backup. Answered by [`Answer::Found`].
+    /// From an earlier release's `restore`. It is refused.
     RestoreStep(RestoreStep),
     /// Only keeps the numbers of those after it, which are on the wire.
     Unused(Never),

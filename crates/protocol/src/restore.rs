@@ -1,8 +1,7 @@
-//! The transactions of a restore, and the one mark by which a cluster knows of it.
+//! The batches that a backup is read in, and the layouts by which earlier releases restored those.
 //!
-//! Each step reads the mark and changes it in the same transaction. So a batch is loaded once, and
-//! only while its own restore is the open one. The mark is no id, so no id window forgets it, and
-//! no backup carries it into another cluster.
+//! A restore is a [load](crate::load). A [`RestoreStep`] is only ever refused, and a [`Mark`] that
+//! one has left in a store means nothing.
 
 use std::collections::BTreeSet;
 
@@ -11,14 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::membership::DeploymentId;
 use crate::{Space, Value};
 
-/// The mark's name in [`Space::Queue`], which no workflow can reach. Backups
-/// leave it out.
-pub const MARK: &str = "restore";
-/// How far a batch may be ahead of the first that is missing.
-pub const BATCHES_AHEAD_MAX: u16 = 256;
-
-/// One transaction. A backup is named by its [nonce](crate::backup::Ending::nonce), and a step
-/// for any but the mark's changes nothing. Each is answered with the mark as it then stands.
+/// One transaction of an earlier release's restore.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RestoreStep {
     /// Changes nothing.
@@ -111,60 +103,4 @@ pub struct Mark {
     /// Every batch before this is loaded, and so are those in `ahead`.
     first_missing: u64,
     ahead: BTreeSet<u64>,
-}
-
-impl Mark {
-    /// Of a restore that has done nothing yet.
-    pub fn new(nonce: u64, deployment: DeploymentId) -> Self {
-        Self { nonce, deployment, stage: Stage::Loading, first_missing: 0, ahead: BTreeSet::new() }
-    }
-
-    /// Whether it has still done nothing, so that another may take its place.
-    pub fn is_blank(&self) -> bool {
-        *self == Self::new(self.nonce, self.deployment)
-    }
-
-    /// Whether more may yet be loaded.
-    pub fn is_open(&self) -> bool {
-        self.stage < Stage::Ended
-    }
-
-    /// Whether that batch is loaded.
-    pub fn has(&self, number: u64) -> bool {
-        number < self.first_missing || self.ahead.contains(&number)
-    }
-
-    /// Notes a batch that was missing. Says whether it was near enough to the others.
-    pub fn add(&mut self, number: u64) -> bool {
-        let is_near = number - self.first_missing < BATCHES_AHEAD_MAX.into();
-        self.ahead.extend(is_near.then_some(number));
-        while self.ahead.remove(&self.first_missing) {
-            self.first_missing += 1;
-        }
-        is_near
-    }
-
-    /// As it is stored and sent.
-    pub fn encode(&self) -> Value {
-        postcard::to_stdvec(self).expect("a mark is plain data").into()
-    }
-
-    /// The inverse of [`Mark::encode`].
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes).ok()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_mark_knows_batches_that_came_out_of_order_and_stays_small() {
-        let mut mark = Mark::new(7, DeploymentId(0));
-        assert!(!mark.add(BATCHES_AHEAD_MAX.into()) && mark.is_blank());
-        assert!(mark.add(2) && mark.add(0) && !mark.is_blank());
-        assert_eq!([0, 1, 2, 3].map(|number| mark.has(number)), [true, false, true, false]);
-        assert!(mark.add(1) && mark.has(2) && mark.ahead.is_empty());
-    }
 }

@@ -5,6 +5,8 @@
 //! time is above that of every write which it read or replaced (rule 18). So those up to the end of
 //! any tick are a consistent *cut*. With the archive off, versions only count, and stay small.
 
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
@@ -80,4 +82,10 @@ pub struct Archiving {
     pub timeline: Timeline,
     /// The archive's clock when the view was made. It moves with no new revision.
     pub clock_ms: u64,
+}
+
+/// For showing. A time that no calendar has is taken as the last that does.
+pub fn calendar_time(unix_ms: u64) -> SystemTime {
+    const YEAR_9999_UNIX_MS: u64 = 253_370_764_800_000;
+    UNIX_EPOCH + Duration::from_millis(unix_ms.min(YEAR_9999_UNIX_MS))
 }

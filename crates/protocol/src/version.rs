@@ -39,7 +39,7 @@ impl ClusterVersion {
     pub const HEALING: Self = Self(22);
     /// Store nodes tell workers when their disks are nearly full.
     pub const FULL_DISKS: Self = Self(22);
-    /// Commits can be [timed](crate::time), and [archived](crate::archive).
+    /// Commits can be [timed](crate::time), [archived](crate::archive) and [loaded](crate::load).
     pub const ARCHIVE: Self = Self(22);
     /// A deployment may have queries, and workers send those on with no id.
     pub const QUERIES: Self = Self(22);

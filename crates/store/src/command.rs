@@ -124,6 +124,8 @@ pub(crate) fn is_for_whole_shard(request: &RecordRequest) -> bool {
     match request {
         RecordRequest::Retire(_)
         | RecordRequest::RetireThrough(_)
+        | RecordRequest::BeginLoad
+        | RecordRequest::EndLoad { .. }
         | RecordRequest::RetireSlots { .. }
         | RecordRequest::List(_)
         | RecordRequest::ListReverse(_)

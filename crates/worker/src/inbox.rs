@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use leaseflow_engine::{Call, Envelope, Executed, Gauges, Stats, Submission};
+use leaseflow_engine::{Call, Envelope, Executed, Gauges, Stats, Submission, UploadId};
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::admin::HotKey;
 use leaseflow_protocol::membership::{DeploymentId, View};
@@ -31,6 +31,8 @@ pub(crate) enum Input {
     /// From that executor's thread. The engine gives out only a few parts at a time.
     Executed(usize, Executed),
     Deployed(DeploymentId),
+    /// Whether it succeeded. The engine gives out only a few uploads at a time.
+    Uploaded(UploadId, bool),
     Report(oneshot::Sender<Report>),
     Leave,
     Stop,

@@ -20,22 +20,25 @@
 //! |---|---|
 //! | `worker` | Starting, starting afresh and stopping |
 //! | `http`, `succession` | The port for clients and operators, and recovering earlier incarnations |
+//! | `archive`, `loader` | Cuts, bases and the change feed, and restores |
 //! | `driver`, `reads` | The engine's event loop, and reads that go past it to the store |
 //! | `admin` | Deployments, settings, upgrades and the overview |
 //! | `peers` | Connections between workers |
 //! | `shell` | What all tasks and threads share |
-//! | `inbox` | What they tell the driver |
+//! | `inbox`, `uploads` | What they tell the driver, and the way to the archive |
 //! | `clients`, `threads` | Limits and answers for requests, and where work runs |
 //! | `sockets`, `stats` | Listening and writing, and counts |
 //! | `clock`, `config` | Time, and an operator's choices |
 
 mod admin;
+mod archive;
 mod clients;
 mod clock;
 mod config;
 mod driver;
 mod http;
 mod inbox;
+mod loader;
 mod peers;
 mod reads;
 mod shell;
@@ -43,6 +46,7 @@ mod sockets;
 mod stats;
 mod succession;
 mod threads;
+mod uploads;
 mod worker;
 
 pub use config::{Config, TraceMode};

@@ -26,6 +26,7 @@ use crate::stats::sample::Sample;
 use crate::threads::offload::Offload;
 use crate::threads::sandboxes::Sandboxes;
 use crate::threads::tasks::Tasks;
+use crate::uploads::Uploads;
 
 const STORE_RETRY_PAUSE: Duration = Duration::from_millis(50);
 
@@ -48,6 +49,7 @@ pub(crate) struct Shell {
     /// keeps a receiver until its client has all that came before.
     pub(crate) is_drained: watch::Sender<bool>,
     pub(crate) metrics: Metrics,
+    pub(crate) uploads: Uploads,
     pub(crate) queues: Arc<Queues>,
     /// What is waiting in them, if this is the worker that watches that.
     pub(crate) queued: Mutex<Option<overview::Backlog>>,

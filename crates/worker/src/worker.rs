@@ -15,6 +15,7 @@ use tokio::task::coop::unconstrained;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::admin::{deployments, overview};
+use crate::archive::keeper;
 use crate::clients::limits::{ConcurrencyLimits, MemoryBudget};
 use crate::config::Config;
 
@@ -192,6 +193,7 @@ fn start_shell(
         sandboxes: Arc::new(Sandboxes::new(config.intake_threads() + 1, config.executors, &queues)),
         queues,
         queued: Default::default(),
+        uploads: Default::default(),
         queue_news: Default::default(),
         keyring: config.transport.is_secured().then(Arc::default),
         config,
@@ -214,6 +216,7 @@ fn start_shell(
     shell.offload.spawn(Stage::Engine, Box::pin(driver));
     shell.tasks.spawn(gate.keep(shell.clone()));
     shell.tasks.spawn(unconstrained(network::carry(shell.clone(), outgoing)));
+    shell.tasks.spawn(keeper::keep(shell.clone()));
     shell.tasks.spawn(deployments::follow(shell.clone()));
     shell.tasks.spawn(peers::serve(shell.clone(), peer_listener));
     shell.tasks.spawn(overview::keep_sampling(shell.clone()));

@@ -330,3 +330,38 @@ pub async fn a_deleted_key_is_granted_at_the_time_of_its_deletion(store: &dyn St
         assert!(claim(store, 2, &key, Vec::new()).await.version >= granted);
     }
 }
+
+/// Even if a deletion comes long before the value that it deletes.
+pub async fn a_load_takes_batches_in_any_order_and_none_once_it_has_ended(store: &dyn Store) {
+    let keys = (0..).map(|number| Key::id(&number.to_string())).filter(|key| key.slot() == 0);
+    let [deleted, kept, late]: [Key; 3] = Vec::from_iter(keys.take(3)).try_into().expect("three");
+    let Reply::Token(token) = ask_about(store, &kept, RecordRequest::BeginLoad).await else {
+        panic!("not a token")
+    };
+    let loaded = |version, value: Option<&str>| Record {
+        value: value.map(Value::from),
+        token,
+        version: Version(version),
+        ..Record::default()
+    };
+    write_back(store, &deleted, &loaded(2, None)).await;
+    // Long enough for a low-water mark to rise.
+    tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
+    for key in [&deleted, &kept] {
+        write_back(store, key, &loaded(1, Some("1"))).await;
+    }
+    let mut next = Some(None);
+    while let Some(cursor) = next {
+        let Reply::Page { cursor, .. } =
+            ask_about(store, &kept, RecordRequest::EndLoad { token, cursor }).await
+        else {
+            panic!("not a page")
+        };
+        next = cursor.map(Some);
+    }
+    ask_about(store, &kept, RecordRequest::BeginLoad).await;
+    for key in [&deleted, &late] {
+        write_back(store, key, &loaded(1, Some("1"))).await;
+    }
+    assert_eq!(scan_all(store, Space::Id).await, [(kept, "1".into())].into());
+}

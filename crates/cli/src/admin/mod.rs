@@ -1,5 +1,6 @@
 //! The commands that look at a running cluster, and change its code, settings and nodes.
 
+pub(crate) mod archive;
 pub(crate) mod deploy;
 pub(crate) mod failures;
 pub(crate) mod id_window;

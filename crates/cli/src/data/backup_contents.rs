@@ -2,7 +2,7 @@
 //!
 //! A backup is checked by making those very batches, so one that passes can be restored.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::fmt;
 use std::fs::File;
 use std::io::{self, BufReader, ErrorKind, PipeReader, Read, Seek, Write};
@@ -13,6 +13,7 @@ use anyhow::{Context, Result};
 use futures::TryStreamExt;
 use leaseflow_client::Download;
 use leaseflow_engine::{batches_of_queues, check_restorable, entries_in};
+use leaseflow_protocol::access::{TokenHash, TokenSpec};
 use leaseflow_protocol::backup::{self, Ending, Reader, Section};
 use leaseflow_protocol::collection::is_collection;
 use leaseflow_protocol::restore::{Batch, Kind};
@@ -27,12 +28,13 @@ pub(crate) struct Batches<R> {
     reader: Reader<BufReader<R>>,
     ready: VecDeque<Batch>,
     ending: Option<Ending>,
+    tokens: Vec<(TokenHash, TokenSpec)>,
 }
 
 impl<R: Read> Batches<R> {
     pub(crate) fn new(source: R) -> Result<Self> {
         let reader = Reader::new(BufReader::new(source))?;
-        Ok(Self { reader, ready: VecDeque::new(), ending: None })
+        Ok(Self { reader, ready: VecDeque::new(), ending: None, tokens: Vec::new() })
     }
 
     pub(crate) fn next(&mut self) -> Result<Option<Batch>> {
@@ -44,6 +46,7 @@ impl<R: Read> Batches<R> {
                 Section::Queues(pairs) => {
                     self.ready.extend(batches_of_queues(pairs).context("an outbox is damaged")?);
                 }
+                Section::Tokens(tokens) => self.tokens = tokens,
                 Section::End(ending) => self.ending = Some(ending),
             }
             self.ready.retain(|batch| !batch.pairs.is_empty());
@@ -58,7 +61,7 @@ impl<R: Read> Batches<R> {
 }
 
 /// Each entry of a collection counts as a key, as it does in an import.
-pub(crate) fn keys_in(batch: &Batch) -> usize {
+fn keys_in(batch: &Batch) -> usize {
     let count = |value: &[u8]| if is_collection(value) { entries_in(value).count() } else { 1 };
     batch.pairs.iter().map(|(_, value)| count(value)).sum()
 }
@@ -67,7 +70,11 @@ pub(crate) fn keys_in(batch: &Batch) -> usize {
 pub(crate) struct Contents {
     pub(crate) keys: usize,
     pub(crate) ids: usize,
-    pub(crate) kinds: HashSet<Kind>,
+    kinds: HashSet<Kind>,
+    pub(crate) batches: u64,
+    /// The ids of the timers that have markers, as only old backups' do.
+    pub(crate) marked: BTreeSet<String>,
+    pub(crate) tokens: Vec<(TokenHash, TokenSpec)>,
     pub(crate) ending: Ending,
 }
 
@@ -75,18 +82,23 @@ impl Contents {
     /// Reads it from end to end.
     pub(crate) fn check(source: impl Read) -> Result<Self> {
         let (mut batches, mut kinds) = (Batches::new(source)?, HashSet::new());
-        let (mut keys, mut ids) = (0, 0);
+        let (mut keys, mut ids, mut count, mut marked) = (0, 0, 0, BTreeSet::new());
         while let Some(batch) = batches.next()? {
             check_restorable(&batch).map_err(|problem| anyhow::anyhow!(problem.message))?;
             match batch.kind {
                 Kind::Keys | Kind::Pages => keys += keys_in(&batch),
                 Kind::Ids => ids += batch.pairs.len(),
-                Kind::Markers | Kind::Chunks => {}
+                Kind::Markers => {
+                    marked.extend(batch.pairs.iter().map(|(name, _)| name["t/".len()..].to_owned()))
+                }
+                Kind::Chunks => {}
             }
+            count += 1;
             kinds.insert(batch.kind);
         }
         batches.reader.check_is_alone()?;
-        Ok(Self { keys, ids, kinds, ending: batches.into_ending() })
+        let tokens = std::mem::take(&mut batches.tokens);
+        Ok(Self { keys, ids, kinds, batches: count, marked, tokens, ending: batches.into_ending() })
     }
 
     /// Whether `path` is a backup that may have far more than this.
@@ -103,7 +115,7 @@ impl Contents {
             }
             Err(backup::Error::Io(error)) => return Err(error),
         };
-        let mut old = Batches { reader, ready: VecDeque::new(), ending: None };
+        let mut old = Batches { reader, ready: VecDeque::new(), ending: None, tokens: Vec::new() };
         let (mut keys, mut ids) = (0, 0);
         loop {
             let Ok(batch) = old.next() else { return Ok(self.keys == 0) };

@@ -2,6 +2,7 @@
 
 pub(crate) mod backup;
 pub(crate) mod backup_contents;
+pub(crate) mod changes;
 pub(crate) mod dead_letters;
 pub(crate) mod each;
 pub(crate) mod import;

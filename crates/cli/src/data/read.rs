@@ -1,6 +1,8 @@
 //! `leaseflow get`, `keys` and `export`: one key, a listing, and a snapshot that `import` can read.
 
+use std::fs;
 use std::io::{BufWriter, Write};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use futures::TryStreamExt;
@@ -90,6 +92,9 @@ pub(crate) struct ExportArgs {
     /// Only the keys that begin with this. No others are read.
     #[arg(long)]
     prefix: Option<String>,
+    /// Once it is whole, write here the cursor from which `changes --after` continues it exactly.
+    #[arg(long, value_name = "FILE")]
+    cursor_file: Option<PathBuf>,
     #[command(flatten)]
     remote: Remote,
 }
@@ -97,9 +102,15 @@ pub(crate) struct ExportArgs {
 pub(crate) async fn export(args: ExportArgs) -> Result<()> {
     const INCOMPLETE: &str = "the export is incomplete";
     let mut out = output::stdout()?;
-    let mut chunks = args.remote.connect().await?.export(&args.prefix.unwrap_or_default()).await?;
+    let (client, prefix) = (args.remote.connect().await?, args.prefix.unwrap_or_default());
+    let (mut chunks, cursor) = match args.cursor_file {
+        Some(_) => client.export_with_cursor(&prefix).await?,
+        None => (client.export(&prefix).await?, String::new()),
+    };
     while let Some(chunk) = chunks.try_next().await? {
         out.write_all(&chunk).context(INCOMPLETE)?;
     }
-    out.flush().context(INCOMPLETE)
+    out.flush().context(INCOMPLETE)?;
+    let Some(path) = args.cursor_file else { return Ok(()) };
+    fs::write(&path, cursor).with_context(|| format!("cannot write {}", path.display()))
 }

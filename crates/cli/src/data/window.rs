@@ -68,11 +68,21 @@ impl Window {
     pub(crate) async fn send<T>(
         &self,
         pairs: &[(String, Value)],
+        attempt: impl AsyncFnMut() -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        self.send_bytes(pairs.iter().map(|(name, value)| name.len() + value.len()).sum(), attempt)
+            .await
+    }
+
+    /// The same, for a batch of this size.
+    pub(crate) async fn send_bytes<T>(
+        &self,
+        bytes: usize,
         mut attempt: impl AsyncFnMut() -> Result<T, Error>,
     ) -> Result<T, Error> {
         let mut is_alone = false;
         loop {
-            let room = self.room_for(pairs, is_alone).await;
+            let room = self.room_for(bytes, is_alone).await;
             if let Some(problem) = self.failure.get() {
                 return Err(Error::Unknown(problem.clone()));
             }
@@ -99,8 +109,7 @@ impl Window {
         }
     }
 
-    async fn room_for(&self, pairs: &[(String, Value)], is_alone: bool) -> Room<'_> {
-        let bytes = pairs.iter().map(|(name, value)| name.len() + value.len()).sum();
+    async fn room_for(&self, bytes: usize, is_alone: bool) -> Room<'_> {
         let first = self.line.lock().await;
         let fits =
             |now: &Bytes| now.in_flight == 0 || !is_alone && now.in_flight + bytes <= now.allowed;
@@ -152,7 +161,7 @@ mod tests {
         let (window, link, began) = (Window::new(TIMEOUT), Mutex::new(()), Instant::now());
         let batch = [(String::new(), Value::from(vec![0; IMPORT_BYTES_MAX]))];
         let send = async |_| {
-            let room = window.room_for(&batch, false).await;
+            let room = window.room_for(batch[0].1.len(), false).await;
             let turn = link.lock().await;
             sleep(crossing).await;
             drop(turn);

@@ -8,8 +8,9 @@ use std::process::Command;
 use futures::future::join_all;
 use leaseflow_cluster::{Cluster, Guard, Spec};
 use leaseflow_harness::Ports;
+use leaseflow_protocol::Key;
 use leaseflow_protocol::backup::{Reader, Section};
-use leaseflow_protocol::restore::{Batch, Kind, RestoreStep};
+use leaseflow_protocol::load::{LoadBatch, LoadStep};
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -27,7 +28,7 @@ pub(crate) async fn small_cluster(test: &TestCluster) -> (Api, Guard, Ports) {
 }
 
 /// Runs a command while this thread goes on sending.
-async fn beside(worker: &Api, arguments: &[&str]) -> Finished {
+pub(crate) async fn beside(worker: &Api, arguments: &[&str]) -> Finished {
     let worker = Api::new(worker.url.clone());
     let arguments: Vec<String> = arguments.iter().map(|word| word.to_string()).collect();
     let run = move || worker.command(&arguments.iter().map(String::as_str).collect::<Vec<_>>());
@@ -35,14 +36,14 @@ async fn beside(worker: &Api, arguments: &[&str]) -> Finished {
 }
 
 /// Payment `number` adds one to a debit, to a credit and to a receipt of its own.
-fn payment(number: usize) -> String {
+pub(crate) fn payment(number: usize) -> String {
     let (debit, credit) = (number % ACCOUNTS, number * 7 / 3 % ACCOUNTS);
     let keys = [format!("debit/{debit}"), format!("credit/{credit}"), format!("receipt/{number}")];
     json!({ "keys": keys }).to_string()
 }
 
 /// Checks that the books are those of the payments that have receipts, and gives their numbers.
-fn audit(export: &str) -> Vec<usize> {
+pub(crate) fn audit(export: &str) -> Vec<usize> {
     let pair = |line| {
         let pair: Value = serde_json::from_str(line).unwrap();
         (pair["key"].as_str().unwrap().to_owned(), pair["value"].as_u64().unwrap())
@@ -129,9 +130,14 @@ async fn a_restore_harms_no_data_and_goes_on_where_it_stopped() {
         }
     };
     let client = leaseflow_client::Client::connect([&restored.url]).await.unwrap();
-    client.restore(RestoreStep::Begin { nonce, deployment: Default::default() }).await.unwrap();
-    let batch = Batch { kind: Kind::Keys, pairs };
-    client.restore(RestoreStep::Load { nonce, number: 0, batch }).await.unwrap();
+    let source = format!("backup {nonce:x}");
+    client.take_load_step(&LoadStep::Begin(source.clone())).await.unwrap();
+    let writes = pairs.into_iter().map(|(name, value)| (Key::user(&name), Some(value))).collect();
+    client
+        .load_batch(LoadBatch { source: source.clone(), version: 1, writes }.encode().into())
+        .await
+        .unwrap();
+    client.take_load_step(&LoadStep::Advance(source, 1)).await.unwrap();
 
     restored.command(&["restore", &file]).succeeds();
     assert_eq!(restored.command(&["export"]).succeeds().lines().count(), 5000);

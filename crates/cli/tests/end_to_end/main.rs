@@ -3,6 +3,7 @@
 //! Each test has a cluster of its own. The promises under faults are checked in
 //! `promises.rs`.
 
+mod archive;
 mod backup;
 mod bad_input;
 mod bench;

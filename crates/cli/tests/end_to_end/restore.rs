@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use leaseflow_client::{Client, DeployOptions, Id, Value, unix_ms};
+use leaseflow_client::{Client, DeployOptions, Value, unix_ms};
 use leaseflow_cluster::{Cluster, Guard, Spec};
 use leaseflow_harness::Ports;
 use leaseflow_protocol::backup::{Reader, Section, Writer};
@@ -11,7 +11,7 @@ use reqwest::Method;
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::harness::{Api, BINARY, Finished, Place, WORKFLOWS, eventually};
+use crate::harness::{Api, BINARY, Finished, Place, Reply, WORKFLOWS, eventually};
 use crate::proxy::{Proxy, Way};
 
 const TIMERS: &str = r#"
@@ -123,19 +123,20 @@ async fn accepted_code_is_restored_and_rolled_back_to_though_it_would_now_fail_i
 }
 
 #[tokio::test]
-async fn an_abandoned_restore_does_not_go_on_once_its_cluster_has_been_used() {
+async fn nothing_can_use_a_cluster_whose_restore_has_stopped() {
     let place = Place::new().await;
     drop(Small::backed_up(&place).await);
-    // Before the wallet is loaded, and after. With no id, a change of value is the only trace.
+    // Before the wallet is loaded, and after.
     for trigger in ["wallet", "first-id"] {
         let new = Small::new(&place).await;
         new.abandon_restore("monday", trigger).await;
         new.deploy().await;
         let put = new.api.request(Method::POST, "/v1/workflows/put");
-        new.api.settle(put.body(r#"{"key":"wallet","value":300}"#)).await.result();
-        let again = new.run(&["restore", "monday"]).await;
-        assert_eq!(new.api.get("wallet").await, Some(json!(300)));
-        again.fails_saying("has data");
+        let put = Reply::to(put.body(r#"{"key":"wallet","value":300}"#)).await;
+        assert!(put.message(503, "refused", "unavailable").contains("has not ended"));
+        assert_eq!(Reply::to(new.api.request(Method::GET, "/v1/keys/wallet")).await.status, 503);
+        new.run(&["restore", "monday"]).await.succeeds();
+        assert_eq!(new.api.get("wallet").await, Some(json!(100)));
     }
 }
 
@@ -235,15 +236,21 @@ async fn nor_does_it_once_a_few_clients_have_come_too_soon() {
 async fn a_restore_that_wakes_in_a_cluster_in_use_overwrites_nothing() {
     let place = Place::new().await;
     drop(Small::backed_up(&place).await);
-    let new = Small::new(&place).await;
-    new.deploy().await;
-    let proxy = Proxy::holding(&new.api, Way::Up, "wallet").await;
-    let restore = proxy.api.spawn(&place.path(""), &["restore", "monday"]);
-    proxy.wait_until_holding().await;
-    new.api.put("wallet", json!(300)).await;
-    proxy.release().await;
-    assert_eq!(new.api.get("wallet").await, Some(json!(300)));
-    restore.finished().await.fails_saying("a client has written");
+    for (other, deletes) in [("monday", false), ("monday", true), ("--abandon", true)] {
+        let new = Small::new(&place).await;
+        new.deploy().await;
+        let proxy = Proxy::holding(&new.api, Way::Up, "wallet").await;
+        let restore = proxy.api.spawn(&place.path(""), &["restore", "monday"]);
+        proxy.wait_until_holding().await;
+        new.run(&["restore", other]).await.succeeds();
+        new.api.put("wallet", json!(300)).await;
+        if deletes {
+            new.api.run("remove", json!({"key": "wallet"})).await.result();
+        }
+        proxy.release().await;
+        assert_eq!(restore.finished().await.code, Some((other == "--abandon").into()));
+        assert_eq!(new.api.get("wallet").await, (!deletes).then(|| json!(300)));
+    }
 }
 
 #[tokio::test]
@@ -286,7 +293,7 @@ async fn no_timer_runs_before_the_markers_of_the_others_are_back() {
     let chunk = b"\x01\x01\x00\x00\x11\x01\x03due\x00\x00\x06review\x02{}";
     amend(&place, [queue_key("c/#timers/1", chunk), queue_key("t/close", b"\x01\x7f")]);
     let new = Small::new(&place).await;
-    let proxy = Proxy::holding(&new.api, Way::Up, "t/close").await;
+    let proxy = Proxy::holding(&new.api, Way::Up, "iclose").await;
     let restore = proxy.api.spawn(&place.path(""), &["restore", "monday", "--parallel=1"]);
     proxy.wait_until_holding().await;
     // Time enough for a timer to run too soon, on most machines.
@@ -312,15 +319,16 @@ async fn a_restore_goes_on_after_an_id_window_and_keeps_what_was_set_since() {
     new.deploy().await;
     new.run(&["id-window", "1s", "--yes"]).await.succeeds();
     let client = Client::connect([&new.api.url]).await.unwrap();
-    client.cancel(Id { name: "latest".into(), first_sent_ms: Some(unix_ms() + 1000) }).await.ok();
-    let is_forgotten = async || client.outcome("latest").await.ok()?.is_none().then_some(());
+    let now_ms = unix_ms();
+    let is_forgotten =
+        async || (client.view().await.ok()?.forget_ids_before_ms > now_ms).then_some(());
     eventually("every id is forgotten", is_forgotten).await;
 
     new.run(&["restore", "monday"]).await.succeeds();
     new.run(&["backup", "tuesday"]).await.succeeds();
     assert!(String::from_utf8_lossy(&fs::read(place.path("tuesday")).unwrap()).contains("#timers"));
     assert!(new.run(&["id-window"]).await.succeeds().contains("kept for 1s"));
-    assert_eq!(client.deployments().await.unwrap().deployments.len(), 2);
+    assert_eq!(client.deployments().await.unwrap().deployments.len(), 1);
 }
 
 #[tokio::test]

@@ -39,9 +39,9 @@ pub struct Upload {
 }
 
 impl Upload {
-    /// Its transactions, an entry's at a time. This is work for another thread than the engine's.
-    pub fn transactions(&self) -> impl Iterator<Item = Vec<Transaction>> {
-        let read = |entry: &Value| {
+    /// Walking these is work for another thread than the engine's.
+    pub fn into_transactions(self) -> impl Iterator<Item = Transaction> {
+        let read = move |entry: &Value| {
             let (entry, marks) = Entry::decode_with_marks(entry)?;
             let (mut images, mut transactions) = (entry.into_images(), Vec::new());
             for mark in Mark::decode_all(marks)?.iter().filter(|it| it.tick() == self.id.tick) {
@@ -49,7 +49,9 @@ impl Upload {
             }
             Some(transactions)
         };
-        self.entries.iter().map(move |it| read(it).expect("a transcript fits its after-images"))
+        self.entries
+            .into_iter()
+            .flat_map(move |it| read(&it).expect("a transcript fits its after-images"))
     }
 }
 

@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use leaseflow_protocol::advice::ArgumentHash;
+use leaseflow_protocol::load::CLOSED;
 use leaseflow_protocol::request::{Answer, Code, Nonce, Operation};
 use leaseflow_protocol::{Key, Space, Tenure};
 
@@ -70,6 +71,9 @@ impl Coordinator {
     fn admit(&mut self, origin: Origin, timeout_ms: u32, task: Task) {
         if let Err(problem) = self.access.check(task.submission.bearer.as_ref()) {
             return self.reply(origin, task.submission.not_run(problem.code, &problem.message));
+        }
+        if self.cx.view.is_closed() {
+            return self.reply(origin, task.submission.not_run(Code::Unavailable, CLOSED));
         }
         if let Client(Operation::Confirm(nonce)) = task.submission.command
             && nonce.tenure == self.cx.tenure

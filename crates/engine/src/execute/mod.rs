@@ -10,7 +10,7 @@
 //! | `neighbours`, `reconnaissance` | Finding the keys that they missed |
 //! | `perform` | What each kind of command does |
 //! | `api` | What a workflow's calls do, through the [layers](crate::layers) |
-//! | `direct`, `dry_run`, `failure`, `full_disks`, `quoted_ids`, `restore` | The rarer cases of those |
+//! | `direct`, `dry_run`, `failure`, `full_disks`, `quoted_ids` | The rarer cases of those |
 
 mod api;
 mod direct;
@@ -22,7 +22,6 @@ mod part;
 mod perform;
 mod quoted_ids;
 mod reconnaissance;
-mod restore;
 mod run;
 #[cfg(test)]
 mod tests;

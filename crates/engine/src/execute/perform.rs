@@ -9,17 +9,17 @@ use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop};
 use leaseflow_protocol::{Id, IdWindow, Space, Tenure, Value};
 
 use super::api::Api;
+use super::direct;
 use super::dry_run::Effects;
 use super::failure::record_if_failure;
 use super::quoted_ids::{adopt_outcome, stored_name, used_twin};
-use super::{direct, restore};
 use crate::command::Command::{self, Client};
 use crate::decision::Decision;
 use crate::ids::Priority;
 use crate::layers::counters::Counters;
 use crate::layers::expiry::Expiry;
 use crate::layers::queues::{QueueStep, with_pin};
-use crate::submission::Submission;
+use crate::submission::{Submission, earlier_restore};
 use crate::transaction::Transaction;
 
 const LIMIT_EXCEEDED: &str = "limit_exceeded";
@@ -133,8 +133,8 @@ fn perform_as_named(
         Client(Operation::Restore { pairs, .. }) => {
             restore_ids(transaction, pairs).map(|()| loaded())?
         }
-        Client(Operation::RestoreStep(step)) => {
-            return restore::perform(step, submission, tenure, transaction);
+        Client(Operation::RestoreStep(_)) => {
+            return Ok(Answer::Refused(earlier_restore()));
         }
         // It may write by now, and has no id to keep it from doing so twice.
         Command::Query(workflow, ..) if !runner.is_query(workflow) => return Ok(redeployed()),

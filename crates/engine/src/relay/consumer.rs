@@ -174,9 +174,8 @@ pub(super) async fn remove(
         drop(step::<()>(host, unlink, host.unix_ms()).await);
     }
     if is_partial {
-        let message = "some of these may be in a group of the store that is out of reach, or in a \
-                       restore that has not ended; the others are acknowledged; try again later, \
-                       or once `leaseflow restore` has been run again or with `--abandon`";
+        let message = "some of these may be in a group of the store that is out of reach; the \
+                       others are acknowledged; try again later";
         return Err(Problem::new(Code::Unavailable, message));
     }
     Ok(count)

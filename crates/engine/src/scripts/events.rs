@@ -3,24 +3,20 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 
-use leaseflow_protocol::membership::DeploymentId;
-use leaseflow_protocol::request::Operation;
-use leaseflow_protocol::restore::{Batch, RestoreStep, Stage};
-
 use super::host::{Worker, finish, workers};
 use super::world::World;
-use crate::{Event, Receive, batches_of_queues, is_backed_up};
+use crate::{Event, Receive};
 
 const LEASE_MS: u64 = 3000;
 /// More than a lease, and than a jump that goes unnoticed.
 const ERROR_MS: i64 = 6000;
 
 impl Worker<'_> {
-    fn emit(&self, values: &[&str]) {
+    pub(super) fn emit(&self, values: &[&str]) {
         self.commit("emit_undeclared", values, None);
     }
 
-    fn receive(&self, max: usize) -> Vec<Event> {
+    pub(super) fn receive(&self, max: usize) -> Vec<Event> {
         finish(self.queues.receive(self, "topic", Receive { max, lease_ms: LEASE_MS })).unwrap().0
     }
 
@@ -172,52 +168,4 @@ fn events_that_are_leased_from_a_long_queue_count_once() {
         a.pass(LEASE_MS / 10);
         assert_eq!(finish(a.queues.backlog(&a)).unwrap().topics["topic"], 120);
     }
-}
-
-fn backup_of_a_received_event() -> ([String; 1], Vec<Batch>) {
-    let world = RefCell::new(World::new());
-    let [a, ..] = workers(&world);
-    a.emit(&["1"]);
-    let ids = [a.receive(1).remove(0).id];
-    a.pass(1000);
-    let mut pairs = world.borrow().queue_values();
-    pairs.retain(|(name, _)| is_backed_up(name));
-    (ids, batches_of_queues(pairs).unwrap())
-}
-
-#[test]
-fn an_event_that_a_restore_has_yet_to_load_is_not_said_to_be_acknowledged() {
-    let (ids, batches) = backup_of_a_received_event();
-    let world = RefCell::new(World::new());
-    let [a, b, _] = workers(&world);
-    let restore = |step| drop(a.ask(Operation::RestoreStep(step)));
-    let acknowledge = || finish(b.queues.acknowledge(&b, "topic", &ids));
-    restore(RestoreStep::Begin { nonce: 1, deployment: DeploymentId(0) });
-    for stage in [Stage::Loading, Stage::Loaded, Stage::Deployed] {
-        restore(RestoreStep::Reach { nonce: 1, stage });
-        assert!(acknowledge().is_err(), "it would be delivered afterwards");
-    }
-    for (number, batch) in (0..).zip(batches) {
-        restore(RestoreStep::Load { nonce: 1, number, batch });
-    }
-    acknowledge().unwrap();
-    restore(RestoreStep::Reach { nonce: 1, stage: Stage::Ended });
-    acknowledge().unwrap();
-    assert!(a.receive(1).is_empty());
-}
-
-#[test]
-fn a_restore_that_is_abandoned_holds_no_acknowledgement_up_and_loads_no_more() {
-    let (ids, batches) = backup_of_a_received_event();
-    let world = RefCell::new(World::new());
-    let [a, b, _] = workers(&world);
-    let restore = |step| drop(a.ask(Operation::RestoreStep(step)));
-    restore(RestoreStep::Begin { nonce: 1, deployment: DeploymentId(0) });
-    restore(RestoreStep::Reach { nonce: 1, stage: Stage::Abandoned });
-    finish(b.queues.acknowledge(&b, "topic", &ids)).unwrap();
-    for (number, batch) in (0..).zip(batches) {
-        restore(RestoreStep::Load { nonce: 1, number, batch });
-    }
-    a.pass(1000);
-    assert!(a.receive(1).is_empty());
 }

@@ -15,7 +15,7 @@ use crate::layers::queues::QueueStep;
 use crate::{Command, Host, Queues};
 
 pub(super) struct Worker<'a> {
-    world: &'a RefCell<World>,
+    pub world: &'a RefCell<World>,
     index: usize,
     pub queues: Queues,
     pub clock_error_ms: Cell<i64>,
@@ -61,7 +61,7 @@ impl Worker<'_> {
     /// Whatever it posts is in its queue afterwards.
     pub(super) fn ask(&self, operation: Operation) -> Answer {
         let answer = finish(self.perform(vec![operation.into()], self.unix_ms(), 10_000)).remove(0);
-        self.queues.observe(self.world.borrow_mut().engine(self.index));
+        self.observe();
         finish(self.queues.flush(self));
         answer
     }
@@ -76,6 +76,10 @@ impl Worker<'_> {
             }
             other => panic!("expected a commit, not {other:?}"),
         }
+    }
+
+    pub(super) fn observe(&self) {
+        self.queues.observe(self.world.borrow_mut().engine(self.index));
     }
 
     pub(super) fn pass(&self, duration_ms: u64) {

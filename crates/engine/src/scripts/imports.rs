@@ -1,8 +1,6 @@
 //! A batch of an import or a restore takes effect only while its client is there to confirm it.
 
-use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::request::{Answer, Nonce, Operation};
-use leaseflow_protocol::restore::{self, Batch, RestoreStep};
 
 use super::packet::Kind;
 use super::world::World;
@@ -81,19 +79,6 @@ fn a_worker_that_was_suspended_with_a_confirmation_undoes_nothing() {
     let copy = world.confirm(C, nonce);
     assert!(matches!(world.answer(copy), Some(Answer::Refused(_))));
     assert_eq!(world.run(A, "read", &["wallet"]), [1]);
-}
-
-#[test]
-fn a_late_step_of_a_restore_does_not_bring_back_a_key_that_was_deleted() {
-    let mut world = World::new();
-    let begin = RestoreStep::Begin { nonce: 1, deployment: DeploymentId(0) };
-    world.submit_operation(A, Operation::RestoreStep(begin));
-    world.settle();
-    let batch = Batch { kind: restore::Kind::Keys, pairs: vec![("hold".into(), "7".into())] };
-    let load = Operation::RestoreStep(RestoreStep::Load { nonce: 1, number: 0, batch });
-    world.hold_batch(A, load, TIMEOUT_MS);
-    world.wait(PAST_TIMEOUT_MS);
-    assert_eq!(world.run(B, "read", &["hold"]), [0]);
 }
 
 #[test]

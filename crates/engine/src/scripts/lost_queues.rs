@@ -3,9 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 
-use leaseflow_protocol::membership::DeploymentId;
-use leaseflow_protocol::request::{Code, Operation};
-use leaseflow_protocol::restore::RestoreStep;
+use leaseflow_protocol::request::Code;
 use leaseflow_protocol::store::{Layout, RecordGroup, Shard};
 use leaseflow_protocol::{Key, SLOT_COUNT, Space};
 
@@ -13,7 +11,7 @@ use super::host::{Worker, finish, workers};
 use super::lost_shard::names_in;
 use super::world::World;
 use super::{A, B, C, FAILOVER_MS};
-use crate::{Counter, Event, Receive, batches_of_queues, is_backed_up, messages_in};
+use crate::{Counter, Event, Receive, is_backed_up, messages_in};
 
 const SHARDS: [Shard; 2] = [Shard(0), Shard(1)];
 /// A script that is kept waiting is let go after this, and fails.
@@ -404,10 +402,7 @@ fn events_keep_their_ids_in_a_backup_of_chunks_that_avoided_a_shard() {
 
     let world = RefCell::new(World::new());
     let [a, ..] = workers(&world);
-    a.ask(Operation::RestoreStep(RestoreStep::Begin { nonce: 1, deployment: DeploymentId(0) }));
-    for (number, batch) in (0..).zip(batches_of_queues(pairs).unwrap()) {
-        a.ask(Operation::RestoreStep(RestoreStep::Load { nonce: 1, number, batch }));
-    }
+    a.restore([].into(), pairs);
     let restored = ids(&a.receive_all(&topic));
     assert_eq!((restored.len(), BTreeSet::from_iter(restored.clone())), (20, seen));
     finish(a.queues.acknowledge(&a, &topic, &restored)).unwrap();

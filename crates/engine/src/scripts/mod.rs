@@ -30,6 +30,7 @@ mod placement;
 mod quoted_ids;
 mod rejoining;
 mod restarts;
+mod restoring;
 mod retention;
 mod revoking;
 mod rules;

@@ -3,16 +3,15 @@
 use std::cell::RefCell;
 
 use leaseflow_protocol::Key;
-use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::request::{Answer, Operation, Problem};
-use leaseflow_protocol::restore::RestoreStep;
 
 use super::A;
 use super::host::{Worker, finish, workers};
 use super::id_window::{LONG_AFTER_MS, with_a_window};
 use super::packet::Kind;
+use super::restoring::Writes;
 use super::world::World;
-use crate::{Counter, Host, batches_of_queues};
+use crate::{Counter, Host};
 
 impl Worker<'_> {
     /// Sets a timer that adds to `x`, and gives its id.
@@ -129,7 +128,7 @@ fn a_timers_id_stands_for_one_workflow_whether_it_waits_has_run_or_was_cancelled
 fn a_timer_whose_placeholder_has_no_fingerprint_runs_and_may_be_repeated() {
     let world = RefCell::new(World::new());
     let [a, b, _] = workers(&world);
-    restore_old_timers(&a, 0, &[("old", true)]);
+    restore_old_timers(&a, Writes::new(), 0, &[("old", true)]);
     b.schedule(0, "old");
     a.pass(100);
     a.run_due_timers();
@@ -137,7 +136,7 @@ fn a_timer_whose_placeholder_has_no_fingerprint_runs_and_may_be_repeated() {
 }
 
 /// Timers had no placeholders then, and a marker only if their workflow named them.
-fn restore_old_timers(worker: &Worker<'_>, at_ms: u64, timers: &[(&str, bool)]) {
+fn restore_old_timers(worker: &Worker<'_>, writes: Writes, at_ms: u64, timers: &[(&str, bool)]) {
     let encode = |contents: &[u8]| [&[1], contents].concat();
     let message = |(number, (id, has_marker)): (u16, &(&str, bool))| {
         let timer = (id, has_marker, at_ms, "add", r#"["x"]"#);
@@ -149,36 +148,22 @@ fn restore_old_timers(worker: &Worker<'_>, at_ms: u64, timers: &[(&str, bool)]) 
     for (id, _) in timers.iter().filter(|(_, has_marker)| *has_marker) {
         pairs.push((format!("t/{id}"), encode(&postcard::to_stdvec(&at_ms).unwrap()).into()));
     }
-    worker
-        .ask(Operation::RestoreStep(RestoreStep::Begin { nonce: 1, deployment: DeploymentId(0) }));
-    for (number, batch) in (0..).zip(batches_of_queues(pairs).unwrap()) {
-        let answer =
-            worker.ask(Operation::RestoreStep(RestoreStep::Load { nonce: 1, number, batch }));
-        assert!(matches!(answer, Answer::Found(_)), "{answer:?}");
-    }
-}
-
-#[test]
-fn old_timers_are_restored_though_their_outcomes_would_not_fit_in_one_entry() {
-    let ids: Vec<_> = (0..400).map(|number| number.to_string()).collect();
-    for has_marker in [true, false] {
-        let world = RefCell::new(World::new());
-        let [a, ..] = workers(&world);
-        for id in &ids {
-            let (workflow, arguments, id) = ("boast".into(), "[]".into(), Some(a.id(id)));
-            a.ask(Operation::Run { workflow, arguments, id });
-        }
-        restore_old_timers(&a, 0, &ids.iter().map(|id| (&**id, has_marker)).collect::<Vec<_>>());
-    }
+    worker.restore(writes, pairs);
 }
 
 #[test]
 fn timers_from_a_backup_of_the_first_format_run_once_each() {
+    let old = RefCell::new(World::new());
+    let [a, ..] = workers(&old);
+    a.commit("add", &["x"], Some("paid-before"));
+    a.pass(1000);
+    let paid = [Key::user("x"), Key::id("paid-before")];
+    let paid = paid.map(|key| (key.clone(), old.borrow_mut().record(key).value)).into();
+
     let world = RefCell::new(with_a_window());
     let [a, b, _] = workers(&world);
     let timers = [("paid-before", true), ("paid-after", false), ("unpaid", false)];
-    b.commit("add", &["x"], Some("paid-before"));
-    restore_old_timers(&a, a.unix_ms() + LONG_AFTER_MS, &timers);
+    restore_old_timers(&a, paid, a.unix_ms() + LONG_AFTER_MS, &timers);
     b.commit("add", &["x"], Some("paid-after"));
     a.pass(LONG_AFTER_MS);
     a.run_due_timers();

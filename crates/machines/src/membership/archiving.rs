@@ -2,6 +2,8 @@
 
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::archive::{ArchiveRequest, Cut, Report};
+use leaseflow_protocol::load::CLOSED;
+use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::Reply;
 use leaseflow_protocol::time::Tick;
 
@@ -17,7 +19,7 @@ impl Membership {
         Now { wall_ms: self.last_wall_ms, uptime_ms: self.clock_ms }
     }
 
-    fn tenures(&self) -> Vec<Tenure> {
+    pub(super) fn tenures(&self) -> Vec<Tenure> {
         self.members.keys().copied().collect()
     }
 
@@ -43,6 +45,9 @@ impl Membership {
             }
             ArchiveRequest::Name(name) if self.archive.owner.is_empty() => {
                 self.archive.owner = name
+            }
+            ArchiveRequest::Set { .. } if self.load.stage.is_closed() => {
+                return Reply::Refused(Problem::new(Code::BadRequest, CLOSED));
             }
             ArchiveRequest::Set { setting, after, seen, .. } if seen == self.archive.settings => {
                 self.archive.set(setting, after, self.tenures(), self.now());

@@ -11,6 +11,7 @@
 
 mod archiving;
 mod failure_detector;
+mod loading;
 mod succession;
 mod versions;
 
@@ -18,6 +19,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::mem;
 
+use leaseflow_protocol::load::Load;
 use leaseflow_protocol::membership::{
     Changes, DeploymentId, ExpiryReason, Member, Profile, Renewal, SnapshotStatus, Stall, View,
 };
@@ -53,6 +55,8 @@ pub(crate) struct Membership {
     succession: Option<Succession>,
     #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
     archive: Archive,
+    #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
+    load: Load,
     #[serde(default)]
     pub(crate) version: ClusterVersion,
     #[serde(default)]
@@ -128,6 +132,7 @@ impl Membership {
             id_date_ms: self.horizon.id_date_ms(),
             forget_ids_before_ms: self.horizon.forget_before_ms,
             tokens_revision,
+            load: (self.load.revision > 0).then(|| Box::new(self.load.clone())),
             archive: self.archive.archiving(self.now()).map(Box::new),
             unarchived: self.archive.untrimmed.iter().copied().collect(),
             version: self.version,

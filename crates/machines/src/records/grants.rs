@@ -21,7 +21,7 @@ use leaseflow_protocol::store::{Claimed, RecordRequest, bounded};
 use leaseflow_protocol::{AfterImage, FencingToken, Index, Key, Lines, Record, Tenure};
 use serde::{Deserialize, Serialize};
 
-use super::{Directive, LeaderEpoch, Records};
+use super::{Directive, LeaderEpoch, Loaded, Records};
 use crate::Sink;
 
 /// In one entry of the log. Each takes a round trip, so this sets the pace of a full table.
@@ -359,6 +359,7 @@ impl Grants {
     /// An awaited tenure may have a grant below any mark of this epoch, so the low-water mark waits.
     fn next_low_water_mark(&mut self, records: &Records, now_ms: u64) -> Option<FencingToken> {
         if self.mark.token <= records.low_water_mark
+            && records.load != Loaded::Partly
             && records.low_water_mark < records.low_water_wanted
             && now_ms >= self.mark.raised_ms + self.limits.low_water_interval_ms
         {

@@ -65,6 +65,16 @@ pub struct Resend {
     pub concluded: Vec<Tenure>,
 }
 
+/// How far a group's one [load](leaseflow_protocol::load) has got.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Loaded {
+    #[default]
+    Never,
+    /// The low-water mark stands still.
+    Partly,
+    Finally,
+}
+
 /// All that a group replicates but its [table](crate::Table). Small, and saved atomically with it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
@@ -87,6 +97,8 @@ pub struct Records {
     ids_forgotten_before_ms: u64,
     #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
     expired_before_ms: u64,
+    #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
+    load: Loaded,
 }
 
 leaseflow_protocol::self_describing!(Records);
@@ -115,6 +127,12 @@ impl Records {
             RecordRequest::Retire(tenure) => {
                 self.retired.insert(tenure.0);
                 self.drop_retired();
+            }
+            RecordRequest::BeginLoad => self.load = self.load.max(Loaded::Partly),
+            RecordRequest::EndLoad { token, .. } => {
+                self.load = Loaded::Finally;
+                self.low_water_mark =
+                    self.low_water_mark.max(FencingToken(token.0.saturating_add(1)));
             }
             RecordRequest::RetireThrough(tenure) => {
                 self.retired.insert_range(1..=tenure.0);
@@ -174,6 +192,7 @@ impl Records {
         self.retired |= &former.retired;
         self.drop_retired();
         self.low_water_mark = self.low_water_mark.max(former.low_water_mark);
+        self.load = self.load.max(former.load);
         self.latest_time = self.latest_time.max(former.latest_time);
         self.low_water_wanted = self.low_water_wanted.max(former.low_water_wanted);
         self.ids_forgotten_before_ms =

@@ -35,8 +35,13 @@ impl Records {
             RecordRequest::WriteBack(_)
             | RecordRequest::Retire(_)
             | RecordRequest::RetireSlots { .. } => Reply::Done,
+            RecordRequest::BeginLoad => {
+                Reply::Token(self.low_water_wanted.max(self.low_water_mark))
+            }
             RecordRequest::RetireThrough(_) => Reply::Traces(self.traces()),
-            RecordRequest::ForgetIds { .. } | RecordRequest::ForgetExpired { .. } => {
+            RecordRequest::EndLoad { .. }
+            | RecordRequest::ForgetIds { .. }
+            | RecordRequest::ForgetExpired { .. } => {
                 Reply::Page { images: Vec::new(), cursor: None }
             }
         })

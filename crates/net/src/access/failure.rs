@@ -37,6 +37,7 @@ fn refused_status(code: Code) -> StatusCode {
         Code::Unauthenticated => StatusCode::UNAUTHORIZED,
         Code::Forbidden => StatusCode::FORBIDDEN,
         Code::IdReused => StatusCode::UNPROCESSABLE_ENTITY,
+        Code::CursorExpired => StatusCode::GONE,
         Code::UpgradePending => StatusCode::CONFLICT,
         Code::IdExpired => StatusCode::GONE,
         Code::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,

@@ -12,6 +12,7 @@ use leaseflow_protocol::access::{
 };
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request, Store};
+use leaseflow_protocol::version::ClusterVersion;
 use ring::digest::{SHA256, digest};
 
 const TOKENS_MAX: usize = 1024;
@@ -35,6 +36,13 @@ pub async fn create(
         return refuse("a token needs at least one scope");
     }
     scopes.iter().try_for_each(Scope::check_is_exact).or_else(refuse)?;
+    while scopes.contains(&Scope::Backup) {
+        if let Ok(Reply::View(view)) = store.call(Request::Meta(MetaRequest::View)).await {
+            view.version.require(ClusterVersion::ARCHIVE, "the scope backup")?;
+            break;
+        }
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
     let token = format!("{PREFIX}{}", hex::encode(rand::random::<[u8; 32]>()));
     let entry = (hash(&token), spec.clone());
     let mut list = read(store).await;
@@ -51,6 +59,31 @@ pub async fn create(
     }
     tracing::info!("made the token {name}, with {scopes:?}");
     Ok(NewToken { token })
+}
+
+/// Adds another cluster's tokens. One whose name is taken gets a number after that.
+pub async fn add_restored(
+    store: &dyn Store,
+    restored: &[(TokenHash, TokenSpec)],
+    by: Option<TokenHash>,
+) -> Result<(), Problem> {
+    let mut list = read(store).await;
+    if restored.len() > 2 * TOKENS_MAX {
+        return refuse("no cluster has so many tokens");
+    }
+    while !restored.iter().all(|(hash, _)| list.has(hash)) {
+        check_author(&list, by)?;
+        for (hash, TokenSpec { name, scopes }) in restored {
+            let mut names =
+                [name.clone()].into_iter().chain((2..).map(|it| format!("{name}-{it}")));
+            let free = names.find(|name| list.tokens.iter().all(|(_, other)| other.name != *name));
+            let missing = free.filter(|_| !list.has(hash));
+            list.tokens
+                .extend(missing.map(|name| (*hash, TokenSpec { name, scopes: scopes.clone() })));
+        }
+        list = replace(store, list).await;
+    }
+    Ok(())
 }
 
 /// Every token that is good.

@@ -9,6 +9,7 @@ use crate::access::{TokenHash, TokenList};
 use crate::admin::KeyPage;
 use crate::archive::{ArchiveRequest, Progress, Uploaded};
 use crate::limits::KEY_BYTES_MAX;
+use crate::load::Load;
 use crate::membership::{
     Changes, Deployment, DeploymentId, Heartbeat, Note, Profile, Renewal, SnapshotStatus, View,
 };
@@ -143,6 +144,16 @@ pub enum MetaRequest {
     },
     /// About the archive.
     Archive(ArchiveRequest),
+    /// Makes this the load, if its revision is the next. It closes no cluster whose archive is on.
+    /// → [`Reply::Done`]
+    ReplaceLoad {
+        /// As it is to be.
+        load: Box<Load>,
+        /// No tenure that begins from now on has a number up to this.
+        tenures: u32,
+        /// The token that asked. If it is off the list, nothing changes. → [`Reply::Revoked`]
+        by: Option<TokenHash>,
+    },
 }
 
 impl Request {
@@ -154,6 +165,9 @@ impl Request {
                 _,
                 RecordRequest::ForgetExpired { .. } | RecordRequest::ListUnexpired { .. },
             ) => ClusterVersion::EXPIRY,
+            Self::Records(_, RecordRequest::BeginLoad | RecordRequest::EndLoad { .. }) => {
+                ClusterVersion::ARCHIVE
+            }
             Self::Journal(..) | Self::Records(..) => ClusterVersion::UNVERSIONED,
         }
     }
@@ -165,7 +179,7 @@ impl MetaRequest {
         match self {
             Self::ReportFull { .. } => ClusterVersion::FULL_DISKS,
             Self::AdvanceExpiry { .. } => ClusterVersion::EXPIRY,
-            Self::Archive(_) => ClusterVersion::ARCHIVE,
+            Self::Archive(_) | Self::ReplaceLoad { .. } => ClusterVersion::ARCHIVE,
             Self::Heartbeat(_) => ClusterVersion::HEARTBEATS,
             Self::RaiseVersionFloor { .. } => ClusterVersion::BASE,
             _ => ClusterVersion::UNVERSIONED,
@@ -302,6 +316,16 @@ pub enum RecordRequest {
         /// The last deadline that has passed.
         now_ms: u64,
     },
+    /// Begins the shard's one [load](crate::load). Until that ends, no record is removed, and an
+    /// after-image with the reply's token, or a higher one, makes its record. → [`Reply::Token`]
+    BeginLoad,
+    /// Ends it for good. A store may go a page at a time. → [`Reply::Page`], with no after-images
+    EndLoad {
+        /// The load's. It makes no more records.
+        token: FencingToken,
+        /// From the page before, if any.
+        cursor: Option<Value>,
+    },
 }
 
 impl RecordRequest {
@@ -320,6 +344,8 @@ impl RecordRequest {
             Self::WriteBack(_)
             | Self::Retire(_)
             | Self::RetireThrough(_)
+            | Self::BeginLoad
+            | Self::EndLoad { .. }
             | Self::RetireSlots { .. }
             | Self::Scan { .. }
             | Self::List(_)
@@ -455,6 +481,8 @@ pub enum Reply {
         /// What the store has been told.
         uploaded: Uploaded,
     },
+    /// One above that of any record with no value.
+    Token(FencingToken),
 }
 
 impl Reply {

@@ -152,7 +152,9 @@ pub(crate) async fn code_of(store: &dyn Store, id: DeploymentId) -> Result<Value
     code.ok_or_else(|| Problem::new(Code::BadRequest, message))
 }
 
-async fn off_the_runtime<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+pub(crate) async fn off_the_runtime<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
     match spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
         Ok(done) => done,
         Err(Ok(panic)) => std::panic::resume_unwind(panic),

@@ -68,6 +68,8 @@ impl MemoryBudget {
 pub(crate) struct ConcurrencyLimits {
     pub(crate) trial_loads: Arc<Semaphore>,
     pub(crate) exports: Arc<Semaphore>,
+    /// Each may hold the lines of one cut.
+    pub(crate) feeds: Arc<Semaphore>,
     pub(crate) lease_lookups: Arc<Semaphore>,
     /// Of deployments and of versions. They are not listings, which wait for every record group.
     pub(crate) reports: Arc<Semaphore>,
@@ -86,6 +88,7 @@ impl ConcurrencyLimits {
         Self {
             trial_loads: limit(2),
             exports: limit(4),
+            feeds: limit(16),
             lease_lookups: limit(64),
             reports: limit(4),
             listings: limit(4),

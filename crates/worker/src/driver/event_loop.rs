@@ -270,6 +270,7 @@ impl Driver {
                 engine.handle_deployed(deployment);
             }
             Input::Report(reply) => drop(reply.send(self.report())),
+            Input::Uploaded(id, succeeded) => engine.handle_uploaded(now_ms, id, succeeded),
             Input::Leave => engine.handle_leaving(now_ms),
             Input::Stop => self.is_stopped = true,
         }
@@ -317,6 +318,12 @@ impl Driver {
         }
         if self.engine.has_code() {
             self.executors.dispatch();
+        }
+        while let Some(upload) = self.engine.poll_upload() {
+            let (shell, id) = (self.shell.clone(), upload.id);
+            self.shell.tasks.spawn(async move {
+                shell.tell_engine(Input::Uploaded(id, shell.uploads.put(upload).await));
+            });
         }
         if shell.queues.observe(&mut self.engine) {
             shell.queue_news.notify_waiters();

@@ -21,13 +21,18 @@ use leaseflow_protocol::backup::{Ending, Section, Writer};
 use leaseflow_protocol::collection::is_collection;
 use leaseflow_protocol::expiry::{is_unexpired, spelled};
 use leaseflow_protocol::failure::DEAD_LETTERS;
+use leaseflow_protocol::feed::CURSOR_HEADER;
+use leaseflow_protocol::load::CLOSED;
+use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Code, Problem, import_batches};
+use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{Key, Space, Value, on_one_line};
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 
 use super::call::{Call, malformed};
 use super::spelling::{self, Failure};
+use crate::archive::feed;
 use crate::clock::unix_ms;
 use crate::reads::records;
 use crate::reads::snapshot::{OUTAGE_MAX, Pairs, Snapshot};
@@ -43,20 +48,31 @@ const PAGES_PER_CHECK_MAX: usize = 16;
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 struct ExportQuery {
+    /// Whether to say where the change feed continues it.
+    cursor: bool,
     prefix: String,
 }
 
-#[derive(Default, Deserialize)]
-#[serde(default)]
-struct BackupQuery {
-    allow_partial: bool,
-}
-
 pub(super) async fn export(call: Call) -> Result<Response, Failure> {
-    let ExportQuery { prefix } = call.query()?;
+    let ExportQuery { prefix, cursor } = call.query()?;
     // Before the snapshot, since a deadline may be put off just after it.
     let now_ms = call.shell.queues.expired_through_ms(&call.shell.host()).unwrap_or(0);
+    if !cursor {
+        return export_of(snapshot(&call).await?, prefix, now_ms, call);
+    }
+    let before = call.ask(feed::before_export(&call.shell)).await?;
     let snapshot = snapshot(&call).await?;
+    let cursor = call.ask(feed::after_export(&call.shell, before, snapshot.epoch)).await?;
+    Ok(([(CURSOR_HEADER, cursor.to_string())], export_of(snapshot, prefix, now_ms, call)?)
+        .into_response())
+}
+
+fn export_of(
+    snapshot: Arc<Snapshot>,
+    prefix: String,
+    now_ms: u64,
+    call: Call,
+) -> Result<Response, Failure> {
     let keys = snapshot.clone().scan(Key::user(&prefix));
     let pages = snapshot.clone().scan_pages(&prefix).map_ok(move |pages| {
         let by_collection = |(name, page): (String, Value)| {
@@ -133,23 +149,17 @@ fn json_lines(
 }
 
 pub(super) async fn backup(call: Call) -> Result<Response, Failure> {
-    let BackupQuery { allow_partial } = call.query()?;
     let (snapshot, taken_unix_ms) = (snapshot(&call).await?, unix_ms());
-    // A stream can only break off, and not say why. So it is left this check only if that is slow.
-    let is_checked = allow_partial
-        || match call.ask(snapshot.check_no_restore_is_open()).await {
-            Err(Problem { code: Code::Timeout, .. }) => false,
-            checked => checked.map(|()| true)?,
-        };
+    let before = call.ask(call.shell.current_view()).await?;
+    if before.is_closed() {
+        return Err(Problem::new(Code::Unavailable, CLOSED).into());
+    }
     let heartbeat = (Section::Keys(Vec::new()), silence_max(&call)?);
     let read = snapshot.clone();
     let sections = async move {
         // The code is first, since the store keeps that of only the last few deployments.
         let code = read.code().await?;
-        if !is_checked {
-            read.check_no_restore_is_open().await?;
-        }
-        Ok(backed_up(read, code, taken_unix_ms))
+        Ok(backed_up(read, before, code, taken_unix_ms))
     };
     let mut writer = Writer::default();
     let sections = while_allowed(call.caller.clone(), sections.try_flatten_stream());
@@ -163,6 +173,7 @@ pub(super) async fn backup(call: Call) -> Result<Response, Failure> {
 
 fn backed_up(
     snapshot: Arc<Snapshot>,
+    before: View,
     code: Option<Value>,
     taken_unix_ms: u64,
 ) -> impl Stream<Item = Result<Vec<Section>, Problem>> {
@@ -175,18 +186,29 @@ fn backed_up(
     });
     let end = stream::once(async move {
         // As it is after the scan, since ids were being forgotten all the while.
-        let id_window = snapshot.confirm().await?.id_window;
-        Ok(vec![Section::End(Ending { nonce: rand::random(), taken_unix_ms, code, id_window })])
+        let View { id_window, load, version, .. } = snapshot.confirm().await?;
+        if load != before.load {
+            return Err(Problem::new(Code::Unavailable, CLOSED));
+        }
+        let tokens = snapshot.tokens().await?.tokens;
+        let has_tokens = !tokens.is_empty() && version >= ClusterVersion::ARCHIVE;
+        let end = Section::End(Ending { nonce: rand::random(), taken_unix_ms, code, id_window });
+        Ok(has_tokens.then_some(Section::Tokens(tokens)).into_iter().chain([end]).collect())
     });
     keys.chain(pages).chain(ids).chain(queues).chain(end)
 }
 
-async fn snapshot(call: &Call) -> Result<Arc<Snapshot>, Problem> {
+pub(super) fn check_can_stream(call: &Call) -> Result<(), Problem> {
     // It has no chunks, so a stream that breaks off would end just as a whole one does.
     if call.version < Version::HTTP_11 {
         let advice = "use HTTP/1.1, as with `proxy_http_version 1.1` in nginx";
         return Err(malformed(format!("HTTP/1.0 cannot show that a stream is whole; {advice}")));
     }
+    Ok(())
+}
+
+async fn snapshot(call: &Call) -> Result<Arc<Snapshot>, Problem> {
+    check_can_stream(call)?;
     call.confirm_afresh().await?;
     let permit = call.acquire(&call.shell.limits.exports).await?;
     let late = "no snapshot was taken in time; another backup or export may be running, \
@@ -203,7 +225,7 @@ async fn snapshot(call: &Call) -> Result<Arc<Snapshot>, Problem> {
 
 /// Passes a page on only if the store has vouched for the caller's token since it was read, and
 /// this worker has heard nothing against it. Pages that are ready together share a question.
-fn while_allowed<T: Send>(
+pub(super) fn while_allowed<T: Send>(
     caller: Caller,
     pages: impl Stream<Item = Result<Vec<T>, Problem>>,
 ) -> impl Stream<Item = Result<Vec<T>, Problem>> {
@@ -223,17 +245,17 @@ async fn vouched<T>(
     })
 }
 
-fn silence_max(call: &Call) -> Result<Duration, Problem> {
+pub(super) fn silence_max(call: &Call) -> Result<Duration, Problem> {
     let asked_ms = call.milliseconds(HEARTBEAT_HEADER)?;
     Ok(asked_ms.map_or(Duration::MAX, |it| Duration::from_millis(it.max(HEARTBEAT_MS_MIN))))
 }
 
-fn streamed(
+pub(super) fn streamed(
     content_type: &'static str,
     chunks: impl Stream<Item = Result<Vec<u8>, Problem>> + Send + 'static,
 ) -> Response {
     let chunks = chunks.map_err(|problem| {
-        tracing::warn!("an export or a backup broke off: {}", problem.message);
+        tracing::warn!("an export, a backup or a feed broke off: {}", problem.message);
         io::Error::other(problem.message)
     });
     ([(header::CONTENT_TYPE, content_type)], Body::from_stream(chunks)).into_response()

@@ -4,6 +4,7 @@
 
 mod admin;
 mod afresh;
+mod archive;
 mod batch;
 mod call;
 mod dashboard;
@@ -12,6 +13,7 @@ mod hangup;
 mod needs;
 mod operations;
 mod prometheus;
+mod restore;
 mod spelling;
 mod target;
 mod topics;
@@ -144,6 +146,10 @@ fn router(shell: Arc<Shell>) -> Router {
         .route("/v1/export", get(export::export))
         .route("/v1/dead-letters", get(export::dead_letters))
         .route("/v1/backup", get(export::backup))
+        .route("/v1/archive", get(archive::status).put(archive::start).delete(archive::stop))
+        .route("/v1/changes", get(archive::changes))
+        .route("/v1/restore", post(restore::step))
+        .route("/v1/restore/batches", post(restore::batch))
         .route("/v1/id-window", put(admin::set_id_window))
         .route("/v1/tokens", get(admin::tokens).post(admin::create_token))
         .route("/v1/tokens/{name}", delete(admin::revoke_token))

@@ -39,6 +39,7 @@ pub(super) async fn metrics(call: Call) -> Response {
     register_latencies(ours, &report.tally);
     register_hot_keys(ours, &report.hot_keys);
     shell.queued.lock().iter().for_each(|backlog| register_backlog(ours, backlog));
+    register_archive(ours, shell, report);
     leaseflow_net::access::scrape(registry, &shell.config.transport)
 }
 
@@ -66,6 +67,26 @@ fn register_worker(registry: &mut Registry, shell: &Shell, Report { stats, gauge
     ] {
         registry.register(name, help, ConstGauge::new(value as i64));
     }
+}
+
+fn register_archive(registry: &mut Registry, Shell { uploads, .. }: &Shell, report: &Report) {
+    let registry = registry.sub_registry_with_prefix("archive");
+    registry.register("failures", "Its uses of the archive that failed", uploads.failures.clone());
+    let mut gauge = |name, help, value: f64| registry.register(name, help, ConstGauge::new(value));
+    gauge(
+        "backlog_bytes",
+        "Its commits that wait to be uploaded",
+        report.gauges.archive_bytes as f64,
+    );
+    let status = uploads.status.lock().clone().unwrap_or_default();
+    let lag_seconds = status.lag_ms.unwrap_or(0) as f64 / 1000.0;
+    gauge("lag_seconds", "At the oldest worker, the age of the latest cut", lag_seconds);
+    let gap_seconds = status.gaps.last().map_or(0, |gap| gap.from_ms / 1000) as f64;
+    gauge(
+        "last_gap_timestamp_seconds",
+        "At the oldest worker, when the latest gap began",
+        gap_seconds,
+    );
 }
 
 fn register_workflows(registry: &mut Registry, workflows: &[WorkflowCounts]) {

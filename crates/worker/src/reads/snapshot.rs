@@ -10,9 +10,9 @@ use std::time::{Duration, Instant};
 use futures::future::{self, BoxFuture, Shared, try_join_all};
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use leaseflow_engine::Split;
+use leaseflow_protocol::access::TokenList;
 use leaseflow_protocol::membership::{DeploymentId, SnapshotStatus, View};
 use leaseflow_protocol::request::{Code, Problem};
-use leaseflow_protocol::restore::{MARK, Mark};
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Shard, Store};
 use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{AfterImage, Key, SnapshotEpoch, Space, Value};
@@ -43,7 +43,7 @@ pub(crate) struct Snapshot {
     store: Arc<Watched>,
     /// Ends once every write from before it is in the records.
     write_back: Shared<BoxFuture<'static, Result<(), Problem>>>,
-    epoch: SnapshotEpoch,
+    pub(crate) epoch: SnapshotEpoch,
     standing: watch::Receiver<SnapshotStatus>,
     /// Since when it has been waiting for its client, rather than for the store.
     idle_since: watch::Sender<Option<Instant>>,
@@ -89,19 +89,11 @@ impl Snapshot {
         }
     }
 
-    /// Fails if it has only part of a restore, which would pass for a whole backup.
-    pub(crate) async fn check_no_restore_is_open(&self) -> Result<(), Problem> {
-        self.unless_down(self.written_back()).await?;
-        let key = Key::new(Space::Queue, MARK);
-        let record = self.unless_down(records::read(&*self.store, &key)).await?;
-        let mark = record.value_at(self.epoch).and_then(|mark| Mark::decode(mark));
-        if mark.is_some_and(|mark| mark.is_open()) {
-            let message = "a restore into this cluster has not ended, so a backup would lack data; \
-                           if it has stopped, run it again, or keep just what it has loaded with \
-                           `leaseflow restore --abandon`";
-            return Err(Problem::new(Code::Unavailable, message));
-        }
-        Ok(())
+    /// The access tokens as they are now.
+    pub(crate) async fn tokens(&self) -> Result<TokenList, Problem> {
+        let request = Request::Meta(MetaRequest::Tokens { known: None });
+        let reply = self.unless_down(ask(&*self.store, request).map(Ok)).await?;
+        if let Reply::Tokens(tokens) = reply { Ok(tokens) } else { Err(misfit()) }
     }
 
     /// Every key that begins with `prefix`, and had a value. A shard's next page is read only

@@ -7,7 +7,7 @@ use futures::TryStreamExt;
 use leaseflow_client::{Download, Value};
 use leaseflow_protocol::IdWindow;
 use leaseflow_protocol::backup::{Reader, Section};
-use leaseflow_protocol::restore::RestoreStep;
+use leaseflow_protocol::load::{Load, LoadStage};
 use leaseflow_protocol::store::{MetaRequest, Request};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::Method;
@@ -179,14 +179,16 @@ async fn a_snapshot_waits_beyond_its_timeout_for_a_slow_store_but_not_for_one_th
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_backup_of_an_open_restore_breaks_off_if_the_store_was_too_slow_to_refuse_it() {
+async fn a_backup_breaks_off_if_a_restore_begins_while_it_is_read() {
     let (store, [node]) = cluster().await;
     store.records_slow.send_replace(true);
-    node.client
-        .restore(RestoreStep::Begin { nonce: 1, deployment: Default::default() })
-        .await
-        .unwrap();
     let backup = node.client.with_timeout(Duration::from_secs(4)).backup().await.unwrap();
+    let load = Box::new(Load { revision: 1, stage: LoadStage::Loading, ..Load::default() });
+    store
+        .memory
+        .lock()
+        .apply(Request::Meta(MetaRequest::ReplaceLoad { load, tenures: 0, by: None }), 0)
+        .unwrap();
     store.records_slow.send_replace(false);
     assert!(backup.map_ok(Vec::from).try_concat().await.is_err());
 }

@@ -12,6 +12,7 @@ from .cluster import Cluster, kill, start
 from .expecting import expect
 
 SCOPES = ["monitor", "read", "run:none", "run", "run,read", "consume:t", "consume", "deploy"]
+SCOPES += ["backup"]
 READERS = {"read", "run,read"}
 RUNNERS = {"run", "run,read"}
 MONITORS = {"monitor", "read", "run,read", "deploy"}
@@ -38,7 +39,11 @@ ALLOWED = {
     "POST /v1/topics/leaseflow.dead-letters/receive": {"consume"},
     "POST /v1/deployments": {"deploy"},
     "POST /v1/deployments/9/rollback": {"deploy"},
-    "GET /v1/backup": ONLY_ADMINS,
+    "GET /v1/backup": {"backup"},
+    "POST /v1/restore": ONLY_ADMINS,
+    "GET /v1/archive": MONITORS,
+    "PUT /v1/archive": ONLY_ADMINS,
+    "GET /v1/changes": READERS,
     "PUT /v1/id-window": ONLY_ADMINS,
     "GET /v1/tokens": ONLY_ADMINS,
     "POST /v1/tokens": ONLY_ADMINS,

@@ -52,13 +52,13 @@ impl World {
         self.agenda.after(took_us, answer);
     }
 
-    pub(super) fn land_upload(&mut self, upload: &Upload) -> Checked {
+    pub(super) fn land_upload(&mut self, upload: Upload) -> Checked {
         let is_retired = self.store.meta().view().is_retired(upload.id.tenure);
         self.tally.add("segments_of_the_retired", is_retired.into());
         self.archive
             .as_mut()
             .expect("it is on")
-            .put(upload.id, upload.transactions().flatten().collect())
+            .put(upload.id, upload.into_transactions().collect())
     }
 
     pub(super) fn write_cuts(&mut self) -> Checked {

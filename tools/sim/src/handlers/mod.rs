@@ -48,7 +48,7 @@ impl World {
                 Event::Strand { giver, claimer, shard, until_us } => {
                     self.strand(giver, claimer, shard, until_us);
                 }
-                Event::Upload(upload) => self.land_upload(&upload)?,
+                Event::Upload(upload) => self.land_upload(*upload)?,
                 Event::WriteCuts => self.write_cuts()?,
                 Event::Backup(backup) => self.back_up(backup)?,
             }

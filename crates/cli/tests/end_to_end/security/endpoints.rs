@@ -14,7 +14,7 @@ use crate::harness::{Api, Reply, TestCluster, eventually};
 const DESCRIPTION: &str = include_str!("../../../../../docs/openapi.yaml");
 const WRONG: &str = "leaseflow_0123456789abcdef";
 /// A token's scopes, and each `x-scope` that it meets.
-const TOKENS: [(&str, &[&str]); 11] = [
+const TOKENS: [(&str, &[&str]); 12] = [
     ("monitor", &["any", "monitor"]),
     ("read", &["any", "monitor", "read"]),
     ("run:other", &["any"]),
@@ -24,10 +24,21 @@ const TOKENS: [(&str, &[&str]); 11] = [
     ("consume:other", &["any"]),
     ("consume:example", &["any", "consume:{topic}"]),
     ("consume", &["any", "consume:{topic}"]),
+    ("backup", &["any", "backup"]),
     ("deploy", &["any", "monitor", "deploy"]),
     (
         "admin",
-        &["any", "monitor", "read", "run:{name}", "run,read", "consume:{topic}", "deploy", "admin"],
+        &[
+            "any",
+            "monitor",
+            "read",
+            "run:{name}",
+            "run,read",
+            "consume:{topic}",
+            "deploy",
+            "backup",
+            "admin",
+        ],
     ),
 ];
 

@@ -8,7 +8,6 @@
 //! costs its consumer a call, so they grow rarer.
 
 use leaseflow_protocol::id::{encode_date, is_pinned, split_date, unpinned};
-use leaseflow_protocol::restore::{MARK, Mark};
 use leaseflow_protocol::workflow::Stop;
 use leaseflow_protocol::{Key, Space};
 use serde::{Deserialize, Serialize};
@@ -183,9 +182,6 @@ pub(crate) fn remove(
     let chunks = find_chunks(keys, queue, places.iter().map(|(name, _)| *name))?;
     for ((name, numbers), found) in places.iter().zip(chunks) {
         removed.is_partial |= matches!(found, Found::OutOfReach);
-        if matches!(found, Found::Gone) && queue != TIMERS && !removed.is_partial {
-            removed.is_partial = may_lack_events(keys)?;
-        }
         let Found::At(_, key, mut chunk) = found else { continue };
         let count_before = removed.count;
         for message in chunk.extract_if(.., |it| numbers.binary_search(&it.number).is_ok()) {
@@ -213,15 +209,6 @@ fn release_id(keys: &mut Transaction<'_>, timer: &Timer, date_ms: u64) -> Result
         keys.write(Space::Id, &timer.id, Some([&date, outcome].concat().into()));
     }
     Ok(())
-}
-
-/// Whether a restore may have events still to add.
-fn may_lack_events(transaction: &mut Transaction<'_>) -> Result<bool, Stop> {
-    if !transaction.can_reach(&Key::new(Space::Queue, MARK)) {
-        return Ok(true);
-    }
-    let mark = transaction.read(Space::Queue, MARK)?;
-    Ok(mark.is_some_and(|it| Mark::decode(&it).expect("only a restore writes it").is_open()))
 }
 
 /// What has become of a chunk.

@@ -38,6 +38,7 @@
 //! | `sorting` | How an outbox becomes chunks, which gives each event its id |
 //! | `steps`, `emptying`, `chunks` | Each transaction after that |
 //! | `lists` | The chunks that a tenure has yet to link, and how the sweeper finds them |
+//! | `requeue` | What a restore loads |
 //! | `sites` | Where a key goes while its own group is lost |
 //!
 //! The loops that ask for those steps are clients of the engine, in [`relay`](crate::relay).
@@ -50,12 +51,14 @@ mod golden;
 pub(crate) mod index;
 mod lists;
 mod posting;
+mod requeue;
 pub(crate) mod sites;
 mod sorting;
 pub(crate) mod steps;
 
 pub(crate) use self::format::{OUTBOXES, is_index, outbox_key, outbox_of};
 pub use self::format::{is_backed_up, is_outbox};
-pub(crate) use self::posting::{Posting, Sender, check_restored, restore, with_pin};
+pub(crate) use self::posting::{Posting, Sender, check_restored, with_pin};
+pub use self::requeue::Requeue;
 pub use self::sorting::{Waiting, batches_of_queues, messages_in};
 pub(crate) use self::steps::QueueStep;

@@ -1,12 +1,10 @@
-//! What a workflow's commit adds to the queues, and what a restore does.
+//! What a workflow's commit adds to the queues.
 //!
 //! Messages are collected while the workflow runs, and reach an outbox only if it commits.
 
 use std::sync::Once;
 
-use leaseflow_protocol::id::{
-    PLACEHOLDER, encode_date, is_pinned, pinned, placeholder, split_date,
-};
+use leaseflow_protocol::id::{encode_date, is_pinned, pinned, placeholder, split_date};
 use leaseflow_protocol::limits::{
     KEY_BYTES_MAX, VALUE_BYTES_MAX, WORKFLOW_MESSAGE_BYTES_MAX, WORKFLOW_MESSAGES_MAX,
 };
@@ -14,14 +12,13 @@ use leaseflow_protocol::workflow::{Schedule, Scheduled, Stop, is_topic};
 use leaseflow_protocol::{Fingerprint, Key, Space, Tenure, Value, check_json};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::emptying::write_chunks;
 use super::format::{
-    Guard, Message, Names, OUTBOXES, Post, TIMERS, Timer, chunk_key, decode, encode, is_backed_up,
-    outbox_key, outbox_of, parse_chunk, pointer_to, push, try_decode, write,
+    Guard, Names, OUTBOXES, Post, TIMERS, Timer, encode, is_backed_up, outbox_key, outbox_of, push,
+    try_decode,
 };
 use super::lists::{register, site_for_list};
 use super::sites::Site;
-use super::sorting::{Sorting, Waiting, messages_in};
+use super::sorting::{Waiting, messages_in};
 use crate::decision::first_use;
 use crate::health::Outage;
 use crate::ids::Priority;
@@ -216,7 +213,7 @@ fn with_checksum(stem: &str) -> String {
     format!("{stem}-{:016x}", xxh3_64(stem.as_bytes()))
 }
 
-/// Whether a key from a backup is fit to [`restore`].
+/// Whether a key from a backup is fit to be restored.
 pub(crate) fn check_restored(name: &str, value: &[u8]) -> bool {
     let is_fit = |Waiting { queue, due_ms, body, .. }: &Waiting<'_>| match *queue {
         TIMERS => try_decode::<Timer>(body).is_some_and(|timer| timer.at_ms <= *due_ms),
@@ -226,47 +223,6 @@ pub(crate) fn check_restored(name: &str, value: &[u8]) -> bool {
         && name.len() <= KEY_BYTES_MAX
         && messages_in(name, value).is_some_and(|messages| messages.iter().all(is_fit))
         && (!name.starts_with("t/") || try_decode::<u64>(value).is_some())
-}
-
-/// Chunks get the names that they had or would have had, and so events keep their ids.
-/// Says whether there was room.
-pub(crate) fn restore(
-    transaction: &mut Transaction<'_>,
-    tenure: Tenure,
-    priority: Priority,
-    pairs: &[(String, Value)],
-) -> Result<bool, Stop> {
-    let (mut sorting, mut links) = (Sorting::default(), Vec::new());
-    for (name, value) in pairs {
-        if let Some((queue, name)) = parse_chunk(name) {
-            let mut messages: Vec<Message> = decode(value);
-            // An event's lease was by the other cluster's clock.
-            messages.iter_mut().filter(|_| queue != TIMERS).for_each(|event| event.due_ms = 0);
-            if let Some(pointer) = pointer_to(name, Site::HOME, &messages) {
-                write(transaction, &chunk_key(queue, name), Some(&messages));
-                links.push((queue.to_owned(), pointer));
-            }
-        } else if name.starts_with("o/") {
-            sorting.take_all(name, value).expect("a submission has been checked");
-        } else if let Some(id) = name.strip_prefix("t/") {
-            pin_old_timer(transaction, id);
-        }
-    }
-    // Any links that the outboxes had are to chunks that the backup has too.
-    let mut names = Names::of(priority);
-    links.extend(write_chunks(transaction, sorting, &mut names, |_| Site::HOME));
-    let mut posts = Vec::new();
-    links.into_iter().for_each(|link| push(&mut posts, &Post::Link(link)));
-    Ok(posts.is_empty() || append(transaction, tenure, priority, names, &posts)?)
-}
-
-/// A backup from before placeholders has none, and an outcome in it may be a waiting timer's
-/// without being pinned. A miss does not stop the run, so that one miss finds all such ids.
-fn pin_old_timer(transaction: &mut Transaction<'_>, id: &str) {
-    let Ok(stored) = transaction.read(Space::Id, id) else { return };
-    if let Some(value) = stored.map_or(Some(PLACEHOLDER[..].into()), |it| with_pin(&it)) {
-        transaction.write(Space::Id, id, Some(value));
-    }
 }
 
 /// An id's value once it is pinned, unless it is already.

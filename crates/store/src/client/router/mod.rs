@@ -293,6 +293,10 @@ impl Router {
             if matches!(replies[0], Reply::Traces(_)) {
                 return Reply::merge_traces(replies).ok_or_else(|| misfit(root));
             }
+            let token = |reply: &Reply| if let Reply::Token(it) = reply { Some(*it) } else { None };
+            if let Some(highest) = replies.iter().filter_map(token).max() {
+                return Ok(Reply::Token(highest));
+            }
             let Some((limit, reverse)) = listing else { return Ok(replies.swap_remove(0)) };
             let pages = replies.into_iter().map(|reply| match reply {
                 Reply::Keys(page) => Ok(page),

@@ -1,0 +1,207 @@
+//! The change feed: a cut's transactions as JSON lines, and the cursors between them.
+//!
+//! Transactions are in the order of their times, then of their tenures, and then of their places in
+//! their segments. A cursor is those three. So the order is the same for every reader.
+
+use std::fmt::{self, Display};
+use std::io::Write;
+use std::ops::Range;
+use std::str::FromStr;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use leaseflow_protocol::archive::Cut;
+use leaseflow_protocol::expiry::spelled;
+use leaseflow_protocol::feed::{Edit, Share, Transaction};
+use leaseflow_protocol::time::{Tick, Timeline};
+use leaseflow_protocol::{Key, SnapshotEpoch, Tenure, Value, Version, on_one_line};
+
+use crate::error::Error;
+use crate::history::time;
+use crate::layout::Name;
+use crate::objects::{Archive, compute};
+
+const SEGMENTS_AT_ONCE: usize = 8;
+
+/// A place in the feed. What follows it is all that has a later one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Cursor {
+    /// Which timeline.
+    pub timeline: Timeline,
+    place: (Version, u64, u64),
+    /// An export has the transactions from before this snapshot, which all are in that cut.
+    exported: Option<(SnapshotEpoch, Tick)>,
+}
+
+impl Cursor {
+    /// Just after a cut.
+    pub fn after(timeline: Timeline, cut: Tick) -> Self {
+        Self { timeline, place: (cut.next().first_time(), 0, 0), exported: None }
+    }
+
+    /// The same, but it passes over what `snapshot` has, which is nothing after the cut `through`.
+    pub fn without(self, snapshot: SnapshotEpoch, through: Tick) -> Self {
+        Self { exported: Some((snapshot, through)), ..self }
+    }
+
+    /// The next cut.
+    pub fn tick(&self) -> Tick {
+        self.place.0.tick().unwrap_or_default()
+    }
+}
+
+impl Display for Cursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (time, tenure, place) = self.place;
+        write!(formatter, "{:x}-{:x}-{tenure:x}-{place:x}", self.timeline.0, time.0)?;
+        self.exported
+            .map_or(Ok(()), |(snapshot, tick)| write!(formatter, "-{:x}-{:x}", snapshot.0, tick.0))
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let numbers: Option<Vec<_>> =
+            text.trim().split('-').map(|it| u64::from_str_radix(it, 16).ok()).collect();
+        let cursor = match numbers.as_deref() {
+            Some(&[timeline, time, tenure, place, ref rest @ ..])
+                if matches!(rest.len(), 0 | 2) =>
+            {
+                Some(Self {
+                    timeline: Timeline(timeline),
+                    place: (Version(time), tenure, place),
+                    exported: rest
+                        .first_chunk()
+                        .map(|&[snapshot, tick]| (SnapshotEpoch(snapshot), Tick(tick))),
+                })
+            }
+            _ => None,
+        };
+        let advice = "that is no cursor; give one from a line of the feed, or from an export";
+        cursor
+            .filter(|it| it.place.0.tick().is_some())
+            .ok_or_else(|| Error::Refused(advice.to_owned()))
+    }
+}
+
+/// Which keys' changes a reader wants.
+#[derive(Clone, Debug, Default)]
+pub struct Filter {
+    /// What their names begin with.
+    pub prefix: String,
+    /// Its part of those, if readers share them out.
+    pub share: Option<Share>,
+}
+
+impl Filter {
+    fn wants(&self, key: &Key) -> bool {
+        key.encoded()[1..].starts_with(self.prefix.as_bytes())
+            && self.share.is_none_or(|it| it.has(key))
+    }
+}
+
+/// The lines of one segment.
+#[derive(Default)]
+struct Lines {
+    text: Vec<u8>,
+    lines: Vec<(Version, Range<usize>)>,
+    transactions: u64,
+}
+
+impl Archive {
+    /// The lines from `cursor` through its next cut, which is `cut`. It moves `cursor` past them.
+    pub async fn lines(
+        &self,
+        cursor: &mut Cursor,
+        cut: &Cut,
+        filter: &Filter,
+    ) -> Result<Vec<u8>, Error> {
+        let (from, tick) = (*cursor, cursor.tick());
+        let read = |tenure: Tenure| {
+            let filter = filter.clone();
+            let take = move |segment: &mut Lines, transaction: Transaction| {
+                segment.transactions += 1;
+                let place = (transaction.time, tenure.0.into(), segment.transactions);
+                if place > from.place
+                    && from.exported.is_none_or(|(it, _)| transaction.snapshot >= it)
+                {
+                    let start = segment.text.len();
+                    push_line(&mut segment.text, Cursor { place, ..from }, &transaction, &filter);
+                    segment.lines.push((transaction.time, start..segment.text.len()));
+                }
+            };
+            self.fold(from.timeline, Name::Segment(tick, tenure), Lines::default(), take)
+        };
+        let segments = stream::iter(cut.tenures.clone()).map(read).buffered(SEGMENTS_AT_ONCE);
+        let segments: Vec<Lines> = segments.try_collect().await?;
+        let exported = from.exported.filter(|(_, through)| *through > tick);
+        let after = Cursor { exported, ..Cursor::after(from.timeline, tick) };
+        let resolved =
+            format!("{{\"cursor\":\"{after}\",\"resolved\":\"{}\"}}\n", time(cut.unix_ms));
+        let merge = move || {
+            let mut lines = Vec::new();
+            for Lines { text, lines: places, .. } in &segments {
+                lines.extend(places.iter().map(|(time, place)| (*time, &text[place.clone()])));
+            }
+            lines.sort_by_key(|(time, _)| *time);
+            lines
+                .into_iter()
+                .map(|(_, line)| line)
+                .chain([resolved.as_bytes()])
+                .collect::<Vec<_>>()
+                .concat()
+        };
+        compute(merge).await.inspect(|_| *cursor = after)
+    }
+}
+
+/// The line that says that commits between two times may be missing.
+pub fn gap_line(cursor: Cursor, (from_ms, to_ms): (u64, u64), reason: &str) -> Vec<u8> {
+    let (from, to) = (time(from_ms).to_string(), time(to_ms).to_string());
+    let gap = serde_json::json!({ "from": from, "to": to, "reason": reason });
+    format!("{{\"cursor\":\"{cursor}\",\"gap\":{gap}}}\n").into_bytes()
+}
+
+fn push_line(text: &mut Vec<u8>, cursor: Cursor, transaction: &Transaction, filter: &Filter) {
+    let mut changes = transaction.changes().filter(|(key, _)| filter.wants(key)).peekable();
+    let wants_all = filter.prefix.is_empty() && filter.share.is_none();
+    if changes.peek().is_none() && !(wants_all && transaction.workflow.is_some()) {
+        return;
+    }
+    push(text, format_args!("{{\"cursor\":\"{cursor}\""));
+    if let Some((workflow, deployment)) = &transaction.workflow {
+        push_string(text, ",\"workflow\":", &String::from_utf8_lossy(workflow));
+        transaction.id().inspect(|id| push_string(text, ",\"id\":", id));
+        push(text, format_args!(",\"deployment\":{}", deployment.0));
+    }
+    text.extend(b",\"changes\":[");
+    while let Some((key, edit)) = changes.next() {
+        push_string(text, "{\"key\":", key.name());
+        match edit {
+            Edit::Set(value) => push_value(text, value.as_ref()),
+            Edit::Add(change) => push(text, format_args!(",\"add\":{change}")),
+            Edit::SetEntry { sort_key, value } => {
+                text.extend(b",\"sortKey\":".iter().chain(&*sort_key));
+                push_value(text, value.as_ref());
+            }
+        }
+        text.extend(if changes.peek().is_some() { &b"},"[..] } else { b"}" });
+    }
+    text.extend(b"]}\n");
+}
+
+fn push_value(text: &mut Vec<u8>, stored: Option<&Value>) {
+    let Some(stored) = stored else { return text.extend(b",\"deleted\":true") };
+    text.extend(b",\"value\":");
+    text.extend(on_one_line(&spelled(stored)));
+}
+
+fn push_string(text: &mut Vec<u8>, before: &str, string: &str) {
+    text.extend(before.as_bytes());
+    serde_json::to_writer(text, string).expect("memory takes any write");
+}
+
+fn push(text: &mut Vec<u8>, more: fmt::Arguments<'_>) {
+    text.write_fmt(more).expect("memory takes any write");
+}

@@ -1,0 +1,110 @@
+//! Each kind of object, and its name. Beside them is `archive.json`, with the format and the owner.
+//!
+//! | In `timelines/TIMELINE/` | Has |
+//! |---|---|
+//! | `start` | A [`Start`] |
+//! | `log/PERIOD/TICK-TENURE` | A segment: [transactions](leaseflow_protocol::feed::Transaction) |
+//! | `cuts/PERIOD/TICK` | A [`StoredCut`] |
+//! | `bases/TICK` | A [`Base`] |
+//! | `pages/TICK/NUMBER` | Some [`Pair`]s of that base |
+//! | `scan` | A [`Scan`] |
+//! | `code/DEPLOYMENT` | The bundle, or `None` if the store had dropped it first |
+//! | `tokens/REVISION` | The access tokens' hashes |
+//!
+//! Only `start` and `scan` ever change.
+
+use leaseflow_protocol::archive::Cut;
+use leaseflow_protocol::membership::DeploymentId;
+use leaseflow_protocol::store::Shard;
+use leaseflow_protocol::time::{Tick, Timeline};
+use leaseflow_protocol::{Key, Space, Tenure, Value};
+use object_store::path::Path;
+use serde::{Deserialize, Serialize};
+
+/// Ticks are grouped, so that no folder or listing is long.
+pub(crate) const PERIOD_TICKS: u64 = 1000;
+
+/// A key of any space, and its value as it is stored.
+pub type Pair = (Key, Value);
+
+/// Names an object within its timeline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the module has a table of them")]
+pub enum Name {
+    Start,
+    Segment(Tick, Tenure),
+    Cut(Tick),
+    Base(Tick),
+    Page(Tick, u64),
+    Scan,
+    Code(DeploymentId),
+    Tokens(u64),
+}
+
+impl Name {
+    pub(crate) fn path(self, timeline: Timeline) -> Path {
+        let name = match self {
+            Self::Start => "start".to_owned(),
+            Self::Segment(tick, tenure) => {
+                format!("log/{}/{tick}-{}", tick.0 / PERIOD_TICKS, tenure.0)
+            }
+            Self::Cut(tick) => format!("cuts/{}/{tick}", tick.0 / PERIOD_TICKS),
+            Self::Base(tick) => format!("bases/{tick}"),
+            Self::Page(tick, number) => format!("pages/{tick}/{number}"),
+            Self::Scan => "scan".to_owned(),
+            Self::Code(deployment) => format!("code/{}", deployment.0),
+            Self::Tokens(revision) => format!("tokens/{revision}"),
+        };
+        within(timeline, &name)
+    }
+}
+
+pub(crate) fn within(timeline: Timeline, name: &str) -> Path {
+    format!("timelines/{timeline}/{name}").into()
+}
+
+/// Where what is kept of a timeline begins.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Start {
+    /// The first cut. The log has every transaction after it.
+    pub first: Tick,
+    /// Why the timeline before it ended.
+    pub reason: String,
+}
+
+/// A cut, as it is written.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredCut {
+    /// What the store said of it.
+    pub cut: Cut,
+    /// That of the access tokens, when it was written.
+    pub tokens_revision: u64,
+}
+
+/// Every key, each as it was at some moment between two cuts (rule 21).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Base {
+    /// It has all up to this cut, so a restore replays the log from there.
+    pub after: Tick,
+    /// It has nothing later than this cut, which is the first that it can restore.
+    pub good_from: Tick,
+    /// That cut's time.
+    pub good_from_ms: u64,
+    /// Their numbers.
+    pub pages: Vec<u64>,
+    /// How many pairs they have.
+    pub keys: u64,
+}
+
+/// How far the next base has got, for whichever worker goes on with it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scan {
+    /// As in [`Base`].
+    pub after: Tick,
+    /// Those so far.
+    pub pages: Vec<u64>,
+    /// How many pairs they have.
+    pub keys: u64,
+    /// What is left to read, each from its cursor.
+    pub left: Vec<(Shard, Space, Option<Value>)>,
+}

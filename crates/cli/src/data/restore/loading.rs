@@ -1,0 +1,227 @@
+//! Loading a source's parts into a closed cluster, and opening it.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use indicatif::ProgressBar;
+use leaseflow_client::{Client, Error};
+use leaseflow_engine::{Requeue, batches_of_queues, is_backed_up, is_outbox};
+use leaseflow_protocol::load::{Load, LoadBatch, LoadStage, LoadStep};
+use leaseflow_protocol::restore::Kind;
+use leaseflow_protocol::{Key, Space, Value};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use super::settings::Settings;
+use crate::data::window::Window;
+use crate::remote::Remote;
+use crate::terminal::{printable, progress_bar};
+
+const BATCH_BYTES: usize = 512 << 10;
+/// Between telling the cluster how far it has got.
+const ADVANCE_PAUSE: Duration = Duration::from_millis(100);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+pub(super) struct Target {
+    pub(super) remote: Remote,
+    pub(super) parallel: u16,
+}
+
+/// Some writes, each of another key. A source always gives the same parts, in the same order.
+pub(super) struct Part {
+    /// It never falls from one to the next.
+    pub(super) version: u32,
+    pub(super) writes: Vec<(Key, Option<Value>)>,
+}
+
+/// What is restored.
+pub(super) struct Source<Parts> {
+    pub(super) name: String,
+    /// For people.
+    pub(super) contents: String,
+    pub(super) part_count: u64,
+    pub(super) parts: Parts,
+    pub(super) settings: Settings,
+}
+
+/// Carries the queues' messages over, and none of their other keys.
+#[derive(Default)]
+struct Queues {
+    requeue: Requeue,
+    outboxes: BTreeMap<String, Value>,
+    version: u32,
+}
+
+impl Queues {
+    fn take_from(&mut self, part: &mut Part) -> Result<()> {
+        self.version = part.version;
+        let own: Vec<_> =
+            part.writes.extract_if(.., |(key, _)| key.space() == Space::Queue).collect();
+        for (key, value) in own.into_iter().filter(|(key, _)| is_backed_up(key.name())) {
+            if is_outbox(key.name()) {
+                self.outboxes.remove(key.name());
+                self.outboxes.extend(value.map(|value| (key.name().to_owned(), value)));
+            } else {
+                part.writes.push(
+                    self.requeue
+                        .chunk(key.name(), value.as_deref())
+                        .context("a queue is damaged")?,
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// The last part, and how many tenures it names.
+    fn finish(mut self) -> Result<(Part, u32)> {
+        let batches = batches_of_queues(self.outboxes.into_iter().collect())
+            .context("an outbox is damaged")?;
+        let chunks =
+            batches.into_iter().filter(|it| it.kind == Kind::Chunks).flat_map(|it| it.pairs);
+        let mut writes: Vec<_> =
+            chunks.filter_map(|(name, value)| self.requeue.chunk(&name, Some(&value))).collect();
+        let (links, tenures) = self.requeue.finish();
+        writes.extend(links);
+        Ok((Part { version: self.version + 1, writes }, tenures))
+    }
+}
+
+struct Loading {
+    /// Each prefers another of the workers that were named.
+    clients: Vec<Client>,
+    target: Target,
+    /// As it was when this run began.
+    load: Load,
+    window: Window,
+}
+
+impl Target {
+    pub(super) async fn restore(
+        self,
+        source: Source<impl Stream<Item = Result<Part>>>,
+    ) -> Result<()> {
+        let clients = self.remote.connect_to_each().await?;
+        let begin = LoadStep::Begin(source.name);
+        let load = self.insist(async || clients[0].take_load_step(&begin).await).await?;
+        if load.stage == LoadStage::Ended {
+            eprintln!("this backup has been restored here already; nothing was changed");
+            return Ok(());
+        }
+        let (window, progress) =
+            (Window::new(self.remote.timeout()), progress_bar("loading", source.part_count));
+        let loading = Loading { clients, target: self, load, window };
+        let names: Vec<_> =
+            source.settings.tokens.iter().map(|(_, spec)| printable(&spec.name)).collect();
+        let restored = loading.go_on(source.parts, source.settings, &progress).await;
+        progress.finish_and_clear();
+        restored.context("the restore is incomplete; run it again to go on")?;
+        eprintln!("restored {}, in {:.1?}", source.contents, progress.elapsed());
+        if !names.is_empty() {
+            eprintln!("these tokens are good here too: {}", names.join(", "));
+        }
+        Ok(())
+    }
+
+    /// Every call may be repeated, so a worker that dies costs only time.
+    async fn insist<T>(&self, call: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
+        let deadline = Instant::now() + self.remote.timeout();
+        loop {
+            match call().await {
+                Err(Error::Unknown(_) | Error::Address(_)) if Instant::now() < deadline => {
+                    sleep(RETRY_PAUSE).await
+                }
+                answer => return answer,
+            }
+        }
+    }
+}
+
+impl Loading {
+    async fn go_on(
+        &self,
+        parts: impl Stream<Item = Result<Part>>,
+        settings: Settings,
+        progress: &ProgressBar,
+    ) -> Result<()> {
+        let (mut queues, loaded) = (Queues::default(), watch::Sender::new(0));
+        let parts =
+            parts.map(|part| part.and_then(|mut part| queues.take_from(&mut part).map(|()| part)));
+        tokio::select! {
+            sent = self.send(parts.inspect(|_| progress.inc(1)), self.load.parts, &loaded) => sent?,
+            () = self.keep_advancing(loaded.subscribe()) => {}
+        }
+        let (last, tenures) = queues.finish()?;
+        self.send(stream::iter([Ok(last)]), 0, &loaded).await?;
+        progress.finish_and_clear();
+        let client = &self.clients[0];
+        settings.set_id_window(client).await?;
+        settings.deploy(client, self.load.deployment).await?;
+        let end =
+            LoadStep::End { source: self.load.source.clone(), tenures, tokens: settings.tokens };
+        Ok(self.target.insist(async || client.take_load_step(&end).await).await.map(drop)?)
+    }
+
+    /// Passes over the first few parts, and tells `loaded` how many are done.
+    async fn send(
+        &self,
+        parts: impl Stream<Item = Result<Part>>,
+        skipped: u64,
+        loaded: &watch::Sender<u64>,
+    ) -> Result<()> {
+        let batches = parts.zip(stream::iter(0..)).map(|(part, number)| {
+            let batches =
+                part.map(|part| if number < skipped { Vec::new() } else { self.batches(part) })?;
+            anyhow::Ok(stream::iter(batches).map(move |batch| anyhow::Ok((number, batch))))
+        });
+        let mut clients = self.clients.iter().cycle();
+        let sends = batches.try_flatten().map_ok(|(number, batch)| {
+            let client = clients.next().expect("there is a worker");
+            async move {
+                let batch = bytes::Bytes::from(batch.encode());
+                let attempt = async || {
+                    self.target.insist(async || client.load_batch(batch.clone()).await).await
+                };
+                self.window.send_bytes(batch.len(), attempt).await?;
+                Ok(number)
+            }
+        });
+        // In order, so all the parts before that of a batch are done when it is.
+        let mut sent = pin!(sends.try_buffered(self.target.parallel.into()));
+        while let Some(number) = sent.try_next().await? {
+            loaded.send_if_modified(|loaded| mem::replace(loaded, number) != number);
+        }
+        Ok(())
+    }
+
+    fn batches(&self, Part { version, writes }: Part) -> Vec<LoadBatch> {
+        let (mut batches, mut bytes) = (Vec::new(), BATCH_BYTES);
+        for (key, value) in writes {
+            if bytes >= BATCH_BYTES {
+                batches.push(LoadBatch {
+                    source: self.load.source.clone(),
+                    version,
+                    writes: Vec::new(),
+                });
+                bytes = 0;
+            }
+            bytes += size_of::<u64>()
+                + key.encoded().len()
+                + value.as_ref().map_or(0, |value| value.len());
+            batches.last_mut().expect("one was added").writes.push((key, value));
+        }
+        batches
+    }
+
+    /// If this fails, another run only has more to do again.
+    async fn keep_advancing(&self, mut loaded: watch::Receiver<u64>) {
+        while loaded.changed().await.is_ok() {
+            let advance = LoadStep::Advance(self.load.source.clone(), *loaded.borrow());
+            drop(self.clients[0].take_load_step(&advance).await);
+            sleep(ADVANCE_PAUSE).await;
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! What a restore brings besides keys. It is set while the cluster is still closed.
+
+use anyhow::Result;
+use leaseflow_client::{Client, Error};
+use leaseflow_protocol::access::{TokenHash, TokenSpec};
+use leaseflow_protocol::membership::{Deployment, DeploymentId};
+use leaseflow_protocol::{IdWindow, Value};
+
+use crate::admin::deploy::Note;
+use crate::terminal::time;
+
+pub(super) struct Settings {
+    pub(super) unix_ms: u64,
+    pub(super) code: Option<Value>,
+    pub(super) id_window: IdWindow,
+    pub(super) tokens: Vec<(TokenHash, TokenSpec)>,
+}
+
+async fn latest(client: &Client) -> Result<Option<Deployment>> {
+    Ok(client.deployments().await?.deployments.into_iter().next())
+}
+
+fn id_of(deployment: &Option<Deployment>) -> DeploymentId {
+    deployment.as_ref().map_or(DeploymentId(0), |it| it.id)
+}
+
+impl Settings {
+    pub(super) async fn set_id_window(&self, client: &Client) -> Result<()> {
+        if self.id_window.is_in_force() {
+            let length_ms = client.view().await?.id_window.length_ms.or(self.id_window.length_ms);
+            client.set_id_window(length_ms, self.id_window.horizon_ms).await?;
+        }
+        Ok(())
+    }
+
+    /// `replaced` was current when the restore began.
+    pub(super) async fn deploy(&self, client: &Client, replaced: DeploymentId) -> Result<()> {
+        let Some(code) = &self.code else { return Ok(()) };
+        let message = format!("restored from a backup of {}", time(self.unix_ms));
+        let is_newer = |it: &&Deployment| it.id != replaced && it.note.message != message;
+        let mut options = Note { message: Some(message.clone()), author: None }.options(true);
+        options.was_accepted = true;
+        let mut current = latest(client).await?;
+        loop {
+            if let Some(Deployment { id, .. }) = current.as_ref().filter(is_newer) {
+                let news =
+                    "was made since this restore began, so it stays in place of the backup's";
+                eprintln!("deployment {} {news}", id.0);
+                return Ok(());
+            }
+            let seen = id_of(&current);
+            let deployed = client.deploy_over(seen, code.to_vec(), &options).await;
+            if let Err(Error::Refused(_)) = deployed {
+                current = latest(client).await?;
+            }
+            if id_of(&current) == seen {
+                return Ok(deployed.map(drop)?);
+            }
+        }
+    }
+}

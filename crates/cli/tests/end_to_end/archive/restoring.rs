@@ -1,0 +1,187 @@
+//! `restore` of an archive, from a folder and from S3, and into both kinds of store.
+
+use std::cell::{Cell, RefCell};
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::Duration;
+
+use futures::future::join_all;
+use leaseflow_client::unix_ms;
+use leaseflow_cluster::{Cluster, Guard, Spec};
+use leaseflow_harness::Ports;
+use leaseflow_protocol::time::calendar_time;
+use reqwest::Method;
+use serde_json::json;
+use tokio::process::Command;
+
+use super::{Replica, deploy_layers, status, url_in};
+use crate::backup::{audit, beside, payment, small_cluster};
+use crate::harness::{Api, BINARY, Finished, Place, TestCluster, eventually};
+
+fn rfc_3339(unix_ms: u64) -> String {
+    humantime::format_rfc3339_millis(calendar_time(unix_ms)).to_string()
+}
+
+async fn await_a_cut(api: &Api) {
+    let now_ms = Some(unix_ms() + 100);
+    eventually("a cut", async || (status(api).await["latestMs"].as_u64() > now_ms).then_some(()))
+        .await;
+}
+
+async fn on_postgres(place: &Place, name: &str) -> (Api, Guard, Ports) {
+    let ports = Ports::reserve(Spec::port_count(1, 2)).unwrap();
+    let spec = Spec::new(BINARY, place.path(name), 1, 2, ports.base()).on_postgres(Some(2));
+    let cluster = Cluster::up(&spec).await.unwrap().down_on_drop();
+    (Api::new(cluster.worker_urls().remove(0)), cluster, ports)
+}
+
+#[tokio::test]
+async fn a_cluster_that_is_killed_whole_is_restored_to_a_chosen_second() {
+    let test = TestCluster::start().await;
+    let (api, url) = (test.worker(0), url_in(&test.place));
+    deploy_layers(api, &test.place).await;
+    let (sent, is_over, payments) = (Cell::new(0), Cell::new(false), RefCell::new(Vec::new()));
+    let pay = async |client: usize| {
+        while !is_over.get() {
+            let (number, sent_ms) = (sent.replace(sent.get() + 1), unix_ms());
+            test.worker(client)
+                .run_as(&format!("pay-{number}"), "increment", &payment(number))
+                .await
+                .result();
+            payments.borrow_mut().push((number, sent_ms, unix_ms()));
+        }
+    };
+    let operate = async {
+        eventually("some load", async || (sent.get() > 200).then_some(())).await;
+        beside(api, &["archive", "start", &url]).await.succeeds();
+        api.run("later", json!({"atMs": unix_ms() + 2500})).await.result();
+        tokio::time::sleep(Duration::from_millis(1500)).await;
+        let chosen_ms = unix_ms();
+        tokio::time::sleep(Duration::from_millis(1500)).await;
+        await_a_cut(api).await;
+        is_over.set(true);
+        chosen_ms
+    };
+    let (chosen_ms, _) = tokio::join!(operate, join_all((0..4).map(pay)));
+    test.cluster.nodes().iter().for_each(|node| node.kill().unwrap());
+
+    let (new, _cluster, _ports) = small_cluster(&test).await;
+    new.command(&["restore", &url, "--to", "2001-01-01T00:00:00+02:00"])
+        .fails_saying("nothing before");
+    new.command(&["restore", &url, "--to", &rfc_3339(chosen_ms)]).succeeds();
+    eventually("the timer", async || new.get("fired").await).await;
+    let mut restored = Replica::exported(&new, &[]).await;
+    assert_eq!(restored.0.remove(&("fired".into(), "null".into())), Some(json!(1)));
+    let mut paid = audit(&restored.as_export());
+    paid.sort_unstable();
+    for &(number, sent_ms, answered_ms) in payments.borrow().iter() {
+        let is_paid = paid.binary_search(&number).is_ok();
+        assert!(
+            if is_paid { sent_ms < chosen_ms + 500 } else { answered_ms > chosen_ms - 1000 },
+            "{number}"
+        );
+    }
+    for number in [0, *paid.last().unwrap()] {
+        assert!(new.run_as(&format!("pay-{number}"), "increment", &payment(number)).await.replayed);
+    }
+    let receive = new.request(Method::POST, "/v1/topics/mail/receive").body(r#"{"waitMs":100}"#);
+    let received = async || new.settle(receive.try_clone()?).await.body["events"].get(0).cloned();
+    assert_eq!(eventually("the event", received).await["value"], 7);
+}
+
+fn some_file_in(folder: &Path) -> PathBuf {
+    let mut paths: Vec<_> = fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()).collect();
+    paths.sort();
+    let path = paths.swap_remove(paths.len() / 2);
+    if path.is_dir() { some_file_in(&path) } else { path }
+}
+
+#[tokio::test]
+async fn postgres_is_restored_with_every_layer_and_a_damaged_archive_changes_nothing() {
+    let place = Place::new().await;
+    let ((old, _old, _), (new, _new, _)) =
+        &tokio::join!(on_postgres(&place, "old"), on_postgres(&place, "new"));
+    let url = url_in(&place);
+    deploy_layers(old, &place).await;
+    for n in 0..120 {
+        if n == 60 {
+            beside(old, &["archive", "start", &url]).await.succeeds();
+        }
+        old.run("mix", json!({ "n": n })).await.result();
+    }
+    beside(old, &["archive", "stop"]).await.succeeds();
+
+    let timeline =
+        fs::read_dir(place.path("archive/timelines")).unwrap().next().unwrap().unwrap().path();
+    for kind in ["log", "cuts", "pages", "code", "tokens"] {
+        let path = some_file_in(&timeline.join(kind));
+        let whole = fs::read(&path).unwrap();
+        fs::write(&path, [&whole[..9], &[!whole[9]], &whole[10..]].concat()).unwrap();
+        new.command(&["restore", &url]).fails_saying(&format!("{} is damaged", path.display()));
+        fs::remove_file(&path).unwrap();
+        new.command(&["restore", "--check", &url])
+            .fails_saying(&format!("{} is missing", path.display()));
+        fs::write(&path, whole).unwrap();
+    }
+    assert_eq!(new.get("fees").await, None);
+    old.command(&["restore", &url]).fails_saying("has data");
+    new.command(&["restore", &url]).succeeds();
+    for api in [old, new] {
+        api.run("mix", json!({"n": 120})).await.result();
+    }
+    new.command(&["restore", &url]).succeeds();
+    assert_eq!(Replica::exported(new, &[]).await, Replica::exported(old, &[]).await);
+}
+
+#[tokio::test]
+async fn an_archive_in_s3_feeds_changes_and_is_restored() {
+    let (place, ports) = (Place::new().await, Ports::reserve(2).unwrap());
+    let installed = Path::new(BINARY).parent().unwrap().join("../s3/bin/minio");
+    let mut server = Command::new(if installed.exists() { installed } else { "minio".into() });
+    let [address, console] = [0, 1].map(|offset| format!("127.0.0.1:{}", ports.base() + offset));
+    fs::create_dir_all(place.path("s3/bucket")).unwrap();
+    server.args(["server", "s3", "--address", &address, "--console-address", &console]);
+    server.envs([("MINIO_ROOT_USER", "tester"), ("MINIO_ROOT_PASSWORD", "only-for-tests")]);
+    server.envs([("MINIO_UPDATE", "off"), ("MINIO_BROWSER", "off")]).env("HOME", place.path(""));
+    server.current_dir(place.path("")).stdout(Stdio::null()).stderr(Stdio::null());
+    let _server = server.kill_on_drop(true).spawn().expect("run `scripts/setup servers`");
+    let health = format!("http://{address}/minio/health/cluster");
+    eventually("the server", async || reqwest::get(&health).await.ok()?.error_for_status().ok())
+        .await;
+
+    let run = async |arguments: &[&str]| {
+        let mut command = Command::new(BINARY);
+        command.env("AWS_ENDPOINT_URL", format!("http://{address}")).env("AWS_ALLOW_HTTP", "true");
+        command
+            .envs([("AWS_ACCESS_KEY_ID", "tester"), ("AWS_SECRET_ACCESS_KEY", "only-for-tests")]);
+        Finished::from(command.args(arguments).current_dir(place.path("")).output().await.unwrap())
+            .succeeds()
+    };
+    run(&[
+        "cluster",
+        "up",
+        "--dir=old",
+        "--workers=2",
+        "--stores=1",
+        "--base-port",
+        &place.base_port.to_string(),
+    ])
+    .await;
+    let cluster = Cluster::open(&place.path("old")).unwrap().down_on_drop();
+    let old = Api::new(cluster.worker_urls().remove(0));
+    deploy_layers(&old, &place).await;
+    old.put("before", json!(1)).await;
+    old.command(&["archive", "start", "s3://bucket/of/ours"]).succeeds();
+    old.put("after", json!(2)).await;
+    assert!(old.command(&["changes"]).succeeds().contains(r#"[{"key":"after","value":2}]"#));
+
+    let new_ports = Ports::reserve(Spec::port_count(1, 1)).unwrap();
+    let new = Cluster::up(&Spec::new(BINARY, place.path("new"), 1, 1, new_ports.base()))
+        .await
+        .unwrap()
+        .down_on_drop();
+    let new = Api::new(new.worker_urls().remove(0));
+    run(&["restore", "s3://bucket/of/ours", "--url", &new.url]).await;
+    assert_eq!(Replica::exported(&new, &[]).await, Replica::exported(&old, &[]).await);
+}

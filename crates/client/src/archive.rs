@@ -1,0 +1,109 @@
+//! The calls about the archive, and reading the change feed.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use leaseflow_protocol::archive::{Setting, Status};
+use leaseflow_protocol::feed::{CURSOR_HEADER, FeedQuery};
+use reqwest::Method;
+use serde::Deserialize;
+use tokio::time::{Instant, sleep};
+
+use crate::admin::{encode, query_of, unreadable};
+use crate::client::is_passing;
+use crate::{Client, Download, Error};
+
+const RESUME_PAUSE: Duration = Duration::from_millis(200);
+
+impl Client {
+    /// What can be restored, and how far behind that is.
+    pub async fn archive(&self) -> Result<Status, Error> {
+        self.call(Method::GET, "/v1/archive", "").await
+    }
+
+    /// Turns the archive on, or changes how long it keeps things. It does not wait for a base.
+    pub async fn start_archive(&self, setting: &Setting) -> Result<Status, Error> {
+        let body = serde_json::to_vec(setting).expect("a setting is plain data");
+        self.call(Method::PUT, "/v1/archive", body).await
+    }
+
+    /// Turns it off. What it has stays there.
+    pub async fn stop_archive(&self) -> Result<Status, Error> {
+        self.call(Method::DELETE, "/v1/archive", "").await
+    }
+
+    /// An [export](Self::export), and the cursor from which the feed continues it exactly.
+    pub async fn export_with_cursor(&self, prefix: &str) -> Result<(Download, String), Error> {
+        let path = format!("/v1/export?cursor=true&prefix={}", encode(prefix));
+        let response = self.request(Method::GET, &path, "").await?;
+        let cursor = response.headers().get(CURSOR_HEADER).and_then(|it| it.to_str().ok());
+        let cursor = cursor.ok_or_else(|| unreadable("it has no cursor"))?.to_owned();
+        Ok((self.lines_of(response, "export")?, cursor))
+    }
+
+    /// The change feed, in chunks of whole JSON lines. If it breaks off, it resumes at any worker,
+    /// and misses and repeats nothing. It fails once that has been in vain for the client's timeout.
+    pub fn changes(&self, query: FeedQuery) -> Download {
+        let feed = Feed { client: self.clone(), query, chunks: None, rest: Vec::new() };
+        stream::try_unfold(feed, async |mut feed| Ok(feed.next().await?.map(|lines| (lines, feed))))
+            .boxed()
+    }
+}
+
+struct Feed {
+    client: Client,
+    query: FeedQuery,
+    chunks: Option<Download>,
+    /// The start of a line.
+    rest: Vec<u8>,
+}
+
+impl Feed {
+    async fn next(&mut self) -> Result<Option<Bytes>, Error> {
+        let mut deadline = None;
+        loop {
+            match self.read().await {
+                Err(Error::Refused(problem)) if !is_passing(problem.code) => {
+                    return Err(Error::Refused(problem));
+                }
+                Err(_)
+                    if Instant::now()
+                        < *deadline.get_or_insert(Instant::now() + self.client.timeout) =>
+                {
+                    (self.chunks, self.rest) = (None, Vec::new());
+                    sleep(RESUME_PAUSE).await;
+                }
+                read => return read,
+            }
+        }
+    }
+
+    async fn read(&mut self) -> Result<Option<Bytes>, Error> {
+        #[derive(Deserialize)]
+        struct Line {
+            cursor: String,
+        }
+        let chunks = match &mut self.chunks {
+            Some(chunks) => chunks,
+            unopened => {
+                let path = format!("/v1/changes?{}", query_of(&self.query));
+                let response = self.client.request(Method::GET, &path, "").await?;
+                unopened.insert(self.client.lines_of(response, "feed")?)
+            }
+        };
+        while let Some(chunk) = chunks.try_next().await? {
+            let end =
+                chunk.iter().rposition(|byte| *byte == b'\n').map(|end| self.rest.len() + end);
+            self.rest.extend_from_slice(&chunk);
+            let Some(end) = end else { continue };
+            let rest = self.rest.split_off(end + 1);
+            let lines = std::mem::replace(&mut self.rest, rest);
+            let last = lines[..end].rsplit(|byte| *byte == b'\n').next().unwrap_or_default();
+            self.query.after =
+                Some(serde_json::from_slice::<Line>(last).map_err(unreadable)?.cursor);
+            return Ok(Some(lines.into()));
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,101 @@
+//! Loading a new cluster's records directly, which is how a backup or an archive is restored.
+//!
+//! The cluster is *closed* meanwhile. Every tenure is ended, and those that follow run nothing, so
+//! no key has a holder, and nobody sees half of what is loaded. Record groups drop no row until it
+//! is opened, and so take any write-back that has the load's token. A later write of a key has a
+//! higher version. So batches may come in any order, and any number of times. One that comes after
+//! the cluster is open is an old after-image like any other, and changes nothing.
+
+use serde::{Deserialize, Serialize};
+
+use crate::access::{TokenHash, TokenSpec};
+use crate::membership::DeploymentId;
+use crate::{FencingToken, Key, Value};
+
+/// What a request or a backup is told while the cluster is closed.
+pub const CLOSED: &str = "a restore into this cluster has not ended; if it has stopped, run it again, \
+                          or keep just what it has loaded with `leaseflow restore --abandon`";
+
+/// The one load that a cluster may have, and how far it has got.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    /// Rises by one with each change.
+    pub revision: u64,
+    /// Names what is loaded.
+    pub source: String,
+    /// Where it is.
+    pub stage: LoadStage,
+    /// The one that was current when it began.
+    pub deployment: DeploymentId,
+    /// That of every record, and above any that the cluster had before.
+    pub token: FencingToken,
+    /// How many of the source's parts are known to be loaded, in its own order.
+    pub parts: u64,
+}
+
+/// Only [`Self::Closing`] is ever left for an earlier one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LoadStage {
+    /// There has been none.
+    #[default]
+    Unbegun,
+    /// It is being found out whether the cluster has data.
+    Closing,
+    /// Batches are taken.
+    Loading,
+    /// All is loaded, and the record groups are being told.
+    Ending,
+    /// They are being told, though not all is loaded.
+    Abandoning,
+    /// It is open, with all of the source.
+    Ended,
+    /// It is open, with some.
+    Abandoned,
+}
+
+impl LoadStage {
+    /// Whether nothing may run.
+    pub fn is_closed(self) -> bool {
+        !matches!(self, Self::Unbegun | Self::Ended | Self::Abandoned)
+    }
+}
+
+/// What `POST /v1/restore` takes. Each may be repeated, and is answered with the [`Load`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LoadStep {
+    /// Closes a cluster that has no data, for this source.
+    Begin(String),
+    /// Notes that so many of its parts are loaded.
+    Advance(String, u64),
+    /// Opens the cluster.
+    End {
+        /// Which load.
+        source: String,
+        /// Outboxes were loaded for the tenures up to this, which must count as retired.
+        tenures: u32,
+        /// Access tokens to add.
+        tokens: Vec<(TokenHash, TokenSpec)>,
+    },
+    /// Opens it with whatever it has.
+    Abandon,
+}
+
+/// What `POST /v1/restore/batches` takes, in postcard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LoadBatch {
+    /// Which load.
+    pub source: String,
+    /// Of two writes of one key, the one with the higher stands. It is above zero.
+    pub version: u32,
+    /// Keys of any space, with their values as they are stored.
+    pub writes: Vec<(Key, Option<Value>)>,
+}
+
+impl LoadBatch {
+    /// Its bytes.
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a batch is plain data")
+    }
+}

@@ -1,0 +1,174 @@
+//! Reading the change feed for a client, a cut at a time.
+//!
+//! The store says how far the current timeline is written, so a cut before that which is missing is
+//! an error. An earlier timeline ends at its last cut, and the line after that names the gap.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
+use leaseflow_archive::feed::{Cursor, Filter, gap_line};
+use leaseflow_archive::{Archive, Name, Start, StoredCut};
+use leaseflow_protocol::SnapshotEpoch;
+use leaseflow_protocol::archive::{ArchiveRequest, Progress};
+use leaseflow_protocol::request::{Code, Problem};
+use leaseflow_protocol::time::{Archiving, Tick, Timeline};
+use tokio::time::{Instant, sleep};
+
+use super::progress::{POLL_INTERVAL, current, tell};
+use crate::shell::Shell;
+
+/// A reader that does not follow gives up if there is no new cut for this long.
+const STALL_MAX: Duration = Duration::from_secs(30);
+
+pub(crate) struct Reader {
+    shell: Arc<Shell>,
+    archive: Archive,
+    url: String,
+    cursor: Cursor,
+    filter: Filter,
+    /// It ends with the first cut from this one on.
+    end: Option<(Timeline, Tick)>,
+    is_over: bool,
+    cuts: BoxStream<'static, Result<(Tick, StoredCut), leaseflow_archive::Error>>,
+}
+
+fn if_on(archiving: Option<Archiving>) -> Result<Archiving, Problem> {
+    let advice = "the archive is off, so there is no feed; run `leaseflow archive start`";
+    archiving.ok_or_else(|| Problem::new(Code::BadRequest, advice))
+}
+
+impl Reader {
+    /// `None` if what follows `after` is no longer kept.
+    pub(crate) async fn open(
+        shell: Arc<Shell>,
+        after: Option<Cursor>,
+        filter: Filter,
+        follows: bool,
+    ) -> Result<Option<Self>, Problem> {
+        let now = if_on(current(&shell).await?.archiving)?;
+        let archive = shell.uploads.open(&now).await?;
+        let cursor = match after {
+            Some(cursor) => {
+                let start: Option<Start> = archive.find(cursor.timeline, Name::Start).await?;
+                if start.is_none_or(|start| cursor.tick() <= start.first) {
+                    // Or the folder may only be missing from this machine.
+                    return Ok(Archive::open_as(&now.url, &now.owner).await.map(|_| None)?);
+                } else if cursor.timeline == now.timeline && cursor.tick() > now.tick_max() {
+                    return Err(Problem::new(
+                        Code::BadRequest,
+                        "this feed has never given that cursor",
+                    ));
+                }
+                cursor
+            }
+            None => loop {
+                match timeline_after(&archive, Timeline(0)).await? {
+                    Some((timeline, start, _)) => break Cursor::after(timeline, start.first),
+                    None => sleep(POLL_INTERVAL).await,
+                }
+            },
+        };
+        let (end, cuts) =
+            ((!follows).then(|| (now.timeline, now.tick_max())), stream::empty().boxed());
+        Ok(Some(Self { shell, archive, url: now.url, cursor, filter, end, is_over: false, cuts }))
+    }
+
+    /// Some whole lines, unless it has ended.
+    pub(crate) async fn next(&mut self) -> Result<Option<Vec<u8>>, Problem> {
+        let began = Instant::now();
+        while !self.is_over {
+            if let Some(lines) = self.at_hand().await? {
+                return Ok(Some(lines));
+            } else if self.end.is_some() && began.elapsed() > STALL_MAX {
+                return Err(Problem::new(
+                    Code::Timeout,
+                    "the archive is behind; see `leaseflow archive status`",
+                ));
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(None)
+    }
+
+    /// The same, unless it would have to wait for a cut.
+    pub(crate) async fn at_hand(&mut self) -> Result<Option<Vec<u8>>, Problem> {
+        let (timeline, tick) = (self.cursor.timeline, self.cursor.tick());
+        loop {
+            if let Some((_, StoredCut { cut, .. })) = self.cuts.next().await.transpose()? {
+                self.is_over = self.end.is_some_and(|end| (timeline, tick) >= end);
+                return Ok(Some(self.archive.lines(&mut self.cursor, &cut, &self.filter).await?));
+            }
+            let Progress { archiving, written, .. } =
+                tell(&self.shell, ArchiveRequest::Status).await;
+            let now = if_on(archiving.filter(|now| now.url == self.url))?;
+            let ending = if now.timeline == timeline {
+                None
+            } else {
+                Some(self.archive.last_cut(timeline).await?)
+            };
+            let last =
+                ending.as_ref().map_or(written, |ending| ending.as_ref().map(|(last, _)| *last));
+            match (last.filter(|last| *last >= tick), ending) {
+                (Some(last), _) => {
+                    self.cuts = self.archive.cuts(timeline, tick, last).fuse().boxed()
+                }
+                (None, Some(ending)) => {
+                    return self.cross_gap(ending.map_or(0, |(_, it)| it.cut.unix_ms)).await;
+                }
+                (None, None) => return Ok(None),
+            }
+        }
+    }
+
+    async fn cross_gap(&mut self, from_ms: u64) -> Result<Option<Vec<u8>>, Problem> {
+        let next = timeline_after(&self.archive, self.cursor.timeline).await?;
+        Ok(next.map(|(timeline, Start { first, reason }, to_ms)| {
+            self.cursor = Cursor::after(timeline, first);
+            gap_line(self.cursor, (from_ms, to_ms), &reason)
+        }))
+    }
+}
+
+/// The next that has any cut, with the time of its first.
+async fn timeline_after(
+    archive: &Archive,
+    last: Timeline,
+) -> Result<Option<(Timeline, Start, u64)>, Problem> {
+    for timeline in archive.timelines().await? {
+        if timeline > last && archive.last_cut(timeline).await?.is_some() {
+            let start: Start = archive.get(timeline, Name::Start).await?;
+            // It is being dropped.
+            if start.first < Tick(u64::MAX) {
+                let StoredCut { cut, .. } = archive.get(timeline, Name::Cut(start.first)).await?;
+                return Ok(Some((timeline, start, cut.unix_ms)));
+            }
+        }
+    }
+    Ok(None)
+}
+
+/// Where the feed stands. Call it before an export's snapshot is opened.
+pub(crate) async fn before_export(shell: &Shell) -> Result<Cursor, Problem> {
+    loop {
+        let Progress { archiving, written, .. } = current(shell).await?;
+        if let (Archiving { timeline, .. }, Some(written)) = (if_on(archiving)?, written) {
+            return Ok(Cursor::after(timeline, written));
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// The cursor that continues an export exactly. Call it once every tenure has entered `snapshot`.
+pub(crate) async fn after_export(
+    shell: &Shell,
+    before: Cursor,
+    snapshot: SnapshotEpoch,
+) -> Result<Cursor, Problem> {
+    let now = if_on(current(shell).await?.archiving)?;
+    if now.timeline != before.timeline {
+        return Err(Problem::new(Code::Unavailable, "the archive has just had a gap; try again"));
+    }
+    Ok(before.without(snapshot, now.tick_max()))
+}

@@ -1,0 +1,120 @@
+//! What the oldest worker does for the whole archive.
+//!
+//! It keeps nothing that the next could not learn from the store and the archive. Two at once write
+//! the same cuts, and each its own pages of a base.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use leaseflow_archive::{Archive, Error, Name, Start, StoredCut};
+use leaseflow_protocol::Value;
+use leaseflow_protocol::archive::{ArchiveRequest, Progress};
+use leaseflow_protocol::membership::DeploymentId;
+use leaseflow_protocol::store::{MetaRequest, Reply, Request};
+use leaseflow_protocol::time::{Archiving, Timeline};
+use tokio::time::sleep;
+
+use super::bases;
+use super::progress::{POLL_INTERVAL, tell};
+use crate::inbox::Standing;
+use crate::shell::Shell;
+
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+const STATUS_INTERVAL: Duration = Duration::from_secs(1);
+
+fn duty(Standing { view, tenure, .. }: &Standing) -> Option<&Archiving> {
+    let is_oldest = view.live().next().is_some_and(|oldest| Some(oldest.tenure) == *tenure);
+    view.archive.as_deref().filter(|_| is_oldest)
+}
+
+pub(crate) async fn keep(shell: Arc<Shell>) {
+    let (shell, mut standing) = (&*shell, shell.standing.subscribe());
+    loop {
+        let due = standing.wait_for(|now| duty(now).is_some()).await;
+        let Some(archiving) = due.ok().and_then(|now| duty(&now).cloned()) else { return };
+        let is_over = |now: &Standing| duty(now).is_none_or(|it| it.timeline != archiving.timeline);
+        tokio::select! {
+            () = async { drop(standing.wait_for(is_over).await) } => {}
+            () = insist(shell, || write_cuts(shell, &archiving)) => {}
+            () = insist(shell, || bases::keep(shell, &archiving)) => {}
+            () = watch(shell) => {}
+        }
+        *shell.uploads.status.lock() = None;
+    }
+}
+
+async fn insist<Work: Future<Output = Result<Infallible, Error>>>(
+    shell: &Shell,
+    work: impl Fn() -> Work,
+) {
+    loop {
+        let Err(error) = work().await;
+        shell.uploads.note_failure(&error);
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+/// Apart from the rest, so that the alert comes even if the archive hangs.
+async fn watch(shell: &Shell) {
+    loop {
+        let Progress { status, .. } = tell(shell, ArchiveRequest::Status).await;
+        *shell.uploads.status.lock() = Some(status);
+        sleep(STATUS_INTERVAL).await;
+    }
+}
+
+async fn write_cuts(shell: &Shell, archiving: &Archiving) -> Result<Infallible, Error> {
+    let (archive, timeline) = (shell.uploads.open(archiving).await?, archiving.timeline);
+    let (mut saved_tokens, mut saved_code) = (None, DeploymentId(0));
+    loop {
+        let Progress { archiving, status, written, resolved, .. } =
+            tell(shell, ArchiveRequest::Status).await;
+        let is_current = archiving.is_some_and(|now| now.timeline == timeline);
+        let Some((&(first, _), &(last, _))) =
+            resolved.first().zip(resolved.last()).filter(|_| is_current)
+        else {
+            sleep(POLL_INTERVAL).await;
+            continue;
+        };
+        if written.is_none() {
+            let reason = status.gaps.last().map_or("the archive was started", |gap| &gap.reason);
+            archive
+                .put(timeline, Name::Start, [Start { first, reason: reason.to_owned() }])
+                .await?;
+        }
+        let tokens = Request::Meta(MetaRequest::Tokens { known: saved_tokens });
+        if let Reply::Tokens(tokens) = shell.ask_store(tokens).await {
+            saved_tokens = Some(tokens.revision);
+            archive.put(timeline, Name::Tokens(tokens.revision), [tokens]).await?;
+        }
+        for (_, cut) in &resolved {
+            if cut.deployment > saved_code {
+                saved_code = cut.deployment;
+                save_code(shell, &archive, timeline, saved_code).await?;
+            }
+        }
+        let tokens_revision = saved_tokens.unwrap_or_default();
+        let put = |(tick, cut)| {
+            archive.put(timeline, Name::Cut(tick), [StoredCut { cut, tokens_revision }])
+        };
+        // In order, or the last cut of a cluster that died meanwhile might follow one that is missing.
+        for cut in resolved {
+            put(cut).await?;
+        }
+        tell(shell, ArchiveRequest::Written(timeline, last)).await;
+    }
+}
+
+async fn save_code(
+    shell: &Shell,
+    archive: &Archive,
+    timeline: Timeline,
+    id: DeploymentId,
+) -> Result<(), Error> {
+    let code: Option<Value> = match shell.ask_store(Request::Meta(MetaRequest::Code(id))).await {
+        Reply::Code(Some(code)) => Some(code),
+        _ => archive.find(timeline, Name::Code(id)).await?.flatten(),
+    };
+    archive.put(timeline, Name::Code(id), [code]).await
+}

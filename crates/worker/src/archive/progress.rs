@@ -1,0 +1,43 @@
+//! Asking the store how the archive stands.
+
+use std::time::Duration;
+
+use leaseflow_protocol::archive::{ArchiveRequest, Progress};
+use leaseflow_protocol::request::Problem;
+use leaseflow_protocol::store::{MetaRequest, Reply, Request};
+use leaseflow_protocol::time::{Archiving, Tick};
+use leaseflow_protocol::version::ClusterVersion;
+use tokio::time::sleep;
+
+use crate::shell::Shell;
+
+/// Between looks for the next cut.
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A store of an earlier version must not be asked.
+pub(crate) async fn current(shell: &Shell) -> Result<Progress, Problem> {
+    shell.current_view().await?.version.require(ClusterVersion::ARCHIVE, "the archive")?;
+    Ok(tell(shell, ArchiveRequest::Status).await)
+}
+
+pub(super) async fn tell(shell: &Shell, request: ArchiveRequest) -> Progress {
+    loop {
+        let request = Request::Meta(MetaRequest::Archive(request.clone()));
+        if let Reply::Archive(progress) = shell.ask_store(request).await {
+            return *progress;
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Waits for the cut that has all which had run when `then` was made, unless its timeline ends first.
+pub(super) async fn cut_after(shell: &Shell, then: &Archiving) -> Option<Tick> {
+    loop {
+        let Progress { archiving, written, .. } = tell(shell, ArchiveRequest::Status).await;
+        archiving.filter(|now| now.timeline == then.timeline)?;
+        if written >= Some(then.tick_max()) {
+            return Some(then.tick_max());
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}

@@ -1,0 +1,59 @@
+//! The HTTP calls about the archive, and the change feed.
+
+use axum::Json;
+use axum::body::Body;
+use axum::response::Response;
+use futures::{StreamExt, stream};
+use leaseflow_archive::feed::Filter;
+use leaseflow_protocol::archive::Status;
+use leaseflow_protocol::feed::FeedQuery;
+use leaseflow_protocol::request::{Code, Problem};
+use tokio::time::timeout;
+
+use super::call::Call;
+use super::export::{check_can_stream, silence_max, streamed, while_allowed};
+use super::spelling::Failure;
+use crate::archive::feed::Reader;
+use crate::archive::{progress, setting};
+
+const SETTING_BYTES_MAX: usize = 4 << 10;
+const LATE: &str =
+    "the archive or the store did not answer in time; see `leaseflow archive status`";
+const EXPIRED: &str = "what follows that cursor is no longer kept, or it is another archive's; start \
+                       again from `leaseflow export --cursor-file`";
+
+pub(super) async fn status(call: Call) -> Result<Json<Status>, Failure> {
+    let _permit = call.acquire(&call.shell.limits.reports).await?;
+    Ok(Json(call.ask(progress::current(&call.shell)).await?.status))
+}
+
+pub(super) async fn start(call: Call, body: Body) -> Result<Json<Status>, Failure> {
+    let setting = call.json(body, SETTING_BYTES_MAX).await?;
+    call.change(LATE, setting::start(&call.shell, setting, call.caller.token())).await.map(Json)
+}
+
+pub(super) async fn stop(call: Call) -> Result<Json<Status>, Failure> {
+    call.change(LATE, setting::stop(&call.shell, call.caller.token())).await.map(Json)
+}
+
+pub(super) async fn changes(call: Call) -> Result<Response, Failure> {
+    let FeedQuery { after, prefix, share, follow } = call.query()?;
+    let after = after.map(|cursor| cursor.parse()).transpose().map_err(Problem::from)?;
+    let silence_max = check_can_stream(&call).and(silence_max(&call))?;
+    let permit = call.acquire(&call.shell.limits.feeds).await?;
+    let opening = Reader::open(call.shell.clone(), after, Filter { prefix, share }, follow);
+    let Some(mut reader) = call.within(LATE, opening).await? else {
+        return Err(Failure::Refused(Problem::new(Code::CursorExpired, EXPIRED)));
+    };
+    // A stream can only break off. So a client that resumes is told here what it broke off at.
+    let first = call.within(LATE, reader.at_hand()).await?;
+    let rest = stream::try_unfold((reader, permit), async |(mut reader, permit)| {
+        Ok(reader.next().await?.map(|lines| (lines, (reader, permit))))
+    });
+    let lines = while_allowed(call.caller.clone(), stream::iter(first).map(Ok).chain(rest));
+    let with_heartbeats = stream::unfold(lines.boxed(), move |mut lines| async move {
+        let next = timeout(silence_max, lines.next()).await;
+        Some((next.unwrap_or_else(|_| Some(Ok(vec![b'\n'])))?, lines))
+    });
+    Ok(streamed("application/jsonl", with_heartbeats))
+}

@@ -1,0 +1,67 @@
+//! The HTTP calls of `leaseflow restore`.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::Body;
+use leaseflow_engine::check_loaded;
+use leaseflow_protocol::load::{Load, LoadBatch, LoadStage};
+use leaseflow_protocol::request::Problem;
+use tokio::time::{Instant, sleep};
+
+use super::call::{Call, malformed};
+use super::spelling::Failure;
+use crate::admin::deployments::off_the_runtime;
+use crate::loader::{Loader, load_batch};
+use crate::shell::Shell;
+
+const BODY_BYTES_MAX: usize = 4 << 20;
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// Workers that have not begun a new tenure by then may be dead.
+const REJOINING_MAX: Duration = Duration::from_secs(2);
+
+pub(super) async fn step(call: Call, body: Body) -> Result<Json<Load>, Failure> {
+    let (step, shell) = (call.json(body, BODY_BYTES_MAX).await?, &*call.shell);
+    let taking = async {
+        let workers = shell.current_view().await?.live().count();
+        let load = Loader { shell, by: call.caller.token() }.take(step).await?;
+        if matches!(load.stage, LoadStage::Ended | LoadStage::Abandoned) {
+            await_service(shell, workers).await?;
+        }
+        Ok(load)
+    };
+    call.change("the store did not answer in time", taking).await.map(Json)
+}
+
+/// So that clients can be sent to the cluster as soon as the command has ended.
+async fn await_service(shell: &Shell, workers: usize) -> Result<(), Problem> {
+    let deadline = Instant::now() + REJOINING_MAX;
+    loop {
+        let view = shell.current_view().await?;
+        let is_live = shell.standing.borrow().tenure.is_some_and(|own| !view.has_ended(own));
+        let have_all_joined = view.live().count() >= workers.max(view.members.len());
+        if is_live && shell.reason_not_ready().is_none() && have_all_joined
+            || Instant::now() > deadline
+        {
+            return Ok(());
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+pub(super) async fn batch(call: Call, body: Body) -> Result<Json<()>, Failure> {
+    let (bytes, _reservation) = call.read(body, BODY_BYTES_MAX).await?;
+    let check = move || {
+        let batch: LoadBatch =
+            postcard::from_bytes(&bytes).map_err(|_| malformed("the batch is damaged"))?;
+        batch
+            .writes
+            .iter()
+            .try_for_each(|(key, value)| check_loaded(key, value.as_ref()))
+            .map(|()| batch)
+    };
+    let batch = off_the_runtime(check).await?;
+    call.change("the store did not take the batch in time", load_batch(&call.shell, batch))
+        .await
+        .map(Json)
+}

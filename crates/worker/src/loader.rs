@@ -1,0 +1,239 @@
+//! Taking each step of a [load](leaseflow_protocol::load), and writing its batches.
+//!
+//! Any worker may take any step, at the same time as any other. Each moves the load on by a
+//! compare-and-set, and only once what that stage asks for is done.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use leaseflow_engine::{is_backed_up, messages_in};
+use leaseflow_net::access::tokens;
+use leaseflow_protocol::access::{TokenHash, wrong_or_revoked};
+use leaseflow_protocol::load::{Load, LoadBatch, LoadStage, LoadStep};
+use leaseflow_protocol::membership::View;
+use leaseflow_protocol::request::{Code, Problem};
+use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Shard};
+use leaseflow_protocol::version::ClusterVersion;
+use leaseflow_protocol::{AfterImage, FencingToken, Record, Space, Version};
+use tokio::time::sleep;
+
+use crate::reads::records::write_back_every_journal;
+use crate::shell::{Shell, misfit};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+const HAS_DATA: &str = "this cluster has data: keys, ids, events or timers; restore into a new one";
+/// So many lead to billions of messages. Tenures' numbers must not be used up.
+const TENURES_MAX: u32 = 1 << 20;
+
+fn refusal(message: &str) -> Problem {
+    Problem::new(Code::BadRequest, message)
+}
+
+async fn current(shell: &Shell) -> Result<Load, Problem> {
+    let view = shell.current_view().await?;
+    view.version.require(ClusterVersion::ARCHIVE, "a restore")?;
+    Ok(*view.load.unwrap_or_default())
+}
+
+/// The load, if it is `source`'s.
+fn own(load: Load, source: &str) -> Result<Load, Problem> {
+    match load.stage {
+        LoadStage::Abandoning | LoadStage::Abandoned => {
+            Err(refusal("a restore into this cluster was abandoned; restore into a new one"))
+        }
+        LoadStage::Unbegun | LoadStage::Closing => {
+            Err(refusal("no restore has begun here; run it again"))
+        }
+        _ if load.source != source => {
+            Err(refusal("this cluster has data from another backup; restore into a new one"))
+        }
+        _ => Ok(load),
+    }
+}
+
+pub(crate) struct Loader<'a> {
+    pub(crate) shell: &'a Shell,
+    pub(crate) by: Option<TokenHash>,
+}
+
+impl Loader<'_> {
+    pub(crate) async fn take(&self, step: LoadStep) -> Result<Load, Problem> {
+        use LoadStage::{Abandoned, Abandoning, Closing, Ended, Ending, Loading, Unbegun};
+        loop {
+            let load = current(self.shell).await?;
+            match (&step, load.stage) {
+                (LoadStep::Begin(source), Unbegun) => self.close(load, source).await?,
+                (LoadStep::Begin(source), Closing) => self.begin(load, source).await?,
+                (_, Ending) => self.open(load, Ended).await?,
+                (_, Abandoning) => self.open(load, Abandoned).await?,
+                (LoadStep::Abandon, Closing | Loading) => {
+                    self.replace(Load { stage: Abandoning, ..load }, 0).await?
+                }
+                (LoadStep::Abandon, _) => return Ok(load),
+                (&LoadStep::Advance(ref source, parts), Loading) if parts > load.parts => {
+                    self.replace(Load { parts, ..own(load, source)? }, 0).await?;
+                }
+                (LoadStep::End { source, tenures, tokens }, Loading) => {
+                    let load = own(load, source)?;
+                    if *tenures > TENURES_MAX {
+                        return Err(refusal("no backup has so many events and timers"));
+                    }
+                    tokens::add_restored(&*self.shell.store, tokens, self.by).await?;
+                    self.replace(Load { stage: Ending, ..load }, *tenures).await?;
+                }
+                (
+                    LoadStep::Begin(source)
+                    | LoadStep::Advance(source, _)
+                    | LoadStep::End { source, .. },
+                    _,
+                ) => {
+                    return own(load, source);
+                }
+            }
+        }
+    }
+
+    /// Does nothing if the load has changed since `load` was read.
+    async fn replace(&self, load: Load, tenures: u32) -> Result<(), Problem> {
+        let load = Box::new(Load { revision: load.revision + 1, ..load });
+        let request = MetaRequest::ReplaceLoad { load, tenures, by: self.by };
+        let reply = self.shell.ask_store(Request::Meta(request)).await;
+        if reply == Reply::Revoked { Err(wrong_or_revoked()) } else { Ok(()) }
+    }
+
+    /// It looks first, so that a cluster in use is not even disturbed.
+    async fn close(&self, load: Load, source: &str) -> Result<(), Problem> {
+        write_back_every_journal(self.shell.store.as_ref()).await?;
+        if leftovers(self.shell).await?.is_none() && current(self.shell).await? == load {
+            return Err(refusal(HAS_DATA));
+        }
+        let View { archive, deployment, .. } = self.shell.current_view().await?;
+        if archive.is_some() {
+            return Err(refusal(
+                "this cluster's archive is on; stop it, and start it after the restore",
+            ));
+        }
+        self.replace(
+            Load { stage: LoadStage::Closing, source: source.to_owned(), deployment, ..load },
+            0,
+        )
+        .await
+    }
+
+    async fn begin(&self, load: Load, source: &str) -> Result<(), Problem> {
+        self.await_retirements().await?;
+        let leftovers = leftovers(self.shell).await?;
+        // Otherwise they may be what another worker has loaded since.
+        if current(self.shell).await? != load {
+            return Ok(());
+        }
+        let Some(mut leftovers) = leftovers else {
+            return self.replace(Load { stage: LoadStage::Unbegun, ..load }, 0).await;
+        };
+        for AfterImage { record, .. } in &mut leftovers {
+            *record = Record {
+                token: record.token,
+                version: Version(record.version.0 + 1),
+                ..Record::default()
+            };
+        }
+        write(self.shell, leftovers).await?;
+        let begin_at = async |shard| match self
+            .shell
+            .ask_store(Request::Records(shard, RecordRequest::BeginLoad))
+            .await
+        {
+            Reply::Token(token) => Ok(token),
+            _ => Err(misfit()),
+        };
+        let tokens = try_join_all(self.shell.store.layout().shards().map(begin_at)).await?;
+        let token = tokens.into_iter().fold(FencingToken(1), FencingToken::max);
+        self.replace(
+            Load { stage: LoadStage::Loading, source: source.to_owned(), token, ..load },
+            0,
+        )
+        .await
+    }
+
+    async fn open(&self, load: Load, stage: LoadStage) -> Result<(), Problem> {
+        let end_at = async |shard| {
+            let mut next = Some(None);
+            while let Some(cursor) = next {
+                let end =
+                    Request::Records(shard, RecordRequest::EndLoad { token: load.token, cursor });
+                let Reply::Page { cursor, .. } = self.shell.ask_store(end).await else {
+                    return Err(misfit());
+                };
+                next = cursor.map(Some);
+            }
+            Ok(())
+        };
+        try_join_all(self.shell.store.layout().shards().map(end_at)).await?;
+        self.replace(Load { stage, ..load }, 0).await
+    }
+
+    async fn await_retirements(&self) -> Result<(), Problem> {
+        while self.shell.current_view().await?.members.iter().any(|it| it.expiry_reason.is_some()) {
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+}
+
+pub(crate) async fn load_batch(shell: &Shell, batch: LoadBatch) -> Result<(), Problem> {
+    let Load { stage, token, .. } = own(current(shell).await?, &batch.source)?;
+    if stage != LoadStage::Loading {
+        return Ok(());
+    }
+    let version = Version(batch.version.into());
+    let image = |(key, value)| AfterImage {
+        key,
+        record: Record { value, token, version, ..Record::default() },
+    };
+    write(shell, batch.writes.into_iter().map(image)).await
+}
+
+async fn write(shell: &Shell, images: impl IntoIterator<Item = AfterImage>) -> Result<(), Problem> {
+    let mut by_shard = BTreeMap::<Shard, Vec<AfterImage>>::new();
+    for image in images {
+        by_shard.entry(shell.store.layout().shard_of(&image.key)).or_default().push(image);
+    }
+    let write_back = |(shard, images): (Shard, Vec<_>)| {
+        shell.ask_store(Request::Records(shard, RecordRequest::WriteBack(images.into())))
+    };
+    let replies = join_all(by_shard.into_iter().map(write_back)).await;
+    replies.iter().all(|reply| *reply == Reply::Done).then_some(()).ok_or_else(misfit)
+}
+
+/// The records that empty queues have left, or `None` if there is any other with a value.
+async fn leftovers(shell: &Shell) -> Result<Option<Vec<AfterImage>>, Problem> {
+    let is_leftover = |AfterImage { key, record }: &AfterImage| {
+        let Some(value) = &record.value else { return true };
+        let is_empty =
+            || messages_in(key.name(), value).is_some_and(|messages| messages.is_empty());
+        key.space() == Space::Queue && (!is_backed_up(key.name()) || is_empty())
+    };
+    let of_shard = async |shard| {
+        let mut all = Vec::new();
+        for space in Space::ALL {
+            let mut next = Some(None);
+            while let Some(cursor) = next {
+                let scan = RecordRequest::Scan { space, prefix: String::new(), cursor };
+                let Reply::Page { images, cursor } =
+                    shell.ask_store(Request::Records(shard, scan)).await
+                else {
+                    return Err(misfit());
+                };
+                if !images.iter().all(is_leftover) {
+                    return Ok(None);
+                }
+                all.extend(images);
+                next = cursor.map(Some);
+            }
+        }
+        Ok(Some(all))
+    };
+    let found = try_join_all(shell.store.layout().shards().map(of_shard)).await?;
+    Ok(found.into_iter().collect::<Option<Vec<_>>>().map(|found| found.concat()))
+}

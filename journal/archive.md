@@ -1,0 +1,43 @@
+# The archive: any second, with no pause
+
+**The problem.** A backup was a snapshot that somebody had to ask for. A bad deploy at 10:30 cost everything since the night before,
+and a warehouse could be fed only by exporting every key again. Workers commit to journals of their own, and nothing orders two of them.
+
+## Times
+
+A [snapshot's epoch](consistent-cut.md) already travels with each lease, but an epoch each second would have had the store keep a before-image for each write.
+So the order is in a field that a record already has: with the archive on, its **version is a logical time**, a half-second tick of the store's clock and 22 bits of count.
+A commit takes a time above all that it read or replaced. With the archive off versions stay small, and a row is no larger than it was.
+
+A **cut** is all the times up to a tick's end. It is whole once each tenure that could have committed in that tick has uploaded its *segment*, or a later one.
+A worker closes a tick when no run that began in it is left and its entries are durable. It waits for no other worker.
+
+[The model](../tools/model/src/cuts) has 14 rules, and breaks without any one. Three were not obvious:
+
+- A key with no value has no row, and so no version. It is granted at the latest time that its group has seen, or a key made again could come before its delete.
+- A read lease moves the reader's clock, though it writes nothing to that key.
+- No clock may be more than a tick ahead of the store's. Otherwise the store could not name a first cut that has all which a base may have seen.
+
+A transaction that only *read* a key may come after the one that then overwrote it. Every cut is still a state that some serial order reaches.
+Ordering those too would have made each read a write. The simulation's first check demanded it, and was wrong.
+
+## What is uploaded
+
+A journal's entry has only each key's last image, which is too little for a feed. So a few bytes of *transcript* follow it, which say where each transaction ends, and what it meant.
+The engine's thread only hands the entry's bytes on. Another thread decodes them, and packs and compresses a segment. Whoever recovers a dead worker makes the same segments from the same bytes.
+
+The journal therefore keeps entries until they are uploaded, and a slow archive would fill the store. Past a limit, a worker first tells the store that it is *exposed*, and then trims.
+If it dies exposed, the timeline ends. So a gap is recorded before it can happen, and never has to be noticed.
+
+A base is a plain scan. A snapshot would have made it a cut by itself, but holds before-images for as long as a scan of every key takes.
+
+## Restoring
+
+The old restore ran each key through the engine, in stages that each had a way to be late. Now the cluster is closed, and any worker sends ordinary write-backs under one token,
+while the low-water mark stands still. A later write has a higher version, so batches may come in any order, or twice. Ending the load raises the mark, and a late batch makes nothing.
+
+Queues are not copied. Their keys are named after workers and store groups, which the new cluster does not share, so their events are laid out afresh.
+
+## What the tests found
+
+The simulation replays every cut, and compares the feed with it. It found that a run which aborted after a counter's `add` left that delta in the feed.
