@@ -12,14 +12,20 @@ fn counting_rounds(
     arguments: &[&str],
 ) -> (Vec<u64>, usize) {
     world.hold(worker, Kind::Claim);
-    let (ticket, mut rounds) = (world.submit(worker, workflow, arguments, None), 0);
+    let ticket = world.submit(worker, workflow, arguments, None);
+    let rounds = let_claims_through(world, worker);
+    (world.result(ticket), rounds)
+}
+
+fn let_claims_through(world: &mut World, worker: usize) -> usize {
+    let mut rounds = 0;
     world.settle();
     while world.is_in_flight(worker, Kind::Claim) {
         world.let_through(worker, Kind::Claim);
         rounds += 1;
     }
     world.release(worker, Kind::Claim);
-    (world.result(ticket), rounds)
+    rounds
 }
 
 #[test]
@@ -53,4 +59,17 @@ fn a_range_that_was_empty_admits_no_phantom() {
     let mut seen = Vec::from_iter(tickets.into_iter().map(|ticket| world.result(ticket).len()));
     seen.sort_unstable();
     assert_eq!(seen, Vec::from_iter((0..90).map(|count| count.min(50))));
+}
+
+#[test]
+fn a_queue_of_appends_does_not_wait_for_a_claim_at_every_leaf() {
+    let mut world = World::new();
+    world.run(A, "file_undeclared", &["log", "0", "100"]);
+    world.hold(A, Kind::Claim);
+    let append =
+        |number: u64| world.submit(A, "file_undeclared", &["log", &number.to_string(), "1"], None);
+    let tickets = Vec::from_iter((100..300).map(append));
+    let rounds = let_claims_through(&mut world, A);
+    assert!(tickets.into_iter().all(|ticket| world.result(ticket).is_empty()));
+    assert!(rounds <= 3, "ten leaves took {rounds} rounds");
 }

@@ -220,6 +220,13 @@ impl<'a> Transaction<'a> {
         self.value_at(place).is_some_and(|value| value.as_deref().is_some_and(suits))
     }
 
+    /// Whether an earlier run of the same part has written the key, so that more are likely to follow.
+    pub(crate) fn is_busy(&self, space: Space, name: &str) -> bool {
+        self.find(space, name)
+            .and_then(|place| self.cell(place))
+            .is_some_and(|cell| cell.writes > 0)
+    }
+
     /// Ends the run, and leaves it to placement whether to gather the counter or an escrow.
     pub(crate) fn miss_counter(&mut self, name: &str) -> Stop {
         self.ungathered_counter = Some(self.touch(Space::User, name));

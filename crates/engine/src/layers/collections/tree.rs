@@ -4,12 +4,16 @@
 //! level is gathered at once.
 
 use leaseflow_protocol::Space;
+use leaseflow_protocol::collection::Range;
 use leaseflow_protocol::workflow::Stop;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::page::{Page, page_name};
 use crate::ids::Set;
 use crate::transaction::Transaction;
+
+/// Leaves that are gathered ahead of a busy collection's end.
+const SPARE_LEAVES: usize = 16;
 
 /// When a page is split. Trees of any shape can be read.
 #[derive(Clone, Copy)]
@@ -79,6 +83,22 @@ impl Tree<'_, '_> {
             }
             // Or the next run would not have it, and would try it again.
             self.keys.read_if_gathered(Space::Page, &name);
+        }
+    }
+
+    /// Before the last leaf is split. If runs queue for it and this one will miss the new leaf, it asks
+    /// for the next ones too. Otherwise the queue would wait for a claim at every leaf that it filled.
+    pub(super) fn gather_spares(&mut self, mut id: u64) {
+        if !self.keys.is_busy(Space::Page, &page_name(self.name, id)) {
+            return;
+        }
+        for _ in 0..SPARE_LEAVES {
+            id = self.new_id(id, Range::END);
+            let name = page_name(self.name, id);
+            if self.keys.peek(Space::Page, &name).is_some() {
+                return;
+            }
+            self.keys.write(Space::Page, &name, None);
         }
     }
 

@@ -102,6 +102,9 @@ fn edit_child(
             return tree.write(id, None).map(|()| Some(Vec::new()));
         }
         let pieces = split(tree.shape, page.height(), items, is_append);
+        if pieces.len() > 1 && page.height() == 0 && end == Range::END {
+            tree.gather_spares(id);
+        }
         let children = write_pieces(tree, id, page.height(), &pieces, (start, end))?;
         Ok((pieces.len() > 1 || items.len() < floor.into()).then_some(children))
     })
