@@ -16,6 +16,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [A backlog on a hot key](backlogs.md): lines, loans, and keys that are named after a number
 - [Soft claims](soft-claims.md): one durable write for each settle, and [the fast path](fast-path.md) step by step
 - [Forecasts](new-keys.md), which soft claims replaced
+- [Sorted collections](collections.md): ranges with no phantoms, and queries
 - [Counters](counters.md): one key that outruns one thread
 - [Learned routes](learned-routes.md): skipping the hop
 - [A consistent cut](consistent-cut.md), without stopping commits

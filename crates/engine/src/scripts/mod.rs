@@ -27,6 +27,7 @@ mod packet;
 mod parking;
 mod pipeline;
 mod placement;
+mod queries;
 mod quoted_ids;
 mod rejoining;
 mod restarts;

@@ -24,6 +24,11 @@ impl Workflows {
 }
 
 impl Runner for Workflows {
+    /// With no code, an executor stands for one whose deployment differs from the entry's.
+    fn is_query(&self, workflow: &str) -> bool {
+        self.are_deployed && workflow.ends_with("_query")
+    }
+
     fn keys(&mut self, invocation: Invocation<'_>) -> Vec<Key> {
         let names: Vec<String> = serde_json::from_slice(invocation.arguments).unwrap();
         let is_declared = !invocation.workflow.ends_with("_undeclared");
@@ -40,10 +45,10 @@ impl Runner for Workflows {
         let counts: Result<Vec<u64>, Stop> = match invocation.workflow {
             _ if !self.are_deployed => return Ending::UnknownWorkflow,
             "picky" => return Ending::Refused(Problem::new(Code::InvalidArguments, "no")),
-            "add" => keys.iter().map(|key| add(transaction, key)).collect(),
+            "add" | "add_query" => keys.iter().map(|key| add(transaction, key)).collect(),
             "add_existing_undeclared" => add_existing(transaction, &keys),
             "chase" => chase(transaction, &keys[0]).map(|link| vec![link]),
-            "read" => keys.iter().map(|key| read(transaction, key)).collect(),
+            "read" | "read_query" => keys.iter().map(|key| read(transaction, key)).collect(),
             "issue" => issue(transaction, &keys[0]).map(|number| vec![number]),
             "issue_counter" => issue_counter(transaction, &keys[0]).map(|number| vec![number]),
             "pop" => pop(transaction, &keys[0]).map(|item| vec![item]),
