@@ -18,6 +18,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Forecasts](new-keys.md), which soft claims replaced
 - [Sorted collections](collections.md): ranges with no phantoms, and queries
 - [Counters](counters.md): one key that outruns one thread
+- [The hottest worker](hottest-worker.md): what limits it on many machines
 - [Learned routes](learned-routes.md): skipping the hop
 - [A consistent cut](consistent-cut.md), without stopping commits
 - [The archive](archive.md): any second, with no pause
