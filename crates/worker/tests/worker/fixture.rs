@@ -110,8 +110,9 @@ impl Store for TestStore {
             _ => &self.down,
         };
         let is_write_back = matches!(request, Request::Records(_, RecordRequest::WriteBack(_)));
-        let is_listing = matches!(request, Request::Records(_, RecordRequest::List(_)));
-        if matches!(&request, Request::Records(_, RecordRequest::List(it)) if it.prefix == "stuck")
+        let is_listing =
+            matches!(request, Request::Records(_, RecordRequest::ListUnexpired { .. }));
+        if matches!(&request, Request::Records(_, RecordRequest::ListUnexpired { listing: it, .. }) if it.prefix == "stuck")
         {
             self.stuck_listings.fetch_add(1, Ordering::SeqCst);
             return Box::pin(std::future::pending());
