@@ -21,6 +21,12 @@ paths:
         - { name: name, in: path, required: true, schema: { type: string } }
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/Traceparent"
+        - name: Leaseflow-Trace
+          in: header
+          description: >-
+            With this, or a sampled traceparent, the answer has a Server-Timing header, with the
+            milliseconds of queue, gather, run and commit.
+          schema: { type: string, enum: ["1"] }
         - $ref: "#/components/parameters/FirstSent"
         - $ref: "#/components/parameters/Timeout"
       requestBody:

@@ -1,5 +1,7 @@
 //! What the engine asks its shell to do.
 
+use std::sync::Arc;
+
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::advice::Advice;
 use leaseflow_protocol::request::Answer;
@@ -13,6 +15,8 @@ use crate::execute::Part;
 use crate::ids::Ticket;
 use crate::leases::ClaimCall;
 use crate::peers::Envelope;
+use crate::stages::Stages;
+use crate::submission::Submission;
 
 /// One thing for the shell to do.
 #[derive(Debug)]
@@ -21,6 +25,8 @@ pub enum Action {
     Answer(Ticket, Answer),
     /// Pass this on with the answer that follows, if the client can use it.
     Advise(Ticket, Advice),
+    /// Where the time of a [timed](Submission::timed) request went. Its answer follows.
+    Time(Ticket, Stages, Arc<Submission>),
     /// Call the store, and give `Engine::handle_store` the reply or the failure. One of the two
     /// must come, and only once.
     Store(Call, Request),

@@ -2,6 +2,7 @@
 //!
 //! Clients' bytes are decoded only as an [`Operation`], so they cannot name any of the rest.
 
+use leaseflow_protocol::failure::is_traceparent;
 use leaseflow_protocol::request::{Mode, Operation, Problem};
 use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{Id, Value};
@@ -59,6 +60,16 @@ impl Command {
             | Self::DryRun(workflow, arguments) => Some((workflow, arguments)),
             Self::Client(_) | Self::Queue(_) | Self::Range(..) => None,
         }
+    }
+
+    /// The trace that it is part of, unless that is malformed.
+    pub fn traceparent(&self) -> Option<&str> {
+        let (Self::Client(Operation::RunWith { mode: Mode::Traced(parent), .. })
+        | Self::Query(.., Some(Mode::Traced(parent)))) = self
+        else {
+            return None;
+        };
+        is_traceparent(parent).then_some(parent)
     }
 
     /// The name of its id, if it has one.

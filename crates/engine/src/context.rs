@@ -22,6 +22,8 @@ pub(crate) struct Context {
     pub groups: Groups,
     pub view: Arc<View>,
     pub now_ms: u64,
+    /// Only for [`stages`](crate::stages). It wraps.
+    pub clock_us: u32,
     pub pace: Pace,
     pub stats: Stats,
     pub commit: Commit,

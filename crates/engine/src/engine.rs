@@ -180,6 +180,11 @@ impl Engine {
         }
     }
 
+    /// Sets the clock that [`Stages`](crate::Stages) are timed by, which may wrap.
+    pub fn set_clock_us(&mut self, clock_us: u32) {
+        self.current.iter_mut().for_each(|current| current.set_clock_us(clock_us));
+    }
+
     /// Changes [`Config::call_interval_ms`].
     pub fn set_call_interval(&mut self, interval_ms: u64) {
         self.config.call_interval_ms = interval_ms;

@@ -56,6 +56,7 @@ mod relay;
 mod scheduler;
 #[cfg(test)]
 mod scripts;
+mod stages;
 mod stats;
 mod submission;
 mod transaction;
@@ -79,5 +80,6 @@ pub use layers::queues::{
 pub use peers::Envelope;
 pub use recovery::Redo;
 pub use relay::{Event, Host, Queues, Receive};
+pub use stages::Stages;
 pub use stats::{Counter, Gauges, Stats};
 pub use submission::{Submission, check_loaded, check_restorable};

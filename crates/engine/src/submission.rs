@@ -50,6 +50,8 @@ pub struct Submission {
     pub(crate) shape: u16,
     /// Roughly the memory that it takes as a job.
     pub(crate) bytes: u32,
+    #[serde(skip)]
+    pub(crate) is_timed: bool,
 }
 
 impl Submission {
@@ -118,12 +120,18 @@ impl Submission {
             workflow,
             shape,
             bytes,
+            is_timed: false,
         })
     }
 
     /// Lets it begin only while `bearer`'s credential is good, at whichever worker it has come to.
     pub fn on_behalf_of(self, bearer: Option<Bearer>) -> Self {
         Self { bearer, ..self }
+    }
+
+    /// Asks to be told where its time goes.
+    pub fn timed(self, is_timed: bool) -> Self {
+        Self { is_timed, ..self }
     }
 
     /// What was asked for.

@@ -43,6 +43,8 @@ impl ClusterVersion {
     pub const ARCHIVE: Self = Self(22);
     /// A deployment may have queries, and workers send those on with no id.
     pub const QUERIES: Self = Self(22);
+    /// The answer to a forwarded request says where its time went.
+    pub const STAGES: Self = Self(22);
     /// The last of these.
     pub const NEWEST: Self = Self(22);
 

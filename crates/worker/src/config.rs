@@ -47,6 +47,9 @@ pub struct Config {
     /// Whether workflows' usual paths run as learned traces, and not in the interpreter.
     #[arg(long, value_enum, default_value_t)]
     pub traces: TraceMode,
+    /// Log where the time went of requests that wait longer than this, up to ten a second.
+    #[arg(long, value_name = "MS")]
+    pub slow_ms: Option<u64>,
     /// Workers turn away peers that give another.
     #[arg(skip)]
     pub cluster_id: String,

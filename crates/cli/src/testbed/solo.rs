@@ -98,7 +98,7 @@ impl Solo {
                     let reply = self.store.apply(request, self.now_ms);
                     self.engine.handle_store(self.now_ms, call, reply);
                 }
-                Action::Advise(..) => {}
+                Action::Advise(..) | Action::Time(..) => {}
                 Action::Execute(part) => {
                     self.engine.handle_executed(self.now_ms, part.execute(&mut self.sandbox));
                 }

@@ -30,6 +30,7 @@ mod restore;
 mod security;
 mod settings;
 mod shortages;
+mod timing;
 mod transactions;
 mod transfer;
 mod upgrade;

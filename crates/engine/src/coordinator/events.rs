@@ -90,7 +90,8 @@ impl Coordinator {
                     self.handle_forward(from, job, timeout_ms, task);
                 }
             }
-            Message::Answer(job, answer) => self.handle_answer(job, answer),
+            Message::Answer(job, answer) => self.handle_answer(job, answer, Default::default()),
+            Message::TimedAnswer(job, answer, stages) => self.handle_answer(job, answer, stages),
             Message::Placement(notice) => cx.placement.handle_notice(from, notice, cx.now_ms),
             Message::Probe(group, keys) => self.handle_probe(from, group, keys),
             Message::Reached(group) => cx.health.cuts.handle_reached(from, group, cx.now_ms),

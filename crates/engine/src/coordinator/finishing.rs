@@ -4,6 +4,7 @@ use std::mem;
 
 use leaseflow_protocol::advice::Advice;
 use leaseflow_protocol::request::{Answer, Code, Problem};
+use leaseflow_protocol::version::ClusterVersion;
 
 use super::state::Coordinator;
 use crate::action::Action;
@@ -16,6 +17,7 @@ use crate::membership::Renewing;
 use crate::peers::Message;
 use crate::placement::HottestKey;
 use crate::scheduler::{Job, Origin, Phase};
+use crate::stages::{Lap, Stages};
 use crate::stats::Counter;
 use crate::submission::Submission;
 
@@ -45,6 +47,7 @@ impl Coordinator {
         let mut unfinished = Vec::new();
         part.runs.iter().for_each(|run| self.leases.prefetch_keys_of(run.job));
         for run in part.runs {
+            self.jobs[run.job].stopwatch.record_run(part.began_us, self.cx.clock_us);
             match run.end {
                 RunEnd::Answered(answer) => self.hold_answer(run.job, answer, run_ms),
                 end => unfinished.push((run.job, end)),
@@ -76,6 +79,7 @@ impl Coordinator {
         cx.stats.count(Counter::Finished);
         cx.stats.add(Counter::FinishedLocally, usize::from(!job.crossed_workers));
         job.phase = Phase::Committing(answer);
+        job.stopwatch.begin(Lap::Commit, cx.clock_us);
         cx.commit.journal.hold(Waiter::Answer(id));
     }
 
@@ -97,14 +101,22 @@ impl Coordinator {
             let message = format!("{message}; but a deploy is under way, so ask again");
             answer = Answer::Unknown(Problem::new(Code::Unavailable, message));
         }
-        self.reply(job.origin, job.qualify(answer));
+        let answer = job.qualify(answer);
+        match job.origin {
+            Origin::Peer(from, id) if self.cx.view.version >= ClusterVersion::STAGES => {
+                self.forwards_open.remove(&(from, id));
+                self.cx.send(from, Message::TimedAnswer(id, answer, job.stopwatch.stages));
+            }
+            origin => self.reply(origin, answer),
+        }
     }
 
     /// Takes the answer of the worker that a job was forwarded to.
-    pub(super) fn handle_answer(&mut self, id: JobId, answer: Answer) {
+    pub(super) fn handle_answer(&mut self, id: JobId, answer: Answer, stages: Stages) {
         let Some(job @ Job { phase: Phase::Forwarded { .. }, .. }) = self.jobs.get_mut(id) else {
             return;
         };
+        job.stopwatch.stages = stages;
         let cx = &self.cx;
         if !answer.is_overloaded() {
             // Whether its wait there was too long is for that worker to judge.
@@ -260,7 +272,19 @@ impl Coordinator {
             self.leases.let_go(id);
         }
         self.admission.remove(&mut job.seat);
+        self.report_stages(&mut job);
         Some(job)
+    }
+
+    fn report_stages(&mut self, Job { origin, stopwatch, task, .. }: &mut Job) {
+        stopwatch.begin(Lap::Other, self.cx.clock_us);
+        let (Origin::Client(ticket), stages) = (*origin, stopwatch.stages) else { return };
+        self.cx.stats.add(Counter::GatherMicroseconds, stages.gather_us as usize);
+        self.cx.stats.add(Counter::RunMicroseconds, stages.run_us as usize);
+        self.cx.stats.add(Counter::CommitMicroseconds, stages.commit_us as usize);
+        if task.submission.is_timed {
+            self.answers.push(Action::Time(ticket, stages, task.submission.clone()));
+        }
     }
 
     pub(super) fn reply(&mut self, origin: Origin, answer: Answer) {

@@ -18,6 +18,7 @@ use crate::leases::{GatherRequest, Stage};
 use crate::peers::{Message, Task};
 use crate::placement::{HottestKey, Weight};
 use crate::scheduler::{Job, Jobs, Origin, Phase};
+use crate::stages::{Lap, Stopwatch};
 use crate::stats::Counter;
 use crate::submission::Submission;
 use crate::transaction::Want;
@@ -101,6 +102,7 @@ impl Coordinator {
             reserves: false,
             has_copies: false,
             diversions: 0,
+            stopwatch: Stopwatch::default(),
         });
         if let Origin::Client(ticket) = origin {
             self.by_ticket.insert(ticket, id);
@@ -210,6 +212,7 @@ impl Coordinator {
             return self.admission.wait(&mut job.seat);
         }
         job.phase = Phase::Started;
+        job.stopwatch.begin(Lap::Gather, self.cx.clock_us);
         let wanted =
             GatherRequest { task: &job.task, only, hottest: weight, patience_ms: job.patience_ms };
         self.leases.gather(&mut self.cx, id, wanted);
@@ -264,6 +267,7 @@ impl Coordinator {
         else {
             return;
         };
+        job.stopwatch.begin(Lap::Other, self.cx.clock_us);
         self.admission.start(&mut job.seat);
         self.schedule(id);
     }
@@ -274,6 +278,7 @@ impl Coordinator {
         job.phase =
             Phase::Forwarded { to, sent_ms: cx.now_ms, is_relayed: cx.peers.is_relayed(to) };
         job.has_turn = false;
+        job.stopwatch.begin(Lap::Other, cx.clock_us);
         self.admission.wait(&mut job.seat);
         let task = Task { hops: job.task.hops.saturating_add(1), ..job.task.clone() };
         let timeout_ms = job.deadline_ms.saturating_sub(cx.now_ms) as u32;

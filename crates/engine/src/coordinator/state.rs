@@ -65,6 +65,7 @@ impl Coordinator {
                 tenure,
                 view: Arc::default(),
                 now_ms,
+                clock_us: 0,
                 pace: Pace::default(),
                 stats: Stats::default(),
                 commit: Commit::new(tenure, &config, &groups),
@@ -87,6 +88,10 @@ impl Coordinator {
             is_sealed: false,
             required,
         }
+    }
+
+    pub(crate) fn set_clock_us(&mut self, clock_us: u32) {
+        self.cx.clock_us = clock_us;
     }
 
     pub(crate) fn is_fenced(&self) -> bool {

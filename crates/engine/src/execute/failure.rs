@@ -1,11 +1,10 @@
 //! Recording a run that ended in an exception or at a limit.
 
 use leaseflow_protocol::Tenure;
-use leaseflow_protocol::failure::{DEAD_LETTERS, FAILURE_CODES, Failure, is_traceparent};
-use leaseflow_protocol::request::{Mode, Operation, Outcome};
+use leaseflow_protocol::failure::{DEAD_LETTERS, FAILURE_CODES, Failure};
+use leaseflow_protocol::request::Outcome;
 use leaseflow_protocol::workflow::Runner;
 
-use crate::command::Command;
 use crate::layers::queues::Posting;
 use crate::submission::Submission;
 use crate::transaction::Transaction;
@@ -28,15 +27,7 @@ pub(super) fn record_if_failure(
         return true;
     }
     let Some((deployment, stack)) = runner.backtrace() else { return true };
-    let traceparent = match &submission.command {
-        Command::Client(Operation::RunWith { mode: Mode::Traced(parent), .. })
-        | Command::Query(.., Some(Mode::Traced(parent)))
-            if is_traceparent(parent) =>
-        {
-            Some(parent.clone())
-        }
-        _ => None,
-    };
+    let traceparent = submission.command.traceparent().map(String::from);
     let id = submission.command.id();
     let failure = Failure {
         unix_ms: submission.priority.unix_ms,

@@ -47,6 +47,7 @@ pub struct Part {
     /// That executor's. A part that is held has none yet.
     pub(crate) carry: Option<Arc<Mutex<Carry>>>,
     pub(crate) began_ms: u64,
+    pub(crate) began_us: u32,
     /// Its workflows have lately run into their limits.
     pub(crate) has_suspects: bool,
     pub(crate) timing: Timing,

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{Attempt, JobId, Priority};
 use crate::placement::{Load, Notice, Placement, Reason, Terms, Usage, Weight};
+use crate::stages::Stages;
 use crate::submission::Submission;
 use crate::transaction::Want;
 
@@ -68,6 +69,8 @@ pub(crate) enum Message {
     Time,
     /// So many milliseconds.
     Timed(u64),
+    /// As `Answer`, from the cluster version that has stages.
+    TimedAnswer(JobId, Answer, Stages),
 }
 
 impl Message {
@@ -87,7 +90,14 @@ impl Message {
 
     /// Whether it shows that messages get through both ways.
     pub(crate) fn is_response(&self) -> bool {
-        matches!(self, Self::Reply(..) | Self::Released(..) | Self::Answer(..) | Self::Pong(_))
+        matches!(
+            self,
+            Self::Reply(..)
+                | Self::Released(..)
+                | Self::Answer(..)
+                | Self::TimedAnswer(..)
+                | Self::Pong(_)
+        )
     }
 }
 

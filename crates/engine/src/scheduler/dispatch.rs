@@ -316,7 +316,15 @@ impl Scheduler {
         cx.stats.count(Counter::Parts);
         let (number, carry) = (state.dispatched, Some(Arc::clone(&state.carry)));
         let timing = cx.commit.journal.recorder.begin_part(cx.now_ms);
-        self.parts.push(Part { executor, number, carry, timing, began_ms: cx.now_ms, ..part });
+        self.parts.push(Part {
+            executor,
+            number,
+            carry,
+            timing,
+            began_ms: cx.now_ms,
+            began_us: cx.clock_us,
+            ..part
+        });
     }
 
     /// This is the moment at which the jobs take effect, if their append turns out to be durable.
@@ -365,6 +373,7 @@ impl Scheduler {
             number: 0,
             carry: None,
             began_ms: cx.now_ms,
+            began_us: cx.clock_us,
             has_suspects: false,
             timing: Timing::Unstarted,
             snapshot,

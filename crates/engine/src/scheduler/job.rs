@@ -7,6 +7,7 @@ use slotmap::DenseSlotMap;
 use crate::admission::Seat;
 use crate::ids::{JobId, Priority, Ticket};
 use crate::peers::Task;
+use crate::stages::Stopwatch;
 
 pub(crate) type Jobs = DenseSlotMap<JobId, Job>;
 
@@ -42,6 +43,7 @@ pub(crate) struct Job {
     pub has_copies: bool,
     /// How often it has stopped waiting for a lost shard, to look for other keys.
     pub diversions: u8,
+    pub stopwatch: Stopwatch,
 }
 
 #[derive(Debug)]

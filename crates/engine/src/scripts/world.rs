@@ -462,6 +462,7 @@ impl World {
                     assert_eq!(self.answers.insert(ticket, answer), None)
                 }
                 Action::Advise(..) => self.advice_count += 1,
+                Action::Time(..) => {}
                 Action::Execute(part) => {
                     let mut workflows = Workflows {
                         are_deployed: !self.lacks_code,

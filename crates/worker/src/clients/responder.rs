@@ -12,6 +12,7 @@ use tokio::sync::oneshot;
 use crate::clients::limits::Reservation;
 use crate::sockets::outbox::Outbox;
 use crate::stats::metrics::Metrics;
+use crate::stats::timing::Timing;
 
 /// Answers a request that has memory reserved, once.
 pub(crate) struct Responder {
@@ -22,6 +23,8 @@ pub(crate) struct Responder {
     pub(crate) caller: Caller,
     /// Whether the client may see the outcomes of requests other than its own.
     pub(crate) may_read: bool,
+    /// Told before the answer is sent, if the request reaches the engine.
+    pub(crate) timing: Option<oneshot::Sender<Timing>>,
 }
 
 pub(crate) enum ReplyTo {

@@ -30,6 +30,7 @@ use crate::driver::pacing::{Load, Pacing};
 use crate::inbox::{Input, Report, Standing};
 use crate::shell::Shell;
 use crate::stats::tally::{Tally, WorkflowSlot};
+use crate::stats::timing::{SlowLog, Timing};
 use crate::threads::offload::Stage;
 use crate::threads::stand_in::StandIn;
 
@@ -79,6 +80,7 @@ struct Driver {
     view: Arc<View>,
     executors: Executors,
     tally: Tally,
+    slow_log: SlowLog,
     standing: Standing,
     /// What the store's client showed at the last turn.
     journal_progress: u64,
@@ -116,6 +118,7 @@ impl Driver {
             view: Arc::default(),
             executors: Executors::start(&shell)?,
             tally: Tally::default(),
+            slow_log: SlowLog::default(),
             standing: Standing::default(),
             journal_progress: 0,
             shell,
@@ -225,8 +228,11 @@ impl Driver {
         self.act(now_ms);
     }
 
-    fn now_ms(&self) -> u64 {
-        self.origin.elapsed().as_millis() as u64
+    /// The engine's finer clock is set by the same reading.
+    fn now_ms(&mut self) -> u64 {
+        let elapsed = self.origin.elapsed();
+        self.engine.set_clock_us(elapsed.as_micros() as u32);
+        elapsed.as_millis() as u64
     }
 
     fn handle(&mut self, now_ms: u64, input: Input) {
@@ -298,6 +304,15 @@ impl Driver {
                     responder.send(answer, advice.map(|(_, advice)| advice), shell);
                 }
                 Action::Advise(ticket, advice) => self.advice = Some((ticket, advice)),
+                Action::Time(ticket, stages, submission) => {
+                    let (_, responder, _) = &mut self.requests[ticket.0 as usize];
+                    let wait = now.saturating_duration_since(responder.received);
+                    let timing = Timing::new(wait, stages);
+                    _ = responder.timing.take().map(|asker| asker.send(timing));
+                    if shell.config.slow_ms.is_some_and(|ms| wait > Duration::from_millis(ms)) {
+                        self.slow_log.record(submission.command(), timing);
+                    }
+                }
                 Action::Store(call, request) => outgoing.calls.push((call, request)),
                 Action::Send(envelope) => outgoing.envelopes.push(envelope),
                 Action::Execute(part) => self.executors.push(part),

@@ -37,9 +37,12 @@ impl<'a> Intake<'a> {
 
     pub(crate) fn submit(&mut self, command: Command, responder: Responder) {
         let admitted = self.shell.quotas.lock().take(&command);
+        let is_timed = responder.timing.is_some() || self.shell.config.slow_ms.is_some();
         let submission = admitted.and_then(|()| {
             prepare(command, responder.timeout_ms, self.now_unix_ms, &mut *self.sandbox)
-                .map(|submission| submission.on_behalf_of(responder.caller.bearer()))
+                .map(|submission| {
+                    submission.on_behalf_of(responder.caller.bearer()).timed(is_timed)
+                })
                 .map_err(Answer::Refused)
         });
         match submission {

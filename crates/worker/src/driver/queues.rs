@@ -78,6 +78,7 @@ fn submit_slice(
             reservation,
             caller: caller.clone(),
             may_read: true,
+            timing: None,
         };
         intake.submit(command, responder);
         Ok(receiver)

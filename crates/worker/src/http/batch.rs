@@ -122,8 +122,15 @@ fn submit_group(
         match allowed.and_then(|()| shell.memory.reserve(operation.size_bytes())) {
             Ok(reservation) => {
                 let caller = caller.clone();
-                let responder =
-                    Responder { reply_to, received, timeout_ms, reservation, caller, may_read };
+                let responder = Responder {
+                    reply_to,
+                    received,
+                    timeout_ms,
+                    reservation,
+                    caller,
+                    may_read,
+                    timing: None,
+                };
                 intake.submit(operation.into(), responder);
             }
             Err(problem) if matches!(problem.code, Code::Unauthenticated | Code::Forbidden) => {

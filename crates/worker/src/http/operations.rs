@@ -17,6 +17,7 @@ use super::spelling::{self, Failure};
 use crate::clients::limits::Reservation;
 use crate::clients::responder::{ReplyTo, Responder};
 use crate::driver::intake::Intake;
+use crate::stats::timing::Timing;
 
 /// Room for four sort keys, however they are escaped.
 const RANGE_OPTIONS_BYTES_MAX: usize = 16 << 10;
@@ -42,7 +43,23 @@ pub(super) async fn run(call: Call, body: Body) -> Result<Response, Failure> {
         Some(it) => Operation::RunWith { workflow, arguments, id, mode: Mode::Traced(it.into()) },
         None => Operation::Run { workflow, arguments, id },
     };
-    Ok(spelling::answer(perform_while_wanted(&call, operation, reservation).await?, ""))
+    let command = Command::from(operation);
+    if !wants_timing(&call, &command) {
+        return Ok(spelling::answer(
+            perform_while_wanted(&call, command, reservation, None).await?,
+            "",
+        ));
+    }
+    let (began, (sender, mut timing)) = (Instant::now(), oneshot::channel());
+    let answer = perform_while_wanted(&call, command, reservation, Some(sender)).await?;
+    let timing = timing.try_recv().unwrap_or(Timing::new(began.elapsed(), Default::default()));
+    Ok(([("server-timing", timing.to_string())], spelling::answer(answer, "")).into_response())
+}
+
+fn wants_timing(call: &Call, command: &Command) -> bool {
+    let flags = command.traceparent().and_then(|parent| parent.chars().last()?.to_digit(16));
+    let is_sampled = flags.is_some_and(|flags| flags & 1 == 1);
+    is_sampled || matches!(call.header("leaseflow-trace"), Ok(Some("1")))
 }
 
 /// One call of the batched protocol, from behind a proxy that passes no upgrade. An empty body only
@@ -61,18 +78,19 @@ pub(super) async fn posted(call: Call, body: Body) -> Result<Response, Failure> 
         postcard::from_bytes(&body).map_err(|_| malformed("the body is not an operation"))?;
     drop(body);
     call.caller.rights().check(Need::of(&operation))?;
-    let answer = perform_while_wanted(&call, operation, reservation).await?;
+    let answer = perform_while_wanted(&call, operation.into(), reservation, None).await?;
     Ok((headers, postcard::to_stdvec(&answer).expect("an answer can be encoded")).into_response())
 }
 
 async fn perform_while_wanted(
     call: &Call,
-    operation: Operation,
+    command: Command,
     reservation: Reservation,
+    timing: Option<oneshot::Sender<Timing>>,
 ) -> Result<Answer, Problem> {
     tokio::select! {
         biased;
-        answer = perform(call, operation.into(), reservation) => answer,
+        answer = perform_timed(call, command, reservation, timing) => answer,
         () = call.socket.hung_up() => {
             Ok(Answer::Unknown(Problem::new(Code::Timeout, "the client closed its side")))
         }
@@ -134,11 +152,21 @@ async fn perform(
     command: Command,
     reservation: Reservation,
 ) -> Result<Answer, Problem> {
+    perform_timed(call, command, reservation, None).await
+}
+
+async fn perform_timed(
+    call: &Call,
+    command: Command,
+    reservation: Reservation,
+    timing: Option<oneshot::Sender<Timing>>,
+) -> Result<Answer, Problem> {
     let (timeout_ms, may_read) = (call.left_ms()?, call.caller.rights().allow(Need::Read));
     let (sender, receiver) = oneshot::channel();
     let (reply_to, received) = (ReplyTo::Http(sender), Instant::now());
     let caller = call.caller.clone();
-    let responder = Responder { reply_to, received, timeout_ms, reservation, caller, may_read };
+    let responder =
+        Responder { reply_to, received, timeout_ms, reservation, caller, may_read, timing };
     Intake::new(&call.shell).submit(command, responder);
     let stopped = |_| Problem::new(Code::Unavailable, "this worker stopped; ask another");
     Ok(receiver.await.map_err(stopped).unwrap_or_else(Answer::Unknown))

@@ -5,12 +5,12 @@
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
-use std::mem;
 
 use foldhash::HashMap;
 use leaseflow_protocol::failure::Failure;
 use parking_lot::Mutex;
 
+use super::timing::LineBudget;
 use crate::clock::unix_ms;
 
 const LINES_PER_SECOND_MAX: usize = 5;
@@ -23,10 +23,7 @@ pub(crate) struct Failures(Mutex<HashMap<String, Workflow>>);
 #[derive(Default)]
 struct Workflow {
     latest: VecDeque<Failure>,
-    second: u64,
-    lines_in_second: usize,
-    /// Since the last line.
-    unlogged: u64,
+    lines: LineBudget,
 }
 
 impl Failures {
@@ -51,17 +48,10 @@ impl Failures {
     fn admit(&self, failure: &Failure, second: u64) -> Option<u64> {
         let mut workflows = self.0.lock();
         let workflow = workflows.entry(failure.workflow.clone()).or_default();
-        if mem::replace(&mut workflow.second, second) != second {
-            workflow.lines_in_second = 0;
-        }
-        if workflow.lines_in_second == LINES_PER_SECOND_MAX {
-            workflow.unlogged += 1;
-            return None;
-        }
-        workflow.lines_in_second += 1;
+        let unlogged = workflow.lines.take(second, LINES_PER_SECOND_MAX)?;
         workflow.latest.truncate(KEPT_PER_WORKFLOW_MAX - 1);
         workflow.latest.push_front(failure.clone());
-        Some(mem::take(&mut workflow.unlogged))
+        Some(unlogged)
     }
 
     pub(crate) fn latest(&self) -> Vec<Failure> {

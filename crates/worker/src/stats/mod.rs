@@ -4,3 +4,4 @@ pub(crate) mod failures;
 pub(crate) mod metrics;
 pub(crate) mod sample;
 pub(crate) mod tally;
+pub(crate) mod timing;

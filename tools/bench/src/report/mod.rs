@@ -16,7 +16,7 @@ use crate::choices::Scenario;
 use crate::finding::Finding;
 use crate::floors::Floors;
 use crate::load::Summary;
-use crate::meter::Metric;
+use crate::meter::{Metric, Reading};
 use crate::system::Setting;
 use crate::threads::ThreadCpu;
 use crate::traffic::Class;
@@ -58,6 +58,8 @@ pub(crate) struct Figures {
     classes: Vec<ClassSummary>,
     /// For each committed workflow.
     cpu_us: Cpu,
+    /// The mean, from entering a worker to being answered there.
+    stages_ms: Stages,
     /// Of the processes on this machine.
     threads: Vec<ThreadCpu>,
     /// Commits for each second of CPU that workers and store nodes used.
@@ -89,6 +91,24 @@ struct Cpu {
     zones: f64,
 }
 
+#[derive(Debug, Serialize)]
+struct Stages {
+    queue: f64,
+    gather: f64,
+    run: f64,
+    commit: f64,
+}
+
+impl Stages {
+    fn new(change: Reading) -> Self {
+        let [gather, run, commit] =
+            [Metric::GatherMicroseconds, Metric::RunMicroseconds, Metric::CommitMicroseconds]
+                .map(|stage| change[stage] / 1e3 / change[Metric::Waits]);
+        let whole = 1e3 * change[Metric::WaitSeconds] / change[Metric::Waits];
+        Self { queue: whole - gather - run - commit, gather, run, commit }
+    }
+}
+
 /// One second.
 #[derive(Debug, Serialize)]
 struct Moment {
@@ -97,6 +117,7 @@ struct Moment {
     p50_ms: f64,
     p99_ms: f64,
     lease_moves: f64,
+    lease_requests: f64,
     forwards: f64,
     local_share: f64,
     store_calls: f64,
@@ -131,6 +152,7 @@ impl Figures {
             classes: classes.into_iter().filter(|class| class.summary.due > 0).collect(),
             committed_per_core_second: 1e6 / (cpu_us.workers + cpu_us.stores),
             cpu_us,
+            stages_ms: Stages::new(change),
             threads,
             send_lag_p99_ms: timeline.send_lags.quantile_ms(0.99),
             unsent: timeline.unsent,
@@ -154,6 +176,7 @@ impl Moment {
             p50_ms,
             p99_ms,
             lease_moves: change[Metric::LeaseMoves],
+            lease_requests: change[Metric::LeaseRequests],
             forwards: change[Metric::Forwards],
             local_share: change.local_share(),
             store_calls: change[Metric::StoreCalls],

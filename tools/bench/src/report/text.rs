@@ -4,7 +4,7 @@ use std::fmt::{Display, Formatter, Result};
 
 use indicatif::HumanCount;
 
-use super::{ClassSummary, Cost, Figures, Measured, Point, Report};
+use super::{ClassSummary, Cost, Figures, Measured, Point, Report, Stages};
 use crate::check::Books;
 use crate::choices::System;
 use crate::finding::{Finding, Goal, P99_MS_MAX};
@@ -137,6 +137,13 @@ impl Figures {
             _ => format!("{workers} µs a commit in workers, {stores} in the store"),
         };
         note(out, "CPU", &format!("{text}: {per_core} a second per core"))?;
+
+        let Stages { queue, gather, run, commit } = self.stages_ms;
+        if !queue.is_nan() {
+            let text =
+                format!("queue {queue:.2}, gather {gather:.2}, run {run:.2}, commit {commit:.2}");
+            note(out, "mean ms", &text)?;
+        }
 
         let [local, moves] = [100.0 * self.local_share, self.lease_moves_per_second].map(number);
         if !self.lease_moves_per_second.is_nan() {

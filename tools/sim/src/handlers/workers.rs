@@ -185,7 +185,7 @@ impl World {
                     self.agenda.at(arrival_us, Event::Input(to, Input::Peer(envelope.clone())));
                 }
             }
-            Action::Advise(..) => {}
+            Action::Advise(..) | Action::Time(..) => {}
             Action::Execute(part) => {
                 // A part shares nothing, so all that matters is when its result comes back.
                 let first_run = self.history.runs.len();
