@@ -236,6 +236,9 @@ impl Spec {
                 flag("--founders", &founders);
                 flag("--index", &index);
                 flag("--dir", &node.dir.display());
+                if self.zones > founders.div_ceil(3) {
+                    flag("--journal-groups", &self.zones.min(founders));
+                }
                 // Whoever asks for five nodes expects to be able to lose two.
                 if founders == 5 {
                     flag("--replicas", &5);

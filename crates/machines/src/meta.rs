@@ -6,7 +6,7 @@ use leaseflow_protocol::Value;
 use leaseflow_protocol::access::TokenList;
 use leaseflow_protocol::archive::ArchiveRequest;
 use leaseflow_protocol::membership::{self, DeploymentId, ExpiryReason, Note, Profile, View};
-use leaseflow_protocol::store::{MetaRequest, Reply};
+use leaseflow_protocol::store::{MetaRequest, Numbers, Reply};
 use leaseflow_protocol::version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -119,11 +119,9 @@ impl Meta {
         digest_of: fn(&[u8]) -> u64,
     ) -> Reply {
         match request {
-            MetaRequest::Begin { profile, nonce } => self.begin(profile, nonce),
-            MetaRequest::RaiseVersionFloor { floor, .. } => self
-                .membership
-                .raise_version_floor(floor)
-                .map_or_else(Reply::Refused, |()| Reply::Done),
+            MetaRequest::Begin { profile, nonce } => self.begin(profile, nonce, Numbers::ANY),
+            MetaRequest::BeginAmong(profile, nonce, numbers) => self.begin(profile, nonce, numbers),
+            MetaRequest::RaiseVersionFloor { floor, .. } => self.raise_version_floor(floor),
             MetaRequest::Heartbeat(_) => unreachable!("it has been made a renewal"),
             MetaRequest::Renew(renewal) if renewal.revision == self.membership.revision() => {
                 Reply::Done
@@ -225,11 +223,15 @@ impl Meta {
         self.deployments.iter().filter_map(|deployment| deployment.code.as_ref())
     }
 
-    fn begin(&mut self, profile: Profile, nonce: u64) -> Reply {
+    fn raise_version_floor(&mut self, floor: ClusterVersion) -> Reply {
+        self.membership.raise_version_floor(floor).map_or_else(Reply::Refused, |()| Reply::Done)
+    }
+
+    fn begin(&mut self, profile: Profile, nonce: u64, numbers: Numbers) -> Reply {
         if let Err(problem) = self.membership.check_versions(&profile) {
             return Reply::Refused(problem);
         }
-        let tenure = self.membership.begin(profile, nonce);
+        let tenure = self.membership.begin(profile, nonce, &numbers);
         tenure.map_or(Reply::Done, |tenure| Reply::Begun(tenure, self.view()))
     }
 

@@ -126,7 +126,7 @@ pub struct View {
     pub revision: u64,
     /// Every tenure that has begun and is not retired, in order of id.
     pub members: Vec<Member>,
-    /// How many tenures have ever begun, with the numbers that a new incarnation skipped.
+    /// How many tenures have ever begun, with the numbers that were skipped.
     pub tenures_begun: u32,
     /// A few live tenures that somebody cannot reach. Their probers should try them.
     pub suspects: Vec<Tenure>,

@@ -45,6 +45,8 @@ impl ClusterVersion {
     pub const QUERIES: Self = Self(22);
     /// The answer to a forwarded request says where its time went.
     pub const STAGES: Self = Self(22);
+    /// Each zone leads its share of the journals, and a worker may choose a tenure in its own.
+    pub const ZONES: Self = Self(22);
     /// The last of these.
     pub const NEWEST: Self = Self(22);
 

@@ -14,7 +14,7 @@ pub struct Config {
     /// For people, such as worker-0.
     #[arg(long)]
     pub name: String,
-    /// Where it runs, by the name that store nodes there have as their --zone.
+    /// Where it runs, as store nodes there name it. It then commits through one of those.
     #[arg(long, value_name = "NAME")]
     pub zone: Option<String>,
     /// Where to serve clients.

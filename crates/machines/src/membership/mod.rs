@@ -23,7 +23,7 @@ use leaseflow_protocol::load::Load;
 use leaseflow_protocol::membership::{
     Changes, DeploymentId, ExpiryReason, Member, Profile, Renewal, SnapshotStatus, Stall, View,
 };
-use leaseflow_protocol::store::Succession;
+use leaseflow_protocol::store::{Numbers, Succession};
 use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{IdWindow, SnapshotEpoch, Tenure};
 use serde::{Deserialize, Serialize};
@@ -211,7 +211,12 @@ impl Membership {
     }
 
     /// `None` during a succession, or if every id has been used.
-    pub(crate) fn begin(&mut self, profile: Profile, nonce: u64) -> Option<Tenure> {
+    pub(crate) fn begin(
+        &mut self,
+        profile: Profile,
+        nonce: u64,
+        numbers: &Numbers,
+    ) -> Option<Tenure> {
         if self.is_in_succession() {
             return None;
         }
@@ -225,7 +230,7 @@ impl Membership {
             self.members.get_mut(&tenure)?.hear(self.clock_ms);
             return Some(tenure);
         }
-        self.tenures_begun = self.tenures_begun.checked_add(1)?;
+        self.tenures_begun = numbers.first_from(self.tenures_begun.checked_add(1)?);
         let replaced = self.live().find(is_here).map(|state| state.member.tenure);
         if let Some(replaced) = replaced {
             self.give_up_on(replaced, ExpiryReason::Replaced);

@@ -16,6 +16,7 @@
 mod bounded;
 mod groups;
 mod incarnation;
+mod numbering;
 mod requests;
 
 use std::pin::Pin;
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 pub use self::bounded::bounded;
 pub use self::groups::{Groups, RecordGroup};
 pub use self::incarnation::{Incarnation, Succession, Traces};
+pub use self::numbering::Numbers;
 pub use self::requests::{
     Claimed, JournalRequest, Listing, MetaRequest, RecordRequest, Reply, Request, Sequence,
 };

@@ -154,6 +154,8 @@ pub enum MetaRequest {
         /// The token that asked. If it is off the list, nothing changes. → [`Reply::Revoked`]
         by: Option<TokenHash>,
     },
+    /// As [`Self::Begin`], for a worker that is nearer to some journal shards than to others.
+    BeginAmong(Profile, u64, super::Numbers),
 }
 
 impl Request {
@@ -181,6 +183,7 @@ impl MetaRequest {
             Self::AdvanceExpiry { .. } => ClusterVersion::EXPIRY,
             Self::Archive(_) | Self::ReplaceLoad { .. } => ClusterVersion::ARCHIVE,
             Self::Heartbeat(_) => ClusterVersion::HEARTBEATS,
+            Self::BeginAmong(..) => ClusterVersion::ZONES,
             Self::RaiseVersionFloor { .. } => ClusterVersion::BASE,
             _ => ClusterVersion::UNVERSIONED,
         }

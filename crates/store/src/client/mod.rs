@@ -9,6 +9,7 @@ pub(crate) mod introduction;
 pub(crate) mod router;
 mod search;
 mod session;
+mod zone;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -19,8 +20,8 @@ use futures::FutureExt;
 use futures::future::{self, BoxFuture, join_all};
 use leaseflow_net::tls::Transport;
 use leaseflow_protocol::store::{
-    Groups, Incarnation, JournalRequest, Layout, PendingHealth, PendingRaise, PendingReply,
-    RecordRequest, Request, Shard, Store, Unavailable,
+    Groups, Incarnation, JournalRequest, Layout, MetaRequest, PendingHealth, PendingRaise,
+    PendingReply, RecordRequest, Request, Shard, Store, Unavailable,
 };
 use leaseflow_protocol::version::ClusterVersion;
 use tokio_util::task::AbortOnDropHandle;
@@ -40,6 +41,7 @@ pub struct Client {
     /// As they were last worked out.
     groups: Arc<Mutex<Option<Groups>>>,
     pub(crate) router: Arc<Router>,
+    zone: Option<Arc<zone::Zone>>,
     _probes: Option<Arc<AbortOnDropHandle<Infallible>>>,
 }
 
@@ -89,7 +91,7 @@ impl Client {
     pub(crate) fn over(directory: Directory) -> Self {
         let router = Arc::new(Router::new(directory.clone()));
         let (layout, groups) = (Arc::new(directory.shape.layout()), Arc::default());
-        Self { layout, groups, router, directory, _probes: None }
+        Self { layout, groups, router, directory, zone: None, _probes: None }
     }
 
     /// Gives this client a say in which nodes lead.
@@ -187,11 +189,14 @@ impl Store for Client {
                 client.router.send(request, 0).await
             });
         }
-        let request = match request {
-            Request::Meta(request) => {
+        let request = match (request, &self.zone) {
+            (Request::Meta(MetaRequest::Begin { profile, nonce }), Some(zone)) => {
+                return zone.clone().begin(self.clone(), profile, nonce).boxed();
+            }
+            (Request::Meta(request), _) => {
                 Request::Meta(request.shortened(self.directory.placement().version()))
             }
-            request => request,
+            (request, _) => request,
         };
         compression::call(request, |request| self.router.send(request, 0))
     }

@@ -13,3 +13,4 @@ pub(crate) mod placement;
 mod plan;
 pub(crate) mod splits;
 pub(crate) mod upgrade;
+mod zones;

@@ -228,8 +228,11 @@ impl PlacementMap {
     /// Who should lead `group` whenever it can, so that every node leads about as many.
     pub(crate) fn preferred_leader(&self, shape: Shape, group: Group) -> Option<NodeIndex> {
         let mut led = BTreeMap::<NodeIndex, usize>::new();
+        let by_zone = self.journal_leaders_by_zone(shape);
         for earlier in self.groups(shape) {
-            let leader = if self.moved.is_empty() && !self.added.contains_key(&earlier) {
+            let leader = if let Some(leader) = by_zone.get(&earlier) {
+                Some(*leader)
+            } else if self.moved.is_empty() && !self.added.contains_key(&earlier) {
                 shape.replicas_of(earlier).first().copied()
             } else {
                 let voters = self.membership(shape, earlier).voters;

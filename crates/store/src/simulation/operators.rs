@@ -29,7 +29,7 @@ fn six_nodes() -> World {
     world
 }
 
-fn play(world: &mut World, script: impl AsyncFnOnce(Client) + 'static) {
+pub(super) fn play(world: &mut World, script: impl AsyncFnOnce(Client) + 'static) {
     let is_over = Rc::new(Cell::new(false));
     let over = is_over.clone();
     world.add_informed_client(async move |client| {

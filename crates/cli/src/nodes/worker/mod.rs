@@ -28,9 +28,9 @@ pub(crate) async fn run(Args { mut config, store, node }: Args) -> Result<()> {
         opened = waiting::connect(&store, &config) => opened?,
         () = &mut stop => return Ok(()),
     };
-    let name = config.name.clone();
+    let (name, zone) = (config.name.clone(), config.zone.clone());
     let config = Config { cluster_id: opened.cluster().to_string(), ..config };
-    let mut worker = Worker::start(config, opened.store()).await?;
+    let mut worker = Worker::start(config, opened.store(&zone)).await?;
     tracing::info!("{name} is listening at {}", worker.url());
     loop {
         opened = tokio::select! {
@@ -38,7 +38,7 @@ pub(crate) async fn run(Args { mut config, store, node }: Args) -> Result<()> {
             reason = opened.halted() => return Err(reason.into()),
             () = &mut stop => break,
         };
-        worker.start_afresh(opened.store())?;
+        worker.start_afresh(opened.store(&zone))?;
     }
     tracing::info!("stopping");
     worker.shutdown().await;

@@ -15,9 +15,9 @@ pub(super) enum Opened {
 }
 
 impl Opened {
-    pub(super) fn store(&self) -> Arc<dyn Store> {
+    pub(super) fn store(&self, zone: &Option<String>) -> Arc<dyn Store> {
         match self {
-            Self::BuiltIn(client) => Arc::new(client.clone()),
+            Self::BuiltIn(client) => Arc::new(client.clone().in_zone(zone.clone())),
             Self::Postgres(store, _) => store.clone(),
         }
     }

@@ -56,7 +56,7 @@ async fn keep_trying(store: &Args, transport: &Transport) -> Result<Opened> {
 /// Waits until the store is another incarnation, and connects to that. It never gives up, since
 /// whatever is wrong may be a restore that is still going on.
 pub(super) async fn reconnect(opened: &Opened, worker: &Worker) -> Opened {
-    opened.store().superseded().await;
+    opened.store(&None).superseded().await;
     if worker.has_had_a_view() {
         tracing::warn!("the store is a new incarnation, and may have gone back; starting afresh");
     } else {

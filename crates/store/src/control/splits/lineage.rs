@@ -42,7 +42,7 @@ impl Shape {
     }
 
     /// How many groups of its kind there are once its generation is complete.
-    fn generation_end(&self, group: Group) -> usize {
+    pub(crate) fn generation_end(&self, group: Group) -> usize {
         let founded = self.founded_like(group);
         founded * (group.number() / founded + 1).next_power_of_two()
     }
