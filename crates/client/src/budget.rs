@@ -37,6 +37,11 @@ impl RetryBudget {
         self.add(TOKENS_PER_OUTCOME + f64::from(took_token), Instant::now());
     }
 
+    /// Notes many outcomes at once, none of which took a token.
+    pub fn record_first_tries(&self, count: u32) {
+        self.add(TOKENS_PER_OUTCOME * f64::from(count), Instant::now());
+    }
+
     /// Does nothing if that would leave a debt.
     fn add(&self, change: f64, now: Instant) -> bool {
         let (tokens, drifted) = &mut *self.tokens.lock();

@@ -12,15 +12,16 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use leaseflow_net::wire::{Reader, Writer};
+use leaseflow_net::wire::Reader;
 use leaseflow_protocol::batch::{Call, FRAME_BYTES_MAX, Return};
 use parking_lot::Mutex;
 use reqwest::Upgraded;
-use tokio::io::{ReadHalf, WriteHalf};
+use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::sleep;
 
 use crate::endpoint::{Endpoint, Link, Stream};
+use crate::recipient::{Completions, Recipient};
 use crate::routes::Routes;
 use crate::table::{TIMEOUT_MAX, Table, Waiting};
 use crate::{Answer, Code, Credentials, Error, Operation, Problem};
@@ -30,6 +31,8 @@ const RECONNECT_PAUSE: Duration = Duration::from_millis(25);
 /// A worker answers every request in time, so a socket that stays silent this
 /// long after one expired is dead, whatever TCP thinks.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
+/// To give up a route costs only a hop, so it need not wait for a request to expire.
+const ROUTE_SILENCE_MAX: Duration = Duration::from_millis(250);
 const WRITE_BYTES_MAX: usize = 256 << 10;
 /// Calls in flight with no upgrade, each of which takes a socket.
 const POSTS_MAX: usize = 64;
@@ -47,7 +50,8 @@ struct Shared {
     endpoint: Endpoint,
     table: Mutex<Table>,
     has_unsent: Notify,
-    routes: OnceLock<Arc<Routes>>,
+    /// Its pool's, and its own place in that.
+    routes: OnceLock<(Arc<Routes>, usize)>,
     express: OnceLock<Connection>,
     /// When the first request expired, of those since the worker last spoke.
     overdue_since: Mutex<Option<Instant>>,
@@ -65,6 +69,12 @@ impl Drop for Running {
 
 fn stopped() -> Problem {
     Problem::new(Code::Unavailable, "the runtime that made this client has stopped; make another")
+}
+
+pub(crate) fn future_answer() -> (Recipient, impl Future<Output = Answer> + Send + Unpin) {
+    let (sender, receiver) = oneshot::channel();
+    let or_stopped = |answer: Result<_, _>| answer.unwrap_or_else(|_| Answer::Unknown(stopped()));
+    (Recipient::Future(sender), futures::FutureExt::map(receiver, or_stopped))
 }
 
 impl Connection {
@@ -116,8 +126,8 @@ impl Connection {
         self.shared.endpoint.url()
     }
 
-    pub(crate) fn report_advice_to(&self, routes: &Arc<Routes>) {
-        self.shared.routes.get_or_init(|| routes.clone());
+    pub(crate) fn report_advice_to(&self, routes: &Arc<Routes>, place: usize) {
+        self.shared.routes.get_or_init(|| (routes.clone(), place));
     }
 
     /// A second connection to the same worker, for short calls that must not wait behind long ones.
@@ -139,11 +149,9 @@ impl Connection {
         operation: Operation,
         timeout: Duration,
     ) -> impl Future<Output = Answer> + Send + Unpin + use<> {
-        let (sender, receiver) = oneshot::channel();
-        self.send(operation, timeout, |answer| drop(sender.send(answer)));
-        futures::FutureExt::map(receiver, |answer| {
-            answer.unwrap_or_else(|_| Answer::Unknown(stopped()))
-        })
+        let (recipient, answer) = future_answer();
+        self.enqueue(&operation, (Instant::now(), timeout), false, recipient);
+        answer
     }
 
     /// Like [`Connection::call`], with no future to poll. `on_answer` runs exactly
@@ -154,12 +162,48 @@ impl Connection {
         timeout: Duration,
         on_answer: impl FnOnce(Answer) + Send + 'static,
     ) {
+        self.enqueue(
+            &operation,
+            (Instant::now(), timeout),
+            false,
+            Recipient::Callback(Box::new(on_answer)),
+        );
+    }
+
+    /// Like [`Connection::call`], but the answer joins `completions`, under `tag`.
+    pub fn post(
+        &self,
+        operation: &Operation,
+        timeout: Duration,
+        completions: &Completions,
+        tag: usize,
+    ) {
+        self.enqueue(
+            operation,
+            (Instant::now(), timeout),
+            false,
+            Recipient::Queue(completions.clone(), tag),
+        );
+    }
+
+    /// Whether the worker has said nothing for a while, though a route brought it a request.
+    pub(crate) fn is_quiet(&self, now: Instant) -> bool {
+        self.shared.table.lock().routed_since.is_some_and(|since| now > since + ROUTE_SILENCE_MAX)
+    }
+
+    pub(crate) fn enqueue(
+        &self,
+        operation: &Operation,
+        (now, timeout): (Instant, Duration),
+        is_routed: bool,
+        recipient: Recipient,
+    ) {
         // The worker would hang up on such a frame, and so on every other request.
         if operation.size_bytes() > FRAME_BYTES_MAX {
             let message = format!("the request is over {FRAME_BYTES_MAX} bytes; send less at once");
-            return on_answer(Answer::Refused(Problem::new(Code::TooLarge, message)));
+            return recipient.give(Answer::Refused(Problem::new(Code::TooLarge, message)));
         }
-        let deadline = Instant::now() + timeout.min(TIMEOUT_MAX);
+        let deadline = now + timeout.min(TIMEOUT_MAX);
         let mut table = self.shared.table.lock();
         let crowded = || {
             let message = format!("too many requests are waiting for {}; slow down", self.url());
@@ -167,10 +211,13 @@ impl Connection {
         };
         if let Some(problem) = table.is_stopped.then(stopped).or(table.is_full().then(crowded)) {
             drop(table);
-            return on_answer(Answer::turned_away(operation.id().is_some(), problem));
+            return recipient.give(Answer::turned_away(operation.id().is_some(), problem));
         }
         let was_idle = !table.has_unsent();
-        table.insert(operation, deadline, Box::new(on_answer));
+        table.insert(operation, deadline, is_routed, recipient);
+        if is_routed {
+            table.routed_since.get_or_insert(now);
+        }
         drop(table);
         if was_idle {
             self.shared.has_unsent.notify_one();
@@ -198,15 +245,15 @@ impl Shared {
         if let Link::Upgraded(stream) = link {
             return self.exchange(stream).await;
         }
-        let (mut posts, mut calls) = (FuturesUnordered::new(), Vec::new());
+        let mut posts = FuturesUnordered::new();
         let mut upgrade = pin!(self.upgrade_in_the_end());
         let stream = loop {
             tokio::select! {
                 stream = &mut upgrade => break stream,
                 Some(()) = posts.next() => {}
                 () = self.wait_for_unsent(), if posts.len() < POSTS_MAX => {
-                    self.table.lock().take_unsent(Instant::now(), 1, &mut calls);
-                    posts.extend(calls.drain(..).map(|call| self.post(call)));
+                    let call = self.table.lock().take_call(Instant::now());
+                    posts.extend(call.map(|call| self.post(call)));
                 }
             }
         };
@@ -226,11 +273,31 @@ impl Shared {
     }
 
     async fn post(&self, call: Call) {
-        let (number, answer) = (call.number, self.endpoint.post(call).await);
+        self.handle_answer(call.number, self.endpoint.post(call).await);
+    }
+
+    fn handle_answer(&self, number: u64, answer: Answer) {
         let waiting = self.table.lock().answered(number);
         if let Some(waiting) = waiting {
-            (waiting.on_answer)(answer);
+            self.finish(waiting, answer);
         }
+    }
+
+    fn finish(&self, waiting: Waiting, answer: Answer) {
+        // The route to an overloaded holder is still right, and any other only adds a hop.
+        if waiting.is_routed
+            && matches!(answer, Answer::Unknown(_) | Answer::Refused(_))
+            && !answer.is_overloaded()
+            && let Some((routes, worker)) = self.routes.get()
+        {
+            routes.forget(*worker);
+        }
+        waiting.recipient.give(answer);
+    }
+
+    fn fail(&self, waiting: Waiting, problem: Problem) {
+        let answer = waiting.failure(problem);
+        self.finish(waiting, answer);
     }
 
     async fn wait_for_unsent(&self) {
@@ -258,27 +325,23 @@ impl Shared {
             let mut next = Some(reader.next().await?);
             *self.overdue_since.lock() = None;
             while let Some(Return { number, answer, advice }) = next {
-                if let Some((advice, routes)) = advice.zip(self.routes.get()) {
+                if let Some((advice, (routes, _))) = advice.zip(self.routes.get()) {
                     routes.learn(advice);
                 }
-                let waiting = self.table.lock().answered(number);
-                if let Some(waiting) = waiting {
-                    (waiting.on_answer)(answer);
-                }
+                self.handle_answer(number, answer);
                 next = reader.buffered()?;
             }
         }
     }
 
-    async fn write(&self, sink: WriteHalf<Upgraded>) -> io::Result<Infallible> {
-        let mut writer = Writer::new(sink);
-        let mut calls = Vec::new();
+    async fn write(&self, mut sink: WriteHalf<Upgraded>) -> io::Result<Infallible> {
+        let mut frames = Vec::new();
         loop {
             self.wait_for_unsent().await;
-            let now = Instant::now();
-            self.table.lock().take_unsent(now, WRITE_BYTES_MAX, &mut calls);
-            calls.drain(..).for_each(|call| writer.push(&call));
-            writer.flush().await?;
+            self.table.lock().take_frames(Instant::now(), WRITE_BYTES_MAX, &mut frames);
+            sink.write_all(&frames).await?;
+            sink.flush().await?;
+            frames.clear();
         }
     }
 
@@ -298,13 +361,13 @@ impl Shared {
                     self.overdue_since.lock().get_or_insert(now);
                 }
                 let message = format!("{} did not answer in time", self.endpoint.url());
-                waiting.fail(Problem::new(Code::Timeout, message));
+                self.fail(waiting, Problem::new(Code::Timeout, message));
             }
         }
     }
 
     fn fail_if(&self, condition: impl Fn(&Waiting) -> bool, problem: Problem) {
         let failed = self.table.lock().remove_if(condition);
-        failed.into_iter().for_each(|waiting| waiting.fail(problem.clone()));
+        failed.into_iter().for_each(|waiting| self.fail(waiting, problem.clone()));
     }
 }

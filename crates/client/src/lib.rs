@@ -26,6 +26,7 @@ mod error;
 mod pace;
 mod plain;
 mod pool;
+mod recipient;
 mod routes;
 mod table;
 
@@ -43,3 +44,4 @@ pub use leaseflow_protocol::admin::{
 pub use leaseflow_protocol::request::{Answer, Code, Operation, Outcome, Problem};
 pub use leaseflow_protocol::{Id, IdWindow, Value};
 pub use pool::Pool;
+pub use recipient::Completions;

@@ -1,8 +1,10 @@
 //! Connections to several workers, which learn where requests end up running.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use crate::connection::future_answer;
+use crate::recipient::{Completions, Recipient};
 use crate::routes::Routes;
 use crate::{Answer, Connection, Operation};
 
@@ -22,7 +24,7 @@ impl Pool {
     /// The same, for workers that are dialled at other `urls` than they know themselves by.
     pub fn advertised_as(connections: Vec<Connection>, urls: &[String]) -> Self {
         let routes = Arc::new(Routes::new(urls.iter().take(connections.len()).map(String::as_str)));
-        connections.iter().for_each(|connection| connection.report_advice_to(&routes));
+        connections.iter().zip(0..).for_each(|(it, place)| it.report_advice_to(&routes, place));
         Self { connections, routes }
     }
 
@@ -34,14 +36,39 @@ impl Pool {
     /// Like [`Connection::call`], on connection number `worker` unless another is known
     /// to be better.
     pub async fn call(&self, worker: usize, operation: Operation, timeout: Duration) -> Answer {
-        let learned = self.routes.choose(&operation);
-        let answer = self.connections[learned.unwrap_or(worker)].call(operation, timeout).await;
-        // The route to an overloaded holder is still right, and any other only adds a hop.
-        if let (Some(failed), Answer::Unknown(_) | Answer::Refused(_)) = (learned, &answer)
-            && !answer.is_overloaded()
-        {
-            self.routes.forget(failed);
-        }
-        answer
+        let (recipient, answer) = future_answer();
+        self.enqueue(worker, &operation, timeout, recipient);
+        drop(operation);
+        answer.await
+    }
+
+    /// The same for [`Connection::post`].
+    pub fn post(
+        &self,
+        worker: usize,
+        operation: &Operation,
+        timeout: Duration,
+        completions: &Completions,
+        tag: usize,
+    ) {
+        self.enqueue(worker, operation, timeout, Recipient::Queue(completions.clone(), tag));
+    }
+
+    fn enqueue(
+        &self,
+        worker: usize,
+        operation: &Operation,
+        timeout: Duration,
+        recipient: Recipient,
+    ) {
+        let now = Instant::now();
+        let learned =
+            self.routes.choose(operation, now).filter(|it| !self.connections[*it].is_quiet(now));
+        self.connections[learned.unwrap_or(worker)].enqueue(
+            operation,
+            (now, timeout),
+            learned.is_some(),
+            recipient,
+        );
     }
 }

@@ -48,7 +48,7 @@ impl Routes {
         self.learned.write().retain(|_, route| route.worker != worker);
     }
 
-    pub(crate) fn choose(&self, operation: &Operation) -> Option<usize> {
+    pub(crate) fn choose(&self, operation: &Operation, now: Instant) -> Option<usize> {
         let (Operation::Run { workflow, arguments, .. }
         | Operation::RunWith { workflow, arguments, .. }) = operation
         else {
@@ -57,7 +57,7 @@ impl Routes {
         let learned = Some(self.learned.read()).filter(|learned| !learned.is_empty())?;
         let routes = argument_hashes(workflow, arguments)
             .filter_map(|(argument_hash, _)| learned.get(&argument_hash));
-        let fresh = routes.filter(|route| Instant::now() < route.expires);
+        let fresh = routes.filter(|route| now < route.expires);
         fresh.max_by_key(|route| route.strength).map(|route| route.worker)
     }
 }

@@ -3,17 +3,22 @@
 //! Every request that enters leaves exactly once, and the table always knows
 //! whether it may have reached the worker. There is no I/O here, and no
 //! callback is run here, since the table is behind a lock.
+//!
+//! A request is encoded as it enters, and its number names its slot. So it takes no memory of its
+//! own, which would have left the core's cache by the time that it was answered.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use foldhash::HashMap;
+use bytes::{Buf, BufMut, BytesMut};
 use leaseflow_protocol::batch::Call;
+use slab::Slab;
 
+use crate::recipient::Recipient;
 use crate::{Answer, Operation, Problem};
 
-/// Requests waiting for an answer.
-const WAITING_MAX: usize = 1 << 20;
+/// Requests waiting for an answer. A number's remainder by this is its slot.
+const WAITING_MAX: u64 = 1 << 20;
 /// Requests not yet written to the socket.
 const UNSENT_BYTES_MAX: usize = 64 << 20;
 /// How long past its timeout a request waits, so that the worker can say what held it up.
@@ -22,30 +27,32 @@ const GRACE: Duration = Duration::from_millis(100);
 pub(crate) const TIMEOUT_MAX: Duration = Duration::from_millis(u32::MAX as u64);
 
 pub(crate) struct Waiting {
-    pub(crate) on_answer: Box<dyn FnOnce(Answer) + Send>,
+    pub(crate) recipient: Recipient,
+    number: u64,
     deadline: Instant,
     has_id: bool,
+    /// It is at this worker because of a learned route.
+    pub(crate) is_routed: bool,
     pub(crate) sent: bool,
 }
 
 impl Waiting {
-    pub(crate) fn fail(self, problem: Problem) {
-        (self.on_answer)(if self.sent {
-            Answer::Unknown(problem)
-        } else {
-            Answer::turned_away(self.has_id, problem)
-        });
+    pub(crate) fn failure(&self, problem: Problem) -> Answer {
+        if self.sent { Answer::Unknown(problem) } else { Answer::turned_away(self.has_id, problem) }
     }
 }
 
 #[derive(Default)]
 pub(crate) struct Table {
-    next_number: u64,
-    waiting: HashMap<u64, Waiting>,
-    unsent: VecDeque<(u64, Operation)>,
-    unsent_bytes: usize,
+    inserted: u64,
+    waiting: Slab<Waiting>,
+    /// Each one's slot, and how much of `operations` is its own.
+    unsent: VecDeque<(usize, usize)>,
+    operations: BytesMut,
     /// No request expires before this, so most sweeps look at none.
     first_deadline: Option<Instant>,
+    /// When the first routed request came, of those since the worker last spoke.
+    pub(crate) routed_since: Option<Instant>,
     /// Whether the task that sends and expires them has gone.
     pub(crate) is_stopped: bool,
 }
@@ -60,42 +67,67 @@ impl Table {
     }
 
     pub(crate) fn is_full(&self) -> bool {
-        self.waiting.len() >= WAITING_MAX || self.unsent_bytes >= UNSENT_BYTES_MAX
+        self.waiting.len() as u64 >= WAITING_MAX || self.operations.len() >= UNSENT_BYTES_MAX
     }
 
     pub(crate) fn insert(
         &mut self,
-        operation: Operation,
+        operation: &Operation,
         deadline: Instant,
-        on_answer: Box<dyn FnOnce(Answer) + Send>,
+        is_routed: bool,
+        recipient: Recipient,
     ) {
-        let has_id = operation.id().is_some();
-        self.waiting.insert(self.next_number, Waiting { on_answer, deadline, has_id, sent: false });
-        self.unsent_bytes += operation.size_bytes();
-        self.unsent.push_back((self.next_number, operation));
+        let (slot, has_id) = (self.waiting.vacant_key(), operation.id().is_some());
+        let number = self.inserted.wrapping_mul(WAITING_MAX) + slot as u64;
+        self.waiting.insert(Waiting {
+            recipient,
+            number,
+            deadline,
+            has_id,
+            is_routed,
+            sent: false,
+        });
+        let start = self.operations.len();
+        postcard::to_io(operation, (&mut self.operations).writer())
+            .expect("an operation can be encoded");
+        self.unsent.push_back((slot, self.operations.len() - start));
         self.first_deadline = Some(self.first_deadline.map_or(deadline, |at| at.min(deadline)));
-        self.next_number += 1;
+        self.inserted += 1;
     }
 
-    /// Moves about `bytes_max` of requests to `calls`. From here on they count as sent.
-    pub(crate) fn take_unsent(&mut self, now: Instant, bytes_max: usize, calls: &mut Vec<Call>) {
-        let keep_bytes = self.unsent_bytes.saturating_sub(bytes_max);
-        while self.unsent_bytes > keep_bytes
-            && let Some((number, operation)) = self.unsent.pop_front()
+    /// Moves about `bytes_max` of requests to `frames`. From here on they count as sent.
+    pub(crate) fn take_frames(&mut self, now: Instant, bytes_max: usize, frames: &mut Vec<u8>) {
+        while frames.len() < bytes_max
+            && let Some((head, length)) = self.pop_unsent(now)
         {
-            self.unsent_bytes -= operation.size_bytes();
-            let waiting = self.waiting.get_mut(&number).expect("an unsent request is waiting");
-            waiting.sent = true;
-            let left = waiting.deadline.saturating_duration_since(now);
-            let timeout_ms = u32::try_from(left.as_micros().div_ceil(1000)).unwrap_or(u32::MAX);
-            calls.push(Call { number, timeout_ms, operation });
+            leaseflow_net::wire::encode_with_tail(&head, &self.operations[..length], frames);
+            self.operations.advance(length);
         }
+    }
+
+    /// The same, for one request that is to go by itself.
+    pub(crate) fn take_call(&mut self, now: Instant) -> Option<Call> {
+        let ((number, timeout_ms), length) = self.pop_unsent(now)?;
+        let operation = postcard::from_bytes(&self.operations.split_to(length));
+        Some(Call { number, timeout_ms, operation: operation.expect("it was encoded here") })
+    }
+
+    /// Gives the fields of a [`Call`] that come before its operation, and that one's length.
+    fn pop_unsent(&mut self, now: Instant) -> Option<((u64, u32), usize)> {
+        let (slot, length) = self.unsent.pop_front()?;
+        let waiting = &mut self.waiting[slot];
+        waiting.sent = true;
+        let left = waiting.deadline.saturating_duration_since(now);
+        let timeout_ms = u32::try_from(left.as_micros().div_ceil(1000)).unwrap_or(u32::MAX);
+        Some(((waiting.number, timeout_ms), length))
     }
 
     /// The request that an answer is for, unless it has expired or was never sent.
     pub(crate) fn answered(&mut self, number: u64) -> Option<Waiting> {
-        self.waiting.get(&number).filter(|waiting| waiting.sent)?;
-        self.waiting.remove(&number)
+        let slot = (number % WAITING_MAX) as usize;
+        self.routed_since = None;
+        self.waiting.get(slot).filter(|waiting| waiting.number == number && waiting.sent)?;
+        self.waiting.try_remove(slot)
     }
 
     pub(crate) fn remove_expired(&mut self, now: Instant) -> Vec<Waiting> {
@@ -107,11 +139,49 @@ impl Table {
     }
 
     pub(crate) fn remove_if(&mut self, condition: impl Fn(&Waiting) -> bool) -> Vec<Waiting> {
-        let removed = self.waiting.extract_if(|_, waiting| condition(waiting));
-        let removed = removed.map(|(_, waiting)| waiting).collect();
-        self.unsent.retain(|(number, _)| self.waiting.contains_key(number));
-        self.unsent_bytes = self.unsent.iter().map(|(_, operation)| operation.size_bytes()).sum();
-        self.first_deadline = self.waiting.values().map(|waiting| waiting.deadline).min();
+        let slots = self.waiting.iter().filter(|(_, it)| condition(it)).map(|(slot, _)| slot);
+        let removed =
+            Vec::from_iter(slots).into_iter().map(|slot| self.waiting.remove(slot)).collect();
+        let mut old = self.operations.split();
+        self.unsent.retain(|&(slot, length)| {
+            let (operation, stays) = (old.split_to(length), self.waiting.contains(slot));
+            if stays {
+                self.operations.unsplit(operation);
+            }
+            stays
+        });
+        self.first_deadline = self.waiting.iter().map(|(_, waiting)| waiting.deadline).min();
+        self.routed_since.take_if(|_| self.waiting.iter().all(|(_, waiting)| !waiting.is_routed));
         removed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_answer_is_not_taken_for_that_of_the_next_request_in_its_slot() {
+        let (mut table, now) = (Table::default(), Instant::now());
+        let get = |key: &str| Operation::Get { key: key.into() };
+        let insert = |table: &mut Table, key, deadline| {
+            table.insert(&get(key), deadline, false, Recipient::Callback(Box::new(drop)));
+        };
+        insert(&mut table, "late", now);
+        let late = table.take_call(now).unwrap();
+        for (key, deadline) in [("first", now + GRACE), ("unsent", now), ("second", now + GRACE)] {
+            insert(&mut table, key, deadline);
+        }
+        assert_eq!(table.remove_expired(now + GRACE).len(), 2);
+        ["third", "fourth"].into_iter().for_each(|key| insert(&mut table, key, now));
+        let calls: Vec<_> = std::iter::from_fn(|| table.take_call(now)).collect();
+        assert!(
+            calls
+                .iter()
+                .map(|it| &it.operation)
+                .eq(&["first", "second", "third", "fourth"].map(get))
+        );
+        assert!(table.answered(late.number).is_none());
+        assert!(calls.iter().all(|call| table.answered(call.number).is_some()));
     }
 }

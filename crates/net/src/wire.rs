@@ -143,9 +143,15 @@ fn malformed(why: impl std::fmt::Display) -> io::Error {
 
 /// Adds `message` to `buffer` as one frame.
 pub fn encode<T: Serialize>(message: &T, buffer: &mut Vec<u8>) {
+    encode_with_tail(message, &[], buffer);
+}
+
+/// The same, for the first fields of a message whose others are encoded already.
+pub fn encode_with_tail<T: Serialize>(message: &T, tail: &[u8], buffer: &mut Vec<u8>) {
     let start = buffer.len();
     buffer.extend_from_slice(&[0; HEADER_BYTES]);
     postcard::to_io(message, &mut *buffer).expect("our own messages can be encoded");
+    buffer.extend_from_slice(tail);
     let bytes = buffer.len() - start - HEADER_BYTES;
     let header = u32::try_from(bytes).expect("messages are far below 4 GiB").to_le_bytes();
     buffer[start..start + HEADER_BYTES].copy_from_slice(&header);

@@ -13,10 +13,14 @@ use crate::job::{Reply, Request, Ride, Settled, Statement};
 pub(crate) struct Referee {
     population: Population,
     promos_left: Vec<AtomicI64>,
-    fees_acknowledged: Vec<AtomicI64>,
+    fees_acknowledged: Vec<Apart>,
     tariff_seen: AtomicU64,
     tariff_issued: AtomicU64,
 }
+
+/// In a cache line of its own, since neighbouring cities have different senders.
+#[repr(align(64))]
+struct Apart(AtomicI64);
 
 /// What was known when a request was first sent.
 #[derive(Clone, Copy, Debug, Default)]
@@ -36,11 +40,11 @@ impl Referee {
     pub(crate) fn new(population: Population) -> Self {
         let openings = |kind: Kind| {
             let opening = |index| population.opening_cents(kind.account(index)).into();
-            (0..population.count(kind)).map(opening).collect()
+            (0..population.count(kind)).map(opening).collect::<Vec<_>>()
         };
         Self {
             promos_left: openings(Kind::Promo),
-            fees_acknowledged: openings(Kind::Fees),
+            fees_acknowledged: openings(Kind::Fees).into_iter().map(Apart).collect(),
             tariff_seen: 0.into(),
             tariff_issued: 0.into(),
             population,
@@ -57,7 +61,7 @@ impl Referee {
         let mut bounds = Bounds { tariff_version_min, ..Bounds::default() };
         let mut note = |Account { kind, index }| match kind {
             Kind::Promo => bounds.promo_left_max = self.promos_left[index as usize].load(SeqCst),
-            Kind::Fees => bounds.fees_min = self.fees_acknowledged[index as usize].load(SeqCst),
+            Kind::Fees => bounds.fees_min = self.fees_acknowledged[index as usize].0.load(SeqCst),
             _ => {}
         };
         match request {
@@ -94,7 +98,7 @@ impl Referee {
         let Settled { discount, fee, promo_left, tariff_version } = *settled;
         self.tariff(ride.reads_tariff, bounds, tariff_version)?;
         require(fee == ride.fare * fee_percent(tariff_version) / 100, "the fee is wrong")?;
-        self.fees_acknowledged[ride.city as usize].fetch_add(fee.into(), SeqCst);
+        self.fees_acknowledged[ride.city as usize].0.fetch_add(fee.into(), SeqCst);
         match (ride.promo, promo_left) {
             (None, None) => require(discount == 0, "a ride with no promo had a discount"),
             (Some(promo), None) if self.population.is_counter(Kind::Promo) => {

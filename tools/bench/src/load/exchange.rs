@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use leaseflow_client::RetryBudget;
+use leaseflow_client::{Answer, RetryBudget};
 
 use crate::job::{Call, Reply};
 
@@ -15,6 +15,21 @@ const BACKOFF_MAX: Duration = Duration::from_secs(1);
 pub(crate) trait Gateway {
     /// Sends `call` once, and waits a bounded time.
     async fn send(&self, entry: usize, call: &Call) -> Attempt;
+
+    /// Sends `call` as `send` does, if that can be done with no future, and says whether it could.
+    fn post(&self, _entry: usize, _call: &Call, _tag: usize) -> bool {
+        false
+    }
+
+    /// Waits until some posted calls have ended. Cancelling the wait loses nothing.
+    async fn collect(&self, _answers: &mut Vec<(usize, Answer)>) {
+        std::future::pending().await
+    }
+
+    /// What such an answer means.
+    fn interpret(_call: &Call, answer: Answer) -> Attempt {
+        Attempt::Wrong(format!("nothing was posted, yet {answer:?} came"))
+    }
 
     /// Gives the outcome of a call that has an id, first aborting it if it has none.
     async fn cancel(&self, entry: usize, call: &Call) -> Attempt;

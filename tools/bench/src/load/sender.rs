@@ -8,9 +8,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
+use futures::FutureExt;
 use futures::future::join;
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use leaseflow_client::RetryBudget;
+use slab::Slab;
 use tokio::task::unconstrained;
 
 use super::exchange::Exchange;
@@ -31,6 +33,8 @@ pub(super) struct Sender<'a> {
     page: Page,
     timeline: Timeline,
     given_up: Vec<Sent>,
+    /// Since progress was last shown.
+    committed: u64,
 }
 
 struct Sent {
@@ -45,38 +49,61 @@ impl<'a> Sender<'a> {
     pub(super) fn new(load: &'a Load, page: Page) -> Self {
         let has_event = !load.traffic.plan.event_s.is_empty();
         let timeline = if has_event { Timeline::with_tenths() } else { Timeline::default() };
-        Self { load, page, timeline, given_up: Vec::new() }
+        Self { load, page, timeline, given_up: Vec::new(), committed: 0 }
     }
 
-    pub(super) async fn run(
+    /// Nearly all requests are only posted. One gets a future if it has a copy, or is sent again.
+    pub(super) async fn run<G: Gateway>(
         mut self,
-        gateway: &impl Gateway,
+        gateway: &G,
         mut pacer: Pacer,
     ) -> Result<(Page, Timeline)> {
-        let budget = &RetryBudget::default();
+        let (load, budget) = (self.load, &RetryBudget::default());
         let (mut waiting, mut has_arrivals) = (FuturesUnordered::new(), true);
+        let (mut posted, mut answers) = (Slab::<Sent>::new(), Vec::new());
         loop {
             // Answers come first, so that a sender that falls behind only sends late. Under
             // tokio's budget, each few of them would cost a poll of all the others.
             tokio::select! {
                 biased;
+                () = gateway.collect(&mut answers), if !posted.is_empty() => {
+                    let (ended, mut outcomes) = (Instant::now(), 0);
+                    for (tag, answer) in answers.drain(..) {
+                        let sent = posted.remove(tag);
+                        let attempt = G::interpret(&sent.call, answer);
+                        let first = Exchange { attempt, ended, resent: 0 };
+                        if first.is_open() {
+                            waiting.push(send(load, gateway, budget, sent, Way::After(first)));
+                        } else {
+                            outcomes += 1;
+                            self.finish(sent, first, None);
+                        }
+                    }
+                    budget.record_first_tries(outcomes);
+                }
                 Some((sent, original, copy)) = unconstrained(waiting.next()) => {
                     self.finish(sent, original, copy);
                 }
                 waited = pacer.wait(), if has_arrivals => {
                     has_arrivals = waited?;
-                    let now = self.load.start.elapsed();
+                    let (now, unix_ms) = (load.start.elapsed(), leaseflow_client::unix_ms());
                     for arrival in pacer.release(now) {
                         let Arrival { class, due, copy_entry, .. } = arrival;
                         self.timeline.send_lags.record(Some(now.saturating_sub(due)));
-                        if waiting.len() < WAITING_MAX {
-                            let sent = self.prepare(arrival);
-                            waiting.push(send(self.load, gateway, budget, sent, copy_entry));
-                        } else {
+                        if waiting.len() + posted.len() >= WAITING_MAX {
                             self.timeline.unsent += 1;
                             self.timeline.record(Ending { class, due, answered: None, resent: 0 });
+                            continue;
+                        }
+                        let (sent, tag) = (self.prepare(arrival, unix_ms), posted.vacant_key());
+                        if copy_entry.is_none() && gateway.post(sent.entry, &sent.call, tag) {
+                            posted.insert(sent);
+                        } else {
+                            let way = copy_entry.map_or(Way::Alone, Way::WithCopyTo);
+                            waiting.push(send(load, gateway, budget, sent, way));
                         }
                     }
+                    load.committed.fetch_add(std::mem::take(&mut self.committed), Relaxed);
                 }
                 else => break,
             }
@@ -85,20 +112,24 @@ impl<'a> Sender<'a> {
         Ok((self.page, self.timeline))
     }
 
-    fn prepare(&mut self, Arrival { due, entry, class, mut request, .. }: Arrival) -> Sent {
+    fn prepare(
+        &mut self,
+        Arrival { due, entry, class, mut request, .. }: Arrival,
+        first_sent_ms: u64,
+    ) -> Sent {
         if let Request::PublishTariff { version } = &mut request {
             *version = self.load.referee.next_tariff_version();
         }
         let ticket = (!request.is_read_only()).then(|| self.page.issue_ticket());
         let bounds = self.load.referee.bounds(&request);
-        let call = Call { ticket, first_sent_ms: leaseflow_client::unix_ms(), request };
+        let call = Call { ticket, first_sent_ms, request };
         Sent { call, bounds, class, due, entry }
     }
 
-    fn finish(&mut self, sent: Sent, original: Exchange, copy: Option<Box<Exchange>>) {
+    fn finish(&mut self, sent: Sent, original: Exchange, copy: Option<Exchange>) {
         // The wait is the original's even if its copy was quicker: a copy is no hedge.
         let mut first: Option<(&Reply, bool, Instant)> = None;
-        for exchange in [Some(&original), copy.as_deref()].into_iter().flatten() {
+        for exchange in [Some(&original), copy.as_ref()].into_iter().flatten() {
             match (&exchange.attempt, first) {
                 (Attempt::Busy | Attempt::Lost, _) => {}
                 (Attempt::Wrong(description), _) => self.object(&sent, description),
@@ -121,7 +152,7 @@ impl<'a> Sender<'a> {
         let Sent { class, due, .. } = sent;
         self.timeline.record(Ending { class, due, answered, resent: original.resent });
         match answered {
-            Some((_, true)) => drop(self.load.committed.fetch_add(1, Relaxed)),
+            Some((_, true)) => self.committed += 1,
             None if sent.call.ticket.is_some() && self.load.is_audited => self.given_up.push(sent),
             _ => {}
         }
@@ -168,46 +199,40 @@ impl<'a> Sender<'a> {
     }
 }
 
-/// A sender keeps thousands of these futures, so all but the usual path is boxed. An `async fn`
-/// would hold its arguments twice.
-#[expect(clippy::manual_async_fn)]
-fn send(
+enum Way {
+    Alone,
+    WithCopyTo(usize),
+    /// It was posted, and this came of that.
+    After(Exchange),
+}
+
+async fn send(
     load: &Load,
     gateway: &impl Gateway,
     budget: &RetryBudget,
     sent: Sent,
-    copy_entry: Option<usize>,
-) -> impl Future<Output = (Sent, Exchange, Option<Box<Exchange>>)> {
-    async move {
-        if let Some(copy_entry) = copy_entry {
-            let to = |entry| exchange(load, gateway, budget, &sent, entry);
-            let (original, copy) = Box::pin(join(to(sent.entry), to(copy_entry))).await;
-            return (sent, original, Some(Box::new(copy)));
-        }
-        let original = exchange(load, gateway, budget, &sent, sent.entry).await;
-        (sent, original, None)
-    }
-}
-
-async fn exchange(
-    load: &Load,
-    gateway: &impl Gateway,
-    budget: &RetryBudget,
-    sent: &Sent,
-    entry: usize,
-) -> Exchange {
-    let persist = {
-        let first = Exchange::new(gateway.send(entry, &sent.call).await);
+    way: Way,
+) -> (Sent, Exchange, Option<Exchange>) {
+    let persist = async |first: Exchange, entry| {
         if !first.is_open() {
             budget.record_outcome(false);
             return first;
         }
         let deadline = load.start + sent.due + load.traffic.plan.patience;
-        let attempt_at = async move |entry| {
+        let attempt_at = async |entry| {
             let (choice, at_s) = (rand::random::<u16>().into(), load.start.elapsed().as_secs_f64());
             gateway.send(load.traffic.avoid_lost_zone(entry, choice, at_s), &sent.call).await
         };
+        // A sender may keep thousands of these futures, so all but the usual path is boxed.
         Box::pin(first.persist(entry, load.traffic.worker_count, deadline, budget, attempt_at))
+            .await
     };
-    persist.await
+    let to =
+        async |entry| persist(Exchange::new(gateway.send(entry, &sent.call).await), entry).await;
+    let (original, copy) = match way {
+        Way::Alone => (to(sent.entry).await, None),
+        Way::WithCopyTo(entry) => Box::pin(join(to(sent.entry), to(entry).map(Some))).await,
+        Way::After(first) => (persist(first, sent.entry).await, None),
+    };
+    (sent, original, copy)
 }

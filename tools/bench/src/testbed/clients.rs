@@ -7,7 +7,7 @@ use arrayvec::{ArrayString, ArrayVec};
 use futures::FutureExt;
 use futures::future::Either;
 use leaseflow_client::{
-    Answer, Code, Connection, Credentials, Id, Operation, Outcome, Pool, Problem,
+    Answer, Code, Completions, Connection, Credentials, Id, Operation, Outcome, Pool, Problem,
 };
 use serde::Serialize;
 use serde_json::json;
@@ -25,6 +25,7 @@ pub(crate) struct Clients {
     names: Names,
     /// One for each zone. A request's client is in the zone of its entry worker.
     transports: Vec<Transport>,
+    completions: Completions,
 }
 
 impl Protocol {
@@ -79,7 +80,8 @@ impl Clients {
                 ),
             })
         };
-        Ok(Self { names, transports: dialled_urls.iter().map(transport).collect::<Result<_>>()? })
+        let transports = dialled_urls.iter().map(transport).collect::<Result<_>>()?;
+        Ok(Self { names, transports, completions: Completions::default() })
     }
 
     fn id(&self, call: &Call) -> Option<Id> {
@@ -144,6 +146,26 @@ impl Clients {
 impl Gateway for Clients {
     fn send(&self, entry: usize, call: &Call) -> impl Future<Output = Attempt> {
         self.call(entry, self.operation(call)).map(|answer| interpret(call, answer))
+    }
+
+    fn post(&self, entry: usize, call: &Call, tag: usize) -> bool {
+        let (operation, to) = (|| self.operation(call), &self.completions);
+        match &self.transports[entry % self.transports.len()] {
+            Transport::Batched(workers) => {
+                workers[entry].post(&operation(), ATTEMPT_TIMEOUT, to, tag)
+            }
+            Transport::Routed(pool) => pool.post(entry, &operation(), ATTEMPT_TIMEOUT, to, tag),
+            Transport::Http(_) => return false,
+        }
+        true
+    }
+
+    async fn collect(&self, answers: &mut Vec<(usize, Answer)>) {
+        self.completions.take(answers).await;
+    }
+
+    fn interpret(call: &Call, answer: Answer) -> Attempt {
+        interpret(call, answer)
     }
 
     async fn cancel(&self, entry: usize, call: &Call) -> Attempt {
