@@ -20,6 +20,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Counters](counters.md): one key that outruns one thread
 - [The hottest worker](hottest-worker.md): what limits it on many machines
 - [Learned routes](learned-routes.md): skipping the hop
+- [Three zones](zones.md): measuring them, and committing near
 - [A consistent cut](consistent-cut.md), without stopping commits
 - [The archive](archive.md): any second, with no pause
 - [Forgetting ids](id-window.md), with no trust in clocks

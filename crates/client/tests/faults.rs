@@ -4,10 +4,12 @@ use std::time::{Duration, Instant};
 
 use futures::{FutureExt, TryStreamExt};
 use leaseflow_client::{
-    Answer, Client, Code, Connection, Download, Error, Operation, Outcome, Problem,
+    Answer, Client, Code, Completions, Connection, Download, Error, Operation, Outcome, Pool,
+    Problem,
 };
 use leaseflow_net::wire::{Reader, Writer};
 use leaseflow_protocol::Tenure;
+use leaseflow_protocol::advice::Advice;
 use leaseflow_protocol::batch::{Call, FRAME_BYTES_MAX, Return, UPGRADE};
 use leaseflow_protocol::request::Nonce;
 use leaseflow_protocol::restore::RestoreStep;
@@ -406,4 +408,31 @@ async fn a_worker_that_is_asked_second_is_told_only_the_time_that_is_left() {
         }
     };
     assert!(Duration::from_millis(told_ms) <= 5 * LONG, "it is told {told_ms} ms");
+}
+
+#[tokio::test]
+async fn a_route_to_a_worker_that_has_fallen_silent_is_not_followed() {
+    let (entry, holder) = (Puppet::new().await, Puppet::new().await);
+    let connections = [&entry, &holder].map(|worker| Connection::new(&worker.url).unwrap());
+    let (pool, completions) = (Pool::new(connections.into()), Completions::default());
+    let pay = Operation::Run { workflow: "pay".into(), arguments: "7".into(), id: None };
+    let post = |tag| pool.post(0, &pay, LONG, &completions, tag);
+    post(1);
+    let (mut line, mut answers) = (entry.accept().await, Vec::new());
+    let (number, advice) =
+        (line.call().await.number, Advice::new("fees:7", "pay", b"7", &holder.url, 1));
+    line.writer.push(&Return { number, answer: committed("1"), advice });
+    line.writer.flush().await.unwrap();
+    completions.take(&mut answers).await;
+    assert_eq!(answers, [(1, committed("1"))]);
+
+    post(2);
+    let mut silent = holder.accept().await;
+    assert_eq!(silent.call().await.operation, pay);
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    post(3);
+    tokio::select! {
+        _ = line.call() => {}
+        _ = silent.call() => panic!("it followed the route"),
+    }
 }

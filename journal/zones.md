@@ -1,0 +1,41 @@
+# Three zones: measuring them, and committing near
+
+The main job runs in three zones, 1 ms apart, with syncs of 0.5 to 1 ms. The benchmark could show neither. Unless said, figures here are single runs on a 32-core machine that was busy with builds, so CPU and counts mean something, and waits do not.
+
+## The delay
+
+| Way | Verdict |
+|---|---|
+| netem | Our kernels lack it, and it needs root. |
+| A TUN device, as the check of promises has | It needs root, and copies every packet, acknowledgements too. Not tried. |
+| A delay inside each node | Its CPU would be the product's, and no earlier release has it. Not tried. |
+| **Relays in the benchmark's own threads** | Chosen |
+
+Each message needs two wakings, which would add to the delay. So its time counts from the kernel's stamp of its arrival, and the timer is set early by as much as it is usually late. One way took 0.499 ms at the median in both of two runs, and 1.5 and 2.4 ms at p99 on the busy machine. At 20,000 settles a second the three threads took one core between them, three quarters of it in the kernel. That goes by messages and not by settles.
+
+A worker gives one address to all the others, so its relay finds the caller's zone in `/proc`. And a relay stops listening while its node refuses connections, or a killed node would pass for a silent one. A cut differs from a real one in that a new connection is accepted, and then hears nothing.
+
+Syncs are stretched by a sleep in the log's thread, after the real sync, under the hidden `store --sync-ms`.
+
+## A journal leader in each zone
+
+A tenure's number decides its journal group. So a worker names the remainders that it would like, and the membership service skips up to 8 numbers to give it one. A skipped number already counts as retired, and nothing else changes. An emulation before this was built took p50 from 6.9 to 6.0 ms, and p99 from 9.9 to 8.9, but left out the cost of three groups' entries.
+
+- The number of journal groups is part of a node's identity, so `--zone` cannot change its default: a replaced disk would no longer match its cluster. The operator asks for three, or adds them.
+- By their indexes alone, nine founders in zones a, b, c, a, ... would lead all three groups in a. So leaders are dealt by zone.
+- A worker that was stalled must be free to leave its group. But one that comes back from a cut should be near again. So it states no wish only if its last tenure began within 20 s.
+
+## Handoffs
+
+A handoff costs a whole commit more, so handoffs are the p99 if they are over 1% of settles. With six workers, learned routes, 2.5 million accounts and 25,000 a second, 1.1 to 1.6% of workflows crossed workers in the first 12 s, and 0.7 to 0.8% after 30 s. By the kind of key handed off:
+
+| Kind | Share | Why |
+|---|---|---|
+| A wallet that was kept, and idle | 40% at first, and 65% later | Mostly, we think, the sample that retention keeps to learn from: 1 in 64, and at most 32 a second for each role. The bound should make that about 0.25% of settles at 100,000 a second. |
+| Keys that were claimed and not yet used | 45% at first, and 15% later | Probably a request's copy, at a worker that has not yet heard where its city's fees are |
+
+A grant that leaves before its handoff is durable was not built. The taker's entry would have to be void if the giver's were lost, and the two are now usually in different groups. An unsafe trial had shown no gain by itself.
+
+## The generator
+
+At 70,000 a second on one sender, secured, it took 7.8 µs a settle, of which 2.0 in the kernel. The largest parts were allocation and the waking of futures: ten small objects for each request, most of which had left the cache when the answer came. Now the client encodes a request as it is made, keeps it in a slab, and puts answers on one queue. Only a request with a copy, or one that is sent again, has a future.
