@@ -39,3 +39,5 @@ A grant that leaves before its handoff is durable was not built. The taker's ent
 ## The generator
 
 At 70,000 a second on one sender, secured, it took 7.8 µs a settle, of which 2.0 in the kernel. The largest parts were allocation and the waking of futures: ten small objects for each request, most of which had left the cache when the answer came. Now the client encodes a request as it is made, keeps it in a slab, and puts answers on one queue. Only a request with a copy, or one that is sent again, has a future.
+
+That gained less than we expected: 6.7 and 6.9 µs, with 8.0 before in a run between them. The kernel still has 2.2. There is now a sender for each 100,000 a second, so that more requests share a wake-up.

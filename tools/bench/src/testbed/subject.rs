@@ -19,7 +19,7 @@ use crate::system::Subject;
 use crate::usage::UsageWatch;
 use crate::zones::Zones;
 
-const BATCHED_SENDER_PER_SECOND: f64 = 140_000.0;
+const BATCHED_SENDER_PER_SECOND: f64 = 100_000.0;
 const HTTP_SENDER_PER_SECOND: f64 = 25_000.0;
 const ROUND_TRIP_TIMEOUT: Duration = Duration::from_secs(10);
 
