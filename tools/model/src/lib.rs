@@ -1,4 +1,4 @@
-//! Exhaustive checks of the protocol, in three models.
+//! Exhaustive checks of the protocol, in several models.
 //!
 //! In each, a few tenures contend for a key or two, over a network that loses, delays,
 //! reorders and repeats every message. No clock appears, so any process may be
@@ -8,6 +8,7 @@
 //! - [`soft`] takes the workers' rules for granted, and opens up one record group:
 //!   its leaders grant keys from memory, and are deposed without knowing it.
 //! - [`cuts`] takes both for granted, and has commit times, and the archive that they are for.
+//! - [`deposits`] is about the store alone: when peers may vouch for a replica's disk.
 //!
 //! [`Model::explore`] visits every state of a scenario. With the whole protocol, none may be
 //! wrong. Without any one rule, some state must be, and the shortest way there is told in words:
@@ -20,6 +21,7 @@
 //! The models share no code with the system, so they can be read alone.
 
 pub mod cuts;
+pub mod deposits;
 pub mod leases;
 mod record;
 mod search;

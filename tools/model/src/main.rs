@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand, ValueEnum};
-use leaseflow_model::{Model, Verdict, cuts, leases, soft};
+use leaseflow_model::{Model, Verdict, cuts, deposits, leases, soft};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -17,6 +17,9 @@ enum Command {
     /// Claims answered from a leader's memory.
     #[command(subcommand)]
     Soft(Search<soft::Scenario>),
+    /// Peers that vouch for the disk of a replica which stopped cleanly.
+    #[command(subcommand)]
+    Deposits(Search<deposits::Scenario>),
     /// Commit times, cuts and bases.
     #[command(subcommand)]
     Cuts(Search<cuts::Scenario>),
@@ -45,6 +48,7 @@ fn main() -> ExitCode {
     match Command::parse() {
         Command::Leases(search) => run(search),
         Command::Soft(search) => run(search),
+        Command::Deposits(search) => run(search),
         Command::Cuts(search) => run(search),
     }
 }

@@ -1,7 +1,7 @@
 //! Each model holds whole, and breaks without any one of its rules.
 
 use clap::ValueEnum;
-use leaseflow_model::{Model, cuts, leases, soft};
+use leaseflow_model::{Model, cuts, deposits, leases, soft};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -54,6 +54,16 @@ fn every_cut_is_whole_and_consistent() {
 #[test]
 fn every_rule_of_cuts_is_needed() {
     assert_needs_every_rule::<cuts::Scenario>();
+}
+
+#[test]
+fn no_deposit_lets_an_old_disk_vote() {
+    assert_holds::<deposits::Scenario>();
+}
+
+#[test]
+fn every_rule_of_deposits_is_needed() {
+    assert_needs_every_rule::<deposits::Scenario>();
 }
 
 #[test]
