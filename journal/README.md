@@ -34,6 +34,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [What it is built on](store.md), and its shape
 - [Disks that fill](full-disks.md): refusing writes in time
 - [Starting a replica whose disk may be old](start-up-rule.md)
+- [A clean reboot beside a dead node](deposits.md)
 - [Workers as witnesses of what was committed](witnesses.md)
 - [Damage that a node could not get past](damaged-disks.md), and [a shortage that was taken for damage](shortages.md)
 - [A leader's death, and the length of a restart](restarts.md)

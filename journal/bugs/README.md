@@ -147,6 +147,7 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [The second round made a healthy node set its data aside](new-second-round-makes-a-fork.md)
 - [A leader that was put back sent a snapshot over the writes that it had lost](new-fork-in-a-dropped-log.md)
 - [One node that was put back made all three set their data aside](new-all-nodes-set-data-aside.md)
+- [One broken link between two zones was never routed round](new-one-cut-between-zones.md)
 - [A node that was replaced while it was down erased the only copy of a write](new-replaced-node-is-erased-uncompared.md)
 - [A slow read that overlapped a purge was taken for corruption](new-read-races-a-purge.md)
 - [A log that was kept for a snapshot passed its bound, and stayed so](new-log-kept-for-a-snapshot.md). **Open in part.**

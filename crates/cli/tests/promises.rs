@@ -179,6 +179,11 @@ async fn growing_the_store_to_six_replacing_a_node_and_restarting_each_in_turn()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rebooting_a_store_node_cleanly_while_another_is_dead() {
+    others_take_over_in("reboot-beside-dead", "--tls").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn losing_a_store_node_for_good_and_taking_a_frozen_one_for_dead() {
     others_take_over_in("lose-store-node,pause-store-leader", "--spare-stores 1 --hold-seconds 7")
         .await;

@@ -69,6 +69,9 @@ pub struct Room {
     pub full_in_s: Option<u64>,
     /// Whether the node is into its [reserve](crate::NodeConfig::reserve_mib).
     pub is_short: bool,
+    /// The size of that reserve.
+    #[serde(default)]
+    pub reserve_bytes: u64,
 }
 
 impl Room {

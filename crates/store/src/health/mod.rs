@@ -4,3 +4,4 @@
 
 pub(crate) mod detector;
 pub(crate) mod failover;
+pub(crate) mod reach;

@@ -146,6 +146,10 @@ pub(crate) enum Service {
     Summary,
     /// As `Move`, from a controller, which also names the membership that it has seen.
     Heal,
+    /// This node is stopping. The replica says whether it has made room, and sends `()` for any deposit.
+    Deposit(NodeIndex),
+    /// The replica drops what it holds of this node's, and sends `()`.
+    Reclaim(NodeIndex),
 }
 
 /// The last entry of each group that a worker knows to be committed. See `replica::witnesses`.

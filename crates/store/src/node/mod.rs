@@ -45,6 +45,7 @@ use crate::threads::{
 
 const REOPEN_PAUSE: Duration = Duration::from_secs(1);
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(3);
+const DEPOSIT_TIMEOUT: Duration = Duration::from_secs(3);
 const RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Gives each boot of a node its callers. Called within that boot's runtime.
@@ -102,12 +103,11 @@ impl Node {
     /// Hands every group that it leads to another node, so that nobody waits for an
     /// election, and then stops. Takes a few seconds at most.
     pub async fn shutdown(self) {
-        let host = self.watch.current.lock().0.upgrade();
-        if let Some(host) = host
-            && tokio::time::timeout(HAND_OVER_TIMEOUT, host.hand_over()).await.is_err()
-        {
+        let Some(host) = self.watch.current.lock().0.upgrade() else { return };
+        if tokio::time::timeout(HAND_OVER_TIMEOUT, host.hand_over()).await.is_err() {
             tracing::warn!("stopping while still a leader; the others will elect a new one");
         }
+        tokio::time::timeout(DEPOSIT_TIMEOUT, host.leave_deposits()).await.ok();
     }
 
     /// How the node stands now.

@@ -58,7 +58,7 @@ pub(super) async fn watch(config: &NodeConfig, context: &Context) -> Infallible 
             let is_short = free_bytes < reserve_bytes.saturating_add(margin_bytes);
             let full_in_s = trend.record(Instant::now(), free_bytes);
             *context.metrics.room.lock() =
-                Some(Room { size_bytes, free_bytes, full_in_s, is_short });
+                Some(Room { size_bytes, free_bytes, full_in_s, is_short, reserve_bytes });
             if is_short && !was_short {
                 tracing::warn!(free_bytes, "the disk is nearly full; grow it, or add store nodes");
             }

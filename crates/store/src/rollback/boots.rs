@@ -22,7 +22,7 @@ use crate::net::DIAL_TIMEOUT;
 use crate::raft::context::{Context, FoundStale};
 use crate::raft::log::commit::Marking;
 use crate::shape::Group;
-use crate::storage::{Marker, Marks};
+use crate::storage::{Holders, Marker, Marks};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(40);
 
@@ -139,6 +139,14 @@ impl BootCheck {
 struct NoMarker;
 
 impl Marker for NoMarker {
+    fn holders(&self) -> Holders {
+        Holders::new()
+    }
+
+    fn write_holders(&self, _: &Holders) -> io::Result<()> {
+        Ok(())
+    }
+
     fn read(&self) -> Marks {
         Marks::new()
     }

@@ -6,7 +6,7 @@
 //! | When | Guard |
 //! |---|---|
 //! | A node starts | [`boots`] exposes a marker as old as its disk, [`duplicate_node`] a copy that still runs, and [`creation`] a store that was created again |
-//! | A replica starts | The [`startup`] check |
+//! | A replica starts | The [`startup`] check, which also heeds [`deposits`] from a clean stop |
 //! | An election | The pre-vote [`log_check`], which also heeds workers as [`witnesses`] |
 //! | An answer | It waits for every voter's disk, or for a [`second_round`] |
 //! | A leader connects | Their logs are compared for [`forks`] |
@@ -16,6 +16,7 @@
 
 pub(crate) mod boots;
 pub(crate) mod creation;
+pub(crate) mod deposits;
 mod duplicate_node;
 pub(crate) mod excerpt;
 pub(crate) mod forks;

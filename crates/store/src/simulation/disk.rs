@@ -22,7 +22,9 @@ use crate::rollback::creation::Creation;
 use crate::shape::{Group, Identity};
 use crate::storage::table::generations::memory::{Contents, MemoryFiles, tiny_settings};
 use crate::storage::table::generations::{Current, Layered, Settings};
-use crate::storage::{Cursor, Disk, Header, LogWrite, Marker, Marks, Sorted, Stop, Table, Visit};
+use crate::storage::{
+    Cursor, Disk, Header, Holders, LogWrite, Marker, Marks, Sorted, Stop, Table, Visit,
+};
 
 type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
 
@@ -90,6 +92,7 @@ impl Durable {
 pub(super) struct State {
     pub durable: Durable,
     pub marks: Marks,
+    holders: Holders,
     pub sync_ms_max: u64,
     /// What each entry adds to a sync.
     pub entry_ms: u64,
@@ -118,6 +121,7 @@ impl SimulatedDisk {
         Self(Arc::new(Mutex::new(State {
             durable: Durable::default(),
             marks: Marks::new(),
+            holders: Holders::new(),
             sync_ms_max: 4,
             entry_ms: 0,
             full: false,
@@ -266,6 +270,15 @@ impl Disk for SimulatedDisk {
 }
 
 impl Marker for SimulatedDisk {
+    fn holders(&self) -> Holders {
+        self.state().holders.clone()
+    }
+
+    fn write_holders(&self, holders: &Holders) -> io::Result<()> {
+        self.state().holders = holders.clone();
+        Ok(())
+    }
+
     fn read(&self) -> Marks {
         self.state().marks.clone()
     }

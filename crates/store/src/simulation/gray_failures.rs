@@ -183,6 +183,25 @@ fn two_replicas_that_each_reach_half_of_the_clients_do_not_take_turns_to_lead() 
 }
 
 #[test]
+fn with_any_one_link_between_zones_cut_every_client_is_served_again_and_leaders_stay_put() {
+    let zone = |number: usize| iter::once(number).chain(CLIENTS.skip(number).step_by(3));
+    for (one, other) in [(0, 1), (0, 2), (1, 2)] {
+        let (mut world, waits) = under_load(0);
+        zone(one).for_each(|machine| harm_links(&world, machine, zone(other), Harm::Silent));
+        world.run_for(REACTION_MS + 1000);
+        let settled_terms = terms(&world);
+        for _ in 0..10 {
+            let made = waits.borrow().len();
+            world.run_for(1000);
+            assert!(waits.borrow()[..made].iter().all(|(_, wait)| wait.is_some()), "{one}-{other}");
+        }
+        assert_eq!(terms(&world), settled_terms);
+        bad_links::heal();
+        world.run_until("led again", |world| leads_all(world, 0));
+    }
+}
+
+#[test]
 fn one_bad_client_or_link_moves_no_leader() {
     for harm in [Harm::Silent, Harm::LosesAQuarter, Harm::Delays] {
         let client = CLIENTS.start;

@@ -65,6 +65,8 @@ pub(super) struct SimulatedNode {
     next_boot: Cell<OwnBoot>,
     /// Has it hand its groups over, and keep running.
     pub stopping: Notify,
+    /// Has it do all that it does at SIGTERM, and exit.
+    pub parting: Notify,
     /// How many nodes' addresses it is given at its next start.
     pub addresses_given: Cell<NodeIndex>,
     /// What it is given at its next start.
@@ -157,6 +159,7 @@ impl World {
             is_restarting: Cell::new(false),
             next_boot: Cell::default(),
             stopping: Notify::new(),
+            parting: Notify::new(),
             addresses_given: self.shape.nodes.max(index + 1).into(),
             zone: Cell::default(),
             healing: HealingConfig { replace_after: None, ..Default::default() }.into(),
@@ -286,6 +289,12 @@ impl World {
         self.cut_power(nodes);
     }
 
+    pub(super) fn stop_cleanly(&mut self, node: usize) {
+        self.nodes[node].parting.notify_waiters();
+        self.run_until("stopped", |world| world.status(node).is_none());
+        self.cut_power(&[node]);
+    }
+
     /// Stops a node for good, and leaves its machine to close and refuse its connections.
     pub(super) fn end_process(&mut self, node: usize) {
         self.nodes[node].has_exited.set(true);
@@ -378,9 +387,15 @@ impl SimulatedNode {
             host.hand_over().await;
             std::future::pending().await
         };
+        let parting = async {
+            self.parting.notified().await;
+            host.hand_over().await;
+            host.leave_deposits().await;
+        };
         tokio::select! {
             biased;
             () = self.killed.notified() => Ok(()),
+            () = parting => Ok(()),
             fault = try_join_all(committers.into_iter().map(Committer::run)) => fault.map(drop),
             fault = host.clone().run(callers.boxed_local()) => Err(fault),
             never = reporting => never,

@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::consensus::{Entry, HardState, LogId, Vote};
 use crate::control::placement::PlacementMap;
-use crate::membership::Membership;
+use crate::membership::{Membership, Nodes};
 use crate::raft::log::index::Index;
 use crate::shape::{Group, Identity};
 use crate::storage::table::changes::Change;
@@ -254,10 +254,17 @@ pub(crate) trait Table: Send + Sync + 'static {
 /// How far each group had got at its last acknowledgement.
 pub(crate) type Marks = BTreeMap<Group, HardState>;
 
+/// Who may still hold each group's [deposit](crate::rollback::deposits).
+pub(crate) type Holders = BTreeMap<Group, Nodes>;
+
 /// A note kept off the disk. It may vanish, but it is never out of date.
 pub(crate) trait Marker: Send + Sync + 'static {
     /// Empty if the note has vanished.
     fn read(&self) -> Marks;
 
     fn write(&self, marks: &Marks) -> io::Result<()>;
+
+    fn holders(&self) -> Holders;
+
+    fn write_holders(&self, holders: &Holders) -> io::Result<()>;
 }

@@ -95,6 +95,8 @@ pub enum Fault {
     /// Kill a leader for good, wait for the store to heal, and reboot the rest. With this, the store
     /// takes a node for dead after 3 s in every other fault too
     LoseStoreNode,
+    /// Kill a leader, and then stop another store node cleanly and reboot it
+    RebootBesideDead,
     /// Kill a PostgreSQL standby
     KillStandby,
     /// Kill a PostgreSQL primary, and start it again
@@ -170,6 +172,7 @@ impl<'a> Nemesis<'a> {
             Fault::CrashInMove => self.crash_in_move().await,
             Fault::CrashInSpread => self.crash_in_spread().await,
             Fault::LoseStoreNode => self.lose_store_node().await,
+            Fault::RebootBesideDead => self.reboot_beside_dead().await,
             Fault::KillStandby => self.kill_standby().await,
             Fault::RestartPrimary => self.restart_primary().await,
             Fault::PromoteStandby => self.promote_standby().await,

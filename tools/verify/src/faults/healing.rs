@@ -33,6 +33,22 @@ impl<'a> Nemesis<'a> {
         Ok(Damage::to(vec![lost], description))
     }
 
+    pub(super) async fn reboot_beside_dead(&mut self) -> Result<Damage<'a>> {
+        if self.is_upgrading {
+            return self.kill_one(Role::Store).await;
+        }
+        self.replace_corrupted_disk().await?;
+        let dead = self.aim(Role::Store).await?;
+        self.testbed.kill(&[dead]).await?;
+        self.await_service().await?;
+        let rebooted = self.aim(Role::Store).await?;
+        self.testbed.stop(rebooted).await?;
+        rebooted.forget_marker()?;
+        self.restart_alone(&[rebooted]).await?;
+        let description = format!("kill {}, and reboot {} cleanly", dead.name, rebooted.name);
+        Ok(Damage::to(vec![dead], description))
+    }
+
     async fn restart_alone(&self, stores: &[&Node]) -> Result<()> {
         self.testbed.revive(stores).await?;
         await_store("serve after a reboot", async || self.testbed.are_ready(stores).await).await

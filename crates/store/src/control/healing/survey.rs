@@ -44,6 +44,7 @@ pub(crate) struct NodeView {
     pub is_unwanted: bool,
     /// Whether a start of the whole store goes on without it, once it has no replicas.
     pub is_excused: bool,
+    /// Above its reserve.
     pub free_bytes: Option<u64>,
 }
 
@@ -105,7 +106,7 @@ impl Survey {
                 free_bytes: status
                     .as_ref()
                     .and_then(|it| it.room)
-                    .map(|it| if it.is_short { 0 } else { it.free_bytes }),
+                    .map(|it| it.free_bytes.saturating_sub(it.reserve_bytes)),
             };
             (node, view)
         };

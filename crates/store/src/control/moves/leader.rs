@@ -204,7 +204,7 @@ impl Replica {
         // Waiting for the report of one that is cut off would outlast an election.
         let asking = voters.iter().map(async |node| {
             let can_save = async { !must_save || self.can_save_at(*node).await };
-            let fit = timeout(TRANSFER_TIMEOUT, join(self.can_lead_at(*node, false), can_save));
+            let fit = timeout(TRANSFER_TIMEOUT, join(self.can_lead_at(*node), can_save));
             (fit.await == Ok((true, true))).then_some(*node)
         });
         let successors = join_all(asking).await.into_iter().flatten();
@@ -218,11 +218,9 @@ impl Replica {
         while self.leading().is_some() && self.step_down(raft, false).await {}
     }
 
-    pub(crate) async fn can_lead_at(&self, node: NodeIndex, must_be_warm: bool) -> bool {
+    async fn can_lead_at(&self, node: NodeIndex) -> bool {
         let reports = self.ask_for_reports(&[node].into()).await;
-        reports
-            .get(&node)
-            .is_some_and(|report| report.open && !report.stopping && (report.warm || !must_be_warm))
+        reports.get(&node).is_some_and(|report| report.open && !report.stopping)
     }
 
     /// A node answers a swap only once it has saved all that it was told before.

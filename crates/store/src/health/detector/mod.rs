@@ -31,6 +31,7 @@ use tokio::time::Instant;
 
 use self::clocks::Clocks;
 pub(crate) use self::crossings::Crossings;
+use super::reach::Reach;
 use crate::membership::Nodes;
 use crate::net::timeouts::TRANSFER_SILENCE_MAX;
 use crate::net::{Connection, within};
@@ -249,6 +250,12 @@ impl Detector {
     pub(crate) fn clients_served(&self, me: NodeIndex) -> usize {
         let Suspicion { clients, clients_affected, .. } = self.suspicion(me);
         clients - clients_affected
+    }
+
+    /// Of this node, which is `me`.
+    pub(crate) fn reach(&self, me: NodeIndex) -> Reach {
+        let nodes_missed = self.lock().suspects().len();
+        Reach { nodes_missed, clients: self.clients_served(me) }
     }
 
     /// Leaves out the nodes that are plainly down.

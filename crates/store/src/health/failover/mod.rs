@@ -8,6 +8,7 @@
 //! Only if they are no quorum without it, and it is clients that it fails, do they ask.
 
 mod hold_down;
+mod partial_cuts;
 mod replace;
 
 use parking_lot::Mutex;

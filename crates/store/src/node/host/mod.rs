@@ -208,6 +208,16 @@ impl Host {
         join_all(self.replicas().iter().map(|replica| replica.hand_over())).await;
     }
 
+    /// The last thing that a node does before it exits.
+    pub(crate) async fn leave_deposits(&self) {
+        let leaving = self.replicas().into_iter().map(|replica| async move {
+            if let Err(error) = replica.leave_deposit().await {
+                tracing::warn!(group = %replica.group, %error, "no peer may vouch for this disk");
+            }
+        });
+        join_all(leaving).await;
+    }
+
     /// Serves `callers` until any replica fails. Raft's own tasks end only with the runtime.
     pub(crate) async fn run(
         self: Arc<Self>,

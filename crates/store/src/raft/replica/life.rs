@@ -70,6 +70,7 @@ impl Replica {
                 self.peers.hold_second_rounds(raft).boxed(),
                 self.peers.survey_ahead().boxed(),
                 self.call_the_roll(raft).boxed(),
+                self.yield_to_wider_reach(raft).boxed(),
                 self.log.save_commits_when_idle().boxed(),
             ]);
         }
@@ -90,7 +91,7 @@ impl Replica {
         tokio::select! {
             biased;
             _ = self.peers.fork.wait() => self.peers.fork.check(),
-            () = self.until_moved_away(), if !matches!(service, Service::Report) => {
+            () = self.until_moved_away(), if !matches!(service, Service::Report | Service::Reclaim(_)) => {
                 Err(io::Error::other("this replica has moved to another node"))
             }
             served = self.provide(caller, service) => served,
@@ -111,6 +112,8 @@ impl Replica {
                 caller.while_open(self.log.hard_state()).await?;
                 caller.send(&self.report().await?).await
             }
+            (Service::Deposit(node), _) => self.serve_deposit(caller, node).await,
+            (Service::Reclaim(node), _) => self.serve_reclaim(caller, node).await,
             (Service::Excerpt, _) => excerpt::serve(caller, &self.log).await,
             (Service::Extent, _) => self.serve_extent(caller).await,
             (_, None) => Err(io::Error::other("this replica is waiting to start")),

@@ -25,6 +25,7 @@ use crate::raft::Raft;
 use crate::raft::context::Context;
 use crate::raft::log::Log;
 use crate::raft::peer::Peers;
+use crate::rollback::deposits::Deposits;
 use crate::rollback::forks::Fork;
 use crate::rollback::startup::standing::Standing;
 use crate::shape::{Group, NodeIndex};
@@ -42,6 +43,7 @@ pub(crate) struct Replica {
     /// As the machine had it a moment ago.
     pub key_range: watch::Sender<KeyRange>,
     pub standing: Standing,
+    pub deposits: parking_lot::Mutex<Deposits>,
     /// Set once the replica is no longer waiting.
     pub raft: OnceLock<Raft>,
     resends: Queue,
@@ -91,7 +93,8 @@ impl Replica {
             &context.directory.membership(group).nodes() - &[context.identity.index].into();
         let (submitted, resends, requests) = Submitted::new();
         Ok(Self {
-            standing: Standing::awaiting(others, mark, given_up_before),
+            standing: Standing::awaiting(others, mark, log.holders(), given_up_before),
+            deposits: Default::default(),
             peers: Peers {
                 directory: context.directory.clone(),
                 group,

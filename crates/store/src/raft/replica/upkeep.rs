@@ -133,7 +133,7 @@ impl Replica {
             let is_crossing = self.crossings().is_any_under_way();
             // The preferred leader would be slowed in the same way, and is given no time.
             let is_held = is_crossing && self.context.directory.detector.is_impaired(me);
-            steady_checks = if keeps_up && !is_held && self.can_lead_at(preferred, true).await {
+            steady_checks = if keeps_up && !is_held && self.may_hand_back_to(preferred).await {
                 steady_checks + 1
             } else {
                 0

@@ -22,7 +22,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::consensus::{HardState, Leadership, LogId};
+use crate::health::reach::Reach;
 use crate::membership::{FIRST_LOG_ID, Membership, Nodes};
+use crate::rollback::deposits::Deposit;
 use crate::shape::NodeIndex;
 
 /// How many terms a group skips when it goes on without a node. That node may have
@@ -58,6 +60,12 @@ pub(crate) struct Report {
     pub warm: bool,
     /// An entry that it has applied and made durable, by which it had all of its share of the keys.
     pub filled_by: Option<LogId>,
+    /// What peers have left with it as they stopped, or may be about to.
+    #[serde(default)]
+    pub deposits: BTreeMap<NodeIndex, Option<Deposit>>,
+    /// Its node's, unless that is too old to say.
+    #[serde(default)]
+    pub reach: Option<Reach>,
 }
 
 leaseflow_protocol::self_describing!(Report);

@@ -32,6 +32,8 @@ impl Replica {
             wants_new_leader,
             warm: self.machine.is_cache_warm(),
             filled_by,
+            deposits: self.deposits.lock().held(),
+            reach: Some(self.context.directory.detector.reach(self.context.identity.index)),
         })
     }
 

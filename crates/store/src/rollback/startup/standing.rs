@@ -11,6 +11,8 @@ use crate::membership::Nodes;
 pub(crate) struct Standing {
     /// What the marker said of this group at the start.
     pub(super) mark: Option<HardState>,
+    /// Whom it named as the holders of a deposit.
+    pub(super) holders: Nodes,
     pub(super) startup: Mutex<Startup>,
     pub(super) abandoned: Mutex<Nodes>,
     /// Whom an operator gave up on in the boot before, if that ended only because it was found stale.
@@ -20,10 +22,16 @@ pub(crate) struct Standing {
 }
 
 impl Standing {
-    pub(crate) fn awaiting(others: Nodes, mark: Option<HardState>, given_up_before: Nodes) -> Self {
+    pub(crate) fn awaiting(
+        others: Nodes,
+        mark: Option<HardState>,
+        holders: Nodes,
+        given_up_before: Nodes,
+    ) -> Self {
         let startup = Startup::Waiting(Obstacle::Awaiting(others.into_iter().collect())).into();
         Self {
             mark,
+            holders,
             startup,
             abandoned: Mutex::default(),
             given_up_before,

@@ -23,15 +23,14 @@ impl Replica {
         let hard_state = self.log.header().hard_state();
         let mut is_on_marker = false;
         if self.standing.mark.is_some_and(|mark| hard_state.covers(&mark)) {
-            is_on_marker = self.start_on_marker().await?;
+            is_on_marker = self.start_verified().await?;
         } else if self.standing.mark.is_some() {
             tracing::warn!(
                 group = %self.group,
                 "this disk lacks writes that it once acknowledged; they will be fetched from peers"
             );
         }
-        if !is_on_marker {
-            let target = self.await_target().await?;
+        if !is_on_marker && let Some(target) = self.await_target().await? {
             self.log.raise_vote(target.leadership).await?;
             self.set_startup(Startup::CatchingUp(target, None));
         }
@@ -85,6 +84,7 @@ impl Replica {
     async fn start_voting(&self) -> io::Result<()> {
         self.end_founding().await?;
         self.log.trust().await?;
+        self.log.name_holders(Nodes::new())?;
         self.set_startup(Startup::Voting);
         Ok(())
     }
@@ -100,10 +100,12 @@ impl Replica {
         !is_settled && !self.is_verified()
     }
 
-    async fn await_target(&self) -> io::Result<CatchUpTarget> {
+    /// `None` if its peers turn out to verify its disk, so that it needs none.
+    async fn await_target(&self) -> io::Result<Option<CatchUpTarget>> {
         loop {
             match self.find_target().await? {
-                Ok(target) => return Ok(target),
+                Ok(target) => return Ok(Some(target)),
+                Err(_) if self.may_trust_disk() && self.start_verified().await? => return Ok(None),
                 Err(obstacle) => self.set_startup(Startup::Waiting(obstacle)),
             }
             self.abandon_again();
@@ -195,7 +197,11 @@ impl Replica {
         while let unasked = &startup::witnesses(&reports) - &asked
             && !unasked.is_empty()
         {
-            reports.extend(self.ask_for_reports(&unasked).await);
+            for (node, report) in self.ask_for_reports(&unasked).await {
+                if self.reclaim(node, &report).await {
+                    reports.insert(node, report);
+                }
+            }
             asked.extend(unasked);
         }
         if let Some(node) = lone_far_term(&reports).filter(|node| *node != me) {

@@ -1,10 +1,11 @@
-//! Starting a replica whose marker verifies its disk.
+//! Starting a replica whose disk is verified, by its marker or by a [deposit](crate::rollback::deposits).
 //!
 //! It waits for no peer that is down. But the marker may have been restored along with the disk, so it
 //! takes a vote from the peers that answer, and [defers](crate::rollback::log_check) to their logs.
 
 use std::io;
 
+use crate::membership::Nodes;
 use crate::raft::replica::Replica;
 use crate::rollback::startup::{self, Obstacle, Startup};
 
@@ -15,8 +16,15 @@ impl Replica {
             && self.context.boot.is_marker_stale.get() != Some(&true)
     }
 
-    /// Makes it safe to take part, or says that the marker is not to be believed.
-    pub(super) async fn start_on_marker(&self) -> io::Result<bool> {
+    pub(super) fn may_trust_disk(&self) -> bool {
+        let deposits = self.deposits.lock();
+        self.is_verified() && deposits.is_void(&self.standing.holders)
+            || deposits.vouch_for(self.log.header().hard_state())
+                && self.context.boot.is_marker_stale.get() != Some(&true)
+    }
+
+    /// Makes it safe to take part, or says that its disk is not to be trusted yet.
+    pub(super) async fn start_verified(&self) -> io::Result<bool> {
         self.set_startup(Startup::Waiting(Obstacle::Awaiting(Vec::new())));
         let (is_stale, reports) =
             futures::join!(self.context.boot.is_marker_stale.wait(), self.gather_reports());
@@ -28,11 +36,15 @@ impl Replica {
             // Some peer has answered since.
             reports = self.gather_reports().await?;
         }
+        if !self.deposits.lock().is_void(&self.standing.holders) {
+            return Ok(false);
+        }
         let (highest, own) = (startup::highest(&reports), self.log.header().hard_state());
         self.log.trust().await?;
         if highest.leadership > own.leadership() {
             self.log.raise_vote(highest.leadership).await?;
         }
+        self.log.name_holders(Nodes::new())?;
         self.set_startup(Startup::Voting);
         Ok(true)
     }

@@ -10,10 +10,13 @@ use std::path::Path;
 
 use rustix::fs::{Mode, OFlags};
 use rustix::process::geteuid;
+use serde::de::DeserializeOwned;
 
-use crate::storage::{Marker, Marks, seal};
+use crate::storage::{Holders, Marker, Marks, seal};
 
-const FILE_BYTES_MAX: usize = 1 << 20;
+const PART_BYTES_MAX: usize = 256 << 10;
+/// Apart from the marks, which every commit writes.
+const HOLDERS_OFFSET: u64 = PART_BYTES_MAX as u64;
 
 pub(super) struct MarkerFile(pub File);
 
@@ -29,15 +32,29 @@ pub(super) fn open(path: &Path) -> io::Result<File> {
     }
 }
 
+impl MarkerFile {
+    fn read_at<T: DeserializeOwned + Default>(&self, offset: u64) -> T {
+        let mut bytes = vec![0; PART_BYTES_MAX];
+        let length = self.0.read_at(&mut bytes, offset).unwrap_or(0);
+        seal::open(&bytes[..length]).unwrap_or_default()
+    }
+}
+
 impl Marker for MarkerFile {
     fn read(&self) -> Marks {
-        let mut bytes = vec![0; FILE_BYTES_MAX];
-        let length = self.0.read_at(&mut bytes, 0).unwrap_or(0);
-        seal::open(&bytes[..length]).unwrap_or_default()
+        self.read_at(0)
     }
 
     fn write(&self, marks: &Marks) -> io::Result<()> {
         self.0.write_all_at(&seal::close(marks), 0)
+    }
+
+    fn holders(&self) -> Holders {
+        self.read_at(HOLDERS_OFFSET)
+    }
+
+    fn write_holders(&self, holders: &Holders) -> io::Result<()> {
+        self.0.write_all_at(&seal::close(holders), HOLDERS_OFFSET)
     }
 }
 

@@ -1,0 +1,39 @@
+# A clean reboot beside a dead node
+
+## The problem
+
+With one node of three dead, a clean reboot of a second stopped the store until somebody typed `--accept-data-loss`, though both disks were whole.
+The reboot took its [marker](start-up-rule.md), and the one running peer was no quorum to catch up with.
+
+## What was built
+
+A replica that is stopping asks its peers for room. If those that answer are a quorum only with it, it closes its log, and [deposits](../crates/store/src/rollback/deposits/mod.rs) its vote and position in their memory.
+They vouch once for a disk that has all of that. No commit does anything new but test one flag.
+
+"Once" is the hard part, since a deposit that outlives the next promise vouches for an old copy. [The model](../tools/model/src/deposits/mod.rs) holds with three replicas and with five, and breaks without any one of eight rules. Four are easy to miss:
+
+| Without | An old copy votes, because |
+|---|---|
+| Room being made first | The deposit was still in the network when its node started again and asked. |
+| Reclaiming at *every* start | The node started by its marker, or from a leader, and left the deposit where it was. |
+| The marker naming the holders | The dead node came back while the holder was cut off, and those two went on. |
+| A holder checking the membership | The group moved, and admitted the node with no word from any holder. |
+
+## Options
+
+| Option | Why not |
+|---|---|
+| A note on the disk that it stopped cleanly | A copy of the disk has it too, and a stopped node is just when copies are made. |
+| The peers' numbers of its boots | A peer that was cut off has missed a boot, and cannot tell. |
+| A deposit at every clean stop, so that a death *during* the reboot is covered | If either peer may vouch alone, every later start must hear both, and one dead node stops every restart. |
+| A deposit whenever a peer is silent | After the whole store was stopped in turn, the last to stop would have to start. So a peer that said farewell within 10 s does not count as dead. |
+
+## What it costs
+
+A node that left a deposit needs a holder at its next start, even with its marker. So if the holder dies just then and the dead node returns, those two now wait, where they would have served.
+That cannot be had too: to the holder, it looks just like the case in which it must vouch.
+
+## What is left
+
+The deposit is gone if its holder restarts, or if its node crashes in the second or two between reclaiming it and voting. The store then waits, as it used to.
+A holder that was given up on with `go-on-without`, and kept running, still has the deposit.
