@@ -203,6 +203,8 @@ fn nodes_that_went_on_by_themselves_with_their_markers_make_workers_start_afresh
     for (group, node) in itertools::iproduct!(world.shape.groups(), &world.nodes[..2]) {
         let mark = node.disk.header(group).unwrap().hard_state();
         node.disk.state().marks.insert(group, mark);
+        // The newcomers know of its later boots.
+        node.may_restart.set(true);
     }
     let incarnation = |world: &World| world.nodes[3].disk.state().durable.placement.incarnation;
     let before = incarnation(world);

@@ -39,11 +39,17 @@ pub(super) fn add_reader(world: &mut World, pause_ms: u64) {
 
 /// Adds a worker that makes one write, and then stays idle. Gives its machine.
 fn write_as_a_worker(world: &mut World, out_of_reach: &[usize]) -> usize {
+    call_as_a_worker(world, out_of_reach, vec![append(1)])
+}
+
+fn call_as_a_worker(world: &mut World, out_of_reach: &[usize], requests: Vec<Request>) -> usize {
     let is_written = Rc::new(Cell::new(false));
     let written = is_written.clone();
     let machine = world.add_client(async move |client| {
         let worker = client.successor().await.unwrap();
-        insist(&worker, append(1)).await;
+        for request in requests {
+            insist(&worker, request).await;
+        }
         written.set(true);
         std::future::pending().await
     });
@@ -116,7 +122,10 @@ fn forget_an_election(told: usize) -> World {
     world.run_for(1000);
     let image = image_of(&world, 1);
     isolate(&mut world, 0);
-    let worker = write_as_a_worker(&mut world, &[0]);
+    // Every group holds that election, and any that no worker had seen would truly fork.
+    let read = Request::Records(Shard(0), RecordRequest::Read(vec![Key::user("key")]));
+    let requests = vec![Request::Meta(MetaRequest::View), read, append(1)];
+    let worker = call_as_a_worker(&mut world, &[0], requests);
     world.kill(&[1, 2]);
     put_back(&world, 1, image);
     world.heal();
