@@ -71,6 +71,11 @@ async fn one_fault_happens_and_no_more_if_the_time_is_up_at_once() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_that_is_kept_by_the_feed_stays_right_across_faults() {
+    others_take_over_in("kill-leader-and-worker,pause-worker", "--archive").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_killed_worker() {
     others_take_over_in("kill-worker", "--reboots never").await;
 }

@@ -98,6 +98,10 @@ pub(crate) struct LoadArgs {
     /// Set the cluster's id window to this, which cannot be undone [default: leave it alone]
     #[arg(long, value_name = "SECONDS", value_parser = value_parser!(u32).range(1..))]
     pub(crate) id_window: Option<u32>,
+    /// Turn the cluster's archive on, once the accounts are open [default place: beside its data]
+    #[arg(long, value_name = "ARCHIVE", require_equals = true)]
+    #[arg(conflicts_with_all = ["compare", "systems"])]
+    pub(crate) archive: Option<Option<String>>,
     /// Extra rides a second in `hot-promo` and `paused-owner`, or orders in each of `spikes`
     #[arg(long, value_name = "RATE", default_value_t = for_this_machine(5_000))]
     #[arg(value_parser = value_parser!(u32).range(1..=10_000_000))]

@@ -76,6 +76,9 @@ pub struct Args {
     /// Secure the cluster, and keep making tokens and revoking them while they are in use
     #[arg(long, conflicts_with = "url")]
     tls: bool,
+    /// Turn the archive on, and keep a copy of the keys by its change feed, which is checked too
+    #[arg(long, conflicts_with = "url")]
+    archive: bool,
     /// Added to each worker's command, such as "--lease-timeout-ms 200 --cache-mib 1"
     #[arg(long, value_delimiter = ' ', allow_hyphen_values = true, value_name = "FLAGS")]
     worker_flags: Vec<String>,

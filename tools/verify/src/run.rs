@@ -21,7 +21,7 @@ use rustix::process::{Resource, getrlimit};
 use crate::deploy::Deployer;
 use crate::faults::{Fault, Nemesis, Testbed};
 use crate::history::{Event, Recorder};
-use crate::load::{Bulk, Guests, Load, Posts};
+use crate::load::{Bulk, Follower, Guests, Load, Posts};
 use crate::workload::Mix;
 use crate::{Args, Report};
 
@@ -131,9 +131,11 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
     let bulk = Bulk::new(&urls, credentials, args.bulk_rate)?;
     let posts = Posts::new(&urls, credentials, args.post_rate)?;
     let guests = Guests::new(&urls, own.as_ref(), recorder).await?;
+    let mut follower = Follower::new(args, &urls, credentials, dir, load.full_name("")).await?;
 
     let [mut mix, mut sorted] = [Mix::new, Mix::sorted].map(|mix| mix(seed, urls.len()));
     let random = StdRng::seed_from_u64(seed);
+    let stores = testbed.iter().flat_map(|testbed| testbed.nodes(Role::Store));
     let mut nemesis = testbed.as_ref().map(|testbed| Nemesis {
         testbed,
         load,
@@ -144,12 +146,7 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
         corrupted: None,
         is_upgrading: args.upgrades(),
         spread_for: args.stores.into(),
-        spares: testbed
-            .nodes(Role::Store)
-            .into_iter()
-            .rev()
-            .take(args.spare_stores.into())
-            .collect(),
+        spares: stores.rev().take(args.spare_stores.into()).collect(),
     });
     let faults = async {
         if let Some(nemesis) = &mut nemesis {
@@ -165,12 +162,15 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
         never = load_collections(load, &mut sorted, args, &urls, credentials) => never,
         never = posts.generate() => never,
         never = guests.generate() => never,
+        never = follower.follow(recorder) => never,
     };
     if !recorder.note(harmed).await {
         load.give_up();
     }
     recorder.note(load.drain().await).await;
     recorder.note(bulk.drain().await).await;
+    // Before the restart too, since that may make a gap.
+    recorder.note(follower.compare().await).await;
 
     let is_up = match &mut nemesis {
         Some(nemesis) => recorder.note(nemesis.restart_everything().await).await,
@@ -181,6 +181,7 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
         recorder.note(bulk.read_everything().await).await;
         recorder.note(posts.drain().await).await;
         recorder.note(guests.check_counts().await).await;
+        recorder.note(follower.compare().await).await;
     }
     if let Some(nemesis) = nemesis.filter(|_| is_up) {
         nemesis.report_crashes(&[]).await;

@@ -3,6 +3,7 @@
 //! A cluster that was started here is killed, and its folder removed, when the
 //! [`Testbed`] is dropped. One that was named by URL is never stopped or paused.
 
+mod archive;
 mod books;
 mod clients;
 mod consumers;

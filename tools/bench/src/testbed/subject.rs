@@ -91,6 +91,9 @@ impl Subject for Testbed {
             if let Some(seconds) = args.id_window {
                 self.set_id_window(u64::from(seconds) * 1000).await?;
             }
+            if let Some(url) = &args.archive {
+                self.start_archive(url.clone()).await?;
+            }
         }
         if let Some((cluster, _)) = &self.own {
             postgres_tuning::come_to_rest(cluster).await?;
@@ -137,6 +140,7 @@ impl Subject for Testbed {
         ledger: Vec<Page>,
         audit: impl AsyncFnOnce(Vec<Page>) -> Result<Books>,
     ) -> Result<Books> {
+        self.report_archive().await;
         self.audit_together(names, ledger, audit).await
     }
 }
