@@ -41,3 +41,12 @@ A grant that leaves before its handoff is durable was not built. The taker's ent
 At 70,000 a second on one sender, secured, it took 7.8 µs a settle, of which 2.0 in the kernel. The largest parts were allocation and the waking of futures: ten small objects for each request, most of which had left the cache when the answer came. Now the client encodes a request as it is made, keeps it in a slab, and puts answers on one queue. Only a request with a copy, or one that is sent again, has a future.
 
 That gained less than we expected: 6.7 and 6.9 µs, with 8.0 before in a run between them. The kernel still has 2.2. There is now a sender for each 100,000 a second, so that more requests share a wake-up.
+
+## At 100,000 a second
+
+Six workers in three zones, secured, with stretched syncs on tmpfs, 6.3 million accounts, for 8 s. Answers were checked, and not the books. The machine's load was about 60, so **this does not show whether 10 ms holds**, nor any gain from near leaders. One run each:
+
+| Journal groups | p50 / p99 ms | µs in workers | In the store | In the generator | In the delay | Crossed workers |
+|---|---|---|---|---|---|---|
+| 3 | 18.8 / 43 | 39 | 52 | 5.8 | 12.7 | 0.9% |
+| 1 | 17.5 / 41 | 43 | 49 | 6.2 | 12.3 | 0.9% |
