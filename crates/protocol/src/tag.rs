@@ -17,6 +17,12 @@ pub enum Tag {
 }
 
 impl Tag {
+    /// Whether `value` begins with any tag.
+    #[inline]
+    pub fn begins(value: &[u8]) -> bool {
+        value.first().is_some_and(|first| *first < b'\t')
+    }
+
     /// What follows this tag, if `value` has it.
     #[inline]
     pub fn strip(self, value: &[u8]) -> Option<&[u8]> {

@@ -6,15 +6,14 @@ use leaseflow_protocol::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX, WORKFLOW_KEYS_M
 use leaseflow_protocol::workflow::{
     self, Deadline, NotACounter, Schedule, Scheduled, SortedCall, Stop,
 };
-use leaseflow_protocol::{Key, Space, Tenure, Value};
-use smallvec::SmallVec;
+use leaseflow_protocol::{Tenure, Value};
 
 use super::quoted_ids::stored_name;
 use crate::layers::collections::Collections;
 use crate::layers::counters::{Counters, replace};
 use crate::layers::expiry::Expiry;
 use crate::layers::queues::{Posting, Sender};
-use crate::transaction::{Transaction, USUAL_KEYS};
+use crate::transaction::{PlainKey, Transaction};
 
 pub(super) struct Api<'a, 'b> {
     keys: &'a mut Transaction<'b>,
@@ -22,8 +21,6 @@ pub(super) struct Api<'a, 'b> {
     posting: Posting<'a>,
     collections: Collections,
     expiry: Expiry<'a>,
-    /// The keys that the workflow has named, which is what its limit counts.
-    named: SmallVec<[Key; USUAL_KEYS]>,
     keys_max: usize,
     key_bytes_max: usize,
     value_bytes_max: usize,
@@ -43,7 +40,6 @@ impl<'a, 'b> Api<'a, 'b> {
             posting: Posting::new(sender),
             collections: Collections::new(expiry.view.version),
             expiry,
-            named: SmallVec::new(),
             keys_max: WORKFLOW_KEYS_MAX,
             key_bytes_max: KEY_BYTES_MAX,
             value_bytes_max: VALUE_BYTES_MAX,
@@ -77,24 +73,28 @@ impl<'a, 'b> Api<'a, 'b> {
         if self.is_query { Err(self.keys.misuse(rule)) } else { Ok(()) }
     }
 
-    fn check_plain(&mut self, key: &str) -> Result<(), Stop> {
-        self.check_key(key)?;
-        self.collections.check_plain(self.keys, key)
+    /// Gives the key if no layer has a say in it.
+    #[inline]
+    fn check_plain(&mut self, key: &str) -> Result<Option<PlainKey>, Stop> {
+        match self.check_key(key)? {
+            Some(plain) if self.collections.is_flushed() => Ok(Some(plain)),
+            _ => self.collections.check_plain(self.keys, key).map(|()| None),
+        }
     }
 
-    fn check_key(&mut self, key: &str) -> Result<(), Stop> {
+    #[inline]
+    fn check_key(&mut self, key: &str) -> Result<Option<PlainKey>, Stop> {
         self.keys.check("bytes in a key", key.len(), self.key_bytes_max)?;
-        if !self.named.iter().any(|named| named.is(Space::User, key)) {
-            self.named.push(self.keys.key_named(Space::User, key));
-            self.keys.chores += 1;
-        }
-        self.keys.check("keys in a workflow", self.named.len(), self.keys_max)
+        let (named, plain) = self.keys.name_key(key);
+        self.keys.check("keys in a workflow", named, self.keys_max).map(|()| plain)
     }
 }
 
 impl workflow::Transaction for Api<'_, '_> {
     fn get(&mut self, key: &str) -> Result<Option<Value>, Stop> {
-        self.check_plain(key)?;
+        if let Some(plain) = self.check_plain(key)? {
+            return Ok(self.keys.read_plain(plain));
+        }
         // A guess may be any other key's value.
         Ok(self
             .expiry
@@ -105,10 +105,13 @@ impl workflow::Transaction for Api<'_, '_> {
 
     fn set(&mut self, key: &str, value: Option<Value>) -> Result<(), Stop> {
         self.check_writable()?;
-        self.check_plain(key)?;
+        let plain = self.check_plain(key)?;
         let bytes = value.as_ref().map_or(0, |value| value.len());
         self.keys.check("bytes in a value", bytes, self.value_bytes_max)?;
-        replace(self.keys, key, value);
+        match plain {
+            Some(plain) => self.keys.write_plain(plain, value),
+            None => replace(self.keys, key, value),
+        }
         Ok(())
     }
 

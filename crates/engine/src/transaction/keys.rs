@@ -10,7 +10,7 @@ use leaseflow_protocol::feed::Change;
 use leaseflow_protocol::limits::WORKFLOW_KEYS_MAX;
 use leaseflow_protocol::request::Problem;
 use leaseflow_protocol::workflow::Stop;
-use leaseflow_protocol::{Key, Space, Value};
+use leaseflow_protocol::{Key, Space, Tag, Value};
 use smallvec::{SmallVec, smallvec};
 
 use super::cell::{Cell, SequenceHint};
@@ -18,7 +18,7 @@ use crate::health::Outage;
 use crate::ids::Map;
 
 /// A run with no more keys than this allocates nothing here.
-pub(crate) const USUAL_KEYS: usize = 10;
+pub(super) const USUAL_KEYS: usize = 10;
 /// Up to this many keys are searched one by one, which beats hashing for a usual workflow.
 /// A merge of counters can have tens of thousands.
 const SEARCHED_KEYS_MAX: usize = 2 * WORKFLOW_KEYS_MAX;
@@ -43,6 +43,9 @@ pub(super) struct Explained {
     pub values: Map<Key, Option<Value>>,
 }
 
+/// See [`Transaction::name_key`].
+pub(crate) struct PlainKey(usize);
+
 pub(crate) struct Transaction<'a> {
     pub(super) cells: &'a mut [Cell],
     /// The cells of the keys that were gathered for this run.
@@ -56,6 +59,10 @@ pub(crate) struct Transaction<'a> {
     outage: Option<&'a Outage>,
     /// See [`leaseflow_protocol::workflow::Transaction::chores`].
     pub(crate) chores: usize,
+    /// The user's keys that the workflow has named: a bit for each of the first gathered places,
+    /// and then the others.
+    named_places: u64,
+    named_others: Vec<Key>,
     /// Keys tend to be touched in the order declared, so searches start here.
     cursor: usize,
     pub(super) read_ungathered: bool,
@@ -85,6 +92,8 @@ impl<'a> Transaction<'a> {
             places: Map::default(),
             outage: None,
             chores: 0,
+            named_places: 0,
+            named_others: Vec::new(),
             cursor: 0,
             read_ungathered: false,
             guesses_left: 0,
@@ -153,7 +162,16 @@ impl<'a> Transaction<'a> {
             .map_or_else(|| &self.ungathered[place - self.gathered.len()], |cell| &cell.key)
     }
 
+    /// One call of a workflow's goes through several layers, and each asks for the same key.
+    #[inline]
     pub(super) fn find(&self, space: Space, name: &str) -> Option<usize> {
+        if self.cell(self.cursor).is_some_and(|cell| cell.key.is(space, name)) {
+            return Some(self.cursor);
+        }
+        self.search(space, name)
+    }
+
+    fn search(&self, space: Space, name: &str) -> Option<usize> {
         let mut places = (self.cursor..self.accesses.len()).chain(0..self.cursor);
         let is_wanted = |place: &usize| self.key(*place).is(space, name);
         if self.places.is_empty() {
@@ -187,6 +205,44 @@ impl<'a> Transaction<'a> {
     /// The key by that name. Cloning one that is at hand saves hashing it.
     pub(crate) fn key_named(&self, space: Space, name: &str) -> Key {
         self.find(space, name).map_or_else(|| Key::new(space, name), |it| self.key(it).clone())
+    }
+
+    /// Counts a user's key among those that the workflow has named. Gives how many those are, and
+    /// its place if it was gathered and holds plain JSON or nothing, so that no layer has a say.
+    #[inline]
+    pub(crate) fn name_key(&mut self, name: &str) -> (usize, Option<PlainKey>) {
+        let place = self.find(Space::User, name);
+        self.cursor = place.unwrap_or(self.cursor);
+        let gathered = place.filter(|place| *place < self.gathered.len());
+        if let Some(bit) = gathered.and_then(|place| 1_u64.checked_shl(place as u32)) {
+            self.chores += usize::from(self.named_places & bit == 0);
+            self.named_places |= bit;
+        } else if !self.named_others.iter().any(|named| named.is(Space::User, name)) {
+            self.named_others.push(self.key_named(Space::User, name));
+            self.chores += 1;
+        }
+        let is_plain = |place: &usize| {
+            self.value_at(*place).is_some_and(|value| !value.as_deref().is_some_and(Tag::begins))
+        };
+        let count = self.named_places.count_ones() as usize + self.named_others.len();
+        (count, gathered.filter(is_plain).map(PlainKey))
+    }
+
+    /// Reads it for the user.
+    #[inline]
+    pub(crate) fn read_plain(&mut self, PlainKey(place): PlainKey) -> Option<Value> {
+        let cell = &mut self.cells[self.gathered[place]];
+        cell.counting.is_read = true;
+        if let Access::Wrote(value) = &self.accesses[place] {
+            return value.clone();
+        }
+        self.accesses[place] = Access::Read;
+        cell.value.clone()
+    }
+
+    #[inline]
+    pub(crate) fn write_plain(&mut self, PlainKey(place): PlainKey, value: Option<Value>) {
+        self.accesses[place] = Access::Wrote(value);
     }
 
     /// Tells placement that a user's key is used as a counter. Says whether it is contended.

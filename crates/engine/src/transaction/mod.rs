@@ -16,4 +16,4 @@ mod ending;
 mod keys;
 
 pub(crate) use self::cell::{Cell, Counting, IMAGE_OVERHEAD_BYTES, SequenceHint, Want};
-pub(crate) use self::keys::{Transaction, USUAL_KEYS};
+pub(crate) use self::keys::{PlainKey, Transaction};

@@ -98,6 +98,11 @@ impl Collections {
         Err(keys.misuse(IS_COLLECTION))
     }
 
+    /// Whether every key holds what the run has made of it.
+    pub(crate) fn is_flushed(&self) -> bool {
+        self.pending.is_empty()
+    }
+
     /// Puts an entry, or deletes it if there is no value.
     fn set(
         &mut self,
