@@ -25,7 +25,7 @@ use crate::storage::{Cursor, Sorted, Table, Visit};
 
 const NEXT_SST: &str = "next-run";
 /// Fewer changes than this gather in a memtable, rather than make a file of their own.
-const SST_ROWS_MIN: usize = 32 << 10;
+const SST_ROWS_MIN: usize = 4 << 10;
 /// Unless they are this large. On its way there, a backlog of journals would be copied several times.
 const SST_BYTES_MIN: usize = 8 << 20;
 /// With any limit, RocksDB opens only the files that it needs.

@@ -1,5 +1,6 @@
 //! Where one table's generations are kept: numbered files, each written once from start to end.
 
+use std::cell::RefCell;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::ops::Range;
@@ -15,6 +16,8 @@ use crate::storage::damage::{DiskPart, Fault, Suspects};
 use crate::storage::durable::sync_directory;
 
 const DIRECTORY: &str = "generations";
+/// Room for any block that has no large row.
+const SCRATCH_BYTES: usize = 20 << 10;
 pub(super) const CHECKSUM_BYTES: usize = 4;
 
 pub(crate) trait Files: Send + Sync {
@@ -35,7 +38,7 @@ pub(crate) trait Handle: Send + Sync {
     /// When it returns, they are durable, and so is the file's name.
     fn append(&mut self, bytes: &[u8]) -> io::Result<()>;
 
-    fn read(&self, bytes: Range<u64>) -> io::Result<Vec<u8>>;
+    fn read_at(&self, piece: &mut [u8], offset: u64) -> io::Result<()>;
 }
 
 /// An open file, which is removed with its last reader unless it is to be kept.
@@ -64,16 +67,38 @@ impl Stored {
         self.files.damaged(self.number)
     }
 
-    /// Reads a piece that ends with its [`checksum`], and gives what comes before that.
-    pub(super) fn read_checked(&self, bytes: Range<u64>) -> io::Result<Vec<u8>> {
-        let mut piece = self.handle.read(bytes.clone())?;
-        let parts = piece.split_last_chunk();
-        if parts.is_none_or(|(body, expected)| checksum(body, bytes.start) != *expected) {
-            return Err(self.damaged());
-        }
-        piece.truncate(piece.len() - CHECKSUM_BYTES);
-        Ok(piece)
+    /// Replaces what is in `piece`.
+    pub(super) fn read(&self, bytes: Range<u64>, piece: &mut Vec<u8>) -> io::Result<()> {
+        piece.resize(bytes.end.saturating_sub(bytes.start) as usize, 0);
+        self.handle.read_at(piece, bytes.start)
     }
+
+    /// Reads a piece that ends with its [`checksum`], and gives `parse` what comes before that.
+    pub(super) fn read_checked<T>(
+        &self,
+        bytes: Range<u64>,
+        parse: impl FnOnce(&[u8]) -> Option<T>,
+    ) -> io::Result<T> {
+        with_scratch(|piece| {
+            self.read(bytes.clone(), piece)?;
+            let checked =
+                piece.split_last_chunk().filter(|it| checksum(it.0, bytes.start) == *it.1);
+            checked.and_then(|(body, _)| parse(body)).ok_or_else(|| self.damaged())
+        })
+    }
+}
+
+/// Lends one of this thread's buffers. Allocating them, in many sizes and on many threads, would
+/// cost a lookup more than all its other work.
+pub(super) fn with_scratch<T>(work: impl FnOnce(&mut Vec<u8>) -> T) -> T {
+    thread_local!(static SPARE: RefCell<Vec<Vec<u8>>> = RefCell::default());
+    let spare = SPARE.with_borrow_mut(Vec::pop);
+    let mut buffer = spare.unwrap_or_else(|| Vec::with_capacity(SCRATCH_BYTES));
+    let result = work(&mut buffer);
+    if buffer.capacity() == SCRATCH_BYTES {
+        SPARE.with_borrow_mut(|spare| spare.push(buffer));
+    }
+    result
 }
 
 impl Drop for Stored {
@@ -165,9 +190,8 @@ impl Handle for OpenFile {
         self.file.sync_data()
     }
 
-    fn read(&self, bytes: Range<u64>) -> io::Result<Vec<u8>> {
-        let mut piece = vec![0; bytes.end.saturating_sub(bytes.start) as usize];
-        let read = self.file.read_exact_at(&mut piece, bytes.start);
-        read.map(|()| piece).map_err(|error| self.directory.report(self.number, &error))
+    fn read_at(&self, piece: &mut [u8], offset: u64) -> io::Result<()> {
+        let read = self.file.read_exact_at(piece, offset);
+        read.map_err(|error| self.directory.report(self.number, &error))
     }
 }

@@ -11,7 +11,7 @@ use leaseflow_protocol::FencingToken;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::block::Block;
+use super::block::{self, Block};
 use super::files::{CHECKSUM_BYTES, Stored, checksum};
 use super::fuse::Geometry;
 use super::lane::Lane;
@@ -66,8 +66,8 @@ pub(super) struct Generation {
 
 impl Generation {
     pub(super) fn open(file: Stored, listed: Listed) -> io::Result<Self> {
-        let index = decode(&file.read_checked(listed.index_offset..listed.bytes)?);
-        let Index(summary, geometry, mut blocks) = index.map_err(|_| file.damaged())?;
+        let index = file.read_checked(listed.index_offset..listed.bytes, |it| decode(it).ok());
+        let Index(summary, geometry, mut blocks) = index?;
         let is_within = |(offset, bound): &(u32, u32)| {
             u64::from(*offset) + 2 * geometry.cells() as u64 <= listed.index_offset
                 && *bound as usize == blocks.bounds.len()
@@ -124,14 +124,15 @@ impl Generation {
         number: usize,
         wants_rows: impl FnOnce(&Block) -> bool,
     ) -> io::Result<Block> {
-        let bytes = self.starts(number).0.into()..self.blocks.ends[number].0.into();
-        Block::decode(&self.file.read_checked(bytes)?, wants_rows)
-            .ok_or_else(|| self.file.damaged())
+        self.file.read_checked(self.block_bytes(number), |block| Block::decode(block, wants_rows))
     }
 
     pub(super) fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        let block = self.block(self.block_for(key), |block| block.search(key).is_ok())?;
-        Ok(block.search(key).ok().map(|at| block.row(at).to_vec()))
+        self.file.read_checked(self.block_bytes(self.block_for(key)), |it| block::find(it, key))
+    }
+
+    fn block_bytes(&self, number: usize) -> Range<u64> {
+        self.starts(number).0.into()..self.blocks.ends[number].0.into()
     }
 
     fn filter_bytes(&self) -> Range<u64> {
@@ -143,8 +144,9 @@ impl Generation {
         &self,
         mut cells: impl Iterator<Item = &'a mut u16>,
     ) -> io::Result<()> {
+        let mut piece = Vec::new();
         for bytes in pieces_of(self.filter_bytes()) {
-            let piece = self.file.handle.read(bytes.clone())?;
+            self.file.read(bytes.clone(), &mut piece)?;
             for (page, offset) in piece.chunks(PAGE_BYTES).zip(bytes.step_by(PAGE_BYTES)) {
                 let page = page.split_last_chunk().filter(|it| checksum(it.0, offset) == *it.1);
                 let stored = page.ok_or_else(|| self.file.damaged())?.0.as_chunks().0.iter();
@@ -161,9 +163,9 @@ impl Generation {
         let ((places, mut rest), filter) = (self.geometry.probe(hash), self.filter_bytes());
         for place in places {
             let start = filter.start + (place / PAGE_CELLS * PAGE_BYTES) as u64;
-            let page = self.file.read_checked(start..filter.end.min(start + PAGE_BYTES as u64))?;
-            let cell = page.as_chunks().0.get(place % PAGE_CELLS);
-            rest ^= u16::from_le_bytes(*cell.ok_or_else(|| self.file.damaged())?);
+            let cell = |page: &[u8]| page.as_chunks().0.get(place % PAGE_CELLS).copied();
+            let page = start..filter.end.min(start + PAGE_BYTES as u64);
+            rest ^= u16::from_le_bytes(self.file.read_checked(page, cell)?);
         }
         Ok(rest == 0)
     }
@@ -176,7 +178,8 @@ pub(super) fn pieces(
     let (listed, mut hasher) = (generation.as_ref().listed, Xxh3Default::new());
     pieces_of(0..listed.bytes).map(move |bytes| {
         let file = &generation.as_ref().file;
-        let piece = file.handle.read(bytes.clone())?;
+        let mut piece = Vec::new();
+        file.read(bytes.clone(), &mut piece)?;
         hasher.update(&piece);
         if bytes.end == listed.bytes && hasher.digest() != listed.checksum {
             return Err(file.damaged());

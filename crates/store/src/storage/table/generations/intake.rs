@@ -3,22 +3,26 @@
 //! Nobody declares which keys are written once. Every key is taken to be, until it is written again:
 //! its first row goes to a generation if that is free, and any later one to the mutable part.
 
-use std::io;
 use std::sync::Arc;
+use std::{io, iter};
 
-use leaseflow_protocol::{Space, Stamp};
+use leaseflow_protocol::{Lines, Stamp};
 
 use super::generation::Generation;
 use super::lane::{Free, Lane};
 use super::manifest::Parts;
+use super::view::View;
 use super::writer::Writer;
 use crate::storage::Sorted;
 use crate::storage::table::changes::{Change, settle};
+use crate::storage::table::rows::hash_of;
 
 /// A few rows make a file after all if they are this large.
-const YOUNG_BYTES_MIN: usize = 8 << 20;
-/// What a row that is probably new adds to the credit for sweeps. Any other adds one.
-pub(super) const NEW_ROW_CREDIT: u64 = 16;
+const YOUNG_BYTES_MIN: usize = 6 << 20;
+/// What a row that is new adds to the credit for sweeps. Any other adds one.
+pub(super) const NEW_ROW_CREDIT: u64 = 32;
+/// About as many as the processor can wait for at once.
+const PREFETCH_ROWS: usize = 16;
 
 type Row<'a> = (&'a [u8], &'a [u8], Free);
 
@@ -70,41 +74,61 @@ impl<'a> Young<'a> {
 pub(super) fn write(parts: &Parts, changes: Sorted<'_, '_>) -> io::Result<()> {
     let mut writing = parts.begin_writing()?;
     let (view, mut young, mut rest) = (parts.current.get(), Young::of(parts), Vec::new());
-    for (key, change) in changes {
+    let mut new_rows = 0;
+    for (key, change) in prefetched(changes, &view) {
         let row = change.made_to(&[]);
         // One that may not create a row changes only what the mutable part has already (G1).
         if let Ok((_, Stamp(token, _))) = postcard::from_bytes::<(bool, Stamp)>(row) {
-            let first = match change {
-                Change::Put(row) => Free::of(key, row).map(|free| (key, row, free)),
-                Change::Merge(_) => None,
-            };
-            let stored = if first.is_some() { view.row(key)? } else { view.row_since(key, token)? };
-            match (stored, first) {
-                // It has come late, or twice (G3).
-                (Some(stored), _) if !std::ptr::eq(settle(&stored, row), row) => continue,
-                (None, Some(first)) => {
-                    young.push(first)?;
+            if let Change::Put(row) = change
+                && !view.may_have_row(key)?
+            {
+                if let Some(free) = Free::of(key, row) {
+                    young.push((key, row, free))?;
                     continue;
                 }
-                _ => {}
+                new_rows += 1;
+            } else if let Some(stored) = view.row_since(key, token)?
+                && !std::ptr::eq(settle(&stored, row), row)
+            {
+                // It has come late, or twice (G3).
+                continue;
             }
         }
         rest.push((key, change));
     }
     let (added, left) = young.finish()?;
+    new_rows += left.len() as u64;
     if !left.is_empty() {
         rest.extend(left.into_iter().map(|(key, row, _)| (key, Change::Put(row))));
         rest.sort_by_key(|(key, _)| *key);
     }
     let sweeps = &mut writing.sweeps;
+    sweeps.credit = sweeps.credit.saturating_add(rest.len() as u64 + NEW_ROW_CREDIT * new_rows);
     for (key, change) in &rest {
-        let (row, is_new) = match change {
-            Change::Put(row) => (*row, true),
-            Change::Merge(operand) => (&**operand, key.starts_with(&[Space::Id as u8])),
-        };
-        sweeps.credit = sweeps.credit.saturating_add(if is_new { NEW_ROW_CREDIT } else { 1 });
-        sweeps.note_deadline(key, row);
+        match change {
+            Change::Put(row) => sweeps.note_deadline(key, row),
+            Change::Merge(operand) => sweeps.note_deadline(key, operand),
+        }
     }
     *parts.first_deadline_ms.lock() = sweeps.first_deadline_ms;
     parts.add(&mut writing, &added, rest)
+}
+
+/// Waiting for the filters' memory would otherwise be most of the work.
+fn prefetched<'a>(
+    changes: Sorted<'_, 'a>,
+    view: &View,
+) -> impl Iterator<Item = (&'a [u8], Change<'a>)> {
+    let mut lines = Lines::default();
+    let batches = iter::repeat_with(move || {
+        let batch = Vec::from_iter((&mut *changes).take(PREFETCH_ROWS));
+        for change in &batch {
+            if let (key @ [space, ..], Change::Put(_)) = change {
+                view.locate(*space, hash_of(key), &mut lines);
+            }
+        }
+        lines.prefetch();
+        batch
+    });
+    batches.take_while(|batch| !batch.is_empty()).flatten()
 }

@@ -179,7 +179,7 @@ impl Table for Layered {
     }
 
     fn locate_in_generations(&self, space: Space, hash: u64, lines: &mut Lines) {
-        self.parts().current.view.read().locate(space, hash, lines);
+        self.parts().current.view.read().locate(space as u8, hash, lines);
     }
 
     fn census_of_generations(&self) -> Census {

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -70,9 +69,10 @@ impl Handle for (MemoryFiles, u64) {
         Ok(())
     }
 
-    fn read(&self, Range { start, end }: Range<u64>) -> io::Result<Vec<u8>> {
+    fn read_at(&self, piece: &mut [u8], offset: u64) -> io::Result<()> {
         let contents = self.0.0.lock();
-        let bytes = contents.get(&self.1).and_then(|file| file.get(start as usize..end as usize));
-        bytes.map(Vec::from).ok_or_else(|| self.0.damaged(self.1))
+        let bytes =
+            contents.get(&self.1).and_then(|it| it.get(offset as usize..)?.get(..piece.len()));
+        bytes.map(|bytes| piece.copy_from_slice(bytes)).ok_or_else(|| self.0.damaged(self.1))
     }
 }

@@ -9,6 +9,8 @@ use tokio::sync::Semaphore;
 
 /// Sealing takes about this much memory for each row, and may take as much as one buffer.
 const SEALING_BYTES_PER_ROW: usize = 16;
+/// A step of a sweep then takes less time than a checkpoint does.
+const BUFFER_BYTES_PER_SWEPT_ROW: usize = 1 << 10;
 /// Any more would take the cores and the disk that commits need.
 const MERGES_MAX: usize = 2;
 
@@ -42,7 +44,7 @@ impl Settings {
             young_rows_min: 1 << 10,
             young_count_max: 48,
             sealed_rows: 1 << (buffer_bytes_max / SEALING_BYTES_PER_ROW).max(1).ilog2(),
-            sweep_rows: 256 << 10,
+            sweep_rows: (buffer_bytes_max / BUFFER_BYTES_PER_SWEPT_ROW).max(32 << 10),
             idle: Duration::from_secs(60),
             patience: Duration::from_secs(300),
             has_threads: true,

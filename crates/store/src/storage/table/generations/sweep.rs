@@ -17,7 +17,8 @@ use super::lane::Free;
 use super::manifest::{MANIFEST_KEY, Parts, Sweeps};
 use crate::storage::table::changes::Change;
 
-const STEP_BYTES_MAX: usize = 24 << 20;
+/// A step ends early if its rows are larger than this.
+const STEP_BYTES_PER_ROW: usize = 256;
 /// A new key is granted and released, and its token is then at most this far above the mark.
 const FIRST_USE_TOKENS: u64 = 2;
 /// The first sweep leaves the rows that were claimed in this last part of the table's life.
@@ -61,7 +62,9 @@ pub(super) fn step(
     });
     let (mut found, mut read, mut bytes) = (Vec::new(), 0, 0);
     parts.mutable.for_each(from..MANIFEST_KEY.to_vec(), &mut |key, row| {
-        if read >= parts.settings.sweep_rows || bytes >= STEP_BYTES_MAX {
+        if read >= parts.settings.sweep_rows
+            || bytes >= parts.settings.sweep_rows * STEP_BYTES_PER_ROW
+        {
             sweeps.next_key = Some(key.to_vec());
             return false;
         }
@@ -80,7 +83,7 @@ pub(super) fn step(
     for (bytes, key_bytes, free) in &found {
         let (key, row) = bytes.split_at(*key_bytes);
         // Otherwise it waits until the row that it hides has been dropped (G2).
-        if view.row(key)?.is_none() {
+        if !view.may_have_row(key)? {
             young.push((key, row, *free))?;
             moved.push((key, free.lane));
         }

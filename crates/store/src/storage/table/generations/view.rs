@@ -2,6 +2,7 @@
 //!
 //! Filters of one geometry are interleaved on a *shelf*, so that three cache lines answer for all.
 
+use std::cell::LazyCell;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -81,8 +82,8 @@ impl View {
     }
 
     /// Notes the lines that [`Self::may_have`] reads.
-    pub(super) fn locate(&self, space: Space, hash: u64, lines: &mut Lines) {
-        for shelf in self.shelves_of(space as u8) {
+    pub(super) fn locate(&self, space: u8, hash: u64, lines: &mut Lines) {
+        for shelf in self.shelves_of(space) {
             for cells in shelf.probe(hash).0 {
                 lines.add(cells.as_ptr(), size_of_val(cells));
             }
@@ -95,16 +96,31 @@ impl View {
 
     /// The same, except that it may miss a row whose token is below `token`.
     pub(super) fn row_since(&self, key: &[u8], token: FencingToken) -> io::Result<Option<Vec<u8>>> {
+        self.find(key, token, |generation| generation.get(key))
+    }
+
+    /// It asks only filters, and decompresses nothing.
+    pub(super) fn may_have_row(&self, row_key: &[u8]) -> io::Result<bool> {
+        Ok(self.find(row_key, FencingToken(0), |_| Ok(Some(())))?.is_some())
+    }
+
+    /// Asks each generation that may have a row of `key` with `token` or a later one.
+    fn find<T>(
+        &self,
+        key: &[u8],
+        token: FencingToken,
+        ask: impl Fn(&Generation) -> io::Result<Option<T>>,
+    ) -> io::Result<Option<T>> {
         let [space, _, _, ..] = *key else { return Ok(None) };
-        let hash = std::cell::LazyCell::new(|| hash_of(key));
+        let hash = LazyCell::new(|| hash_of(key));
         for shelf in self.shelves_of(space) {
             if shelf.token_max >= token && shelf.has_match(*hash) {
                 for (is_match, generation) in shelf.matches(*hash).zip(&shelf.members) {
                     if is_match
                         && generation.summary.token_max >= token
-                        && let Some(row) = generation.get(key)?
+                        && let Some(found) = ask(generation)?
                     {
-                        return Ok(Some(row));
+                        return Ok(Some(found));
                     }
                 }
             }
@@ -113,9 +129,9 @@ impl View {
             if generation.summary.lane.space() as u8 == space
                 && generation.summary.token_max >= token
                 && generation.may_have(*hash)?
-                && let Some(row) = generation.get(key)?
+                && let Some(found) = ask(generation)?
             {
-                return Ok(Some(row));
+                return Ok(Some(found));
             }
         }
         Ok(None)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use xxhash_rust::xxh3::Xxh3Default;
 use zstd::bulk::Compressor;
 
-use super::block::BlockBuilder;
+use super::block::{BlockBuilder, shared_bytes};
 use super::files::{Stored, checksum};
 use super::fuse;
 use super::generation::{Blocks, Generation, Index, Listed, PAGE_CELLS, Summary};
@@ -43,7 +43,7 @@ impl Writer {
 
     pub(super) fn push(&mut self, key: &[u8], row: &[u8], free: Free) -> io::Result<()> {
         let Blocks { bounds, last_key, .. } = &mut self.blocks;
-        let shared = key.iter().zip(&*last_key).take_while(|(one, other)| one == other).count();
+        let shared = shared_bytes(key, last_key);
         assert!(key.get(shared) > last_key.get(shared), "G2: keys come once each, and in order");
         if self.block.is_empty() {
             bounds.extend_from_slice(if bounds.is_empty() { key } else { &key[..=shared] });
