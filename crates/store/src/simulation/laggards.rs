@@ -155,3 +155,21 @@ fn a_leader_keeps_its_log_short_while_a_snapshot_is_on_its_way() {
     let entries = leaders_entries(&world);
     assert!(entries < 4 * RETAINED_ENTRIES, "known issue: the leader has {entries} entries");
 }
+
+#[test]
+fn a_snapshot_that_is_slower_than_the_log_grows_is_given_up_before_it_fills_the_disk() {
+    let (mut world, _) = during_a_slow_snapshot();
+    let append = JournalRequest::Append { sequence: Sequence(3), entry: incompressible(32 << 10) };
+    world.add_client(async move |client| {
+        loop {
+            client.call(Request::Journal(Tenure(1), append.clone())).await.ok();
+        }
+    });
+    let (table_bytes, before) = (10 * NARROW_BYTES_PER_SECOND as u64, header(&world, 0));
+    for _ in 0..16 {
+        world.run_for(500);
+        let bytes = world.nodes[0].disk.log_index(Group::Journals(0)).unwrap().span_bytes();
+        assert!(bytes < 4 * table_bytes, "the leader keeps {bytes} bytes");
+    }
+    assert!(header(&world, 0).end_offset - before.end_offset > 8 * table_bytes);
+}

@@ -11,6 +11,7 @@ mod buffer;
 mod cache;
 mod history;
 mod leader;
+mod listing;
 mod lock;
 mod prefetch;
 mod raw_image;
@@ -43,9 +44,9 @@ pub(crate) use self::cache::CacheBudget;
 pub(crate) use self::history::History;
 use self::lock::Spinning;
 pub(crate) use self::saved::{Applied, Saved};
-use self::state::Effect;
 #[cfg(test)]
 pub(crate) use self::state::State;
+use self::state::{Effect, Query};
 use crate::codec::{MESSAGE_BYTES_MAX, encode};
 use crate::command::{Answer, Command};
 use crate::consensus::{Entry, LogId, Proposal, Types, epoch_of};
@@ -61,8 +62,8 @@ pub(crate) type Snapshot = alias::SnapshotOf<Types, Contents>;
 
 /// What is in a snapshot.
 pub(crate) enum Contents {
-    /// One of ours, to be sent.
-    Outgoing(Cursor),
+    /// One of ours, to be sent, and about how many bytes its table takes.
+    Outgoing(Cursor, u64),
     /// A staged table that was filled by a leader.
     Incoming(Arc<dyn Table>),
 }
@@ -85,6 +86,8 @@ pub(crate) struct StateMachine {
     entry_turn: Arc<Mutex<()>>,
     /// Held from a freeze until the table has that, and by a scan that needs it to stand still.
     table_turn: Arc<Mutex<()>>,
+    /// So listings take one core for each group, at most.
+    listing_turn: Arc<Mutex<()>>,
 }
 
 impl StateMachine {
@@ -110,6 +113,7 @@ impl StateMachine {
             read_ns: Arc::default(),
             entry_turn: Arc::default(),
             table_turn: Arc::default(),
+            listing_turn: Arc::default(),
         };
         Ok((machine, applied))
     }
@@ -251,6 +255,9 @@ impl StateMachine {
     async fn answer(&self, effect: Effect) -> io::Result<Answer> {
         match effect {
             Effect::Answer(answer) => Ok(answer),
+            Effect::Unread(Query::Serve(request)) if listing::listing_of(&request).is_some() => {
+                Ok(listing::UNREAD)
+            }
             Effect::Unread(query) => {
                 let reader = self.applier.lock().reader(query);
                 blocking(reader).await.map(Ok)
@@ -290,8 +297,9 @@ fn encode_answer(answer: &Answer) -> Value {
 }
 
 fn snapshot_of(table: Arc<dyn Table>) -> io::Result<Snapshot> {
+    let bytes = table.size_bytes();
     let (meta, cursor) = saved::export(table)?;
-    Ok(Snapshot { meta, snapshot: Contents::Outgoing(cursor) })
+    Ok(Snapshot { meta, snapshot: Contents::Outgoing(cursor, bytes) })
 }
 
 impl RaftSnapshotBuilder<Types> for StateMachine {

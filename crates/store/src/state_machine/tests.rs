@@ -76,7 +76,11 @@ impl Replicas {
                     proposal.clone().pack(GROUP.tier(), ClusterVersion::NEWEST),
                 ),
             };
-            let answer = machine.apply_entry(entry, true).await.unwrap().remove(0);
+            let mut answer = machine.apply_entry(entry, true).await.unwrap().remove(0);
+            if let Some(listing) = machine.listing_in(&proposal.commands[0]) {
+                let page = machine.complete_listing(listing, encode_answer(&answer)).await;
+                answer = crate::codec::decode(&page.unwrap()).unwrap();
+            }
             let Ok(Outcome::Reply(reply) | Outcome::Partial(reply, _)) = answer else {
                 panic!("entry {log_id} got no reply")
             };
@@ -305,4 +309,35 @@ async fn tombstones_are_weighed_against_what_the_last_merge_left() {
 
     delete(&mut replicas, late, 2).await;
     assert!(machine.reasons_to_checkpoint().1, "every row is a tombstone, and none is to go");
+}
+
+#[tokio::test]
+async fn a_listing_waits_for_no_entry_and_its_pages_see_every_change_in_the_buffer() {
+    let mut replicas = Replicas::new();
+    let keys = Vec::from_iter((0..1200).map(|number| Key::user(&format!("{number:04}"))));
+    let record = |token, has_value: bool| {
+        let value = has_value.then(|| "1".into());
+        Record { value, token: FencingToken(token), ..Record::default() }
+    };
+    replicas.call(images(&keys, |number| (number % 2 == 0).then(|| record(1, true)))).await;
+    replicas.checkpoint(0, false).await;
+    replicas.call(images(&keys, |number| Some(record(2, number % 199 == 0)))).await;
+    let machine = &replicas.machines[0];
+    let _applying = machine.entry_turn.lock().await;
+    for (reverse, first) in [(false, ""), (true, "9")] {
+        let (mut names, mut next) = (Vec::new(), Some(first.to_owned()));
+        while let Some(start) = next {
+            let listing = Listing { prefix: String::new(), start, limit: 2 };
+            let request = RecordRequest::ListUnexpired { listing, reverse, now_ms: 0 };
+            let page = machine.complete_listing(request, encode_answer(&listing::UNREAD)).await;
+            let page: Answer = crate::codec::decode(&page.unwrap()).unwrap();
+            let Ok(Outcome::Partial(Reply::Keys(page), _)) = page else { panic!("{page:?}") };
+            names.extend(page.keys);
+            next = page.next;
+        }
+        if reverse {
+            names.reverse();
+        }
+        assert_eq!(names, Vec::from_iter(keys.iter().step_by(199).map(Key::name)));
+    }
 }

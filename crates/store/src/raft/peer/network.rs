@@ -1,6 +1,7 @@
 //! The network, as openraft sees it.
 
 use std::io;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -16,6 +17,7 @@ use openraft::raft::{
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 
 use super::append::{Pipeline, Watch};
+use super::transfers::outgrown;
 use super::{DISK_TIMEOUT, Peers, snapshot, vote};
 use crate::consensus::{Types, Vote};
 use crate::membership::Membership;
@@ -172,6 +174,7 @@ impl RaftNetworkV2<Types> for Peer {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let outgrown = outgrown(&snapshot, &self.peers.log, self.peers.log_retained_bytes);
         let sending = async {
             // A snapshot would wipe out what shows a fork.
             self.open_pipeline().await?;
@@ -183,6 +186,10 @@ impl RaftNetworkV2<Types> for Peer {
             biased;
             closed = cancel => Err(closed.into()),
             sent = sending => Ok(SnapshotResponse::new(self.peers.disown(sent.map_err(unreachable)?))),
+            error = outgrown => {
+                self.peers.transfers.was_given_up.store(true, Ordering::Relaxed);
+                Err(unreachable(error).into())
+            }
         }
     }
 

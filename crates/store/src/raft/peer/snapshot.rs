@@ -35,7 +35,7 @@ pub(super) async fn send(
     vote: Vote,
     snapshot: Snapshot,
 ) -> io::Result<Vote> {
-    let Contents::Outgoing(mut rows) = snapshot.snapshot else {
+    let Contents::Outgoing(mut rows, _) = snapshot.snapshot else {
         return Err(io::Error::other("only a replica's own snapshot can be sent"));
     };
     let Connection { mut reader, mut writer, .. } = connection;

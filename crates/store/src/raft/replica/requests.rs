@@ -95,6 +95,7 @@ impl Replica {
             let version = screened.max().unwrap_or_default();
             counter.inc_by(calls.len() as u64);
             let (answers, receiver) = oneshot::channel();
+            let receiver = self.with_listings_read(&calls, receiver);
             pending.send(receiver).await.map_err(io::Error::other)?;
             let is_resend = calls[0].priority == Priority::Resend;
             let queue = if is_resend { &self.resends } else { &self.requests };
@@ -103,6 +104,33 @@ impl Replica {
             let submission = Submission { calls, version, answers, room };
             queue.submissions.send(submission).map_err(|_| io::Error::other("Raft has stopped"))?;
         }
+    }
+
+    /// The answers to `calls`, once they are `applied` and any pages of listings have been read.
+    fn with_listings_read(&self, calls: &[Call], applied: Pending) -> Pending {
+        let listings = calls.iter().map(|call| self.machine.listing_in(&call.command)).enumerate();
+        let listings = Vec::from_iter(listings.filter_map(|(place, it)| Some((place, it?))));
+        if listings.is_empty() {
+            return applied;
+        }
+        let (machine, (mut sender, receiver)) = (self.machine.clone(), oneshot::channel());
+        let reading = async move {
+            let mut answers = applied.await.ok()?;
+            for (place, request) in listings {
+                let answer = answers.get_mut(place)?;
+                // Damage has been reported by then, and the client asks again.
+                *answer = machine.complete_listing(request, answer.clone()).await.ok()?;
+            }
+            Some(answers)
+        };
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                () = sender.closed() => None,
+                answers = reading => sender.send(answers?).ok(),
+            }
+        });
+        receiver
     }
 
     async fn answer(

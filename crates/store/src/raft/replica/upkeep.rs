@@ -97,7 +97,9 @@ impl Replica {
             // rest must still go, or a receiver that always fails would fill this disk.
             if let Some(first) = self.peers.transfers.first_needed() {
                 (needed, last_sending) = ((first, end), Instant::now());
-            } else if last_sending.elapsed() >= SNAPSHOT_GRACE {
+            } else if last_sending.elapsed() >= SNAPSHOT_GRACE
+                || self.peers.transfers.was_given_up.load(Ordering::Relaxed)
+            {
                 // Or it would stay for as long as little more is written.
                 let matched = metrics.replication.iter().flat_map(|matched| matched.values());
                 let next = matched.map(LogIdOptionExt::next_index).filter(|next| *next >= needed.0);

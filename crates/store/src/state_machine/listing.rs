@@ -1,0 +1,176 @@
+//! Reading a page of a listing, while entries go on being applied.
+//!
+//! A listing is logged like any request, which shows that its leader has all that came before it.
+//! But a page seeks in every slot of every file, and every write-back would wait for that. So
+//! applying it reads nothing, and the page is read afterwards. A listing is no snapshot, so it may
+//! see later entries, and more of them in one slot than in another.
+
+use std::cmp::Ordering;
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use leaseflow_protocol::admin::KeyPage;
+use leaseflow_protocol::store::{Listing, RecordRequest, Reply};
+use leaseflow_protocol::{Key, SLOT_COUNT, Space, Value};
+
+use super::applier::Applier;
+use super::buffer::Buffer;
+use super::lock::Spinning;
+use super::records::Rows;
+use super::state::Query;
+use super::{StateMachine, encode_answer};
+use crate::codec::decode;
+use crate::command::{Answer, Command, Outcome};
+use crate::shape::Tier;
+use crate::storage::table::rows::{Stem, key_of, stem};
+use crate::threads::blocking;
+
+/// Fewer than this are copied before a claim would notice.
+const YIELD_CHANGES_MIN: usize = 128;
+
+/// What applying a listing answers, in place of its page.
+pub(super) const UNREAD: Answer = Ok(Outcome::Reply(Reply::Done));
+
+/// Which page `request` is for, if any, and whether it is in reverse.
+pub(super) fn listing_of(request: &RecordRequest) -> Option<(&Listing, bool)> {
+    match request {
+        RecordRequest::List(listing) => Some((listing, false)),
+        RecordRequest::ListReverse(listing) => Some((listing, true)),
+        RecordRequest::ListUnexpired { listing, reverse, .. } => Some((listing, *reverse)),
+        _ => None,
+    }
+}
+
+impl StateMachine {
+    /// The request in `command`, if its answer must be [completed](Self::complete_listing).
+    pub(crate) fn listing_in(&self, command: &[u8]) -> Option<RecordRequest> {
+        if self.group.tier() != Tier::Records || self.images_in(command).is_some() {
+            return None;
+        }
+        decode::<Command>(command)
+            .ok()?
+            .about_records()
+            .filter(|it| listing_of(it).is_some())
+            .cloned()
+    }
+
+    /// Takes what applying `request` has answered, and gives what its client is to be told.
+    pub(crate) async fn complete_listing(
+        &self,
+        request: RecordRequest,
+        applied: Value,
+    ) -> io::Result<Value> {
+        if applied != encode_answer(&UNREAD) {
+            return Ok(applied);
+        }
+        let (_turn, mut no_checkpoint) = (self.listing_turn.lock().await, None);
+        loop {
+            let (applier, request) = (self.applier.clone(), request.clone());
+            if let Some(page) = blocking(move || read_page(&applier, request)).await? {
+                return Ok(encode_answer(&Ok(page)));
+            }
+            if no_checkpoint.is_none() {
+                no_checkpoint = Some(self.table_turn.lock().await);
+            }
+        }
+    }
+}
+
+/// `None` if the table may have dropped rows meanwhile, which it does only after a checkpoint.
+fn read_page(applier: &Spinning<Applier>, request: RecordRequest) -> io::Result<Option<Outcome>> {
+    let (table, state, generation) = {
+        let Applier { cache, state, .. } = &*applier.lock();
+        (cache.table.clone(), state.clone(), cache.buffer.generation())
+    };
+    let (listing, is_reversed) = listing_of(&request).expect("it is a listing");
+    let (mut window, places) = (Window::of(listing, is_reversed), state.key_range.places.clone());
+    let mut buffer = Buffer::default();
+    for slot in
+        (0..SLOT_COUNT).take(usize::from(places.end.slot) + 1).skip(places.start.slot.into())
+    {
+        if window.copy(&applier.lock().cache.buffer, slot, &mut buffer)? >= YIELD_CHANGES_MIN {
+            // The lock is not fair, and claims are waiting for it.
+            std::thread::yield_now();
+        }
+    }
+    let rows = Rows { table: &table, buffer: &buffer, places };
+    let mut outcome = state.read(rows, Query::Serve(request), 0)?;
+    if let Outcome::Partial(Reply::Keys(page), _) = &mut outcome {
+        window.cut(page);
+    }
+    let cache = &applier.lock().cache;
+    let is_sound = Arc::ptr_eq(&cache.table, &table) && cache.buffer.generation() == generation;
+    Ok(is_sound.then_some(outcome))
+}
+
+/// The names whose changes a page needs from the buffer. It narrows as enough are found.
+struct Window {
+    prefix: String,
+    start: Key,
+    is_reversed: bool,
+    /// The first name that is left out.
+    end: Option<Vec<u8>>,
+    /// Those within it that have changes.
+    names: BTreeSet<Vec<u8>>,
+    names_max: usize,
+}
+
+impl Window {
+    fn of(listing: &Listing, is_reversed: bool) -> Self {
+        Self {
+            prefix: listing.prefix.clone(),
+            start: if is_reversed { listing.last() } else { listing.first() },
+            is_reversed,
+            end: None,
+            names: BTreeSet::new(),
+            // Some have no value.
+            names_max: 2 * usize::from(listing.limit) + 64,
+        }
+    }
+
+    fn order(&self, one: &[u8], other: &[u8]) -> Ordering {
+        if self.is_reversed { other.cmp(one) } else { one.cmp(other) }
+    }
+
+    fn is_before_end(&self, name: &[u8]) -> bool {
+        self.end.as_ref().is_none_or(|end| self.order(name, end).is_lt())
+    }
+
+    fn contains(&self, name: &[u8]) -> bool {
+        self.is_before_end(name)
+            && self.order(&self.start.encoded()[1..], name).is_le()
+            && name.starts_with(self.prefix.as_bytes())
+    }
+
+    /// Says how many changes the slot has.
+    fn copy(&mut self, from: &Buffer, slot: usize, to: &mut Buffer) -> io::Result<usize> {
+        let (mut found, mut count) = (Vec::new(), 0);
+        for (row_key, operand) in from.of_stem(stem(Space::User, slot)) {
+            let name = &row_key[size_of::<Stem>()..];
+            count += 1;
+            if self.contains(name) {
+                found.push((name, row_key, operand));
+                self.names.insert(name.into());
+            }
+            if self.names.len() > self.names_max {
+                self.end =
+                    if self.is_reversed { self.names.pop_first() } else { self.names.pop_last() };
+            }
+        }
+        for (_, row_key, operand) in found.into_iter().filter(|it| self.is_before_end(it.0)) {
+            to.fresh().add(&key_of(row_key)?, operand, false);
+        }
+        Ok(count)
+    }
+
+    /// Beyond the end, the page has not seen every change.
+    fn cut(&self, page: &mut KeyPage) {
+        page.keys.retain(|name| self.is_before_end(name.as_bytes()));
+        if let Some(end) = &self.end
+            && !page.next.as_ref().is_some_and(|next| self.is_before_end(next.as_bytes()))
+        {
+            page.next = Some(String::from_utf8_lossy(end).into());
+        }
+    }
+}
