@@ -9,7 +9,7 @@ use std::{fmt, iter};
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{AfterImage, Extras, FencingToken, Key, Tenure, Value, Version};
+use crate::{AfterImage, Extras, FencingToken, Key, Record, Tenure, Value, Version};
 
 /// A list of after-images that is cheap to clone, to send and to drop.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -33,6 +33,11 @@ struct Borrowed<'a>(&'a [u8]);
 type BorrowedRecord<'a> = (Option<Borrowed<'a>>, Option<Tenure>, FencingToken, Version, Extras);
 
 impl Packer {
+    /// With room for so many bytes.
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self { count: 0, bytes: Vec::with_capacity(bytes) }
+    }
+
     /// How many it has.
     pub fn count(&self) -> usize {
         self.count
@@ -40,8 +45,14 @@ impl Packer {
 
     /// Adds one at the end.
     pub fn push(&mut self, image: &AfterImage) {
+        self.push_record(&image.key, &image.record);
+    }
+
+    /// The same, for one whose parts lie apart.
+    #[inline]
+    pub fn push_record(&mut self, key: &Key, record: &Record) {
         self.count += 1;
-        AfterImage::encode(&image.key, &image.record, &mut self.bytes);
+        AfterImage::encode(key, record, &mut self.bytes);
     }
 
     /// The same, for what [`AfterImage::encode`] has made.
@@ -131,7 +142,7 @@ impl<'de> Deserialize<'de> for PackedImages {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{BeforeImage, Record, SnapshotEpoch};
+    use crate::{BeforeImage, SnapshotEpoch};
 
     #[test]
     fn they_are_sent_as_the_list_that_they_were_packed_from() {

@@ -11,13 +11,14 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use leaseflow_protocol::{AfterImage, Key, Tenure};
+use leaseflow_protocol::{AfterImage, Key, PackedImages, Packer, Tenure};
 
 use super::grants::{SoftAnswer, SoftReply};
 use super::{LeaderEpoch, Resend};
 
 /// What a grant is taken to add to a resend, beyond its key and value.
 const GRANT_OVERHEAD_BYTES: usize = 32;
+const USUAL_GRANT_BYTES: usize = 64;
 
 /// The grants that one client may have to resend to one group.
 #[derive(Clone, Debug, Default)]
@@ -26,8 +27,9 @@ pub struct ResendQueue {
     epoch: LeaderEpoch,
     /// All that it has claimed for, since one that has ended is awaited until it is retired.
     tenures: BTreeSet<Tenure>,
-    /// The grants of `epoch`, reply by reply, each with a number above all of theirs.
-    kept: VecDeque<(u64, Vec<AfterImage>)>,
+    /// The grants of `epoch`, reply by reply, each with a number above all of theirs. Nearly all are
+    /// dropped unread, long after they have left the processor's cache, so they are packed.
+    kept: VecDeque<(u64, PackedImages)>,
     /// Those of earlier epochs.
     to_resend: VecDeque<AfterImage>,
     owes_conclusion: bool,
@@ -49,7 +51,7 @@ impl ResendQueue {
         let is_news = epoch > self.epoch;
         if is_news {
             self.epoch = epoch;
-            self.to_resend.extend(self.kept.drain(..).flat_map(|(_, grants)| grants));
+            self.kept.drain(..).for_each(|(_, grants)| self.to_resend.extend(grants.iter()));
             self.owes_conclusion = !self.tenures.is_empty();
         }
         is_news
@@ -62,14 +64,14 @@ impl ResendQueue {
             return None;
         }
         while self.kept.pop_front_if(|(end, _)| *end <= reply.oldest).is_some() {}
-        let mut grants = Vec::with_capacity(keys.len());
+        let mut grants = Packer::with_capacity(keys.len() * USUAL_GRANT_BYTES);
         for (key, answer) in keys.iter().zip(&reply.answers) {
             if let SoftAnswer::Granted(record) = answer {
-                grants.push(AfterImage { key: key.clone(), record: record.clone() });
+                grants.push_record(key, record);
             }
         }
-        if !grants.is_empty() {
-            self.kept.push_back((reply.next, grants));
+        if grants.count() > 0 {
+            self.kept.push_back((reply.next, grants.packed()));
         }
         Some(reply.answers)
     }
