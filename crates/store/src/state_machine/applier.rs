@@ -201,7 +201,6 @@ impl Applier {
         (id, wall_ms): (LogId, u64),
         is_prepared: bool,
     ) -> Effect {
-        self.cache.file_backlog();
         if let Command::Attendance(node, missed) = command {
             self.attendance.record(id, *node, missed.as_ref());
             return Effect::Answer(Ok(Outcome::Reply(Reply::Done)));
@@ -223,7 +222,6 @@ impl Applier {
 
     /// What it returns must be written before this is called again.
     pub(super) fn freeze(&mut self) -> io::Result<Frozen> {
-        self.cache.file_backlog();
         Ok(Frozen {
             table: self.cache.table.clone(),
             applied: self.applied.clone(),

@@ -41,7 +41,6 @@ impl StateMachine {
             return false;
         };
         let leader = Leader { grants: Grants::new(records, limits), granting: None };
-        applier.cache.file_backlog();
         assert!(applier.leader.replace(leader).is_none(), "an epoch has one table");
         true
     }

@@ -58,8 +58,6 @@ use crate::threads::{background, blocking, until_unshared};
 /// The rest of the buffer is for what is applied before a checkpoint gets under way.
 const CHECKPOINT_FILL: f64 = 0.75;
 
-const BACKLOG_BYTES_MAX: usize = 4 << 20;
-
 pub(crate) type Snapshot = alias::SnapshotOf<Types, Contents>;
 
 /// What is in a snapshot.
@@ -225,9 +223,6 @@ impl StateMachine {
             let before = applier.applied.last_log_id.replace(entry.log_id);
             assert!(before < Some(entry.log_id), "entries are applied once, and in order");
             applier.history.record(before, entry.log_id);
-            if applier.cache.backlog_bytes() >= BACKLOG_BYTES_MAX {
-                applier.cache.file_backlog();
-            }
             applier.cache.buffer.fresh_bytes() >= self.buffer_bytes_max()
         };
         drop(turn);

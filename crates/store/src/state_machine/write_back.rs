@@ -91,9 +91,6 @@ impl StateMachine {
 
     /// Waiting for memory is most of the work, so the lock is held only to learn what to wait for.
     fn prefetch(&self, images: &[Image], lines: &mut Lines) {
-        if self.applier.lock().leader.is_none() {
-            return;
-        }
         let (keys, mut next) = (images.iter().map(|image| &image.key), Some(Level::Slots));
         while let Some(level) = next {
             next = self.applier.lock().locate(keys.clone(), (Access::WriteBack, level), lines);
@@ -145,11 +142,7 @@ impl Applier {
             bytes[operand.start] = may_create.into();
             grants.iter_mut().for_each(|grants| grants.handle_merged(key, *token, may_create));
         }
-        if self.leader.is_some() {
-            self.cache.merge(images.iter().map(|it| (&it.key, &bytes[it.operand.clone()])));
-        } else {
-            images.drain(..).for_each(|it| self.cache.put_off(it.key, &bytes[it.operand]));
-        }
+        self.cache.merge(images.iter().map(|image| (&image.key, &bytes[image.operand.clone()])));
         None
     }
 }

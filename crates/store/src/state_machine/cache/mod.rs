@@ -12,7 +12,6 @@
 //!   one. The table's generations have filters of their own.
 //! - No id is cached, since only a retry reads one.
 
-mod backlog;
 mod budget;
 mod filter;
 mod rows;
@@ -26,7 +25,6 @@ use std::sync::atomic::Ordering;
 use leaseflow_machines::Sink;
 use leaseflow_protocol::{Key, Lines, Record, Space};
 
-use self::backlog::Backlog;
 pub(crate) use self::budget::CacheBudget;
 use self::budget::Share;
 use self::filter::Filter;
@@ -71,7 +69,6 @@ pub(super) struct Cache {
     budget: Arc<CacheBudget>,
     share: Share,
     scratch: Vec<u8>,
-    backlog: Backlog,
 }
 
 /// Rows are evicted a generation at a time, which takes no list and no allocation for each.
@@ -109,7 +106,6 @@ impl Cache {
             budget,
             share,
             scratch,
-            backlog: Backlog::default(),
         }
     }
 
@@ -179,11 +175,7 @@ impl Sink for Cache {
     fn merge_record(&mut self, key: &Key, record: &Record, may_create: bool) {
         let mut operand = std::mem::take(&mut self.scratch);
         encode_operand(record, may_create, &mut operand);
-        if self.backlog.is_empty() {
-            self.merge([(key, &*operand)].into_iter());
-        } else {
-            self.backlog.push(key.clone(), &operand);
-        }
+        self.merge([(key, &*operand)].into_iter());
         self.scratch = operand;
     }
 }
