@@ -4,7 +4,6 @@
 //! [`peer`] copies them to the other replicas, and the [state machine](crate::state_machine) applies them.
 //! What Raft itself lacks is in [`rollback`](crate::rollback), [`health`](mod@crate::health) and [`control`](crate::control).
 
-mod beat;
 pub(crate) mod context;
 pub(crate) mod epochs;
 pub(crate) mod log;

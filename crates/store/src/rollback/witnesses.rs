@@ -20,6 +20,8 @@ use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
+use tokio::time::sleep;
+
 use crate::fingerprint::Fingerprint;
 use crate::raft::peer::validator::fit_one_log;
 use crate::raft::replica::Replica;
@@ -47,7 +49,7 @@ impl Replica {
     pub(crate) async fn judge_witnesses(&self, raft: &Raft) -> io::Result<Infallible> {
         let (context, witnessed) = (&self.context, &self.peers.witnessed);
         loop {
-            self.context.next_beat(CHECK_INTERVAL).await;
+            sleep(CHECK_INTERVAL).await;
             if self.leading().is_none() && leader_in_touch(raft, CHECK_INTERVAL).is_some() {
                 witnessed.forget_older_than(FOLLOWER_MEMORY);
             }

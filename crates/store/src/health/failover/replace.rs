@@ -43,7 +43,7 @@ impl Replica {
 
     pub(crate) async fn replace_impaired_leaders(&self, raft: &Raft) -> io::Result<Infallible> {
         loop {
-            self.context.next_beat(IMPAIRMENT_CHECK_INTERVAL).await;
+            sleep(IMPAIRMENT_CHECK_INTERVAL).await;
             if leader_in_touch(raft, IMPAIRMENT_CHECK_INTERVAL).is_some() {
                 *self.failover.led_at.lock() = Some(Instant::now());
             }

@@ -55,7 +55,7 @@ impl Replica {
         // The first entry that a snapshot's receiver needs, and where the log ended when it had it.
         let (mut needed, mut last_sending) = ((u64::MAX, 0), Instant::now());
         loop {
-            self.context.next_beat(LOG_CHECK_INTERVAL).await;
+            sleep(LOG_CHECK_INTERVAL).await;
             let metrics = raft.metrics().borrow_watched().clone();
             metrics.running_state.map_err(io::Error::other)?;
             let Some((applied, end)) = metrics.last_applied.zip(self.log.end().map(position))
@@ -181,7 +181,7 @@ impl Replica {
                 self.context.learn(PlacementMap::of_key_range(&key_range)).await?;
                 self.key_range.send_replace(key_range);
             }
-            self.context.next_beat(LOG_CHECK_INTERVAL).await;
+            sleep(LOG_CHECK_INTERVAL).await;
         }
     }
 }

@@ -6,7 +6,7 @@ use std::io;
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::command::Command;
 use crate::consensus::LogId;
@@ -39,7 +39,7 @@ impl Replica {
         // Each follower's last answer, and when that was first seen here.
         let mut heard = BTreeMap::new();
         loop {
-            self.context.next_beat(CHECK_INTERVAL).await;
+            sleep(CHECK_INTERVAL).await;
             let (mut followers, answers, committed) = {
                 let metrics = raft.metrics();
                 let metrics = metrics.borrow_watched();

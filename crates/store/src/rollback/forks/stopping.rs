@@ -36,7 +36,7 @@ const SILENCE_MAX: Duration = Duration::from_secs(3);
 impl Replica {
     pub(crate) async fn expose_fork(&self, raft: &Raft) -> io::Result<Infallible> {
         while !self.leads_in_ignorance(raft) {
-            self.context.next_beat(CHECK_INTERVAL).await;
+            sleep(CHECK_INTERVAL).await;
         }
         tracing::warn!(
             group = %self.group,

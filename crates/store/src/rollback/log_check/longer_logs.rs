@@ -35,7 +35,7 @@ impl Replica {
     pub(crate) async fn copy_longer_logs(&self, raft: &Raft) -> io::Result<Infallible> {
         let log_check = &self.peers.log_check;
         loop {
-            self.context.next_beat(CHECK_INTERVAL).await;
+            sleep(CHECK_INTERVAL).await;
             // A leader dates each answer from its question, so it is a round trip old when it comes.
             let silence_max = self.leading().map_or(CHECK_INTERVAL, |_| QUORUM_SILENCE_MAX);
             if leader_in_touch(raft, silence_max).is_some() {
@@ -54,7 +54,7 @@ impl Replica {
     pub(crate) async fn give_up_longer_logs(&self, raft: &Raft) -> io::Result<Infallible> {
         let (context, log_check) = (&self.context, &self.peers.log_check);
         loop {
-            self.context.next_beat(CHECK_INTERVAL).await;
+            sleep(CHECK_INTERVAL).await;
             let nodes = log_check.to_abandon(self.log.header().last);
             if !nodes.is_empty() {
                 tracing::warn!(
