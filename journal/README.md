@@ -49,6 +49,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [A row cache and a filter](row-cache.md), so that claims do not wait for RocksDB
 - [The store's share of a settle](store-cpu.md): where an append waits, warm successors, and memory
 - [The store waits for memory](store-memory.md): a buffer with no index, one short lock, and ten minutes on large tables
+- [The store's data path](store-data-path.md): what a wake-up costs, and doing record work once
 - [Large tables](large-tables.md): cold lookups, room for merges, and exports
 - [Listing keys by prefix](listing-keys.md)
 - [PostgreSQL as the store](postgresql-store.md)
