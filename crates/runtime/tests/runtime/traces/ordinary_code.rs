@@ -5,7 +5,7 @@ use std::path::Path;
 use leaseflow_runtime::compile;
 
 use super::pair::{MISUSED, Pair};
-use crate::support::main_with;
+use crate::support::{aborted_saying, committed, invocation, main_with};
 
 #[test]
 fn a_top_level_that_no_trace_could_follow_costs_none() {
@@ -74,10 +74,13 @@ fn built_ins_that_the_top_level_changed_are_seen_as_changed() {
 #[test]
 fn a_run_that_would_pass_its_memory_limit_still_does() {
     let body = "const all = [];
-        for (let n = 0; n < 600; n++) all.push(`${a}${a}${a}${a}${a}${a}${a}${a}`);
+        for (let n = 0; n < 600; n++) all.push([a, a, a, a, a, a, a, a].join(''));
         return all.length";
     let source = main_with(body).replace("run(", "limits: { memoryBytes: 2 << 20 }, run(");
-    Pair::of(&source).run_all(&[r#""x""#, &format!("{:?}", "x".repeat(1000))]);
+    let (mut pair, long) = (Pair::of(&source), format!("{:?}", "x".repeat(1000)));
+    assert_eq!(pair.compare(invocation("main", r#""x""#)), Ok(committed("600")));
+    let ending = pair.compare(invocation("main", &long)).unwrap();
+    assert!(aborted_saying(&ending, "limit_exceeded", "memory"), "{ending:?}");
 }
 
 #[test]
