@@ -32,7 +32,7 @@ pub struct Config {
     /// Threads that run workflows.
     #[arg(long = "threads", value_name = "N", default_value_t = 2, value_parser = threads())]
     pub executors: usize,
-    /// Threads that serve clients' connections. [default: half of --threads]
+    /// Threads that serve clients' connections. [default: half of --threads, but 2 of 2]
     #[arg(long, value_name = "N", value_parser = threads())]
     pub intake_threads: Option<usize>,
     /// Memory for caching keys.
@@ -82,7 +82,7 @@ impl Config {
     }
 
     pub(crate) fn intake_threads(&self) -> usize {
-        self.intake_threads.unwrap_or(self.executors.div_ceil(2))
+        self.intake_threads.unwrap_or(self.executors.div_ceil(2).max(2).min(self.executors))
     }
 
     /// How the worker introduces itself, given the addresses that it has bound.

@@ -2,9 +2,8 @@
 
 use std::sync::Arc;
 use std::time::Duration;
-use std::{io, mem};
+use std::{io, iter, mem};
 
-use axum::Router;
 use leaseflow_engine::{Counter, Queues, Redo};
 use leaseflow_protocol::membership::Profile;
 use leaseflow_protocol::store::{MetaRequest, Request, Store};
@@ -26,6 +25,7 @@ use crate::shell::Shell;
 use crate::sockets::outbox::Backlog;
 use crate::stats::metrics::Metrics;
 use crate::succession::Gate;
+use crate::threads::nap::Nap;
 use crate::threads::offload::{Offload, Stage};
 use crate::threads::sandboxes::Sandboxes;
 use crate::threads::tasks::Tasks;
@@ -42,20 +42,20 @@ const RESIGN_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Worker {
     shell: Arc<Shell>,
     profile: Profile,
-    router: watch::Sender<Router>,
+    router: watch::Sender<http::Routes>,
     /// Those at the HTTP port, which outlast a shell.
     connections: Tasks,
     peer_listener: std::net::TcpListener,
-    _threads: [Threads; 2],
+    _threads: (Thread, Vec<Thread>),
 }
 
-/// Can be dropped from a task, which a bare runtime cannot.
-struct Threads(Option<Runtime>);
+/// A runtime with one thread. It can be dropped from a task, which a bare runtime cannot.
+struct Thread(Option<Runtime>);
 
-impl Threads {
-    fn start(name: &str, count: usize) -> io::Result<Self> {
+impl Thread {
+    fn start(name: &str, before_parking: impl Fn() + Send + Sync + 'static) -> io::Result<Self> {
         let mut builder = runtime::Builder::new_multi_thread();
-        builder.worker_threads(count).thread_name(name).enable_all();
+        builder.worker_threads(1).thread_name(name).on_thread_park(before_parking).enable_all();
         Ok(Self(Some(builder.build()?)))
     }
 
@@ -64,7 +64,7 @@ impl Threads {
     }
 }
 
-impl Drop for Threads {
+impl Drop for Thread {
     fn drop(&mut self) {
         self.0.take().into_iter().for_each(Runtime::shutdown_background);
     }
@@ -78,18 +78,22 @@ impl Worker {
     /// fastest with a single thread, which `store`'s own tasks share.
     /// Workflows may run there too, and a thread that has run one takes no more signals.
     pub async fn start(config: Config, store: Arc<dyn Store>) -> io::Result<Self> {
-        let engine = Threads::start("engine", 1)?;
-        let intake = Threads::start("intake", config.intake_threads())?;
+        let (engine, nap) = (Thread::start("engine", || {})?, Nap::default());
+        let start = |nap: Nap| Thread::start("intake", move || nap.take());
+        let intake: Vec<_> = iter::repeat_n(nap.clone(), config.intake_threads())
+            .map(start)
+            .collect::<io::Result<_>>()?;
         let http_listener = TcpListener::from_std(leaseflow_net::bind(config.listen)?)?;
         let peer_listener = leaseflow_net::bind(config.peer_listen)?;
         let profile = config.profile(http_listener.local_addr()?, peer_listener.local_addr()?)?;
         let (connections, transport) = (Tasks::default(), config.transport.clone());
-        let offload = Arc::new(Offload::new(engine.handle(), intake.handle(), connections.clone()));
+        let handles = intake.iter().map(Thread::handle).collect();
+        let offload = Arc::new(Offload::new(engine.handle(), handles, nap, connections.clone()));
         let is_drained = watch::Sender::default();
         let shell = start_shell(config, store, &offload, &profile, &peer_listener, &is_drained)?;
         let (router, routers) = watch::channel(http::guarded_router(&shell));
         connections.spawn(http::serve(transport, offload, routers, is_drained, http_listener));
-        Ok(Self { shell, profile, router, connections, peer_listener, _threads: [engine, intake] })
+        Ok(Self { shell, profile, router, connections, peer_listener, _threads: (engine, intake) })
     }
 
     /// Forgets all that it knew, and joins `store` as a new worker would. Only its ports and its

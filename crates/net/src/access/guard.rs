@@ -7,11 +7,13 @@
 //! Whatever a refusal says, it never repeats the credential.
 
 use std::future::{poll_fn, ready};
+use std::mem;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
 use axum::extract::{FromRequestParts, Request};
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
@@ -164,7 +166,7 @@ pub fn guard(
     router.layer(from_fn(move |request: Request, next: Next| {
         let keyring = keyring.clone();
         async move {
-            let (mut head, body) = request.into_parts();
+            let (mut head, mut body) = request.into_parts();
             let path = percent_encoding::percent_decode_str(head.uri.path()).decode_utf8_lossy();
             let Some(need) = need_of(&head, &path) else {
                 let nobody = Credential::Token {
@@ -176,28 +178,40 @@ pub fn guard(
                 head.extensions.insert(Caller(Some(nobody)));
                 return next.run(Request::from_parts(head, body)).await;
             };
-            let began = Instant::now();
-            match Caller::of(&head, keyring, need).await {
-                Ok(caller) => {
-                    head.extensions.insert(GuardWait(began.elapsed()));
+            match let_in(&head, &mut body, keyring, need).await {
+                Ok((caller, wait)) => {
+                    head.extensions.insert(wait);
                     head.extensions.insert(caller);
                     next.run(Request::from_parts(head, body)).await
                 }
-                Err(problem) => {
-                    let discarding = body.into_data_stream().all(|chunk| ready(chunk.is_ok()));
-                    _ = timeout(DISCARD_TIMEOUT, discarding).await;
-                    let has_id = head.headers.contains_key("idempotency-key");
-                    // Another copy of it may have got past a node that could check.
-                    if matches!(problem.code, Code::Unavailable | Code::Timeout)
-                        && (has_id || matches!(need, Need::Cancel | Need::Outcome))
-                    {
-                        return Failure::Unknown(problem).into_response();
-                    }
-                    Failure::Refused(problem).into_response()
-                }
+                Err(failure) => failure.into_response(),
             }
         }
     }))
+}
+
+/// What a [`guard`] does for one call. If that is turned away, its `body` is read and dropped.
+pub async fn let_in(
+    head: &Parts,
+    body: &mut Body,
+    keyring: Arc<Keyring>,
+    need: Need<'_>,
+) -> Result<(Caller, GuardWait), Failure> {
+    let began = Instant::now();
+    let problem = match Caller::of(head, keyring, need).await {
+        Ok(caller) => return Ok((caller, GuardWait(began.elapsed()))),
+        Err(problem) => problem,
+    };
+    let discarding = mem::take(body).into_data_stream().all(|chunk| ready(chunk.is_ok()));
+    _ = timeout(DISCARD_TIMEOUT, discarding).await;
+    let has_id = head.headers.contains_key("idempotency-key");
+    // Another copy of it may have got past a node that could check.
+    if matches!(problem.code, Code::Unavailable | Code::Timeout)
+        && (has_id || matches!(need, Need::Cancel | Need::Outcome))
+    {
+        return Err(Failure::Unknown(problem));
+    }
+    Err(Failure::Refused(problem))
 }
 
 /// Bounds a check by the call's timeout. It is for the handler to refuse one that is malformed.

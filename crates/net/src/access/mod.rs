@@ -17,7 +17,7 @@ mod serve;
 pub mod tokens;
 
 pub use failure::{Failure, json};
-pub use guard::{Caller, GuardWait, guard};
+pub use guard::{Caller, GuardWait, guard, let_in};
 pub use keyring::{Keyring, Rights};
 pub use process::{Usage, scrape};
 pub use serve::{Entrance, bounded_http, serve, uncached};

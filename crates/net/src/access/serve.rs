@@ -48,16 +48,21 @@ impl Entrance {
         }
     }
 
+    /// Gives the refusal if `request` may go no further. Otherwise adds what the connection has shown.
+    pub fn screen(&self, request: &mut hyper::Request<Incoming>) -> Option<Response> {
+        if let Some(certificate) = &self.certificate {
+            request.extensions_mut().insert(certificate.clone());
+        }
+        turn_away_other_origins(request, self.exposure)
+    }
+
     /// Answers `request`.
     pub fn call(
         &self,
         mut request: hyper::Request<Incoming>,
     ) -> impl Future<Output = Result<Response, Infallible>> + use<> {
-        if let Some(refusal) = turn_away_other_origins(&request, self.exposure) {
+        if let Some(refusal) = self.screen(&mut request) {
             return Either::Left(ok(refusal));
-        }
-        if let Some(certificate) = &self.certificate {
-            request.extensions_mut().insert(certificate.clone());
         }
         Either::Right(self.router.call(request))
     }

@@ -142,6 +142,7 @@ impl Driver {
             }
             let load = self.load();
             self.pacing.begin_turn(Instant::now(), load);
+            shell.offload.nap.set(self.pacing.nap());
             shell.offload.measure(Stage::Engine, || self.take_turn());
             if !shell.offload.is_on(Stage::Engine) {
                 // The connections share this thread. They now write what it gave them, and read more.
@@ -324,8 +325,7 @@ impl Driver {
             shell.keyring.iter().for_each(|keyring| keyring.hear_of(self.view.tokens_revision));
         }
         if !outgoing.is_empty() {
-            let is_apart =
-                shell.offload.is_on(Stage::Engine) && !shell.offload.is_on(Stage::Intake);
+            let is_apart = shell.offload.is_on(Stage::Engine);
             outgoing.rests_until = is_apart.then(|| self.pacing.network_rests_until());
             // This fails only once the worker has stopped.
             drop(self.network.send(outgoing));

@@ -32,7 +32,7 @@ pub(crate) struct Outgoing {
     pub(crate) view: Option<Arc<View>>,
     /// Requests that are answered. Memory is far cheaper to free on the thread that allocated it.
     pub(crate) spent: Vec<Arc<Submission>>,
-    /// If the engine has its own thread, and no intake threads wait for news of their sockets.
+    /// If the engine has its own thread.
     pub(crate) rests_until: Option<Instant>,
 }
 

@@ -16,7 +16,7 @@ const INTERVAL_PER_REQUEST: Duration = Duration::from_micros(10);
 /// However many are in flight, only a high rate makes it longer than this.
 const USUAL_INTERVAL: Duration = Duration::from_micros(200);
 /// It is reached at this rate, and is in proportion below that.
-const INTERVAL_MAX: Duration = Duration::from_micros(700);
+const INTERVAL_MAX: Duration = Duration::from_millis(1);
 const FULL_RATE: f32 = 50_000.0;
 const RATE_WINDOW: Duration = Duration::from_millis(50);
 /// The kernel may lengthen any sleep by this much.
@@ -74,6 +74,11 @@ impl Pacing {
     /// How long to sleep, for the next turn to begin on time.
     pub(crate) fn pause(&self, now: Instant) -> Duration {
         (self.turn_began + self.interval).saturating_duration_since(now + TIMER_SLACK)
+    }
+
+    /// For intake threads, which a request waits for twice.
+    pub(crate) fn nap(&self) -> Duration {
+        (self.interval / 2).saturating_sub(TIMER_SLACK)
     }
 
     pub(crate) fn network_rests_until(&self) -> Instant {

@@ -5,7 +5,6 @@
 use std::convert::Infallible;
 use std::io;
 
-use axum::Router;
 use axum::body::{Body, HttpBody};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
@@ -18,7 +17,7 @@ const MESSAGE: &str = "the store may have gone back, so the worker started afres
 
 pub(super) async fn unless_replaced(
     call: impl Future<Output = Result<Response, Infallible>>,
-    mut routers: watch::Receiver<Router>,
+    mut routers: watch::Receiver<impl Send + Sync + 'static>,
 ) -> Result<Response, Infallible> {
     let Ok(response) = tokio::select! {
         biased;
@@ -32,7 +31,7 @@ pub(super) async fn unless_replaced(
 }
 
 /// It ends with an error, or its client would take it for complete.
-fn broken_off(body: Body, routers: watch::Receiver<Router>) -> Body {
+fn broken_off(body: Body, routers: watch::Receiver<impl Send + Sync + 'static>) -> Body {
     let start = (body.into_data_stream(), routers);
     Body::from_stream(stream::unfold(start, async |(mut chunks, mut routers)| {
         let chunk = tokio::select! {

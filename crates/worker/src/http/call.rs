@@ -47,15 +47,23 @@ impl FromRequestParts<Arc<Shell>> for Call {
     async fn from_request_parts(head: &mut Parts, shell: &Arc<Shell>) -> Result<Self, Infallible> {
         let caller = Caller::from_request_parts(head, shell).await?;
         let socket = *head.extensions.get().expect("its connection has added it");
-        let (uri, headers) = (mem::take(&mut head.uri), mem::take(&mut head.headers));
-        let GuardWait(token_wait) = head.extensions.get().copied().unwrap_or_default();
-        let received = Instant::now() - token_wait;
-        let (shell, version) = (shell.clone(), head.version);
-        Ok(Self { shell, caller, socket, version, uri, headers, received, token_wait })
+        let wait = head.extensions.get().copied().unwrap_or_default();
+        Ok(Self::new(head, shell.clone(), socket, (caller, wait)))
     }
 }
 
 impl Call {
+    pub(super) fn new(
+        head: &mut Parts,
+        shell: Arc<Shell>,
+        socket: Socket,
+        (caller, GuardWait(token_wait)): (Caller, GuardWait),
+    ) -> Self {
+        let (uri, headers) = (mem::take(&mut head.uri), mem::take(&mut head.headers));
+        let (received, version) = (Instant::now() - token_wait, head.version);
+        Self { shell, caller, socket, version, uri, headers, received, token_wait }
+    }
+
     /// What is between `/v1/COLLECTION/` and `suffix` in the path.
     pub(super) fn subject(&self, suffix: &str) -> Result<String, Problem> {
         let subject = self.uri.path().splitn(4, '/').nth(3).and_then(|it| it.strip_suffix(suffix));

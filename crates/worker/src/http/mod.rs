@@ -8,6 +8,7 @@ mod archive;
 mod batch;
 mod call;
 mod dashboard;
+mod direct;
 mod export;
 mod hangup;
 mod needs;
@@ -43,11 +44,17 @@ use crate::threads::offload::{Offload, Stage};
 
 const CONNECTIONS_MAX: usize = 16 << 10;
 
+/// Where calls go, until the worker starts afresh.
+pub(crate) struct Routes {
+    router: Router,
+    shell: Arc<Shell>,
+}
+
 /// Connections last when the worker starts afresh. Each call goes to the latest of the `routers`.
 pub(crate) async fn serve(
     transport: Transport,
     offload: Arc<Offload>,
-    routers: watch::Receiver<Router>,
+    routers: watch::Receiver<Routes>,
     is_drained: watch::Sender<bool>,
     listener: TcpListener,
 ) {
@@ -69,19 +76,19 @@ pub(crate) async fn serve(
     }
 }
 
-pub(crate) fn guarded_router(shell: &Arc<Shell>) -> Router {
+pub(crate) fn guarded_router(shell: &Arc<Shell>) -> Routes {
     let mut router = router(shell.clone());
     if let Some(keyring) = shell.keyring.clone() {
         let store = shell.store.clone();
         router = guard(router, keyring.clone(), needs::of);
         shell.tasks.spawn(async move { match keyring.follow(store.as_ref()).await {} });
     }
-    router
+    Routes { router, shell: shell.clone() }
 }
 
 async fn converse(
     transport: &Transport,
-    routers: watch::Receiver<Router>,
+    routers: watch::Receiver<Routes>,
     is_drained: &watch::Sender<bool>,
     stream: TcpStream,
     permit: Arc<OwnedSemaphorePermit>,
@@ -96,10 +103,19 @@ async fn converse(
         if let Err(problem) = target::resolve(&mut request) {
             return Either::Left(ok(uncached(Failure::Refused(problem).into_response())));
         }
-        request.extensions_mut().insert(socket);
         let mut routers = routers.clone();
-        let router = routers.borrow_and_update().clone();
-        let call = afresh::unless_replaced(entrance.leading_to(router).call(request), routers);
+        let routes = routers.borrow_and_update();
+        let call = if !direct::takes(&request) {
+            request.extensions_mut().insert(socket);
+            Either::Left(entrance.leading_to(routes.router.clone()).call(request))
+        } else if let Some(refusal) = entrance.screen(&mut request) {
+            return Either::Left(ok(uncached(refusal)));
+        } else {
+            // Boxed, since it is large, and is moved often before it is polled.
+            Either::Right(Box::pin(direct::run(routes.shell.clone(), socket, request)))
+        };
+        drop(routes);
+        let call = afresh::unless_replaced(call, routers);
         Either::Right(call.map_ok(uncached))
     });
     let mut http = bounded_http();

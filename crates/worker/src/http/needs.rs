@@ -8,6 +8,12 @@ use axum::http::request::Parts;
 use leaseflow_protocol::access::Need;
 use leaseflow_protocol::batch;
 
+pub(super) const WORKFLOWS: &str = "/v1/workflows/";
+
+pub(super) fn to_run(path: &str) -> Need<'_> {
+    Need::Run(path.strip_prefix(WORKFLOWS).unwrap_or(path))
+}
+
 /// `None` for a call that is public. `path` is decoded.
 pub(super) fn of<'a>(head: &Parts, path: &'a str) -> Option<Need<'a>> {
     let Some(route) = head.extensions.get::<MatchedPath>() else { return Some(Need::Token) };
@@ -19,7 +25,7 @@ pub(super) fn of<'a>(head: &Parts, path: &'a str) -> Option<Need<'a>> {
         route if route == "/" || route.starts_with("/dashboard/") => return None,
         // Each operation is checked as it is read.
         batch::PATH => Need::Token,
-        "/v1/workflows/{*name}" => Need::Run(path.strip_prefix("/v1/workflows/").unwrap_or(path)),
+        "/v1/workflows/{*name}" => to_run(path),
         "/v1/dry-runs/{*name}" => Need::DryRun,
         "/v1/ranges/" | "/v1/ranges/{*key}" => Need::Read,
         "/v1/backup" => Need::Backup,

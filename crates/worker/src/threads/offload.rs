@@ -19,8 +19,8 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
@@ -29,6 +29,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 use crate::clock::with_cpu_time;
+use crate::threads::nap::Nap;
 use crate::threads::tasks::Tasks;
 
 /// Short, so that a spike is offloaded before it has built a long queue.
@@ -57,8 +58,12 @@ pub(crate) enum Stage {
 #[derive(Clone)]
 pub(crate) struct Offload {
     network: Handle,
-    /// By stage: where its tasks go, and what `policy` last said.
-    own: [Handle; 2],
+    engine: Handle,
+    /// Tasks are dealt out to these in turn. Each stays with one, and so in one core's cache.
+    intake: Arc<[Handle]>,
+    dealt: Arc<AtomicUsize>,
+    pub(crate) nap: Nap,
+    /// What `policy` last said of each stage.
     are_on: Arc<[AtomicBool; 3]>,
     tasks: Tasks,
     policy: Arc<Mutex<Policy>>,
@@ -66,10 +71,10 @@ pub(crate) struct Offload {
 
 impl Offload {
     /// Must be called on the network's runtime.
-    pub(crate) fn new(engine: Handle, intake: Handle, tasks: Tasks) -> Self {
-        let (own, are_on) = ([engine, intake], Arc::default());
+    pub(crate) fn new(engine: Handle, intake: Arc<[Handle]>, nap: Nap, tasks: Tasks) -> Self {
+        let (dealt, are_on) = Default::default();
         let policy = Arc::new(Mutex::new(Policy::new(Instant::now())));
-        Self { network: Handle::current(), own, are_on, tasks, policy }
+        Self { network: Handle::current(), engine, intake, dealt, nap, are_on, tasks, policy }
     }
 
     /// The same threads and policy, for tasks that are stopped at another time.
@@ -108,7 +113,11 @@ impl Offload {
     /// Runs a task wherever its stage belongs. It moves when it is next woken.
     pub(crate) fn spawn(self: &Arc<Self>, stage: Stage, mut task: BoxFuture<'static, ()>) {
         let (this, is_offloaded) = (self.clone(), self.is_on(stage));
-        let runtime = if is_offloaded { &self.own[stage as usize] } else { &self.network };
+        let runtime = match stage {
+            _ if !is_offloaded => &self.network,
+            Stage::Intake => &self.intake[self.dealt.fetch_add(1, Relaxed) % self.intake.len()],
+            Stage::Engine | Stage::Runs => &self.engine,
+        };
         let _entered = runtime.enter();
         self.tasks.spawn(async move {
             let must_move = poll_fn(|context| {
@@ -200,8 +209,12 @@ mod tests {
     #[tokio::test]
     async fn a_task_that_stalls_the_network_is_moved_off_its_thread() {
         let intake = tokio::runtime::Runtime::new().unwrap();
-        let offload =
-            Arc::new(Offload::new(Handle::current(), intake.handle().clone(), Tasks::default()));
+        let offload = Arc::new(Offload::new(
+            Handle::current(),
+            [intake.handle().clone()].into(),
+            Nap::default(),
+            Tasks::default(),
+        ));
         // Only the stall may decide, and not the load.
         offload.policy.lock().window_began += Duration::from_secs(3600);
         let (sender, threads) = tokio::sync::oneshot::channel();

@@ -3,6 +3,7 @@
 //! A new deployment is loaded elsewhere and then swapped in, so switching holds
 //! no thread up, and a failure to load leaves the old code in place.
 
+use std::cell::Cell;
 use std::mem;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -53,7 +54,12 @@ impl Sandboxes {
     }
 
     pub(crate) fn any_shared(&self) -> MutexGuard<'_, Loaded> {
-        self.shared.iter().find_map(Mutex::try_lock).unwrap_or_else(|| self.shared[0].lock())
+        // Its last is in this core's cache.
+        thread_local!(static LAST: Cell<usize> = const { Cell::new(0) });
+        let places = (LAST.get()..).take(self.shared.len()).map(|place| place % self.shared.len());
+        let free =
+            places.inspect(|place| LAST.set(*place)).find_map(|it| self.shared[it].try_lock());
+        free.unwrap_or_else(|| self.shared[0].lock())
     }
 
     pub(crate) fn of_executor(&self, index: usize) -> MutexGuard<'_, Loaded> {
