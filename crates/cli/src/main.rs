@@ -129,10 +129,7 @@ impl Command {
         let mut builder = runtime::Builder::new_multi_thread();
         match self {
             // This is the network's thread. The worker starts its others itself.
-            Self::Worker(_) => {
-                builder = runtime::Builder::new_current_thread();
-                builder.on_thread_park(leaseflow_worker::rest_network);
-            }
+            Self::Worker(_) => builder = runtime::Builder::new_current_thread(),
             // These put load on a cluster, and may need every core for it.
             Self::Bench(_) | Self::Verify(_) => {}
             _ => _ = builder.worker_threads(2),

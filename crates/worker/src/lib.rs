@@ -50,5 +50,4 @@ mod uploads;
 mod worker;
 
 pub use config::{Config, TraceMode};
-pub use driver::pacing::rest_network;
 pub use worker::Worker;

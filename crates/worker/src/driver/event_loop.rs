@@ -45,7 +45,6 @@ const PREFETCHED_MAX: usize = 256;
 const SWEEP_INTERVAL_MS: u64 = 100;
 
 /// Gives the task, which runs until [`Input::Stop`]. Fails if its threads cannot be started.
-/// Call it on the network's thread.
 pub(crate) fn start(
     shell: Arc<Shell>,
     profile: Profile,
@@ -74,7 +73,6 @@ struct Driver {
     advice: Option<(Ticket, Advice)>,
     next_sweep_ms: u64,
     network: mpsc::UnboundedSender<Outgoing>,
-    network_thread: thread::Thread,
     pacing: Pacing,
     /// The last that the network was given.
     view: Arc<View>,
@@ -113,7 +111,6 @@ impl Driver {
             advice: None,
             next_sweep_ms: 0,
             network,
-            network_thread: thread::current(),
             pacing: Pacing::new(Instant::now()),
             view: Arc::default(),
             executors: Executors::start(&shell)?,
@@ -325,11 +322,8 @@ impl Driver {
             shell.keyring.iter().for_each(|keyring| keyring.hear_of(self.view.tokens_revision));
         }
         if !outgoing.is_empty() {
-            let is_apart = shell.offload.is_on(Stage::Engine);
-            outgoing.rests_until = is_apart.then(|| self.pacing.network_rests_until());
             // This fails only once the worker has stopped.
             drop(self.network.send(outgoing));
-            self.network_thread.unpark();
         }
         if self.engine.has_code() {
             self.executors.dispatch();

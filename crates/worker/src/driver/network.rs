@@ -9,7 +9,6 @@
 
 use std::iter;
 use std::sync::Arc;
-use std::time::Instant;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -18,7 +17,6 @@ use leaseflow_protocol::membership::View;
 use leaseflow_protocol::store::Request;
 use tokio::sync::mpsc;
 
-use crate::driver::pacing::allow_rest;
 use crate::inbox::Input;
 use crate::peers::Peers;
 use crate::shell::Shell;
@@ -32,8 +30,6 @@ pub(crate) struct Outgoing {
     pub(crate) view: Option<Arc<View>>,
     /// Requests that are answered. Memory is far cheaper to free on the thread that allocated it.
     pub(crate) spent: Vec<Arc<Submission>>,
-    /// If the engine has its own thread.
-    pub(crate) rests_until: Option<Instant>,
 }
 
 impl Outgoing {
@@ -57,9 +53,8 @@ pub(crate) async fn carry(shell: Arc<Shell>, mut outgoing: mpsc::UnboundedReceiv
                                 shell.tell_engine(Input::Replies(iter::once(first).chain(others).collect()));
                             }
                             next = outgoing.recv() => {
-                                let Some(Outgoing { calls, envelopes, view: changed, spent, rests_until }) = next else { return };
-        allow_rest(rests_until);
-                                for (call, request) in calls {
+                                let Some(Outgoing { calls, envelopes, view: changed, spent }) = next else { return };
+        for (call, request) in calls {
                                     replies.push(shell.store.call(request).map(|reply| (call, reply)));
                                 }
                                 if let Some(changed) = changed {

@@ -4,12 +4,7 @@
 //! waits for three turns. So the interval grows with the load, and stays far below a commit's time.
 //! With few requests in flight there is none, and nor is there once a turn's own work fills it. While
 //! a crowded store has calls wait for a beat, two or three turns in each beat are enough.
-//!
-//! Nothing that arrives is looked at before the next turn. So once the network's thread has sent what
-//! one gave out, it [rests](rest_network) until shortly before the next, and no packet wakes it.
 
-use std::cell::Cell;
-use std::thread;
 use std::time::{Duration, Instant};
 
 const INTERVAL_PER_REQUEST: Duration = Duration::from_micros(10);
@@ -21,12 +16,6 @@ const FULL_RATE: f32 = 50_000.0;
 const RATE_WINDOW: Duration = Duration::from_millis(50);
 /// The kernel may lengthen any sleep by this much.
 const TIMER_SLACK: Duration = Duration::from_micros(50);
-/// The rest of an interval is for reading, and preparing, what has come meanwhile.
-const RESTED_SHARE: f32 = 0.6;
-
-thread_local! {
-    static RESTS_UNTIL: Cell<Option<Instant>> = const { Cell::new(None) };
-}
 
 pub(crate) struct Pacing {
     turn_began: Instant,
@@ -79,31 +68,6 @@ impl Pacing {
     /// For intake threads, which a request waits for twice.
     pub(crate) fn nap(&self) -> Duration {
         (self.interval / 2).saturating_sub(TIMER_SLACK)
-    }
-
-    pub(crate) fn network_rests_until(&self) -> Instant {
-        self.turn_began + self.interval.mul_f32(RESTED_SHARE)
-    }
-}
-
-/// For the calling thread.
-pub(crate) fn allow_rest(until: Option<Instant>) {
-    RESTS_UNTIL.set(until);
-    // The driver's last unpark may have come while this thread was awake, and would end the rest at once.
-    if until.is_some() {
-        thread::current().unpark();
-        thread::park_timeout(Duration::ZERO);
-    }
-}
-
-/// Saves a busy worker most of its wake-ups, if its runtime has one thread and calls this
-/// [before it parks](tokio::runtime::Builder::on_thread_park).
-pub fn rest_network() {
-    // The driver unparks it when there is something to send, and then allows another rest.
-    if let Some(until) = RESTS_UNTIL.get()
-        && let Some(rest) = until.checked_duration_since(Instant::now() + TIMER_SLACK)
-    {
-        thread::park_timeout(rest);
     }
 }
 
