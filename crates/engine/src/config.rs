@@ -18,6 +18,8 @@ pub struct Config {
     pub job_bytes_max: usize,
     /// How many jobs gather and run at once. The rest wait their turn.
     pub window_jobs: usize,
+    /// Up to this many times as many do while their keys are slow to come.
+    pub window_widening_max: usize,
     /// Fewer do while they take longer than this from their start to their commit,
     pub latency_target_ms: u64,
     /// but no fewer than this worker's share of this many.
@@ -71,6 +73,7 @@ impl Config {
             idle_timeout_ms: 600_000,
             job_bytes_max: 256 << 20,
             window_jobs: 1024,
+            window_widening_max: 1,
             latency_target_ms: 175,
             cluster_jobs_min: 1 << 11,
             delay_target_ms: 30,
