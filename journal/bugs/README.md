@@ -202,3 +202,4 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [The Python client collapsed in a crowd, and leaked its loop under gevent](new-python-client-in-a-crowd.md)
 - [A timer with a used id was dropped in silence](new-timer-with-a-used-id.md)
 - [Files as people write them were misread, or refused with no cause](new-files-as-people-write-them.md)
+- [Jobs behind a held batch filled the window](new-held-batch-fills-the-window.md)
