@@ -48,7 +48,7 @@ The price is `quickjs/inspect.c`, which knows QuickJS's structures. An upgrade m
 
 The generated programs found one fault in the new recorder: `push_bigint_i32` was taken for a short form of `push`, so `26023n` was a number.
 The check at birth refused those traces. After that, 80,000 programs and 3.96 million runs, 1.36 million of them traced, gave no difference.
-That run came before deadlines and collections were traced, and those have had only the 1,600 programs of `make test`.
+Nor did 20,000 more, once deadlines and collections were traced too.
 
 A change to the prelude can cost traces and nothing else: one `WeakSet` in `tx.schedule` did. So a test requires each example's traced share.
 
@@ -66,6 +66,7 @@ The machine's 32 cores were shared and overloaded, so only CPU time means much. 
 The last gain is within the noise of the total. Before it, the limit on keys, collections and counters each searched for the key again.
 
 **The engine's thread is now the limit.** Offered 100,000 a second it was 97% busy, and 45,800 were committed, with the generator late and the workers overloaded.
+Offered 70,000 it was 84% busy, and 43,600 were committed.
 So the goal of 100,000 on one key has not been shown, and the ceiling on an idle machine has not been measured.
 
 ## Not built: escrows for plain `get` and `put`
