@@ -58,7 +58,7 @@ pub(crate) fn lower_priority() {
 
 /// Does `work` on a thread of its own, since none may raise its priority again. If there is none
 /// to be had, does it here, at the usual priority.
-fn in_background<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+pub(crate) fn in_background<T: Send>(work: impl FnOnce() -> T + Send) -> T {
     let mut work = Some(work);
     let mut run = || work.take().expect("it is run once")();
     let done = thread::scope(|scope| {

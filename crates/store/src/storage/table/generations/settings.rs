@@ -61,6 +61,10 @@ impl Settings {
         self.is_allowed.fetch_or(floor >= ClusterVersion::GENERATIONS, Ordering::Relaxed);
     }
 
+    pub(super) fn is_merging(&self) -> bool {
+        self.merge_turns.available_permits() < MERGES_MAX
+    }
+
     pub(super) fn is_allowed(&self) -> bool {
         self.is_allowed.load(Ordering::Relaxed)
     }

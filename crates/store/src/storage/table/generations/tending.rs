@@ -23,6 +23,7 @@ use super::merged::{Direction, Merged};
 use super::sweep;
 use super::writer::Writer;
 use crate::storage::table::rows::is_obsolete_row;
+use crate::threads::in_background;
 
 const SEALED_BYTES_MAX: u64 = 1 << 30;
 const SAMPLE_ROWS: usize = 64;
@@ -143,7 +144,10 @@ impl Tender {
         }
         let is_idle = latest.found_at.elapsed() >= settings.idle;
         let is_due = is_full || is_idle || young.len() >= settings.young_count_max;
-        if is_due { rewrite(shared, &inputs, leave, false) } else { Ok(false) }
+        // A node's lanes fill together, and can wait for each other unless they fall behind.
+        let young_rows: usize = young.iter().map(|it| it.summary.rows).sum();
+        let can_wait = settings.is_merging() && young_rows < settings.sealed_rows / 2 * 3;
+        if is_due && !can_wait { rewrite(shared, &inputs, leave, false) } else { Ok(false) }
     }
 
     fn clean(
@@ -232,12 +236,25 @@ fn sample(parts: &Parts, generation: &Generation, leave: &Leave) -> io::Result<u
 /// Merges `inputs` into a sealed generation, and a young one of the rows that do not fit. Says
 /// whether it had its turn.
 fn rewrite(
-    Shared { parts, is_closing, .. }: &Shared,
+    shared: &Shared,
     inputs: &[Arc<Generation>],
     leave: &Leave,
     drops_hidden: bool,
 ) -> io::Result<bool> {
-    let Ok(_turn) = parts.settings.merge_turns.try_acquire() else { return Ok(false) };
+    let Ok(_turn) = shared.parts.settings.merge_turns.try_acquire() else { return Ok(false) };
+    let work = || merge(shared, inputs, leave, drops_hidden);
+    // It holds no lock, so it can give way to checkpoints too, which entries may be waiting for.
+    let outputs = if shared.parts.settings.has_threads { in_background(work) } else { work() };
+    outputs?.map_or(Ok(false), |outputs| shared.parts.replace(inputs, &outputs).map(|()| true))
+}
+
+/// `None` if the table is being closed.
+fn merge(
+    Shared { parts, is_closing, .. }: &Shared,
+    inputs: &[Arc<Generation>],
+    leave: &Leave,
+    drops_hidden: bool,
+) -> io::Result<Option<Vec<Arc<Generation>>>> {
     let mut rows = Merged::of(inputs, &[], Direction::Forward)?;
     // They are durable before these go, since they were written before the manifest will be.
     let hiding = drops_hidden.then(|| parts.mutable.clone().cursor(inputs[0].first_key()));
@@ -266,9 +283,9 @@ fn rewrite(
     };
     while rows.next(&mut take)?.transpose()?.is_some() {
         if is_closing.load(Ordering::Relaxed) {
-            return Ok(false);
+            return Ok(None);
         }
     }
     outputs.extend(writer.map(Writer::finish).transpose()?);
-    parts.replace(inputs, &outputs).map(|()| true)
+    Ok(Some(outputs))
 }
