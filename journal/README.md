@@ -51,6 +51,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [The store waits for memory](store-memory.md): a buffer with no index, one short lock, and ten minutes on large tables
 - [The store's data path](store-data-path.md): what a wake-up costs, and doing record work once
 - [Large tables](large-tables.md): cold lookups, room for merges, and exports
+- [Generations](generations.md): rows that are written once, kept apart
 - [Listing keys by prefix](listing-keys.md)
 - [PostgreSQL as the store](postgresql-store.md)
 - [Upgrading in place, and one node at a time](upgrades.md)

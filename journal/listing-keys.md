@@ -61,4 +61,4 @@ And four listings that waited for a record group kept out `deployments` and `upg
 
 ## Left open
 
-The line still grows with the number of workers that are asked. Under load one listing got only 4 to 24 pages a second, even among 5,000 keys, probably because each page sorts its group's write buffer. The cure is to read pages off the path that applies entries.
+The line still grows with the number of workers that are asked. Under load one listing got only 4 to 24 pages a second, even among 5,000 keys, probably because each page sorts its group's write buffer. Pages are [now read off the path that applies entries](generations.md#listings-and-the-log-that-is-kept-for-a-snapshot).
