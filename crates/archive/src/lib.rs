@@ -14,6 +14,8 @@
 
 mod error;
 pub mod feed;
+#[cfg(test)]
+mod golden;
 mod history;
 mod layout;
 mod location;

@@ -54,6 +54,7 @@ pub(crate) enum Event {
     },
     /// A backup takes its next step.
     Backup(Box<Backup>),
+    Kill(usize),
     /// A segment reaches the archive.
     Upload(Box<Upload>),
     WriteCuts,

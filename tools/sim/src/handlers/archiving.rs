@@ -1,10 +1,10 @@
 //! Uploads that are slow, fail or land long after they seemed to, and the writing of cuts.
 
 use leaseflow_engine::Upload;
-use leaseflow_protocol::Space;
-use leaseflow_protocol::archive::{ArchiveRequest, Progress, Setting};
+use leaseflow_protocol::archive::{ArchiveRequest, Progress, Report, Setting, Uploaded};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 use leaseflow_protocol::time::{Tick, Timeline};
+use leaseflow_protocol::{Space, Tenure};
 
 use crate::agenda::MS;
 use crate::archive::{Archive, Replay};
@@ -17,11 +17,15 @@ const CUT_INTERVAL_US: u64 = 100 * MS;
 impl World {
     /// The archive is turned on at some moment of the first faults, or before them.
     pub(crate) fn with_archive(mut self) -> Self {
-        let outage_chance = self.dice.pick(&[0.0, 0.0, 0.03]);
+        let is_bounded = self.dice.chance(0.4);
+        let outage_chance =
+            self.dice.pick(if is_bounded { &[0.0, 0.1, 0.3] } else { &[0.0, 0.0, 0.03] });
         self.archive = Some(Archive { outage_chance, ..Archive::default() });
-        if self.dice.chance(0.3) {
+        if is_bounded {
             let bytes_max = self.dice.magnitude(4000..=400_000) as usize;
-            self.workers.iter_mut().for_each(|it| it.config.archive_bytes_max = bytes_max);
+            // If all are so bounded, one's gap often covers for another's.
+            let bounded = self.workers.iter_mut().take(self.dice.pick(&[1, 1, usize::MAX]));
+            bounded.for_each(|it| it.config.archive_bytes_max = bytes_max);
         }
         self.agenda.after(self.dice.magnitude(1..=4000 * MS), Event::WriteCuts);
         self
@@ -59,6 +63,31 @@ impl World {
             .as_mut()
             .expect("it is on")
             .put(upload.id, upload.into_transactions().collect())
+    }
+
+    /// Random faults seldom catch a worker that has just trimmed what it has yet to upload.
+    pub(super) fn consider_killing_the_exposed(
+        &mut self,
+        worker: usize,
+        tenure: Tenure,
+    ) -> Checked {
+        let Some(timeline) = self.replay().map(|replay| replay.timeline) else { return Ok(()) };
+        let nothing = Report {
+            timeline,
+            tenure,
+            tick: Tick(0),
+            segments: Vec::new(),
+            uploaded: Uploaded::default(),
+        };
+        let request = Request::Meta(MetaRequest::Archive(ArchiveRequest::Report(nothing)));
+        if let Reply::Archived { uploaded, .. } = self.apply(request)?
+            && uploaded.exposed > uploaded.closed
+            && self.faults.are_on
+        {
+            self.tally.add("deaths_of_the_exposed", 1);
+            self.agenda.after(1, Event::Kill(worker));
+        }
+        Ok(())
     }
 
     pub(super) fn write_cuts(&mut self) -> Checked {

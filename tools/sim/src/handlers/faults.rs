@@ -123,7 +123,7 @@ impl World {
         Ok(())
     }
 
-    fn crash(&mut self, victim: usize, refuses: bool, restart_us: u64) {
+    pub(super) fn crash(&mut self, victim: usize, refuses: bool, restart_us: u64) {
         if refuses {
             self.refuse_everyone(victim);
         }

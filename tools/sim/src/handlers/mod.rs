@@ -49,6 +49,7 @@ impl World {
                     self.strand(giver, claimer, shard, until_us);
                 }
                 Event::Upload(upload) => self.land_upload(*upload)?,
+                Event::Kill(worker) => self.crash(worker, true, self.now_us()),
                 Event::WriteCuts => self.write_cuts()?,
                 Event::Backup(backup) => self.back_up(backup)?,
             }

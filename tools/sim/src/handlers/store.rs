@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use leaseflow_protocol::store::{Reply, Request, Unavailable};
+use leaseflow_protocol::store::{JournalRequest, Reply, Request, Unavailable};
 use tracing::debug;
 
 use crate::agenda::MS;
@@ -55,6 +55,9 @@ impl World {
     pub(super) fn serve(&mut self, caller: Caller, order: Order) -> Checked {
         debug!("{} store takes the call of {caller:?}", self.now_us());
         self.consider_ambush(caller.worker, &order);
+        if let Order::Serve(Request::Journal(tenure, JournalRequest::Trim { .. })) = order {
+            self.consider_killing_the_exposed(caller.worker, tenure)?;
+        }
         let receiver = order.receiver();
         match order {
             Order::Claim(shard, claim) => self.serve_claim(caller, shard, &claim)?,

@@ -1,0 +1,29 @@
+//! What an archive stores. It outlives any release that wrote it.
+
+use leaseflow_contract::golden::{self, Sample};
+use leaseflow_protocol::feed::Transaction;
+
+use crate::packing::{checked, pack, unpack};
+use crate::{Base, Pair, Scan, Start, StoredCut};
+
+const SEED: u64 = 7;
+
+/// A compressor may come to choose other bytes. But these must read the same.
+fn packed(sample: &Sample) -> Vec<u8> {
+    let (pairs, mut read) = (sample.value::<Vec<Pair>>(), Vec::<Pair>::new());
+    checked(&sample.bytes, SEED).and_then(|blocks| unpack(blocks, |pair| read.push(pair)));
+    if read == pairs { sample.bytes.clone() } else { pack(pairs, SEED) }
+}
+
+#[test]
+fn what_an_archive_stores_keeps_its_bytes() {
+    golden::check(include_str!("golden.txt"), |sample| match sample.type_name {
+        "Transactions" => sample.encoded::<Vec<Transaction>>(),
+        "Start" => sample.encoded::<Start>(),
+        "StoredCut" => sample.encoded::<StoredCut>(),
+        "Base" => sample.encoded::<Base>(),
+        "Scan" => sample.encoded::<Scan>(),
+        "Page" => packed(sample),
+        other => panic!("{other} is not a stored type"),
+    });
+}
