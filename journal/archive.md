@@ -41,3 +41,19 @@ Queues are not copied. Their keys are named after workers and store groups, whic
 ## What the tests found
 
 The simulation replays every cut, and compares the feed with it. It found that a run which aborted after a counter's `add` left that delta in the feed.
+One planted bug, a gap that was not recorded, got past it: random faults hardly ever killed a worker between a trim and its upload. Now it does so on purpose.
+
+Only an overloaded benchmark found that a worker crashed if an upload fell due while a stand-in took the engine's turns.
+
+## Measurements
+
+One run each, on a shared and busy 32-core machine, with 2 workers, 3 store nodes, 4.2 million accounts, no TLS, and the archive in a folder:
+
+| | Off | On |
+|---|---|---|
+| CPU for a settle at 40,000 a second, in the workers | 64 µs | 58 µs, of which 2.7 on the archive's threads |
+| The same in the store | 105 µs | 100 µs |
+
+So whatever else it costs is below that machine's noise. It has not been measured at a cluster's peak.
+
+The base took 6 s. With 600,000 settles after it, the archive had 135 MiB, and was restored into a cluster of the same size in 5.3 s.

@@ -10,6 +10,7 @@ use std::thread::{self, Thread};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 
 use crate::threads::tasks::spawn_thread;
 
@@ -32,8 +33,13 @@ struct Loan<T> {
 impl<T: Send + 'static> StandIn<T> {
     pub(crate) fn start(take_turn: fn(&mut T)) -> io::Result<Self> {
         let loan = Arc::new(Mutex::new(Loan { number: 0, duty: None }));
-        let watched = Arc::downgrade(&loan);
-        let thread = spawn_thread("stand-in", move || watch(&watched, take_turn))?.thread().clone();
+        let (watched, runtime) = (Arc::downgrade(&loan), Handle::try_current());
+        let stand_in = move || {
+            // A turn may start a task, such as an upload.
+            let _entered = runtime.as_ref().map(Handle::enter);
+            watch(&watched, take_turn);
+        };
+        let thread = spawn_thread("stand-in", stand_in)?.thread().clone();
         Ok(Self { loan, thread })
     }
 
@@ -69,6 +75,13 @@ mod tests {
     use std::sync::mpsc::{Sender, channel};
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_turn_can_start_a_task() {
+        let tell = |duty: &mut Sender<bool>| duty.send(Handle::try_current().is_ok()).unwrap();
+        let (stand_in, (duty, turns)) = (StandIn::start(tell).unwrap(), channel());
+        assert_eq!(stand_in.lend(duty, || turns.recv()).1, Ok(true));
+    }
 
     #[test]
     fn turns_are_taken_for_as_long_as_the_lender_is_held_up() {
