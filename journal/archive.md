@@ -57,3 +57,4 @@ One run each, on a shared and busy 32-core machine, with 2 workers, 3 store node
 So whatever else it costs is below that machine's noise. It has not been measured at a cluster's peak.
 
 The base took 6 s. With 600,000 settles after it, the archive had 135 MiB, and was restored into a cluster of the same size in 5.3 s.
+In another run, one reader took the feed of 441,000 settles, or 258 MB, in 4.1 s.
