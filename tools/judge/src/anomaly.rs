@@ -75,6 +75,8 @@ pub enum Anomaly {
     Unbalanced,
     /// A counter was overdrawn, ran dry too soon, or showed a count that it cannot have had.
     Miscount,
+    /// A key was seen well after its deadline, or after it had been seen gone.
+    Outlived,
     /// A final balance or count is not the sum of the committed changes.
     WrongBooks,
 }
@@ -86,9 +88,12 @@ impl Anomaly {
         match self {
             Self::LostWrite => &[Durable],
             Self::Fork => &[Durable, Serializable, Fenced],
-            Self::DirtyRead | Self::Cycle | Self::Garbage | Self::Unbalanced | Self::Miscount => {
-                &[Serializable]
-            }
+            Self::DirtyRead
+            | Self::Cycle
+            | Self::Garbage
+            | Self::Unbalanced
+            | Self::Miscount
+            | Self::Outlived => &[Serializable],
             Self::AbortedRead => &[Serializable, CleanAbort],
             Self::Duplicate | Self::ChangedOutcome | Self::MistakenIdentity => &[AtMostOnce],
             Self::ForgottenOutcome => &[Durable, AtMostOnce],

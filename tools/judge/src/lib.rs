@@ -14,14 +14,15 @@
 //! | [`counters`] | A count lies between what was surely done before it, and what may have been |
 //! | [`bank`] | Money is neither made nor lost |
 //! | [`events`] | Just the committed events are delivered, each with one id, until acknowledged |
+//! | [`expiry`] | A key goes at its deadline, and never comes back |
 //! | [`bulk`] | The writes to a key take each place once, in constant memory |
 //!
 //! # Where a new rule goes
 //!
 //! - If it says that one job comes before another, as a scan does that misses an insert, it is a
 //!   dependency. Give it a [`order::Reason`], and pass it to [`order::Order::add`].
-//! - If a client could tell that it is broken, as of a key that outlives its expiry or a gap in a
-//!   feed, it is a module here, like [`events`]. Each tool's `check` feeds it. A new way to fail is
+//! - If a client could tell that it is broken, as of a gap in a feed,
+//!   it is a module here, like [`events`]. Each tool's `check` feeds it. A new way to fail is
 //!   an [`Anomaly`], with a row in `docs/promises.md` and a hand-made history.
 //! - If it needs to know when a workflow ran, or what the store holds, only the simulator can judge
 //!   it, in its own `check`.
@@ -32,6 +33,7 @@ pub mod bulk;
 pub mod counters;
 pub mod effects;
 pub mod events;
+pub mod expiry;
 pub mod ids;
 mod job;
 pub mod lists;

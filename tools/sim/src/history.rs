@@ -10,6 +10,7 @@ use leaseflow_protocol::{Key, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::counting::Step;
+use crate::deadlines::Clocks;
 
 /// A place in the one true order of events. No two events share one.
 pub(crate) type Moment = leaseflow_judge::Moment;
@@ -101,6 +102,7 @@ pub(crate) struct History {
     pub(crate) final_restart: Option<Moment>,
     /// Whether a failure of the last run is recorded. Only the last phase has consumers for that.
     pub(crate) has_backtrace: bool,
+    pub(crate) clocks: Clocks,
     moment: Moment,
 }
 

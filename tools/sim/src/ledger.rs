@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use leaseflow_engine::Entry;
 use leaseflow_machines::SoftAnswer;
+use leaseflow_protocol::expiry::deadline_of;
 use leaseflow_protocol::id::{
     forgettable_date_ms, is_pinned, is_placeholder, split_date, unpinned,
 };
@@ -42,6 +43,7 @@ pub(crate) struct Ledger {
     /// Each tenure's last after-image of each key, until its group is offered that or a later one.
     unwritten: BTreeMap<Key, BTreeMap<Tenure, Stamp>>,
     ids_forgotten_before_ms: u64,
+    expired_before_ms: u64,
 }
 
 impl Ledger {
@@ -57,6 +59,7 @@ impl Ledger {
             retired,
             unwritten: BTreeMap::new(),
             ids_forgotten_before_ms: 0,
+            expired_before_ms: 0,
         }
     }
 
@@ -169,6 +172,9 @@ impl Ledger {
             }
             (Request::Records(_, RecordRequest::ForgetIds { before_ms, .. }), _) => {
                 self.ids_forgotten_before_ms = self.ids_forgotten_before_ms.max(*before_ms);
+            }
+            (Request::Records(_, RecordRequest::ForgetExpired { before_ms, .. }), _) => {
+                self.expired_before_ms = self.expired_before_ms.max(*before_ms);
             }
             _ => {}
         }
@@ -289,14 +295,19 @@ impl Ledger {
             let is_retired =
                 |tenure: &Tenure| self.retired.contains(&(*tenure, self.layout.shard_of(key)));
             require!(latest.holder.as_ref().is_none_or(is_retired), Fencing, "{}", change());
-            let is_forgotten = record.value.is_none()
-                && latest.sharers().iter().all(is_retired)
+            let is_dropped = record.value.is_none() && latest.sharers().iter().all(is_retired);
+            let is_forgotten = is_dropped
                 && forgettable_date_ms(
                     key,
                     &Record { value: latest.value.clone(), ..Record::default() },
                 )
                 .is_some_and(|date_ms| date_ms < self.ids_forgotten_before_ms);
             tally.add("claims_of_forgotten_ids", is_forgotten.into());
+            let deadline_ms = deadline_of(key.space(), latest.value.as_deref());
+            let has_expired =
+                is_dropped && deadline_ms.is_some_and(|it| it < self.expired_before_ms);
+            tally.add("claims_of_expired_keys", has_expired.into());
+            let is_forgotten = is_forgotten || has_expired;
             require!(record.value == latest.value || is_forgotten, Durability, "{}", change());
             let is_in_order =
                 record.token > latest.token && (record.extras == latest.extras || is_forgotten);

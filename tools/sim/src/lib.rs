@@ -13,6 +13,7 @@
 //! | `group`, `store_client` | Soft claims: leaders that grant from memory, and clients that resend |
 //! | `clients`, `workload`, `workflows`, `counting`, `shelves` | Who asks for what |
 //! | `backups`, `id_window` | What operators do meanwhile |
+//! | `expiry`, `deadlines` | Keys that expire, with their own workflow and checks |
 //! | `archive` | Uploads, and a reader that judges each cut |
 //! | `queues` | Events and timers, with their own clients and checks |
 //! | `history`, `check` | What clients saw, read to `leaseflow_judge` |
@@ -27,7 +28,9 @@ mod backups;
 mod check;
 mod clients;
 mod counting;
+mod deadlines;
 mod dice;
+mod expiry;
 mod faults;
 mod group;
 mod handlers;
@@ -54,10 +57,16 @@ use std::panic;
 pub use tally::Tally;
 pub use violation::{Property, Violation};
 
-/// Runs one seed. One in eight is then run again, with work on sorted collections mixed in. Every
-/// event is logged through `tracing`, at the debug level.
+/// Runs one seed. One in eight is then run again, with work on sorted collections mixed in, and
+/// another with keys that expire. Every event is logged through `tracing`, at the debug level.
 pub fn simulate(seed: u64) -> Result<Tally, Violation> {
-    judge_twice(seed, world::World::new)
+    let mut tally = judge_twice(seed, world::World::new)?;
+    if seed % 8 == 5 {
+        let mut second = judge(|| world::World::new(seed).run_with_expiry())?;
+        second.0.retain(|name, _| *name == "claims_of_expired_keys");
+        tally.merge(&second);
+    }
+    Ok(tally)
 }
 
 /// The same, with the archive on.
@@ -67,17 +76,18 @@ pub fn simulate_with_archive(seed: u64) -> Result<Tally, Violation> {
 
 /// The second run counts for nothing else, so every other branch must be reached by a first.
 fn judge_twice(seed: u64, world: fn(u64) -> world::World) -> Result<Tally, Violation> {
-    let mut tally = judge(|| world(seed))?;
+    let mut tally = judge(|| Ok(world(seed).run()?.1))?;
     if seed % 8 == 1 {
-        let mut second = judge(|| world(seed).with_shelves())?;
+        let mut second = judge(|| Ok(world(seed).with_shelves().run()?.1))?;
         second.0.retain(|name, _| *name == "pages_read");
         tally.merge(&second);
     }
     Ok(tally)
 }
 
-fn judge(world: impl FnOnce() -> world::World + panic::UnwindSafe) -> Result<Tally, Violation> {
-    let run = || world().run().map(|(_, tally)| tally);
+fn judge(
+    run: impl FnOnce() -> Result<Tally, Violation> + panic::UnwindSafe,
+) -> Result<Tally, Violation> {
     panic::catch_unwind(run).unwrap_or_else(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str);
         let message = message.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();

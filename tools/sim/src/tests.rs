@@ -18,11 +18,12 @@ const ARCHIVE_SEEDS: u64 = 160;
 const THREADS: u64 = 4;
 
 /// What the simulator counts for itself, besides faults and answers.
-const RARE_EVENTS: [&str; 31] = [
+const RARE_EVENTS: [&str; 32] = [
     "ambushes",
     "appends_after_seal",
     "claims_after_removal",
     "claims_from_the_retired",
+    "claims_of_expired_keys",
     "claims_of_forgotten_ids",
     "claims_put_off",
     "clients_unregistered",
@@ -112,6 +113,13 @@ fn with_the_archive_on_every_cut_is_whole_and_consistent() {
         ["gaps", "deaths_of_the_exposed", "segments_of_the_retired", "transactions_replayed"]
     {
         assert!(total.0[name] > 0, "no seed reached {name}");
+    }
+}
+
+#[test]
+fn keys_expire_once_and_on_time() {
+    for seed in 0..40 {
+        World::new(seed).run_with_expiry().unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
     }
 }
 

@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 
+use leaseflow_protocol::expiry::StoreTime;
 use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::request::{Operation, Outcome};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop, Transaction};
@@ -13,6 +14,7 @@ use leaseflow_protocol::{Id, Key, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::counting::Step;
+use crate::deadlines::Look;
 use crate::history::{Cell, History, Receipt, Run, Writer};
 use crate::queues::workflows as posts;
 use crate::shelves;
@@ -196,6 +198,7 @@ pub(crate) fn passed_a_limit(run: &Run) -> bool {
 impl Runner for History {
     fn keys(&mut self, invocation: Invocation<'_>) -> Vec<Key> {
         let names = posts::keys(invocation)
+            .or_else(|| Look::of(invocation).map(Look::declared))
             .unwrap_or_else(|| Arguments::parse(invocation.arguments).declared);
         names.iter().map(|name| Key::user(name)).collect()
     }
@@ -203,7 +206,8 @@ impl Runner for History {
     fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending {
         let ended = posts::run(invocation, transaction);
         self.has_backtrace = ended.is_some();
-        if let Some(ended) = ended {
+        let look = |look: Look| look.run(invocation.now_unix_ms, &mut self.clocks, transaction);
+        if let Some(ended) = ended.or_else(|| Look::of(invocation).map(look)) {
             return ended.map_or(Ending::Stopped, Ending::Finished);
         }
         let Arguments { request, program, padding_bytes, .. } =
@@ -224,6 +228,10 @@ impl Runner for History {
         });
         self.runs.push(Run { outcome: outcome.clone(), ..noted.run });
         outcome.map_or(Ending::Stopped, Ending::Finished)
+    }
+
+    fn store_time(&self) -> StoreTime {
+        StoreTime::at(self.clocks.store_ms)
     }
 
     fn is_query(&self, workflow: &str) -> bool {

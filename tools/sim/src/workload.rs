@@ -12,6 +12,7 @@ use leaseflow_protocol::Id;
 use leaseflow_protocol::request::Operation;
 
 use crate::counting::{COUNTERS, Step};
+use crate::deadlines::Look;
 use crate::dice::Dice;
 use crate::history::{Cell, Writer};
 use crate::workflows::{Arguments, Program};
@@ -31,6 +32,7 @@ enum Kind {
     ReadMostly,
     Count,
     Shelve,
+    Look,
 }
 
 /// Read-mostly keys and counters come up most, since it takes much use to share or split one.
@@ -80,6 +82,10 @@ impl Workload {
         self.kinds.resize(2 * self.kinds.len(), Kind::Shelve);
     }
 
+    pub(crate) fn dwell_on_deadlines(&mut self) {
+        self.kinds = vec![Kind::Look];
+    }
+
     pub(crate) fn has_shelves(&self) -> bool {
         matches!(self.kinds.last(), Some(Kind::Shelve))
     }
@@ -94,6 +100,7 @@ impl Workload {
     ) -> Operation {
         let program = match dice.pick(&self.kinds) {
             Kind::Get => return Operation::Get { key: self.any_key(dice) },
+            Kind::Look => return Look::draw(dice, request, own_id),
             Kind::Import => return self.import(dice, request, own_id),
             Kind::Append => {
                 Program::Append { reads: self.keys(dice, "list"), writes: self.keys(dice, "list") }

@@ -58,6 +58,8 @@ pub(crate) enum Event {
     /// A segment reaches the archive.
     Upload(Box<Upload>),
     WriteCuts,
+    /// The expiry horizon moves.
+    Reclaim,
 }
 
 pub(crate) struct World {

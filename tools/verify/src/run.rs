@@ -6,10 +6,10 @@
 
 use std::fs;
 use std::path::Path;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow, bail};
+use futures::FutureExt;
 use leaseflow_client::Credentials;
 use leaseflow_cluster::{Release, Role, Spec};
 use leaseflow_protocol::admin::Status;
@@ -17,11 +17,12 @@ use leaseflow_protocol::version::ClusterVersion;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rustix::process::{Resource, getrlimit};
+use tokio::time::sleep;
 
 use crate::deploy::Deployer;
 use crate::faults::{Fault, Nemesis, Testbed};
 use crate::history::{Event, Recorder};
-use crate::load::{Bulk, Follower, Guests, Load, Posts};
+use crate::load::{Bulk, Deadlines, Follower, Guests, Load, Posts};
 use crate::workload::Mix;
 use crate::{Args, Report};
 
@@ -72,7 +73,7 @@ async fn shortage_of_files() -> Error {
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let are_plenty = |files: fs::ReadDir| (files.count() as u64) < limit - limit / 8;
     while fs::read_dir("/proc/self/fd").is_ok_and(are_plenty) {
-        tokio::time::sleep(FILE_COUNT_INTERVAL).await;
+        sleep(FILE_COUNT_INTERVAL).await;
     }
     anyhow!(
         "the checker itself has nearly used up its {limit} open files, which says nothing \
@@ -97,25 +98,18 @@ async fn start_unless_given(args: &Args, binary: &Path, dir: &Path) -> Result<Op
     Ok(Some(Testbed::start(spec.run_by(&release)).await?))
 }
 
-/// Begins once every worker has seen any upgrade finalized, since some would refuse it until then.
-async fn load_collections(
-    load: &Arc<Load>,
-    mix: &mut Mix,
-    args: &Args,
-    urls: &[String],
-    credentials: &Credentials,
-) -> ! {
+/// Until every worker has seen an upgrade finalized, some would refuse what it brings.
+async fn await_version(version: ClusterVersion, urls: &[String], credentials: &Credentials) {
     let version_at = async |url: &str| {
         let response = credentials.http(url)?.build()?.get(format!("{url}/v1/status"));
         let body = response.timeout(STATUS_INTERVAL).send().await?.bytes().await?;
         anyhow::Ok(serde_json::from_slice::<Status>(&body)?.view.version)
     };
     for url in urls {
-        while !version_at(url).await.is_ok_and(|it| it >= ClusterVersion::COLLECTIONS) {
-            tokio::time::sleep(STATUS_INTERVAL).await;
+        while !version_at(url).await.is_ok_and(|it| it >= version) {
+            sleep(STATUS_INTERVAL).await;
         }
     }
-    load.generate(mix, args.rate.div_ceil(TASKS_PER_SORTED_TASK)).await
 }
 
 async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Result<()> {
@@ -130,11 +124,11 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
     load.open_banks().await?;
     let bulk = Bulk::new(&urls, credentials, args.bulk_rate)?;
     let posts = Posts::new(&urls, credentials, args.post_rate)?;
+    let deadlines = Deadlines::new(&urls, credentials)?;
     let guests = Guests::new(&urls, own.as_ref(), recorder).await?;
     let mut follower = Follower::new(args, &urls, credentials, dir, load.full_name("")).await?;
 
     let [mut mix, mut sorted] = [Mix::new, Mix::sorted].map(|mix| mix(seed, urls.len()));
-    let random = StdRng::seed_from_u64(seed);
     let stores = testbed.iter().flat_map(|testbed| testbed.nodes(Role::Store));
     let mut nemesis = testbed.as_ref().map(|testbed| Nemesis {
         testbed,
@@ -142,24 +136,24 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
         recorder,
         deployer,
         args,
-        random,
+        random: StdRng::seed_from_u64(seed),
         corrupted: None,
         is_upgrading: args.upgrades(),
         spread_for: args.stores.into(),
         spares: stores.rev().take(args.spare_stores.into()).collect(),
     });
     let faults = async {
-        if let Some(nemesis) = &mut nemesis {
-            return nemesis.run().await;
-        }
-        tokio::time::sleep(args.duration()).await;
-        Ok(())
+        let Some(nemesis) = &mut nemesis else { return sleep(args.duration()).map(Ok).await };
+        nemesis.run().await
     };
+    let from = |version| await_version(version, &urls, credentials);
+    let on_collections = load.generate(&mut sorted, args.rate.div_ceil(TASKS_PER_SORTED_TASK));
     let harmed = tokio::select! {
         harmed = faults => harmed,
         never = load.generate(&mut mix, args.rate) => never,
         never = bulk.generate(recorder) => never,
-        never = load_collections(load, &mut sorted, args, &urls, credentials) => never,
+        never = from(ClusterVersion::COLLECTIONS).then(|()| on_collections) => never,
+        never = from(ClusterVersion::EXPIRY).then(|()| deadlines.generate(recorder)) => never,
         never = posts.generate() => never,
         never = guests.generate() => never,
         never = follower.follow(recorder) => never,
@@ -187,6 +181,7 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
         nemesis.report_crashes(&[]).await;
     }
     bulk.record_findings(recorder).await;
+    deadlines.record_findings(recorder).await;
     posts.record_findings(recorder).await;
     Ok(())
 }

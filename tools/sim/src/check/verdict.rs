@@ -15,7 +15,7 @@ pub(super) fn violation(anomaly: Anomaly, explanation: &str) -> Violation {
     use Anomaly::*;
     let property = match anomaly {
         LostWrite | WrongBooks => Property::Durability,
-        Cycle | DirtyRead | ForgottenOutcome | Garbage | Miscount | Unbalanced => {
+        Cycle | DirtyRead | ForgottenOutcome | Garbage | Miscount | Outlived | Unbalanced => {
             Property::StrictSerializability
         }
         Fork => Property::Fencing,

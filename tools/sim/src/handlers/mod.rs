@@ -50,6 +50,7 @@ impl World {
                 }
                 Event::Upload(upload) => self.land_upload(*upload)?,
                 Event::Kill(worker) => self.crash(worker, true, self.now_us()),
+                Event::Reclaim => self.reclaim()?,
                 Event::WriteCuts => self.write_cuts()?,
                 Event::Backup(backup) => self.back_up(backup)?,
             }

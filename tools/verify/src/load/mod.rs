@@ -6,6 +6,7 @@
 
 mod bulk;
 mod caller;
+mod deadlines;
 mod follower;
 mod guests;
 mod posts;
@@ -25,6 +26,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, tim
 
 pub(crate) use self::bulk::Bulk;
 use self::caller::{Caller, Envelope};
+pub(crate) use self::deadlines::Deadlines;
 pub(crate) use self::follower::Follower;
 pub(crate) use self::guests::Guests;
 pub(crate) use self::posts::Posts;

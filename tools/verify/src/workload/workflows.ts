@@ -154,6 +154,23 @@ export const verify_bulk = workflow({
     }),
 });
 
+/** Looks at a key that expires, and may give it another life. Its twin says which was the last. */
+export const verify_look = workflow({
+  keys: (job: Job & { key: number; ttlMs: number | null; abort: boolean }) => [
+    `${job.prefix}mortal/${job.key}`,
+  ],
+  run(tx, job) {
+    const [key, twin] = ["mortal", "twin"].map((family) => `${job.prefix}${family}/${job.key}`);
+    const [found, last] = [tx.get(key), tx.get(twin)];
+    if (found === undefined && job.ttlMs !== null) {
+      tx.put(key, job.number, { ttlMs: job.ttlMs });
+      tx.put(twin, { life: job.number, deadlineMs: tx.expiresAt(key) });
+    }
+    const sighting = last ? { ...last, found, nowMs: tx.now } : null;
+    return job.abort ? abort("on_purpose", JSON.stringify(sighting)) : sighting;
+  },
+});
+
 /** Emits an event and schedules a timer. Some name the timer, and then try to take its name. */
 export const verify_post = workflow({
   run(tx, job: Job & { afterMs: number }) {

@@ -1,0 +1,98 @@
+//! A workflow that looks at a key which expires, and may give it another life.
+
+use leaseflow_judge::Number;
+use leaseflow_judge::expiry::{Sighting, TOLERANCE_MS};
+use leaseflow_protocol::request::{Operation, Outcome};
+use leaseflow_protocol::workflow::{Deadline, Invocation, Stop, Transaction};
+use leaseflow_protocol::{Id, Value};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use crate::dice::Dice;
+
+const LOOK: &str = "look";
+
+/// What the simulator knows of the time, as a run begins.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Clocks {
+    pub(crate) store_ms: u64,
+    /// The latest time that has truly come, or on which a run's clock and the store's have agreed.
+    pub(crate) passed_ms: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Look {
+    number: Number,
+    key: u64,
+    is_declared: bool,
+    /// If the key is gone, it is put again for so long.
+    ttl_ms: Option<u64>,
+    commits: bool,
+}
+
+fn parse<T: DeserializeOwned>(json: Value) -> T {
+    serde_json::from_slice(&json).expect("the engine passes values on unchanged")
+}
+
+impl Look {
+    pub(crate) fn draw(dice: &mut Dice, request: usize, id: Id) -> Operation {
+        let look = Self {
+            number: request as Number,
+            key: dice.magnitude(1..=200),
+            is_declared: dice.chance(0.8),
+            ttl_ms: dice.chance(0.4).then(|| dice.magnitude(20..=5000)),
+            commits: dice.chance(0.6),
+        };
+        let (arguments, id) = (json!(look).to_string().into(), dice.chance(0.5).then_some(id));
+        Operation::Run { workflow: LOOK.into(), arguments, id }
+    }
+
+    /// `None` if it is some other workflow.
+    pub(crate) fn of(invocation: Invocation<'_>) -> Option<Self> {
+        (invocation.workflow == LOOK).then(|| parse(invocation.arguments.into()))
+    }
+
+    fn names(&self) -> [String; 2] {
+        ["mortal", "twin"].map(|family| format!("{family}/{}", self.key))
+    }
+
+    pub(crate) fn declared(self) -> Vec<String> {
+        self.names().into_iter().filter(|_| self.is_declared).collect()
+    }
+
+    pub(crate) fn run(
+        &self,
+        now_ms: u64,
+        clocks: &mut Clocks,
+        keys: &mut dyn Transaction,
+    ) -> Result<Outcome, Stop> {
+        clocks.passed_ms = clocks.passed_ms.max(now_ms.min(clocks.store_ms + TOLERANCE_MS));
+        let ([key, twin], now_ms) = (self.names(), now_ms.min(clocks.store_ms));
+        let found = keys.get(&key)?.map(parse);
+        let sighting = (keys.get(&twin)?.map(parse)).map(|(life, deadline_ms)| Sighting {
+            life,
+            deadline_ms,
+            found,
+            now_ms,
+        });
+        if let (None, Some(ttl_ms)) = (found, self.ttl_ms) {
+            keys.set_expiring(&key, self.number.to_string().into(), Deadline::After { ttl_ms })?;
+            let life = json!([self.number, keys.expires_at(&key)?]);
+            keys.set(&twin, Some(life.to_string().into()))?;
+        }
+        let testimony = json!([sighting, clocks.passed_ms]).to_string();
+        Ok(match self.commits {
+            true => Outcome::Committed { result: testimony.into() },
+            false => Outcome::Aborted { code: "on_purpose".into(), message: testimony },
+        })
+    }
+}
+
+/// What the run saw, if its key had ever lived, and [`Clocks::passed_ms`] at the time.
+pub(crate) fn testimony(outcome: &Outcome) -> Option<(Sighting, u64)> {
+    match outcome {
+        Outcome::Committed { result } => serde_json::from_slice(result).ok(),
+        Outcome::Aborted { message, .. } => serde_json::from_str(message).ok(),
+    }
+}

@@ -1,0 +1,79 @@
+//! Jobs that look at keys which expire, and give some another life.
+//!
+//! Half go to a few keys, and so come close to each deadline. The rest go to so many that the store
+//! may drop one before it is next looked at. All is checked as it arrives.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use futures::{StreamExt, stream};
+use leaseflow_client::{Answer, Connection, Credentials, Operation, Outcome};
+use leaseflow_judge::expiry::{Lives, Sighting, TOLERANCE_MS};
+use leaseflow_judge::{Anomaly, Findings, Number};
+use parking_lot::Mutex;
+use serde_json::json;
+use tokio::time::sleep;
+
+use super::CALL_TIMEOUT;
+use crate::history::{Event, Recorder};
+
+const PAUSE: Duration = Duration::from_millis(10);
+const LOOKS_MAX: usize = 1024;
+const KEY_COUNTS: [u32; 2] = [2, 4096];
+
+pub(crate) struct Deadlines {
+    prefix: String,
+    workers: Vec<Connection>,
+    judged: Mutex<(Lives, Findings)>,
+}
+
+impl Deadlines {
+    pub(crate) fn new(urls: &[String], credentials: &Credentials) -> Result<Self> {
+        let connect = |url: &String| Ok(Connection::new_with(url, credentials)?);
+        Ok(Self {
+            prefix: format!("verify-{:08x}-", rand::random::<u32>()),
+            workers: urls.iter().map(connect).collect::<Result<_>>()?,
+            judged: Mutex::default(),
+        })
+    }
+
+    /// Looks for as long as it is polled.
+    pub(crate) async fn generate(&self, recorder: &Recorder) -> ! {
+        let numbers = stream::iter(0..).then(async |number| (sleep(PAUSE).await, number).1);
+        numbers.for_each_concurrent(LOOKS_MAX, |number| self.look(number, recorder)).await;
+        unreachable!("the numbers never end")
+    }
+
+    pub(crate) async fn record_findings(&self, recorder: &Recorder) {
+        let findings = std::mem::take(&mut self.judged.lock().1);
+        recorder.record(Event::BulkFindings(findings)).await;
+    }
+
+    async fn look(&self, number: Number, recorder: &Recorder) {
+        let arguments = json!({
+            "prefix": self.prefix,
+            "number": number,
+            "key": rand::random_range(0..KEY_COUNTS[number as usize % 2]),
+            "ttlMs": rand::random_ratio(2, 5).then(|| rand::random_range(20..1000)),
+            "abort": rand::random_ratio(2, 5),
+        });
+        let (workflow, arguments) = ("verify_look".into(), arguments.to_string().into());
+        let worker = &self.workers[rand::random_range(0..self.workers.len())];
+        let sent_us = recorder.now_us();
+        let answer = worker.call(Operation::Run { workflow, arguments, id: None }, CALL_TIMEOUT);
+        let Answer::Decided { outcome, .. } = answer.await else { return };
+        let testimony = match &outcome {
+            Outcome::Committed { result } => &result[..],
+            Outcome::Aborted { message, .. } => message.as_bytes(),
+        };
+        let own_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let (lives, findings) = &mut *self.judged.lock();
+        match serde_json::from_slice::<Option<Sighting>>(testimony) {
+            Ok(Some(seen)) => {
+                lives.observe(seen, [sent_us, recorder.now_us()], own_ms + TOLERANCE_MS, findings);
+            }
+            Ok(None) => {}
+            Err(_) => findings.add(Anomaly::Garbage, &[], format!("a look gave {outcome:?}")),
+        }
+    }
+}
