@@ -52,3 +52,10 @@ In three alternating runs that went from 6,300–8,500 a second to 10,000–12,3
 ## What is left
 
 Each level costs a rerun even when it is cached, since a job learns its pages only by missing them. Remembering a busy root's last path would save that.
+
+## An independent check
+
+Random puts, deletes and ranges over awkward sort keys matched a model on both stores, and runs on either side of 4,096 pages ended within a second. Two things broke:
+
+- An entry's `put` took `{ ttlMs }` and ignored it. It now throws.
+- 2,000 `get`s of entries, each in its own page, timed out after 10 s. A run that speculated was told `undefined`, threw, and so found one page at each try. It is now given the last entry that it found, as a plain key is given its like.

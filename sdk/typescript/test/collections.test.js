@@ -93,6 +93,7 @@ inBoth("a bad call says what is wrong, and has no effects", async (leaseflow) =>
     [["put", ["x".repeat(509)], 1], /sort key is too large/],
     [["put", [1], "x".repeat(1020)], /entry is too large/],
     [["put", [1]], /cannot carry undefined/],
+    [["put", [1], 1, { ttlMs: 5 }], /cannot expire/],
     [["get"], /a sort key must be/],
     [["range", { from: 1 }], /a sort key must be/],
     [["range", { limit: 1001 }], /from 1 to 1000/],
@@ -138,6 +139,21 @@ test("a key that has expired is not listed, and may become a collection", async 
   assert.deepEqual(await bed.range("b"), { entries: [] });
   assert.deepEqual(await all(bed.keys()), ["a"]);
   assert.match((await bed.run("calls", [["expire", "a", 1]]))[0], /is a sorted collection/);
+});
+
+test("the feed names no query or aborted run for deleting an expired key", async (t) => {
+  const dev = await startDev(WORKFLOWS);
+  t.after(dev.stop);
+  await dev.operate("archive", "start", `file://${join(cluster.dir, "archive")}`);
+  const puts = ["a", "b"].map((key) => ["put", key, 1, { ttlMs: 1 }]);
+  await dev.operate("run", "calls", JSON.stringify(puts));
+  await dev.operate("run", "look", '[["get","a"]]');
+  await assert.rejects(dev.operate("run", "regret", '[["add","b",1]]'));
+  const lines = (await dev.operate("changes")).split("\n").filter((it) => it.includes("deleted"));
+  assert.deepEqual(
+    lines.map((line) => JSON.parse(line).workflow),
+    [undefined, undefined],
+  );
 });
 
 test("a dry run shows entries, and writes none", async () => {

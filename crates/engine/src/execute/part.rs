@@ -249,7 +249,9 @@ fn transcribe(
     };
     let commits =
         matches!(answer, Answer::Decided { outcome: Outcome::Committed { .. }, replayed: false });
-    let workflow = command.call().filter(|_| commits).map(|(name, _)| (name, code()));
+    // What any other run writes is only the deletion of expired keys.
+    let writes = commits && !matches!(command, Command::Query(..));
+    let workflow = command.call().filter(|_| writes).map(|(name, _)| (name, code()));
     transaction.transcribe(workflow, command.id().map(unquoted).as_deref(), transcript)
 }
 

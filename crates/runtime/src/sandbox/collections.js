@@ -4,7 +4,10 @@ function sorted(name) {
   host.openSorted(name);
   return {
     get: (key) => host.getEntry(name, key ?? null),
-    put: (key, value) => host.putEntry(name, [key ?? null, value]),
+    put(key, value, options) {
+      if (options === undefined) return host.putEntry(name, [key ?? null, value]);
+      throw new TypeError("an entry of a collection cannot expire, so its put takes no options");
+    },
     delete: (key) => host.deleteEntry(name, key ?? null),
     range: (options) => host.range(name, options ?? {}),
   };

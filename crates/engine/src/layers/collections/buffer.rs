@@ -31,12 +31,21 @@ pub(crate) struct Collections {
     budget: PageBudget,
     pending: BTreeMap<String, Updates>,
     writes: usize,
+    /// What the last `get` found in a tree.
+    last_found: Option<Value>,
 }
 
 impl Collections {
     pub(crate) fn new(version: ClusterVersion) -> Self {
         let budget = PageBudget { touched: Set::default(), pages_max: WORKFLOW_PAGES_MAX };
-        Self { version, shape: Shape::USUAL, budget, pending: BTreeMap::new(), writes: 0 }
+        Self {
+            version,
+            shape: Shape::USUAL,
+            budget,
+            pending: BTreeMap::new(),
+            writes: 0,
+            last_found: None,
+        }
     }
 
     /// The size of a batch bounds its pages.
@@ -57,7 +66,7 @@ impl Collections {
             SortedCall::Open => Ok(None),
             SortedCall::Get(key) => match self.pending.get(name).and_then(|it| it.get(&key)) {
                 Some(value) => Ok(value.clone()),
-                None => self.read(keys, name, |tree| search::get(tree, &key)),
+                None => self.get(keys, name, &key),
             },
             SortedCall::Range(range) => {
                 self.flush_if_pending(keys, name)?;
@@ -101,6 +110,21 @@ impl Collections {
     /// Whether every key holds what the run has made of it.
     pub(crate) fn is_flushed(&self) -> bool {
         self.pending.is_empty()
+    }
+
+    /// One entry is much like another. Told that a page which it lacks has none, a run might throw,
+    /// and so find only one page at each try.
+    fn get(
+        &mut self,
+        keys: &mut Transaction<'_>,
+        name: &str,
+        key: &SortKey,
+    ) -> Result<Option<Value>, Stop> {
+        let guess = self.last_found.take();
+        self.last_found = self.read(keys, name, |tree| {
+            Ok(search::get(tree, key)?.or(guess.filter(|_| tree.has_missed)))
+        })?;
+        Ok(self.last_found.clone())
     }
 
     /// Puts an entry, or deletes it if there is no value.

@@ -243,6 +243,22 @@ fn the_longest_range_is_whole_though_each_entry_is_alone_in_its_leaf_and_its_par
 }
 
 #[test]
+fn an_entry_of_a_page_that_is_not_at_hand_is_guessed_to_be_like_the_last() {
+    let mut store = Store::default();
+    store.run(FOUR, true, &Vec::from_iter((1..9).map(|number| ("c", put([number], number)))));
+    store.0.retain(|_, page| entries_in(page).all(|(_, value)| value != b"8"));
+    let mut cells = Vec::from_iter(store.0.into_iter().map(|(key, it)| Cell::held(key, Some(it))));
+    let gathered = Vec::from_iter(0..cells.len());
+    let mut keys = Transaction::new(&mut cells, &gathered).speculating(true, None);
+    let mut collections = Collections::new(ClusterVersion::NEWEST);
+    let found = [1, 0, 2, 8].map(|number| {
+        let found = collections.call(&mut keys, "c", SortedCall::Get(sort_key([number])));
+        (found.unwrap().map(|json| json[0] - b'0'), keys.has_missed())
+    });
+    assert_eq!(found, [(Some(1), false), (None, false), (Some(2), false), (Some(2), true)]);
+}
+
+#[test]
 fn a_new_page_never_takes_the_name_of_one_in_use() {
     let puts = Vec::from_iter((0..5).map(|number| ("c", put([number], 0))));
     let (mut first, mut second) = (Store::default(), Store::default());
