@@ -44,3 +44,13 @@ different times. If it ever got ahead, no short-lived key could be written until
 
 A listing reads names from the store, which has no clock for it. Reading each page's values to filter them would have doubled its cost,
 so the request now carries the time.
+
+## An independent check
+
+Every sentence of the manual was tried on three workers, with the built-in store and traces, and with PostgreSQL and none. The simulator and `verify` gained a workload, judged by one rule.
+
+- The feed, replayed, gave the export after aborted runs, dry runs, `GET`s and ranges had deleted expired keys. It named a query as the workflow of such a deletion. Mended.
+- A worker's first request after a start was right, and a clock a day ahead or behind destroyed nothing.
+- **A clock 20 s behind did:** a key that it gave 10 s was gone at once for the others. The worker that takes a request knows that it is behind, but the request has no room to say so. That takes a new format.
+- **Beside a worker of the previous release**, a `put` with a deadline committed there without one. Refusing deployments that mention `ttlMs` or `expiresAtMs` would refuse programs that only have such a field.
+- 200,000 imported keys of 500 bytes expired with no request. PostgreSQL kept the 287 that a worker had cached, and the built-in tables ended at 426 KiB.
