@@ -3,6 +3,7 @@
 //! That is done by threads of this process, so it needs no privilege, the nodes know nothing of it,
 //! and its CPU is not counted as theirs. TLS passes through untouched.
 
+mod callers;
 mod delay;
 mod relay;
 

@@ -3,18 +3,18 @@
 //! Callers tell a dead process from a silent one by its refusals. So once the node refuses
 //! connections, this port does too, until the node takes them again.
 
+use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, io};
 
-use leaseflow_cluster::{Cluster, Role};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+use super::callers::zone_of;
 use super::delay::Timing;
 
 /// The one that a scenario loses. It has the first store node, which leads the most.
@@ -93,20 +93,4 @@ impl Relay {
         let there = timing.carry(from_caller.as_ref(), to_node, is_cut.clone());
         tokio::try_join!(there, timing.carry(from_node.as_ref(), to_caller, is_cut)).map(drop)
     }
-}
-
-/// The zone of the worker whose socket has these two `ends`, its own first.
-fn zone_of(folder: &Path, ends: [SocketAddr; 2]) -> Option<usize> {
-    let [own, other] = ends.map(|end| format!(":{:04X}", end.port()));
-    let socket = fs::read_to_string("/proc/net/tcp").ok()?.lines().find_map(|line| {
-        let fields: Vec<_> = line.split_whitespace().collect();
-        let [_, local, remote, .., inode] = *fields.first_chunk::<10>()?;
-        (local.ends_with(&own) && remote.ends_with(&other)).then(|| format!("socket:[{inode}]"))
-    })?;
-    let has_it = |pid| {
-        let mut files = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
-        files.any(|file| fs::read_link(file.path()).is_ok_and(|it| it == Path::new(&socket)))
-    };
-    let cluster = Cluster::open(folder).ok()?;
-    cluster.with_role(Role::Worker).find(|worker| worker.pid().is_some_and(has_it))?.zone
 }
