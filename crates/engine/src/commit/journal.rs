@@ -101,7 +101,7 @@ pub(crate) struct Journal {
     waiting_since_ms: Option<u64>,
     /// When they were last seen to get on, within the time that this excuses.
     progressed_ms: u64,
-    /// How long the last durable entry took, if the load was light.
+    /// How long the last durable entry took, for each [`LIGHT_BYTES_MAX`] that were on their way.
     latency_ms: Option<u64>,
     pub recorder: Recorder,
 }
@@ -314,8 +314,8 @@ impl Journal {
             return None;
         }
         let Closed { batch, waiters, first_sent_ms, .. } = self.closed.pop_front()?;
-        let is_light = self.closed_bytes <= LIGHT_BYTES_MAX;
-        self.latency_ms = first_sent_ms.filter(|_| is_light).map(|sent_ms| now_ms - sent_ms);
+        let loads = self.closed_bytes.div_ceil(LIGHT_BYTES_MAX).max(1) as u64;
+        self.latency_ms = first_sent_ms.map(|sent_ms| (now_ms - sent_ms) / loads);
         self.durable = self.durable.next();
         self.closed_bytes -= batch.bytes;
         self.recent_bytes += batch.bytes as f32;

@@ -5,7 +5,7 @@
 //! This is the peer comparison of IASO (Panda et al.).
 //!
 //! The keys' own work may be what slows a holder, and then an idle worker only looks faster. So a
-//! commit behind many bytes does not count, and each such move doubles the wait for a key's next.
+//! commit behind many bytes is allowed longer, and each such move doubles the wait for a key's next.
 
 use std::collections::BTreeMap;
 
@@ -33,7 +33,7 @@ struct Spell {
 pub(crate) struct Slowness(Option<Spell>);
 
 impl Slowness {
-    /// `took_ms` is `None` if the commit's load may explain it.
+    /// `took_ms` is `None` if the commit was not timed.
     pub(crate) fn record_commit(&mut self, took_ms: Option<u64>, now_ms: u64) {
         let Some(took_ms) = took_ms.filter(|took_ms| *took_ms >= SLOW_MS) else {
             self.0 = None;

@@ -293,11 +293,10 @@ fn a_worker_on_a_slow_link_gives_up_its_hot_keys() {
 
 /// The large values, of 64 KiB each, have nothing to do with the hot key.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_slow_worker_gives_up_its_hot_keys_though_it_has_much_on_its_way() {
     let escape = |keys: &[&str]| others_escape_a_slow_link(|it| _ = it.start(A, "bloat", keys));
     assert!(escape(&["a"]), "even one large value keeps the key there");
-    assert!(escape(&["a", "b", "c", "d", "e"]), "known issue: none of its commits is timed");
+    assert!(escape(&["a", "b", "c", "d", "e"]), "none of its commits is timed");
 }
 
 fn start_most_at_a(world: &mut World) {
