@@ -107,6 +107,8 @@ pub struct Grants {
     leaving: Vec<Tenure>,
     mark: Mark,
     is_draining: bool,
+    /// The grants before this number are persisted without delay.
+    hastened_end: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -144,6 +146,7 @@ impl Grants {
             leaving: Vec::new(),
             mark: Mark::default(),
             is_draining: false,
+            hastened_end: 0,
         }
     }
 
@@ -306,6 +309,16 @@ impl Grants {
         self.is_draining = is_draining;
     }
 
+    /// Has its upkeep persist the grants that it has now, while it goes on granting.
+    pub fn hasten(&mut self) {
+        self.hastened_end = self.next();
+    }
+
+    /// Whether any grant from before [`Self::hasten`] is left.
+    pub fn is_hastening(&self) -> bool {
+        self.oldest < self.hastened_end
+    }
+
     /// What the leader should log now, if anything. Each directive must be applied at most once,
     /// and this may not be called again before [`Self::finish_upkeep`].
     pub fn poll_upkeep(&mut self, records: &Records, now_ms: u64) -> Option<Directive> {
@@ -342,7 +355,7 @@ impl Grants {
 
     /// Whether upkeep should follow upkeep with no pause.
     pub fn is_pressed(&self) -> bool {
-        self.is_draining || self.bytes() >= self.limits.bytes_max / 2
+        self.is_draining || self.is_hastening() || self.bytes() >= self.limits.bytes_max / 2
     }
 
     fn overdue(&self, now_ms: u64) -> Vec<AfterImage> {

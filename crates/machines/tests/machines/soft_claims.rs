@@ -398,6 +398,20 @@ fn s10_a_drained_leader_leaves_its_successor_no_grace() {
 }
 
 #[test]
+fn s10_a_leader_persists_what_it_can_before_it_stops_granting() {
+    let mut leader = Leader::first();
+    let early = leader.grant(ANN, &key(), &[]);
+    leader.grants.hasten();
+    let upkeep = leader.grants.poll_upkeep(&leader.records, 0).expect("it waits for the grant to be overdue");
+    let late = leader.grant(ANN, &Key::user("next"), &[]);
+    leader.log(&upkeep);
+    leader.grants.finish_upkeep();
+    assert_eq!(leader.table.get(&key()), Some(&early));
+    assert!(leader.grants.iter().eq([&image(&Key::user("next"), &late)]));
+    assert_eq!(leader.grants.poll_upkeep(&leader.records, 0), None, "it is still in haste");
+}
+
+#[test]
 fn s10_a_child_starts_with_its_parents_floor() {
     let (mut parent, mut child) = (Leader::first(), Records::default());
     delete_another_key(&mut parent);

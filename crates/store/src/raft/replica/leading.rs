@@ -28,6 +28,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// A handover goes ahead after this, and leaves its successor a grace period.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(250);
+/// Each logs only what was granted during the last, so each is shorter.
+const PRE_DRAIN_ROUNDS: usize = 3;
 const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Replica {
@@ -144,12 +146,25 @@ impl Replica {
         }
     }
 
+    /// Logs most of the soft grants while claims are still answered, since none is during a drain.
+    async fn pre_drain(&self) {
+        for _ in 0..PRE_DRAIN_ROUNDS {
+            self.machine.with_grants(|grants, _| grants.hasten());
+            self.upkeep_wanted.notify_one();
+            while self.machine.with_grants(|grants, _| grants.is_hastening()) == Some(true) {
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+    }
+
     /// Hands the group to `successor`, and waits a little for that. Every planned change of leader
     /// must come this way: it first logs the soft grants, so that nobody has to resend (S10).
     pub(crate) async fn transfer_to(&self, successor: NodeIndex, raft: &Raft) {
         let set_draining = |is_draining| {
             self.machine.with_grants(|grants, _| grants.set_draining(is_draining));
         };
+        timeout(DRAIN_TIMEOUT, self.pre_drain()).await.ok();
+        let began = Instant::now();
         set_draining(true);
         // Even if this is cancelled.
         let _resume = scopeguard::guard((), |()| set_draining(false));
@@ -162,6 +177,7 @@ impl Replica {
             }
         };
         timeout(DRAIN_TIMEOUT, drained).await.ok();
+        let drain_ms = began.elapsed().as_millis();
         raft.trigger().transfer_leader(successor).await.ok();
         let followed = async {
             while leader_in_touch(raft, TRANSFER_TIMEOUT).is_none_or(|node| node == *raft.node_id())
@@ -169,6 +185,9 @@ impl Replica {
                 sleep(POLL_INTERVAL).await;
             }
         };
-        timeout(TRANSFER_TIMEOUT, followed).await.ok();
+        if timeout(TRANSFER_TIMEOUT, followed).await.is_ok() {
+            let (group, paused_ms) = (self.group, began.elapsed().as_millis());
+            tracing::info!(%group, drain_ms, paused_ms, "handed over to store node {successor}");
+        }
     }
 }
