@@ -118,7 +118,7 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [Five minutes of failed reads set data aside, even on every node at once](new-failed-reads-set-data-aside.md)
 - [Store nodes that are 200 ms apart commit nothing](new-far-store-nodes-commit-nothing.md). **Open.**
 - [A link that was only slow was taken for broken](new-slow-link-is-taken-for-broken.md)
-- [A worker on a slow link kept its hot keys](new-slow-worker-keeps-hot-keys.md). **Open in part.**
+- [A worker on a slow link kept its hot keys](new-slow-worker-keeps-hot-keys.md)
 - [A forwarded request that was malformed crashed the worker that ran it](new-forward-is-not-checked.md)
 - [One placement map that added a founding group kept every store node from starting again](new-founding-group-is-added.md)
 - [`cluster up --stores 1` and then `--stores 3` left one replica](new-grown-cluster-keeps-one-replica.md)

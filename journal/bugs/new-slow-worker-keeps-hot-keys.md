@@ -30,7 +30,7 @@ The errors had [a cause of their own](new-slow-link-is-taken-for-broken.md).
 A holder whose commits have all taken 200 ms or more for 3 s asks others to time three empty appends. It sheds its hot keys to one that is four times as fast as its own best, and is offered none
 until a commit of its own is quick again. So when the store is slow for all, nothing moves.
 
-A key's own work may be what slows its holder, and then every idle worker looks faster. So a commit behind more than 256 KiB does not count. And each such move doubles the 3 s for that key's next, which wears off
+A key's own work may be what slows its holder, and then every idle worker looks faster. So a commit is allowed 200 ms for each 256 KiB that is on its way. And each such move doubles the 3 s for that key's next, which wears off
 at one move in ten minutes. In a script, a key that slowed whoever held it moved 26 times in 200 s without that, and at most 7 times with it.
 
 At first each key went to its own busiest user. Work on two of them then went to and fro over the slow link, and fetched them back, so the others waited for 10 s more. Now all go to one worker.
@@ -48,9 +48,9 @@ In `crates/engine/src/scripts/placement.rs`, `a_worker_on_a_slow_link_gives_up_i
 Two more kinds of message between workers. While a holder's commits are slow, it and two others make up to 14 more empty appends a second between them. While the keys moved, one wait reached 3.3 s, where 1.8 s was usual.
 A worker with a round trip of under 200 ms keeps its keys.
 
-## What is left
+## With much on its way
 
-A slow worker that always has more than 256 KiB on its way keeps its hot keys, even if those bytes are for other keys. None of its commits is timed, so it never asks the others.
-Their work on those keys waits for its link. Nothing is lost. No fix was tried: timing such commits would also move keys off a sound worker that is only busy.
+At first a commit behind more than 256 KiB was not timed at all, for fear of moving keys off a sound worker that is only busy. So a slow worker that always had that much on its way kept its hot keys.
+Now such a commit's time is divided by how many times 256 KiB were on their way. It is slow only if the link carries less than 1.3 MB a second, which no sound one does.
 
-`a_slow_worker_gives_up_its_hot_keys_though_it_has_much_on_its_way` is expected to fail. With one value of 64 KiB in each round trip the key leaves, and with five it stays.
+`a_slow_worker_gives_up_its_hot_keys_though_it_has_much_on_its_way` was expected to fail. This part was not tried on real processes.
