@@ -402,7 +402,10 @@ fn s10_a_leader_persists_what_it_can_before_it_stops_granting() {
     let mut leader = Leader::first();
     let early = leader.grant(ANN, &key(), &[]);
     leader.grants.hasten();
-    let upkeep = leader.grants.poll_upkeep(&leader.records, 0).expect("it waits for the grant to be overdue");
+    let upkeep = leader
+        .grants
+        .poll_upkeep(&leader.records, 0)
+        .expect("it waits for the grant to be overdue");
     let late = leader.grant(ANN, &Key::user("next"), &[]);
     leader.log(&upkeep);
     leader.grants.finish_upkeep();
