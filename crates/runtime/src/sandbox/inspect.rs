@@ -14,7 +14,8 @@ use super::host;
 use super::quickjs::{Context, Handle, quickjs};
 use crate::trace::Pattern;
 use crate::trace::image::{
-    Closure, Code, Image, Instruction, Kind, Name, Object, Piece, Property, Slot, Term,
+    Closure, Code, Image, Instruction, Kind, Name, Object, Piece, Property, STRING_UNITS_MAX, Slot,
+    Term,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -68,7 +69,10 @@ pub(super) struct Inspector {
     /// How many objects, codes and cells it has met.
     counts: [usize; 3],
     waiting: VecDeque<(Tag, usize)>,
+    /// Strings and patterns, by their places and lengths. What the snapshot shares is copied once.
     strings: HashMap<(usize, usize), Term>,
+    /// The same for the names of properties, by their strings.
+    names: HashMap<usize, Name>,
     items: VecDeque<Item>,
 }
 
@@ -110,6 +114,9 @@ impl Inspector {
     }
 
     fn string(&mut self, place: (usize, usize), text: impl FnOnce() -> Option<String>) -> Term {
+        if place.1 > STRING_UNITS_MAX {
+            return Term::Unknown;
+        }
         *self.strings.entry(place).or_insert_with(|| {
             let Some(text) = text() else { return Term::Unknown };
             self.image.strings.push(Piece::Fixed(text));
@@ -178,7 +185,9 @@ impl Inspector {
             Term::Const(index) => Name::Index(index as u32),
             Term::Symbol(symbol) => Name::Symbol(symbol),
             Term::String(string) => match &self.image.strings[string] {
-                Piece::Fixed(text) => text.as_str().into(),
+                Piece::Fixed(text) => {
+                    self.names.entry(string).or_insert_with(|| text.as_str().into()).clone()
+                }
                 Piece::Hole(_) => return None,
             },
             // It has a lone surrogate. No symbol is 0, so only a listing meets it.
@@ -244,13 +253,43 @@ unsafe extern "C" fn emit(listener: *mut c_void, tag: Tag, word: u64, start: *co
             Item::Term(inspector.string(place, text))
         }
         Tag::Utf16 => Item::Term(inspector.string(place, || String::from_utf16(units()).ok())),
-        Tag::Pattern => {
+        Tag::Pattern => Item::Term(*inspector.strings.entry(place).or_insert_with(|| {
             // SAFETY: it is the bytecode of one of QuickJS's regular expressions.
             inspector.image.patterns.push(unsafe { Pattern::new(bytes()) });
-            Item::Term(Term::Pattern(inspector.image.patterns.len() - 1))
-        }
+            Term::Pattern(inspector.image.patterns.len() - 1)
+        })),
         Tag::Object | Tag::LazyFunction => Item::Term(Term::Object(inspector.number(tag, size))),
         Tag::Code => Item::Term(Term::Code(inspector.number(tag, size))),
     };
     inspector.items.push_back(item);
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::{BTreeMap, BTreeSet};
+
+    use super::*;
+    use crate::bundle::Module;
+    use crate::{Bundle, Limits, Sandbox};
+
+    #[test]
+    fn what_the_snapshot_shares_is_not_copied_for_each_use() {
+        let code = "import { workflow } from 'leaseflow';
+            const text = 'x'.repeat(5000), row = (_, n) => ({ suffix: text.slice(n), pattern: /x/ });
+            export const main = workflow({ rows: Array.from(text, row), run() {} });";
+        let (name, imports) = ("main.js".into(), BTreeMap::new());
+        let modules = vec![Module { name, code: code.into(), imports, origins: Vec::new() }];
+        let sandbox = Sandbox::load(&Bundle { modules, sources: Vec::new() }, Limits::default());
+        let image = sandbox.unwrap().image().unwrap();
+
+        let bytes = |piece: &Piece| if let Piece::Fixed(text) = piece { text.len() } else { 0 };
+        let properties = image.objects.iter().flat_map(|object| &object.properties);
+        let copy = |property: &Property| match &property.name {
+            Name::Text(name) if &**name == "suffix" => Some(name.as_ptr()),
+            _ => None,
+        };
+        let names = properties.filter_map(copy).collect::<BTreeSet<_>>().len();
+        let mebibytes = image.strings.iter().map(bytes).sum::<usize>() >> 20;
+        assert_eq!((mebibytes, names, image.patterns.len() / 1000), (0, 1, 0));
+    }
 }

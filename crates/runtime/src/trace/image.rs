@@ -9,6 +9,10 @@ use super::op::{Hole, Register};
 use super::pattern::Pattern;
 use crate::limits::Limits;
 
+/// A longer string is unknown. QuickJS's slices of one share its text, so to copy each could take
+/// any amount of memory.
+pub(crate) const STRING_UNITS_MAX: usize = 512;
+
 #[derive(Default)]
 pub(crate) struct Image {
     pub objects: Vec<Object>,

@@ -1,7 +1,7 @@
 //! Objects and their properties. Every look-up goes through the image's own prototypes.
 
 use super::recorder::{Followed, Recorder, decline, known, throw};
-use crate::trace::image::{Kind, Name, Object, Property, Root, Slot, Term};
+use crate::trace::image::{Kind, Name, Object, Property, Root, STRING_UNITS_MAX, Slot, Term};
 
 const OPAQUE: &str = "a Date, an Error, a frozen array or another special object";
 const PROPERTIES_SEARCHED_PER_STEP: usize = 256;
@@ -53,7 +53,11 @@ impl Recorder<'_, '_> {
         match key {
             Term::Symbol(symbol) => Ok(Name::Symbol(symbol)),
             Term::Const(_) | Term::Number(_) => Ok(Name::Index(self.pin_index(key)? as u32)),
-            _ => Ok(self.pin_text(key)?.as_str().into()),
+            _ => match self.pin_text(key)? {
+                // An object of the image would seem not to have it.
+                text if text.len() > STRING_UNITS_MAX => decline("a name of over 512 bytes"),
+                text => Ok(text.as_str().into()),
+            },
         }
     }
 

@@ -42,7 +42,7 @@ pub(super) fn throw<T>() -> Followed<T> {
 
 pub(super) fn known(term: Term) -> Followed {
     match term {
-        Term::Unknown => decline("a BigInt, a hole in an array or another unusual value"),
+        Term::Unknown => decline("a BigInt, a long string, a hole in an array or the like"),
         _ => Ok(term),
     }
 }

@@ -103,3 +103,11 @@ fn an_exception_from_the_transaction_can_be_caught() {
     let mut pair = Pair::of(&main_with("tx.add('n', 1); try { tx.get(a) } catch { return 1 }"));
     assert_eq!(pair.run_all(&[r#""k""#, &format!("{MISUSED:?}")]).traced, 1);
 }
+
+#[test]
+fn a_property_whose_name_is_too_long_for_the_image_is_still_found() {
+    let main = main_with("return fees[a[0]] ?? a[1]");
+    let mut pair = Pair::of(&format!("const fees = {{ ['x'.repeat(600)]: 1 }}; {main}"));
+    let arguments = [1, 2].map(|fee| format!("[{:?},{fee}]", "x".repeat(600)));
+    pair.run_all(&arguments.each_ref().map(String::as_str));
+}
