@@ -29,7 +29,7 @@ const PACKAGE_VARIABLE: &str = "RQUICKJS_SYS_DIR";
 /// Each file that we build, and its patches in order.
 const PATCHED: [(&str, &[&str]); 3] = [
     ("quickjs.c", &["quickjs.patch", "quickjs/language.patch", "quickjs/inspect.patch"]),
-    ("libregexp.c", &["quickjs/regexp.patch"]),
+    ("libregexp.c", &["quickjs/regexp.patch", "quickjs/inspect-regexp.patch"]),
     ("dtoa.c", &["quickjs/numbers.patch"]),
 ];
 

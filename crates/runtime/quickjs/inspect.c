@@ -394,7 +394,8 @@ int JS_MatchPattern(const uint8_t *bytecode, const uint8_t *text, int len, int s
     s.capture_count = lre_get_capture_count(bytecode);
     s.slot_count = lre_get_alloc_count(bytecode);
     s.is_unicode = (lre_get_flags(bytecode) & (LRE_FLAG_UNICODE | LRE_FLAG_UNICODE_SETS)) != 0;
-    s.interrupt_counter = steps;
+    /* one instruction may reset every slot, and search the stack for each */
+    s.interrupt_counter = steps / (1 + s.slot_count * s.slot_count / 256);
     s.stack_buf = s.static_stack_buf;
     s.stack_size = countof(s.static_stack_buf);
     int ret = lre_exec_backtrack(&s, slots, bytecode + RE_HEADER_LEN, text);

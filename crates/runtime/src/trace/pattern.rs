@@ -3,8 +3,8 @@
 use std::ffi::c_int;
 use std::sync::Arc;
 
-/// Jumps and backtracks in one match. Nothing can interrupt it, so it must be short.
-const STEPS_MAX: c_int = 4096;
+/// Instructions in one match. Nothing can interrupt it, so it must be short.
+const STEPS_MAX: c_int = 8192;
 
 /// A compiled regular expression that is neither global nor sticky.
 #[derive(Clone, Debug, PartialEq)]

@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::SyncSender;
 
+use leaseflow_protocol::request::Outcome;
 use leaseflow_protocol::workflow::{Ending, Invocation, Transaction};
 
 use super::learner::Learner;
@@ -13,6 +14,7 @@ use super::replay::{Host, Replay};
 use super::sample::{Sample, Verdict};
 use super::tape::{Beyond, Tape};
 use super::tree::Tree;
+use crate::limits::{Limit, Limits};
 
 /// How one workflow has run in one sandbox. Only that sandbox writes them.
 #[derive(Default)]
@@ -25,6 +27,11 @@ pub(super) struct Counts {
 
 fn count(counter: &AtomicU64) {
     counter.store(counter.load(Relaxed) + 1, Relaxed);
+}
+
+fn ran_out_of_time(ending: &Ending, limits: &Limits) -> bool {
+    matches!(ending, Ending::Finished(Outcome::Aborted { code, message })
+        if code == "limit_exceeded" && message.starts_with(&limits.explain(Limit::Cpu)))
 }
 
 pub(crate) struct Tracer {
@@ -76,11 +83,11 @@ impl Tracer {
         }
         cached.runs_since_check += 1;
         let is_check = cached.runs_since_check >= self.runs_per_check;
+        let limits = &self.learner.image.workflows[workflow].limits;
         let mut made = Vec::new();
         if is_check {
             cached.runs_since_check = 0;
         } else {
-            let limits = &self.learner.image.workflows[workflow].limits;
             let mut host = Host { invocation, limits, transaction };
             match cached.tree.run(&mut self.replay, &mut host) {
                 Some(Ending::Stopped) if transaction.take_misuse().is_none() => {
@@ -99,7 +106,9 @@ impl Tracer {
         let is_kept = (is_check || is_due) && !cached.is_off;
         let mut tape = Tape::new(made, Beyond::Live { transaction, is_kept });
         let ending = interpret(&mut tape);
-        if !tape.agrees() {
+        // Time may run out anywhere, so that says nothing about the trace.
+        let is_cut_short = ran_out_of_time(&ending, limits);
+        if !(tape.agrees() || is_cut_short && tape.agrees_so_far()) {
             // The trace has made a call that it should not have. A run that is stopped for no
             // reason has no effects, and is made again.
             learned.turn_off();
@@ -108,7 +117,7 @@ impl Tracer {
         if ending == Ending::Stopped {
             return ending;
         }
-        if !is_kept {
+        if !is_kept || is_cut_short {
             count(&self.counts[workflow].interpreted);
             return ending;
         }

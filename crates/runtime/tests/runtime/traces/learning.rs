@@ -9,7 +9,7 @@ use leaseflow_protocol::workflow::{Ending, Runner};
 use leaseflow_runtime::{Sandbox, Traces, Tracing};
 
 use super::pair::{Books, UNCHECKED};
-use crate::support::{committed, invocation, load, main_with};
+use crate::support::{aborted_saying, committed, invocation, load, main_with};
 
 fn sharing(bodies: [&str; 2], tracing: Tracing) -> ([Sandbox; 2], Traces) {
     let mut sandboxes = bodies.map(|body| load(&main_with(body)));
@@ -72,4 +72,30 @@ fn a_full_tree_is_forgotten_once_other_paths_are_the_usual_ones() {
     assert!(traces.stats()[0].obstacle.as_ref().unwrap().starts_with("too many paths"));
     (0..1_000).for_each(|_| _ = call(&mut sandbox, r#""usual""#));
     assert!(traces.stats()[0].traced > 700);
+}
+
+#[test]
+fn a_run_that_passes_its_cpu_limit_is_no_difference() {
+    // The loop stands in for whatever slowed the interpreter.
+    let bodies = ["tx.put('a', 1); return a > 1", "for (;;);"];
+    let every_run = Tracing { runs_per_check: 1, ..UNCHECKED };
+    // It is checked, it is a sample of a new path, or it has left its trace.
+    for (tracing, arguments) in [(every_run, "1"), (every_run, "2"), (UNCHECKED, "2")] {
+        let ([mut one, mut slow], traces) = sharing(bodies, tracing);
+        call(&mut one, "1");
+        let ending = call(&mut slow, arguments);
+        assert!(aborted_saying(&ending, "limit_exceeded", "CPU"), "{ending:?}");
+        assert_eq!((traces.stats()[0].differences, traces.stats()[0].paths), (0, 1));
+    }
+}
+
+#[test]
+fn a_pattern_that_runs_away_without_backtracking_still_passes_the_cpu_limit() {
+    let pattern = (0..3).fold(".{0,200}".into(), |it: String, _| format!("(?:(?={it}).){{0,200}}"));
+    let body = format!("return /{pattern}/.test(a)");
+    let ([mut sandbox, _], traces) = sharing([&body; 2].map(String::as_str), UNCHECKED);
+    (0..2).for_each(|_| _ = call(&mut sandbox, r#""x""#));
+    assert_eq!(traces.stats()[0].traced, 1);
+    let ending = call(&mut sandbox, &format!("{:?}", "x".repeat(1000)));
+    assert!(aborted_saying(&ending, "limit_exceeded", "CPU"), "{ending:?}");
 }
