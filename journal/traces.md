@@ -52,6 +52,19 @@ Nor did 20,000 more, once deadlines and collections were traced too.
 
 A change to the prelude can cost traces and nothing else: one `WeakSet` in `tx.schedule` did. So a test requires each example's traced share.
 
+## An independent check
+
+A reading of the recorder beside QuickJS found no wrong result. Nor did 71 programs written by hand, on 602 odd inputs each, or 6,000 generated from fresh seeds.
+The faults were in what runs outside the isolate's limits:
+
+| Fault | Mended by |
+|---|---|
+| The image copied each slice of a string, which QuickJS shares. A top level with the suffixes of 40 KB took 817 MB, and that grows as the square. Names and patterns were copied for each use too. | A string of over 512 units is unknown, as only those can be slices. The rest are copied once. It takes 32 MB. |
+| A match counted only jumps and backtracks. Nested lookaheads need neither, so a pattern that was learned on one letter ran for over 20 s on 1,000, and committed. | It counts every instruction, and what a back reference compares |
+| A run that passed its CPU limit, while checked or sampled or after leaving its trace, was taken for a difference | It is not compared |
+
+`for ... of` over an iterator, such as `list.entries()` or `map.values()`, is not traced. Its obstacle is only called "a built-in".
+
 ## A hot key
 
 `bench steady --global-promo 1 --rate 30000 --workers 2 --scale 0.001 --seconds 5 --answers-only`, without TLS, three alternate runs.
