@@ -42,7 +42,7 @@ impl RaftLeaderId for Leadership {
 
     /// openraft calls this once for each election or pre-vote, and with term 0 for "no vote yet".
     fn new(term: u64, node_id: NodeIndex) -> Self {
-        Self { term, node_id, nonce: if term == 0 { [0; 8] } else { rand::random() } }
+        Self { term, node_id, nonce: if term == 0 { [0; 8] } else { nonce().to_le_bytes() } }
     }
 
     fn term(&self) -> u64 {
@@ -56,4 +56,13 @@ impl RaftLeaderId for Leadership {
     fn to_committed(&self) -> Self {
         *self
     }
+}
+
+/// Random bits. They change the sizes of messages and of entries, so a simulation seeds them.
+pub(crate) fn nonce() -> u64 {
+    #[cfg(test)]
+    if let Some(seeded) = crate::simulation::runtime::next_nonce() {
+        return seeded;
+    }
+    rand::random()
 }

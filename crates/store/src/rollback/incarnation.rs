@@ -43,7 +43,7 @@ impl Context {
     fn draw(&self) -> Incarnation {
         let known_ms = (self.directory.placement().incarnation.0 >> 64) as u64;
         let drawn_ms = (self.wall_ms)().max(known_ms.saturating_add(1));
-        let salt = u64::from(self.identity.index) << 48 | rand::random::<u64>() >> 16;
+        let salt = u64::from(self.identity.index) << 48 | crate::leadership::nonce() >> 16;
         Incarnation(u128::from(drawn_ms) << 64 | u128::from(salt))
     }
 }

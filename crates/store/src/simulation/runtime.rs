@@ -17,6 +17,8 @@ use tokio::sync::{Notify, watch};
 thread_local! {
     /// Each simulation has a thread to itself.
     pub(super) static NEXT_SEED: Cell<u64> = const { Cell::new(0) };
+    /// `None` on a thread that has no simulation.
+    pub(super) static NEXT_NONCE_SEED: Cell<Option<u64>> = const { Cell::new(None) };
     /// How long work that would wait for a disk may take.
     pub(super) static BLOCKING_MS_MAX: Cell<u64> = const { Cell::new(0) };
 }
@@ -159,4 +161,10 @@ pub(crate) async fn slowly<T>(result: T) -> T {
         tokio::time::sleep(Duration::from_millis(ms)).await;
     }
     result
+}
+
+pub(crate) fn next_nonce() -> Option<u64> {
+    let seed = NEXT_NONCE_SEED.get()?;
+    NEXT_NONCE_SEED.set(Some(seed.wrapping_add(1)));
+    Some(SmallRng::seed_from_u64(seed).next_u64())
 }

@@ -21,7 +21,7 @@ use turmoil::net::TcpListener;
 
 use super::bad_links::{self, PORT};
 use super::disk::{Durable, SimulatedDisk};
-use super::runtime::NEXT_SEED;
+use super::runtime::{NEXT_NONCE_SEED, NEXT_SEED};
 use crate::client::Client;
 use crate::control::healing::state::{HealingConfig, HealingState};
 use crate::metrics::Metrics;
@@ -126,6 +126,7 @@ impl World {
         joiners: NodeIndex,
     ) -> Self {
         NEXT_SEED.set(seed << 32);
+        NEXT_NONCE_SEED.set(Some(seed << 32));
         HANDSHAKE.take();
         LEADS_MS.take();
         let sim = turmoil::Builder::new()

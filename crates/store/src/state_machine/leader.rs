@@ -7,11 +7,11 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Instant;
 
 use futures::future::try_join_all;
 use leaseflow_machines::{Claim, Directive, GrantLimits, Grants, LeaderEpoch, Records};
 use leaseflow_protocol::{Lines, Record, Value};
+use tokio::time::Instant;
 
 use super::StateMachine;
 use super::applier::{Applier, Leader};
