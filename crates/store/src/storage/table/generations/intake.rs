@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::{io, iter};
 
-use leaseflow_protocol::{Lines, Stamp};
+use leaseflow_protocol::{Lines, Stamp, Tenure};
 
 use super::generation::Generation;
 use super::lane::{Free, Lane};
@@ -14,7 +14,7 @@ use super::manifest::Parts;
 use super::view::View;
 use super::writer::Writer;
 use crate::storage::Sorted;
-use crate::storage::table::changes::{Change, settle};
+use crate::storage::table::changes::{Change, may_create, settle};
 use crate::storage::table::rows::hash_of;
 
 /// A few rows make a file after all if they are this large.
@@ -76,8 +76,11 @@ pub(super) fn write(parts: &Parts, changes: Sorted<'_, '_>) -> io::Result<()> {
     let (view, mut young, mut rest) = (parts.current.get(), Young::of(parts), Vec::new());
     let mut new_rows = 0;
     for (key, change) in prefetched(changes, &view) {
-        let row = change.made_to(&[]);
-        // One that may not create a row changes only what the mutable part has already (G1).
+        // A held one that may not create a row changes only what the mutable part has already (G1).
+        let row = match &change {
+            Change::Merge(operand) if is_unheld(operand) => operand,
+            _ => change.made_to(&[]),
+        };
         if let Ok((_, Stamp(token, _))) = postcard::from_bytes::<(bool, Stamp)>(row) {
             if let Change::Put(row) = change
                 && !view.may_have_row(key)?
@@ -87,11 +90,16 @@ pub(super) fn write(parts: &Parts, changes: Sorted<'_, '_>) -> io::Result<()> {
                     continue;
                 }
                 new_rows += 1;
-            } else if let Some(stored) = view.row_since(key, token)?
-                && !std::ptr::eq(settle(&stored, row), row)
-            {
-                // It has come late, or twice (G3).
-                continue;
+            } else if let Some(stored) = view.row_since(key, token)? {
+                if !std::ptr::eq(settle(&stored, row), row) {
+                    // It has come late, or twice (G3).
+                    continue;
+                }
+                // A load writes with no grant, and its last batch may come after the mark has passed.
+                if !may_create(row) && parts.mutable.get(key)?.is_none() {
+                    rest.push((key, Change::Merge([&[true.into()], &row[1..]].concat().into())));
+                    continue;
+                }
             }
         }
         rest.push((key, change));
@@ -112,6 +120,11 @@ pub(super) fn write(parts: &Parts, changes: Sorted<'_, '_>) -> io::Result<()> {
     }
     *parts.first_deadline_ms.lock() = sweeps.first_deadline_ms;
     parts.add(&mut writing, &added, rest)
+}
+
+fn is_unheld(row: &[u8]) -> bool {
+    let start = postcard::from_bytes::<(bool, Stamp, Option<&[u8]>, Option<Tenure>)>(row);
+    matches!(start, Ok((.., None)))
 }
 
 /// Waiting for the filters' memory would otherwise be most of the work.

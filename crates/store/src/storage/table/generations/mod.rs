@@ -22,6 +22,8 @@ mod block;
 pub(crate) mod files;
 mod fuse;
 mod generation;
+#[cfg(test)]
+mod golden;
 mod intake;
 mod lane;
 mod layered;

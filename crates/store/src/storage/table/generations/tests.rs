@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use leaseflow_machines::Records;
-use leaseflow_protocol::Key;
 use leaseflow_protocol::expiry::with_deadline;
 use leaseflow_protocol::version::ClusterVersion;
+use leaseflow_protocol::{FencingToken, Key, Record, Version};
 use parking_lot::Mutex;
 use rand::Rng;
 
@@ -16,19 +16,19 @@ use super::files::Files;
 use super::memory::{Contents, MemoryFiles, tiny_settings};
 use super::traffic::{Rows, Traffic};
 use super::{Current, Layered, Settings};
-use crate::storage::table::changes::Change;
-use crate::storage::table::rows::{row_key, rows_of_slots};
+use crate::storage::table::changes::{Change, encode_operand};
+use crate::storage::table::rows::{record_of, row_key, rows_of_slots};
 use crate::storage::{Cursor, Sorted, Table, Visit};
 
 type Hook = Mutex<Option<Box<dyn FnOnce() + Send>>>;
 
 #[derive(Default)]
-struct Mutable {
-    rows: Mutex<Rows>,
+pub(super) struct Mutable {
+    pub rows: Mutex<Rows>,
     /// As of the last flush, and of each write since.
     unflushed: Mutex<Vec<Rows>>,
     current: Current,
-    files: MemoryFiles,
+    pub files: MemoryFiles,
     /// All that a crash might have left so far.
     images: Mutex<Vec<(Rows, Contents)>>,
     compactions: Mutex<u64>,
@@ -135,7 +135,7 @@ fn settings_at(version: ClusterVersion) -> Arc<Settings> {
     settings.into()
 }
 
-fn stage(
+pub(super) fn stage(
     (rows, files): (Rows, Contents),
     settings: &Arc<Settings>,
 ) -> (Arc<Layered>, Arc<Mutable>) {
@@ -153,7 +153,7 @@ fn open(image: (Rows, Contents)) -> (Arc<Layered>, Arc<Mutable>) {
     opened
 }
 
-fn settle(table: &Layered) {
+pub(super) fn settle(table: &Layered) {
     assert!((0..1000).any(|_| !table.tend().unwrap()), "its chores never end");
 }
 
@@ -328,4 +328,34 @@ fn a_snapshot_is_refused_if_a_file_is_damaged_or_missing_or_the_node_is_too_old(
     let mut files = mutable.files.contents();
     Arc::make_mut(files.values_mut().next().unwrap())[0] ^= 1;
     assert!(open((mutable.read(), files)).0.export().any(|row| row.is_err()), "its sender sees it");
+}
+
+/// As a restore's last batch is, if it comes after the restore was abandoned.
+#[test]
+fn replicas_agree_on_a_newer_image_below_the_low_water_mark_whichever_part_has_the_row() {
+    let keys =
+        Vec::from_iter(["a", "b"].map(|name| row_key(&Key::user(name))).into_iter().sorted());
+    let record = |version, value: Option<&'static str>| Record {
+        value: value.map(Into::into),
+        token: FencingToken(1),
+        version: Version(version),
+        ..Record::default()
+    };
+    for (version, value) in itertools::iproduct!(
+        [ClusterVersion::HEARTBEATS, ClusterVersion::GENERATIONS],
+        [Some("2"), None]
+    ) {
+        let ((table, _), mut row) = (stage(Default::default(), &settings_at(version)), Vec::new());
+        table.adopt().unwrap();
+        encode_operand(&record(1, Some("1")), true, &mut row);
+        table.write(&mut keys.iter().map(|key| (&**key, Change::Put(&row)))).unwrap();
+        for late in [record(3, value), record(2, Some("stale"))] {
+            encode_operand(&late, false, &mut row);
+            table
+                .write(&mut keys.iter().map(|key| (&**key, Change::Merge((&row).into()))))
+                .unwrap();
+            let stored = record_of(&table.get(&keys[0]).unwrap().unwrap()).unwrap();
+            assert_eq!(stored, record(3, value), "at {version:?}");
+        }
+    }
 }
