@@ -10,7 +10,7 @@ The reboot took its [marker](start-up-rule.md), and the one running peer was no 
 A replica that is stopping asks its peers for room. If those that answer are a quorum only with it, it closes its log, and [deposits](../crates/store/src/rollback/deposits/mod.rs) its vote and position in their memory.
 They vouch once for a disk that has all of that. No commit does anything new but test one flag.
 
-"Once" is the hard part, since a deposit that outlives the next promise vouches for an old copy. [The model](../tools/model/src/deposits/mod.rs) holds with three replicas and with five, and breaks without any one of eight rules. Four are easy to miss:
+"Once" is the hard part, since a deposit that outlives the next promise vouches for an old copy. [The model](../tools/model/src/deposits/mod.rs) holds with three replicas and with five, and breaks without any one of nine rules. Four are easy to miss:
 
 | Without | An old copy votes, because |
 |---|---|
@@ -33,7 +33,16 @@ They vouch once for a disk that has all of that. No commit does anything new but
 A node that left a deposit needs a holder at its next start, even with its marker. So if the holder dies just then and the dead node returns, those two now wait, where they would have served.
 That cannot be had too: to the holder, it looks just like the case in which it must vouch.
 
+## What an independent check found
+
+| Tried | Showed | Now |
+|---|---|---|
+| Clean reboots of real nodes while a dead one was being replaced | The group that was moving stayed down for good. Any step of a move, just before or after the stop, voided its deposit. | A step counts only if it could make a quorum with no holder and no depositor. Replacing the dead node cannot. |
+| The dead node returns, the holder dies later, and the depositor starts on its marker | It waited, however long ago the other had returned. | The holder *releases* the deposit and tells the node that returned. A nonce keeps that word from counting for a later deposit. |
+| The holder dies *before* the dead node returns | It still waits, and that is a known issue. | A deposit that lapses would end the wait, but a holder whose clock stood still would then vouch for an old disk. A refused connection proves no death, since a firewall refuses too. |
+
 ## What is left
 
 The deposit is gone if its holder restarts, or if its node crashes in the second or two between reclaiming it and voting. The store then waits, as it used to.
+Word of a release is kept only in memory too.
 A holder that was given up on with `go-on-without`, and kept running, still has the deposit.

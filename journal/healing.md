@@ -27,6 +27,9 @@ It chooses again every two seconds of a move, so a copy to a node that has died 
 A second controller takes live nodes for dead at random, acts on surveys that are up to 400 ms old, and splits groups. In the end a node dies for good.
 `verify --faults lose-store-node` does that with real processes, and then reboots the survivors.
 
+An independent check ran six secured nodes under `verify --url`. Three died in turn, and each was healed about 10 s later, with a delay of 4 s. The survivors were rebooted, killed and cleanly, and served in 4 s.
+A node was removed and added back as its replicas were being erased, with generations on real disks. Every promise held, as in `verify` with all faults and two spares. [A clean reboot during a move](deposits.md#what-an-independent-check-found) stayed down, and is mended. `verify` called the timers that waited for that group lost. In a run where the group was brought back, they all came.
+
 ## What is left
 
 - Replicas are balanced by count, and not by size or load. Journal groups are never split, since they do not grow.

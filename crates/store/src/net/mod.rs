@@ -150,6 +150,8 @@ pub(crate) enum Service {
     Deposit(NodeIndex),
     /// The replica drops what it holds of this node's, and sends `()`.
     Reclaim(NodeIndex),
+    /// The caller sends a deposit of this node's that it has dropped. The replica sends `()`.
+    Release(NodeIndex),
 }
 
 /// The last entry of each group that a worker knows to be committed. See `replica::witnesses`.

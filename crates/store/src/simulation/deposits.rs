@@ -11,7 +11,7 @@ use super::scripts::{append, call, settled};
 use super::world::World;
 use crate::status::{NodeStatus, Phase};
 
-fn reboot(world: &mut World, node: usize) {
+pub(super) fn reboot(world: &mut World, node: usize) {
     world.nodes[node].disk.state().marks.clear();
     world.start(node);
 }
@@ -130,4 +130,53 @@ fn after_the_whole_store_is_stopped_in_turn_any_majority_starts_on_its_markers()
     (0..2).for_each(|node| world.start(node));
     world.run_for(5000);
     call(&mut world, &[0, 1], append(1)).unwrap();
+}
+
+#[test]
+fn a_marker_waits_for_no_holder_that_has_seen_the_dead_node_return() {
+    let mut world = settled();
+    world.cut_power(&[2]);
+    world.stop_cleanly(1);
+    world.start(2);
+    world.run_for(5000);
+    super::scripts::isolate(&mut world, 0);
+    world.start(1);
+    world.run_for(8000);
+    call(&mut world, &[1, 2], append(1)).unwrap();
+
+    // What node 2 was told says nothing of the next deposit.
+    world.heal();
+    world.run_until("became ready", World::is_ready);
+    super::scripts::isolate(&mut world, 2);
+    world.stop_cleanly(1);
+    world.heal();
+    super::scripts::isolate(&mut world, 0);
+    world.start(1);
+    assert_journals_never_vote(&mut world, 1);
+}
+
+fn lose_the_holder() -> World {
+    let mut world = settled();
+    world.cut_power(&[2]);
+    call(&mut world, &[0, 1], append(1)).unwrap();
+    world.stop_cleanly(1);
+    world.kill(&[0]);
+    [1, 2].into_iter().for_each(|node| world.start(node));
+    world.run_for(8000);
+    world
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn two_markers_serve_though_a_holder_dies_before_the_dead_node_returns() {
+    let found = has_the_write(&mut lose_the_holder());
+    assert_eq!(found, Some(true), "known issue: they wait for the holder");
+}
+
+#[test]
+fn going_on_without_a_holder_loses_nothing() {
+    let mut world = lose_the_holder();
+    world.add_client(async |client| drop(client.go_on_without(0).await));
+    world.run_for(10_000);
+    assert_eq!(has_the_write(&mut world), Some(true));
 }

@@ -228,3 +228,20 @@ fn groups_split_as_they_grow_and_when_told_to_on_nodes_that_no_command_has_named
         run.audit(0);
     }
 }
+
+#[test]
+fn a_node_can_be_rebooted_cleanly_at_any_step_of_replacing_a_dead_one() {
+    for seed in 0..16 {
+        let (mut run, node) = (start(seed, "----", config(1000)), seed as usize % 2);
+        let world = &mut run.world;
+        world.cut_power(&[2]);
+        world.run_until("began to heal", |world| is(world, Activity::Healing));
+        world.run_for(seed * 130);
+        world.stop_cleanly(node);
+        world.run_for(1000);
+        super::deposits::reboot(world, node);
+        world.run_until(&format!("healed in seed {seed}"), |world| {
+            share_of(world, 2) == 0 && is(world, Activity::Idle)
+        });
+    }
+}

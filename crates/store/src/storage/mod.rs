@@ -25,8 +25,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::consensus::{Entry, HardState, LogId, Vote};
 use crate::control::placement::PlacementMap;
-use crate::membership::{Membership, Nodes};
+use crate::membership::Membership;
 use crate::raft::log::index::Index;
+use crate::rollback::deposits::Deposit;
 use crate::shape::{Group, Identity};
 use crate::storage::table::changes::Change;
 
@@ -254,8 +255,8 @@ pub(crate) trait Table: Send + Sync + 'static {
 /// How far each group had got at its last acknowledgement.
 pub(crate) type Marks = BTreeMap<Group, HardState>;
 
-/// Who may still hold each group's [deposit](crate::rollback::deposits).
-pub(crate) type Holders = BTreeMap<Group, Nodes>;
+/// Each group's deposit, while its holders may still have it.
+pub(crate) type Holders = BTreeMap<Group, Deposit>;
 
 /// A note kept off the disk. It may vanish, but it is never out of date.
 pub(crate) trait Marker: Send + Sync + 'static {

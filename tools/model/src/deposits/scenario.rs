@@ -15,11 +15,13 @@ pub enum Rule {
     HearingReclaims,
     /// Its marker names the holders, and is good only once one of them has been heard.
     MarkerNamesHolders,
+    /// Word that a holder has dropped a deposit counts only for that very deposit.
+    ReleaseNamesItsDeposit,
     /// Every holder must have had the deposit.
     EveryHolderVouches,
     /// Its disk must have all that the deposit shows.
     DiskCoversDeposit,
-    /// A holder whose log has a later membership vouches for nothing.
+    /// A holder whose log has a later membership, with other quorums, vouches for nothing.
     MembersAreTheSame,
 }
 

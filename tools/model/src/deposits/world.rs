@@ -4,8 +4,9 @@ use super::scenario::{Rule, Scenario};
 use crate::search::State;
 use crate::step::{require, spend, tell};
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 struct Deposit {
+    parting: u8,
     promised: u8,
     holders: u8,
 }
@@ -37,6 +38,8 @@ pub(super) struct World {
     promised: u8,
     disk: u8,
     marker: Option<Deposit>,
+    /// The parting whose deposit a holder last said that it had dropped.
+    released: Option<u8>,
     /// Since it started.
     heard: u8,
     peers: Vec<Peer>,
@@ -56,14 +59,14 @@ pub(super) enum Step {
     VoteOnMarker,
     VoteOnDeposit,
     CatchUp,
+    Release(usize),
     RestartPeer(usize),
     ChangeMembers(u8),
 }
 
 impl World {
     pub(super) fn new(left: Scenario, without: Option<Rule>) -> Self {
-        let (peers, marker) =
-            (vec![Peer::default(); left.peers.into()], Some(Deposit { promised: 0, holders: 0 }));
+        let (peers, marker) = (vec![Peer::default(); left.peers.into()], Some(Deposit::default()));
         Self {
             left,
             without,
@@ -71,6 +74,7 @@ impl World {
             promised: 0,
             disk: 0,
             marker,
+            released: None,
             heard: 0,
             peers,
             story: None,
@@ -104,7 +108,7 @@ impl World {
     fn vote(&mut self, why: &str) {
         tell!(self, "It votes, {why}.");
         (self.phase, self.heard) = (Phase::Voting, 0);
-        self.marker = Some(Deposit { promised: self.disk, holders: 0 });
+        self.marker = Some(Deposit { promised: self.disk, ..Deposit::default() });
         self.peers.iter_mut().for_each(|peer| peer.vouched = None);
     }
 
@@ -113,7 +117,8 @@ impl World {
         self.demands(Rule::HoldersMakeAQuorum, self.is_quorum(holders.count_ones() + 1))?;
         spend(&mut self.left.partings)?;
         tell!(self, "It begins to stop, and sends a deposit to the peers {holders:04b}.");
-        let (parting, deposit) = (self.left.partings, Deposit { promised: self.disk, holders });
+        let parting = self.left.partings;
+        let deposit = Deposit { parting, promised: self.disk, holders };
         for peer in self.among(holders) {
             (peer.room, peer.on_its_way) = (Some((parting, None)), Some((parting, deposit)));
         }
@@ -139,6 +144,16 @@ impl World {
         Some(())
     }
 
+    fn vote_on_marker(&mut self) -> Option<()> {
+        let Deposit { parting, promised, holders } = self.marker?;
+        require(self.phase == Phase::Starting && self.disk >= promised)?;
+        let is_its_own = |it| it == parting || !self.obeys(Rule::ReleaseNamesItsDeposit);
+        let is_released = self.released.is_some_and(is_its_own);
+        require(holders == 0 || holders & self.heard != 0 || is_released)?;
+        self.vote("by its marker");
+        Some(())
+    }
+
     fn vote_on_deposit(&mut self) -> Option<()> {
         let deposit = self.peers.iter().find_map(|peer| peer.vouched)?;
         let is_unanimous = self.among(deposit.holders).all(|peer| peer.vouched == Some(deposit));
@@ -156,7 +171,8 @@ impl State for World {
     fn steps(&self, _: &Scenario) -> Vec<Step> {
         use Step::*;
         let own = [Promise, Exit, Reboot, PutBack, Start, VoteOnMarker, VoteOnDeposit, CatchUp];
-        let each = (0..self.peers.len()).flat_map(|it| [Deliver(it), Hear(it), RestartPeer(it)]);
+        let each = (0..self.peers.len())
+            .flat_map(|it| [Deliver(it), Hear(it), Release(it), RestartPeer(it)]);
         let sets = (1..1 << self.peers.len()).flat_map(|set| [Part(set), ChangeMembers(set)]);
         own.into_iter().chain(each).chain(sets).collect()
     }
@@ -203,12 +219,7 @@ impl State for World {
                 tell!(self, "It starts.");
             }
             Step::Hear(index) => self.hear(index)?,
-            Step::VoteOnMarker => {
-                let Deposit { promised, holders } = self.marker?;
-                require(self.phase == Phase::Starting && self.disk >= promised)?;
-                require(holders == 0 || holders & self.heard != 0)?;
-                self.vote("by its marker");
-            }
+            Step::VoteOnMarker => self.vote_on_marker()?,
             Step::VoteOnDeposit => self.vote_on_deposit()?,
             Step::CatchUp => {
                 require(self.phase == Phase::Starting)?;
@@ -216,6 +227,11 @@ impl State for World {
                 require(self.is_quorum(self.heard.count_ones()) || self.have_members_changed())?;
                 self.disk = self.promised;
                 self.vote("having caught up with a leader");
+            }
+            Step::Release(index) => {
+                self.released = Some(self.peers[index].room?.1?.parting);
+                self.peers[index].room = None;
+                tell!(self, "Peer {index} drops its deposit, and says so.");
             }
             Step::RestartPeer(index) => {
                 self.peers[index].room = None;

@@ -114,6 +114,7 @@ impl Replica {
             }
             (Service::Deposit(node), _) => self.serve_deposit(caller, node).await,
             (Service::Reclaim(node), _) => self.serve_reclaim(caller, node).await,
+            (Service::Release(node), _) => self.serve_release(caller, node).await,
             (Service::Excerpt, _) => excerpt::serve(caller, &self.log).await,
             (Service::Extent, _) => self.serve_extent(caller).await,
             (_, None) => Err(io::Error::other("this replica is waiting to start")),

@@ -93,7 +93,7 @@ impl Replica {
             &context.directory.membership(group).nodes() - &[context.identity.index].into();
         let (submitted, resends, requests) = Submitted::new();
         Ok(Self {
-            standing: Standing::awaiting(others, mark, log.holders(), given_up_before),
+            standing: Standing::awaiting(others, mark, log.deposit(), given_up_before),
             deposits: Default::default(),
             peers: Peers {
                 directory: context.directory.clone(),

@@ -7,10 +7,12 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use leaseflow_protocol::version::ClusterVersion;
-use tokio::time::Instant;
+use openraft::StorageHelper;
+use tokio::time::{Instant, sleep};
 
 use super::Deposit;
-use crate::membership::Nodes;
+use crate::leadership::nonce;
+use crate::membership::{Membership, Nodes};
 use crate::net::{Connection, DIAL_TIMEOUT, PATIENCE_MAX, Purpose, Service, within};
 use crate::raft::replica::Replica;
 use crate::rollback::startup::{Report, Startup};
@@ -18,6 +20,7 @@ use crate::shape::NodeIndex;
 
 /// Nodes that stop within this of each other are taken to be stopping together.
 const TOGETHER: Duration = Duration::from_secs(10);
+const RELEASE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const RECLAIM_ATTEMPTS_MAX: usize = 3;
 
 impl Replica {
@@ -35,23 +38,47 @@ impl Replica {
         let holders: Nodes = rooms.keys().copied().collect();
         // A deposit makes its marker wait for a holder. After a stop of the whole store, any majority must do.
         let is_any_dead = others.difference(&holders).any(|node| !self.has_just_stopped(*node));
-        let is_needed = is_any_dead && !membership.is_quorum(&holders);
-        let is_committed = membership == self.context.directory.membership(self.group);
-        if !is_needed || !is_committed || !membership.is_quorum(&(&holders | &[me].into())) {
+        let running = &holders | &[me].into();
+        if !is_any_dead || membership.is_quorum(&holders) || !membership.is_quorum(&running) {
             return Ok(());
         }
 
         let hard_state = self.log.close().await?;
-        if !self.log.is_latest(&membership) {
+        // A move may have taken a step meanwhile, and its last may yet be undone.
+        let [before, membership] = self.last_two_memberships().await?;
+        if !before.is_quorum(&running) || !membership.is_quorum(&running) {
             return Ok(());
         }
-        self.log.name_holders(holders.clone())?;
-        let deposit = Deposit { hard_state, membership: membership.since, holders };
+        let deposit = Deposit { hard_state, membership: membership.since, holders, nonce: nonce() };
+        self.log.name_deposit(Some(deposit.clone()))?;
         let leaving = rooms.into_values().map(async |mut holder| {
             holder.send(&deposit).await?;
             holder.receive::<()>().await
         });
         try_join_all(leaving).await.map(drop)
+    }
+
+    /// The first is committed, and they are the same if the last has been applied.
+    async fn last_two_memberships(&self) -> io::Result<[Membership; 2]> {
+        let (mut log, mut machine) = (self.log.clone(), self.machine.clone());
+        let found = StorageHelper::new(&mut log, &mut machine).get_membership().await;
+        let found = found.map_err(io::Error::other)?;
+        Ok([Membership::of(found.committed()), Membership::of(found.effective())])
+    }
+
+    /// For a report. One is withheld if a move may have let its node back in with no holder's word.
+    /// One step cannot have, if it leaves a holder in every quorum that lacks that node.
+    pub(crate) async fn deposits_to_vouch_for(
+        &self,
+    ) -> io::Result<BTreeMap<NodeIndex, Option<Deposit>>> {
+        let mut held = self.deposits.lock().held();
+        for (&node, deposit) in &mut held {
+            let [before, last] = self.last_two_memberships().await?;
+            deposit.take_if(|it| {
+                before.since > it.membership || !last.is_quorum(&(&it.holders | &[node].into()))
+            });
+        }
+        Ok(held)
     }
 
     fn latest_boot(&self, node: NodeIndex) -> Option<u64> {
@@ -95,6 +122,38 @@ impl Replica {
         });
         caller.send(&true).await?;
         room.set(within(PATIENCE_MAX, caller.receive()).await?).ok();
+        caller.send(&()).await.ok();
+        drop(caller);
+        self.release_when_needless(node, &room).await;
+        Ok(())
+    }
+
+    /// So that the depositor can start without this node, should that be the next to die.
+    async fn release_when_needless(&self, node: NodeIndex, room: &Arc<OnceLock<Deposit>>) {
+        let (Some(deposit), directory) = (room.get(), &self.context.directory) else { return };
+        while Arc::strong_count(room) > 1 {
+            sleep(RELEASE_CHECK_INTERVAL).await;
+            let membership = directory.membership(self.group);
+            let absent = &(&membership.nodes() - &deposit.holders) - &[node].into();
+            let mut reports = self.ask_for_reports(&absent).await;
+            reports.retain(|_, report| report.open && !report.stopping);
+            let returned: Nodes = reports.into_keys().collect();
+            if membership.is_quorum(&(&returned | &deposit.holders)) {
+                self.deposits.lock().held.retain(|_, it| !Arc::ptr_eq(it, room));
+                let purpose = Purpose::Replica(self.group, Service::Release(node));
+                let tell = |peer| directory.converse::<()>(peer, purpose, deposit);
+                join_all(returned.into_iter().map(tell)).await;
+            }
+        }
+    }
+
+    pub(crate) async fn serve_release(
+        &self,
+        mut caller: Connection,
+        node: NodeIndex,
+    ) -> io::Result<()> {
+        let deposit = within(PATIENCE_MAX, caller.receive()).await?;
+        self.deposits.lock().released.insert(node, deposit);
         caller.send(&()).await
     }
 
@@ -109,14 +168,15 @@ impl Replica {
 
     /// Says whether a starting replica may count the `report` of `node`.
     pub(crate) async fn reclaim(&self, node: NodeIndex, report: &Report) -> bool {
-        let held = report.deposits.get(&self.context.identity.index);
+        let me = self.context.identity.index;
+        let held = report.deposits.get(&me);
         if held.is_some() && !self.ask_back(node).await {
             return false;
         }
-        let is_current = |deposit: &Deposit| report.membership.since <= deposit.membership;
         let mut deposits = self.deposits.lock();
+        deposits.released.extend(report.released.get(&me).map(|it| (me, it.clone())));
         let vouched = deposits.reclaimed.entry(node).or_default();
-        *vouched = held.cloned().flatten().filter(is_current).or(vouched.take());
+        *vouched = held.cloned().flatten().or(vouched.take());
         true
     }
 

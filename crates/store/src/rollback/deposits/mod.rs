@@ -5,7 +5,8 @@
 //!
 //! A deposit must never outlive the next promise. So a starting replica counts a peer's report only
 //! once it has reclaimed what that holds, and every way to start needs a report from some holder:
-//! any quorum has one, and the marker names them. `tools/model` checks each of these rules.
+//! any quorum has one, and the marker names them. Once the group has a quorum without the depositor, a
+//! holder *releases* the deposit and tells the rest, whose word then does too. `tools/model` checks these rules.
 
 mod exchange;
 
@@ -25,6 +26,8 @@ pub(crate) struct Deposit {
     /// The entry with the membership in which the holders and the depositor are a quorum.
     membership: Option<LogId>,
     holders: Nodes,
+    /// Tells it from another that was left with no promise in between.
+    nonce: u64,
 }
 
 /// One replica's part in deposits, as a holder and as a depositor that has started again.
@@ -36,6 +39,8 @@ pub(crate) struct Deposits {
     farewells: BTreeMap<NodeIndex, (Instant, Option<u64>)>,
     /// The peers that are known to hold nothing of this replica's now, and what each vouched for.
     reclaimed: BTreeMap<NodeIndex, Option<Deposit>>,
+    /// What holders have said that they dropped, by depositor.
+    pub released: BTreeMap<NodeIndex, Deposit>,
 }
 
 impl Deposits {
@@ -44,9 +49,12 @@ impl Deposits {
         self.held.iter().map(|(node, room)| (*node, room.get().cloned())).collect()
     }
 
-    /// Whether a deposit that was left with `holders`, if any, can never be used again.
-    pub(crate) fn is_void(&self, holders: &Nodes) -> bool {
-        holders.is_empty() || holders.iter().any(|holder| self.reclaimed.contains_key(holder))
+    /// Whether the deposit that this replica `left`, if any, can never be used again.
+    pub(crate) fn is_void(&self, left: Option<&Deposit>) -> bool {
+        left.is_none_or(|left| {
+            left.holders.iter().any(|holder| self.reclaimed.contains_key(holder))
+                || self.released.values().any(|released| released == left)
+        })
     }
 
     pub(crate) fn vouch_for(&self, disk: HardState) -> bool {

@@ -63,6 +63,9 @@ pub(crate) struct Report {
     /// What peers have left with it as they stopped, or may be about to.
     #[serde(default)]
     pub deposits: BTreeMap<NodeIndex, Option<Deposit>>,
+    /// The last deposit of each peer that a holder is known to have dropped.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub released: BTreeMap<NodeIndex, Deposit>,
     /// Its node's, unless that is too old to say.
     #[serde(default)]
     pub reach: Option<Reach>,

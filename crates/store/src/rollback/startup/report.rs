@@ -20,6 +20,8 @@ impl Replica {
         let (leading, committed_membership) =
             (self.leading(), self.context.directory.membership(self.group));
         let wants_new_leader = hard_state.vote.is_some_and(|vote| self.wants_to_replace(vote));
+        let deposits = self.deposits_to_vouch_for().await?;
+        let released = self.deposits.lock().released.clone();
         Ok(Report {
             hard_state,
             lost,
@@ -32,7 +34,8 @@ impl Replica {
             wants_new_leader,
             warm: self.machine.is_cache_warm(),
             filled_by,
-            deposits: self.deposits.lock().held(),
+            deposits,
+            released,
             reach: Some(self.context.directory.detector.reach(self.context.identity.index)),
         })
     }

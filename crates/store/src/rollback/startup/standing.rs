@@ -7,12 +7,13 @@ use parking_lot::Mutex;
 use super::{Obstacle, Startup};
 use crate::consensus::HardState;
 use crate::membership::Nodes;
+use crate::rollback::deposits::Deposit;
 
 pub(crate) struct Standing {
     /// What the marker said of this group at the start.
     pub(super) mark: Option<HardState>,
-    /// Whom it named as the holders of a deposit.
-    pub(super) holders: Nodes,
+    /// The deposit that it named.
+    pub(super) deposit: Option<Deposit>,
     pub(super) startup: Mutex<Startup>,
     pub(super) abandoned: Mutex<Nodes>,
     /// Whom an operator gave up on in the boot before, if that ended only because it was found stale.
@@ -25,13 +26,13 @@ impl Standing {
     pub(crate) fn awaiting(
         others: Nodes,
         mark: Option<HardState>,
-        holders: Nodes,
+        deposit: Option<Deposit>,
         given_up_before: Nodes,
     ) -> Self {
         let startup = Startup::Waiting(Obstacle::Awaiting(others.into_iter().collect())).into();
         Self {
             mark,
-            holders,
+            deposit,
             startup,
             abandoned: Mutex::default(),
             given_up_before,

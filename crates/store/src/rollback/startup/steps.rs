@@ -84,7 +84,7 @@ impl Replica {
     async fn start_voting(&self) -> io::Result<()> {
         self.end_founding().await?;
         self.log.trust().await?;
-        self.log.name_holders(Nodes::new())?;
+        self.log.name_deposit(None)?;
         self.set_startup(Startup::Voting);
         Ok(())
     }

@@ -5,7 +5,6 @@
 
 use std::io;
 
-use crate::membership::Nodes;
 use crate::raft::replica::Replica;
 use crate::rollback::startup::{self, Obstacle, Startup};
 
@@ -18,7 +17,7 @@ impl Replica {
 
     pub(super) fn may_trust_disk(&self) -> bool {
         let deposits = self.deposits.lock();
-        self.is_verified() && deposits.is_void(&self.standing.holders)
+        self.is_verified() && deposits.is_void(self.standing.deposit.as_ref())
             || deposits.vouch_for(self.log.header().hard_state())
                 && self.context.boot.is_marker_stale.get() != Some(&true)
     }
@@ -36,7 +35,7 @@ impl Replica {
             // Some peer has answered since.
             reports = self.gather_reports().await?;
         }
-        if !self.deposits.lock().is_void(&self.standing.holders) {
+        if !self.deposits.lock().is_void(self.standing.deposit.as_ref()) {
             return Ok(false);
         }
         let (highest, own) = (startup::highest(&reports), self.log.header().hard_state());
@@ -44,7 +43,7 @@ impl Replica {
         if highest.leadership > own.leadership() {
             self.log.raise_vote(highest.leadership).await?;
         }
-        self.log.name_holders(Nodes::new())?;
+        self.log.name_deposit(None)?;
         self.set_startup(Startup::Voting);
         Ok(true)
     }
