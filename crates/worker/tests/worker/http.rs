@@ -182,6 +182,8 @@ async fn a_snapshot_waits_beyond_its_timeout_for_a_slow_store_but_not_for_one_th
 async fn a_backup_breaks_off_if_a_restore_begins_while_it_is_read() {
     let (store, [node]) = cluster().await;
     store.records_slow.send_replace(true);
+    // Its write-back is what holds the backup up.
+    node.add(&["key"]).await;
     let backup = node.client.with_timeout(Duration::from_secs(4)).backup().await.unwrap();
     let load = Box::new(Load { revision: 1, stage: LoadStage::Loading, ..Load::default() });
     store
