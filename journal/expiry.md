@@ -19,8 +19,13 @@ between two bounds. If the deadline is between them, or there has been no readin
 would have needed a new kind of waiting, for a case that arises only when the meta group is down.
 
 A clock that is *behind* was not in the plan, and destroys more: a day behind, `ttlMs: HOUR` gives a deadline that has passed for everybody else.
-A run cannot tell a slow clock from a request that has waited, so `ttlMs` counts from the store's clock only once `tx.now` is 30 s behind it.
-A smaller error shortens a life by that much.
+A run cannot tell a slow clock from a request that has waited. At first it guessed that 30 s meant a slow clock, and a smaller error shortened a life by that much.
+Now the worker that takes a request notes its lag, if that is over 100 ms, and `ttlMs` counts from `tx.now` plus the lag.
+
+- Asking for the store's time would take a lock that all intake threads share. They read an atomic offset from the steady clock instead, once a batch. That is also right at once when the wall clock is set back.
+- A submission's layout cannot grow, so the lag travels in a new kind of forward, from version 22, and only when there is one.
+- A worker that has never read the store's clock says so, and the run then counts from the store's time as it knows it.
+- Correcting `tx.now` itself would need no format, but would let PostgreSQL's one clock move every workflow's time.
 
 ## Keys that nobody touches
 
@@ -51,6 +56,18 @@ Every sentence of the manual was tried on three workers, with the built-in store
 
 - The feed, replayed, gave the export after aborted runs, dry runs, `GET`s and ranges had deleted expired keys. It named a query as the workflow of such a deletion. Mended.
 - A worker's first request after a start was right, and a clock a day ahead or behind destroyed nothing.
-- **A clock 20 s behind did:** a key that it gave 10 s was gone at once for the others. The worker that takes a request knows that it is behind, but the request has no room to say so. That takes a new format.
+- **A clock 20 s behind did:** a key that it gave 10 s was gone at once for the others. The worker that takes a request knows that it is behind, but the request has no room to say so. That took [a new format](#which-clock).
 - **Beside a worker of the previous release**, a `put` with a deadline committed there without one. Refusing deployments that mention `ttlMs` or `expiresAtMs` would refuse programs that only have such a field.
 - 200,000 imported keys of 500 bytes expired with no request. PostgreSQL kept the 287 that a worker had cached, and the built-in tables ended at 426 KiB.
+
+## Why a deploy is not refused
+
+A query shows when a deployment loads. A deadline or `tx.sorted` shows only in a run, and the previous release runs it unaware. None of these was built:
+
+| Option | Why not |
+|---|---|
+| Refuse code that names them | It refuses working programs with a `ttlMs` field, or a `sorted` method of their own. |
+| Refuse such calls on the first parameter of `run` | It misses every helper that is passed `tx`. It also refuses code that is deployed early and called after `finalize`, as `verify`'s is. |
+| Add a guard to the code | A workflow can only abort there, which uses up the id. |
+
+A worker of the previous release would accept the deploy in any case.

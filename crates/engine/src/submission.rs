@@ -2,7 +2,7 @@
 
 use leaseflow_protocol::access::Bearer;
 use leaseflow_protocol::collection::{Entry, Range, is_collection};
-use leaseflow_protocol::expiry::{DEADLINE_MS_MAX, split_deadline};
+use leaseflow_protocol::expiry::{ClockLag, DEADLINE_MS_MAX, split_deadline};
 use leaseflow_protocol::id::{is_id, is_placeholder, unquoted};
 use leaseflow_protocol::limits::{
     ARGUMENTS_BYTES_MAX, ID_BYTES_MAX, IMPORT_BYTES_MAX, IMPORT_KEYS_MAX, KEY_BYTES_MAX,
@@ -52,6 +52,9 @@ pub struct Submission {
     pub(crate) bytes: u32,
     #[serde(skip)]
     pub(crate) is_timed: bool,
+    /// It travels beside the submission, whose layout cannot grow.
+    #[serde(skip)]
+    pub(crate) lag: ClockLag,
 }
 
 impl Submission {
@@ -121,6 +124,7 @@ impl Submission {
             shape,
             bytes,
             is_timed: false,
+            lag: ClockLag::NONE,
         })
     }
 
@@ -132,6 +136,11 @@ impl Submission {
     /// Asks to be told where its time goes.
     pub fn timed(self, is_timed: bool) -> Self {
         Self { is_timed, ..self }
+    }
+
+    /// Says how far behind the clock was that dated it.
+    pub fn lagging(self, lag: ClockLag) -> Self {
+        Self { lag, ..self }
     }
 
     /// What was asked for.

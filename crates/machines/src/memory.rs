@@ -18,8 +18,13 @@ pub struct MemoryStore {
 impl MemoryStore {
     /// An empty store.
     pub fn new(layout: Layout) -> Self {
+        Self::with_meta(layout, Meta::default())
+    }
+
+    /// One that is empty but for `meta`.
+    pub fn with_meta(layout: Layout, meta: Meta) -> Self {
         let shards = layout.shards().map(|_| Default::default()).collect();
-        Self { layout, meta: Meta::default(), journals: Journals::default(), shards }
+        Self { layout, meta, journals: Journals::default(), shards }
     }
 
     /// Carries out a request. Fails only if it is sent to the wrong record shard.

@@ -6,6 +6,8 @@
 //! A deadline has passed only when two clocks say so, the request's and the store's. No one wrong
 //! clock can therefore destroy a key.
 
+use serde::{Deserialize, Serialize};
+
 use crate::id::{encode_date, split_date};
 use crate::{Space, Tag, Value};
 
@@ -81,6 +83,32 @@ impl StoreTime {
             return Some(true);
         }
         (deadline_ms > now_ms.min(self.latest_ms)).then_some(false)
+    }
+}
+
+/// How far behind the store's clock a worker's was, when it took a request. Only that worker can
+/// tell: to another, a slow clock looks like a request that has waited.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockLag(u64);
+
+impl ClockLag {
+    /// The clocks agreed, or the worker's was ahead.
+    pub const NONE: Self = Self(0);
+    /// The worker had yet to read the store's.
+    pub const UNKNOWN: Self = Self(u64::MAX);
+
+    /// Of a clock that shows `own_ms` when the store's shows at least `store_ms`.
+    pub fn between(own_ms: u64, store_ms: u64) -> Self {
+        let lag_ms = store_ms.saturating_sub(own_ms);
+        if lag_ms > CLOCK_TOLERANCE_MS { Self(lag_ms) } else { Self::NONE }
+    }
+
+    /// What a `ttlMs` counts from, in a request made at `now_ms`. In doubt, a key lives longer.
+    pub fn start_ms(self, now_ms: u64, store: StoreTime) -> u64 {
+        match self {
+            Self::UNKNOWN => now_ms + Self::between(now_ms, store.earliest_ms).0,
+            Self(lag_ms) => now_ms.saturating_add(lag_ms),
+        }
     }
 }
 

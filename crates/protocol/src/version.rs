@@ -31,6 +31,8 @@ impl ClusterVersion {
     pub const HEARTBEATS: Self = Self(21);
     /// A value may have a deadline.
     pub const EXPIRY: Self = Self(22);
+    /// A forwarded request says if it was taken by a clock that is behind.
+    pub const CLOCK_LAGS: Self = Self(22);
     /// The store keeps rows that were written once in files of their own, and snapshots have those.
     pub const GENERATIONS: Self = Self(22);
     /// There are sorted collections, and a space for their pages.

@@ -90,6 +90,12 @@ impl Coordinator {
                     self.handle_forward(from, job, timeout_ms, task);
                 }
             }
+            Message::LaggingForward { number, job, timeout_ms, mut task, lag } => {
+                if cx.peers.accept_forward(from, number) {
+                    Arc::make_mut(&mut task.submission).lag = lag;
+                    self.handle_forward(from, job, timeout_ms, task);
+                }
+            }
             Message::Answer(job, answer) => self.handle_answer(job, answer, Default::default()),
             Message::TimedAnswer(job, answer, stages) => self.handle_answer(job, answer, stages),
             Message::Placement(notice) => cx.placement.handle_notice(from, notice, cx.now_ms),

@@ -5,8 +5,10 @@
 use std::sync::Arc;
 
 use leaseflow_protocol::advice::ArgumentHash;
+use leaseflow_protocol::expiry::ClockLag;
 use leaseflow_protocol::load::CLOSED;
 use leaseflow_protocol::request::{Answer, Code, Nonce, Operation};
+use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{Key, Space, Tenure};
 
 use super::confirming::UNCONFIRMED;
@@ -284,6 +286,10 @@ impl Coordinator {
         let timeout_ms = job.deadline_ms.saturating_sub(cx.now_ms) as u32;
         let number = cx.peers.next_forward();
         cx.stats.count(Counter::Forwards);
+        let lag = task.submission.lag;
+        if lag != ClockLag::NONE && cx.view.version >= ClusterVersion::CLOCK_LAGS {
+            return cx.send(to, Message::LaggingForward { number, job: id, timeout_ms, task, lag });
+        }
         cx.send(to, Message::Forward { number, job: id, timeout_ms, task });
     }
 

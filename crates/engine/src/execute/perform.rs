@@ -111,7 +111,7 @@ fn perform_as_named(
         return Ok(refusal);
     }
     let mut has_room = true;
-    let expiry = Expiry { now_ms: submission.priority.unix_ms, view };
+    let expiry = Expiry { now_ms: submission.priority.unix_ms, lag: submission.lag, view };
     let outcome = match command {
         Command::Queue(step) => {
             let step = QueueStep::decode(step).expect("a submission has been checked");

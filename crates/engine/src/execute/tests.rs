@@ -129,7 +129,7 @@ impl Keys {
                     &mut transaction,
                     &counters,
                     sender,
-                    Expiry { now_ms: 0, view: &nobody },
+                    Expiry { now_ms: 0, lag: Default::default(), view: &nobody },
                 ),
             );
             if seen.is_ok() && turn.aborts {

@@ -7,7 +7,9 @@
 //!
 //! The store drops the keys that nobody touches: see `relay/reclaiming.rs`.
 
-use leaseflow_protocol::expiry::{DEADLINE_MS_MAX, split_deadline, with_deadline};
+use leaseflow_protocol::expiry::{
+    ClockLag, DEADLINE_MS_MAX, StoreTime, split_deadline, with_deadline,
+};
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::version::ClusterVersion;
@@ -17,14 +19,13 @@ use leaseflow_protocol::{Space, Value};
 use super::counters::{Counters, read_whole, replace};
 use crate::transaction::Transaction;
 
-/// A request that seems older than this has its time from a clock that is behind.
-const REQUEST_AGE_MS_MAX: u64 = 30_000;
-
 /// The time, for one run.
 #[derive(Clone, Copy)]
 pub(crate) struct Expiry<'a> {
     /// `tx.now`.
     pub now_ms: u64,
+    /// Of the clock that gave it.
+    pub lag: ClockLag,
     pub view: &'a View,
 }
 
@@ -74,7 +75,7 @@ impl Expiry<'_> {
     ) -> Result<(), Stop> {
         let allowed = self.view.version.require(ClusterVersion::EXPIRY, "a key with a deadline");
         allowed.map_err(|problem| keys.refuse(problem))?;
-        let deadline_ms = self.deadline_ms(deadline, keys.store_time.earliest_ms);
+        let deadline_ms = self.deadline_ms(deadline, keys.store_time);
         let has_passed = deadline_ms <= keys.store_time.passed_ms(self.now_ms);
         if !has_passed && deadline_ms < self.view.expired_before_ms {
             let reason = "a deadline is still ahead by one worker's clock, and long past by the \
@@ -105,13 +106,12 @@ impl Expiry<'_> {
         counters.count(keys, key, change)
     }
 
-    /// A clock that is far behind must not cut a key's life short.
-    fn deadline_ms(self, deadline: Deadline, store_ms: u64) -> u64 {
-        let is_behind = self.now_ms + REQUEST_AGE_MS_MAX < store_ms;
-        let from_ms = if is_behind { store_ms } else { self.now_ms };
+    /// A clock that is behind must not cut a key's life short.
+    fn deadline_ms(self, deadline: Deadline, store: StoreTime) -> u64 {
+        let from_ms = self.lag.start_ms(self.now_ms, store);
         match deadline {
             Deadline::At { unix_ms } => unix_ms,
-            Deadline::After { ttl_ms } => (from_ms + ttl_ms).min(DEADLINE_MS_MAX),
+            Deadline::After { ttl_ms } => from_ms.saturating_add(ttl_ms).min(DEADLINE_MS_MAX),
         }
     }
 }

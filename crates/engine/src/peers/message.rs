@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use leaseflow_protocol::expiry::ClockLag;
 use leaseflow_protocol::request::Answer;
 use leaseflow_protocol::store::RecordGroup;
 use leaseflow_protocol::{FencingToken, Key, Record, SnapshotEpoch, Stamp, Tenure, Value};
@@ -71,6 +72,14 @@ pub(crate) enum Message {
     Timed(u64),
     /// As `Answer`, from the cluster version that has stages.
     TimedAnswer(JobId, Answer, Stages),
+    /// As `Forward`, for a submission with a lag, from the cluster version that has those.
+    LaggingForward {
+        number: u64,
+        job: JobId,
+        timeout_ms: u32,
+        task: Task,
+        lag: ClockLag,
+    },
 }
 
 impl Message {
@@ -84,7 +93,11 @@ impl Message {
     pub(crate) fn is_question(&self) -> bool {
         matches!(
             self,
-            Self::LeaseRequest(..) | Self::Revoke(..) | Self::Forward { .. } | Self::Ping(_)
+            Self::LeaseRequest(..)
+                | Self::Revoke(..)
+                | Self::Forward { .. }
+                | Self::LaggingForward { .. }
+                | Self::Ping(_)
         )
     }
 

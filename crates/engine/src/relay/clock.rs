@@ -7,9 +7,10 @@
 //!
 //! This is a worker's only estimate of the store's time.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard};
 
-use leaseflow_protocol::expiry::{CLOCK_TOLERANCE_MS, StoreTime};
+use leaseflow_protocol::expiry::{CLOCK_TOLERANCE_MS, ClockLag, StoreTime};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 
@@ -74,16 +75,28 @@ impl Reading {
 }
 
 #[derive(Default)]
-pub(super) struct Clock(Mutex<Option<Reading>>);
+pub(super) struct Clock {
+    reading: Mutex<Option<Reading>>,
+    /// Its `store_ms` less its `steady_ms`, wrapping, so that intake takes no lock. At first, 0.
+    offset_ms: AtomicU64,
+}
 
 impl Clock {
     fn reading(&self) -> MutexGuard<'_, Option<Reading>> {
-        self.0.lock().expect("a panic stops the process")
+        self.reading.lock().expect("a panic stops the process")
     }
 
     /// How far this worker's clock was last ahead of the store's wall clock.
     pub(super) fn lead_ms(&self) -> u64 {
         self.reading().map_or(0, |reading| reading.lead_ms)
+    }
+
+    /// It counts on by the steady clock, so it is right at once if ours is set back.
+    pub(super) fn lag(&self, own_ms: u64, steady_ms: u64) -> ClockLag {
+        match self.offset_ms.load(Ordering::Relaxed) {
+            0 => ClockLag::UNKNOWN,
+            offset_ms => ClockLag::between(own_ms, steady_ms.wrapping_add(offset_ms)),
+        }
     }
 
     pub(super) fn store_time(&self, own_ms: u64, steady_ms: u64) -> StoreTime {
@@ -103,7 +116,27 @@ impl Clock {
         let round_trip_ms = steady_ms - asked_ms;
         let lead_ms = own_ms.saturating_sub(store_ms + CLOCK_TOLERANCE_MS);
         let reading = Reading { own_ms, steady_ms, round_trip_ms, store_ms, lead_ms, uptime_ms };
-        *self.reading() = Some(reading);
+        self.record(reading);
         Ok(reading.at(own_ms, 0))
+    }
+
+    fn record(&self, reading: Reading) {
+        *self.reading() = Some(reading);
+        self.offset_ms.store(reading.store_ms.wrapping_sub(reading.steady_ms), Ordering::Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_clock_that_is_set_back_lags_before_the_next_reading() {
+        let (clock, own_ms, store_ms, steady_ms) = (Clock::default(), 50_000, 50_000, 7);
+        assert_eq!(clock.lag(own_ms, steady_ms), ClockLag::UNKNOWN);
+        let (round_trip_ms, lead_ms, uptime_ms) = (500, 0, 0);
+        clock.record(Reading { own_ms, steady_ms, round_trip_ms, store_ms, lead_ms, uptime_ms });
+        assert_eq!(clock.lag(50_800, 907), ClockLag::NONE);
+        assert_eq!(clock.lag(30_900, 907).start_ms(30_900, StoreTime::default()), 50_900);
     }
 }

@@ -1,7 +1,7 @@
 //! What [expiry](crate::layers::expiry) needs besides runs: the store's time, and the removal of
 //! keys that nobody touches.
 
-use leaseflow_protocol::expiry::StoreTime;
+use leaseflow_protocol::expiry::{ClockLag, StoreTime};
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Shard};
 use leaseflow_protocol::version::ClusterVersion;
 
@@ -18,6 +18,11 @@ impl Queues {
     /// The store's time, when this worker's clocks show these.
     pub fn store_time(&self, unix_ms: u64, steady_ms: u64) -> StoreTime {
         self.clock.store_time(unix_ms, steady_ms)
+    }
+
+    /// How far this worker is behind the store, when its clocks show these.
+    pub fn clock_lag(&self, unix_ms: u64, steady_ms: u64) -> ClockLag {
+        self.clock.lag(unix_ms, steady_ms)
     }
 
     /// The last deadline that has surely passed, if the cluster's version has deadlines.

@@ -1,28 +1,31 @@
 //! A key goes once, when two clocks say so, and stays gone.
 
+use leaseflow_machines::{MemoryStore, Meta};
 use leaseflow_protocol::Key;
-use leaseflow_protocol::expiry::StoreTime;
+use leaseflow_protocol::expiry::{ClockLag, StoreTime};
 use leaseflow_protocol::request::{Answer, Code, Operation, Outcome};
 use leaseflow_protocol::store::{MetaRequest, Request};
+use leaseflow_protocol::version::ClusterVersion;
 
+use super::packet::{Body, Kind};
 use super::workflows::TTL_MS;
 use super::world::World;
 use super::{A, B, C, FAILOVER_MS};
+use crate::peers::Message;
 
 const START_MS: u64 = 1 << 40;
 const DEADLINE_MS: u64 = START_MS + TTL_MS;
 const DAY_MS: u64 = 86_400_000;
 
+fn on_x(workflow: &str) -> Operation {
+    Operation::Run { workflow: workflow.into(), arguments: r#"["x"]"#.into(), id: None }
+}
+
 impl World {
     /// Runs it on `x`, with that `tx.now`. Gives its first result, or `None` if it aborted.
     fn at(&mut self, worker: usize, workflow: &str, now_ms: u64) -> Result<Option<u64>, Code> {
-        let (workflow, arguments) = (workflow.into(), r#"["x"]"#.into());
-        let ticket = self.submit_at(
-            worker,
-            Operation::Run { workflow, arguments, id: None },
-            now_ms,
-            10_000,
-        );
+        self.lag = ClockLag::between(now_ms, self.store_time.earliest_ms);
+        let ticket = self.submit_at(worker, on_x(workflow), now_ms, 10_000);
         self.wait(100);
         match self.answer(ticket) {
             Some(Answer::Refused(problem)) => Err(problem.code),
@@ -71,6 +74,45 @@ fn a_clock_that_is_behind_does_not_shorten_a_keys_life() {
     world.wait(1000);
     world.store_time = StoreTime::default();
     assert_eq!(world.at(A, "lend", START_MS - DAY_MS), Err(Code::Unavailable));
+}
+
+#[test]
+fn a_ttl_allows_for_the_clock_that_took_a_forwarded_request_and_not_for_its_wait() {
+    let (slow_ms, wait_ms) = (START_MS - 20_000, 40_000);
+    for (now_ms, lag, deadline_ms) in [
+        (slow_ms, ClockLag::between(slow_ms, START_MS), DEADLINE_MS),
+        (START_MS - 100, ClockLag::between(START_MS - 100, START_MS), DEADLINE_MS - 100),
+        (slow_ms, ClockLag::UNKNOWN, DEADLINE_MS),
+        (START_MS - TTL_MS / 2, ClockLag::NONE, DEADLINE_MS - TTL_MS / 2),
+        (START_MS - wait_ms, ClockLag::NONE, DEADLINE_MS - wait_ms),
+    ] {
+        let mut world = World::new();
+        (0..20).for_each(|_| drop(world.run(A, "add", &["x"])));
+        (world.store_time, world.lag) = (StoreTime::at(START_MS), lag);
+        world.hold(A, Kind::Forward);
+        let ticket = world.submit_at(B, on_x("lend"), now_ms, 10_000);
+        world.wait(100);
+        let packet = world.intercept(A, Kind::Forward);
+        let Body::Peer(envelope) = &packet.body else { unreachable!() };
+        let sent = postcard::to_stdvec(&envelope.message).unwrap();
+        world.inject(packet.carrying(postcard::from_bytes(&sent).unwrap()));
+        world.wait(100);
+        assert_eq!(world.result(ticket), [deadline_ms], "{lag:?}");
+    }
+}
+
+#[test]
+fn a_forward_has_no_lag_before_its_cluster_version() {
+    let mut meta = Meta::before_any_entry();
+    meta.enter(ClusterVersion::HEARTBEATS);
+    let mut world = World::on(MemoryStore::with_meta(World::new().layout().clone(), meta), |_| {});
+    (0..20).for_each(|_| drop(world.run(A, "add", &["x"])));
+    world.lag = ClockLag::UNKNOWN;
+    world.hold(A, Kind::Forward);
+    world.submit(B, "add", &["x"], None);
+    world.wait(100);
+    let Body::Peer(envelope) = world.intercept(A, Kind::Forward).body else { unreachable!() };
+    assert!(matches!(envelope.message, Message::Forward { .. }));
 }
 
 #[test]

@@ -91,7 +91,7 @@ pub(super) fn message_kind(envelope: &Envelope) -> Kind {
     match &envelope.message {
         Message::Reply(.., reply) if matches!(**reply, LeaseReply::Grant(_)) => Kind::Grant,
         Message::Reply(.., reply) if matches!(**reply, LeaseReply::ReadLease(_)) => Kind::ReadLease,
-        Message::Forward { .. } => Kind::Forward,
+        Message::Forward { .. } | Message::LaggingForward { .. } => Kind::Forward,
         Message::Revoke(..) => Kind::Revoke,
         Message::Released(..) => Kind::Released,
         Message::Pong(_) => Kind::Pong,

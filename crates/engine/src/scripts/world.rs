@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use leaseflow_machines::MemoryStore;
 use leaseflow_protocol::access::{Bearer, GoodTokens};
-use leaseflow_protocol::expiry::StoreTime;
+use leaseflow_protocol::expiry::{ClockLag, StoreTime};
 use leaseflow_protocol::membership::Profile;
 use leaseflow_protocol::request::{Answer, Operation, Outcome};
 use leaseflow_protocol::store::{
@@ -49,6 +49,8 @@ pub(super) struct World {
     pub store_clock_error_ms: i64,
     /// What runs are told of that clock.
     pub store_time: StoreTime,
+    /// Of whichever worker takes a request.
+    pub lag: ClockLag,
     /// The token that requests are sent with.
     pub bearer: Option<Bearer>,
     /// A batch that is held is confirmed at once, under the same ticket.
@@ -77,6 +79,11 @@ impl World {
     }
 
     pub(super) fn of(layout: Layout, adjust: impl Fn(&mut Config)) -> Self {
+        Self::on(MemoryStore::new(layout), adjust)
+    }
+
+    pub(super) fn on(store: MemoryStore, adjust: impl Fn(&mut Config)) -> Self {
+        let layout = store.layout().clone();
         let engine = |index: u64| {
             let (name, url, peer_address) = (index.to_string(), String::new(), index.to_string());
             let mut config = Config::new(Profile {
@@ -100,6 +107,7 @@ impl World {
             broken_links: Vec::new(),
             store_clock_error_ms: 0,
             store_time: StoreTime::default(),
+            lag: ClockLag::NONE,
             lost_shard: None,
             lost_shard_grants: false,
             lost_until_ms: u64::MAX,
@@ -109,7 +117,7 @@ impl World {
             bearer: None,
             confirms: true,
             engines: (0..3).map(engine).collect(),
-            store: MemoryStore::new(layout),
+            store,
             paused: Vec::new(),
             held: Vec::new(),
             packets: Vec::new(),
@@ -189,7 +197,7 @@ impl World {
             Secret([self.tickets as u8; 16]),
             &mut Workflows::deployed(),
         );
-        let submission = submission.unwrap().on_behalf_of(self.bearer);
+        let submission = submission.unwrap().on_behalf_of(self.bearer).lagging(self.lag);
         self.engines[worker].handle_request(self.now_ms, Ticket(self.tickets), submission);
         Ticket(self.tickets)
     }

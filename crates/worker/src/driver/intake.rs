@@ -7,12 +7,13 @@ use std::mem;
 use std::sync::Arc;
 
 use leaseflow_engine::{Command, Submission};
+use leaseflow_protocol::expiry::ClockLag;
 use leaseflow_protocol::request::{Answer, Problem};
 use leaseflow_protocol::workflow::{Runner, Secret};
 use parking_lot::MutexGuard;
 
 use crate::clients::responder::Responder;
-use crate::clock::unix_ms;
+use crate::clock::{steady_ms, unix_ms};
 use crate::inbox::Input;
 use crate::shell::Shell;
 use crate::threads::sandboxes::Loaded;
@@ -22,17 +23,23 @@ pub(crate) struct Intake<'a> {
     shell: &'a Shell,
     sandbox: MutexGuard<'a, Loaded>,
     now_unix_ms: u64,
+    lag: ClockLag,
     submissions: Vec<(Arc<Submission>, Responder)>,
 }
 
 impl<'a> Intake<'a> {
     pub(crate) fn new(shell: &'a Shell) -> Self {
-        Self::at(shell, unix_ms())
+        // In this order, a pause between the two is not taken for a lag.
+        let (steady_ms, now_unix_ms) = (steady_ms(), unix_ms());
+        let lag = shell.queues.clock_lag(now_unix_ms, steady_ms);
+        let sandbox = shell.sandboxes.any_shared();
+        Self { shell, sandbox, now_unix_ms, lag, submissions: Vec::new() }
     }
 
     pub(crate) fn at(shell: &'a Shell, now_unix_ms: u64) -> Self {
-        let sandbox = shell.sandboxes.any_shared();
-        Self { shell, sandbox, now_unix_ms, submissions: Vec::new() }
+        let mut intake = Self::new(shell);
+        intake.now_unix_ms = now_unix_ms;
+        intake
     }
 
     pub(crate) fn submit(&mut self, command: Command, responder: Responder) {
@@ -41,7 +48,10 @@ impl<'a> Intake<'a> {
         let submission = admitted.and_then(|()| {
             prepare(command, responder.timeout_ms, self.now_unix_ms, &mut *self.sandbox)
                 .map(|submission| {
-                    submission.on_behalf_of(responder.caller.bearer()).timed(is_timed)
+                    submission
+                        .on_behalf_of(responder.caller.bearer())
+                        .timed(is_timed)
+                        .lagging(self.lag)
                 })
                 .map_err(Answer::Refused)
         });

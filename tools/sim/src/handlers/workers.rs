@@ -7,6 +7,7 @@ use std::mem;
 
 use leaseflow_engine::{Action, Engine, Envelope, Submission, Ticket};
 use leaseflow_protocol::Tenure;
+use leaseflow_protocol::expiry::ClockLag;
 use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 use leaseflow_protocol::request::Operation;
 use leaseflow_protocol::workflow::Secret;
@@ -110,6 +111,9 @@ impl World {
         let now_ms = now_us / MS + worker.clock_lead_ms;
         let unix_ms =
             (EPOCH_UNIX_MS + now_us / MS).saturating_add_signed(worker.wall_clock_error_ms);
+        let store_ms =
+            (EPOCH_UNIX_MS + now_us / MS).saturating_add_signed(self.store_clock_error_ms);
+        let lag = ClockLag::between(unix_ms, store_ms);
         let engine = &mut process.engine;
         if let Some(groups) = self.splits.news() {
             engine.set_groups(groups);
@@ -127,7 +131,7 @@ impl World {
                     history,
                 );
                 let submission = submission.expect("every request is within the limits");
-                engine.handle_request(now_ms, Ticket(call as u64), submission);
+                engine.handle_request(now_ms, Ticket(call as u64), submission.lagging(lag));
             };
             match input {
                 Input::Request { call, timeout_ms } => {
