@@ -57,3 +57,11 @@ The simulation's move still had not ended after 300 s, so that was taken out.
 ## Not measured
 
 Cost at 10 and 30 times the old rides, half an hour with expiry, a restart at 100 million keys, the speed of filling a replica, and the time of a listing's page.
+
+## An independent check
+
+- Seed 0 of the simulation ran another way 6 times in 100. Elections' nonces and boots' salts were not seeded, so sizes differed by a byte, and a checkpoint of the meta group moved. Seeded, all 100 runs were the same.
+- A restore writes with no grant, so S8 does not cover it. A batch that came after an abandoned one changed a row in RocksDB, but not in a generation. Intake now takes it. That costs a filter's probe for each release below the low-water mark, which was not measured.
+- A saved table, with each kind of file, is now among the golden bytes.
+- `verify` kept every promise with `cache-mib` 64: 16 crashes and disk faults, one of them a damaged generation, and 640,000 commits. So it did with 24, through crashes amid a split and a move.
+  Neither run is known to have sent a snapshot. A run with `upgrade` was cut short before its verdict, since that fault took three minutes on a busy machine.
