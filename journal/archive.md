@@ -45,6 +45,15 @@ One planted bug, a gap that was not recorded, got past it: random faults hardly 
 
 Only an overloaded benchmark found that a worker crashed if an upload fell due while a stand-in took the engine's turns.
 
+## An independent check
+
+A secured cluster ran transfers with counters, collections, deadlines, events and timers. Its archive's folder was taken away for 12 s, and later every node was killed.
+No commit failed or took over 0.2 s. Every cut balanced, and a restore to a chosen second equalled an export plus the feed, with each event and timer once. The latest cut lacked 0.5 s.
+A restore aimed at that cluster under load was refused, and failed no request. Each of six kinds of object was damaged, removed and swapped for another archive's: all 18 were refused.
+
+One hole was found by reading. A restore that woke after another run had opened the cluster went on to set the backup's id window and deploy its code again. It now looks first.
+That look and those two calls are not one step, so a command that is suspended between them can still do it.
+
 ## Measurements
 
 One run each, on a shared and busy 32-core machine, with 2 workers, 3 store nodes, 4.2 million accounts, no TLS, and the archive in a folder:

@@ -15,7 +15,7 @@ pub(crate) enum Command {
         /// For people, and to revoke it by.
         name: String,
         /// What it allows, separated by commas: monitor, read, run:WORKFLOW, run, consume:TOPIC,
-        /// consume, deploy, admin.
+        /// consume, deploy, backup, admin.
         #[arg(long, value_delimiter = ',', required = true)]
         scopes: Vec<Scope>,
         #[command(flatten)]

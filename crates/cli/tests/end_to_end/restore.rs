@@ -308,6 +308,24 @@ async fn no_timer_runs_before_the_markers_of_the_others_are_back() {
 }
 
 #[tokio::test]
+async fn a_restore_that_wakes_in_a_cluster_in_use_sets_no_id_window_and_deploys_nothing() {
+    let place = Place::new().await;
+    let old = Small::backed_up(&place).await;
+    old.run(&["id-window", "1h", "--yes"]).await.succeeds();
+    old.run(&["backup", "monday"]).await.succeeds();
+    let new = Small::new(&place).await;
+    let proxy = Proxy::holding(&new.api, Way::Up, "wallet").await;
+    let restore = proxy.api.spawn(&place.path(""), &["restore", "monday"]);
+    proxy.wait_until_holding().await;
+    new.run(&["restore", "monday"]).await.succeeds();
+    new.run(&["id-window", "--forever"]).await.succeeds();
+    proxy.release().await;
+    restore.finished().await.succeeds();
+    let view = Client::connect([&new.api.url]).await.unwrap().view().await.unwrap();
+    assert_eq!((view.id_window.length_ms, view.deployment.0), (None, 1));
+}
+
+#[tokio::test]
 async fn a_restore_goes_on_after_an_id_window_and_keeps_what_was_set_since() {
     let place = Place::new().await;
     let old = Small::backed_up(&place).await;
