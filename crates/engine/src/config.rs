@@ -73,7 +73,7 @@ impl Config {
             idle_timeout_ms: 600_000,
             job_bytes_max: 256 << 20,
             window_jobs: 1024,
-            window_widening_max: 1,
+            window_widening_max: 16,
             latency_target_ms: 175,
             cluster_jobs_min: 1 << 11,
             delay_target_ms: 30,

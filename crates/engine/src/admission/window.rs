@@ -127,7 +127,7 @@ mod tests {
         let (name, url, peer_address, program) = Default::default();
         let usual =
             Config::new(Profile { name, url, peer_address, lease_timeout_ms: 2000, program });
-        let mut window = Window::new(&Config { window_widening_max: 16, ..usual });
+        let mut window = Window::new(&usual);
         window.share_among(24);
         let mut started = 0;
         for _ in 0..200 {

@@ -344,10 +344,19 @@ fn a_flood_that_waits_for_a_lost_worker_leaves_memory_for_other_keys() {
 
 #[test]
 fn a_burst_that_drains_too_slowly_is_refused_and_does_not_time_out() {
-    let mut world = World::with(|config| config.window_jobs = 2);
+    drain_too_slowly(1000, 1);
+}
+
+#[test]
+fn a_burst_that_is_too_much_for_the_widest_window_is_refused_too() {
+    drain_too_slowly(4000, 16);
+}
+
+fn drain_too_slowly(jobs: usize, widening_max: usize) {
+    let mut world = World::with(|it| (it.window_jobs, it.window_widening_max) = (2, widening_max));
     world.hold(A, Kind::ClaimReply);
     let burst: Vec<_> =
-        (0..1000).map(|index| world.submit(A, "add", &[&index.to_string()], None)).collect();
+        (0..jobs).map(|index| world.submit(A, "add", &[&index.to_string()], None)).collect();
     for _ in 0..110 {
         world.wait(100);
         world.let_through(A, Kind::ClaimReply);

@@ -35,7 +35,6 @@ use crate::threads::offload::Stage;
 use crate::threads::stand_in::StandIn;
 
 const REPORTED_HOT_KEYS_MAX: usize = 20;
-const WINDOW_WIDENING_MAX: usize = 16;
 const DURABLE_CLAIMS_WINDOW_FACTOR: usize = 4;
 
 /// A call costs the store about as much as a hundred of its after-images.
@@ -95,7 +94,6 @@ impl Driver {
         let mut config = leaseflow_engine::Config {
             executors: shell.config.executors,
             call_keys_max: WRITE_BACK_KEYS,
-            window_widening_max: WINDOW_WIDENING_MAX,
             cache_bytes_max: shell.config.cache_mib.saturating_mul(1 << 20),
             ..leaseflow_engine::Config::new(profile)
         };
