@@ -54,7 +54,7 @@ if that lasts 2 to 4 ms. Watching costs 0.2 to 0.3 µs a settle.
 
 **Admission's window widens** with the number of jobs that are gathering, up to sixteen times, since a fixed one [capped a hot key](hottest-worker.md).
 With zones 40 ms apart and 20,000 rides a second on one key, a cluster had done 11,800 and refused the rest. It now does all, at a p99 of 147 ms (one run each).
-The bound on keys that wait for claims stays fixed, so a slow store cannot widen it far. The simulator and the scripts keep a fixed window.
+The bound on keys that wait for claims stays fixed, so a slow store cannot widen it far. The simulator and the scripts widen theirs too.
 
 ## What failed
 
@@ -77,3 +77,15 @@ logic never missed, we guess 3. That is 11, against 25 for a worker that has the
 - The store's client keeps a whole after-image for each grant, and allocates several times for each call.
 - HTTP takes 38 µs a request outside the kernel, spread over hyper, rustls and tokio. Half of the peak needs a loop of our own over many sockets, and a cheaper generator.
 - A saturated engine costs more for each settle, since its backlog no longer fits in cache.
+
+## An independent check
+
+All on a machine with a load of 80 to 230, so it says nothing of waits.
+
+| Tried | Showed |
+|---|---|
+| 33,000 counted requests at three workers, one pinned to a core. 35 passed a limit of CPU, memory or stack. Deploys, and SIGTERM during a run of 500 ms. | No crash, fenced tenure or wrong answer. A `keys` that runs away is a cheap way to give the engine its thread, and so to reach the stand-in. |
+| The scripts and the simulator with a window that widens, which only real workers had | One script differed: a window of 2 became 32, and rightly served its whole burst in time. It keeps its fixed window, and a larger burst tries the widest. |
+| A secured roll from the program of `b160eb71`, at 500 a second | No request failed, and the books balanced. |
+| The same at 5,000 a second | The books balanced, but half went unanswered, from before the first restart. Threads queued for 8 to 20 times as long as they ran. It needs an idle machine. |
+| 32 secured calls, with odd paths, methods and tokens, at this program and that of `b160eb71` | The same statuses, headers and bodies |
