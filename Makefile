@@ -8,12 +8,16 @@ PYTHON_READY := target/python/installed
 
 export PATH := $(PATH):$(or $(CARGO_HOME),$(HOME)/.cargo)/bin
 
-.PHONY: build demo dist dist-test test test-rust test-typescript test-python test-go program-for-tests planted promises audit setup
+.PHONY: build optimized demo dist dist-test test test-rust test-typescript test-python test-go program-for-tests planted promises audit setup
 .NOTPARALLEL:
 
 ## Leaves the one program at target/release/leaseflow.
 build: setup
 	cargo build $(CARGO_FLAGS) --bin leaseflow
+
+## Leaves a faster one at target/optimized/leaseflow, built with profiles of its own benchmarks.
+optimized: build
+	scripts/build-optimized
 
 ## Starts a local cluster, settles rides, checks the books and cleans up.
 demo: build
@@ -21,9 +25,9 @@ demo: build
 
 ## Leaves a tarball, a Debian package, a wheel and an npm package in target/dist.
 ## With PROGRAM=path, it packs that program and builds nothing.
-dist: $(if $(PROGRAM),,build)
+dist: $(if $(PROGRAM),,optimized)
 	@scripts/setup packages
-	packaging/build $(or $(PROGRAM),target/release/leaseflow)
+	packaging/build $(or $(PROGRAM),target/optimized/leaseflow)
 
 ## Installs each package somewhere clean, and follows the tutorial with it. Needs root.
 dist-test: dist
