@@ -157,6 +157,7 @@ impl World {
             self.poll_by(index, now_us + MS);
         }
         let (engine, _) = self.workers[index].engine_and_tasks();
+        engine.set_clock_us(now_us as u32);
         let actions: Vec<Action> = engine.poll_actions(now_ms).collect();
         let timeout_us = now_us + engine.poll_timeout().saturating_sub(now_ms).max(1) * MS;
         let uploads: Vec<_> = std::iter::from_fn(|| engine.poll_upload()).collect();
