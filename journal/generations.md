@@ -65,3 +65,15 @@ Cost at 10 and 30 times the old rides, half an hour with expiry, a restart at 10
 - A saved table, with each kind of file, is now among the golden bytes.
 - `verify` kept every promise with `cache-mib` 64: 16 crashes and disk faults, one of them a damaged generation, and 640,000 commits. So it did with 24, through crashes amid a split and a move.
   Neither run is known to have sent a snapshot. A run with `upgrade` was cut short before its verdict, since that fault took three minutes on a busy machine.
+
+## On an idle machine
+
+Three alternate runs of 25 s, secured, at 100,000 a second, just after loading 4.2 million accounts and 2.4 million old rides, with `cache-mib` 1,024.
+The later commit has all the work on the data paths too, so this shows only that generations did not harm the tail.
+
+| | p99 ms | Worst second's | The store's µs a settle |
+|---|---|---|---|
+| `b160eb71` | 14.0 to 15.4 | 18 to 138 | 114 to 117 |
+| `c5871eb1` | 10.4 to 11.3 | 13.0 to 13.5 | 92 to 95 |
+
+With no old rides and the benchmark's own, larger cache, the store took 65 to 67 µs at `6a0e14a2`. We have not separated the two causes, so flat cost is not shown.

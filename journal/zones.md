@@ -50,3 +50,14 @@ Six workers in three zones, secured, with stretched syncs on tmpfs, 6.3 million 
 |---|---|---|---|---|---|---|
 | 3 | 18.8 / 43 | 39 | 52 | 5.8 | 12.7 | 0.9% |
 | 1 | 17.5 / 41 | 43 | 49 | 6.2 | 12.3 | 0.9% |
+
+## On an idle machine
+
+Three alternate runs of 12 s at `6a0e14a2`, secured, at 100,000 a second on six workers, with syncs of 0.5 to 1 ms. The books were not read.
+
+| Journal groups | p50 ms | p99 ms | The store's µs a settle |
+|---|---|---|---|
+| One | 8.8 to 9.3 | 16.1 to 16.6 | 60 to 62 |
+| One in each zone | 7.6 to 8.0 | 13.6 to 15.4 | 70 to 73 |
+
+So a near leader saves 1 ms at the median, which the busy machine hid, and costs 10 µs in smaller entries. The goal of 10 ms is missed.
