@@ -179,3 +179,29 @@ The part's first two runs with the fix failed too, by its own mistake. It had no
 
 Not run: the other seven parts of `faults` and four of `power`, `sabotage:no-sync`, `postgres:verify`, `postgres:deposed`, `bench`, and the tests that the list names. So P125 to P131, P134, P135, P137 and P138 were not checked,
 beyond what the probes and the recorded load touch. `postgres:tokens` ends after 60 s, before about half of its faults, so it was run once more with five of those.
+
+## An independent check of the changes since `b160eb71`
+
+**No run found a broken promise.** The checker wrote none of those changes. Every run had TLS and tokens. The machine's load was 70 to 230 on 32 cores, so waits say little. The longest were 29 to 44 s, after every node or most of the store was killed.
+
+| Commit | Run | Faults | Commits |
+|---|---|---|---|
+| `c5871eb1` | `verify --archive --spare-stores 2`, every fault, seed 3647865362 | 42 | 205,142, and 1,508,673 in bulk |
+| | `verify --archive --postgres 1`, every fault, seed 2927339600 | 15 | 64,942, and 275,957 in bulk |
+| | `outside-check -id-window 30s -cache-mib 16`, with one backup restored | 27 | 103,706 |
+| | Payments, with a `cache-mib` of 16 | 28, with 7 empty disks | 551,927 payments |
+| | Payments, with one of 8, and a split from two record groups to four | 22, with 5 | 540,267 |
+| | Payments, begun on the real `b160eb71`, and rolled forward, back and forward under load, and finalized | Then 23, with 8 | 388,999 |
+| `59cab2c7` | `verify --archive --spare-stores 1`, seed 1507503061 | 8 | 28,201, and 222,090 in bulk |
+| | `verify --archive --postgres 1`, seed 916693076 | 5 | 20,107 |
+| | Payments, with no deadlines | 13 | 182,671 |
+
+`verify` cannot shrink a store node's cache, so the payments were written to fill [generations](generations.md), on `outside-check`'s client and faults. That program is not in the repository.
+Each payment has an id and a receipt, and a quarter of receipts have a deadline. For every four payments, an old receipt is rewritten or deleted. Each answer is checked against a model as it comes.
+At the end every node is killed, and every id is sent again and must replay to the byte: 2.3 million replays in all. An export must then equal the model, key for key.
+The store's folders had young generations and merged ones. With every disk put back by four seconds, as a control, the check reported forks, wrong receipts and ids that ran again.
+
+- The first two runs of payments had two mistakes of the checker's. It flagged the statuses 429 and 504, which are documented, so their check of statuses shows nothing. And it gave `stores spread` no certificate, so they split nothing. The run with a `cache-mib` of 8 had both mended.
+- During a fault, a request that was sent only once may be answered as a replay: 16 to 36 times in a run. It took effect once. `b160eb71` does so too. So a client must not take that mark to mean that it has been answered before.
+
+Not covered: cut links while generations are full, a real loss of power, wrong clocks, a restore of the archive, several PostgreSQL shards, and the real `b160eb71` on PostgreSQL.
