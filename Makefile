@@ -36,7 +36,8 @@ dist-test: dist
 ## Formatting, lints and every test.
 test: test-rust test-typescript test-python test-go
 
-test-rust: setup
+# The tests of traces import zod.
+test-rust: setup node_modules
 	@scripts/setup servers
 	cargo fmt --all --check
 	tools/planted/run --check
@@ -68,6 +69,7 @@ program-for-tests: setup
 	cargo test $(CARGO_FLAGS) --no-run --quiet
 
 node_modules: package-lock.json
+	@scripts/setup sdks
 	npm ci --no-audit --no-fund
 	touch $@
 
