@@ -29,13 +29,16 @@ pub(crate) fn time(unix_ms: u64) -> humantime::Rfc3339Timestamp {
 impl Archive {
     /// The timeline's last cut, if it has any.
     pub async fn last_cut(&self, timeline: Timeline) -> Result<Option<(Tick, StoredCut)>, Error> {
+        let mut last = self.find(timeline, Name::End).await?;
         for period in self.numbers_in(within(timeline, "cuts")).await?.into_iter().rev() {
             let ticks = self.numbers_in(within(timeline, &format!("cuts/{period}"))).await?;
-            if let Some(tick) = ticks.last().copied().map(Tick) {
-                return Ok(Some((tick, self.get(timeline, Name::Cut(tick)).await?)));
+            if let Some(&tick) = ticks.last() {
+                last = last.max(Some(Tick(tick)));
+                break;
             }
         }
-        Ok(None)
+        let Some(tick) = last else { return Ok(None) };
+        Ok(Some((tick, self.get(timeline, Name::Cut(tick)).await?)))
     }
 
     /// The cuts from `first` through `last`, in order.

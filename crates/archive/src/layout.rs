@@ -5,6 +5,7 @@
 //! | `start` | A [`Start`] |
 //! | `log/PERIOD/TICK-TENURE` | A segment: [transactions](leaseflow_protocol::feed::Transaction) |
 //! | `cuts/PERIOD/TICK` | A [`StoredCut`] |
+//! | `end` | The tick of the last cut that there was when the archive was stopped |
 //! | `bases/TICK` | A [`Base`] |
 //! | `pages/TICK/NUMBER` | Some [`Pair`]s of that base |
 //! | `scan` | A [`Scan`] |
@@ -34,6 +35,7 @@ pub enum Name {
     Start,
     Segment(Tick, Tenure),
     Cut(Tick),
+    End,
     Base(Tick),
     Page(Tick, u64),
     Scan,
@@ -49,6 +51,7 @@ impl Name {
                 format!("log/{}/{tick}-{}", tick.0 / PERIOD_TICKS, tenure.0)
             }
             Self::Cut(tick) => format!("cuts/{}/{tick}", tick.0 / PERIOD_TICKS),
+            Self::End => "end".to_owned(),
             Self::Base(tick) => format!("bases/{tick}"),
             Self::Page(tick, number) => format!("pages/{tick}/{number}"),
             Self::Scan => "scan".to_owned(),

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use leaseflow_archive::Archive;
+use leaseflow_archive::{Archive, Name};
 use leaseflow_protocol::access::{TokenHash, wrong_or_revoked};
 use leaseflow_protocol::archive::{ArchiveRequest, Progress, Setting, Status};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
-use leaseflow_protocol::time::Timeline;
+use leaseflow_protocol::time::{Archiving, Timeline};
 use tokio::time::timeout;
 
 use super::progress::{current, cut_after, tell};
@@ -16,6 +16,7 @@ use crate::shell::{Shell, misfit};
 const KEEP_MS_MIN: u64 = 1000;
 /// An archive that is out of reach must still be possible to stop.
 const LAST_CUT_TIMEOUT: Duration = Duration::from_secs(4);
+const END_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) async fn start(
     shell: &Shell,
@@ -49,7 +50,15 @@ pub(crate) async fn stop(shell: &Shell, by: Option<TokenHash>) -> Result<Status,
     let Progress { status, settings, archiving, .. } = current(shell).await?;
     let Some(archiving) = archiving else { return Ok(status) };
     timeout(LAST_CUT_TIMEOUT, cut_after(shell, &archiving)).await.ok();
+    timeout(END_TIMEOUT, mark_end(shell, &archiving)).await.ok();
     set(shell, None, archiving.timeline, settings, by).await
+}
+
+/// Nothing else names the last cut, so its loss would pass for an earlier end.
+async fn mark_end(shell: &Shell, then: &Archiving) -> Option<()> {
+    let Progress { archiving, written, .. } = tell(shell, ArchiveRequest::Status).await;
+    let now = archiving.filter(|now| now.timeline == then.timeline)?;
+    shell.uploads.open(&now).await.ok()?.put(now.timeline, Name::End, [written?]).await.ok()
 }
 
 async fn set(

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use super::{Replica, deploy_layers, lines_of, parsed, status, url_in};
+use super::{Replica, await_a_cut, deploy_layers, lines_of, parsed, status, url_in};
 use crate::backup::{audit, beside, payment, small_cluster};
 use crate::harness::{TestCluster, eventually};
 
@@ -123,6 +123,7 @@ async fn an_archive_that_is_out_of_reach_stops_no_commit_and_a_gap_is_never_hidd
     );
     fs::remove_dir_all(test.place.path("archive")).ok();
     fs::rename(test.place.path("unmounted"), test.place.path("archive")).unwrap();
+    await_a_cut(api).await;
 
     beside(api, &["archive", "stop"]).await.succeeds();
     api.put("unseen", json!(2)).await;

@@ -5,10 +5,11 @@ mod restoring;
 
 use std::collections::BTreeMap;
 
+use leaseflow_client::unix_ms;
 use serde_json::{Value, json};
 
 use crate::backup::beside;
-use crate::harness::{Api, Place, WORKFLOWS};
+use crate::harness::{Api, Place, WORKFLOWS, eventually};
 
 const LAYERS: &str = r#"
     import { workflow } from "leaseflow";
@@ -48,6 +49,12 @@ async fn lines_of(api: &Api, arguments: &[&str]) -> Vec<Value> {
 
 async fn status(api: &Api) -> Value {
     lines_of(api, &["archive", "status", "--json"]).await.remove(0)
+}
+
+async fn await_a_cut(api: &Api) {
+    let now_ms = Some(unix_ms() + 100);
+    eventually("a cut", async || (status(api).await["latestMs"].as_u64() > now_ms).then_some(()))
+        .await;
 }
 
 /// What a warehouse would have: each value, by its key and its sort key.

@@ -2,11 +2,13 @@
 
 use std::cell::{Cell, RefCell};
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use futures::future::join_all;
+use leaseflow_archive::{Archive, Moment};
 use leaseflow_client::unix_ms;
 use leaseflow_cluster::{Cluster, Guard, Spec};
 use leaseflow_harness::Ports;
@@ -15,18 +17,12 @@ use reqwest::Method;
 use serde_json::json;
 use tokio::process::Command;
 
-use super::{Replica, deploy_layers, status, url_in};
+use super::{Replica, await_a_cut, deploy_layers, url_in};
 use crate::backup::{audit, beside, payment, small_cluster};
 use crate::harness::{Api, BINARY, Finished, Place, TestCluster, eventually};
 
 fn rfc_3339(unix_ms: u64) -> String {
     humantime::format_rfc3339_millis(calendar_time(unix_ms)).to_string()
-}
-
-async fn await_a_cut(api: &Api) {
-    let now_ms = Some(unix_ms() + 100);
-    eventually("a cut", async || (status(api).await["latestMs"].as_u64() > now_ms).then_some(()))
-        .await;
 }
 
 async fn on_postgres(place: &Place, name: &str) -> (Api, Guard, Ports) {
@@ -90,11 +86,23 @@ async fn a_cluster_that_is_killed_whole_is_restored_to_a_chosen_second() {
     assert_eq!(eventually("the event", received).await["value"], 7);
 }
 
-fn some_file_in(folder: &Path) -> PathBuf {
-    let mut paths: Vec<_> = fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()).collect();
-    paths.sort();
-    let path = paths.swap_remove(paths.len() / 2);
-    if path.is_dir() { some_file_in(&path) } else { path }
+/// One object of each kind that a restore needs, and then every cut from the last commit's on.
+async fn needed_of(url: &str) -> [Vec<String>; 2] {
+    let archive = Archive::open(url).await.unwrap();
+    let Moment { timeline, base, tick: last, cut } = archive.moment(None).await.unwrap();
+    let cuts: Vec<_> = archive.cuts(timeline, base.good_from, last).try_collect().await.unwrap();
+    let mut segments = cuts.iter().filter_map(|(at, it)| Some((at.0, it.cut.tenures.first()?.0)));
+    let (tick, tenure) = segments.next_back().unwrap();
+    let cut_at = |tick| format!("cuts/{}/{tick}", tick / 1000);
+    let each = vec![
+        format!("log/{}/{tick}-{tenure}", tick / 1000),
+        cut_at(base.after.0 + 1),
+        format!("pages/{}/{}", base.after, base.pages[0]),
+        format!("code/{}", cut.cut.deployment.0),
+        format!("tokens/{}", cut.tokens_revision),
+    ];
+    let path = |name| format!("archive/timelines/{timeline}/{name}");
+    [each, (tick..=last.0).map(cut_at).collect()].map(|it| it.into_iter().map(path).collect())
 }
 
 #[tokio::test]
@@ -110,12 +118,11 @@ async fn postgres_is_restored_with_every_layer_and_a_damaged_archive_changes_not
         }
         old.run("mix", json!({ "n": n })).await.result();
     }
+    await_a_cut(old).await;
     beside(old, &["archive", "stop"]).await.succeeds();
 
-    let timeline =
-        fs::read_dir(place.path("archive/timelines")).unwrap().next().unwrap().unwrap().path();
-    for kind in ["log", "cuts", "pages", "code", "tokens"] {
-        let path = some_file_in(&timeline.join(kind));
+    let [each, last_cuts] = needed_of(&url).await;
+    for path in each.iter().map(|name| place.path(name)) {
         let whole = fs::read(&path).unwrap();
         fs::write(&path, [&whole[..9], &[!whole[9]], &whole[10..]].concat()).unwrap();
         new.command(&["restore", &url]).fails_saying(&format!("{} is damaged", path.display()));
@@ -124,6 +131,10 @@ async fn postgres_is_restored_with_every_layer_and_a_damaged_archive_changes_not
             .fails_saying(&format!("{} is missing", path.display()));
         fs::write(&path, whole).unwrap();
     }
+    let moves = Vec::from_iter(last_cuts[1..].iter().map(|it| place.path(it)));
+    moves.iter().for_each(|path| fs::rename(path, path.with_extension("lost")).unwrap());
+    new.command(&["restore", &url]).fails_saying("is missing");
+    moves.iter().for_each(|path| fs::rename(path.with_extension("lost"), path).unwrap());
     assert_eq!(new.get("fees").await, None);
     old.command(&["restore", &url]).fails_saying("has data");
     new.command(&["restore", &url]).succeeds();
