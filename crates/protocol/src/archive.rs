@@ -136,6 +136,13 @@ pub struct Status {
     pub waiting_for: Vec<String>,
 }
 
+impl Status {
+    /// Whether the latest cuts can be restored.
+    pub fn has_base(&self) -> bool {
+        self.latest_ms.is_some() && self.gaps.iter().all(|gap| gap.to_ms.is_some())
+    }
+}
+
 /// All that the store knows of the archive.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]

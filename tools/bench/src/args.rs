@@ -99,7 +99,7 @@ pub(crate) struct LoadArgs {
     #[arg(long, value_name = "SECONDS", value_parser = value_parser!(u32).range(1..))]
     pub(crate) id_window: Option<u32>,
     /// Turn the cluster's archive on, once the accounts are open [default place: beside its data]
-    #[arg(long, value_name = "ARCHIVE", require_equals = true)]
+    #[arg(long, value_name = "ARCHIVE")]
     #[arg(conflicts_with_all = ["compare", "systems"])]
     pub(crate) archive: Option<Option<String>>,
     /// Extra rides a second in `hot-promo` and `paused-owner`, or orders in each of `spikes`

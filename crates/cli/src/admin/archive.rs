@@ -61,7 +61,7 @@ async fn start(setting: Setting, remote: &Remote) -> Result<Status> {
     let mut status = client.start_archive(&setting).await?;
     let style = ProgressStyle::with_template("{spinner} the base has {human_pos} keys, {elapsed}")?;
     let (progress, mut moved) = (ProgressBar::no_length().with_style(style), Instant::now());
-    while status.latest_ms.is_none() || status.gaps.iter().any(|gap| gap.to_ms.is_none()) {
+    while !status.has_base() {
         ensure!(status.url.is_some(), "the archive was stopped meanwhile");
         ensure!(moved.elapsed() < remote.timeout(), "{UNFINISHED}, and the workers' logs");
         sleep(POLL_INTERVAL).await;

@@ -119,7 +119,9 @@ impl Scenario {
             Self::Transfer => Ok(Measured::Moves(transfer::measure(workload).await?)),
             _ => {
                 let consumers = args.events.then(|| Consumers::start(testbed)).transpose()?;
+                let lag = args.archive.is_some().then(|| testbed.watch_archive()).flatten();
                 let mut figures = self.measure(workload, plans, args.rate).await?;
+                figures.findings.extend(lag.iter().flat_map(|lag| lag.findings()));
                 if let Some(consumers) = consumers {
                     figures.findings.extend(consumers.finish(figures.seconds).await);
                 }

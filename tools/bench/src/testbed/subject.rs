@@ -140,7 +140,6 @@ impl Subject for Testbed {
         ledger: Vec<Page>,
         audit: impl AsyncFnOnce(Vec<Page>) -> Result<Books>,
     ) -> Result<Books> {
-        self.report_archive().await;
         self.audit_together(names, ledger, audit).await
     }
 }
