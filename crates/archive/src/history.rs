@@ -134,6 +134,7 @@ impl Archive {
         }
         let Some((timeline, base)) = oldest else { return Ok(None) };
         for earlier in timelines.into_iter().filter(|earlier| *earlier < timeline) {
+            self.delete(earlier, Name::End).await?;
             self.drop_before(earlier, Tick(u64::MAX)).await?;
             self.delete_in(within(earlier, ""), |_| true).await?;
         }

@@ -8,11 +8,12 @@
 //! | `end` | The tick of the last cut that there was when the archive was stopped |
 //! | `bases/TICK` | A [`Base`] |
 //! | `pages/TICK/NUMBER` | Some [`Pair`]s of that base |
-//! | `scan` | A [`Scan`] |
+//! | `pages/TICK/scan-SHARD` | A [`Scan`] that has some way to go |
+//! | `pages/TICK/scanned-SHARD` | One that has ended |
 //! | `code/DEPLOYMENT` | The bundle, or `None` if the store had dropped it first |
 //! | `tokens/REVISION` | The access tokens' hashes |
 //!
-//! Only `start` and `scan` ever change.
+//! Only `start`, `end` and scans ever change.
 
 use leaseflow_protocol::archive::Cut;
 use leaseflow_protocol::membership::DeploymentId;
@@ -38,7 +39,8 @@ pub enum Name {
     End,
     Base(Tick),
     Page(Tick, u64),
-    Scan,
+    Scan(Tick, Shard),
+    Scanned(Tick, Shard),
     Code(DeploymentId),
     Tokens(u64),
 }
@@ -54,7 +56,8 @@ impl Name {
             Self::End => "end".to_owned(),
             Self::Base(tick) => format!("bases/{tick}"),
             Self::Page(tick, number) => format!("pages/{tick}/{number}"),
-            Self::Scan => "scan".to_owned(),
+            Self::Scan(tick, shard) => format!("pages/{tick}/scan-{}", shard.0),
+            Self::Scanned(tick, shard) => format!("pages/{tick}/scanned-{}", shard.0),
             Self::Code(deployment) => format!("code/{}", deployment.0),
             Self::Tokens(revision) => format!("tokens/{revision}"),
         };
@@ -99,7 +102,7 @@ pub struct Base {
     pub keys: u64,
 }
 
-/// How far the next base has got, for whichever worker goes on with it.
+/// How far one shard's part of a base has got, for whichever worker goes on with it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scan {
     /// As in [`Base`].

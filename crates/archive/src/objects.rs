@@ -236,6 +236,14 @@ impl Archive {
         Ok(numbers)
     }
 
+    pub(crate) async fn delete(&self, timeline: Timeline, name: Name) -> Result<(), Error> {
+        let store = self.store.clone();
+        match aside(async move { store.delete(&name.path(timeline)).await }).await? {
+            Err(object_store::Error::NotFound { .. }) => Ok(()),
+            deleted => Ok(deleted?),
+        }
+    }
+
     /// Deletes the objects below `folder` whose own names are `unwanted`.
     pub(crate) async fn delete_in(
         &self,

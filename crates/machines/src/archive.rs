@@ -8,8 +8,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use leaseflow_protocol::Tenure;
-use leaseflow_protocol::archive::{Cut, Gap, Progress, Report, Setting, Status, Uploaded};
-use leaseflow_protocol::time::{Archiving, TICK_MS, Tick, Timeline};
+use leaseflow_protocol::archive::{Cut, Gap, Progress, Report, Scanned, Setting, Status, Uploaded};
+use leaseflow_protocol::store::Shard;
+use leaseflow_protocol::time::{Archiving, Scanning, TICK_MS, Tick, Timeline};
 use serde::{Deserialize, Serialize};
 
 /// Cuts that may wait to be written: twenty minutes' worth.
@@ -62,8 +63,10 @@ struct Running {
     pending: BTreeMap<Tick, Cut>,
     /// The last cut in the archive, and its time.
     written: Option<(Tick, u64)>,
-    has_base: bool,
-    scanned_keys: Option<u64>,
+    /// The cut that its latest base is after.
+    base: Option<Tick>,
+    /// The same for one that is being made, and how far that has got.
+    scan: Option<(Tick, BTreeMap<Shard, Scanned>)>,
 }
 
 impl Archive {
@@ -73,11 +76,12 @@ impl Archive {
     }
 
     pub(crate) fn archiving(&self, now: Now) -> Option<Archiving> {
-        self.running.as_ref().map(|_| Archiving {
+        self.running.as_ref().map(|running| Archiving {
             url: self.span.url.clone(),
             owner: self.owner.clone(),
             timeline: self.timeline,
             clock_ms: self.clock_ms(now),
+            scanning: running.scanning(),
         })
     }
 
@@ -214,19 +218,31 @@ impl Archive {
         while let Some(entry) = running.pending.first_entry().filter(|it| *it.key() <= through) {
             running.written = Some((*entry.key(), entry.remove().unix_ms));
         }
-        if let Some((tick, unix_ms)) = running.written.filter(|_| running.has_base) {
+        if let Some((tick, unix_ms)) = running.written.filter(|_| running.base.is_some()) {
             self.span.latest_ms = Some(unix_ms);
             self.span.covered_ms = tick.previous().end_ms().saturating_sub(self.lead_ms);
         }
     }
 
-    pub(crate) fn scanned(&mut self, keys: Option<u64>) {
-        self.running.iter_mut().for_each(|running| running.scanned_keys = keys);
+    pub(crate) fn begin_scan(&mut self, after: Tick) {
+        let Some(running) = &mut self.running else { return };
+        if Some(after) > running.base.max(running.scanning().map(|it| it.after)) {
+            running.scan = Some((after, BTreeMap::new()));
+        }
     }
 
-    pub(crate) fn restorable(&mut self, from_ms: u64, earliest_ms: u64) {
-        self.scanned(None);
-        self.running.iter_mut().for_each(|running| running.has_base = true);
+    pub(crate) fn scanned(&mut self, after: Tick, shard: Shard, scanned: Scanned) {
+        let scan = self.running.as_mut().and_then(|running| running.scan.as_mut());
+        if let Some((_, shards)) = scan.filter(|scan| scan.0 == after) {
+            let known = shards.entry(shard).or_default();
+            *known = scanned.max(*known);
+        }
+    }
+
+    pub(crate) fn restorable(&mut self, after: Tick, from_ms: u64, earliest_ms: u64) {
+        let Some(running) = &mut self.running else { return };
+        running.base = running.base.max(Some(after));
+        running.scan.take_if(|scan| scan.0 <= after);
         let Span { gaps, .. } = &mut self.span;
         gaps.iter_mut().for_each(|gap| gap.to_ms = gap.to_ms.or(Some(from_ms)));
         gaps.retain(|gap| gap.to_ms > Some(earliest_ms));
@@ -243,6 +259,7 @@ impl Archive {
 
     pub(crate) fn progress(&self, waiting_for: Vec<String>, now: Now) -> Progress {
         let (running, span) = (self.running.as_ref(), &self.span);
+        let shards = running.and_then(|running| Some(running.scan.as_ref()?.1.values()));
         Progress {
             status: Status {
                 url: running.map(|_| span.url.clone()),
@@ -250,7 +267,7 @@ impl Archive {
                 earliest_ms: span.earliest_ms,
                 latest_ms: span.latest_ms,
                 lag_ms: running.map(|_| now.uptime_ms.saturating_sub(span.covered_ms)),
-                scanned_keys: running.and_then(|running| running.scanned_keys),
+                scanned_keys: shards.clone().map(|shards| shards.map(|it| it.keys).sum()),
                 gaps: span.gaps.clone(),
                 waiting_for,
             },
@@ -259,11 +276,16 @@ impl Archive {
             archiving: self.archiving(now),
             written: running.and_then(|running| running.written).map(|(tick, _)| tick),
             resolved: running.map(Running::resolved).unwrap_or_default(),
+            scanned_shards: shards.into_iter().flatten().filter(|it| it.is_whole).count(),
         }
     }
 }
 
 impl Running {
+    fn scanning(&self) -> Option<Scanning> {
+        self.scan.as_ref().map(|&(after, _)| Scanning { after, is_urgent: self.base.is_none() })
+    }
+
     fn resolved(&self) -> Vec<(Tick, Cut)> {
         let is_closed = |tick: Tick| self.owing.values().all(|it| it.closed >= Some(tick));
         let resolved = self.pending.range(..self.open).take_while(|(tick, _)| is_closed(**tick));

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::access::TokenHash;
 use crate::membership::DeploymentId;
+use crate::store::Shard;
 use crate::time::{Archiving, Tick, Timeline};
 use crate::{IdWindow, Tenure};
 
@@ -42,17 +43,39 @@ pub enum ArchiveRequest {
     Trimmed(Tenure),
     /// Says that the cuts through this one are in the archive.
     Written(Timeline, Tick),
-    /// Says how many keys the next base has so far.
-    Scanned(Timeline, u64),
+    /// Says that every journal has been written back since this cut, and asks for a base after it.
+    Scan(Timeline, Tick),
+    /// Says how far one shard's part of that base has got.
+    Scanned {
+        /// Which.
+        timeline: Timeline,
+        /// The cut that the base is after.
+        after: Tick,
+        /// Whose records.
+        shard: Shard,
+        /// What is in the archive.
+        scanned: Scanned,
+    },
     /// Says that the timeline has a base.
     Restorable {
         /// Which.
         timeline: Timeline,
+        /// The cut that the base is after.
+        after: Tick,
         /// Its first cut that can be restored, in Unix milliseconds.
         from_ms: u64,
         /// The same for the whole archive.
         earliest_ms: u64,
     },
+}
+
+/// How far the scan of one shard has got. Further is greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Scanned {
+    /// Whether it has ended.
+    pub is_whole: bool,
+    /// How many it has copied.
+    pub keys: u64,
 }
 
 /// What an operator chooses.
@@ -159,6 +182,8 @@ pub struct Progress {
     pub written: Option<Tick>,
     /// The next few after that, if they are resolved.
     pub resolved: Vec<(Tick, Cut)>,
+    /// How many shards the base that is being made has all of.
+    pub scanned_shards: usize,
 }
 
 crate::self_describing!(Progress);

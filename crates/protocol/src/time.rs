@@ -82,6 +82,17 @@ pub struct Archiving {
     pub timeline: Timeline,
     /// The archive's clock when the view was made. It moves with no new revision.
     pub clock_ms: u64,
+    /// The base that is being made, if one is.
+    pub scanning: Option<Scanning>,
+}
+
+/// A base whose shards the workers are to scan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scanning {
+    /// The records have all up to this cut (rule 21).
+    pub after: Tick,
+    /// Whether the timeline cannot be restored without it.
+    pub is_urgent: bool,
 }
 
 /// For showing. A time that no calendar has is taken as the last that does.

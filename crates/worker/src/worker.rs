@@ -14,7 +14,7 @@ use tokio::task::coop::unconstrained;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::admin::{deployments, overview};
-use crate::archive::keeper;
+use crate::archive::{keeper, scans};
 use crate::clients::limits::{ConcurrencyLimits, MemoryBudget};
 use crate::config::Config;
 
@@ -221,6 +221,7 @@ fn start_shell(
     shell.tasks.spawn(gate.keep(shell.clone()));
     shell.tasks.spawn(unconstrained(network::carry(shell.clone(), outgoing)));
     shell.tasks.spawn(keeper::keep(shell.clone()));
+    shell.tasks.spawn(scans::share(shell.clone()));
     shell.tasks.spawn(deployments::follow(shell.clone()));
     shell.tasks.spawn(peers::serve(shell.clone(), peer_listener));
     shell.tasks.spawn(overview::keep_sampling(shell.clone()));

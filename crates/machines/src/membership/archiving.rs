@@ -5,7 +5,7 @@ use leaseflow_protocol::archive::{ArchiveRequest, Cut, Report};
 use leaseflow_protocol::load::CLOSED;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::Reply;
-use leaseflow_protocol::time::Tick;
+use leaseflow_protocol::time::{Scanning, Tick};
 
 use super::Membership;
 use crate::archive::Now;
@@ -24,6 +24,7 @@ impl Membership {
     }
 
     pub(crate) fn archive(&mut self, request: ArchiveRequest) -> Reply {
+        let scanning = self.scanning();
         match request {
             ArchiveRequest::Report(report) => return self.hear_report(&report),
             ArchiveRequest::Break(timeline, reason) => {
@@ -53,20 +54,30 @@ impl Membership {
                 self.archive.set(setting, after, self.tenures(), self.now());
                 self.revision += 1;
             }
-            ArchiveRequest::Scanned(timeline, keys) if self.archive.is_in(timeline) => {
-                self.archive.scanned(Some(keys));
+            ArchiveRequest::Scan(timeline, after) if self.archive.is_in(timeline) => {
+                self.archive.begin_scan(after);
+            }
+            ArchiveRequest::Scanned { timeline, after, shard, scanned }
+                if self.archive.is_in(timeline) =>
+            {
+                self.archive.scanned(after, shard, scanned);
             }
             ArchiveRequest::Written(timeline, through) if self.archive.is_in(timeline) => {
                 self.archive.written(through);
             }
-            ArchiveRequest::Restorable { timeline, from_ms, earliest_ms }
+            ArchiveRequest::Restorable { timeline, after, from_ms, earliest_ms }
                 if self.archive.is_in(timeline) =>
             {
-                self.archive.restorable(from_ms, earliest_ms);
+                self.archive.restorable(after, from_ms, earliest_ms);
             }
             _ => {}
         }
+        self.revision += u64::from(self.scanning() != scanning);
         self.archive_progress()
+    }
+
+    fn scanning(&self) -> Option<Scanning> {
+        self.archive.archiving(self.now())?.scanning
     }
 
     pub(crate) fn archive_progress(&self) -> Reply {

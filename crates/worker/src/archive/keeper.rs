@@ -1,7 +1,7 @@
 //! What the oldest worker does for the whole archive.
 //!
 //! It keeps nothing that the next could not learn from the store and the archive. Two at once write
-//! the same cuts, and each its own pages of a base.
+//! the same cuts, and either's base is whole.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -16,11 +16,10 @@ use leaseflow_protocol::time::{Archiving, Timeline};
 use tokio::time::sleep;
 
 use super::bases;
-use super::progress::{POLL_INTERVAL, tell};
+use super::progress::{POLL_INTERVAL, insist, tell};
 use crate::inbox::Standing;
 use crate::shell::Shell;
 
-const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 
 fn duty(Standing { view, tenure, .. }: &Standing) -> Option<&Archiving> {
@@ -41,17 +40,6 @@ pub(crate) async fn keep(shell: Arc<Shell>) {
             () = watch(shell) => {}
         }
         *shell.uploads.status.lock() = None;
-    }
-}
-
-async fn insist<Work: Future<Output = Result<Infallible, Error>>>(
-    shell: &Shell,
-    work: impl Fn() -> Work,
-) {
-    loop {
-        let Err(error) = work().await;
-        shell.uploads.note_failure(&error);
-        sleep(RETRY_PAUSE).await;
     }
 }
 

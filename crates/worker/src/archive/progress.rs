@@ -1,7 +1,9 @@
-//! Asking the store how the archive stands.
+//! Asking the store how the archive stands, and getting past the archive's failures.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
+use leaseflow_archive::Error;
 use leaseflow_protocol::archive::{ArchiveRequest, Progress};
 use leaseflow_protocol::request::Problem;
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
@@ -13,6 +15,22 @@ use crate::shell::Shell;
 
 /// Between looks for the next cut.
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+pub(super) async fn insist<Work: Future<Output = Result<Infallible, Error>>>(
+    shell: &Shell,
+    work: impl Fn() -> Work,
+) {
+    loop {
+        let Err(error) = work().await;
+        shell.uploads.note_failure(&error);
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+pub(super) fn unless_damaged<T>(found: Result<Option<T>, Error>) -> Result<Option<T>, Error> {
+    if matches!(found, Err(Error::Damaged(_))) { Ok(None) } else { found }
+}
 
 /// A store of an earlier version must not be asked.
 pub(crate) async fn current(shell: &Shell) -> Result<Progress, Problem> {

@@ -78,7 +78,7 @@ impl Testbed {
         let (seen, receiver) = watch::channel(Seen::default());
         let poll = async move {
             for client in clients.iter().cycle() {
- let client = client.with_timeout(POLL_TIMEOUT);
+                let client = client.with_timeout(POLL_TIMEOUT);
                 while let Ok(status) = client.archive().await
                     && !seen.is_closed()
                 {

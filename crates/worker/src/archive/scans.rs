@@ -1,0 +1,143 @@
+//! Each worker's share of the scan for a base.
+//!
+//! A scan needs no snapshot (rule 21), so a shard's may take hours, and go on at another worker. Two
+//! that scan one shard at once each write their own pages, and either's list of them is whole.
+
+use std::convert::Infallible;
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use leaseflow_archive::{Archive, Error, Name, Scan};
+use leaseflow_protocol::archive::{ArchiveRequest, Scanned};
+use leaseflow_protocol::membership::rendezvous_hash;
+use leaseflow_protocol::store::{RecordRequest, Reply, Request, Shard};
+use leaseflow_protocol::time::{Archiving, Scanning, Timeline};
+use leaseflow_protocol::{AfterImage, Space, Tenure, Value};
+use tokio::time::{Instant, sleep};
+
+use super::progress::{insist, tell, unless_damaged};
+use crate::inbox::Standing;
+use crate::shell::{Shell, misfit};
+
+/// Their replies are decoded by the thread that has the worker's sockets.
+const SHARDS_AT_ONCE: usize = 2;
+/// After each read, a scan rests so many times as long as that took. So it slows with the store.
+const URGENT_RESTS: u32 = 3;
+const ROUTINE_RESTS: u32 = 15;
+/// A read that waited for an election says nothing of the load.
+const REST_MAX: Duration = Duration::from_millis(500);
+const PAGE_BYTES: usize = 4 << 20;
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(PartialEq)]
+struct Duty {
+    timeline: Timeline,
+    scanning: Scanning,
+    shards: Vec<Shard>,
+}
+
+fn duty(shell: &Shell, Standing { view, tenure, .. }: &Standing) -> Option<Duty> {
+    let archiving = view.archive.as_ref()?;
+    let (scanning, own) = (archiving.scanning?, (*tenure)?);
+    let is_own = |shard: &Shard| {
+        let line = view.live().map(|member| member.tenure);
+        line.min_by_key(|worker| rendezvous_hash(Tenure(shard.0.into()), *worker)) == Some(own)
+    };
+    let shards = shell.store.layout().shards().filter(is_own).collect();
+    Some(Duty { timeline: archiving.timeline, scanning, shards })
+}
+
+pub(crate) async fn share(shell: Arc<Shell>) {
+    let (shell, mut standing) = (&*shell, shell.standing.subscribe());
+    loop {
+        let due = standing.wait_for(|now| duty(shell, now).is_some()).await;
+        let due = due.ok().and_then(|now| duty(shell, &now).zip(now.view.archive.clone()));
+        let Some((due, archiving)) = due else { return };
+        let is_over = |now: &Standing| duty(shell, now).as_ref() != Some(&due);
+        tokio::select! {
+            () = async { drop(standing.wait_for(is_over).await) } => {}
+            () = insist(shell, || scan_all(shell, &archiving, &due)) => {}
+        }
+    }
+}
+
+async fn scan_all(shell: &Shell, archiving: &Archiving, duty: &Duty) -> Result<Infallible, Error> {
+    let archive = shell.uploads.open(archiving).await?;
+    let shards = stream::iter(duty.shards.clone()).map(Ok);
+    shards.try_for_each_concurrent(SHARDS_AT_ONCE, |it| scan(shell, &archive, duty, it)).await?;
+    pending().await
+}
+
+async fn scan(shell: &Shell, archive: &Archive, duty: &Duty, shard: Shard) -> Result<(), Error> {
+    let (timeline, Scanning { after, is_urgent }) = (duty.timeline, duty.scanning);
+    let [partial, whole] = [Name::Scan(after, shard), Name::Scanned(after, shard)];
+    let mut begun: Option<Scan> = unless_damaged(archive.find(timeline, whole).await)?;
+    if begun.is_none() {
+        begun = unless_damaged(archive.find(timeline, partial).await)?;
+    }
+    let left = Space::ALL.map(|space| (shard, space, None)).into();
+    let mut scan = begun.unwrap_or(Scan { after, pages: Vec::new(), keys: 0, left });
+    let rests = if is_urgent { URGENT_RESTS } else { ROUTINE_RESTS };
+    loop {
+        let due = Instant::now() + CHECKPOINT_INTERVAL;
+        while let Some((_, space, cursor)) = scan.left.pop_if(|_| Instant::now() < due) {
+            let Page { replies, keys, next } = read(shell, (shard, space, cursor), rests).await?;
+            scan.left.extend(next.map(|cursor| (shard, space, Some(cursor))));
+            if keys > 0 {
+                let pair = |image: AfterImage| Some((image.key, image.record.value?));
+                let (pairs, number) =
+                    (replies.into_iter().flatten().filter_map(pair), rand::random());
+                archive.put(timeline, Name::Page(after, number), pairs).await?;
+                scan.pages.push(number);
+                scan.keys += keys;
+            }
+        }
+        let scanned = Scanned { is_whole: scan.left.is_empty(), keys: scan.keys };
+        archive
+            .put(timeline, if scanned.is_whole { whole } else { partial }, [scan.clone()])
+            .await?;
+        tell(shell, ArchiveRequest::Scanned { timeline, after, shard, scanned }).await;
+        if scanned.is_whole {
+            return Ok(());
+        }
+    }
+}
+
+struct Page {
+    replies: Vec<Vec<AfterImage>>,
+    /// How many of those have values.
+    keys: u64,
+    next: Option<Value>,
+}
+
+async fn read(
+    shell: &Shell,
+    (shard, space, next): (Shard, Space, Option<Value>),
+    rests: u32,
+) -> Result<Page, Error> {
+    let (mut page, mut bytes) = (Page { replies: Vec::new(), keys: 0, next }, 0);
+    // However slow it is, it must be seen to get on.
+    let due = Instant::now() + 2 * CHECKPOINT_INTERVAL;
+    loop {
+        let scan = RecordRequest::Scan { space, prefix: String::new(), cursor: page.next };
+        let began = Instant::now();
+        let Reply::Page { images, cursor } = shell.ask_store(Request::Records(shard, scan)).await
+        else {
+            return Err(Error::Unavailable(misfit().message));
+        };
+        for AfterImage { key, record } in &images {
+            bytes += key.encoded().len() + record.value_bytes();
+            page.keys += u64::from(record.value.is_some());
+        }
+        page.replies.push(images);
+        page.next = cursor;
+        if page.next.is_some() {
+            sleep(REST_MAX.min(began.elapsed() * rests)).await;
+        }
+        if page.next.is_none() || bytes >= PAGE_BYTES || Instant::now() >= due {
+            return Ok(page);
+        }
+    }
+}
