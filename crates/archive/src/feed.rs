@@ -8,7 +8,7 @@ use std::io::Write;
 use std::ops::Range;
 use std::str::FromStr;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use leaseflow_protocol::archive::Cut;
 use leaseflow_protocol::expiry::spelled;
 use leaseflow_protocol::feed::{Edit, Share, Transaction};
@@ -17,10 +17,13 @@ use leaseflow_protocol::{Key, SnapshotEpoch, Tenure, Value, Version, on_one_line
 
 use crate::error::Error;
 use crate::history::time;
-use crate::layout::Name;
-use crate::objects::{Archive, compute};
+use crate::layout::{Name, StoredCut};
+use crate::objects::{Archive, aside, compute};
 
-const SEGMENTS_AT_ONCE: usize = 8;
+/// Hundreds of workers' segments must come from S3 within a tick.
+const SEGMENTS_AT_ONCE: usize = 64;
+/// One is made while the last is sent.
+const CUTS_AT_ONCE: usize = 2;
 
 /// A place in the feed. What follows it is all that has a later one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +44,12 @@ impl Cursor {
     /// The same, but it passes over what `snapshot` has, which is nothing after the cut `through`.
     pub fn without(self, snapshot: SnapshotEpoch, through: Tick) -> Self {
         Self { exported: Some((snapshot, through)), ..self }
+    }
+
+    /// Where its reader is once it has had a cut.
+    fn past(self, cut: Tick) -> Self {
+        let exported = self.exported.filter(|(_, through)| *through > cut);
+        Self { exported, ..Self::after(self.timeline, cut) }
     }
 
     /// The next cut.
@@ -110,14 +119,31 @@ struct Lines {
 }
 
 impl Archive {
-    /// The lines from `cursor` through its next cut, which is `cut`. It moves `cursor` past them.
-    pub async fn lines(
+    /// The lines from `cursor` through the cut `last`, a cut at a time, each with the cursor after it.
+    pub fn feed(
         &self,
-        cursor: &mut Cursor,
+        cursor: Cursor,
+        last: Tick,
+        filter: Filter,
+    ) -> impl Stream<Item = Result<(Vec<u8>, Cursor), Error>> + use<> {
+        let archive = self.clone();
+        let read = move |(tick, StoredCut { cut, .. }): (Tick, _)| {
+            let from = if tick == cursor.tick() { cursor } else { cursor.past(tick.previous()) };
+            let (archive, filter) = (archive.clone(), filter.clone());
+            async move { aside(async move { archive.lines(from, &cut, &filter).await }).await? }
+        };
+        // An error takes its turn, so that all the cuts before it are given.
+        let cuts = self.cuts(cursor.timeline, cursor.tick(), last).map_ok(read);
+        cuts.map(|read| async move { read?.await }).buffered(CUTS_AT_ONCE)
+    }
+
+    async fn lines(
+        &self,
+        from: Cursor,
         cut: &Cut,
         filter: &Filter,
-    ) -> Result<Vec<u8>, Error> {
-        let (from, tick) = (*cursor, cursor.tick());
+    ) -> Result<(Vec<u8>, Cursor), Error> {
+        let tick = from.tick();
         let read = |tenure: Tenure| {
             let filter = filter.clone();
             let take = move |segment: &mut Lines, transaction: Transaction| {
@@ -135,8 +161,7 @@ impl Archive {
         };
         let segments = stream::iter(cut.tenures.clone()).map(read).buffered(SEGMENTS_AT_ONCE);
         let segments: Vec<Lines> = segments.try_collect().await?;
-        let exported = from.exported.filter(|(_, through)| *through > tick);
-        let after = Cursor { exported, ..Cursor::after(from.timeline, tick) };
+        let after = from.past(tick);
         let resolved =
             format!("{{\"cursor\":\"{after}\",\"resolved\":\"{}\"}}\n", time(cut.unix_ms));
         let merge = move || {
@@ -152,7 +177,7 @@ impl Archive {
                 .collect::<Vec<_>>()
                 .concat()
         };
-        compute(merge).await.inspect(|_| *cursor = after)
+        Ok((compute(merge).await?, after))
     }
 }
 

@@ -3,7 +3,9 @@
 //! All the work is done on threads of the archive's own: encoding, compressing, signing, TLS and
 //! waiting for a disk. A process has none until it opens an archive.
 
-use std::sync::{Arc, OnceLock};
+use std::num::NonZero;
+use std::sync::{Arc, LazyLock, OnceLock};
+use std::thread::available_parallelism;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future};
@@ -13,6 +15,7 @@ use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{self, Runtime};
+use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -25,6 +28,10 @@ const IDENTITY: &str = "archive.json";
 const FORMAT: u32 = 1;
 const NETWORK_THREADS: usize = 2;
 const BLOCKING_THREADS_MAX: usize = 64;
+
+/// Many objects are fetched at once, but half the cores are left to whatever else the process does.
+static READERS: LazyLock<Semaphore> =
+    LazyLock::new(|| Semaphore::new(available_parallelism().map_or(1, NonZero::get).div_ceil(2)));
 
 #[derive(Debug, Serialize, Deserialize)]
 struct Identity {
@@ -52,7 +59,7 @@ fn threads() -> Result<&'static Runtime, Error> {
     Ok(THREADS.get().expect("it has been set"))
 }
 
-async fn aside<T: Send + 'static>(
+pub(crate) async fn aside<T: Send + 'static>(
     work: impl Future<Output = T> + Send + 'static,
 ) -> Result<T, Error> {
     Ok(AbortOnDropHandle::new(threads()?.spawn(work)).await.expect("a panic stops the process"))
@@ -191,6 +198,7 @@ impl Archive {
         let path = name.path(timeline);
         let (seed, url) = (self.seed(&path), format!("{}/{path}", self.url));
         let Some(object) = self.bytes(path).await? else { return Err(Error::Missing(url)) };
+        let _turn = READERS.acquire().await;
         compute(move || read(packing::checked(&object, seed)?)).await?.ok_or(Error::Damaged(url))
     }
 

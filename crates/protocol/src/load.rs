@@ -93,9 +93,42 @@ pub struct LoadBatch {
     pub writes: Vec<(Key, Option<Value>)>,
 }
 
-impl LoadBatch {
-    /// Its bytes.
-    pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("a batch is plain data")
+/// The writes of a [`LoadBatch`], as they are encoded.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LoadWrites {
+    count: usize,
+    bytes: Vec<u8>,
+}
+
+impl LoadWrites {
+    /// Adds one, and gives its place.
+    pub fn push(&mut self, key: &Key, value: &Option<Value>) -> [usize; 3] {
+        let start = self.bytes.len();
+        let middle = postcard::to_io(key, &mut self.bytes).expect("it is plain data").len();
+        let end = postcard::to_io(value, &mut self.bytes).expect("it is plain data").len();
+        self.count += 1;
+        [start, middle, end]
+    }
+
+    /// The key and the value at a place.
+    pub fn at(&self, [start, middle, end]: [usize; 3]) -> [&[u8]; 2] {
+        [&self.bytes[start..middle], &self.bytes[middle..end]]
+    }
+
+    /// Adds what [`Self::at`] has given.
+    pub fn push_encoded(&mut self, write: [&[u8]; 2]) {
+        write.into_iter().for_each(|bytes| self.bytes.extend_from_slice(bytes));
+        self.count += 1;
+    }
+
+    /// About what their records take.
+    pub fn size_bytes(&self) -> usize {
+        self.bytes.len() + self.count * size_of::<u64>()
+    }
+
+    /// The bytes of the batch that has these writes.
+    pub fn encode(&self, source: &str, version: u32) -> Vec<u8> {
+        let head = postcard::to_stdvec(&(source, version, self.count)).expect("it is plain data");
+        [&head[..], &self.bytes].concat()
     }
 }

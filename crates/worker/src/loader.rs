@@ -7,17 +7,18 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
-use leaseflow_engine::{is_backed_up, messages_in};
+use leaseflow_engine::{check_loaded, is_backed_up, messages_in};
 use leaseflow_net::access::tokens;
 use leaseflow_protocol::access::{TokenHash, wrong_or_revoked};
 use leaseflow_protocol::load::{Load, LoadBatch, LoadStage, LoadStep};
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Code, Problem};
-use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Shard};
+use leaseflow_protocol::store::{Layout, MetaRequest, RecordRequest, Reply, Request, Shard};
 use leaseflow_protocol::version::ClusterVersion;
-use leaseflow_protocol::{AfterImage, FencingToken, Record, Space, Version};
+use leaseflow_protocol::{AfterImage, FencingToken, Packer, Record, Space, Version};
 use tokio::time::sleep;
 
+use crate::admin::deployments::off_the_runtime;
 use crate::reads::records::write_back_every_journal;
 use crate::shell::{Shell, misfit};
 
@@ -138,7 +139,7 @@ impl Loader<'_> {
                 ..Record::default()
             };
         }
-        write(self.shell, leftovers).await?;
+        write(self.shell, write_backs(self.shell.store.layout(), leftovers)).await?;
         let begin_at = async |shard| match self
             .shell
             .ask_store(Request::Records(shard, RecordRequest::BeginLoad))
@@ -182,27 +183,43 @@ impl Loader<'_> {
 }
 
 pub(crate) async fn load_batch(shell: &Shell, batch: LoadBatch) -> Result<(), Problem> {
-    let Load { stage, token, .. } = own(current(shell).await?, &batch.source)?;
-    if stage != LoadStage::Loading {
-        return Ok(());
-    }
-    let version = Version(batch.version.into());
-    let image = |(key, value)| AfterImage {
-        key,
-        record: Record { value, token, version, ..Record::default() },
+    // A batch that is late changes nothing, so an old view will do for taking one.
+    let known = shell.standing.borrow().view.load.clone();
+    let load = match known.filter(|load| load.stage == LoadStage::Loading) {
+        Some(load) => *load,
+        None => current(shell).await?,
     };
-    write(shell, batch.writes.into_iter().map(image)).await
+    let (token, store) = (load.token, shell.store.clone());
+    let LoadBatch { source, version, writes } = batch;
+    let prepare = move || {
+        writes.iter().try_for_each(|(key, value)| check_loaded(key, value.as_ref()))?;
+        let version = Version(version.into());
+        let image = |(key, value)| AfterImage {
+            key,
+            record: Record { value, token, version, ..Record::default() },
+        };
+        Ok::<_, Problem>(write_backs(store.layout(), writes.into_iter().map(image)))
+    };
+    let requests = off_the_runtime(prepare).await?;
+    if own(load, &source)?.stage == LoadStage::Loading {
+        write(shell, requests).await
+    } else {
+        Ok(())
+    }
 }
 
-async fn write(shell: &Shell, images: impl IntoIterator<Item = AfterImage>) -> Result<(), Problem> {
-    let mut by_shard = BTreeMap::<Shard, Vec<AfterImage>>::new();
+fn write_backs(layout: &Layout, images: impl IntoIterator<Item = AfterImage>) -> Vec<Request> {
+    let mut by_shard = BTreeMap::<Shard, Packer>::new();
     for image in images {
-        by_shard.entry(shell.store.layout().shard_of(&image.key)).or_default().push(image);
+        by_shard.entry(layout.shard_of(&image.key)).or_default().push(&image);
     }
-    let write_back = |(shard, images): (Shard, Vec<_>)| {
-        shell.ask_store(Request::Records(shard, RecordRequest::WriteBack(images.into())))
-    };
-    let replies = join_all(by_shard.into_iter().map(write_back)).await;
+    let write_back =
+        |(shard, it): (_, Packer)| Request::Records(shard, RecordRequest::WriteBack(it.packed()));
+    by_shard.into_iter().map(write_back).collect()
+}
+
+async fn write(shell: &Shell, requests: Vec<Request>) -> Result<(), Problem> {
+    let replies = join_all(requests.into_iter().map(|request| shell.ask_store(request))).await;
     replies.iter().all(|reply| *reply == Reply::Done).then_some(()).ok_or_else(misfit)
 }
 

@@ -10,7 +10,7 @@ use leaseflow_cluster::{Cluster, Guard, Spec};
 use leaseflow_harness::Ports;
 use leaseflow_protocol::Key;
 use leaseflow_protocol::backup::{Reader, Section};
-use leaseflow_protocol::load::{LoadBatch, LoadStep};
+use leaseflow_protocol::load::{LoadStep, LoadWrites};
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -132,11 +132,11 @@ async fn a_restore_harms_no_data_and_goes_on_where_it_stopped() {
     let client = leaseflow_client::Client::connect([&restored.url]).await.unwrap();
     let source = format!("backup {nonce:x}");
     client.take_load_step(&LoadStep::Begin(source.clone())).await.unwrap();
-    let writes = pairs.into_iter().map(|(name, value)| (Key::user(&name), Some(value))).collect();
-    client
-        .load_batch(LoadBatch { source: source.clone(), version: 1, writes }.encode().into())
-        .await
-        .unwrap();
+    let mut writes = LoadWrites::default();
+    for (name, value) in pairs {
+        writes.push(&Key::user(&name), &Some(value));
+    }
+    client.load_batch(writes.encode(&source, 1).into()).await.unwrap();
     client.take_load_step(&LoadStep::Advance(source, 1)).await.unwrap();
 
     restored.command(&["restore", &file]).succeeds();

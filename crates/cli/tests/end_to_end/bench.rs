@@ -39,6 +39,20 @@ async fn the_books_balance_run_after_run_on_one_cluster() {
 }
 
 #[tokio::test]
+async fn the_archives_worst_lag_is_reported_and_one_that_is_on_keeps_as_much_as_it_did() {
+    let test = TestCluster::start().await;
+    let (worker, archive) = (test.worker(0), format!("file://{}", test.place.path("a").display()));
+    worker.command(&["archive", "start", &archive]).succeeds();
+    let flags = format!("steady --archive {archive} --seconds 1 --url {}", worker.url);
+    let report = bench(&test.place, &flags).remove(0);
+    let findings = report["load"]["findings"].as_array().unwrap();
+    let found = |name| findings.iter().find(|it| it["name"] == name).unwrap()["value"].as_f64();
+    assert!(found("the archive's worst lag") > Some(0.0));
+    assert_eq!(found("the archive's gaps"), Some(0.0));
+    assert!(worker.command(&["archive", "status"]).succeeds().contains("keeps 30days"));
+}
+
+#[tokio::test]
 async fn old_rides_are_loaded_as_if_they_had_been_settled() {
     let test = TestCluster::start().await;
     let worker = test.worker(0);

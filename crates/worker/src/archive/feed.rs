@@ -31,7 +31,7 @@ pub(crate) struct Reader {
     /// It ends with the first cut from this one on.
     end: Option<(Timeline, Tick)>,
     is_over: bool,
-    cuts: BoxStream<'static, Result<(Tick, StoredCut), leaseflow_archive::Error>>,
+    cuts: BoxStream<'static, Result<(Vec<u8>, Cursor), leaseflow_archive::Error>>,
 }
 
 fn if_on(archiving: Option<Archiving>) -> Result<Archiving, Problem> {
@@ -96,9 +96,10 @@ impl Reader {
     pub(crate) async fn at_hand(&mut self) -> Result<Option<Vec<u8>>, Problem> {
         let (timeline, tick) = (self.cursor.timeline, self.cursor.tick());
         loop {
-            if let Some((_, StoredCut { cut, .. })) = self.cuts.next().await.transpose()? {
+            if let Some((lines, cursor)) = self.cuts.next().await.transpose()? {
                 self.is_over = self.end.is_some_and(|end| (timeline, tick) >= end);
-                return Ok(Some(self.archive.lines(&mut self.cursor, &cut, &self.filter).await?));
+                self.cursor = cursor;
+                return Ok(Some(lines));
             }
             let Progress { archiving, written, .. } =
                 tell(&self.shell, ArchiveRequest::Status).await;
@@ -112,7 +113,8 @@ impl Reader {
                 ending.as_ref().map_or(written, |ending| ending.as_ref().map(|(last, _)| *last));
             match (last.filter(|last| *last >= tick), ending) {
                 (Some(last), _) => {
-                    self.cuts = self.archive.cuts(timeline, tick, last).fuse().boxed()
+                    self.cuts =
+                        self.archive.feed(self.cursor, last, self.filter.clone()).fuse().boxed()
                 }
                 (None, Some(ending)) => {
                     return self.cross_gap(ending.map_or(0, |(_, it)| it.cut.unix_ms)).await;

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::body::Body;
-use leaseflow_engine::check_loaded;
 use leaseflow_protocol::load::{Load, LoadBatch, LoadStage};
 use leaseflow_protocol::request::Problem;
 use tokio::time::{Instant, sleep};
@@ -51,16 +50,8 @@ async fn await_service(shell: &Shell, workers: usize) -> Result<(), Problem> {
 
 pub(super) async fn batch(call: Call, body: Body) -> Result<Json<()>, Failure> {
     let (bytes, _reservation) = call.read(body, BODY_BYTES_MAX).await?;
-    let check = move || {
-        let batch: LoadBatch =
-            postcard::from_bytes(&bytes).map_err(|_| malformed("the batch is damaged"))?;
-        batch
-            .writes
-            .iter()
-            .try_for_each(|(key, value)| check_loaded(key, value.as_ref()))
-            .map(|()| batch)
-    };
-    let batch = off_the_runtime(check).await?;
+    let batch = off_the_runtime(move || postcard::from_bytes::<LoadBatch>(&bytes)).await;
+    let batch = batch.map_err(|_| malformed("the batch is damaged"))?;
     call.change("the store did not take the batch in time", load_batch(&call.shell, batch))
         .await
         .map(Json)

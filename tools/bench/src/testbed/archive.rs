@@ -15,7 +15,7 @@ use crate::finding::Goal::AtMost;
 const KEEP_MS: u64 = 24 * 60 * 60 * 1000;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A worker that takes longer is passed over for the next.
-const POLL_TIMEOUT: Duration = Duration::from_millis(300);
+const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 const LAG_SECONDS_MAX: f64 = 5.0;
 
 /// Watches the archive until it is dropped. A rate means less if that did not keep up with it.

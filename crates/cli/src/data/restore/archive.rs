@@ -1,23 +1,25 @@
 //! An archive, as a source: the pages of a base, and then the log, a cut at a time.
 
-use std::collections::HashMap;
+use std::num::NonZero;
+use std::thread::available_parallelism;
 
 use anyhow::{Context, Result, ensure};
 use futures::{Stream, StreamExt, TryStreamExt, future, stream};
 use leaseflow_archive::{Archive, Moment, Name, Pair, StoredCut};
+use leaseflow_protocol::Value;
 use leaseflow_protocol::access::TokenList;
-use leaseflow_protocol::feed::Transaction;
 use leaseflow_protocol::membership::DeploymentId;
-use leaseflow_protocol::time::Tick;
-use leaseflow_protocol::{Tenure, Value};
+use leaseflow_protocol::time::{Tick, Timeline};
+use tokio::task::spawn_blocking;
 
-use super::loading::{Part, Source, Target};
+use super::loading::{Source, Target};
+use super::part::{Part, Segment};
 use super::settings::Settings;
 use crate::terminal::{exact_time, progress_bar};
 
-const OBJECTS_AT_ONCE: usize = 8;
-/// Each may be half a second of a whole cluster's commits.
-const CUTS_AT_ONCE: usize = 4;
+const OBJECTS_AT_ONCE: usize = 32;
+/// And one for each core. Each may be half a second of a whole cluster's commits.
+const CUTS_AT_ONCE_MAX: usize = 8;
 
 /// With no `target`, it only checks.
 pub(super) async fn restore(url: &str, to_ms: Option<u64>, target: Option<Target>) -> Result<()> {
@@ -102,41 +104,35 @@ async fn check(
     Ok(checked?)
 }
 
+/// Each is read by a task of its own, so reading goes on while batches are sent.
 fn parts(archive: &Archive, moment: &Moment) -> impl Stream<Item = Result<Part>> {
     let &Moment { timeline, ref base, tick, .. } = moment;
-    let page = move |number: &u64| {
-        let take = |part: &mut Part, (key, value): Pair| part.writes.push((key, Some(value)));
-        archive.fold(
-            timeline,
-            Name::Page(base.after, *number),
-            Part { version: 1, writes: Vec::new() },
-            take,
-        )
+    let page = async move |number: &u64| {
+        let (archive, name) = (archive.clone(), Name::Page(base.after, *number));
+        let take = |part: &mut Part, (key, value): Pair| part.take((key, Some(value)));
+        let read = async move { archive.fold(timeline, name, Part::new(1, []), take).await };
+        Ok(tokio::spawn(read).await??)
     };
-    let segment = move |tick: Tick, tenure: Tenure| {
-        let take = |all: &mut Vec<_>, it: Transaction| all.push((it.time, it.writes));
-        archive.fold(timeline, Name::Segment(tick, tenure), Vec::new(), take)
+    let cut = async move |(tick, cut): (Tick, StoredCut)| {
+        let version = u32::try_from(1 + tick.0 - base.after.0)?;
+        tokio::spawn(part_of_cut(archive.clone(), (timeline, tick), cut, version)).await?
     };
-    let cut = move |(tick, StoredCut { cut, .. }): (Tick, _)| async move {
-        let segments =
-            stream::iter(cut.tenures).map(|tenure| segment(tick, tenure)).buffered(OBJECTS_AT_ONCE);
-        let mut transactions = segments.try_concat().await?;
-        let last_of_each = move || {
-            transactions.sort_by_key(|(time, _)| *time);
-            let writes = transactions.into_iter().flat_map(|(_, writes)| writes);
-            writes
-                .map(|write| (write.key, write.value))
-                .collect::<HashMap<_, _>>()
-                .into_iter()
-                .collect()
-        };
-        let writes = tokio::task::spawn_blocking(last_of_each).await?;
-        Ok(Part { version: u32::try_from(1 + tick.0 - base.after.0)?, writes })
-    };
-    let log = archive
-        .cuts(timeline, base.after.next(), tick)
-        .err_into()
-        .map_ok(cut)
-        .try_buffered(CUTS_AT_ONCE);
-    stream::iter(&base.pages).map(page).buffered(OBJECTS_AT_ONCE).err_into().chain(log)
+    let cuts_at_once = available_parallelism().map_or(1, NonZero::get).clamp(2, CUTS_AT_ONCE_MAX);
+    let cuts = archive.cuts(timeline, base.after.next(), tick).err_into();
+    let log = cuts.map_ok(move |it| async move { cut(it).await }).try_buffered(cuts_at_once);
+    let pages = stream::iter(&base.pages).map(move |it| async move { page(it).await });
+    pages.buffered(OBJECTS_AT_ONCE).chain(log)
+}
+
+async fn part_of_cut(
+    archive: Archive,
+    (timeline, tick): (Timeline, Tick),
+    StoredCut { cut, .. }: StoredCut,
+    version: u32,
+) -> Result<Part> {
+    let read =
+        |it| archive.fold(timeline, Name::Segment(tick, it), Segment::default(), Segment::take);
+    let segments =
+        stream::iter(cut.tenures).map(read).buffered(OBJECTS_AT_ONCE).try_collect().await?;
+    Ok(spawn_blocking(move || Part::of_cut(version, segments)).await?)
 }

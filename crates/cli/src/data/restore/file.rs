@@ -13,7 +13,8 @@ use leaseflow_engine::Requeue;
 use leaseflow_protocol::restore::{Batch, Kind};
 use leaseflow_protocol::{Key, Space};
 
-use super::loading::{Part, Source, Target};
+use super::loading::{Source, Target};
+use super::part::Part;
 use super::settings::Settings;
 use crate::data::backup_contents::{Contents, from_the_start};
 
@@ -43,7 +44,7 @@ pub(super) async fn restore(path: &Path, target: Option<Target>) -> Result<()> {
         let unknown = mem::take(&mut marked)
             .into_iter()
             .map(|id| (Key::id(&id), Some(Requeue::pinned(None))));
-        Ok(Some(Part { version: 1, writes: unknown.collect() }))
+        Ok(Some(Part::new(1, unknown)))
     };
     let parts = stream::iter(iter::repeat_with(next).map_while(Result::transpose));
     let settings = Settings {
@@ -71,7 +72,7 @@ fn part_of(Batch { kind, pairs }: Batch, marked: &mut BTreeSet<String>) -> Part 
         let value = if is_marked { Requeue::pinned(Some(value)) } else { value };
         (Key::new(kind.space().unwrap_or(Space::Queue), &name), Some(value))
     });
-    Part { version: 1, writes: writes.collect() }
+    Part::new(1, writes)
 }
 
 fn open(path: &Path) -> io::Result<File> {

@@ -10,18 +10,18 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use leaseflow_client::{Client, Error};
 use leaseflow_engine::{Requeue, batches_of_queues, is_backed_up, is_outbox};
-use leaseflow_protocol::load::{Load, LoadBatch, LoadStage, LoadStep};
+use leaseflow_protocol::Value;
+use leaseflow_protocol::load::{Load, LoadStage, LoadStep};
 use leaseflow_protocol::restore::Kind;
-use leaseflow_protocol::{Key, Space, Value};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+use super::part::Part;
 use super::settings::Settings;
 use crate::data::window::Window;
 use crate::remote::Remote;
 use crate::terminal::{printable, progress_bar};
 
-const BATCH_BYTES: usize = 512 << 10;
 /// Between telling the cluster how far it has got.
 const ADVANCE_PAUSE: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -29,13 +29,6 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 pub(super) struct Target {
     pub(super) remote: Remote,
     pub(super) parallel: u16,
-}
-
-/// Some writes, each of another key. A source always gives the same parts, in the same order.
-pub(super) struct Part {
-    /// It never falls from one to the next.
-    pub(super) version: u32,
-    pub(super) writes: Vec<(Key, Option<Value>)>,
 }
 
 /// What is restored.
@@ -59,18 +52,14 @@ struct Queues {
 impl Queues {
     fn take_from(&mut self, part: &mut Part) -> Result<()> {
         self.version = part.version;
-        let own: Vec<_> =
-            part.writes.extract_if(.., |(key, _)| key.space() == Space::Queue).collect();
+        let own = mem::take(&mut part.queued);
         for (key, value) in own.into_iter().filter(|(key, _)| is_backed_up(key.name())) {
             if is_outbox(key.name()) {
                 self.outboxes.remove(key.name());
                 self.outboxes.extend(value.map(|value| (key.name().to_owned(), value)));
             } else {
-                part.writes.push(
-                    self.requeue
-                        .chunk(key.name(), value.as_deref())
-                        .context("a queue is damaged")?,
-                );
+                let chunk = self.requeue.chunk(key.name(), value.as_deref());
+                part.load(&chunk.context("a queue is damaged")?);
             }
         }
         Ok(())
@@ -82,11 +71,12 @@ impl Queues {
             .context("an outbox is damaged")?;
         let chunks =
             batches.into_iter().filter(|it| it.kind == Kind::Chunks).flat_map(|it| it.pairs);
-        let mut writes: Vec<_> =
-            chunks.filter_map(|(name, value)| self.requeue.chunk(&name, Some(&value))).collect();
+        let mut part = Part::new(self.version + 1, []);
+        let chunks = chunks.filter_map(|(name, value)| self.requeue.chunk(&name, Some(&value)));
+        chunks.for_each(|chunk| part.load(&chunk));
         let (links, tenures) = self.requeue.finish();
-        writes.extend(links);
-        Ok((Part { version: self.version + 1, writes }, tenures))
+        links.iter().for_each(|link| part.load(link));
+        Ok((part, tenures))
     }
 }
 
@@ -179,15 +169,16 @@ impl Loading {
         loaded: &watch::Sender<u64>,
     ) -> Result<()> {
         let batches = parts.zip(stream::iter(0..)).map(|(part, number)| {
-            let batches =
-                part.map(|part| if number < skipped { Vec::new() } else { self.batches(part) })?;
+            let Part { version, batches, .. } = part?;
+            let batches = batches.into_iter().filter(move |_| number >= skipped);
+            let batches = batches.map(move |it| it.encode(&self.load.source, version));
             anyhow::Ok(stream::iter(batches).map(move |batch| anyhow::Ok((number, batch))))
         });
         let mut clients = self.clients.iter().cycle();
         let sends = batches.try_flatten().map_ok(|(number, batch)| {
             let client = clients.next().expect("there is a worker");
             async move {
-                let batch = bytes::Bytes::from(batch.encode());
+                let batch = bytes::Bytes::from(batch);
                 let attempt = async || {
                     self.target.insist(async || client.load_batch(batch.clone()).await).await
                 };
@@ -201,25 +192,6 @@ impl Loading {
             loaded.send_if_modified(|loaded| mem::replace(loaded, number) != number);
         }
         Ok(())
-    }
-
-    fn batches(&self, Part { version, writes }: Part) -> Vec<LoadBatch> {
-        let (mut batches, mut bytes) = (Vec::new(), BATCH_BYTES);
-        for (key, value) in writes {
-            if bytes >= BATCH_BYTES {
-                batches.push(LoadBatch {
-                    source: self.load.source.clone(),
-                    version,
-                    writes: Vec::new(),
-                });
-                bytes = 0;
-            }
-            bytes += size_of::<u64>()
-                + key.encoded().len()
-                + value.as_ref().map_or(0, |value| value.len());
-            batches.last_mut().expect("one was added").writes.push((key, value));
-        }
-        batches
     }
 
     /// If this fails, another run only has more to do again.

@@ -7,6 +7,7 @@
 mod archive;
 mod file;
 mod loading;
+mod part;
 mod settings;
 
 use std::path::PathBuf;
@@ -32,10 +33,10 @@ pub(crate) struct Args {
     /// Give up for good on a restore that has not ended, and keep just what it has loaded.
     #[arg(long, conflicts_with_all = ["file", "check", "to"])]
     abandon: bool,
-    /// How many batches to have in flight at most.
-    #[arg(long, value_name = "N", default_value_t = 32)]
+    /// How many batches to have in flight at most [default: 32, or 8 for each URL, up to 256]
+    #[arg(long, value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=256))]
-    parallel: u16,
+    parallel: Option<u16>,
     #[command(flatten)]
     remote: Remote,
 }
@@ -49,6 +50,7 @@ fn parse_time(text: &str) -> Result<u64, &'static str> {
 
 pub(crate) async fn run(Args { file, to, check, parallel, remote, .. }: Args) -> Result<()> {
     let Some(path) = file else { return abandon(&remote).await };
+    let parallel = parallel.unwrap_or((8 * remote.urls.len()).clamp(32, 256) as u16);
     let target = (!check).then_some(loading::Target { remote, parallel });
     match path.to_str().filter(|name| is_archive_url(name)) {
         Some(url) => archive::restore(url, to, target).await,
