@@ -73,6 +73,7 @@ const (
 	verbList
 	verbReceive
 	verbAck
+	verbChanges
 	verbGreet
 )
 
@@ -95,6 +96,7 @@ type answer struct {
 	Next                  *string
 	Events                []Event
 	advice                *advice
+	stream                *stream
 }
 
 func (a *answer) outcome(id *ID) *Outcome {

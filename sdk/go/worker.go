@@ -101,7 +101,9 @@ func (w *worker) attempt(ctx context.Context, r *request, patience time.Duration
 		}
 	}
 	timeout := lesser(patience, time.Until(deadline))
-	if !fitsFrame(r) {
+	if r.verb == verbChanges {
+		return w.openFeed(ctx, r.subject, timeout)
+	} else if !fitsFrame(r) {
 		return w.exchange(ctx, r, timeout, time.Until(deadline))
 	}
 	open, upgrading := w.connect()
@@ -232,16 +234,21 @@ func (w *worker) send(ctx context.Context, r *request, timeout, longest time.Dur
 	if err != nil {
 		return a, hasConnected.Load(), err
 	}
+	a, err = readAnswer(r.verb, response, timer, timeout)
+	return a, true, err
+}
+
+func readAnswer(v verb, response *http.Response, timer *time.Timer, timeout time.Duration) (a answer, err error) {
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusSwitchingProtocols {
 		// Its body is the bare connection, whose reads no context ends.
-		return a, true, fmt.Errorf("%w (it answered %d)", errNotAWorker, response.StatusCode)
+		return a, fmt.Errorf("%w (it answered %d)", errNotAWorker, response.StatusCode)
 	}
 	body, err := io.ReadAll(&renewing{io.LimitReader(response.Body, bodyBytesMax), timer, timeout})
-	if err == nil && (json.Unmarshal(body, &a) != nil || !isFromWorker(r.verb, response.StatusCode, &a)) {
+	if err == nil && (json.Unmarshal(body, &a) != nil || !isFromWorker(v, response.StatusCode, &a)) {
 		err = fmt.Errorf("%w (it answered %d)", errNotAWorker, response.StatusCode)
 	}
-	return a, true, err
+	return a, err
 }
 
 // renewing starts its timer again whenever it has read something.
@@ -341,7 +348,7 @@ func isFromWorker(v verb, status int, a *answer) bool {
 	case status == http.StatusOK && v == verbReceive:
 		return a.Events != nil
 	case status == http.StatusOK:
-		return a.Status == "committed"
+		return a.Status == "committed" && v != verbChanges
 	case a.Status == "":
 		// Many other APIs have the same code.
 		isAbsent := v == verbGet && strings.HasSuffix(a.Message, " has no value") ||

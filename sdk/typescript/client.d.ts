@@ -77,6 +77,29 @@ export interface EventsOptions extends ReceiveOptions {
   signal?: AbortSignal;
 }
 
+export interface ChangesOptions extends CallOptions {
+  /** The cursor of a line, or of an export. The default is the earliest that is kept. */
+  after?: string;
+  /** Only the changes to keys that begin with this. */
+  prefix?: string;
+  /** Only those to one part of the keys, such as `"2/8"`. */
+  share?: string;
+  /** Goes on for ever, through any outage. */
+  follow?: boolean;
+  /** Ends the loop. */
+  signal?: AbortSignal;
+}
+
+/** A put, a delete or a counter's change. With `sortKey`, it is to one entry of a collection. */
+export type Change = { key: string; sortKey?: (string | number)[] } & (
+  { value: any; expiresAtMs?: number } | { deleted: true } | { add: number | bigint }
+);
+
+/** One whole transaction, or a cut: the lines before that are a consistent state. */
+export type FeedLine = { cursor: string } & (
+  { changes: Change[]; workflow?: string; id?: string; deployment?: number } | { resolved: string }
+);
+
 /** A client of a whole cluster. Make one, and share it. */
 export class Client<Module = AnyWorkflows> {
   constructor(options?: ClientOptions);
@@ -113,6 +136,13 @@ export class Client<Module = AnyWorkflows> {
   cancel(id: string, options?: IdOptions): Promise<Outcome>;
 
   /**
+   * Each line of the change feed, once and in order. Unless it follows, it ends at a cut that has
+   * every commit acknowledged before it began.
+   * @throws {GapError | RefusedError | UnknownError}
+   */
+  changes(options?: ChangesOptions): AsyncGenerator<FeedLine, void>;
+
+  /**
    * A topic's events, as they come, through any outage. One is acknowledged only if the loop
    * goes on to the next, so after `break` or an exception it is offered again.
    */
@@ -144,6 +174,12 @@ export class RefusedError extends LeaseflowError {
 
 /** No worker is at any of the URLs, so nothing was sent. */
 export class AddressError extends RefusedError {}
+
+/** The feed may lack some commits here. Begin again with an export. */
+export class GapError extends LeaseflowError {
+  /** Where the feed goes on, for a reader that can do without those. */
+  readonly cursor: string;
+}
 
 /** It may have committed, or may yet. Run it again with this `id`, or cancel the id. */
 export class UnknownError extends LeaseflowError {

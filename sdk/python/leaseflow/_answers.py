@@ -72,6 +72,14 @@ class AddressError(RefusedError):
     """No worker is at any of the URLs, so nothing was sent."""
 
 
+class GapError(LeaseflowError):
+    """The feed may lack some commits here. A reader that can do without goes on from `cursor`."""
+
+    def __init__(self, code: str, message: str, cursor: str = "") -> None:
+        super().__init__(code, message)
+        self.cursor = cursor
+
+
 class UnknownError(LeaseflowError):
     """It may have committed, or may yet. Run it again with this `id`, or cancel the id."""
 

@@ -20,6 +20,7 @@ from ._answers import (
     RefusedError,
     outcome_of,
 )
+from ._feed import Feed
 from ._frames import Body, Operation
 from ._http import Request, target
 from ._worker import Address, Worker
@@ -169,6 +170,27 @@ class AsyncClient:
         cancel = Operation("cancel", id, id, first_sent_ms or None)
         return outcome_of(await self._settle(cancel, timeout_s))
 
+    async def changes(
+        self,
+        *,
+        after: str | None = None,
+        prefix: str = "",
+        share: str | None = None,
+        follow: bool = False,
+        timeout_s: float | None = None,
+    ) -> AsyncGenerator[dict[str, Any], None]:
+        """Each line of the change feed, once and in order. At a gap it raises `GapError`.
+
+        Unless it follows, it ends at a cut that has every commit acknowledged before it began.
+        """
+        feed = self._feed({"after": after, "prefix": prefix, "share": share}, follow, timeout_s)
+        try:
+            while lines := await feed.next():
+                for line in lines:
+                    yield line
+        finally:
+            await feed.close()
+
     async def events(
         self, topic: str, *, max: int = EVENTS_MAX_DEFAULT, lease_s: float = LEASE_S_DEFAULT
     ) -> AsyncGenerator[Event, None]:
@@ -215,6 +237,12 @@ class AsyncClient:
 
     async def __aexit__(self, *_: object) -> None:
         await self.close()
+
+    def _feed(self, query: dict[str, str | None], follow: bool, timeout_s: float | None) -> Feed:
+        given = {name: _checked(name, it) for name, it in query.items() if it is not None}
+        return Feed(
+            self._settle, given, follow, self._timeout_s if timeout_s is None else timeout_s
+        )
 
     async def _page(self, listing: Listing, timeout_s: float | None) -> list[Any]:
         """Takes the next keys, or keys and values, off the front of `listing`."""

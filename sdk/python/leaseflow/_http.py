@@ -34,7 +34,7 @@ class Request(NamedTuple):
     path: str
     headers: dict[str, str]
     body: bytes = b""
-    # What it reads, if anything: "value", "keys", "events" or "outcome".
+    # What it reads, if anything: "value", "keys", "events", "changes" or "outcome".
     reads: str | None = None
 
 
@@ -64,6 +64,8 @@ class Link(asyncio.Protocol):
 
     def __init__(self) -> None:
         self.idle_since = 0.0
+        # It then belongs to the feed's reader.
+        self.is_feed = False
         self._http = h11.Connection(h11.CLIENT)
         self._arrived = asyncio.Event()
         self._is_late = False
@@ -86,6 +88,8 @@ class Link(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         self._http.receive_data(data)
+        if data and self.is_feed:
+            self.transport.pause_reading()
         self._arrived.set()
 
     def connection_lost(self, error: Exception | None) -> None:
@@ -113,6 +117,15 @@ class Link(asyncio.Protocol):
         finally:
             timer.cancel()
 
+    async def next_chunk(self, timeout_s: float) -> bytes | None:
+        """More of a feed, unless it has ended."""
+        self._is_late, timer = False, asyncio.get_running_loop().call_later(timeout_s, self._expire)
+        try:
+            event = await self._next_event()
+        finally:
+            timer.cancel()
+        return event.data if isinstance(event, h11.Data) else None
+
     def _expire(self) -> None:
         self._is_late = True
         self._arrived.set()
@@ -129,6 +142,10 @@ class Link(asyncio.Protocol):
                 break
             if isinstance(event, h11.Response):
                 status = event.status_code
+                has_lines = (b"content-type", b"application/jsonl") in event.headers
+                if request.reads == "changes" and status == 200 and has_lines:
+                    self.is_feed = True
+                    return {"changes": self}
             elif isinstance(event, h11.Data):
                 received += event.data
                 on_data()
@@ -158,6 +175,8 @@ class Link(asyncio.Protocol):
                 if self._is_late:
                     raise TimeoutError
                 self._arrived.clear()
+                if self.is_feed and not self.transport.is_closing():
+                    self.transport.resume_reading()
                 await self._arrived.wait()
             return event
         except h11.ProtocolError:
@@ -204,7 +223,7 @@ def _is_from_worker(reads: str | None, status: int, body: Body) -> bool:
 
     It may look like the answer to another kind of call.
     """
-    if status == 200:
+    if status == 200 and reads != "changes":
         return body.get("status") == "committed" if reads in (None, "outcome") else reads in body
     if "status" not in body:
         ending = ABSENT_ENDINGS.get(reads or "")

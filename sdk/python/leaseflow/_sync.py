@@ -117,6 +117,28 @@ class Client:
             self._client.cancel(id, first_sent_ms=first_sent_ms, timeout_s=timeout_s)
         )
 
+    def changes(
+        self,
+        *,
+        after: str | None = None,
+        prefix: str = "",
+        share: str | None = None,
+        follow: bool = False,
+        timeout_s: float | None = None,
+    ) -> Generator[dict[str, Any], None, None]:
+        """Each line of the change feed, once and in order. At a gap it raises `GapError`.
+
+        Unless it follows, it ends at a cut that has every commit acknowledged before it began.
+        """
+        query = {"after": after, "prefix": prefix, "share": share}
+        feed = self._client._feed(query, follow, timeout_s)
+        try:
+            while lines := own_thread().wait(feed.next()):
+                yield from lines
+        finally:
+            if own_thread().can_wait():
+                own_thread().wait(feed.close())
+
     def events(
         self, topic: str, *, max: int = EVENTS_MAX_DEFAULT, lease_s: float = LEASE_S_DEFAULT
     ) -> Generator[Event, None, None]:

@@ -159,10 +159,10 @@ class Worker:
             self._close_idle()
             return self._silence("unknown", error)
         finally:
-            if link.recycle() and len(self._idle) < IDLE_LINKS_MAX:
+            if not link.is_feed and link.recycle() and len(self._idle) < IDLE_LINKS_MAX:
                 link.idle_since = monotonic()
                 self._idle.append(link)
-            else:
+            elif not link.is_feed:
                 link.close()
 
     async def _take_link(self, deadline: float) -> Link:

@@ -89,16 +89,20 @@ class Waiting:
         return self.wait(collect())
 
     def events(self, topic, **options):
-        events = self.client.events(topic, **options)
+        return self.step_through(self.client.events(topic, **options))
 
+    def changes(self, **options):
+        return self.step_through(self.client.changes(**options))
+
+    def step_through(self, items):
         async def finish(step):
             return await step
 
         try:
-            while True:
-                yield self.wait(finish(anext(events)))
+            while (item := self.wait(finish(anext(items, None)))) is not None:
+                yield item
         finally:
-            self.wait(finish(events.aclose()))
+            self.wait(finish(items.aclose()))
 
     def wait(self, call):
         return asyncio.run_coroutine_threadsafe(call, self.loop).result()

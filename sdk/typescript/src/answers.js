@@ -31,6 +31,7 @@ class AbortedError extends LeaseflowError {}
 class RefusedError extends LeaseflowError {}
 class AddressError extends RefusedError {}
 class UnknownError extends LeaseflowError {}
+class GapError extends LeaseflowError {}
 
 /**
  * What stands for a reply that did not come. It is `refused` only if nothing can have arrived.
@@ -146,6 +147,7 @@ module.exports = {
   RefusedError,
   AddressError,
   UnknownError,
+  GapError,
   silence,
   resultOf,
   checkName,

@@ -8,9 +8,10 @@ const { randomUUID } = require("node:crypto");
 const { once } = require("node:events");
 const { readFileSync } = require("node:fs");
 const { setTimeout: sleep } = require("node:timers/promises");
-const { AbortedError, AddressError, LeaseflowError } = require("./answers.js");
+const { AbortedError, AddressError, GapError, LeaseflowError } = require("./answers.js");
 const { RefusedError, UnknownError, resultOf, toJson } = require("./answers.js");
 const { checkId, checkName, checkNumber, checkOptions } = require("./answers.js");
+const { readFeed } = require("./feed.js");
 const { Worker, target } = require("./worker.js");
 const { PASSING_CODES, Workers } = require("./workers.js");
 
@@ -106,6 +107,12 @@ class Client {
     return this.#callId("cancel", id, options);
   }
 
+  /** @param {import("../client.js").ChangesOptions} options */
+  async *changes(options = {}) {
+    checkOptions(options);
+    yield* readFeed(this.#workers, options.timeoutMs ?? this.#timeoutMs, options);
+  }
+
   /** @param {string} topic @param {import("../client.js").EventsOptions} options */
   async *events(topic, { signal, ...options } = {}) {
     while (!signal?.aborted) {
@@ -193,4 +200,12 @@ async function outlast(signal, graceMs, call) {
   }
 }
 
-module.exports = { AbortedError, AddressError, Client, LeaseflowError, RefusedError, UnknownError };
+module.exports = {
+  AbortedError,
+  AddressError,
+  Client,
+  GapError,
+  LeaseflowError,
+  RefusedError,
+  UnknownError,
+};

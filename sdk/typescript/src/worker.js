@@ -34,7 +34,7 @@ const PLAIN_NAME = /^[a-z0-9_-]+([.:][a-z0-9_-]+)*$/;
 const NOT_A_WORKER = "it is not a Leaseflow worker";
 
 /**
- * What it `reads`, if anything, is "value", "keys", "events" or "outcome".
+ * What it `reads`, if anything, is "value", "keys", "events", "changes" or "outcome".
  * @typedef {{ method: string, path: string, headers?: Record<string, string>, body?: string, signal?: AbortSignal, reads?: string }} Request
  */
 
@@ -261,6 +261,8 @@ function toHttp({ verb, subject, args, id, firstSentMs, traceparent }) {
  * @param {() => void} onChunk
  */
 async function read(response, reads, onChunk) {
+  const isFeed = response.headers["content-type"] === "application/jsonl";
+  if (reads === "changes" && response.statusCode === 200 && isFeed) return { changes: response };
   const chunks = [];
   let bytes = 0;
   for await (const chunk of response) {
