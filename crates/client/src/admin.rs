@@ -236,20 +236,30 @@ impl Client {
         length_ms: Option<u64>,
         horizon_ms: u64,
     ) -> Result<IdWindow, Error> {
-        let trailing_ms = length_ms.map_or(0, |length_ms| unix_ms().saturating_sub(length_ms));
-        let window = IdWindow { length_ms, horizon_ms: horizon_ms.max(trailing_ms) };
-        let body = serde_json::to_vec(&window).expect("a window is plain data");
         let deadline = Instant::now() + self.timeout;
         while Instant::now() < deadline {
-            let condition = Some((SEEN_REVISION_HEADER, self.view().await?.revision));
-            let answer = self.request_if(condition, Method::PUT, "/v1/id-window", body.clone());
-            let set: IdWindow = self.json(answer.await?).await?;
-            if set.length_ms == length_ms && set.horizon_ms >= window.horizon_ms {
+            let (window, seen) = (IdWindow { length_ms, horizon_ms }, self.view().await?.revision);
+            if let Some(set) = self.set_id_window_as_of(seen, window).await? {
                 return Ok(set);
             }
         }
         let message = "another id window was set meanwhile, and stays; run it again";
         Err(Error::Refused(Problem::new(Code::Unavailable, message)))
+    }
+
+    /// The same, unless another has been set since the view's revision `seen`.
+    pub async fn set_id_window_as_of(
+        &self,
+        seen: u64,
+        IdWindow { length_ms, horizon_ms }: IdWindow,
+    ) -> Result<Option<IdWindow>, Error> {
+        let trailing_ms = length_ms.map_or(0, |length_ms| unix_ms().saturating_sub(length_ms));
+        let window = IdWindow { length_ms, horizon_ms: horizon_ms.max(trailing_ms) };
+        let body = serde_json::to_vec(&window).expect("a window is plain data");
+        let condition = Some((SEEN_REVISION_HEADER, seen));
+        let answer = self.request_if(condition, Method::PUT, "/v1/id-window", body);
+        let set: IdWindow = self.json(answer.await?).await?;
+        Ok((set.length_ms == length_ms && set.horizon_ms >= window.horizon_ms).then_some(set))
     }
 
     async fn lines(&self, what: &'static str, query: &str) -> Result<Download, Error> {

@@ -366,6 +366,23 @@ async fn a_restore_keeps_an_id_window_that_was_set_before_it_came_to_its_own() {
 }
 
 #[tokio::test]
+async fn a_restore_that_wakes_after_another_has_ended_leaves_the_id_window_alone() {
+    let place = Place::new().await;
+    let (old, new) = tokio::join!(Small::backed_up(&place), Small::new(&place));
+    old.run(&["id-window", "1h", "--yes"]).await.succeeds();
+    old.run(&["backup", "monday"]).await.succeeds();
+    let proxy = Proxy::holding(&new.api, Way::Up, "PUT /v1/id-window").await;
+    let late = proxy.api.spawn(&place.path(""), &["restore", "monday"]);
+    proxy.wait_until_holding().await;
+    new.run(&["restore", "monday"]).await.succeeds();
+    new.run(&["id-window", "--forever"]).await.succeeds();
+    proxy.release().await;
+    late.finished().await.succeeds();
+    let view = Client::connect([&new.api.url]).await.unwrap().view().await.unwrap();
+    assert_eq!(view.id_window.length_ms, None);
+}
+
+#[tokio::test]
 async fn a_backup_passes_its_check_only_if_it_can_be_restored() {
     let place = Place::new().await;
     drop(Small::backed_up(&place).await);

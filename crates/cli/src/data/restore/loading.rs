@@ -148,12 +148,6 @@ impl Loading {
         self.send(stream::iter([Ok(last)]), 0, &loaded).await?;
         progress.finish_and_clear();
         let client = &self.clients[0];
-        // Another run may have opened the cluster meanwhile, and its settings are then its users'.
-        let look = LoadStep::Advance(self.load.source.clone(), 0);
-        let load = self.target.insist(async || client.take_load_step(&look).await).await?;
-        if load.stage == LoadStage::Ended {
-            return Ok(());
-        }
         settings.set_id_window(client).await?;
         settings.deploy(client, self.load.deployment).await?;
         let end =

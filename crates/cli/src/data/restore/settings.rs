@@ -1,4 +1,7 @@
 //! What a restore brings besides keys. It is set while the cluster is still closed.
+//!
+//! Another run may open the cluster at any moment, and its settings are then its users'. So each is
+//! a compare-and-set, against what was seen while the cluster was closed.
 
 use anyhow::Result;
 use leaseflow_client::{Client, Error};
@@ -26,9 +29,15 @@ fn id_of(deployment: &Option<Deployment>) -> DeploymentId {
 
 impl Settings {
     pub(super) async fn set_id_window(&self, client: &Client) -> Result<()> {
-        if self.id_window.is_in_force() {
-            let length_ms = client.view().await?.id_window.length_ms.or(self.id_window.length_ms);
-            client.set_id_window(length_ms, self.id_window.horizon_ms).await?;
+        while self.id_window.is_in_force() {
+            let view = client.view().await?;
+            let length_ms = view.id_window.length_ms.or(self.id_window.length_ms);
+            let window = IdWindow { length_ms, ..self.id_window };
+            if !view.is_closed()
+                || client.set_id_window_as_of(view.revision, window).await?.is_some()
+            {
+                break;
+            }
         }
         Ok(())
     }
@@ -41,7 +50,7 @@ impl Settings {
         let mut options = Note { message: Some(message.clone()), author: None }.options(true);
         options.was_accepted = true;
         let mut current = latest(client).await?;
-        loop {
+        while client.view().await?.is_closed() {
             if let Some(Deployment { id, .. }) = current.as_ref().filter(is_newer) {
                 let news =
                     "was made since this restore began, so it stays in place of the backup's";
@@ -57,5 +66,6 @@ impl Settings {
                 return Ok(deployed.map(drop)?);
             }
         }
+        Ok(())
     }
 }
