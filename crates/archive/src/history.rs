@@ -1,6 +1,9 @@
 //! What an archive can restore, and dropping what is too old.
 
 use futures::{Stream, StreamExt, stream};
+use leaseflow_protocol::Value;
+use leaseflow_protocol::access::TokenList;
+use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::time::{TICK_MS, Tick, Timeline, calendar_time};
 
 use crate::error::Error;
@@ -90,6 +93,26 @@ impl Archive {
             Some(next_ms) => format!("the archive can restore nothing before {}", time(next_ms)),
             None => "the archive has no base, so nothing can be restored from it".to_owned(),
         }))
+    }
+
+    /// The code that a cut names, if it names any.
+    pub async fn code(&self, timeline: Timeline, id: DeploymentId) -> Result<Option<Value>, Error> {
+        if id == DeploymentId(0) {
+            return Ok(None);
+        }
+        let code: Option<Value> = self.get(timeline, Name::Code(id)).await?;
+        let lost = "was replaced before it could be archived; choose another time";
+        code.map(Some).ok_or_else(|| Error::Refused(format!("deployment {} {lost}", id.0)))
+    }
+
+    /// The very latest, so that no revoked one comes back.
+    pub async fn tokens(&self) -> Result<TokenList, Error> {
+        for timeline in self.timelines().await?.into_iter().rev() {
+            if let Some((_, last)) = self.last_cut(timeline).await? {
+                return self.get(timeline, Name::Tokens(last.tokens_revision)).await;
+            }
+        }
+        Err(Error::Refused("the archive has no cut".to_owned()))
     }
 
     async fn last_by(

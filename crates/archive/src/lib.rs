@@ -11,6 +11,7 @@
 //! | `objects` | Putting and getting them, on threads of the archive's own |
 //! | `location` | Which folder or bucket a URL stands for |
 //! | `packing` | An object's bytes |
+//! | `parts` | A page or a cut, as the batches of a load |
 
 mod error;
 pub mod feed;
@@ -21,9 +22,11 @@ mod layout;
 mod location;
 mod objects;
 mod packing;
+mod parts;
 
 pub use self::error::Error;
 pub use self::history::Moment;
 pub use self::layout::{Base, Name, Pair, Scan, Start, StoredCut};
 pub use self::location::is_archive_url;
 pub use self::objects::Archive;
+pub use self::parts::Part;

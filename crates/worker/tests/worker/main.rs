@@ -1,5 +1,6 @@
 //! Whole workers in this process, over real sockets, on a store in memory.
 
+mod archive;
 mod batch;
 mod cluster;
 mod fixture;

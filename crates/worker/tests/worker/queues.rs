@@ -200,7 +200,7 @@ async fn a_dead_letter_that_is_listed_and_acknowledged_does_not_come_back() {
 }
 
 /// A worker's way to the store, on which some requests fail.
-struct Failing<F>(Arc<TestStore>, F);
+pub(crate) struct Failing<F>(pub(crate) Arc<TestStore>, pub(crate) F);
 
 impl<F: Fn(&Request) -> bool + Send + Sync + 'static> Store for Failing<F> {
     fn layout(&self) -> &Layout {

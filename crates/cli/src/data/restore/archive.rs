@@ -3,17 +3,11 @@
 use std::num::NonZero;
 use std::thread::available_parallelism;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use futures::{Stream, StreamExt, TryStreamExt, future, stream};
-use leaseflow_archive::{Archive, Moment, Name, Pair, StoredCut};
-use leaseflow_protocol::Value;
-use leaseflow_protocol::access::TokenList;
-use leaseflow_protocol::membership::DeploymentId;
-use leaseflow_protocol::time::{Tick, Timeline};
-use tokio::task::spawn_blocking;
+use leaseflow_archive::{Archive, Moment, Name, Part, StoredCut};
 
 use super::loading::{Source, Target};
-use super::part::{Part, Segment};
 use super::settings::Settings;
 use crate::terminal::{exact_time, progress_bar};
 
@@ -62,24 +56,8 @@ pub(super) async fn restore(url: &str, to_ms: Option<u64>, target: Option<Target
 
 async fn settings_of(archive: &Archive, moment: &Moment) -> Result<Settings> {
     let cut = &moment.cut.cut;
-    let mut code: Option<Value> = None;
-    if cut.deployment > DeploymentId(0) {
-        code = archive.get(moment.timeline, Name::Code(cut.deployment)).await?;
-        ensure!(
-            code.is_some(),
-            "deployment {} was replaced before it could be archived; choose another time",
-            cut.deployment.0
-        );
-    }
-    // The very latest, so that no revoked one comes back.
-    let mut latest = (moment.timeline, moment.cut.tokens_revision);
-    for timeline in archive.timelines().await? {
-        latest = archive
-            .last_cut(timeline)
-            .await?
-            .map_or(latest, |(_, last)| (timeline, last.tokens_revision));
-    }
-    let TokenList { tokens, .. } = archive.get(latest.0, Name::Tokens(latest.1)).await?;
+    let code = archive.code(moment.timeline, cut.deployment).await?;
+    let tokens = archive.tokens().await?.tokens;
     Ok(Settings { unix_ms: cut.unix_ms, code, id_window: cut.id_window, tokens })
 }
 
@@ -104,35 +82,13 @@ async fn check(
     Ok(checked?)
 }
 
-/// Each is read by a task of its own, so reading goes on while batches are sent.
 fn parts(archive: &Archive, moment: &Moment) -> impl Stream<Item = Result<Part>> {
     let &Moment { timeline, ref base, tick, .. } = moment;
-    let page = async move |number: &u64| {
-        let (archive, name) = (archive.clone(), Name::Page(base.after, *number));
-        let take = |part: &mut Part, (key, value): Pair| part.take((key, Some(value)));
-        let read = async move { archive.fold(timeline, name, Part::new(1, []), take).await };
-        Ok(tokio::spawn(read).await??)
-    };
-    let cut = async move |(tick, cut): (Tick, StoredCut)| {
-        let version = u32::try_from(1 + tick.0 - base.after.0)?;
-        tokio::spawn(part_of_cut(archive.clone(), (timeline, tick), cut, version)).await?
-    };
+    let page = move |number: &u64| archive.part_of_page(timeline, base.after, *number);
+    let cut =
+        move |(tick, StoredCut { cut, .. })| archive.part_of_cut(timeline, base.after, (tick, cut));
     let cuts_at_once = available_parallelism().map_or(1, NonZero::get).clamp(2, CUTS_AT_ONCE_MAX);
-    let cuts = archive.cuts(timeline, base.after.next(), tick).err_into();
-    let log = cuts.map_ok(move |it| async move { cut(it).await }).try_buffered(cuts_at_once);
-    let pages = stream::iter(&base.pages).map(move |it| async move { page(it).await });
-    pages.buffered(OBJECTS_AT_ONCE).chain(log)
-}
-
-async fn part_of_cut(
-    archive: Archive,
-    (timeline, tick): (Timeline, Tick),
-    StoredCut { cut, .. }: StoredCut,
-    version: u32,
-) -> Result<Part> {
-    let read =
-        |it| archive.fold(timeline, Name::Segment(tick, it), Segment::default(), Segment::take);
-    let segments =
-        stream::iter(cut.tenures).map(read).buffered(OBJECTS_AT_ONCE).try_collect().await?;
-    Ok(spawn_blocking(move || Part::of_cut(version, segments)).await?)
+    let log =
+        archive.cuts(timeline, base.after.next(), tick).map_ok(cut).try_buffered(cuts_at_once);
+    stream::iter(&base.pages).map(page).buffered(OBJECTS_AT_ONCE).chain(log).err_into()
 }

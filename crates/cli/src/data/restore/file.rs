@@ -9,12 +9,12 @@ use std::{iter, mem};
 
 use anyhow::{Context, Result, ensure};
 use futures::stream;
+use leaseflow_archive::Part;
 use leaseflow_engine::Requeue;
 use leaseflow_protocol::restore::{Batch, Kind};
 use leaseflow_protocol::{Key, Space};
 
 use super::loading::{Source, Target};
-use super::part::Part;
 use super::settings::Settings;
 use crate::data::backup_contents::{Contents, from_the_start};
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
+use leaseflow_archive::Part;
 use leaseflow_client::{Client, Error};
 use leaseflow_engine::{Requeue, batches_of_queues, is_backed_up, is_outbox};
 use leaseflow_protocol::Value;
@@ -16,7 +17,6 @@ use leaseflow_protocol::restore::Kind;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use super::part::Part;
 use super::settings::Settings;
 use crate::data::window::Window;
 use crate::remote::Remote;

@@ -7,7 +7,6 @@
 mod archive;
 mod file;
 mod loading;
-mod part;
 mod settings;
 
 use std::path::PathBuf;

@@ -1,39 +1,80 @@
-//! A source's writes, encoded for their batches on whichever thread has read them.
+//! The writes that a [load](leaseflow_protocol::load) takes, encoded for their batches on the thread
+//! that has read them.
 
 use std::collections::HashMap;
 
+use futures::{StreamExt, TryStreamExt, stream};
+use leaseflow_protocol::archive::Cut;
 use leaseflow_protocol::feed::{Transaction, Write};
 use leaseflow_protocol::load::LoadWrites;
+use leaseflow_protocol::time::{Tick, Timeline};
 use leaseflow_protocol::{Key, Space, Value, Version};
 
+use crate::error::Error;
+use crate::layout::Name;
+use crate::objects::{Archive, aside, compute};
+
+const SEGMENTS_AT_ONCE: usize = 32;
 const BATCH_BYTES: usize = 512 << 10;
 
+impl Archive {
+    /// One page of the base after a cut. Once this is polled, it goes on by itself.
+    pub async fn part_of_page(
+        &self,
+        timeline: Timeline,
+        after: Tick,
+        number: u64,
+    ) -> Result<Part, Error> {
+        let (archive, name) = (self.clone(), Name::Page(after, number));
+        let take = |part: &mut Part, (key, value)| part.take((key, Some(value)));
+        aside(async move { archive.fold(timeline, name, Part::new(1, []), take).await }).await?
+    }
+
+    /// The same, for one of the cuts that follow that base.
+    pub async fn part_of_cut(
+        &self,
+        timeline: Timeline,
+        after: Tick,
+        (tick, cut): (Tick, Cut),
+    ) -> Result<Part, Error> {
+        let (archive, version) = (self.clone(), (1 + tick.0 - after.0) as u32);
+        let read = async move {
+            let read = |it| {
+                archive.fold(timeline, Name::Segment(tick, it), Segment::default(), Segment::take)
+            };
+            let segments = stream::iter(cut.tenures).map(read).buffered(SEGMENTS_AT_ONCE);
+            let segments = segments.try_collect().await?;
+            compute(move || Part::of_cut(version, segments)).await
+        };
+        aside(read).await?
+    }
+}
+
 /// Some writes, each of another key. A source always gives the same parts, in the same order.
-pub(super) struct Part {
+pub struct Part {
     /// It never falls from one to the next.
-    pub(super) version: u32,
-    pub(super) batches: Vec<LoadWrites>,
+    pub version: u32,
+    /// Each is for one call.
+    pub batches: Vec<LoadWrites>,
     /// The queues' keys, which are not loaded as they are.
-    pub(super) queued: Vec<(Key, Option<Value>)>,
+    pub queued: Vec<(Key, Option<Value>)>,
 }
 
 impl Part {
-    pub(super) fn new(
-        version: u32,
-        writes: impl IntoIterator<Item = (Key, Option<Value>)>,
-    ) -> Self {
+    /// Of some of a source's writes.
+    pub fn new(version: u32, writes: impl IntoIterator<Item = (Key, Option<Value>)>) -> Self {
         let mut part = Self { version, batches: Vec::new(), queued: Vec::new() };
         writes.into_iter().for_each(|write| part.take(write));
         part
     }
 
     /// Takes one of the source's writes.
-    pub(super) fn take(&mut self, write: (Key, Option<Value>)) {
+    fn take(&mut self, write: (Key, Option<Value>)) {
         if write.0.space() == Space::Queue { self.queued.push(write) } else { self.load(&write) }
     }
 
     /// Takes one that is to be loaded as it is.
-    pub(super) fn load(&mut self, (key, value): &(Key, Option<Value>)) {
+    pub fn load(&mut self, (key, value): &(Key, Option<Value>)) {
         self.open_batch().push(key, value);
     }
 
@@ -46,7 +87,7 @@ impl Part {
 
     /// The last write of each key in one cut. They are in the order of their slots, so that a batch
     /// is for a few groups, however many the cluster has.
-    pub(super) fn of_cut(version: u32, mut segments: Vec<Segment>) -> Self {
+    fn of_cut(version: u32, mut segments: Vec<Segment>) -> Self {
         let mut queued: Vec<_> = segments.iter_mut().flat_map(|it| it.queued.drain(..)).collect();
         queued.sort_by_key(|(time, _)| *time);
         let queued = queued.into_iter().map(|(_, write)| (write.key, write.value));
@@ -64,7 +105,7 @@ impl Part {
 
 /// One tenure's writes in one cut.
 #[derive(Default)]
-pub(super) struct Segment {
+struct Segment {
     encoded: LoadWrites,
     /// Each one's slot and hash, its time, and where it is in `encoded`.
     places: Vec<(u64, Version, [usize; 3])>,
@@ -72,7 +113,7 @@ pub(super) struct Segment {
 }
 
 impl Segment {
-    pub(super) fn take(&mut self, Transaction { time, writes, .. }: Transaction) {
+    fn take(&mut self, Transaction { time, writes, .. }: Transaction) {
         for write in writes {
             let Write { key, value, .. } = &write;
             if key.space() == Space::Queue {
