@@ -41,8 +41,8 @@ pub(crate) trait Subject {
         progress: &ProgressBar,
     ) -> Result<()>;
 
-    /// The rate that leaves one thread of the generator about half idle.
-    fn sender_per_second(&self, args: &LoadArgs) -> f64;
+    /// The rate that leaves one thread of the generator about half idle, if all send `per_second`.
+    fn sender_per_second(&self, args: &LoadArgs, per_second: f64) -> f64;
 
     /// Makes the connections of one of `senders` threads, on whichever thread it is called.
     fn connector(

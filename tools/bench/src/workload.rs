@@ -95,7 +95,7 @@ impl<'a, S: Subject> Workload<'a, S> {
         action: impl AsyncFnOnce(Instant) -> Result<T>,
     ) -> Result<(Stretch, T)> {
         let traffic = Traffic::new(plan.clone(), self.population.clone(), self.testbed.entries());
-        let each = self.testbed.sender_per_second(self.args);
+        let each = self.testbed.sender_per_second(self.args, plan.peak_per_second());
         let senders_max = traffic.worker_count / self.args.part.count;
         let sender_count = self.args.sender_count(plan.effort_per_second(), each).min(senders_max);
         // The busiest has as many workers with these, so more would only add wake-ups.

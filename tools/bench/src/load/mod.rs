@@ -22,6 +22,7 @@ use tokio::sync::oneshot;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub(crate) use self::exchange::{Attempt, Gateway};
+pub(crate) use self::pacer::packets_per_request;
 pub(crate) use self::timeline::{Summary, Timeline, Waits};
 use crate::check::{Page, Referee};
 use crate::traffic::{Schedule, Share, Traffic};

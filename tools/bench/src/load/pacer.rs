@@ -16,6 +16,16 @@ const RELEASE_INTERVAL_PER_WORKER: Duration = Duration::from_micros(6);
 /// with far fewer, resending would crowd out the requests that are due.
 const RELEASE_ARRIVALS_MAX: usize = 16 << 10;
 
+fn release_interval(workers: usize) -> Duration {
+    RELEASE_INTERVAL_MIN.max(RELEASE_INTERVAL_PER_WORKER * workers as u32)
+}
+
+/// The requests for one worker that are released together share a packet.
+pub(crate) fn packets_per_request(per_second: f64, workers: usize) -> f64 {
+    let together = per_second * release_interval(workers).as_secs_f64() / workers as f64;
+    (1.0 - (-together).exp()) / together
+}
+
 pub(super) struct Pacer {
     schedule: Peekable<Schedule>,
     start: Instant,
@@ -26,11 +36,10 @@ pub(super) struct Pacer {
 
 impl Pacer {
     pub(super) fn new(schedule: Schedule, start: Instant, workers: usize) -> io::Result<Self> {
-        let interval = RELEASE_INTERVAL_MIN.max(RELEASE_INTERVAL_PER_WORKER * workers as u32);
         Ok(Self {
             schedule: schedule.peekable(),
             start,
-            interval,
+            interval: release_interval(workers),
             earliest: start,
             timer: Timer::new()?,
         })

@@ -1,5 +1,6 @@
 //! Kestrel's requests as calls of the example's workflows, and back.
 
+use std::cell::RefCell;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -26,6 +27,8 @@ pub(crate) struct Clients {
     /// One for each zone. A request's client is in the zone of its entry worker.
     transports: Vec<Transport>,
     completions: Completions,
+    /// Where arguments are written, which so stays in the core's cache.
+    text: RefCell<Vec<u8>>,
 }
 
 impl Protocol {
@@ -81,7 +84,12 @@ impl Clients {
             })
         };
         let transports = dialled_urls.iter().map(transport).collect::<Result<_>>()?;
-        Ok(Self { names, transports, completions: Completions::default() })
+        Ok(Self {
+            names,
+            transports,
+            completions: Completions::default(),
+            text: RefCell::default(),
+        })
     }
 
     fn id(&self, call: &Call) -> Option<Id> {
@@ -92,10 +100,11 @@ impl Clients {
     fn operation(&self, call: &Call) -> Operation {
         let names = self.names;
         let id = self.id(call);
-        let mut text = Vec::with_capacity(256);
+        let text = &mut *self.text.borrow_mut();
+        text.clear();
         let (workflow, written) = match &call.request {
             Request::Settle(ride) => {
-                write_ride(&mut text, names, &id.as_ref().expect("a ride has an id").name, ride);
+                write_ride(text, names, &id.as_ref().expect("a ride has an id").name, ride);
                 ("settle", Ok(()))
             }
             Request::Statement { accounts, reads_tariff } => {
@@ -103,28 +112,28 @@ impl Clients {
                 let tariff = reads_tariff.then(|| names.tariff());
                 (
                     "statement",
-                    serde_json::to_writer(&mut text, &StatementArguments { accounts, tariff }),
+                    serde_json::to_writer(&mut *text, &StatementArguments { accounts, tariff }),
                 )
             }
             Request::Transfer(transfer) => {
                 let [from, to] = transfer.postings().map(|(account, _)| names.key(account));
                 let arguments = TransferArguments { from, to, cents: transfer.cents };
-                ("transfer", serde_json::to_writer(&mut text, &arguments))
+                ("transfer", serde_json::to_writer(&mut *text, &arguments))
             }
             Request::Order(Order { buyer, sellers, cents }) => {
                 let key = |index: &u32| names.key(Kind::Savings.account(*index));
                 let to: Vec<_> = sellers.iter().map(key).collect();
                 let arguments = json!({ "from": key(buyer), "to": to, "cents": cents });
-                ("order", serde_json::to_writer(&mut text, &arguments))
+                ("order", serde_json::to_writer(&mut *text, &arguments))
             }
             Request::PublishTariff { version } => {
                 let (name, percent) = (names.tariff(), fee_percent(Some(*version)));
                 let arguments = json!({ "name": name, "version": version, "feePercent": percent });
-                ("publishTariff", serde_json::to_writer(&mut text, &arguments))
+                ("publishTariff", serde_json::to_writer(&mut *text, &arguments))
             }
         };
         written.expect("plain data can be written to memory");
-        Operation::Run { workflow: workflow.into(), arguments: text.into(), id }
+        Operation::Run { workflow: workflow.into(), arguments: text[..].into(), id }
     }
 
     /// The future is small, since a sender keeps thousands.

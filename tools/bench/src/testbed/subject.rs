@@ -19,7 +19,9 @@ use crate::system::Subject;
 use crate::usage::UsageWatch;
 use crate::zones::Zones;
 
-const BATCHED_SENDER_PER_SECOND: f64 = 100_000.0;
+/// What a sender spends on a batched request, and on each packet of them with its answers' packet.
+const REQUEST_US: f64 = 4.5;
+const PACKET_US: f64 = 25.0;
 const HTTP_SENDER_PER_SECOND: f64 = 25_000.0;
 const ROUND_TRIP_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -103,9 +105,10 @@ impl Subject for Testbed {
         self.start_together(names).await
     }
 
-    fn sender_per_second(&self, args: &LoadArgs) -> f64 {
+    fn sender_per_second(&self, args: &LoadArgs, per_second: f64) -> f64 {
+        let packets = crate::load::packets_per_request(per_second, self.entries());
         match args.protocol() {
-            Protocol::Batched | Protocol::Routed => BATCHED_SENDER_PER_SECOND,
+            Protocol::Batched | Protocol::Routed => 0.5e6 / (REQUEST_US + packets * PACKET_US),
             Protocol::Http => HTTP_SENDER_PER_SECOND,
         }
     }

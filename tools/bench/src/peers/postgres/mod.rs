@@ -98,7 +98,7 @@ impl Subject for Postgres {
         postgres_tuning::come_to_rest(&self.cluster).await
     }
 
-    fn sender_per_second(&self, _: &LoadArgs) -> f64 {
+    fn sender_per_second(&self, _: &LoadArgs, _: f64) -> f64 {
         SENDER_PER_SECOND
     }
 

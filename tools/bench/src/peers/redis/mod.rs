@@ -100,7 +100,7 @@ impl Subject for Redis {
         self.servers.wait_for_replicas(PATIENCE).await
     }
 
-    fn sender_per_second(&self, _: &LoadArgs) -> f64 {
+    fn sender_per_second(&self, _: &LoadArgs, _: f64) -> f64 {
         SENDER_PER_SECOND
     }
 
