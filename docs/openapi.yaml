@@ -330,6 +330,14 @@ paths:
           in: query
           description: Whether to say, in the header Leaseflow-Cursor, where the change feed continues it.
           schema: { type: boolean, default: false }
+        - name: share
+          in: query
+          description: Such as 2/8, for the second of eight shares. The header Leaseflow-Snapshot names its snapshot.
+          schema: { type: string }
+        - name: snapshot
+          in: query
+          description: That of another share, which is still being read.
+          schema: { type: string }
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200":

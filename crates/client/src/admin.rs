@@ -12,7 +12,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use leaseflow_protocol::access::{NewToken, TokenSpec, TokenSpecs};
-use leaseflow_protocol::admin::{HEARTBEAT_HEADER, REPLACES_HEADER, SEEN_REVISION_HEADER};
+use leaseflow_protocol::admin::{
+    HEARTBEAT_HEADER, REPLACES_HEADER, SEEN_REVISION_HEADER, SNAPSHOT_HEADER,
+};
 use leaseflow_protocol::limits::{EVENTS_PER_CALL_MAX, LISTING_KEYS_MAX};
 use leaseflow_protocol::membership::{DeploymentId, View};
 use leaseflow_protocol::overview::Overview;
@@ -170,6 +172,30 @@ impl Client {
     /// consistent snapshot that has every write acknowledged before the call.
     pub async fn export(&self, prefix: &str) -> Result<Download, Error> {
         self.lines("export", &format!("?prefix={}", encode(prefix))).await
+    }
+
+    /// Share `number` of `count`, from 1, of an export of every key, and the name of its snapshot.
+    /// Ask for one with no `snapshot`, and for the others with that name while it is being read.
+    pub async fn export_share(
+        &self,
+        number: usize,
+        count: usize,
+        snapshot: Option<&str>,
+    ) -> Result<(Download, String), Error> {
+        let joined = snapshot.map(|name| format!("&snapshot={}", encode(name))).unwrap_or_default();
+        let path = format!("/v1/export?share={number}/{count}{joined}");
+        self.export_with_header(&path, SNAPSHOT_HEADER).await
+    }
+
+    pub(crate) async fn export_with_header(
+        &self,
+        path: &str,
+        header: &str,
+    ) -> Result<(Download, String), Error> {
+        let response = self.request(Method::GET, path, "").await?;
+        let value = response.headers().get(header).and_then(|it| it.to_str().ok());
+        let value = value.ok_or_else(|| unreadable(format!("it has no {header}")))?.to_owned();
+        Ok((self.lines_of(response, "export")?, value))
     }
 
     /// The bytes of a [backup](leaseflow_protocol::backup). It is refused while a restore is open.

@@ -36,10 +36,7 @@ impl Client {
     /// An [export](Self::export), and the cursor from which the feed continues it exactly.
     pub async fn export_with_cursor(&self, prefix: &str) -> Result<(Download, String), Error> {
         let path = format!("/v1/export?cursor=true&prefix={}", encode(prefix));
-        let response = self.request(Method::GET, &path, "").await?;
-        let cursor = response.headers().get(CURSOR_HEADER).and_then(|it| it.to_str().ok());
-        let cursor = cursor.ok_or_else(|| unreadable("it has no cursor"))?.to_owned();
-        Ok((self.lines_of(response, "export")?, cursor))
+        self.export_with_header(&path, CURSOR_HEADER).await
     }
 
     /// The change feed, in chunks of whole JSON lines. If it breaks off, it resumes at any worker,

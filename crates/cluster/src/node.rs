@@ -109,6 +109,11 @@ impl Node {
         self.end(self.crash_signal())
     }
 
+    /// Sends the signal of [`Node::kill`], and does not wait.
+    pub fn begin_to_kill(&self) -> Result<()> {
+        self.signal(self.crash_signal()).map(drop)
+    }
+
     fn end(&self, signal: Signal) -> Result<()> {
         let holder = lock::holder(&self.lock).ok().flatten();
         let process = holder.and_then(|pid| pidfd_open(pid, PidfdFlags::empty()).ok());

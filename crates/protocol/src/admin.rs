@@ -10,6 +10,8 @@ use crate::{FencingToken, Tenure};
 pub const HEARTBEAT_HEADER: &str = "leaseflow-heartbeat-ms";
 /// The path and query that a client asked for. A request that arrives with others is refused.
 pub const TARGET_HEADER: &str = "leaseflow-target";
+/// Names the snapshot of a share of an export, so that the other shares can be of the same one.
+pub const SNAPSHOT_HEADER: &str = "leaseflow-snapshot";
 /// The number of the deployment that a deploy or a rollback is to replace. If another is current
 /// by then, it is refused. So a request that is delivered late undoes no newer one.
 pub const REPLACES_HEADER: &str = "leaseflow-replaces";

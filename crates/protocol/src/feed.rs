@@ -137,7 +137,12 @@ pub struct Share {
 impl Share {
     /// Whether `key` is in it. That never changes.
     pub fn has(self, key: &Key) -> bool {
-        key.stable_hash() % self.count + 1 == self.number
+        self.has_number(key.stable_hash())
+    }
+
+    /// Whether `number` falls to it, when numbers are dealt out in turn.
+    pub fn has_number(self, number: u64) -> bool {
+        number % self.count + 1 == self.number
     }
 }
 

@@ -6,7 +6,7 @@ use leaseflow_cluster::SyncStretch;
 use serde::Serialize;
 
 use crate::args::LoadArgs;
-use crate::check::{Audit, Books, Page};
+use crate::check::{Audit, Books, Totals};
 use crate::choices::System;
 use crate::floors::Floors;
 use crate::job::{Names, Population};
@@ -52,17 +52,12 @@ pub(crate) trait Subject {
         senders: usize,
     ) -> impl Fn() -> Result<Self::Gateway> + Clone + Send + 'static;
 
-    /// Has `audit` made, over this generator's ledger and those of any that shared the run.
-    async fn check(
-        &self,
-        _names: Names,
-        ledger: Vec<Page>,
-        audit: impl AsyncFnOnce(Vec<Page>) -> Result<Books>,
-    ) -> Result<Books> {
-        audit(ledger).await
+    /// Judges this generator's totals together with those of the others that shared the run.
+    async fn judge(&self, _names: Names, totals: Totals) -> Result<Books> {
+        Ok(totals.judge())
     }
 
-    /// Enters every balance and every receipt in `audit`.
+    /// Enters every balance and every receipt in `audit`, or this generator's share of them.
     async fn read_books(
         &self,
         names: Names,

@@ -115,18 +115,17 @@ impl<'a, S: Subject> Workload<'a, S> {
         if args.answers_only {
             return Ok(Books::unread(&ledger));
         }
-        let audit = async |ledger: Vec<Page>| {
-            let (mut audit, started) = (Audit::new(&population, &ledger), Instant::now());
-            let expected = population.account_count()
-                + u64::from(args.old_receipts)
-                + ledger.iter().map(Page::receipt_count).sum::<u64>();
-            testbed
-                .read_books(names, &mut audit, &progress("checking the books", expected))
-                .await?;
-            eprintln!("read the books in {:.1?}", started.elapsed());
-            Ok(audit.finish())
-        };
-        testbed.check(names, ledger, audit).await
+        let (is_shared, started) = (args.part.count > 1, Instant::now());
+        let mut audit = if is_shared { Audit::of_share } else { Audit::new }(&population, &ledger);
+        let opened = population.account_count() + u64::from(args.old_receipts);
+        let expected =
+            opened / args.part.count as u64 + ledger.iter().map(Page::receipt_count).sum::<u64>();
+        testbed.read_books(names, &mut audit, &progress("checking the books", expected)).await?;
+        eprintln!("read the books in {:.1?}", started.elapsed());
+        if is_shared {
+            return testbed.judge(names, audit.finish_share(args.part)).await;
+        }
+        Ok(audit.finish())
     }
 }
 

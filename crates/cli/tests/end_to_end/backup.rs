@@ -160,6 +160,50 @@ async fn an_export_that_is_not_read_gives_way_and_never_ends_cleanly() {
 }
 
 #[tokio::test]
+async fn the_shares_of_an_export_are_of_one_snapshot_and_have_each_key_once() {
+    let test = TestCluster::start().await;
+    let lines = |value: u32| {
+        (0..300).map(move |n| json!({"key": n.to_string(), "value": value}).to_string())
+    };
+    let import = |value| {
+        let input = lines(value).collect::<Vec<_>>().join("\n");
+        test.worker(0).command_with_input(&["import", "-"], &input).succeeds();
+    };
+    let get = async |worker: usize, query: &str| {
+        test.worker(worker)
+            .request(Method::GET, &format!("/v1/export?{query}"))
+            .send()
+            .await
+            .unwrap()
+    };
+    import(1);
+    // Too much for a socket's buffers, so the first share holds the snapshot until it is read.
+    let ballast = |n| format!("{}\n", json!({"key": format!("z{n}"), "value": "x".repeat(60_000)}));
+    let ballast: String = (0..1200).map(ballast).collect();
+    test.worker(0).command_with_input(&["import", "-"], &ballast).succeeds();
+
+    let first = get(0, "share=1/2").await;
+    let rest =
+        format!("share=2/2&snapshot={}", first.headers()["leaseflow-snapshot"].to_str().unwrap());
+    import(2);
+    let shares = [get(1, &rest).await.text().await.unwrap(), first.text().await.unwrap()];
+    assert!(shares.iter().all(|share| share.lines().count() > 500));
+    let mut found: Vec<_> =
+        shares.iter().flat_map(|it| it.lines()).filter(|it| it.len() < 99).collect();
+    let mut wanted: Vec<_> = lines(1).collect();
+    found.sort();
+    wanted.sort();
+    assert_eq!(found, wanted);
+
+    // Another export has its turn once the snapshot has lapsed, and then nobody can join that.
+    test.worker(2).command(&["export", "--prefix", "1", "--timeout-ms", "60000"]).succeeds();
+    assert_eq!(get(1, &rest).await.status(), 503);
+    for query in ["share=3/2", "snapshot=1-1-1", "share=1/2&snapshot=x", "share=1/2&cursor=true"] {
+        assert_eq!(get(1, query).await.status(), 400, "{query}");
+    }
+}
+
+#[tokio::test]
 async fn a_large_counter_stays_exact_through_import_export_backup_and_restore() {
     let test = TestCluster::start().await;
     let line = |count: &str| format!("{{\"key\":\"fees\",\"value\":{count}}}\n");

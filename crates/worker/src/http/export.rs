@@ -16,17 +16,17 @@ use leaseflow_engine::{
 };
 use leaseflow_net::access::Caller;
 use leaseflow_protocol::access::Need;
-use leaseflow_protocol::admin::HEARTBEAT_HEADER;
+use leaseflow_protocol::admin::{HEARTBEAT_HEADER, SNAPSHOT_HEADER};
 use leaseflow_protocol::backup::{Ending, Section, Writer};
 use leaseflow_protocol::collection::is_collection;
 use leaseflow_protocol::expiry::{is_unexpired, spelled};
 use leaseflow_protocol::failure::DEAD_LETTERS;
-use leaseflow_protocol::feed::CURSOR_HEADER;
+use leaseflow_protocol::feed::{CURSOR_HEADER, Share};
 use leaseflow_protocol::load::CLOSED;
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Code, Problem, import_batches};
 use leaseflow_protocol::version::ClusterVersion;
-use leaseflow_protocol::{Key, Space, Value, on_one_line};
+use leaseflow_protocol::{Key, SnapshotEpoch, Space, Value, on_one_line};
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 
@@ -35,7 +35,7 @@ use super::spelling::{self, Failure};
 use crate::archive::feed;
 use crate::clock::unix_ms;
 use crate::reads::records;
-use crate::reads::snapshot::{OUTAGE_MAX, Pairs, Snapshot};
+use crate::reads::snapshot::{OUTAGE_MAX, Pairs, Reader, Snapshot, lost};
 use crate::shell::Shell;
 
 const QUEUED_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -51,12 +51,24 @@ struct ExportQuery {
     /// Whether to say where the change feed continues it.
     cursor: bool,
     prefix: String,
+    share: Option<Share>,
+    /// That of another share, as [`SNAPSHOT_HEADER`] named it.
+    snapshot: Option<String>,
 }
 
 pub(super) async fn export(call: Call) -> Result<Response, Failure> {
-    let ExportQuery { prefix, cursor } = call.query()?;
+    let ExportQuery { prefix, cursor, share, snapshot: name } = call.query()?;
     // Before the snapshot, since a deadline may be put off just after it.
     let now_ms = call.shell.queues.expired_through_ms(&call.shell.host()).unwrap_or(0);
+    match (share, cursor, &name) {
+        (Some(share), false, _) => return export_share(call, share, name, prefix, now_ms).await,
+        (None, _, None) => {}
+        _ => {
+            return Err(
+                malformed("snapshot needs share, which cannot have a cursor".to_owned()).into()
+            );
+        }
+    }
     if !cursor {
         return export_of(snapshot(&call).await?, prefix, now_ms, call);
     }
@@ -65,6 +77,35 @@ pub(super) async fn export(call: Call) -> Result<Response, Failure> {
     let cursor = call.ask(feed::after_export(&call.shell, before, snapshot.epoch)).await?;
     Ok(([(CURSOR_HEADER, cursor.to_string())], export_of(snapshot, prefix, now_ms, call)?)
         .into_response())
+}
+
+/// A snapshot's name is its readers' nonce, its epoch, and the time by which keys had expired.
+async fn export_share(
+    call: Call,
+    share: Share,
+    name: Option<String>,
+    prefix: String,
+    now_ms: u64,
+) -> Result<Response, Failure> {
+    let parse = |name: &str| {
+        let numbers: Option<Vec<u64>> = name.split('-').map(|it| it.parse().ok()).collect();
+        let [nonce, epoch, now_ms] = numbers?.try_into().ok()?;
+        Some((nonce, Some(SnapshotEpoch(epoch)), now_ms))
+    };
+    let named = name.map_or(Some((rand::random(), None, now_ms)), |name| parse(&name));
+    let unnamed = || malformed("snapshot is not what Leaseflow-Snapshot gave".to_owned());
+    let (nonce, epoch, now_ms) = named.ok_or_else(unnamed)?;
+    if let Some(epoch) = epoch
+        && call.ask(call.shell.current_view()).await?.has_snapshot_ended(epoch)
+    {
+        return Err(lost().into());
+    }
+    let snapshot = snapshot_for(&call, Reader { nonce, share: Some(share) }).await?;
+    if epoch.is_some_and(|epoch| epoch != snapshot.epoch) {
+        return Err(lost().into());
+    }
+    let name = format!("{nonce}-{}-{now_ms}", snapshot.epoch.0);
+    Ok(([(SNAPSHOT_HEADER, name)], export_of(snapshot, prefix, now_ms, call)?).into_response())
 }
 
 fn export_of(
@@ -208,12 +249,16 @@ pub(super) fn check_can_stream(call: &Call) -> Result<(), Problem> {
 }
 
 async fn snapshot(call: &Call) -> Result<Arc<Snapshot>, Problem> {
+    snapshot_for(call, Reader::alone()).await
+}
+
+async fn snapshot_for(call: &Call, reader: Reader) -> Result<Arc<Snapshot>, Problem> {
     check_can_stream(call)?;
     call.confirm_afresh().await?;
     let permit = call.acquire(&call.shell.limits.exports).await?;
     let late = "no snapshot was taken in time; another backup or export may be running, \
                 or the store may be down; if it is only slow or busy, allow a longer timeout";
-    let snapshot = call.within(late, Snapshot::take(call.shell.clone(), permit)).await?;
+    let snapshot = call.within(late, Snapshot::take(call.shell.clone(), reader, permit)).await?;
     // On a slow link this takes as long as the latest commits did. The stream then waits for it,
     // where heartbeats keep the client waiting too.
     let outage_max = Duration::from_millis(call.timeout_ms()?.into()) / 2;

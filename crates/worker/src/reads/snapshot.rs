@@ -11,6 +11,7 @@ use futures::future::{self, BoxFuture, Shared, try_join_all};
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use leaseflow_engine::Split;
 use leaseflow_protocol::access::TokenList;
+use leaseflow_protocol::feed::Share;
 use leaseflow_protocol::membership::{DeploymentId, SnapshotStatus, View};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Shard, Store};
@@ -38,9 +39,25 @@ const SHARDS_AT_ONCE_MAX: usize = 16;
 /// Names, and the values that they had at the snapshot.
 pub(crate) type Pairs = Vec<(String, Value)>;
 
+/// Who reads a snapshot, and how much of it.
+#[derive(Clone, Copy)]
+pub(crate) struct Reader {
+    /// Readers that have the same one hold the same snapshot open.
+    pub(crate) nonce: u64,
+    /// The shards that it reads, if others read the rest. It then lets the snapshot lapse.
+    pub(crate) share: Option<Share>,
+}
+
+impl Reader {
+    pub(crate) fn alone() -> Self {
+        Self { nonce: rand::random(), share: None }
+    }
+}
+
 /// An open snapshot.
 pub(crate) struct Snapshot {
     store: Arc<Watched>,
+    share: Option<Share>,
     /// Ends once every write from before it is in the records.
     write_back: Shared<BoxFuture<'static, Result<(), Problem>>>,
     pub(crate) epoch: SnapshotEpoch,
@@ -53,11 +70,12 @@ impl Snapshot {
     /// Waits for any other reader, then for every worker. The caller bounds the wait.
     pub(crate) async fn take(
         shell: Arc<Shell>,
+        reader: Reader,
         permit: OwnedSemaphorePermit,
     ) -> Result<Arc<Self>, Problem> {
         let (reporter, mut standing) = watch::channel(SnapshotStatus::Queued);
         let (idle_since, watcher) = watch::channel(None);
-        shell.tasks.spawn(hold(shell.clone(), reporter, watcher, permit));
+        shell.tasks.spawn(hold(shell.clone(), reader, reporter, watcher, permit));
         let epoch = loop {
             standing.changed().await.map_err(|_| lost())?;
             if let SnapshotStatus::Entered(epoch) = *standing.borrow() {
@@ -68,7 +86,7 @@ impl Snapshot {
         let target = store.clone();
         let write_back = async move { records::write_back_every_journal(target.as_ref()).await };
         let write_back = write_back.boxed().shared();
-        Ok(Arc::new(Self { store, write_back, epoch, standing, idle_since }))
+        Ok(Arc::new(Self { store, share: reader.share, write_back, epoch, standing, idle_since }))
     }
 
     /// Waits until it can be read. The caller bounds the wait, and may leave it to the scan.
@@ -99,7 +117,9 @@ impl Snapshot {
     /// Every key that begins with `prefix`, and had a value. A shard's next page is read only
     /// when its last has been taken.
     pub(crate) fn scan(self: Arc<Self>, prefix: Key) -> impl Stream<Item = Result<Pairs, Problem>> {
-        let shards = self.store.layout().shards();
+        let (shards, share) = (self.store.layout().shards(), self.share);
+        let shards =
+            shards.filter(move |shard| share.is_none_or(|it| it.has_number(shard.0.into())));
         let pages_of = move |shard| self.clone().scan_shard(shard, prefix.clone()).boxed();
         stream::iter(shards).flat_map_unordered(SHARDS_AT_ONCE_MAX, pages_of)
     }
@@ -202,11 +222,11 @@ impl Snapshot {
 /// Tells the reader how its snapshot stands, until that is lost or no longer wanted.
 async fn hold(
     shell: Arc<Shell>,
+    Reader { nonce, share }: Reader,
     reporter: watch::Sender<SnapshotStatus>,
     idle_since: watch::Receiver<Option<Instant>>,
     _permit: OwnedSemaphorePermit,
 ) {
-    let nonce = rand::random();
     let idle = || idle_since.borrow().map_or(Duration::ZERO, |since| since.elapsed());
     let holding = async {
         while idle() < IDLE_MAX {
@@ -233,10 +253,12 @@ async fn hold(
         () = reporter.closed() => {}
     }
     drop(reporter);
-    // If this is lost, the next reader only waits a few seconds longer.
-    shell.store.call(Request::Meta(MetaRequest::EndSnapshot { nonce })).await.ok();
+    if share.is_none() {
+        // If this is lost, the next reader only waits a few seconds longer.
+        shell.store.call(Request::Meta(MetaRequest::EndSnapshot { nonce })).await.ok();
+    }
 }
 
-fn lost() -> Problem {
+pub(crate) fn lost() -> Problem {
     Problem::new(Code::Unavailable, "the snapshot ended before it had been read; try again")
 }

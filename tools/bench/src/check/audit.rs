@@ -3,34 +3,11 @@
 //! The books are read once, in any order, and not kept. An account costs nine
 //! bytes here, and a ride five with its line in the ledger.
 
-use std::collections::{BTreeSet, HashMap};
-use std::hash::BuildHasher;
-
 use super::ledger::{NO_RECEIPT, digest};
-use super::{Page, Violations};
+use super::totals::Checksum;
+use super::{Books, Page, Totals, Violations};
 use crate::job::{Account, DISCOUNT_CENTS, Kind, Population, Receipt, Ticket};
-
-/// What an audit found.
-#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
-pub(crate) struct Books {
-    /// If not, only answers were checked.
-    pub(crate) were_read: bool,
-    pub(crate) accounts: u64,
-    pub(crate) receipts: u64,
-    /// Those that were loaded beforehand.
-    pub(crate) old_receipts: u64,
-    /// Wrong answers during the run, and then faults in the books.
-    pub(crate) violations: Violations,
-}
-
-impl Books {
-    /// Holds only the wrong answers in `ledger`.
-    pub(crate) fn unread(ledger: &[Page]) -> Self {
-        let mut books = Self::default();
-        ledger.iter().for_each(|page| books.violations.merge(&page.violations));
-        books
-    }
-}
+use crate::traffic::{FARE_CENTS, Share};
 
 pub(crate) struct Audit<'a> {
     pub(crate) population: &'a Population,
@@ -41,22 +18,17 @@ pub(crate) struct Audit<'a> {
     /// By page and line.
     has_receipt: Vec<Vec<bool>>,
     has_old_receipt: Vec<bool>,
-    /// The last balances of the riders whose rides aborted.
-    short_wallets: HashMap<u32, i64, foldhash::fast::RandomState>,
-    /// The promos that have something left, and those that gave less than a full discount.
-    unspent_promos: BTreeSet<u32>,
-    short_promos: BTreeSet<u32>,
-    created_cents: i128,
-    /// The sum of the digests of the rides that should be filed, less those that are.
-    unfiled: u64,
-    books: Books,
+    /// The rides that are filed, less those that should be.
+    filings: Checksum,
+    /// By page, if only a share of the books is read. Receipts then go here, and not to the ledger.
+    shared_receipts: Option<Vec<Checksum>>,
+    totals: Totals,
 }
 
 impl<'a> Audit<'a> {
     /// Every id in `ledger` must have its final outcome, and each page be at its number.
     pub(crate) fn new(population: &'a Population, ledger: &'a [Page]) -> Self {
         let count = |kind| population.count(kind) as usize;
-        let short_riders = ledger.iter().flat_map(|page| &page.short).flat_map(|ride| &ride.riders);
         let mut audit = Self {
             population,
             ledger,
@@ -64,12 +36,13 @@ impl<'a> Audit<'a> {
             has_balance: Kind::ALL.map(|kind| vec![false; count(kind)]),
             has_receipt: ledger.iter().map(|page| vec![false; page.lines.len()]).collect(),
             has_old_receipt: vec![false; population.old_ride_count() as usize],
-            short_wallets: short_riders.map(|rider| (*rider, 0)).collect(),
-            unspent_promos: BTreeSet::new(),
-            short_promos: BTreeSet::new(),
-            created_cents: 0,
-            unfiled: 0,
-            books: Books { were_read: true, ..Books::unread(ledger) },
+            filings: Checksum::default(),
+            shared_receipts: None,
+            totals: Totals {
+                books: Books { were_read: true, ..Books::unread(ledger) },
+                short_rides: ledger.iter().flat_map(|page| page.short.clone()).collect(),
+                ..Totals::default()
+            },
         };
         for page in ledger {
             page.transfers.iter().for_each(|transfer| audit.explain(transfer.postings()));
@@ -77,9 +50,14 @@ impl<'a> Audit<'a> {
         audit
     }
 
+    /// For one of the generators of a run, which reads only a share of the books.
+    pub(crate) fn of_share(population: &'a Population, own_pages: &'a [Page]) -> Self {
+        Self { shared_receipts: Some(Vec::new()), ..Self::new(population, own_pages) }
+    }
+
     /// Notes something in the books that should not be there.
     pub(crate) fn object(&mut self, description: String) {
-        self.books.violations.add(description);
+        self.totals.books.violations.add(description);
     }
 
     pub(crate) fn balance(&mut self, account: Account, cents: i64) {
@@ -95,17 +73,22 @@ impl<'a> Audit<'a> {
         let change = cents.saturating_sub(self.population.opening_cents(account));
         let unexplained = &mut self.unexplained_cents[kind][index];
         *unexplained = unexplained.saturating_add(change);
-        self.created_cents += i128::from(change);
-        self.books.accounts += 1;
-        if account.kind == Kind::Wallet {
-            self.short_wallets.entry(account.index).and_modify(|last| *last = cents);
+        self.totals.created_cents += i128::from(change);
+        self.totals.books.accounts += 1;
+        if account.kind == Kind::Wallet && cents < FARE_CENTS.end.into() {
+            self.totals.low_wallets.insert(account.index, cents);
         } else if account.kind == Kind::Promo && cents > 0 {
-            self.unspent_promos.insert(account.index);
+            self.totals.unspent_promos.insert(account.index);
         }
     }
 
     pub(crate) fn receipt(&mut self, ticket: Ticket, receipt: &Receipt) {
         let (page, line) = (ticket.page as usize, ticket.line as usize);
+        if let Some(pages) = &mut self.shared_receipts {
+            pages.resize(pages.len().max(page + 1), Checksum::default());
+            pages[page].add((line, digest(receipt)), 1);
+            return self.accept(ticket, receipt);
+        }
         let expected = self.ledger.get(page).and_then(|page| page.lines.get(line));
         let fault = match expected.copied() {
             None | Some(NO_RECEIPT) => "did not commit, yet has a receipt",
@@ -115,30 +98,33 @@ impl<'a> Audit<'a> {
             Some(expected) if expected != digest(receipt) => {
                 "has a receipt that differs from its answer"
             }
-            Some(_) => {
-                self.books.receipts += 1;
-                if self.population.files_rides {
-                    let facts = [receipt.riders[0], receipt.driver, receipt.fare, receipt.discount];
-                    self.unfiled = self.unfiled.wrapping_add(filing_digest(ticket, facts));
-                }
-                self.short_promos
-                    .extend(receipt.promo.filter(|_| receipt.discount < DISCOUNT_CENTS));
-                return self.explain(receipt.postings());
-            }
+            Some(_) => return self.accept(ticket, receipt),
         };
         self.object(format!("{ticket:?} {fault}: {receipt:?}"));
     }
 
+    fn accept(&mut self, ticket: Ticket, receipt: &Receipt) {
+        self.totals.books.receipts += 1;
+        if self.population.files_rides {
+            let facts = [receipt.riders[0], receipt.driver, receipt.fare, receipt.discount];
+            self.filings.add((ticket, facts), -1);
+        }
+        self.totals
+            .short_promos
+            .extend(receipt.promo.filter(|_| receipt.discount < DISCOUNT_CENTS));
+        self.explain(receipt.postings());
+    }
+
     /// Notes an entry of a rider's collection: the rider, the driver, the fare and the discount.
     pub(crate) fn filed(&mut self, ticket: Ticket, facts: [u32; 4]) {
-        self.unfiled = self.unfiled.wrapping_sub(filing_digest(ticket, facts));
+        self.filings.add((ticket, facts), 1);
     }
 
     /// Notes that an old ride's receipt is there, just as it was loaded.
     pub(crate) fn old_receipt(&mut self, number: u32) {
         match self.has_old_receipt.get_mut(number as usize) {
             Some(seen @ false) => {
-                (*seen, self.books.old_receipts) = (true, self.books.old_receipts + 1)
+                (*seen, self.totals.books.old_receipts) = (true, self.totals.books.old_receipts + 1)
             }
             _ => self.object(format!("old ride {number} has a receipt too many")),
         }
@@ -147,37 +133,51 @@ impl<'a> Audit<'a> {
     /// Takes on trust a receipt of an earlier run, whose global promo this run's has replaced.
     pub(crate) fn receipt_of_other_run(&mut self, mut receipt: Receipt) {
         if receipt.promo.take_if(|promo| *promo == self.population.global_promo()).is_some() {
-            self.created_cents -= i128::from(receipt.discount);
+            self.totals.created_cents -= i128::from(receipt.discount);
         }
+        self.totals.books.earlier_receipts += 1;
         self.explain(receipt.postings());
     }
 
-    pub(crate) fn finish(mut self) -> Books {
-        let violations = &mut self.books.violations;
-        if self.unfiled != 0 {
-            violations.add("the riders' collections differ from the receipts".to_owned());
+    /// What `share` adds to the totals. The first takes away the accounts and old rides.
+    pub(crate) fn finish_share(self, share: Share) -> Totals {
+        let (mut sums, due) = (Totals::default(), i64::from(share.index == 0));
+        let of_page = |page| format!("the receipts of page {page} differ from its answers");
+        for (page, found) in self.shared_receipts.iter().flatten().enumerate() {
+            *sums.checksum(of_page(page)) = *found;
         }
-        if self.created_cents != 0 {
-            violations.add(format!("money is not conserved: {:+} cents", self.created_cents));
+        for page in self.ledger {
+            let sum = sums.checksum(of_page(page.number.into()));
+            let lines = page.lines.iter().copied().enumerate();
+            lines.filter(|(_, digest)| *digest != NO_RECEIPT).for_each(|line| sum.add(line, -1));
         }
+        let mut count = |fault: String, found: &[bool]| {
+            let sum = sums.checksum(fault);
+            found.iter().enumerate().for_each(|(index, it)| sum.add(index, i64::from(*it) - due));
+        };
+        count("old receipts are missing or there twice".to_owned(), &self.has_old_receipt);
+        for (kind, found) in Kind::ALL.iter().zip(&self.has_balance) {
+            count(format!("{kind:?} accounts are missing or there twice"), found);
+        }
+        for (kind, unexplained) in Kind::ALL.iter().zip(&self.unexplained_cents) {
+            let sum = sums.checksum(format!("{kind:?} accounts differ from their receipts"));
+            unexplained.iter().enumerate().for_each(|(index, cents)| sum.add(index, *cents));
+        }
+        let mut totals = self.into_totals();
+        totals.merge(sums);
+        totals
+    }
+
+    pub(crate) fn finish(self) -> Books {
+        let mut violations = Violations::default();
         for (number, _) in self.has_old_receipt.iter().enumerate().filter(|(_, seen)| !**seen) {
             violations.add(format!("old ride {number} has lost its receipt"));
-        }
-        for promo in self.short_promos.intersection(&self.unspent_promos) {
-            violations.add(format!("promo {promo} gave a short discount, yet is not empty"));
         }
         for (page, has_receipt) in self.ledger.iter().zip(&self.has_receipt) {
             for (line, (digest, found)) in (0..).zip(page.lines.iter().zip(has_receipt)) {
                 if *digest != NO_RECEIPT && !found {
                     let ticket = Ticket { page: page.number, line };
                     violations.add(format!("{ticket:?} committed, yet has no receipt"));
-                }
-            }
-            // Wallets only fall, so one that was short then is short still.
-            for ride in &page.short {
-                let is_short = |(rider, share)| self.short_wallets[rider] < i64::from(share);
-                if !ride.riders.iter().zip(ride.shares(0)).any(is_short) {
-                    violations.add(format!("{ride:?} aborted, yet its riders can pay"));
                 }
             }
         }
@@ -190,7 +190,14 @@ impl<'a> Audit<'a> {
                 violations.add(format!("{account:?} differs from its receipts by {cents:+} cents"));
             }
         }
-        self.books
+        let mut books = self.into_totals().judge();
+        books.violations.merge(&violations);
+        books
+    }
+
+    fn into_totals(mut self) -> Totals {
+        *self.totals.checksum("the riders' collections differ from the receipts") = self.filings;
+        self.totals
     }
 
     fn explain(&mut self, postings: impl IntoIterator<Item = (Account, i64)>) {
@@ -201,8 +208,4 @@ impl<'a> Audit<'a> {
             }
         }
     }
-}
-
-fn filing_digest(Ticket { page, line }: Ticket, facts: [u32; 4]) -> u64 {
-    foldhash::quality::FixedState::default().hash_one((page, line, facts))
 }

@@ -12,7 +12,6 @@ use crate::job::{Call, Receipt, Reply, Request, Ride, Ticket, Transfer};
 pub(super) const NO_RECEIPT: u32 = 0;
 const RESERVED_LINES_MAX: usize = 1 << 28;
 
-#[derive(serde::Serialize, serde::Deserialize)]
 pub(crate) struct Page {
     pub(super) number: u16,
     /// For each ticket, the digest of its receipt.
@@ -30,17 +29,6 @@ impl Page {
         let (lines, violations) =
             (Vec::with_capacity(lines.min(RESERVED_LINES_MAX)), Violations::default());
         Self { number, lines, short: Vec::new(), transfers: Vec::new(), violations }
-    }
-
-    /// Puts several generators' pages at their numbers, with blank ones in any gaps.
-    pub(crate) fn collate(pages: Vec<Self>) -> Vec<Self> {
-        let last = pages.iter().map(|page| page.number).max().unwrap_or(0);
-        let mut ledger: Vec<Self> = (0..=last).map(|number| Self::new(number, 0)).collect();
-        for page in pages {
-            let place = usize::from(page.number);
-            ledger[place] = page;
-        }
-        ledger
     }
 
     pub(crate) fn issue_ticket(&mut self) -> Ticket {

@@ -7,10 +7,12 @@
 mod audit;
 mod ledger;
 mod referee;
+mod totals;
 
-pub(crate) use self::audit::{Audit, Books};
+pub(crate) use self::audit::Audit;
 pub(crate) use self::ledger::Page;
 pub(crate) use self::referee::{Bounds, Referee};
+pub(crate) use self::totals::{Books, Totals};
 
 const EXAMPLES_MAX: usize = 10;
 

@@ -220,8 +220,8 @@ async fn send(
         }
         let deadline = load.start + sent.due + load.traffic.plan.patience;
         let attempt_at = async |entry| {
-            let (choice, at_s) = (rand::random::<u16>().into(), load.start.elapsed().as_secs_f64());
-            gateway.send(load.traffic.avoid_lost_zone(entry, choice, at_s), &sent.call).await
+            let entry = load.traffic.avoid_lost(entry, rand::random::<u16>().into());
+            gateway.send(entry, &sent.call).await
         };
         // A sender may keep thousands of these futures, so all but the usual path is boxed.
         Box::pin(first.persist(entry, load.traffic.worker_count, deadline, budget, attempt_at))

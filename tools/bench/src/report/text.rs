@@ -278,9 +278,12 @@ fn write_books(out: &mut Formatter<'_>, books: &Books) -> Result {
         [books.accounts, books.receipts, books.violations.count].map(HumanCount);
     if books.violations.count == 0 {
         let state = if books.were_read {
-            let old = format!(" and {} old ones", HumanCount(books.old_receipts));
-            let old = if books.old_receipts > 0 { &old } else { "" };
-            format!("balanced: {accounts} accounts, {receipts} receipts{old}")
+            let others =
+                [(books.earlier_receipts, "of earlier runs"), (books.old_receipts, "old ones")];
+            let others = others.into_iter().filter(|(count, _)| *count > 0);
+            let others: Vec<_> =
+                others.map(|(count, what)| format!(" and {} {what}", HumanCount(count))).collect();
+            format!("balanced: {accounts} accounts, {receipts} receipts{}", others.concat())
         } else {
             "NOT READ".to_owned()
         };

@@ -2,6 +2,7 @@
 //!
 //! Each leaves the cluster whole again, so that its books can be read and another run can follow.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -19,6 +20,8 @@ use crate::workload::{Stretch, Workload, sleep_until_second};
 const LEADER_RECOVERY_S_MAX: f64 = 1.0;
 const LEADER_AND_WORKER_RECOVERY_S_MAX: f64 = 1.5;
 const RESTART_P99_MS_MAX: f64 = 50.0;
+/// How long a load balancer goes on sending to a worker that is lost.
+const HEALTH_CHECK: Duration = Duration::from_millis(100);
 const STALL: Duration = Duration::from_millis(330);
 const STALL_COUNT: u32 = 10;
 
@@ -29,12 +32,13 @@ pub(super) async fn kill(
 ) -> Result<(Stretch, Vec<Finding>)> {
     let (testbed, at_s) = (workload.testbed, plan.window(plan.event_s.clone()).start);
     let cluster = testbed.cluster()?;
-    let worker = plan.shape.dead_entry.and_then(|dead| cluster.with_role(Role::Worker).nth(dead));
+    let worker = plan.shape.lost.and_then(|dead| cluster.with_role(Role::Worker).nth(dead.index));
+    let is_known = plan.is_loss_known.clone();
     let kill = async |start| {
         sleep_until_second(start, at_s - 1).await;
         let victims: Vec<_> = [testbed.chief_leader().await?].into_iter().chain(worker).collect();
         sleep_until_second(start, at_s).await;
-        try_join_all(victims.iter().map(|victim| blocking(victim, Node::kill))).await?;
+        kill_unannounced(&victims, &is_known).await?;
         Ok(victims)
     };
     let (stretch, victims) = workload.run_beside(plan, kill).await?;
@@ -59,6 +63,14 @@ pub(super) async fn kill(
         Finding::plain("  once it had recovered", later_ms, "ms"),
     ];
     Ok((stretch, findings))
+}
+
+/// Clients learn of it a health check later.
+pub(super) async fn kill_unannounced(victims: &[&Node], is_known: &AtomicBool) -> Result<()> {
+    victims.iter().try_for_each(|victim| victim.begin_to_kill())?;
+    sleep(HEALTH_CHECK).await;
+    is_known.store(true, Ordering::Relaxed);
+    try_join_all(victims.iter().map(|victim| blocking(victim, Node::kill))).await.map(drop)
 }
 
 /// Stops the store node that leads most groups as a service manager would, and starts it again.

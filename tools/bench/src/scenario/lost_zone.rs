@@ -5,9 +5,10 @@ use std::time::Instant;
 
 use anyhow::Result;
 use futures::future::try_join_all;
+use leaseflow_client::unix_ms;
 use leaseflow_cluster::Node;
 
-use super::faults::blocking;
+use super::faults::kill_unannounced;
 use super::findings::normal_p99_ms;
 use crate::finding::Finding;
 use crate::finding::Goal::AtMost;
@@ -15,6 +16,8 @@ use crate::traffic::{Class, Plan, Share};
 use crate::workload::{Stretch, Workload, sleep_until_second};
 use crate::zones::LOST_ZONE;
 
+/// With fewer, the loss of one leaves no majority.
+pub(crate) const ZONES_MIN: u16 = 3;
 const RECOVERY_S_MAX: usize = 3;
 const LATER_P99_MS_MAX: f64 = 100.0;
 
@@ -24,19 +27,32 @@ pub(super) async fn lose(
     mut plan: Plan,
     is_silent: bool,
 ) -> Result<(Stretch, Vec<Finding>)> {
-    let (cluster, zones) = (workload.testbed.cluster()?, workload.testbed.zones()?);
-    plan.shape.lost_zone = Some(Share { index: LOST_ZONE, count: cluster.spec.zones });
-    let (away, is_back) = (plan.window(plan.event_s.clone()), plan.is_zone_back.clone());
-    let victims = cluster.nodes().iter().filter(|node| node.zone == Some(LOST_ZONE) && !is_silent);
+    let testbed = workload.testbed;
+    let count = testbed.cluster().map_or(ZONES_MIN.into(), |cluster| cluster.spec.zones);
+    let lost = *plan.shape.lost.insert(Share { index: LOST_ZONE, count });
+    let (away, is_known) = (plan.window(plan.event_s.clone()), plan.is_loss_known.clone());
     let lose = async |start: Instant| {
-        sleep_until_second(start, away.start).await;
-        zones.set_cut(is_silent);
-        try_join_all(victims.clone().map(|victim| blocking(victim, Node::kill))).await?;
-        sleep_until_second(start, away.end).await;
-        zones.set_cut(false);
-        try_join_all(victims.clone().map(Node::start)).await?;
-        cluster.wait_until_ready().await?;
-        is_back.store(true, Relaxed);
+        if let Ok(cluster) = testbed.cluster() {
+            let (zones, nodes) = (testbed.zones()?, cluster.nodes().iter());
+            let victims: Vec<_> =
+                nodes.filter(|node| node.zone == Some(LOST_ZONE) && !is_silent).collect();
+            sleep_until_second(start, away.start).await;
+            zones.set_cut(is_silent);
+            kill_unannounced(&victims, &is_known).await?;
+            sleep_until_second(start, away.end).await;
+            zones.set_cut(false);
+            try_join_all(victims.into_iter().map(Node::start)).await?;
+            cluster.wait_until_ready().await?;
+        } else {
+            sleep_until_second(start, 0).await;
+            let [from, to] = [away.start, away.end].map(|second| unix_ms() + 1000 * second as u64);
+            eprintln!("take the first zone away at Unix ms {from}, and bring it back at {to}");
+            sleep_until_second(start, away.start).await;
+            kill_unannounced(&[], &is_known).await?;
+            sleep_until_second(start, away.end).await;
+            testbed.wait_until_ready(lost).await?;
+        }
+        is_known.store(false, Relaxed);
         Ok(start.elapsed().as_secs_f64() - away.end as f64)
     };
     let (stretch, ready_s) = workload.run_beside(plan, lose).await?;

@@ -12,6 +12,7 @@ mod upgrade;
 
 use anyhow::{Result, ensure};
 
+pub(crate) use self::lost_zone::ZONES_MIN;
 use self::plans::Plans;
 use self::search::Search;
 use crate::args::{Args, ClusterArgs, LoadArgs};
@@ -27,8 +28,6 @@ use crate::workload::Workload;
 
 /// Below this, an event and the calm on each side of it do not fit in whole seconds.
 const EVENTFUL_SECONDS_MIN: u32 = 6;
-/// With fewer, the loss of one leaves no majority.
-pub(crate) const ZONES_MIN: u16 = 3;
 
 impl Scenario {
     /// What is run when this is asked for.
@@ -59,9 +58,8 @@ impl Scenario {
         );
         let ClusterArgs { url, postgres, stores, previous, zones, .. } = &args.cluster;
         ensure!(
-            !self.loses_a_zone()
-                || url.is_none() && postgres.is_none() && *stores >= 3 && *zones >= Some(ZONES_MIN),
-            "{self} must start store nodes in three zones or more; leave out --url and --postgres"
+            !self.loses_a_zone() || postgres.is_none() && *stores >= 3 && *zones >= Some(ZONES_MIN),
+            "{self} needs store nodes in three zones or more; leave out --postgres"
         );
         ensure!(
             !self.hurts_the_store() || url.is_none() && postgres.is_none() && *stores >= 3,

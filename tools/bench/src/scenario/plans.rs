@@ -9,7 +9,7 @@ use super::{promo, transfer};
 use crate::args::LoadArgs;
 use crate::choices::Scenario;
 use crate::job::{DISCOUNT_CENTS, Kind, Population};
-use crate::traffic::{Plan, SELLER_COUNT, Shape, Source, Storm, Stream};
+use crate::traffic::{Plan, SELLER_COUNT, Shape, Share, Source, Storm, Stream};
 
 const PATIENCE: Duration = Duration::from_secs(10);
 /// Where the rate is meant to be too high. Clients that never gave up would still
@@ -125,7 +125,10 @@ impl<'a> Plans<'a> {
             }
             Scenario::HotKey => plan.patience = OVERLOAD_PATIENCE,
             Scenario::Spikes => plan.streams.push(Stream::constant(Source::Orders, hot_rate)),
-            Scenario::KilledLeaderAndWorker => plan.shape.dead_entry = Some(self.worker_count - 1),
+            Scenario::KilledLeaderAndWorker => {
+                plan.shape.lost =
+                    Some(Share { index: self.worker_count - 1, count: self.worker_count });
+            }
             Scenario::StalledStores => {
                 plan.event_s.end = self.length_s - event_start_s;
                 plan.shape.copies_all = true;
@@ -163,7 +166,7 @@ impl<'a> Plans<'a> {
             shape,
             event_s: length_s..length_s,
             patience: PATIENCE,
-            is_zone_back: Default::default(),
+            is_loss_known: Default::default(),
         }
     }
 }

@@ -28,11 +28,13 @@ use crate::job::{Account, DISCOUNT_CENTS, Kind, Names, Population, Receipt, Tick
 
 const BATCH_KEYS: u32 = 1000;
 const IMPORTS_AT_ONCE_PER_WORKER: usize = 8;
+/// Unless there are more workers. More would only wait for the store.
+const IMPORTS_AT_ONCE_MAX: usize = 64;
 /// Of each string that pads a value, with its quotes and its comma.
 const NOTE_BYTES: u32 = 64;
 /// An export is parsed in pieces of about this size, on this many threads.
 const PIECE_BYTES: usize = 256 << 10;
-const PARSERS_MAX: usize = 8;
+const PARSERS_MAX: usize = 16;
 
 impl Testbed {
     /// Deals the accounts to the workers in turn, with no regard for who will use them.
@@ -71,24 +73,28 @@ impl Testbed {
                 .await
                 .context("cannot open the accounts")?;
         }
+        self.meet(names, "loaded").await?;
         self.leave_note(&opened, &()).await
     }
 
-    /// Loads `count` things, whose `batches` are made on every core. Each worker takes the next
-    /// when it has room.
+    /// Loads this part's share of `count` things, whose `batches` are made on every core. Each
+    /// worker takes the next when it has room.
     async fn load<const N: usize>(
         &self,
         count: u32,
         batches: impl Fn(Range<u32>) -> Result<[Operation; N]> + Clone + Send + 'static,
         progress: &ProgressBar,
     ) -> Result<()> {
-        let (next, mut loaders) = (Arc::new(AtomicU64::new(0)), JoinSet::new());
-        for client in self.clients.iter().cycle().take(IMPORTS_AT_ONCE_PER_WORKER * self.workers())
-        {
+        let [start, stride] =
+            [self.part.index, self.part.count].map(|it| it as u64 * u64::from(BATCH_KEYS));
+        let (next, mut loaders) = (Arc::new(AtomicU64::new(start)), JoinSet::new());
+        let clients = self.part.of(&self.clients);
+        let at_once = (IMPORTS_AT_ONCE_PER_WORKER * clients.len()).min(IMPORTS_AT_ONCE_MAX);
+        for client in clients.iter().cycle().take(at_once.max(clients.len())) {
             let (client, next) = (Client::clone(client), next.clone());
             let (batches, progress) = (batches.clone(), progress.clone());
             loaders.spawn(async move {
-                while let Ok(first) = u32::try_from(next.fetch_add(BATCH_KEYS.into(), Relaxed))
+                while let Ok(first) = u32::try_from(next.fetch_add(stride, Relaxed))
                     && first < count
                 {
                     let size = BATCH_KEYS.min(count - first);
@@ -117,8 +123,10 @@ impl Testbed {
         audit: &mut Audit<'_>,
         progress: &ProgressBar,
     ) -> Result<()> {
-        let export = self.clients[0].export("").await.context("cannot export the books")?;
-        let export = StreamReader::new(export.map_err(io::Error::other));
+        let pieces =
+            stream::select_all(self.export_together(names).await?.into_iter().map(|share| {
+                Box::pin(whole_lines(StreamReader::new(share.map_err(io::Error::other))))
+            }));
         let population = Arc::new(audit.population.clone());
         let parse = async |text: String| {
             let population = population.clone();
@@ -126,7 +134,7 @@ impl Testbed {
                 move || text.lines().map(|line| Entry::of_line(line, names, &population)).collect();
             io::Result::<Vec<Entry>>::Ok(spawn_blocking(entries).await?)
         };
-        let mut parsed = pin!(whole_lines(export).map_ok(parse).try_buffered(PARSERS_MAX));
+        let mut parsed = pin!(pieces.map_ok(parse).try_buffer_unordered(PARSERS_MAX));
         while let Some(entries) = parsed.try_next().await? {
             progress.inc(entries.len() as u64);
             entries.into_iter().for_each(|entry| entry.enter(audit));

@@ -24,6 +24,7 @@ use leaseflow_cluster::{Cluster, Cores, Guard, Node, Release, Role, Spec, SyncSt
 use leaseflow_harness::Ports;
 use tempfile::TempDir;
 use tokio::process::Command;
+use tokio::time::{sleep, timeout};
 
 pub(crate) use self::clients::Clients;
 pub(crate) use self::consumers::Consumers;
@@ -44,6 +45,7 @@ const SOURCES: [(&str, &str); 6] = [
 ];
 /// For setting up and checking, which are not timed and may be large.
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(120);
+const READY_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct Testbed {
     /// One for each worker, which it prefers to the others.
@@ -166,6 +168,23 @@ impl Testbed {
         self.zones.as_deref().context("this cluster has no zones; pass --zones")
     }
 
+    /// For those of a running cluster's workers that its operator brings back.
+    pub(crate) async fn wait_until_ready(&self, workers: Share) -> Result<()> {
+        let http = self.http()?.timeout(READY_POLL_INTERVAL * 10).build()?;
+        for url in workers.of(&self.worker_urls) {
+            let ready = async {
+                let ask = || http.get(format!("{url}/readyz")).send();
+                while !ask().await.is_ok_and(|response| response.status().is_success()) {
+                    sleep(READY_POLL_INTERVAL).await;
+                }
+            };
+            timeout(ADMIN_TIMEOUT, ready)
+                .await
+                .with_context(|| format!("{url} never came back"))?;
+        }
+        Ok(())
+    }
+
     /// The store node that leads the most groups.
     pub(crate) async fn chief_leader(&self) -> Result<&Node> {
         let (http, mut leaders) = (self.http()?.timeout(ADMIN_TIMEOUT).build()?, Vec::new());
@@ -250,11 +269,11 @@ async fn start(
     Ok((cluster?.down_on_drop(), ports, zones))
 }
 
-/// In an order that is the same for everyone who asks.
+/// In the order of their names.
 async fn discover_workers(url: &str, credentials: &Credentials) -> Result<Vec<String>> {
     let view = Client::connect_with([url], credentials).await?.status().await?.view;
-    let mut urls: Vec<String> = view.live().map(|member| member.profile.url.clone()).collect();
-    ensure!(!urls.is_empty(), "{url} knows of no live worker; see `leaseflow status`");
-    urls.sort();
-    Ok(urls)
+    let mut workers: Vec<_> = view.live().map(|it| (&it.profile.name, &it.profile.url)).collect();
+    ensure!(!workers.is_empty(), "{url} knows of no live worker; see `leaseflow status`");
+    workers.sort();
+    Ok(workers.into_iter().map(|(_, url)| url.clone()).collect())
 }

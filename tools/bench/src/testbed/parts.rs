@@ -1,27 +1,32 @@
 //! Joining the generators of one run, through notes that they leave in the cluster.
 //!
-//! They start together. At the end the first is given every ledger, and audits for them all.
+//! Each loads a share of the accounts, and they start together. At the end each reads a share of
+//! the books, and the first adds up their totals.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use leaseflow_client::Download;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 
 use super::Testbed;
-use crate::check::{Books, Page};
+use crate::check::{Books, Totals};
 use crate::job::Names;
+use crate::traffic::Share;
 
 /// This is about how far apart the generators start.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// Time for the first part to open the accounts, or to read the books.
+/// Time for another part to open the accounts, or to read the books.
 const PATIENCE: Duration = Duration::from_secs(3600);
 /// Fits in one value, however it is escaped.
 const SHEET_BYTES_MAX: usize = 16 << 10;
 const SHEETS_READ_AT_ONCE: usize = 64;
+/// For each part, from as many workers.
+const EXPORT_SHARES_MAX: usize = 4;
 
 impl Testbed {
     /// Writes the note's sheets, and then at `key` their number.
@@ -65,32 +70,46 @@ impl Testbed {
         Ok(())
     }
 
-    pub(super) async fn start_together(&self, names: Names) -> Result<()> {
-        let note = |part| names.run_note("ready", part);
+    /// Waits until every part has come to `stage`.
+    pub(super) async fn meet(&self, names: Names, stage: &str) -> Result<()> {
+        let note = |part| names.run_note(stage, part);
         self.leave_note(&note(self.part.index), &()).await?;
         try_join_all((0..self.part.count).map(|part| self.await_note::<()>(note(part)))).await?;
         Ok(())
     }
 
-    pub(super) async fn audit_together(
-        &self,
-        names: Names,
-        mut ledger: Vec<Page>,
-        audit: impl AsyncFnOnce(Vec<Page>) -> Result<Books>,
-    ) -> Result<Books> {
+    /// This part's shares of one export, which begins once no part has a request open.
+    pub(super) async fn export_together(&self, names: Names) -> Result<Vec<Download>> {
+        self.meet(names, "done").await?;
+        let (own, note) = (self.part.of(&self.clients), names.run_note("snapshot", 0));
+        let each = (self.workers() / self.part.count).min(EXPORT_SHARES_MAX);
+        let export = async |index: usize, snapshot: Option<&str>| {
+            let Share { index: place, count } = self.part.divided(index, each);
+            let export = own[index].export_share(place + 1, count, snapshot).await;
+            export.context("cannot export the books")
+        };
+        let (first, snapshot) = if self.part.index == 0 {
+            let (first, snapshot) = export(0, None).await?;
+            self.leave_note(&note, &snapshot).await?;
+            (first, snapshot)
+        } else {
+            export(0, Some(&self.await_note::<String>(note).await?)).await?
+        };
+        let rest = try_join_all((1..each).map(|index| export(index, Some(&snapshot)))).await?;
+        Ok(rest.into_iter().map(|(share, _)| share).chain([first]).collect())
+    }
+
+    pub(super) async fn judge_together(&self, names: Names, mut totals: Totals) -> Result<Books> {
         let verdict = names.run_note("verdict", 0);
         if self.part.index > 0 {
-            self.leave_note(&names.run_note("ledger", self.part.index), &ledger).await?;
-            let books: Result<Books, String> = self.await_note(verdict).await?;
-            return books.map_err(anyhow::Error::msg).context("the first part could not audit");
+            self.leave_note(&names.run_note("totals", self.part.index), &totals).await?;
+            return self.await_note(verdict).await;
         }
         for part in 1..self.part.count {
-            ledger.extend(self.await_note::<Vec<Page>>(names.run_note("ledger", part)).await?);
+            totals.merge(self.await_note(names.run_note("totals", part)).await?);
         }
-        let books = audit(Page::collate(ledger)).await;
-        if self.part.count > 1 {
-            self.leave_note(&verdict, &books.as_ref().map_err(ToString::to_string)).await?;
-        }
-        books
+        let books = totals.judge();
+        self.leave_note(&verdict, &books).await?;
+        Ok(books)
     }
 }

@@ -8,7 +8,7 @@ use leaseflow_cluster::{Node, Role};
 
 use super::{Clients, Testbed};
 use crate::args::{LoadArgs, core_count};
-use crate::check::{Audit, Books, Page};
+use crate::check::{Audit, Books, Totals};
 use crate::choices::{Protocol, System};
 use crate::floors::Floors;
 use crate::job::{Names, Population};
@@ -86,7 +86,9 @@ impl Subject for Testbed {
         self.check_run_is_new(names).await?;
         if self.part.index == 0 {
             self.deploy(args).await?;
-            self.open_accounts(names, population, progress).await?;
+        }
+        self.open_accounts(names, population, progress).await?;
+        if self.part.index == 0 {
             if let Some(image) = self.image.as_ref().filter(|image| !super::image::exists(image)) {
                 super::image::save(self.cluster()?, image).await?;
             }
@@ -102,7 +104,7 @@ impl Subject for Testbed {
         }
         // What the load meets is measured from here.
         self.zones.as_deref().map(Zones::take_distance);
-        self.start_together(names).await
+        self.meet(names, "ready").await
     }
 
     fn sender_per_second(&self, args: &LoadArgs, per_second: f64) -> f64 {
@@ -137,12 +139,7 @@ impl Subject for Testbed {
         self.export_books(names, audit, progress).await
     }
 
-    async fn check(
-        &self,
-        names: Names,
-        ledger: Vec<Page>,
-        audit: impl AsyncFnOnce(Vec<Page>) -> Result<Books>,
-    ) -> Result<Books> {
-        self.audit_together(names, ledger, audit).await
+    async fn judge(&self, names: Names, totals: Totals) -> Result<Books> {
+        self.judge_together(names, totals).await
     }
 }

@@ -37,7 +37,7 @@ async fn run_on(population: Population, vice: Vice) -> (Vault, Vec<Page>, Summar
         shape,
         event_s: 1..1,
         patience,
-        is_zone_back: Default::default(),
+        is_loss_known: Default::default(),
     };
     let referee = Arc::new(Referee::new(population.clone()));
     let load = Load::new(Traffic::new(plan, population.clone(), 4), referee, true);
@@ -53,7 +53,27 @@ fn audit(vault: &Vault, ledger: &[Page]) -> Books {
     let mut audit = Audit::new(&population, ledger);
     vault.receipts.iter().for_each(|(ticket, receipt)| audit.receipt(*ticket, receipt));
     vault.balances.iter().for_each(|(account, cents)| audit.balance(*account, *cents));
-    audit.finish()
+    let books = audit.finish();
+    let shared = audit_in_shares(vault, ledger);
+    assert_eq!(shared.violations.count == 0, books.violations.count == 0, "{shared:?} {books:?}");
+    books
+}
+
+/// Each of two generators has half of the pages, and reads half of the books.
+fn audit_in_shares(vault: &Vault, ledger: &[Page]) -> Books {
+    let (population, (low, high)) = (population(), ledger.split_at(ledger.len() / 2));
+    let [mut totals, others] = [(0, low), (1, high)].map(|(index, pages)| {
+        let mut audit = Audit::of_share(&population, pages);
+        for (ticket, receipt) in vault.receipts.iter().skip(index).step_by(2) {
+            audit.receipt(*ticket, receipt);
+        }
+        for (account, cents) in vault.balances.iter().skip(index).step_by(2) {
+            audit.balance(*account, *cents);
+        }
+        audit.finish_share(Share { index, count: 2 })
+    });
+    totals.merge(serde_json::from_str(&serde_json::to_string(&others).unwrap()).unwrap());
+    totals.judge()
 }
 
 #[track_caller]

@@ -11,7 +11,7 @@ use rand::Rng;
 use rand_distr::weighted::WeightedAliasIndex;
 
 use super::cities::Cities;
-use super::{Class, Plan, Source};
+use super::{Class, Plan, Share, Source};
 use crate::job::{Kind, Order, Population, Request, Ride, Transfer, zipf_weights};
 
 const PROMO_SHARE: f64 = 0.5;
@@ -20,11 +20,9 @@ const VISITOR_SHARE: f64 = 0.15;
 const COPIED_SHARE: f64 = 0.01;
 /// The share of rides that the frequent fifth of riders take.
 const FREQUENT_SHARE: f64 = 0.8;
-const FARE_CENTS: Range<u32> = 500..4_000;
+pub(crate) const FARE_CENTS: Range<u32> = 500..4_000;
 /// How many workers the global promo's requests enter at.
 const HOT_ENTRY_COUNT: usize = 40;
-/// How long a load balancer goes on sending to a worker that has died.
-const HEALTH_CHECK_S: f64 = 0.1;
 /// A spike is the last second of each such period.
 const SPIKE_PERIOD_S: u32 = 5;
 const SELLERS_PER_SPIKE: u32 = 10;
@@ -76,32 +74,18 @@ impl Traffic {
                 }
                 _ => random.random_range(0..self.worker_count),
             };
-            let entry = match self.plan.shape.dead_entry {
-                Some(dead) if dead == entry && due_s > event.start as f64 + HEALTH_CHECK_S => {
-                    (dead + 1 + city % (self.worker_count - 1)) % self.worker_count
-                }
-                _ => entry,
-            };
-            return Origin {
-                entry: self.avoid_lost_zone(entry, city, due_s),
-                city,
-                shifted,
-                due_s,
-            };
+            return Origin { entry: self.avoid_lost(entry, city), city, shifted, due_s };
         }
     }
 
-    /// `entry`, unless clients know at that moment that its zone is lost. Then `choice` picks another.
-    pub(crate) fn avoid_lost_zone(&self, entry: usize, choice: usize, at_s: f64) -> usize {
-        let Some(lost) = self.plan.shape.lost_zone.filter(|lost| lost.has(entry)) else {
-            return entry;
-        };
-        let away = self.plan.window(self.plan.event_s.clone());
-        if at_s <= away.start as f64 + HEALTH_CHECK_S || self.plan.is_zone_back.load(Relaxed) {
-            return entry;
-        }
-        let mut others = (0..self.worker_count).filter(|other| !lost.has(*other));
-        others.nth(choice % others.clone().count()).expect("it is within their count")
+    /// `entry`, unless clients know that it is lost. Then `choice` picks another.
+    pub(crate) fn avoid_lost(&self, entry: usize, choice: usize) -> usize {
+        let is_avoided = |lost: &Share| lost.has(entry) && self.plan.is_loss_known.load(Relaxed);
+        let Some(lost) = self.plan.shape.lost.filter(is_avoided) else { return entry };
+        let lost_count = (self.worker_count - lost.index).div_ceil(lost.count);
+        let nth = choice % (self.worker_count - lost_count);
+        let (round, place) = (nth / (lost.count - 1), nth % (lost.count - 1));
+        round * lost.count + place + usize::from(place >= lost.index)
     }
 
     /// Whether `source` sends anything at that moment.

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-pub(crate) use self::draw::{SELLER_COUNT, Traffic};
+pub(crate) use self::draw::{FARE_CENTS, SELLER_COUNT, Traffic};
 pub(crate) use self::schedule::{Schedule, Share};
 
 use crate::job::Request;
@@ -30,8 +30,8 @@ pub(crate) struct Plan {
     pub(crate) event_s: Range<u32>,
     /// How long after it was due a request is still sent again.
     pub(crate) patience: Duration,
-    /// Set once a lost zone's workers say that they are ready again, as a load balancer would see.
-    pub(crate) is_zone_back: Arc<AtomicBool>,
+    /// Whether clients avoid the lost workers just now, as a load balancer's health checks would.
+    pub(crate) is_loss_known: Arc<AtomicBool>,
 }
 
 impl Plan {
@@ -102,10 +102,8 @@ pub(crate) struct Shape {
     pub(crate) storm: Option<Storm>,
     /// Every request is sent twice.
     pub(crate) copies_all: bool,
-    /// A worker that dies when the event starts. A moment later, its cities send to the others.
-    pub(crate) dead_entry: Option<usize>,
-    /// The workers that are away during the event. A moment into it, nobody sends to them.
-    pub(crate) lost_zone: Option<Share>,
+    /// The workers that are lost when the event starts.
+    pub(crate) lost: Option<Share>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -99,7 +99,7 @@ impl Iterator for Schedule {
                 let (class, request) = traffic.request(source, origin, *turn, random);
                 *turn += 1;
                 let copy_entry = traffic.copy_entry(origin.entry, random);
-                let copy_entry = copy_entry.map(|it| traffic.avoid_lost_zone(it, *turn, due_s));
+                let copy_entry = copy_entry.map(|it| traffic.avoid_lost(it, *turn));
                 let due = Duration::from_secs_f64(due_s);
                 return Some(Arrival { due, entry: origin.entry, copy_entry, class, request });
             }

@@ -24,7 +24,7 @@ fn arrivals(source: Source, shape: Shape, worker_count: usize) -> Vec<Arrival> {
         shape,
         event_s: 1..3,
         patience,
-        is_zone_back: Default::default(),
+        is_loss_known: Default::default(),
     };
     let traffic = Arc::new(Traffic::new(plan, population(), worker_count));
     let schedule = |index| Schedule::new(traffic.clone(), Share { index, count: 3 }, index as u64);
