@@ -19,6 +19,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Sorted collections](collections.md): ranges with no phantoms, and queries
 - [Counters](counters.md): one key that outruns one thread
 - [The hottest worker](hottest-worker.md): what limits it on many machines
+- [The whole target](whole-target.md): 300 workers and 2 billion keys in three zones
 - [Learned routes](learned-routes.md): skipping the hop
 - [Three zones](zones.md): measuring them, and committing near
 - [A consistent cut](consistent-cut.md), without stopping commits
