@@ -151,6 +151,7 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A node that was replaced while it was down erased the only copy of a write](new-replaced-node-is-erased-uncompared.md)
 - [A slow read that overlapped a purge was taken for corruption](new-read-races-a-purge.md)
 - [A log that was kept for a snapshot passed its bound, and stayed so](new-log-kept-for-a-snapshot.md). **Open in part.**
+- [Grants that were resent after their rows had gone stayed for ever](new-resent-grants-stay.md).
 - [The last tombstones of a table that had shrunk were never merged away](new-last-tombstones-stay.md)
 - [A move never ends while the load keeps every disk busy](new-move-never-ends-on-busy-disks.md). **Open.**
 - [While the name server was down, a store whose nodes have names could not serve](new-name-server-stops-the-store.md)

@@ -291,6 +291,9 @@ impl Records {
         for grant in grants {
             if grant.record.holder.is_some_and(|taker| !self.is_retired(taker)) {
                 self.write(sink, grant);
+                // One that comes after its row may have gone takes room, as a tombstone does.
+                let is_spent = grant.record.token < self.low_water_mark;
+                self.valueless_images[0] += u64::from(is_spent && grant.record.value.is_some());
             }
         }
     }

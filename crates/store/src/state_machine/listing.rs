@@ -28,6 +28,8 @@ use crate::threads::blocking;
 
 /// Fewer than this are copied before a claim would notice.
 const YIELD_CHANGES_MIN: usize = 128;
+/// A window that ends before its page does is made so many times wider.
+const WIDENING: usize = 16;
 
 /// What applying a listing answers, in place of its page.
 pub(super) const UNREAD: Answer = Ok(Outcome::Reply(Reply::Done));
@@ -84,21 +86,28 @@ fn read_page(applier: &Spinning<Applier>, request: RecordRequest) -> io::Result<
         (cache.table.clone(), state.clone(), cache.buffer.generation())
     };
     let (listing, is_reversed) = listing_of(&request).expect("it is a listing");
-    let (mut window, places) = (Window::of(listing, is_reversed), state.key_range.places.clone());
-    let mut buffer = Buffer::default();
-    for slot in
-        (0..SLOT_COUNT).take(usize::from(places.end.slot) + 1).skip(places.start.slot.into())
-    {
-        if window.copy(&applier.lock().cache.buffer, slot, &mut buffer)? >= YIELD_CHANGES_MIN {
-            // The lock is not fair, and claims are waiting for it.
-            std::thread::yield_now();
+    // Some have no value.
+    let mut names_max = 2 * usize::from(listing.limit) + 64;
+    let outcome = loop {
+        let (mut window, places) =
+            (Window::of(listing, is_reversed, names_max), state.key_range.places.clone());
+        let mut buffer = Buffer::default();
+        for slot in
+            (0..SLOT_COUNT).take(usize::from(places.end.slot) + 1).skip(places.start.slot.into())
+        {
+            if window.copy(&applier.lock().cache.buffer, slot, &mut buffer)? >= YIELD_CHANGES_MIN {
+                // The lock is not fair, and claims are waiting for it.
+                std::thread::yield_now();
+            }
         }
-    }
-    let rows = Rows { table: &table, buffer: &buffer, places };
-    let mut outcome = state.read(rows, Query::Serve(request), 0)?;
-    if let Outcome::Partial(Reply::Keys(page), _) = &mut outcome {
-        window.cut(page);
-    }
+        let rows = Rows { table: &table, buffer: &buffer, places };
+        match state.read(rows, Query::Serve(request.clone()), 0)? {
+            Outcome::Partial(Reply::Keys(page), _) if !window.covers(&page) => {
+                names_max *= WIDENING;
+            }
+            outcome => break outcome,
+        }
+    };
     let cache = &applier.lock().cache;
     let is_sound = Arc::ptr_eq(&cache.table, &table) && cache.buffer.generation() == generation;
     Ok(is_sound.then_some(outcome))
@@ -117,15 +126,14 @@ struct Window {
 }
 
 impl Window {
-    fn of(listing: &Listing, is_reversed: bool) -> Self {
+    fn of(listing: &Listing, is_reversed: bool, names_max: usize) -> Self {
         Self {
             prefix: listing.prefix.clone(),
             start: if is_reversed { listing.last() } else { listing.first() },
             is_reversed,
             end: None,
             names: BTreeSet::new(),
-            // Some have no value.
-            names_max: 2 * usize::from(listing.limit) + 64,
+            names_max,
         }
     }
 
@@ -164,13 +172,8 @@ impl Window {
         Ok(count)
     }
 
-    /// Beyond the end, the page has not seen every change.
-    fn cut(&self, page: &mut KeyPage) {
-        page.keys.retain(|name| self.is_before_end(name.as_bytes()));
-        if let Some(end) = &self.end
-            && !page.next.as_ref().is_some_and(|next| self.is_before_end(next.as_bytes()))
-        {
-            page.next = Some(String::from_utf8_lossy(end).into());
-        }
+    /// Whether it had every change that `page` needed.
+    fn covers(&self, page: &KeyPage) -> bool {
+        page.next.as_ref().map_or(self.end.is_none(), |next| self.is_before_end(next.as_bytes()))
     }
 }

@@ -341,3 +341,20 @@ async fn a_listing_waits_for_no_entry_and_its_pages_see_every_change_in_the_buff
         assert_eq!(names, Vec::from_iter(keys.iter().step_by(199).map(Key::name)));
     }
 }
+
+#[tokio::test]
+async fn grants_that_come_after_their_rows_have_gone_cut_no_page_short_and_go_too() {
+    let (mut replicas, epoch) = (Replicas::new(), epoch_of(LEADERSHIP));
+    let (holder, value) = (Some(Tenure(1)), Some("1".into()));
+    let record = Record { holder, value, token: FencingToken(1), ..Record::default() };
+    let grant = |it: u32| AfterImage { key: Key::user(&it.to_string()), record: record.clone() };
+    let listing = Listing { prefix: String::new(), start: String::new(), limit: 10 };
+    for directive in [
+        Directive { epoch, low_water_mark: FencingToken(3), ..Default::default() },
+        Directive { epoch, persist: (0..5000).map(grant).collect(), ..Default::default() },
+    ] {
+        let page = replicas.log(Some(directive), RecordRequest::List(listing.clone())).await;
+        assert_eq!(page, Reply::Keys(Default::default()));
+    }
+    assert!(replicas.machines[0].reasons_to_checkpoint().1, "they would stay for ever");
+}
