@@ -1,4 +1,5 @@
-//! Each kind of object, and its name. Beside them is `archive.json`, with the format and the owner.
+//! Each kind of object, and its name. Beside them is `archive.json`, with the format and the owner,
+//! and perhaps `promoted`, which names the standby that has taken its place.
 //!
 //! | In `timelines/TIMELINE/` | Has |
 //! |---|---|
@@ -6,6 +7,7 @@
 //! | `log/PERIOD/TICK-TENURE` | A segment: [transactions](leaseflow_protocol::feed::Transaction) |
 //! | `cuts/PERIOD/TICK` | A [`StoredCut`] |
 //! | `end` | The tick of the last cut that there was when the archive was stopped |
+//! | `replaced` | The answer to `promoted`: `None`, and then the tick of a cut that has every commit |
 //! | `bases/TICK` | A [`Base`] |
 //! | `pages/TICK/NUMBER` | Some [`Pair`]s of that base |
 //! | `pages/TICK/scan-SHARD` | A [`Scan`] that has some way to go |
@@ -13,7 +15,7 @@
 //! | `code/DEPLOYMENT` | The bundle, or `None` if the store had dropped it first |
 //! | `tokens/REVISION` | The access tokens' hashes |
 //!
-//! Only `start`, `end` and scans ever change.
+//! Only `start`, `end`, `replaced` and scans ever change.
 
 use leaseflow_protocol::archive::Cut;
 use leaseflow_protocol::membership::DeploymentId;
@@ -37,6 +39,7 @@ pub enum Name {
     Segment(Tick, Tenure),
     Cut(Tick),
     End,
+    Replaced,
     Base(Tick),
     Page(Tick, u64),
     Scan(Tick, Shard),
@@ -53,6 +56,7 @@ impl Name {
                 format!("log/{}/{tick}-{}", tick.0 / PERIOD_TICKS, tenure.0)
             }
             Self::Cut(tick) => format!("cuts/{}/{tick}", tick.0 / PERIOD_TICKS),
+            Self::Replaced => "replaced".to_owned(),
             Self::End => "end".to_owned(),
             Self::Base(tick) => format!("bases/{tick}"),
             Self::Page(tick, number) => format!("pages/{tick}/{number}"),

@@ -24,6 +24,7 @@ use crate::layout::Name;
 use crate::{location, packing};
 
 const IDENTITY: &str = "archive.json";
+const PROMOTED: &str = "promoted";
 /// Rises with any change to what an object holds.
 const FORMAT: u32 = 1;
 const NETWORK_THREADS: usize = 2;
@@ -90,17 +91,45 @@ impl Archive {
         if archive.bytes(IDENTITY.into()).await?.is_none() && archive.timelines().await?.is_empty()
         {
             let identity = Identity { format: FORMAT, owner: owner.to_owned() };
-            let (store, json) =
-                (archive.store.clone(), serde_json::to_vec(&identity).expect("it is plain data"));
-            let put = async move {
-                store.put_opts(&IDENTITY.into(), json.into(), PutMode::Create.into()).await
-            };
-            match aside(put).await? {
-                Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => {}
-                Err(error) => return Err(error.into()),
-            }
+            archive
+                .put_first(IDENTITY, serde_json::to_vec(&identity).expect("it is plain data"))
+                .await?;
         }
         archive.check_owner().await.map(|()| archive)
+    }
+
+    /// Changes nothing if there is such an object.
+    async fn put_first(&self, name: &'static str, bytes: Vec<u8>) -> Result<(), Error> {
+        let store = self.store.clone();
+        let put =
+            async move { store.put_opts(&name.into(), bytes.into(), PutMode::Create.into()).await };
+        match aside(put).await? {
+            Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Names the standby that takes the owner's place, if any does.
+    pub async fn promoted(&self) -> Result<Option<Bytes>, Error> {
+        self.bytes(PROMOTED.into()).await
+    }
+
+    /// Fails if that is another than `standby`.
+    pub async fn check_is_free_for(&self, standby: &str) -> Result<(), Error> {
+        if self.promoted().await?.is_none_or(|promoted| promoted == standby) {
+            return Ok(());
+        }
+        Err(Error::Refused(format!(
+            "another standby of {} has been promoted; follow its archive",
+            self.url
+        )))
+    }
+
+    /// Has the owner stop for good. Only the first standby to ask succeeds.
+    pub async fn promote(&self, standby: &str) -> Result<(), Error> {
+        self.check_owner().await?;
+        self.put_first(PROMOTED, standby.into()).await?;
+        self.check_is_free_for(standby).await
     }
 
     async fn connect(url: &str, creates: bool) -> Result<Self, Error> {

@@ -29,7 +29,9 @@ use clap::{CommandFactory, FromArgMatches, Parser};
 use leaseflow_protocol::version::{Program, Versions};
 use tokio::runtime::{self, Runtime};
 
-use crate::admin::{archive, deploy, failures, id_window, status, stores, tokens, upgrade};
+use crate::admin::{
+    archive, deploy, failures, id_window, standby, status, stores, tokens, upgrade,
+};
 use crate::data::{backup, changes, dead_letters, each, import, read, restore, run};
 use crate::nodes::{certs, cluster, store, worker};
 
@@ -79,6 +81,9 @@ enum Command {
     /// Back up continuously, to a folder or to S3.
     #[command(subcommand)]
     Archive(archive::Command),
+    /// Follow another cluster's archive, and take its place.
+    #[command(subcommand)]
+    Standby(standby::Command),
     /// Print every committed transaction's changes, from the archive.
     Changes(changes::Args),
     /// Show or set how long ids are kept.
@@ -209,6 +214,7 @@ fn run(command: Command) -> Result<ExitCode> {
             Command::Backup(args) => backup::run(args).await?,
             Command::Restore(args) => restore::run(args).await?,
             Command::Archive(command) => archive::run(command).await?,
+            Command::Standby(command) => standby::run(command).await?,
             Command::Changes(args) => changes::run(args).await?,
             Command::IdWindow(args) => id_window::run(args).await?,
             Command::Bench(args) => leaseflow_bench::run(*args).await?,

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use leaseflow_protocol::archive::{Setting, Status};
 use leaseflow_protocol::feed::{CURSOR_HEADER, FeedQuery};
+use leaseflow_protocol::standby::{Follow, StandbyStatus};
 use reqwest::Method;
 use serde::Deserialize;
 use tokio::time::{Instant, sleep};
@@ -31,6 +32,22 @@ impl Client {
     /// Turns it off. What it has stays there.
     pub async fn stop_archive(&self) -> Result<Status, Error> {
         self.call(Method::DELETE, "/v1/archive", "").await
+    }
+
+    /// Whether the cluster is a standby, and how far behind.
+    pub async fn standby(&self) -> Result<StandbyStatus, Error> {
+        self.call(Method::GET, "/v1/standby", "").await
+    }
+
+    /// Makes a new cluster a standby of the archive at `url`. It does not wait for any of that.
+    pub async fn follow(&self, url: &str) -> Result<StandbyStatus, Error> {
+        let body = serde_json::to_vec(&Follow { url: url.to_owned() }).expect("it is plain data");
+        self.call(Method::PUT, "/v1/standby", body).await
+    }
+
+    /// Begins a standby's promotion, which stops its primary for good. It may be repeated.
+    pub async fn promote(&self) -> Result<StandbyStatus, Error> {
+        self.call(Method::POST, "/v1/standby/promote", "").await
     }
 
     /// An [export](Self::export), and the cursor from which the feed continues it exactly.

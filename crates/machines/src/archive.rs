@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::archive::{Cut, Gap, Progress, Report, Scanned, Setting, Status, Uploaded};
+use leaseflow_protocol::standby::Following;
 use leaseflow_protocol::store::Shard;
 use leaseflow_protocol::time::{Archiving, Scanning, TICK_MS, Tick, Timeline};
 use serde::{Deserialize, Serialize};
@@ -39,6 +40,7 @@ pub(crate) struct Archive {
     pub untrimmed: BTreeSet<Tenure>,
     /// What is known of the latest archive, even once it is off.
     span: Span,
+    pub standby: Following,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -276,6 +278,8 @@ impl Archive {
             archiving: self.archiving(now),
             written: running.and_then(|running| running.written).map(|(tick, _)| tick),
             resolved: running.map(Running::resolved).unwrap_or_default(),
+            standby: self.standby.clone(),
+            wall_ms: now.wall_ms,
             scanned_shards: shards.into_iter().flatten().filter(|it| it.is_whole).count(),
         }
     }

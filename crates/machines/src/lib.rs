@@ -15,6 +15,7 @@ mod memory;
 mod meta;
 mod records;
 mod snapshots;
+mod standby;
 mod table;
 
 pub use journals::Journals;

@@ -6,6 +6,7 @@ use leaseflow_protocol::Value;
 use leaseflow_protocol::access::TokenList;
 use leaseflow_protocol::archive::ArchiveRequest;
 use leaseflow_protocol::membership::{self, DeploymentId, ExpiryReason, Note, Profile, View};
+use leaseflow_protocol::standby::StandbyRequest;
 use leaseflow_protocol::store::{MetaRequest, Numbers, Reply};
 use leaseflow_protocol::version::ClusterVersion;
 use serde::{Deserialize, Serialize};
@@ -104,6 +105,7 @@ impl Meta {
         | MetaRequest::SetIdWindow { by, .. }
         | MetaRequest::ReplaceLoad { by, .. }
         | MetaRequest::Archive(ArchiveRequest::Set { by, .. })
+        | MetaRequest::Archive(ArchiveRequest::Standby(StandbyRequest::Promote(by)))
         | MetaRequest::RaiseVersionFloor { by, .. }) = request
         else {
             return false;

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::access::TokenHash;
 use crate::membership::DeploymentId;
+use crate::standby::{Following, StandbyRequest};
 use crate::store::Shard;
 use crate::time::{Archiving, Tick, Timeline};
 use crate::{IdWindow, Tenure};
@@ -67,6 +68,8 @@ pub enum ArchiveRequest {
         /// The same for the whole archive.
         earliest_ms: u64,
     },
+    /// About another cluster's, which this one follows.
+    Standby(StandbyRequest),
 }
 
 /// How far the scan of one shard has got. Further is greater.
@@ -184,6 +187,10 @@ pub struct Progress {
     pub resolved: Vec<(Tick, Cut)>,
     /// How many shards the base that is being made has all of.
     pub scanned_shards: usize,
+    /// How far this cluster has followed another's.
+    pub standby: Following,
+    /// The store's wall clock.
+    pub wall_ms: u64,
 }
 
 crate::self_describing!(Progress);

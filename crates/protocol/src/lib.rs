@@ -32,6 +32,7 @@ mod record;
 pub mod request;
 pub mod restore;
 pub mod self_describing;
+pub mod standby;
 pub mod store;
 mod tag;
 pub mod time;

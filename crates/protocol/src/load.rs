@@ -12,8 +12,12 @@ use crate::access::{TokenHash, TokenSpec};
 use crate::membership::DeploymentId;
 use crate::{FencingToken, Key, Value};
 
-/// What a request or a backup is told while the cluster is closed.
-pub const CLOSED: &str = "a restore into this cluster has not ended; if it has stopped, run it again, \
+/// How the name of a [standby](crate::standby)'s source begins.
+pub(crate) const STANDBY_SOURCE: &str = "standby ";
+const STANDBY: &str =
+    "this cluster is a standby, and serves nothing until `leaseflow standby promote`";
+const REPLACED: &str = "this cluster's standby was promoted; send clients there";
+const CLOSED: &str = "a restore into this cluster has not ended; if it has stopped, run it again, \
                           or keep just what it has loaded with `leaseflow restore --abandon`";
 
 /// The one load that a cluster may have, and how far it has got.
@@ -31,6 +35,22 @@ pub struct Load {
     pub token: FencingToken,
     /// How many of the source's parts are known to be loaded, in its own order.
     pub parts: u64,
+}
+
+impl Load {
+    /// Whether the workers do it by themselves.
+    pub fn is_standby(&self) -> bool {
+        self.source.starts_with(STANDBY_SOURCE)
+    }
+
+    /// What a request or a backup is told while the cluster is closed.
+    pub fn why_closed(&self) -> &'static str {
+        match self.stage {
+            LoadStage::Replaced => REPLACED,
+            _ if self.is_standby() => STANDBY,
+            _ => CLOSED,
+        }
+    }
 }
 
 /// Only [`Self::Closing`] is ever left for an earlier one.
@@ -52,6 +72,8 @@ pub enum LoadStage {
     Ended,
     /// It is open, with some.
     Abandoned,
+    /// It is closed for good, since its standby was promoted.
+    Replaced,
 }
 
 impl LoadStage {
@@ -119,6 +141,17 @@ impl LoadWrites {
     pub fn push_encoded(&mut self, write: [&[u8]; 2]) {
         write.into_iter().for_each(|bytes| self.bytes.extend_from_slice(bytes));
         self.count += 1;
+    }
+
+    /// Decodes them, as it is walked.
+    pub fn into_writes(self) -> impl Iterator<Item = (Key, Option<Value>)> {
+        let mut start = 0;
+        (0..self.count).map(move |_| {
+            let (write, rest) =
+                postcard::take_from_bytes(&self.bytes[start..]).expect("it was encoded here");
+            start = self.bytes.len() - rest.len();
+            write
+        })
     }
 
     /// About what their records take.

@@ -180,6 +180,11 @@ impl View {
         self.load.as_ref().is_some_and(|load| load.stage.is_closed())
     }
 
+    /// What a request is told if so.
+    pub fn why_closed(&self) -> &'static str {
+        self.load.as_ref().map_or("", |load| load.why_closed())
+    }
+
     /// Whether some member may still run the code of an earlier deployment.
     pub fn is_deploying(&self) -> bool {
         self.members.iter().any(|member| (1..self.deployment.0).contains(&member.serving.0))

@@ -125,6 +125,7 @@ pub(crate) fn is_for_whole_shard(request: &RecordRequest) -> bool {
         RecordRequest::Retire(_)
         | RecordRequest::RetireThrough(_)
         | RecordRequest::BeginLoad
+        | RecordRequest::AdvanceLoad(_)
         | RecordRequest::EndLoad { .. }
         | RecordRequest::RetireSlots { .. }
         | RecordRequest::List(_)

@@ -43,6 +43,7 @@ mod peers;
 mod reads;
 mod shell;
 mod sockets;
+mod standby;
 mod stats;
 mod succession;
 mod threads;

@@ -15,7 +15,7 @@ use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{Layout, MetaRequest, RecordRequest, Reply, Request, Shard};
 use leaseflow_protocol::version::ClusterVersion;
-use leaseflow_protocol::{AfterImage, FencingToken, Packer, Record, Space, Version};
+use leaseflow_protocol::{AfterImage, FencingToken, Key, Packer, Record, Space, Value, Version};
 use tokio::time::sleep;
 
 use crate::admin::deployments::off_the_runtime;
@@ -60,12 +60,18 @@ pub(crate) struct Loader<'a> {
 
 impl Loader<'_> {
     pub(crate) async fn take(&self, step: LoadStep) -> Result<Load, Problem> {
-        use LoadStage::{Abandoned, Abandoning, Closing, Ended, Ending, Loading, Unbegun};
+        use LoadStage::{
+            Abandoned, Abandoning, Closing, Ended, Ending, Loading, Replaced, Unbegun,
+        };
         loop {
             let load = current(self.shell).await?;
             match (&step, load.stage) {
                 (LoadStep::Begin(source), Unbegun) => self.close(load, source).await?,
                 (LoadStep::Begin(source), Closing) => self.begin(load, source).await?,
+                (_, Replaced) => return Err(refusal(load.why_closed())),
+                (LoadStep::Abandon | LoadStep::End { .. }, Loading) if load.is_standby() => {
+                    return Err(refusal(load.why_closed()));
+                }
                 (_, Ending) => self.open(load, Ended).await?,
                 (_, Abandoning) => self.open(load, Abandoned).await?,
                 (LoadStep::Abandon, Closing | Loading) => {
@@ -95,8 +101,19 @@ impl Loader<'_> {
         }
     }
 
+    /// Returns once no tenure that could commit is left.
+    pub(crate) async fn close_for_good(&self) -> Result<(), Problem> {
+        loop {
+            let load = current(self.shell).await?;
+            if load.stage == LoadStage::Replaced {
+                return self.await_retirements().await;
+            }
+            self.replace(Load { stage: LoadStage::Replaced, ..load }, 0).await?;
+        }
+    }
+
     /// Does nothing if the load has changed since `load` was read.
-    async fn replace(&self, load: Load, tenures: u32) -> Result<(), Problem> {
+    pub(crate) async fn replace(&self, load: Load, tenures: u32) -> Result<(), Problem> {
         let load = Box::new(Load { revision: load.revision + 1, ..load });
         let request = MetaRequest::ReplaceLoad { load, tenures, by: self.by };
         let reply = self.shell.ask_store(Request::Meta(request)).await;
@@ -157,7 +174,7 @@ impl Loader<'_> {
         .await
     }
 
-    async fn open(&self, load: Load, stage: LoadStage) -> Result<(), Problem> {
+    pub(crate) async fn open(&self, load: Load, stage: LoadStage) -> Result<(), Problem> {
         let end_at = async |shard| {
             let mut next = Some(None);
             while let Some(cursor) = next {
@@ -189,23 +206,35 @@ pub(crate) async fn load_batch(shell: &Shell, batch: LoadBatch) -> Result<(), Pr
         Some(load) => *load,
         None => current(shell).await?,
     };
-    let (token, store) = (load.token, shell.store.clone());
     let LoadBatch { source, version, writes } = batch;
-    let prepare = move || {
-        writes.iter().try_for_each(|(key, value)| check_loaded(key, value.as_ref()))?;
-        let version = Version(version.into());
-        let image = |(key, value)| AfterImage {
-            key,
-            record: Record { value, token, version, ..Record::default() },
-        };
-        Ok::<_, Problem>(write_backs(store.layout(), writes.into_iter().map(image)))
-    };
-    let requests = off_the_runtime(prepare).await?;
+    let requests = prepare(shell, (load.token, version), writes.into_iter().map(checked)).await?;
     if own(load, &source)?.stage == LoadStage::Loading {
         write(shell, requests).await
     } else {
         Ok(())
     }
+}
+
+pub(crate) fn checked(write: (Key, Option<Value>)) -> Result<(Key, Option<Value>), Problem> {
+    check_loaded(&write.0, write.1.as_ref()).map(|()| write)
+}
+
+/// `writes` is walked on another thread.
+pub(crate) async fn prepare(
+    shell: &Shell,
+    (token, version): (FencingToken, u32),
+    writes: impl Iterator<Item = Result<(Key, Option<Value>), Problem>> + Send + 'static,
+) -> Result<Vec<Request>, Problem> {
+    let (version, store) = (Version(version.into()), shell.store.clone());
+    let image = move |(key, value)| AfterImage {
+        key,
+        record: Record { value, token, version, ..Record::default() },
+    };
+    off_the_runtime(move || {
+        let images: Vec<_> = writes.map(|write| write.map(image)).collect::<Result<_, _>>()?;
+        Ok(write_backs(store.layout(), images))
+    })
+    .await
 }
 
 fn write_backs(layout: &Layout, images: impl IntoIterator<Item = AfterImage>) -> Vec<Request> {
@@ -218,7 +247,7 @@ fn write_backs(layout: &Layout, images: impl IntoIterator<Item = AfterImage>) ->
     by_shard.into_iter().map(write_back).collect()
 }
 
-async fn write(shell: &Shell, requests: Vec<Request>) -> Result<(), Problem> {
+pub(crate) async fn write(shell: &Shell, requests: Vec<Request>) -> Result<(), Problem> {
     let replies = join_all(requests.into_iter().map(|request| shell.ask_store(request))).await;
     replies.iter().all(|reply| *reply == Reply::Done).then_some(()).ok_or_else(misfit)
 }

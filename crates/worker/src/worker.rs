@@ -23,6 +23,7 @@ use crate::inbox::{Input, Report};
 use crate::reads::records;
 use crate::shell::Shell;
 use crate::sockets::outbox::Backlog;
+use crate::standby::duties;
 use crate::stats::metrics::Metrics;
 use crate::succession::Gate;
 use crate::threads::nap::Nap;
@@ -222,6 +223,7 @@ fn start_shell(
     shell.tasks.spawn(unconstrained(network::carry(shell.clone(), outgoing)));
     shell.tasks.spawn(keeper::keep(shell.clone()));
     shell.tasks.spawn(scans::share(shell.clone()));
+    shell.tasks.spawn(duties::follow(shell.clone()));
     shell.tasks.spawn(deployments::follow(shell.clone()));
     shell.tasks.spawn(peers::serve(shell.clone(), peer_listener));
     shell.tasks.spawn(overview::keep_sampling(shell.clone()));

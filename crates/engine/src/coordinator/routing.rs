@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use leaseflow_protocol::advice::ArgumentHash;
 use leaseflow_protocol::expiry::ClockLag;
-use leaseflow_protocol::load::CLOSED;
 use leaseflow_protocol::request::{Answer, Code, Nonce, Operation};
 use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{Key, Space, Tenure};
@@ -76,7 +75,8 @@ impl Coordinator {
             return self.reply(origin, task.submission.not_run(problem.code, &problem.message));
         }
         if self.cx.view.is_closed() {
-            return self.reply(origin, task.submission.not_run(Code::Unavailable, CLOSED));
+            let why = self.cx.view.why_closed();
+            return self.reply(origin, task.submission.not_run(Code::Unavailable, why));
         }
         if let Client(Operation::Confirm(nonce)) = task.submission.command
             && nonce.tenure == self.cx.tenure

@@ -2,13 +2,13 @@
 
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::archive::{ArchiveRequest, Cut, Report};
-use leaseflow_protocol::load::CLOSED;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::Reply;
 use leaseflow_protocol::time::{Scanning, Tick};
 
 use super::Membership;
 use crate::archive::Now;
+use crate::standby;
 
 /// A store that has gone back may have records with times that its clock has yet to reach again.
 const SUCCESSION_SKIPS_MS: u64 = 3_600_000;
@@ -48,7 +48,7 @@ impl Membership {
                 self.archive.owner = name
             }
             ArchiveRequest::Set { .. } if self.load.stage.is_closed() => {
-                return Reply::Refused(Problem::new(Code::BadRequest, CLOSED));
+                return Reply::Refused(Problem::new(Code::BadRequest, self.load.why_closed()));
             }
             ArchiveRequest::Set { setting, after, seen, .. } if seen == self.archive.settings => {
                 self.archive.set(setting, after, self.tenures(), self.now());
@@ -69,6 +69,9 @@ impl Membership {
                 if self.archive.is_in(timeline) =>
             {
                 self.archive.restorable(after, from_ms, earliest_ms);
+            }
+            ArchiveRequest::Standby(request) => {
+                standby::apply(&mut self.archive.standby, request, self.last_wall_ms)
             }
             _ => {}
         }

@@ -129,6 +129,10 @@ impl Records {
                 self.drop_retired();
             }
             RecordRequest::BeginLoad => self.load = self.load.max(Loaded::Partly),
+            // No key has a holder during a load, and by its end the mark is above all its tokens.
+            RecordRequest::AdvanceLoad(token) => {
+                self.low_water_mark = self.low_water_mark.max(*token)
+            }
             RecordRequest::EndLoad { token, .. } => {
                 self.load = Loaded::Finally;
                 self.low_water_mark =

@@ -34,6 +34,7 @@ impl Records {
             }
             RecordRequest::WriteBack(_)
             | RecordRequest::Retire(_)
+            | RecordRequest::AdvanceLoad(_)
             | RecordRequest::RetireSlots { .. } => Reply::Done,
             RecordRequest::BeginLoad => {
                 Reply::Token(self.low_water_wanted.max(self.low_water_mark))

@@ -73,6 +73,12 @@ pub async fn add_restored(
     }
     while !restored.iter().all(|(hash, _)| list.has(hash)) {
         check_author(&list, by)?;
+        // Once another has opened the cluster, one that is missing may have been revoked there.
+        match store.call(Request::Meta(MetaRequest::View)).await {
+            Ok(Reply::View(view)) if view.is_closed() => {}
+            Ok(_) => break,
+            Err(error) => return Err(Problem::new(Code::Unavailable, error.to_string())),
+        }
         for (hash, TokenSpec { name, scopes }) in restored {
             let mut names =
                 [name.clone()].into_iter().chain((2..).map(|it| format!("{name}-{it}")));

@@ -42,6 +42,7 @@ pub(crate) async fn call(session: &mut Session, request: RecordRequest) -> Resul
                 ..Traces::default()
             }))
         }
+        RecordRequest::AdvanceLoad(_) => Ok(Reply::Done),
         RecordRequest::BeginLoad => {
             let row = session.call_for_row("call leaseflow.begin_load(null)", &[]).await?;
             Ok(Reply::Token(FencingToken(unsigned(row.try_get(0)?)?)))

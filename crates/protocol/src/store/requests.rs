@@ -167,9 +167,12 @@ impl Request {
                 _,
                 RecordRequest::ForgetExpired { .. } | RecordRequest::ListUnexpired { .. },
             ) => ClusterVersion::EXPIRY,
-            Self::Records(_, RecordRequest::BeginLoad | RecordRequest::EndLoad { .. }) => {
-                ClusterVersion::ARCHIVE
-            }
+            Self::Records(
+                _,
+                RecordRequest::BeginLoad
+                | RecordRequest::AdvanceLoad(_)
+                | RecordRequest::EndLoad { .. },
+            ) => ClusterVersion::ARCHIVE,
             Self::Journal(..) | Self::Records(..) => ClusterVersion::UNVERSIONED,
         }
     }
@@ -329,6 +332,9 @@ pub enum RecordRequest {
         /// From the page before, if any.
         cursor: Option<Value>,
     },
+    /// Says that a load has written all its after-images with lower tokens than this. A store may
+    /// then remove their records if they are vacant, or leave that to the end. → [`Reply::Done`]
+    AdvanceLoad(FencingToken),
 }
 
 impl RecordRequest {
@@ -348,6 +354,7 @@ impl RecordRequest {
             | Self::Retire(_)
             | Self::RetireThrough(_)
             | Self::BeginLoad
+            | Self::AdvanceLoad(_)
             | Self::EndLoad { .. }
             | Self::RetireSlots { .. }
             | Self::Scan { .. }

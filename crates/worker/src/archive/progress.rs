@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use crate::shell::Shell;
 
 /// Between looks for the next cut.
-pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 pub(super) async fn insist<Work: Future<Output = Result<Infallible, Error>>>(
@@ -38,7 +38,7 @@ pub(crate) async fn current(shell: &Shell) -> Result<Progress, Problem> {
     Ok(tell(shell, ArchiveRequest::Status).await)
 }
 
-pub(super) async fn tell(shell: &Shell, request: ArchiveRequest) -> Progress {
+pub(crate) async fn tell(shell: &Shell, request: ArchiveRequest) -> Progress {
     loop {
         let request = Request::Meta(MetaRequest::Archive(request.clone()));
         if let Reply::Archive(progress) = shell.ask_store(request).await {

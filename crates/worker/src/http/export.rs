@@ -22,7 +22,6 @@ use leaseflow_protocol::collection::is_collection;
 use leaseflow_protocol::expiry::{is_unexpired, spelled};
 use leaseflow_protocol::failure::DEAD_LETTERS;
 use leaseflow_protocol::feed::{CURSOR_HEADER, Share};
-use leaseflow_protocol::load::CLOSED;
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Code, Problem, import_batches};
 use leaseflow_protocol::version::ClusterVersion;
@@ -193,7 +192,7 @@ pub(super) async fn backup(call: Call) -> Result<Response, Failure> {
     let (snapshot, taken_unix_ms) = (snapshot(&call).await?, unix_ms());
     let before = call.ask(call.shell.current_view()).await?;
     if before.is_closed() {
-        return Err(Problem::new(Code::Unavailable, CLOSED).into());
+        return Err(Problem::new(Code::Unavailable, before.why_closed()).into());
     }
     let heartbeat = (Section::Keys(Vec::new()), silence_max(&call)?);
     let read = snapshot.clone();
@@ -229,7 +228,7 @@ fn backed_up(
         // As it is after the scan, since ids were being forgotten all the while.
         let View { id_window, load, version, .. } = snapshot.confirm().await?;
         if load != before.load {
-            return Err(Problem::new(Code::Unavailable, CLOSED));
+            return Err(Problem::new(Code::Unavailable, load.unwrap_or_default().why_closed()));
         }
         let tokens = snapshot.tokens().await?.tokens;
         let has_tokens = !tokens.is_empty() && version >= ClusterVersion::ARCHIVE;

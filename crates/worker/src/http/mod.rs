@@ -164,6 +164,8 @@ fn router(shell: Arc<Shell>) -> Router {
         .route("/v1/backup", get(export::backup))
         .route("/v1/archive", get(archive::status).put(archive::start).delete(archive::stop))
         .route("/v1/changes", get(archive::changes))
+        .route("/v1/standby", get(restore::standby).put(restore::follow))
+        .route("/v1/standby/promote", post(restore::promote))
         .route("/v1/restore", post(restore::step))
         .route("/v1/restore/batches", post(restore::batch))
         .route("/v1/id-window", put(admin::set_id_window))

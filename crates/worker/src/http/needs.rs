@@ -29,7 +29,7 @@ pub(super) fn of<'a>(head: &Parts, path: &'a str) -> Option<Need<'a>> {
         "/v1/dry-runs/{*name}" => Need::DryRun,
         "/v1/ranges/" | "/v1/ranges/{*key}" => Need::Read,
         "/v1/backup" => Need::Backup,
-        "/v1/archive" if only_reads => Need::Monitor,
+        "/v1/archive" | "/v1/standby" if only_reads => Need::Monitor,
         "/v1/dead-letters" | "/v1/changes" if only_reads => Need::Read,
         "/v1/outcomes/{*id}" if only_reads => Need::Outcome,
         "/v1/outcomes/{*id}" => Need::Cancel,

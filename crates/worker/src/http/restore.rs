@@ -6,6 +6,7 @@ use axum::Json;
 use axum::body::Body;
 use leaseflow_protocol::load::{Load, LoadBatch, LoadStage};
 use leaseflow_protocol::request::Problem;
+use leaseflow_protocol::standby::{Follow, Stage, StandbyStatus};
 use tokio::time::{Instant, sleep};
 
 use super::call::{Call, malformed};
@@ -13,8 +14,12 @@ use super::spelling::Failure;
 use crate::admin::deployments::off_the_runtime;
 use crate::loader::{Loader, load_batch};
 use crate::shell::Shell;
+use crate::standby::orders;
 
 const BODY_BYTES_MAX: usize = 4 << 20;
+const URL_BYTES_MAX: usize = 4 << 10;
+const LATE: &str =
+    "the archive or the store did not answer in time; see `leaseflow standby status`";
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// Workers that have not begun a new tenure by then may be dead.
 const REJOINING_MAX: Duration = Duration::from_secs(2);
@@ -30,6 +35,27 @@ pub(super) async fn step(call: Call, body: Body) -> Result<Json<Load>, Failure> 
         Ok(load)
     };
     call.change("the store did not answer in time", taking).await.map(Json)
+}
+
+pub(super) async fn standby(call: Call) -> Result<Json<StandbyStatus>, Failure> {
+    let _permit = call.acquire(&call.shell.limits.reports).await?;
+    Ok(Json(call.ask(orders::status(&call.shell)).await?))
+}
+
+pub(super) async fn follow(call: Call, body: Body) -> Result<Json<StandbyStatus>, Failure> {
+    let Follow { url } = call.json(body, URL_BYTES_MAX).await?;
+    call.change(LATE, orders::follow(&call.shell, &url, call.caller.token())).await.map(Json)
+}
+
+pub(super) async fn promote(call: Call) -> Result<Json<StandbyStatus>, Failure> {
+    let promoting = async {
+        let status = orders::promote(&call.shell, call.caller.token()).await?;
+        if status.stage == Stage::Promoted {
+            await_service(&call.shell, 1).await?;
+        }
+        Ok(status)
+    };
+    call.change(LATE, promoting).await.map(Json)
 }
 
 /// So that clients can be sent to the cluster as soon as the command has ended.

@@ -8,3 +8,4 @@ mod fuzz;
 mod going_back;
 mod http;
 mod queues;
+mod standby;

@@ -10,10 +10,9 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use leaseflow_archive::Part;
 use leaseflow_client::{Client, Error};
-use leaseflow_engine::{Requeue, batches_of_queues, is_backed_up, is_outbox};
+use leaseflow_engine::{Requeue, is_backed_up, is_outbox};
 use leaseflow_protocol::Value;
 use leaseflow_protocol::load::{Load, LoadStage, LoadStep};
-use leaseflow_protocol::restore::Kind;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -67,15 +66,11 @@ impl Queues {
 
     /// The last part, and how many tenures it names.
     fn finish(mut self) -> Result<(Part, u32)> {
-        let batches = batches_of_queues(self.outboxes.into_iter().collect())
-            .context("an outbox is damaged")?;
-        let chunks =
-            batches.into_iter().filter(|it| it.kind == Kind::Chunks).flat_map(|it| it.pairs);
+        let chunks = self.requeue.outboxes(self.outboxes.into_iter().collect());
+        let chunks = chunks.context("an outbox is damaged")?;
         let mut part = Part::new(self.version + 1, []);
-        let chunks = chunks.filter_map(|(name, value)| self.requeue.chunk(&name, Some(&value)));
-        chunks.for_each(|chunk| part.load(&chunk));
         let (links, tenures) = self.requeue.finish();
-        links.iter().for_each(|link| part.load(link));
+        chunks.iter().chain(&links).for_each(|write| part.load(write));
         Ok((part, tenures))
     }
 }

@@ -9,6 +9,7 @@
 //! | `w/TENURE/NAME` | More of them, which wait for a lost index |
 //! | `c/QUEUE/NAME` | A chunk: [`Message`]s |
 //! | `i/QUEUE`, `p/QUEUE/NAME` | A queue's index, and a page that it has spilled |
+//! | `s/o/TENURE/N` | Only in a standby: one of its primary's outboxes |
 //! | `t/ID` | Only in old backups: a marker, which says that a timer with this id is waiting |
 //!
 //! `r`, `q`, a list and a chunk may have `/NUMBER` after that, at another [site](super::sites).

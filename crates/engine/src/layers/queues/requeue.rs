@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use leaseflow_protocol::id::PLACEHOLDER;
+use leaseflow_protocol::restore::Kind;
 use leaseflow_protocol::{Key, Tenure, Value};
 
 use super::format::{
@@ -16,6 +17,7 @@ use super::format::{
 use super::index::{Name, Pointer};
 use super::posting::{check_restored, with_pin};
 use super::sites::Site;
+use super::sorting::batches_of_queues;
 
 const LINKS_PER_OUTBOX: usize = 256;
 
@@ -36,6 +38,16 @@ impl Requeue {
         pointers.remove(&name);
         pointers.extend(pointer.map(|pointer| (name, pointer)));
         Some((chunk_key(queue, name), value))
+    }
+
+    /// The same, for the chunks that these outboxes would have become. `None` if one is damaged.
+    pub fn outboxes(
+        &mut self,
+        outboxes: Vec<(String, Value)>,
+    ) -> Option<Vec<(Key, Option<Value>)>> {
+        let batches = batches_of_queues(outboxes)?.into_iter();
+        let chunks = batches.filter(|it| it.kind == Kind::Chunks).flat_map(|it| it.pairs);
+        Some(chunks.filter_map(|(name, value)| self.chunk(&name, Some(&value))).collect())
     }
 
     /// The keys that lead to those chunks, and how many tenures they name.

@@ -1,0 +1,158 @@
+//! `standby`, in a planned switch and an unplanned one, while its own nodes fail.
+
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use futures::future::join_all;
+use leaseflow_client::{Client, unix_ms};
+use leaseflow_cluster::{Cluster, Guard, Spec};
+use leaseflow_harness::Ports;
+use leaseflow_protocol::standby::{Stage, StandbyStatus};
+use reqwest::Method;
+use serde_json::json;
+
+use super::{Replica, await_a_cut, deploy_layers, lines_of, url_in};
+use crate::backup::{audit, beside, payment};
+use crate::harness::{Api, BINARY, PATIENCE, Place, Reply, eventually};
+
+struct Site {
+    /// That of the last worker, which no test harms.
+    api: Api,
+    client: Client,
+    cluster: Guard,
+    _ports: Ports,
+}
+
+impl Site {
+    async fn up(place: &Place, name: &str, workers: usize, stores: usize) -> Self {
+        let ports = Ports::reserve(Spec::port_count(workers, stores)).unwrap();
+        let spec = Spec::new(BINARY, place.path(name), workers, stores, ports.base());
+        let cluster = Cluster::up(&spec).await.unwrap().down_on_drop();
+        let api = Api::new(cluster.worker_urls().pop().unwrap());
+        let client = Client::connect([&api.url]).await.unwrap().with_timeout(PATIENCE);
+        Self { api, client, cluster, _ports: ports }
+    }
+
+    async fn until(&self, condition: impl Fn(&StandbyStatus) -> bool) -> StandbyStatus {
+        eventually("the standby", async || self.client.standby().await.ok().filter(&condition))
+            .await
+    }
+
+    async fn catch_up(&self) {
+        let now_ms = Some(unix_ms());
+        self.until(|status| status.latest_ms > now_ms).await;
+    }
+
+    async fn refusal(&self) -> String {
+        let reply = Reply::to(self.api.request(Method::GET, "/v1/keys/debit/1")).await;
+        reply.message(503, "refused", "unavailable").to_owned()
+    }
+
+    /// Pays while `operate` runs, and gives the payments that were acknowledged, and when.
+    async fn pay_during(&self, operate: impl Future<Output = ()>) -> Vec<(usize, u64)> {
+        let client = Client::connect(self.cluster.worker_urls()).await.unwrap();
+        let (sent, paid) = (Cell::new(0), RefCell::new(Vec::new()));
+        let pay = async |client: Client| loop {
+            let number = sent.replace(sent.get() + 1);
+            let (id, arguments) = (format!("pay-{number}"), payment(number));
+            if client.run_with_id("increment", &*arguments, &*id).await.is_ok() {
+                paid.borrow_mut().push((number, unix_ms()));
+            }
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        };
+        tokio::select! {
+            () = operate => {}
+            _ = join_all((0..4).map(|turn| pay(client.shifted(turn)))) => {}
+        }
+        paid.into_inner()
+    }
+}
+
+#[tokio::test]
+async fn a_planned_switch_loses_nothing_though_the_standbys_nodes_die_and_wake_late() {
+    let place = Place::new().await;
+    let (old, new) = tokio::join!(Site::up(&place, "old", 2, 1), Site::up(&place, "new", 3, 3));
+    let (url, node) = (url_in(&place), |name| new.cluster.node(name).unwrap());
+    deploy_layers(&old.api, &place).await;
+    let switch = async {
+        beside(&old.api, &["archive", "start", &url]).await.succeeds();
+        beside(&old.api, &["standby", "follow", &url]).await.fails_saying("has data");
+        beside(&old.api, &["standby", "promote"]).await.fails_saying("is no standby");
+        beside(&new.api, &["standby", "follow", &url]).await.succeeds();
+        for n in 0..30 {
+            old.api.run("mix", json!({ "n": n })).await.result();
+        }
+        new.catch_up().await;
+        assert!(new.refusal().await.contains("is a standby"));
+        beside(&new.api, &["restore", "--abandon"]).await.fails_saying("is a standby");
+        node("store-0").kill().unwrap();
+        node("worker-0").kill().unwrap();
+        new.client.promote().await.unwrap();
+        node("worker-1").pause().unwrap();
+        new.until(|status| status.stage == Stage::Promoted).await;
+    };
+    let acknowledged = old.pay_during(switch).await;
+    assert!(beside(&new.api, &["standby", "promote"]).await.succeeds().contains("none was lost"));
+    assert!(old.refusal().await.contains("standby was promoted"));
+
+    let mut expected = Replica::default();
+    let last = acknowledged.last().unwrap().0;
+    assert!(new.api.run_as(&format!("pay-{last}"), "increment", &payment(last)).await.replayed);
+    lines_of(&old.api, &["changes"]).await.iter().for_each(|line| expected.apply(line));
+    node("worker-1").resume().unwrap();
+    let mut books = Replica::exported(&new.api, &[]).await;
+    assert!(expected.0.iter().all(|(place, value)| books.0.get(place) == Some(value)));
+    books.0.retain(|place, _| place.0.contains('/') || !expected.0.contains_key(place));
+    let paid = audit(&books.as_export());
+    assert!(acknowledged.iter().all(|(number, _)| paid.contains(number)));
+}
+
+#[tokio::test]
+async fn one_standby_takes_the_place_of_a_primary_that_is_killed_whole_with_all_that_was_archived()
+{
+    let place = Place::new().await;
+    let sites = join_all(["old", "new", "rival"].map(|name| Site::up(&place, name, 1, 1))).await;
+    let ([old, new, rival], url) = (sites.first_chunk().unwrap(), url_in(&place));
+    deploy_layers(&old.api, &place).await;
+    let archived_ms = Cell::new(0);
+    let disaster = async {
+        beside(&old.api, &["archive", "start", &url]).await.succeeds();
+        join_all([new, rival].map(async |it| it.client.follow(&url).await.unwrap())).await;
+        old.api.run("later", json!({"atMs": unix_ms() + 4000})).await.result();
+        archived_ms.set(unix_ms() - 500);
+        await_a_cut(&old.api).await;
+        old.cluster.nodes().iter().for_each(|node| node.kill().unwrap());
+    };
+    let acknowledged = old.pay_during(disaster).await;
+    join_all([new, rival].map(|it| it.until(|status| status.stage == Stage::Following))).await;
+    assert!(beside(&new.api, &["standby", "promote"]).await.succeeds().contains("are lost"));
+    beside(&rival.api, &["standby", "promote"]).await.fails_saying("another standby");
+
+    eventually("the timer", async || new.api.get("fired").await).await;
+    let mut books = Replica::exported(&new.api, &[]).await;
+    assert_eq!(books.0.remove(&("fired".into(), "null".into())), Some(json!(1)));
+    let paid = audit(&books.as_export());
+    assert!(acknowledged.iter().all(|(it, at_ms)| *at_ms > archived_ms.get() || paid.contains(it)));
+    let receive =
+        new.api.request(Method::POST, "/v1/topics/mail/receive").body(r#"{"waitMs":100}"#);
+    let received =
+        async || new.api.settle(receive.try_clone()?).await.body["events"].get(0).cloned();
+    assert_eq!(eventually("the event", received).await["value"], 7);
+}
+
+#[tokio::test]
+async fn a_standby_that_a_gap_has_left_behind_says_so_and_is_not_promoted() {
+    let place = Place::new().await;
+    let (old, new) = tokio::join!(Site::up(&place, "old", 1, 1), Site::up(&place, "new", 1, 1));
+    let url = url_in(&place);
+    beside(&old.api, &["archive", "start", &url]).await.succeeds();
+    new.client.follow(&url).await.unwrap();
+    old.client.stop_archive().await.unwrap();
+    beside(&old.api, &["archive", "start", &url]).await.succeeds();
+    new.until(|it| {
+        it.stage == Stage::Following && it.trouble.as_ref().is_some_and(|it| it.contains("gap"))
+    })
+    .await;
+    beside(&new.api, &["standby", "promote"]).await.fails_saying("has a gap");
+    assert_eq!(old.client.get("served").await.unwrap(), None);
+}

@@ -1,0 +1,52 @@
+//! How far a [standby](leaseflow_protocol::standby) has got, and where it is to end (rule 22).
+
+use leaseflow_protocol::standby::{Following, LANES, Promotion, StandbyRequest};
+
+pub(crate) fn apply(standby: &mut Following, request: StandbyRequest, wall_ms: u64) {
+    match request {
+        StandbyRequest::Release(parts) if standby.promotion <= Promotion::Asked => {
+            standby.released = standby.released.max(parts);
+        }
+        StandbyRequest::Loaded(part) if part == standby.next_in(part % LANES) => {
+            *standby.lanes.entry(part % LANES).or_default() += 1;
+        }
+        StandbyRequest::Reached(unix_ms) => {
+            standby.latest_ms = standby.latest_ms.max(Some(unix_ms))
+        }
+        StandbyRequest::Trouble(message) => standby.trouble = Some((message, wall_ms)),
+        StandbyRequest::Promote(_) => standby.promotion = standby.promotion.max(Promotion::Asked),
+        StandbyRequest::Conclude { parts, is_whole } if standby.promotion == Promotion::Asked => {
+            standby.released = standby.released.max(parts);
+            standby.promotion = Promotion::Concluded { is_whole };
+        }
+        _ => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use StandbyRequest::{Conclude, Loaded, Promote, Release};
+
+    use super::*;
+
+    fn after(requests: impl IntoIterator<Item = StandbyRequest>) -> Following {
+        let mut standby = Following::default();
+        requests.into_iter().for_each(|request| apply(&mut standby, request, 0));
+        standby
+    }
+
+    #[test]
+    fn rule_22_a_promotion_ends_at_the_last_part_that_was_ever_released() {
+        let conclude = |parts| Conclude { parts, is_whole: false };
+        let late = [Release(11), Promote(None), conclude(12)];
+        let standby = after([Release(9), Promote(None), conclude(7)].into_iter().chain(late));
+        assert_eq!(standby.released, 9);
+    }
+
+    #[test]
+    fn a_part_that_is_missing_holds_the_count_back_however_often_others_are_loaded() {
+        let parts = || (0..100).filter(|part| *part != 40).flat_map(|it| [Loaded(it), Loaded(it)]);
+        assert_eq!(after(parts()).loaded(), 40);
+        assert_eq!(after(parts().chain([Loaded(40), Loaded(40 + LANES)])).loaded(), 100);
+    }
+}

@@ -1,0 +1,118 @@
+//! What an operator asks of a standby. None of it waits for the work, which the workers do by themselves.
+
+use leaseflow_archive::{Archive, Error, Moment};
+use leaseflow_protocol::access::{TokenHash, wrong_or_revoked};
+use leaseflow_protocol::archive::{ArchiveRequest, Progress};
+use leaseflow_protocol::load::{LoadStage, LoadStep};
+use leaseflow_protocol::request::{Code, Problem};
+use leaseflow_protocol::standby::{Followed, Promotion, Stage, StandbyRequest, StandbyStatus};
+use leaseflow_protocol::store::{MetaRequest, Reply, Request};
+
+use super::leading::STRANDED;
+use crate::archive::progress::current;
+use crate::loader::Loader;
+use crate::shell::Shell;
+
+/// One that lasts is told again sooner than this.
+const TROUBLE_SHOWN_MS: u64 = 15_000;
+
+fn refusal(message: impl ToString) -> Problem {
+    Problem::new(Code::BadRequest, message.to_string())
+}
+
+async fn followed(shell: &Shell) -> Result<(LoadStage, Option<Followed>), Problem> {
+    use LoadStage::{Ended, Ending, Loading};
+    let load = shell.current_view().await?.load.unwrap_or_default();
+    Ok((load.stage, Followed::of(&load).filter(|_| matches!(load.stage, Loading | Ending | Ended))))
+}
+
+pub(crate) async fn status(shell: &Shell) -> Result<StandbyStatus, Problem> {
+    let (load, followed) = followed(shell).await?;
+    let Some(followed) = followed else {
+        let stage = if load == LoadStage::Replaced { Stage::Replaced } else { Stage::None };
+        return Ok(StandbyStatus { stage, ..StandbyStatus::default() });
+    };
+    let Progress { standby, wall_ms, .. } = current(shell).await?;
+    let (stage, has_every_commit) = match standby.promotion {
+        Promotion::Concluded { is_whole } if !load.is_closed() => (Stage::Promoted, Some(is_whole)),
+        Promotion::Concluded { .. } | Promotion::Asked => (Stage::Promoting, None),
+        Promotion::Unasked if standby.latest_ms.is_some() => (Stage::Following, None),
+        Promotion::Unasked => (Stage::Loading, None),
+    };
+    let age_ms = |then_ms| load.is_closed().then(|| wall_ms.saturating_sub(then_ms));
+    Ok(StandbyStatus {
+        stage,
+        url: Some(followed.url),
+        latest_ms: standby.latest_ms,
+        lag_ms: standby.latest_ms.and_then(age_ms),
+        parts_left: standby.released.saturating_sub(standby.loaded()),
+        trouble: standby
+            .trouble
+            .and_then(|(it, told_ms)| (age_ms(told_ms)? < TROUBLE_SHOWN_MS).then_some(it)),
+        has_every_commit,
+    })
+}
+
+pub(crate) async fn follow(
+    shell: &Shell,
+    url: &str,
+    by: Option<TokenHash>,
+) -> Result<StandbyStatus, Problem> {
+    let (url, (stage, followed)) = (url.trim_end_matches('/'), followed(shell).await?);
+    match followed.filter(|_| stage.is_closed()) {
+        Some(followed) if followed.url == url => {}
+        Some(Followed { url, .. }) => return Err(refusal(format!("this cluster follows {url}"))),
+        None => {
+            let source = latest_of(url).await.map_err(refusal)?.source();
+            Loader { shell, by }.take(LoadStep::Begin(source)).await?;
+        }
+    }
+    status(shell).await
+}
+
+async fn latest_of(url: &str) -> Result<Followed, Error> {
+    let archive = Archive::open(url).await?;
+    archive.check_is_free_for("").await?;
+    let Moment { timeline, base, .. } = archive.moment(None).await?;
+    Ok(Followed {
+        url: url.to_owned(),
+        owner: archive.owner().to_owned(),
+        timeline,
+        after: base.after,
+        pages: base.pages.len() as u64,
+        good_from: base.good_from,
+    })
+}
+
+/// It cannot be taken back, so whatever is known to stand in its way refuses it.
+pub(crate) async fn promote(
+    shell: &Shell,
+    by: Option<TokenHash>,
+) -> Result<StandbyStatus, Problem> {
+    let (_, Some(followed)) = followed(shell).await? else {
+        return Err(refusal("this cluster is no standby; check --url"));
+    };
+    let Progress { standby, owner, .. } = current(shell).await?;
+    if standby.latest_ms.is_none() {
+        return Err(refusal("it has no whole cut yet; see `leaseflow standby status`"));
+    } else if standby.promotion == Promotion::Unasked {
+        check_can_end(&followed, &owner).await.map_err(refusal)?;
+        let promote = ArchiveRequest::Standby(StandbyRequest::Promote(by));
+        if shell.ask_store(Request::Meta(MetaRequest::Archive(promote))).await == Reply::Revoked {
+            return Err(wrong_or_revoked());
+        }
+    }
+    status(shell).await
+}
+
+async fn check_can_end(followed: &Followed, name: &str) -> Result<(), Error> {
+    let archive = Archive::open_as(&followed.url, &followed.owner).await?;
+    archive.check_is_free_for(name).await?;
+    // A later timeline with no base has nothing that a restore could keep either.
+    let Moment { timeline, cut, .. } = archive.moment(None).await?;
+    if timeline != followed.timeline {
+        return Err(Error::Refused(STRANDED.to_owned()));
+    }
+    archive.code(timeline, cut.cut.deployment).await?;
+    archive.tokens().await.map(drop)
+}

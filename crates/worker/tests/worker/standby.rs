@@ -1,0 +1,83 @@
+//! A standby whose write-backs are slow, or are delivered again long after.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+
+use leaseflow_protocol::archive::{ArchiveRequest, Setting};
+use leaseflow_protocol::standby::{Following, Promotion, Stage};
+use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Store};
+use leaseflow_protocol::{AfterImage, Key};
+
+use crate::fixture::{Node, TestStore, config, deploy_workflows, eventually};
+use crate::queues::Failing;
+
+async fn following(store: &TestStore) -> Following {
+    match store.call(Request::Meta(MetaRequest::Archive(ArchiveRequest::Status))).await {
+        Ok(Reply::Archive(progress)) => progress.standby,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Whether an after-image like this one would still make a record.
+async fn makes_a_record(store: &TestStore, image: &AfterImage) -> bool {
+    let key = Key::user(&leaseflow_client::new_id().name);
+    let images = vec![AfterImage { key: key.clone(), record: image.record.clone() }];
+    let shard = store.layout().shard_of(&key);
+    store.call(Request::Records(shard, RecordRequest::WriteBack(images.into()))).await.unwrap();
+    store.memory.lock().record(&key).is_some_and(|record| record.value.is_some())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rule_22_a_standby_opens_only_with_every_part_and_then_takes_none() {
+    let [is_held, is_deaf] = [(); 2].map(|()| Arc::new(AtomicBool::new(true)));
+    let (store, deaf) = (TestStore::new(), is_deaf.clone());
+    let cannot_close = move |request: &Request| {
+        deaf.load(SeqCst) && matches!(request, Request::Meta(MetaRequest::ReplaceLoad { .. }))
+    };
+    let old = Node::start(config("old"), Arc::new(Failing(TestStore::new(), cannot_close))).await;
+    old.worker.ready().await;
+    deploy_workflows(&old).await;
+    let tries = Arc::new(AtomicUsize::new(0));
+    let (held, tried, last) = (is_held.clone(), tries.clone(), Key::user("last"));
+    let holds = move |request: &Request| {
+        let Request::Records(_, write @ RecordRequest::WriteBack(_)) = request else {
+            return false;
+        };
+        let is_last = write.keys().any(|key| *key == last);
+        tried.fetch_add(is_last.into(), SeqCst);
+        is_last && held.load(SeqCst)
+    };
+    let new = Node::start(config("new"), Arc::new(Failing(store.clone(), holds))).await;
+    let folder = tempfile::tempdir().unwrap();
+    let url = format!("file://{}", folder.path().display());
+    old.add(&["first"]).await;
+    old.client.start_archive(&Setting { url: url.clone(), keep_ms: u64::MAX }).await.unwrap();
+    eventually(async || old.client.archive().await.unwrap().has_base()).await;
+    new.client.follow(&url).await.unwrap();
+    eventually(async || new.client.standby().await.unwrap().stage == Stage::Following).await;
+    let image_of = |name| {
+        let key = Key::user(name);
+        AfterImage { record: store.memory.lock().record(&key).unwrap().clone(), key }
+    };
+    // So what the primary deletes or forgets does not fill the standby's disks.
+    eventually(async || !makes_a_record(&store, &image_of("first")).await).await;
+
+    new.client.promote().await.unwrap();
+    eventually(async || folder.path().join("promoted").exists()).await;
+    old.add(&["last"]).await;
+    old.client.set_id_window(Some(3_600_000), 0).await.unwrap();
+    is_deaf.store(false, SeqCst);
+    eventually(async || following(&store).await.promotion > Promotion::Asked).await;
+    // Long enough, by the worker's own retries, for one that did not wait to have opened.
+    let enough = tries.load(SeqCst) + 10;
+    let is_open = async || new.client.standby().await.unwrap().stage == Stage::Promoted;
+    eventually(async || tries.load(SeqCst) > enough || is_open().await).await;
+    assert!(!is_open().await);
+    is_held.store(false, SeqCst);
+    eventually(is_open).await;
+    assert_eq!(new.client.promote().await.unwrap().has_every_commit, Some(true));
+    assert!(!makes_a_record(&store, &image_of("last")).await);
+    assert_eq!(new.client.view().await.unwrap().id_window.length_ms, Some(3_600_000));
+    assert_eq!(new.add(&["first", "last"]).await, [2, 2]);
+}
