@@ -447,6 +447,47 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/Archive" } } }
         default: { $ref: "#/components/responses/NoOutcome" }
 
+  /v1/standby:
+    parameters:
+      - $ref: "#/components/parameters/Timeout"
+    get:
+      operationId: standby
+      x-scope: monitor
+      summary: Whether the cluster is a standby, and how far behind
+      responses:
+        "200":
+          description: How it stands.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Standby" } } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+    put:
+      operationId: follow
+      x-scope: admin
+      summary: Make a new cluster keep following another's archive
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, required: [url], properties: { url: { type: string } } }
+      responses:
+        "200":
+          description: It has begun.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Standby" } } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/standby/promote:
+    post:
+      operationId: promote
+      x-scope: admin
+      summary: Stop a standby's primary for good, and open the standby
+      description: It does not wait for that, and may be repeated.
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: It serves once its stage is `promoted`.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Standby" } } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
   /v1/changes:
     get:
       operationId: changes
@@ -1085,6 +1126,17 @@ components:
               toMs: { type: [integer, "null"] }
               reason: { type: string }
         waitingFor: { type: array, items: { type: string } }
+    Standby:
+      type: object
+      required: [stage, url, latestMs, lagMs, partsLeft, trouble, hasEveryCommit]
+      properties:
+        stage: { enum: [none, loading, following, promoting, promoted, replaced] }
+        url: { type: [string, "null"], description: The archive that it follows. }
+        latestMs: { type: [integer, "null"], description: The last cut that it has all of. }
+        lagMs: { type: [integer, "null"] }
+        partsLeft: { type: integer, description: The pages and cuts that it has yet to load. }
+        trouble: { type: [string, "null"], description: Why it is not getting on. }
+        hasEveryCommit: { type: [boolean, "null"], description: Whether the primary stopped before the promotion. }
     FeedLine:
       type: object
       description: A transaction, a cut or a gap.
