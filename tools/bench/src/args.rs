@@ -98,6 +98,11 @@ pub(crate) struct LoadArgs {
     /// Set the cluster's id window to this, which cannot be undone [default: leave it alone]
     #[arg(long, value_name = "SECONDS", value_parser = value_parser!(u32).range(1..))]
     pub(crate) id_window: Option<u32>,
+    /// Have each new receipt expire after this long. The books cannot be read then
+    #[arg(long, value_name = "SECONDS", value_parser = value_parser!(u32).range(1..))]
+    #[arg(requires = "answers_only")]
+    #[arg(conflicts_with_all = ["counters", "events", "filed", "compare", "systems"])]
+    pub(crate) receipt_ttl: Option<u32>,
     /// Turn the cluster's archive on, once the accounts are open [default place: beside its data]
     #[arg(long, value_name = "ARCHIVE")]
     #[arg(conflicts_with_all = ["compare", "systems"])]

@@ -50,6 +50,19 @@ pub(super) fn batches(
     population: &Population,
     numbers: impl Iterator<Item = u32>,
 ) -> Result<[Operation; 2]> {
+    let [receipts, ids] = pairs(names, population, numbers)?;
+    Ok([
+        Operation::Import { id: new_id(), pairs: receipts },
+        Operation::Restore { id: new_id(), pairs: ids },
+    ])
+}
+
+/// These old rides' receipts, and their ids.
+pub(super) fn pairs(
+    names: Names,
+    population: &Population,
+    numbers: impl Iterator<Item = u32>,
+) -> Result<[Vec<(String, Value)>; 2]> {
     let (mut receipts, mut ids, date) = (Vec::new(), Vec::new(), encode_date(unix_ms()));
     let mut arguments = Vec::new();
     for number in numbers {
@@ -63,8 +76,5 @@ pub(super) fn batches(
         receipts.push((format!("receipt:{id}"), receipt(names, population, number).into()));
         ids.push((id, Value::from(postcard::to_extend(&decision, date.to_vec())?)));
     }
-    Ok([
-        Operation::Import { id: new_id(), pairs: receipts },
-        Operation::Restore { id: new_id(), pairs: ids },
-    ])
+    Ok([receipts, ids])
 }

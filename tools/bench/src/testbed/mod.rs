@@ -11,6 +11,7 @@ mod history;
 mod http;
 mod image;
 mod parts;
+mod restore;
 mod subject;
 
 use std::env;
@@ -43,6 +44,21 @@ const SOURCES: [(&str, &str); 6] = [
     ("settle.ts", include_str!("../../../../examples/kestrel/settle.ts")),
     ("accounts.ts", include_str!("../../../../examples/kestrel/accounts.ts")),
 ];
+/// The example, but each receipt expires after `TTL_MS`.
+const EXPIRING: &str = r#"
+import { workflow } from "leaseflow";
+import { receiptKey } from "./accounts";
+import { settle as lasting, type Ride } from "./settle";
+export { transfer, order, statement, publishTariff } from "./index";
+export const settle = workflow({
+  keys: (ride: Ride) => lasting.keys!(ride),
+  run(tx, ride) {
+    const result = lasting.run(tx, ride);
+    tx.expire(receiptKey(ride.id), tx.now + TTL_MS);
+    return result;
+  },
+});
+"#;
 /// For setting up and checking, which are not timed and may be large.
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(120);
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -134,11 +150,16 @@ impl Testbed {
         for (name, source) in SOURCES {
             std::fs::write(self.folder.path().join(name), source)?;
         }
+        if let Some(seconds) = args.receipt_ttl {
+            let source = format!("const TTL_MS = {seconds}000;{EXPIRING}");
+            std::fs::write(self.folder.path().join("expiring.ts"), source)?;
+        }
         let mut command = Command::new(env::current_exe()?);
         let entry = match (args.counters, args.events) {
             (true, _) => "counters.ts",
             (_, true) => "events.ts",
             _ if args.filed => "filed.ts",
+            _ if args.receipt_ttl.is_some() => "expiring.ts",
             _ => "index.ts",
         };
         command

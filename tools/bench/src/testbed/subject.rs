@@ -80,6 +80,9 @@ impl Subject for Testbed {
         args: &LoadArgs,
         progress: &ProgressBar,
     ) -> Result<()> {
+        let is_restored = self.restore_old_rides(names, population, progress).await?;
+        let rides_left = if is_restored { 0 } else { population.old_ride_count() };
+        let population = &population.clone().with_old_rides(rides_left);
         if let Some((cluster, _)) = &self.own {
             postgres_tuning::make_spare_log_files(cluster, args).await?;
         }
