@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use itertools::Itertools;
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -14,6 +15,7 @@ use crate::shape::Group;
 use crate::storage::Table;
 use crate::storage::table::generations::memory::tiny_settings;
 use crate::storage::table::generations::traffic::Traffic;
+use crate::storage::table::rows::{is_obsolete_row, rows_of_slots};
 use crate::storage::table::tables::Tables;
 
 const GROUP: Group = Group::Meta;
@@ -56,14 +58,17 @@ fn steady_image(root: &Path) -> Image {
     std::iter::repeat_with(read).find(|image| *image == read()).unwrap()
 }
 
-/// A cut takes from generations every byte and every name that has not been synced.
-#[test]
-fn a_power_cut_at_any_point_of_a_migration_a_sealing_or_an_expiry_loses_no_row() -> io::Result<()> {
-    let first = scratch()?;
-    let (mut traffic, table) = (old_table_in(first.path())?, table_in(first.path())?);
-    let (root, images) = (first.path().to_owned(), Arc::new(Mutex::new(BTreeSet::new())));
-    let (taken, synced) = (images.clone(), Mutex::new((Image::new(), Image::new())));
-    let injection = Injection::under(first.path(), move |operation, path| {
+/// Gives `check` each folder that a cut during `work` could leave. A cut takes from generations
+/// every byte and every name that has not been synced.
+fn after_each_cut(
+    folder: &Path,
+    work: impl FnOnce() -> io::Result<Traffic>,
+    check: impl Fn(&Traffic, Arc<dyn Table>) -> io::Result<()>,
+) -> io::Result<()> {
+    let (root, images) = (folder.to_owned(), Arc::new(Mutex::new(BTreeSet::new())));
+    let (taken, synced) =
+        (images.clone(), Mutex::new((steady_image(folder), steady_image(folder))));
+    let injection = Injection::under(folder, move |operation, path| {
         if matches!(operation, Operation::Sync | Operation::Remove) {
             let (mut image, (names, contents)) = (steady_image(&root), &mut *synced.lock());
             let now = image.clone();
@@ -82,10 +87,7 @@ fn a_power_cut_at_any_point_of_a_migration_a_sealing_or_an_expiry_loses_no_row()
         }
         None
     });
-    (0..4).try_for_each(|_| traffic.checkpoint(&*table))?;
-    let keys = table.census_of_generations().keys;
-    traffic.forget(&*table, u64::MAX)?;
-    assert!(table.census_of_generations().keys < keys, "no generation expired");
+    let traffic = work()?;
     drop(injection);
     for image in images.lock().iter() {
         let copy = scratch()?;
@@ -93,8 +95,83 @@ fn a_power_cut_at_any_point_of_a_migration_a_sealing_or_an_expiry_loses_no_row()
             fs::create_dir_all(copy.path().join(file).parent().unwrap())?;
             fs::write(copy.path().join(file), bytes)?;
         }
-        assert!(traffic.check_rows(table_in(copy.path())?)? >= 3);
+        check(&traffic, table_in(copy.path())?)?;
     }
+    Ok(())
+}
+
+#[test]
+fn a_power_cut_at_any_point_of_a_migration_a_sealing_or_an_expiry_loses_no_row() -> io::Result<()> {
+    let first = scratch()?;
+    let (mut traffic, table) = (old_table_in(first.path())?, table_in(first.path())?);
+    let work = || {
+        (0..4).try_for_each(|_| traffic.checkpoint(&*table))?;
+        let keys = table.census_of_generations().keys;
+        traffic.forget(&*table, u64::MAX)?;
+        assert!(table.census_of_generations().keys < keys, "no generation expired");
+        Ok(traffic)
+    };
+    after_each_cut(first.path(), work, |traffic, table| {
+        traffic.check_rows(table).map(|checkpoints| assert!(checkpoints >= 3))
+    })
+}
+
+/// The rows of the slots that a split leaves it.
+fn kept_by(table: &Arc<dyn Table>) -> io::Result<Vec<(Vec<u8>, Vec<u8>)>> {
+    let kept = rows_of_slots(512..1024);
+    let rows = table.clone().cursor(&[]);
+    rows.filter_ok(|(key, _)| kept.iter().any(|keys| keys.contains(key))).collect()
+}
+
+/// Has it give up half of its slots, and clean its generations of them.
+fn split(table: &dyn Table, traffic: &Traffic) -> io::Result<()> {
+    table.drop_ranges(&rows_of_slots(0..512))?;
+    (0..4).for_each(|_| table.drop_obsolete(traffic.records(), 0));
+    Ok(())
+}
+
+#[test]
+fn a_power_cut_at_any_point_of_a_split_loses_no_row_that_is_kept() -> io::Result<()> {
+    let (first, mut traffic) = (scratch()?, Traffic::new(0, 0));
+    traffic.asks_for_compactions = false;
+    let table = table_in(first.path())?;
+    (0..4).try_for_each(|_| traffic.create(&*table, 6, None).map(drop))?;
+    let kept = kept_by(&table)?;
+    let work = || split(&*table, &traffic).map(|()| traffic.clone());
+    after_each_cut(first.path(), work, |_, table| kept_by(&table).map(|it| assert_eq!(it, kept)))?;
+    assert_eq!(table.census_of_generations().keys, kept.len());
+    Ok(())
+}
+
+/// Or a chore would give wrong bytes a checksum of their own, or drop the rows that it could not read.
+#[test]
+fn no_migration_expiry_or_split_hides_the_damage_of_a_generation() -> io::Result<()> {
+    let first = scratch()?;
+    let mut before = old_table_in(first.path())?;
+    (0..2).try_for_each(|_| before.checkpoint(&*table_in(first.path())?))?;
+    let go_on = |harm: Option<(&Path, Harm)>| {
+        let (copy, mut traffic) = (image_of(first.path())?, before.clone());
+        let table = table_in(copy.path())?;
+        harm.into_iter().try_for_each(|(file, harm)| harm.inflict(&copy.path().join(file)))?;
+        (0..3).try_for_each(|_| traffic.create(&*table, 4, None).map(drop))?;
+        traffic.forget(&*table, 4).and_then(|()| split(&*table, &traffic))?;
+        let mut rows = kept_by(&table)?;
+        rows.retain(|(key, row)| !is_obsolete_row(key, row, &traffic.records()));
+        io::Result::Ok(rows)
+    };
+    let (sound, mut noticed) = (go_on(None)?, 0);
+    for file in files(first.path()).into_iter().filter(|it| is_generation(it)) {
+        for harm in [Harm::FlipAt(24), Harm::CutAt(24)] {
+            match go_on(Some((&file, harm))) {
+                Ok(rows) => assert_eq!(rows, sound, "{harm:?} of {file:?}"),
+                Err(error) => {
+                    assert!(matches!(Fault::within(&error), Some(Fault::Corrupt(_))), "{error}");
+                    noticed += 1;
+                }
+            }
+        }
+    }
+    assert!(noticed >= 4);
     Ok(())
 }
 
