@@ -13,6 +13,9 @@ use crate::shape::Shape;
 use crate::storage::Census;
 use crate::storage::table::arena::ARENA_BYTES_MAX;
 
+/// A longer row saves no more for being cached. Most are the like of receipts, and are never read.
+pub(super) const SHORT_ROW_BYTES: usize = 128;
+
 #[derive(Default)]
 pub(crate) struct CacheBudget {
     pub(super) bytes_max: usize,
@@ -75,5 +78,14 @@ impl CacheBudget {
     /// Whether rows that nobody has read may be cached too. They never evict any.
     pub(super) fn has_room_to_spare(&self) -> bool {
         self.used_bytes() < self.bytes_max / 4 * 3
+    }
+
+    /// How long such a row may be just now. Long ones leave most of that room to the short.
+    pub(super) fn unread_row_bytes_max(&self) -> usize {
+        match self.has_room_to_spare() {
+            true if self.used_bytes() < self.bytes_max / 4 => usize::MAX,
+            true => SHORT_ROW_BYTES,
+            false => 0,
+        }
     }
 }

@@ -160,11 +160,11 @@ impl Cache {
 
     /// Makes changes, of which the table learns at the next checkpoint.
     pub(super) fn merge<'a>(&mut self, operands: impl Iterator<Item = (&'a Key, &'a [u8])>) {
-        let has_room = self.keeps_rows && self.budget.has_room_to_spare();
+        let room_bytes = if self.keeps_rows { self.budget.unread_row_bytes_max() } else { 0 };
         let (changes, table) = (self.buffer.fresh(), &*self.table);
         for (key, operand) in operands {
             let is_new = self.slots.get_mut(key.slot()).is_some_and(|slot| {
-                self.budget.change(slot, |slot| slot.merge(key, operand, has_room, table))
+                self.budget.change(slot, |slot| slot.merge(key, operand, room_bytes, table))
             });
             changes.add(key, operand, is_new);
         }
@@ -214,7 +214,7 @@ impl Slot {
 
     /// Says whether it [surely lacked](Self::surely_lacks) the key. Even then its dropped tombstone
     /// may be here, or its row from a generation.
-    fn merge(&mut self, key: &Key, operand: &[u8], has_room: bool, table: &dyn Table) -> bool {
+    fn merge(&mut self, key: &Key, operand: &[u8], room_bytes: usize, table: &dyn Table) -> bool {
         self.latecomers.iter_mut().for_each(|hashes| hashes.push(key.stable_hash()));
         let is_new = self.filter.as_mut().is_some_and(|filter| filter.insert(key.stable_hash()));
         if key.space() == Space::Id {
@@ -222,7 +222,7 @@ impl Slot {
         }
         let replaces = |row: &[u8]| std::ptr::eq(settle(row, operand), operand);
         let is_first = is_new
-            && has_room
+            && operand.len() <= room_bytes
             && may_create(operand)
             && !table.may_be_in_generations(key.space(), key.stable_hash());
         if let Some(row) = self.young.get(key) {
@@ -230,7 +230,7 @@ impl Slot {
                 self.young.put(key, operand);
             }
         } else if self.old.get(key).map_or(is_first, replaces) {
-            if has_room { &mut self.old } else { &mut self.young }.put(key, operand);
+            if room_bytes > 0 { &mut self.old } else { &mut self.young }.put(key, operand);
         }
         is_new
     }

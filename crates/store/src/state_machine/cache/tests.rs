@@ -412,3 +412,19 @@ async fn rows_that_found_no_room_are_loaded_once_there_is_some() {
     warm(&world, true).await;
     assert!(machine.applier.lock().cache.peek(key).is_some());
 }
+
+#[tokio::test]
+async fn long_rows_that_nobody_has_read_leave_room_for_short_ones() {
+    let world = World::new(4 << 20, 0);
+    warm(&world, true).await;
+    let mut keys = (0..).map(|it| Key::user(&format!("new:{it}"))).filter(|key| key.slot() == 0);
+    for key in keys.by_ref().take(1000) {
+        let world = &mut *world.lock();
+        let mut image = world.next_image(&key, true);
+        image.record.value = Some("x".repeat(4000).into());
+        world.write_back(image);
+    }
+    let short = keys.next().unwrap();
+    world.lock().write(&short);
+    assert_eq!(check_claim(&world, vec![short]).await, 0);
+}

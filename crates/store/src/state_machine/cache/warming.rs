@@ -17,6 +17,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use leaseflow_protocol::Space;
 
+use super::budget::SHORT_ROW_BYTES;
 use super::filter::Filter;
 use super::rows::Rows;
 use super::{Cache, Share, Slot};
@@ -33,6 +34,8 @@ const SCAN_ROWS: u64 = 64 << 10;
 const SCANNERS_MAX: usize = 3;
 /// Filters are made again once the mutable part has become this many times smaller.
 const SHRINKAGE_MIN: u64 = 8;
+/// Long rows that were written once get only one byte in this many of a first stock.
+const BYTES_PER_LONG_BYTE_MIN: usize = 8;
 
 impl StateMachine {
     /// Keeps the cache ready for claims, for as long as it is polled.
@@ -236,6 +239,10 @@ fn load_rows(table: &dyn Table, number: u16, bytes_max: usize) -> io::Result<Row
         has_room
     };
     table.for_each(start.clone()..end.clone(), &mut load)?;
-    table.for_each_in_generations(start..end, &mut load)?;
+    let mut long_bytes = 0;
+    table.for_each_in_generations(start..end, &mut |row_key, row| {
+        long_bytes += if row.len() > SHORT_ROW_BYTES { row.len() } else { 0 };
+        long_bytes <= bytes_max / BYTES_PER_LONG_BYTE_MIN && load(row_key, row)
+    })?;
     Ok(rows)
 }

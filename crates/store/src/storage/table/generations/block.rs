@@ -136,8 +136,8 @@ impl Block {
     }
 
     /// Where `key` is, or else where it would go.
-    pub(super) fn search(&self, key: &[u8]) -> Result<usize, usize> {
-        self.keys.spans.binary_search_by_key(&key, |(start, end)| &self.keys.bytes[*start..*end])
+    pub(super) fn place_of(&self, key: &[u8]) -> usize {
+        self.keys.spans.partition_point(|(start, end)| self.keys.bytes[*start..*end] < *key)
     }
 }
 

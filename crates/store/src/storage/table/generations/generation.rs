@@ -119,6 +119,12 @@ impl Generation {
             .unwrap_or_else(|next| next.saturating_sub(1))
     }
 
+    /// Those that may have any of `keys`.
+    pub(super) fn blocks_of(&self, keys: &Range<Vec<u8>>) -> Range<usize> {
+        let overlaps = *keys.start <= *self.last_key() && *self.first_key() < *keys.end;
+        if overlaps { self.block_for(&keys.start)..self.block_for(&keys.end) + 1 } else { 0..0 }
+    }
+
     pub(super) fn block(
         &self,
         number: usize,
@@ -131,7 +137,7 @@ impl Generation {
         self.file.read_checked(self.block_bytes(self.block_for(key)), |it| block::find(it, key))
     }
 
-    fn block_bytes(&self, number: usize) -> Range<u64> {
+    pub(super) fn block_bytes(&self, number: usize) -> Range<u64> {
         self.starts(number).0.into()..self.blocks.ends[number].0.into()
     }
 

@@ -159,16 +159,16 @@ impl Table for Layered {
         self.parts().mutable.for_each(keys, visit)
     }
 
-    /// Those with the smallest rows come first, since a cache can hold most of them.
+    /// The smallest blocks come first, since they have the shortest rows.
     fn for_each_in_generations(&self, keys: Range<Vec<u8>>, visit: Visit<'_>) -> io::Result<()> {
-        let mut generations = self.parts().current.get().generations.clone();
-        generations.sort_by_key(|it| it.listed.bytes / it.summary.rows.max(1) as u64);
-        for generation in generations {
-            let mut rows = Merged::of(&[generation], &keys.start, Direction::Forward)?;
-            while rows.next_key().is_some_and(|key| *key < *keys.end) {
-                if rows.next(&mut *visit)? == Some(false) {
-                    return Ok(());
-                }
+        let generations = self.parts().current.get().generations.clone();
+        let blocks = generations.iter().flat_map(|it| iter::repeat(it).zip(it.blocks_of(&keys)));
+        let size_bytes = |Range { start, end }| end - start;
+        for (generation, number) in blocks.sorted_by_key(|it| size_bytes(it.0.block_bytes(it.1))) {
+            let block = generation.block(number, |_| true)?;
+            let [start, end] = [&keys.start, &keys.end].map(|key| block.place_of(key));
+            if !(start..end).all(|at| visit(block.key(at), block.row(at))) {
+                break;
             }
         }
         Ok(())

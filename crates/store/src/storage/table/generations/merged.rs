@@ -98,7 +98,7 @@ impl Reader {
         // If it is not in that block, it is in the next.
         while number < generation.block_count() {
             let block = generation.block(number, |_| false)?;
-            let before = block.search(key).unwrap_or_else(|place| place);
+            let before = block.place_of(key);
             let (at, next) = match direction {
                 Direction::Forward => (before, number + 1),
                 Direction::Backward => (before.wrapping_sub(1), number.wrapping_sub(1)),

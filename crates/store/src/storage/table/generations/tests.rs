@@ -17,7 +17,7 @@ use super::memory::{Contents, MemoryFiles, tiny_settings};
 use super::traffic::{Rows, Traffic};
 use super::{Current, Layered, Settings};
 use crate::storage::table::changes::{Change, encode_operand};
-use crate::storage::table::rows::{record_of, row_key, rows_of_slots};
+use crate::storage::table::rows::{record_of, row_key, row_key_in, rows_of_slots};
 use crate::storage::{Cursor, Sorted, Table, Visit};
 
 type Hook = Mutex<Option<Box<dyn FnOnce() + Send>>>;
@@ -358,4 +358,33 @@ fn replicas_agree_on_a_newer_image_below_the_low_water_mark_whichever_part_has_t
             assert_eq!(stored, record(3, value), "at {version:?}");
         }
     }
+}
+
+#[test]
+fn a_cache_is_offered_short_rows_first_wherever_their_names_sort() {
+    let settings = Settings::new(64 << 20, 1 << 20);
+    settings.handle_version_floor(ClusterVersion::GENERATIONS);
+    let table = stage(Default::default(), &settings.into()).0;
+    table.adopt().unwrap();
+    let mut rows = Rows::new();
+    for (kind, words, count) in [("receipt", 16, 1000), ("wallet", 1, 500)] {
+        for (number, slot) in itertools::iproduct!(0..count, 0..3) {
+            let word =
+                |seed| xxhash_rust::xxh3::xxh3_64_with_seed(format!("{number}").as_bytes(), seed);
+            let value = Some((0..words).map(word).join("").into());
+            let row =
+                rows.entry(row_key_in(slot, &Key::user(&format!("{kind}:{number}"))).to_vec());
+            encode_operand(&Record { value, ..Record::default() }, true, row.or_default());
+        }
+    }
+    table.write(&mut rows.iter().map(|(key, row)| (&**key, Change::Put(row)))).unwrap();
+    let [start, end] = [1, 2].map(|slot| row_key_in(slot, &Key::user("")).to_vec());
+    let mut are_short = Vec::new();
+    let visit = &mut |_: &[u8], row: &[u8]| {
+        are_short.push(row.len() < 100);
+        true
+    };
+    table.for_each_in_generations(start..end, visit).unwrap();
+    assert_eq!(are_short.len(), 1500);
+    assert!(are_short[..300].iter().all(|is_short| *is_short));
 }
