@@ -20,7 +20,8 @@ use super::rivals::{KEYS, Rival, Truth};
 use super::runtime::BLOCKING_MS_MAX;
 use super::spreading::{await_handovers, is_amid_a_handover, operate};
 use super::world::{World, directory};
-use crate::health::detector::{CLIENTS_PER_INTERVAL_MS, Echo, Probe};
+use crate::health::detector::crowd::CLIENTS_PER_INTERVAL_MS;
+use crate::health::detector::{Echo, Probe};
 use crate::net::{Purpose, within};
 
 const RIVALS: u64 = 4;

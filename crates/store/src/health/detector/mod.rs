@@ -11,18 +11,19 @@
 //! if it suspects that one itself, or if most of the clients that reach it do. What follows from
 //! that is in `health::failover`, and affects nothing that is correct.
 //!
-//! Probes also let a node count its clients. The more there are for each node, the longer the
+//! Probes also let a node count its clients. The larger the [`crowd`], the longer the
 //! *call interval* that it asks of them, so that its calls a second stay bounded, as in RTCP.
 //! And their answers carry the [`clocks`] from which the store takes its time.
 
 mod clocks;
 mod crossings;
+pub(crate) mod crowd;
 mod probes;
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use leaseflow_protocol::Value;
@@ -59,11 +60,6 @@ const PROBATION_ROUNDS: u32 = 30;
 /// How long a client counts after its last probe.
 const OPINION_LIFETIME: Duration = Duration::from_secs(1);
 
-/// So many clients for each node add a millisecond to the call interval. A node then gets at most
-/// 16,000 batches of claims a second, and as many appends.
-pub(crate) const CLIENTS_PER_INTERVAL_MS: usize = 8;
-const CALL_INTERVAL_MS_MAX: u64 = 8;
-
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Probe {
     /// Whom the sender suspects, if it is a client.
@@ -85,6 +81,7 @@ pub(crate) struct Detector {
     state: Mutex<State>,
     connections: AtomicU64,
     call_interval_ms: AtomicU64,
+    first_pause: OnceLock<Instant>,
 }
 
 #[derive(Default)]
@@ -173,7 +170,7 @@ impl State {
 
     /// What a node asks of its clients.
     fn own_call_interval_ms(&self) -> u64 {
-        (self.opinions.len() / (CLIENTS_PER_INTERVAL_MS * (self.links.len() + 1))) as u64
+        crowd::call_interval_ms(self.opinions.len(), self.links.len() + 1)
     }
 
     fn end_round(&mut self) {
@@ -211,7 +208,7 @@ impl Detector {
         state.clocks.step(Instant::now());
         let asked = state.links.values().map(|link| link.call_interval_ms);
         let longest = asked.fold(state.own_call_interval_ms(), u64::max);
-        self.call_interval_ms.store(longest.min(CALL_INTERVAL_MS_MAX), Ordering::Relaxed);
+        self.call_interval_ms.store(longest.min(crowd::CALL_INTERVAL_MS_MAX), Ordering::Relaxed);
     }
 
     /// The store's time, at one of `nodes` nodes whose own clock reads `own_ms`.

@@ -90,10 +90,10 @@ impl Directory {
                 (link.round_trip, link.unanswered_since) = (sent_at.elapsed(), None);
                 link.call_interval_ms = call_interval_ms;
             });
-            sleep(PROBE_INTERVAL).await;
+            self.detector.pause(PROBE_INTERVAL).await;
             for _ in 0..self.detector.call_interval_ms().min(SKIPPED_ROUNDS_MAX) {
                 if is_client && self.detector.is_calm(node) {
-                    sleep(PROBE_INTERVAL).await;
+                    self.detector.pause(PROBE_INTERVAL).await;
                 }
             }
         }

@@ -47,6 +47,8 @@ pub(super) struct Links {
 struct State {
     links: BTreeMap<NodeIndex, Link>,
     groups: BTreeMap<Group, Known>,
+    /// In a client. It is chosen again now and then, since an earlier node may have become fit.
+    gateway: Option<NodeIndex>,
     /// In a gateway: when the first interval began. Its links all write at the same moments, since
     /// each of its clients waits for the last of them.
     first_beat: Option<Instant>,

@@ -1,6 +1,5 @@
 //! Sending claims on [links](super), keeping those up, and resending grants to new leaders.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -18,6 +17,7 @@ use super::{Hop, Known, Link, Sent, State};
 use crate::client::Router;
 use crate::client::search::CALL_TIMEOUT;
 use crate::command::{Command, Outcome};
+use crate::health::detector::crowd::gateway_for;
 use crate::net::directory::Directory;
 use crate::net::{Connection, Notice, Purpose, Reader, Writer};
 use crate::shape::{Group, NodeIndex};
@@ -37,9 +37,11 @@ impl Router {
         claim: &Claim,
         may_use_gateway: bool,
     ) -> Option<Sent> {
-        let State { links, groups, .. } = &mut *self.linked();
+        let mut state = self.linked();
+        let gateway = may_use_gateway.then(|| self.gateway(&mut state, claim)).flatten();
+        let State { links, groups, .. } = &mut *state;
         let known = groups.get_mut(&group)?;
-        let (node, hop) = match may_use_gateway.then(|| self.gateway(links, claim)).flatten() {
+        let (node, hop) = match gateway {
             Some(gateway) => (gateway, Hop::ToGateway),
             None => (known.leader?.1, Hop::Direct),
         };
@@ -50,17 +52,17 @@ impl Router {
 
     /// Any node will do, so one late probe is reason enough to pass one over. Its clients then
     /// spread over the others.
-    fn gateway(&self, links: &BTreeMap<NodeIndex, Link>, claim: &Claim) -> Option<NodeIndex> {
-        let (detector, tenure) = (&self.directory.detector, claim.tenure.0 as usize);
+    fn gateway(&self, state: &mut State, claim: &Claim) -> Option<NodeIndex> {
+        let (State { links, gateway, .. }, detector) = (state, &self.directory.detector);
         if detector.call_interval_ms() == 0 {
             return None;
         }
-        let from = |place| links.iter().cycle().skip(place % links.len());
-        let candidates = from(tenure).take(1).chain(from(tenure / links.len()).take(links.len()));
-        candidates
-            .filter(|(_, link)| link.is_up)
-            .map(|(node, _)| *node)
-            .find(|node| detector.is_calm(*node))
+        let is_fit = |node: &NodeIndex| links[node].is_up && detector.is_calm(*node);
+        if !gateway.as_ref().is_some_and(is_fit) {
+            let fit = Vec::from_iter(links.keys().copied().filter(is_fit));
+            *gateway = gateway_for(claim.tenure.0, &fit);
+        }
+        *gateway
     }
 
     /// For a gateway, which must never conclude a resend for its clients. `None` if the client had
@@ -274,7 +276,8 @@ impl End {
         let (mut heard, mut heard_at, mut idle_rounds) = (0, Instant::now(), 0);
         let usual = || self.directory.patience(self.node, CALL_TIMEOUT);
         while heard_at.elapsed() < self.with_link(|link| link.transfer)?.patience(usual()) {
-            sleep(PING_INTERVAL).await;
+            self.directory.detector.pause(PING_INTERVAL).await;
+            self.router.upgrade()?.links.state.lock().gateway.take_if(|node| *node == self.node);
             self.with_link(|link| {
                 if !self.directory.detector.is_calm(self.node) {
                     link.abandon(|caller| caller.is_indirect);

@@ -1,0 +1,83 @@
+//! What a store asks of hundreds of clients, so that its packets do not grow as clients times nodes.
+//!
+//! In each call interval, every client sends one packet of claims to its gateway, and every gateway
+//! one to each leader. If all of 30 nodes were gateways, the second kind would be 900, and nearly
+//! every key would have a packet to itself again. So in a large store only some nodes are.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::Detector;
+
+/// So many clients for each gateway add a millisecond to the call interval. A gateway then gets at
+/// most 16,000 batches of claims a second.
+pub(crate) const CLIENTS_PER_INTERVAL_MS: usize = 8;
+pub(super) const CALL_INTERVAL_MS_MAX: u64 = 8;
+/// Unless the store has fewer nodes.
+const GATEWAYS_MIN: usize = 12;
+/// One thread can pass on the claims that so many nodes answer.
+const NODES_PER_GATEWAY_MAX: usize = 3;
+
+fn gateway_count(nodes: usize) -> usize {
+    nodes.min(GATEWAYS_MIN.max(nodes.div_ceil(NODES_PER_GATEWAY_MAX)))
+}
+
+pub(super) fn call_interval_ms(clients: usize, nodes: usize) -> u64 {
+    (clients / (CLIENTS_PER_INTERVAL_MS * gateway_count(nodes))) as u64
+}
+
+/// One of the first few nodes that are fit, so that clients agree on those with no word between
+/// them. One that disagrees only costs packets.
+pub(crate) fn gateway_for<N: Copy>(tenure: u32, fit: &[N]) -> Option<N> {
+    Some(fit[(tenure as usize).checked_rem(gateway_count(fit.len()))?])
+}
+
+impl Detector {
+    /// Sleeps for about `period`. In a crowd, the checks of all of a process's links share a wake-up.
+    pub(crate) async fn pause(&self, period: Duration) {
+        if self.call_interval_ms() == 0 {
+            return sleep(period).await;
+        }
+        let origin = *self.first_pause.get_or_init(Instant::now);
+        let periods = (origin.elapsed() + period).div_duration_f64(period).round();
+        sleep_until(origin + period.mul_f64(periods)).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::Ordering;
+
+    use futures::future::join_all;
+    use itertools::Itertools;
+
+    use super::*;
+
+    #[test]
+    fn a_large_store_has_few_gateways_with_even_shares_though_it_loses_a_zone() {
+        for (zones, interval_ms) in [(3, 3), (2, 2)] {
+            let fit = Vec::from_iter((0..30).filter(|node| node % 3 < zones));
+            let tenures = (1..=300).filter(|tenure| tenure % 10 % 3 < zones);
+            assert_eq!(call_interval_ms(tenures.clone().count(), 30), interval_ms);
+            let shares = tenures.map(|tenure| gateway_for(tenure, &fit)).counts();
+            let (least, most) = shares.values().minmax().into_option().unwrap();
+            assert!(shares.len() == GATEWAYS_MIN && 3 * least >= 2 * most, "{shares:?}");
+        }
+        assert_eq!(gateway_for::<u16>(7, &[]), None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowds_pauses_end_together() {
+        let (detector, period) = (Detector::default(), Duration::from_millis(100));
+        detector.call_interval_ms.store(1, Ordering::Relaxed);
+        let ends = join_all((0..100).map(async |ms| {
+            sleep(Duration::from_millis(ms)).await;
+            let began = Instant::now();
+            detector.pause(period).await;
+            assert!((period / 2..=period * 3 / 2).contains(&began.elapsed()));
+            Instant::now()
+        }));
+        assert_eq!(ends.await.into_iter().unique().count(), 2);
+    }
+}
