@@ -39,6 +39,7 @@ mod net;
 mod node;
 mod raft;
 mod rollback;
+mod scheduling;
 mod shape;
 #[cfg(test)]
 mod simulation;

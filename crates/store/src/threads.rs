@@ -2,7 +2,7 @@
 //!
 //! A commit waits for `store-claims`, `journals-raft` and `journals-log`, which do nothing else.
 //! Checkpoints and compactions run at a low priority. The records' Raft threads do not, since they
-//! take the lock that claims read under.
+//! take the lock that claims read under. All that long work [gives way](crate::scheduling) as it goes.
 //!
 //! A process may be refused new threads for any length of time. So a node that is running needs
 //! none: it uses more if it can have them, and otherwise those that it started with.

@@ -7,6 +7,7 @@ use futures::executor;
 use tokio::sync::mpsc;
 
 use crate::raft::log::commit::Committer;
+use crate::scheduling::be_prompt;
 use crate::shape::Tier;
 use crate::threads::spawn;
 
@@ -27,6 +28,9 @@ impl LogThreads {
         for (tier, committer) in Tier::ALL.into_iter().zip(committers) {
             let report_end = self.report_end.clone();
             self.threads.push(spawn(&format!("{}-log", tier.name()), move || {
+                if tier == Tier::Journals {
+                    be_prompt();
+                }
                 let ended = executor::block_on(committer.run());
                 report_end.try_send(()).ok();
                 ended

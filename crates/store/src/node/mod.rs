@@ -35,6 +35,7 @@ use crate::metrics::Metrics;
 use crate::net::directory::Directory;
 use crate::net::{Connection, Purpose, tuned};
 use crate::raft::context::{Context, OwnBoot};
+use crate::scheduling::be_prompt;
 use crate::shape::Tier;
 use crate::state_machine::CacheBudget;
 use crate::status::NodeStatus;
@@ -194,9 +195,8 @@ impl Supervisor {
         })
     }
 
-    /// Leaves no thread or open file behind.
-    fn run_once(&mut self, boot: OwnBoot) -> io::Result<()> {
-        let disk = self.folder.open_asking(|folder| is_spare(&self.config, folder))?;
+    /// Those of the groups, by tier, and those for claims.
+    fn start_runtimes(&self) -> io::Result<([Vec<Runtime>; 2], Vec<Runtime>)> {
         let start = |count, name, helpers_max| -> io::Result<Vec<_>> {
             (0..count).map(|_| runtime_of_one_thread(name, helpers_max)).collect()
         };
@@ -206,6 +206,16 @@ impl Supervisor {
         ];
         let claim_runtimes =
             start(self.config.threads.div_ceil(3), "store-claims", CLAIM_READERS_MAX)?;
+        for runtime in runtimes[Tier::Journals as usize].iter().chain(&claim_runtimes) {
+            runtime.spawn(async { be_prompt() });
+        }
+        Ok((runtimes, claim_runtimes))
+    }
+
+    /// Leaves no thread or open file behind.
+    fn run_once(&mut self, boot: OwnBoot) -> io::Result<()> {
+        let disk = self.folder.open_asking(|folder| is_spare(&self.config, folder))?;
+        let (runtimes, claim_runtimes) = self.start_runtimes()?;
         let handles = |all: &Vec<Runtime>| all.iter().map(|one| one.handle().clone()).collect();
         let context = Context {
             name: self.config.name.clone(),

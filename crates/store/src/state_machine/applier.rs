@@ -17,6 +17,7 @@ use super::state::{Effect, Query, Setting, Shard, State};
 use crate::command::{Command, Outcome};
 use crate::consensus::LogId;
 use crate::control::splits::key_range::KeyRange;
+use crate::scheduling::giving_way;
 use crate::shape::{Group, Shape};
 use crate::storage::Table;
 use crate::storage::table::changes::{Change, Changes};
@@ -244,7 +245,7 @@ impl Frozen {
             &self.state,
         )?;
         let saved = saved.iter().map(|(key, row)| (&**key, Change::Put(row)));
-        self.table.write(&mut saved.chain(self.changes.sorted_from(Vec::new())))?;
+        self.table.write(&mut saved.chain(giving_way(self.changes.sorted_from(Vec::new()))))?;
         Ok(self.table)
     }
 }

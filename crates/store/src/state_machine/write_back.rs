@@ -22,6 +22,7 @@ use super::state::{Shard, State};
 use crate::codec::encode;
 use crate::command::{Answer, Command, Outcome};
 use crate::control::splits::key_range::spot_of;
+use crate::scheduling::give_way;
 use crate::shape::{Group, Shape};
 
 /// The most that a claim waits to see applied.
@@ -84,6 +85,7 @@ impl StateMachine {
                 }
                 slice.images.clear();
                 slice.bytes.clear();
+                give_way();
             }
         }
         Some(Ok(Outcome::Reply(Reply::Done)))

@@ -22,6 +22,7 @@ use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio_util::sync::CancellationToken;
 
 use super::generations::Current;
+use crate::scheduling::SmallSteps;
 
 const NAME: &CStr = c"obsolete rows";
 /// A busy table gains about six sorted runs meanwhile.
@@ -91,13 +92,18 @@ impl CompactionFilterFactory for Compactions {
 
     /// RocksDB calls this on a compaction's own thread, before it has written anything.
     fn create(&mut self, context: CompactionFilterContext) -> Compaction {
-        let generations = self.generations.clone();
+        let (generations, steps) = (self.generations.clone(), SmallSteps::default());
         if !context.is_full_compaction {
-            return Compaction { _turn: self.await_lesser_turn(), records: None, generations };
+            return Compaction {
+                _turn: self.await_lesser_turn(),
+                records: None,
+                generations,
+                steps,
+            };
         }
         let (turn, saved) = (self.await_turn(), &mut *self.saved.lock());
         let records = std::mem::replace(&mut saved.before_last_compaction, saved.latest.clone());
-        Compaction { _turn: turn, records, generations }
+        Compaction { _turn: turn, records, generations, steps }
     }
 
     fn name(&self) -> &CStr {
@@ -110,10 +116,12 @@ pub(super) struct Compaction {
     _turn: Option<OwnedMutexGuard<()>>,
     records: Option<Arc<Records>>,
     generations: Current,
+    steps: SmallSteps,
 }
 
 impl CompactionFilter for Compaction {
     fn filter(&mut self, _level: u32, key: &[u8], row: &[u8]) -> Decision {
+        self.steps.give_way();
         match &self.records {
             Some(records) if self.generations.lets_go(key, row, records) => Decision::Remove,
             _ => Decision::Keep,

@@ -19,6 +19,7 @@ use super::reclaim::Reclaimer;
 use super::sst;
 use super::table_folder::TableFolder;
 use super::tuning::{COMPACTED_SORTED_RUNS_MIN, Tuning};
+use crate::scheduling::SmallSteps;
 use crate::storage::damage::{DiskPart, Fault, Suspects, names_a_shortage};
 use crate::storage::table::changes::Change;
 use crate::storage::{Cursor, Sorted, Table, Visit};
@@ -174,7 +175,9 @@ impl Table for RocksTable {
         options.set_iterate_upper_bound(keys.end);
         let mut rows = self.database.raw_iterator_opt(options);
         rows.seek(keys.start);
+        let mut steps = SmallSteps::default();
         while let Some((key, row)) = rows.item() {
+            steps.give_way();
             if !row.is_empty() && !visit(key, row) {
                 break;
             }

@@ -12,6 +12,7 @@ use rocksdb::{Options, SstFileWriter};
 use rustix::fs::{MemfdFlags, memfd_create};
 
 use super::tuning::WRITE_BYTES_MAX;
+use crate::scheduling::giving_way;
 use crate::storage::Sorted;
 use crate::storage::table::changes::Change;
 
@@ -34,7 +35,7 @@ pub(super) fn write(path: &Path, changes: Sorted<'_, '_>, options: &Options) -> 
 fn fill(draft: &File, changes: Sorted<'_, '_>, options: &Options) -> Result<(), rocksdb::Error> {
     let mut sst = SstFileWriter::create(options);
     sst.open(format!("/proc/self/fd/{}", draft.as_raw_fd()))?;
-    for (key, change) in changes {
+    for (key, change) in giving_way(changes) {
         match change {
             Change::Put([]) => sst.delete(key)?,
             Change::Put(row) => sst.put(key, row)?,

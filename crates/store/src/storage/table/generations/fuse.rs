@@ -8,6 +8,9 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::scheduling::{give_way, giving_way};
+
+const BUCKET_KEYS: usize = 256;
 /// Smaller filters come only in powers of two, since their room matters less than their number.
 const FINE_SIZES_KEYS_MIN: usize = 16 << 10;
 const SIZES_PER_DOUBLING: usize = 4;
@@ -79,22 +82,41 @@ pub(super) fn build(hashes: &[u64]) -> (Geometry, Vec<u16>) {
     }
 }
 
+/// A bucket sort, for numbers that are evenly spread. Unlike the library's, it can give way.
+fn sorted(numbers: impl ExactSizeIterator<Item = u64> + Clone) -> Vec<u64> {
+    let count = numbers.len().div_ceil(BUCKET_KEYS);
+    let bucket_of = |number| ((u128::from(number) * count as u128) >> u64::BITS) as usize;
+    let (mut ends, mut sorted, mut total) = (vec![0; count], vec![0; numbers.len()], 0);
+    giving_way(numbers.clone()).for_each(|number| ends[bucket_of(number)] += 1);
+    ends.iter_mut().for_each(|end| (*end, total) = (total, total + *end));
+    for number in giving_way(numbers) {
+        let end = &mut ends[bucket_of(number)];
+        sorted[*end] = number;
+        *end += 1;
+    }
+    let mut start = 0;
+    for end in ends {
+        sorted[std::mem::replace(&mut start, end)..end].sort_unstable();
+        give_way();
+    }
+    sorted
+}
+
 /// Peels off a key that is alone in some cell, again and again, and then sets those cells in reverse.
 fn solve(geometry: Geometry, hashes: &[u64]) -> Option<Vec<u16>> {
-    let mut keys = Vec::from_iter(hashes.iter().map(|hash| geometry.mix(*hash)));
     // This is the order of their first places too, so the cells are visited almost in turn.
-    keys.sort_unstable();
+    let mut keys = sorted(hashes.iter().map(|hash| geometry.mix(*hash)));
     keys.dedup();
     let (mut counts, mut sums) = (vec![0_u8; geometry.cells()], vec![0; geometry.cells()]);
     let key_count = keys.len();
-    for key in keys {
+    for key in giving_way(keys) {
         for place in geometry.probe_mixed(key).0 {
             counts[place] = counts[place].checked_add(1)?;
             sums[place] ^= key;
         }
     }
     let (mut peeled, mut lone) = (Vec::with_capacity(key_count), Vec::new());
-    for start in 0..geometry.cells() {
+    for start in giving_way(0..geometry.cells()) {
         lone.push(start);
         while let Some(own) = lone.pop() {
             if counts[own] != 1 {
@@ -113,7 +135,7 @@ fn solve(geometry: Geometry, hashes: &[u64]) -> Option<Vec<u16>> {
         }
     }
     let mut cells = (peeled.len() == key_count).then(|| vec![0; geometry.cells()])?;
-    for own in peeled.into_iter().rev().map(|place| place as usize) {
+    for own in giving_way(peeled.into_iter().rev()).map(|place| place as usize) {
         let (places, fingerprint) = geometry.probe_mixed(sums[own]);
         cells[own] = places.iter().fold(fingerprint, |rest, place| rest ^ cells[*place]);
     }

@@ -12,6 +12,7 @@ use super::fuse;
 use super::generation::{Blocks, Generation, Index, Listed, PAGE_CELLS, Summary};
 use super::lane::{Free, Lane};
 use crate::codec::encode;
+use crate::scheduling::give_way;
 use crate::storage::table::rows::hash_of;
 use crate::storage::table::tuning::WRITE_BYTES_MAX;
 
@@ -60,6 +61,7 @@ impl Writer {
     }
 
     fn end_block(&mut self) -> io::Result<()> {
+        give_way();
         let end = self.output.push_checked(|bytes| self.block.finish(&mut self.zstd, bytes))?;
         let ends = u32::try_from(end).ok().zip(u32::try_from(self.blocks.bounds.len()).ok());
         self.blocks.ends.push(ends.ok_or_else(|| io::Error::other("a generation is too large"))?);
