@@ -227,8 +227,12 @@ impl Archive {
         let path = name.path(timeline);
         let (seed, url) = (self.seed(&path), format!("{}/{path}", self.url));
         let Some(object) = self.bytes(path).await? else { return Err(Error::Missing(url)) };
-        let _turn = READERS.acquire().await;
-        compute(move || read(packing::checked(&object, seed)?)).await?.ok_or(Error::Damaged(url))
+        // A caller may stop polling for a while, and must not keep its turn meanwhile.
+        let decode = async move {
+            let _turn = READERS.acquire().await;
+            compute(move || read(packing::checked(&object, seed)?)).await
+        };
+        aside(decode).await??.ok_or(Error::Damaged(url))
     }
 
     /// Reads an object that has one item.
@@ -297,3 +301,6 @@ impl Archive {
         Ok(aside(delete).await??)
     }
 }
+
+#[cfg(test)]
+mod tests;
