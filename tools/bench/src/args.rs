@@ -86,6 +86,9 @@ pub(crate) struct LoadArgs {
     /// The share of the cities' rides that draw on one global promo, such as 0.2
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = within(0.0, 1.0))]
     pub(crate) global_promo: f64,
+    /// Have all rides in this many of the largest cities. With 1, all credit one key [default: 600]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=600))]
+    pub(crate) cities: Option<u16>,
     /// Keep fees and budgets as counters, with tx.add and tx.take
     #[arg(long)]
     pub(crate) counters: bool,

@@ -146,6 +146,7 @@ impl<'a> Plans<'a> {
 
     fn calm(&self, rate: f64) -> Plan {
         let mut shape = Shape { global_promo_share: self.args.global_promo, ..Shape::default() };
+        shape.city_count = self.args.cities.map(usize::from);
         let mut streams = vec![Stream::constant(Source::Cities, rate)];
         match self.scenario {
             Scenario::Scattered => shape.scattered = true,

@@ -16,6 +16,8 @@ pub(super) struct Cities {
     storm: Option<Storm>,
     worker_count: usize,
     calm: WeightedAliasIndex<f64>,
+    /// Where visitors come from, if only a few cities have rides.
+    homes: Option<WeightedAliasIndex<f64>>,
     /// After the shift, in a storm that wakes cities.
     woken: Option<WeightedAliasIndex<f64>>,
     /// The workers that each city's clients send to.
@@ -23,12 +25,14 @@ pub(super) struct Cities {
 }
 
 impl Cities {
-    pub(super) fn new(worker_count: usize, storm: Option<Storm>) -> Self {
+    pub(super) fn new(worker_count: usize, storm: Option<Storm>, count: Option<usize>) -> Self {
         let table = |weights| WeightedAliasIndex::new(weights).expect("the weights are positive");
         let zipf = zipf_weights(CITY_COUNT);
         if storm != Some(Storm::Waking) {
+            let homes = count.map(|_| table(zipf.clone()));
+            let zipf = count.map_or(zipf, zipf_weights);
             let entries = deal(&zipf, worker_count);
-            return Self { storm, worker_count, calm: table(zipf), woken: None, entries };
+            return Self { storm, worker_count, calm: table(zipf), homes, woken: None, entries };
         }
         // The smallest cities sleep, and then take the top ranks. The rest share what is left.
         let holds_the_share = |first: &usize| zipf[*first..].iter().sum::<f64>() >= WAKING_SHARE;
@@ -37,7 +41,14 @@ impl Cities {
         let left = 1.0 - top_ranks.iter().sum::<f64>();
         let woken = calm.iter().map(|weight| weight * left).chain(top_ranks.to_vec()).collect();
         let entries = [deal(&calm, worker_count), deal(top_ranks, worker_count)].concat();
-        Self { storm, worker_count, calm: table(calm), woken: Some(table(woken)), entries }
+        Self {
+            storm,
+            worker_count,
+            calm: table(calm),
+            homes: None,
+            woken: Some(table(woken)),
+            entries,
+        }
     }
 
     /// `shifted` is how far the storm has got, from 0 to 1.
@@ -45,6 +56,14 @@ impl Cities {
         match &self.woken {
             Some(woken) if random.random_bool(shifted) => random.sample(woken),
             _ => random.sample(&self.calm),
+        }
+    }
+
+    /// A city that a visitor may come from.
+    pub(super) fn draw_home(&self, shifted: f64, random: &mut impl Rng) -> usize {
+        match &self.homes {
+            Some(homes) => random.sample(homes),
+            None => self.draw(shifted, random),
         }
     }
 

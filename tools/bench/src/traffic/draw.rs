@@ -52,7 +52,7 @@ impl Traffic {
     pub(crate) fn new(plan: Plan, population: Population, worker_count: usize) -> Self {
         let promo_ranks = WeightedAliasIndex::new(zipf_weights(population.promos_of(0).len()))
             .expect("every city has a promo");
-        let cities = Cities::new(worker_count, plan.shape.storm);
+        let cities = Cities::new(worker_count, plan.shape.storm, plan.shape.city_count);
         Self { plan, worker_count, population, cities, promo_ranks }
     }
 
@@ -183,7 +183,7 @@ impl Traffic {
         let mut home = origin.city;
         if random.random_bool(VISITOR_SHARE) {
             while home == origin.city {
-                home = self.cities.draw(origin.shifted, random);
+                home = self.cities.draw_home(origin.shifted, random);
             }
         }
         let mut party = ArrayVec::from_iter([self.rider(home, random)]);

@@ -99,6 +99,8 @@ pub(crate) struct Shape {
     pub(crate) read_only_share: f64,
     pub(crate) reads_tariff: bool,
     pub(crate) global_promo_share: f64,
+    /// Only so many cities have rides.
+    pub(crate) city_count: Option<usize>,
     pub(crate) storm: Option<Storm>,
     /// Every request is sent twice.
     pub(crate) copies_all: bool,
