@@ -43,6 +43,11 @@ type routes struct {
 }
 
 func (r *routes) learn(a *advice) {
+	if a.url == "" {
+		r.mutex.Lock()
+		delete(r.learned, a.pattern)
+		r.mutex.Unlock()
+	}
 	for index, w := range r.workers {
 		if w.url != strings.TrimSuffix(a.url, "/") {
 			continue

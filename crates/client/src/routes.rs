@@ -33,6 +33,9 @@ impl Routes {
 
     pub(crate) fn learn(&self, advice: Advice) {
         let (argument_hash, Advice { url, strength, .. }) = (advice.argument_hash(), advice);
+        if url.is_empty() {
+            self.learned.write().remove(&argument_hash);
+        }
         let Some(&worker) = self.workers.get(url.trim_end_matches('/')) else { return };
         let mut learned = self.learned.write();
         if learned.len() >= ROUTES_MAX {
@@ -59,5 +62,20 @@ impl Routes {
             .filter_map(|(argument_hash, _)| learned.get(&argument_hash));
         let fresh = routes.filter(|route| now < route.expires);
         fresh.max_by_key(|route| route.strength).map(|route| route.worker)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn advice_with_no_url_retracts_a_route() {
+        let (routes, arguments) = (Routes::new(["a", "b"].into_iter()), r#"{"city":"oslo"}"#);
+        let run = Operation::Run { workflow: "pay".into(), arguments: arguments.into(), id: None };
+        for (url, chosen) in [("b", Some(1)), ("stranger", Some(1)), ("", None)] {
+            routes.learn(Advice::new("fees/oslo", "pay", arguments.as_bytes(), url, 9).unwrap());
+            assert_eq!(routes.choose(&run, Instant::now()), chosen);
+        }
     }
 }

@@ -36,6 +36,9 @@ class Routes:
         self._count = 0
 
     def learn(self, advice: Advice) -> None:
+        if not advice.url:
+            retracted = self._learned.get(advice.workflow, {}).get(advice.member, {})
+            self._count -= retracted.pop(advice.value, None) is not None
         index = self._indexes.get(advice.url.rstrip("/"))
         if index is None:
             return

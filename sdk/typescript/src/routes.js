@@ -29,6 +29,7 @@ class Routes {
 
   /** @param {import("./frames.js").Advice} advice */
   learn({ workflow, member, value, url, strength }) {
+    if (!url && this.#learned.get(workflow)?.get(member)?.delete(value)) this.#count -= 1;
     const wanted = url.replace(/\/$/, "");
     const index = this.#workers.findIndex((worker) => worker.url === wanted);
     if (index < 0) return;
