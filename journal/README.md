@@ -18,6 +18,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Forecasts](new-keys.md), which soft claims replaced
 - [Sorted collections](collections.md): ranges with no phantoms, and queries
 - [Counters](counters.md): one key that outruns one thread
+- [Split values](split-values.md): escrows for plain `get` and `put`
 - [The hottest worker](hottest-worker.md): what limits it on many machines
 - [The whole target](whole-target.md): 300 workers and 2 billion keys in three zones
 - [Learned routes](learned-routes.md): skipping the hop

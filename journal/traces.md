@@ -82,7 +82,9 @@ The last gain is within the noise of the total. Before it, the limit on keys, co
 Offered 70,000 it was 84% busy, and 43,600 were committed.
 So the goal of 100,000 on one key has not been shown, and the ceiling on an idle machine has not been measured.
 
-## Not built: escrows for plain `get` and `put`
+## Not built then: escrows for plain `get` and `put`
+
+They have [since been built](split-values.md).
 
 A trace shows when a key is only added to: a get, a match, an add, a join and a put, with no other use of the value. In `settle.ts` that holds for `fees:*` and `driver:*`.
 The counters' escrows could serve those, and the hottest city's rides would no longer gather on one worker. What stands in the way:

@@ -13,6 +13,7 @@ use leaseflow_protocol::archive::Cut;
 use leaseflow_protocol::expiry::spelled;
 use leaseflow_protocol::feed::{Edit, Share, Transaction};
 use leaseflow_protocol::time::{Tick, Timeline};
+use leaseflow_protocol::totals::Totals;
 use leaseflow_protocol::{Key, SnapshotEpoch, Tenure, Value, Version, on_one_line};
 
 use crate::error::Error;
@@ -114,8 +115,36 @@ impl Filter {
 #[derive(Default)]
 struct Lines {
     text: Vec<u8>,
-    lines: Vec<(Version, Range<usize>)>,
+    lines: Vec<(Version, Line)>,
     transactions: u64,
+}
+
+enum Line {
+    Text(Range<usize>),
+    /// It waits for the totals of split values. One with no cursor only adds to those.
+    Unresolved(Box<(Transaction, Option<Cursor>)>),
+}
+
+/// The segments' lines in the feed's order, given the totals before them.
+fn merge(segments: &mut [Lines], mut totals: Totals, filter: &Filter) -> Vec<u8> {
+    let mut merged = Vec::with_capacity(segments.iter().map(|it| it.text.len()).sum());
+    let mut all = Vec::new();
+    for Lines { text, lines, .. } in segments {
+        let text = &*text;
+        all.extend(lines.iter_mut().map(|(time, line)| (*time, text, line)));
+    }
+    all.sort_by_key(|(time, ..)| *time);
+    for (_, text, line) in all {
+        match line {
+            Line::Text(place) => merged.extend(&text[place.clone()]),
+            Line::Unresolved(unresolved) => {
+                let (transaction, cursor) = &mut **unresolved;
+                totals.resolve(transaction);
+                cursor.inspect(|cursor| push_line(&mut merged, *cursor, transaction, filter));
+            }
+        }
+    }
+    merged
 }
 
 impl Archive {
@@ -149,35 +178,37 @@ impl Archive {
             let take = move |segment: &mut Lines, transaction: Transaction| {
                 segment.transactions += 1;
                 let place = (transaction.time, tenure.0.into(), segment.transactions);
-                if place > from.place
-                    && from.exported.is_none_or(|(it, _)| transaction.snapshot >= it)
-                {
+                let is_due = place > from.place
+                    && from.exported.is_none_or(|(it, _)| transaction.snapshot >= it);
+                let cursor = is_due.then_some(Cursor { place, ..from });
+                let mut split = transaction.writes.iter().filter_map(|write| write.total_of());
+                if split.any(|name| filter.wants(&Key::user(name))) {
+                    segment.lines.push((place.0, Line::Unresolved((transaction, cursor).into())));
+                } else if let Some(cursor) = cursor {
                     let start = segment.text.len();
-                    push_line(&mut segment.text, Cursor { place, ..from }, &transaction, &filter);
-                    segment.lines.push((transaction.time, start..segment.text.len()));
+                    push_line(&mut segment.text, cursor, &transaction, &filter);
+                    segment.lines.push((place.0, Line::Text(start..segment.text.len())));
                 }
             };
             self.fold(from.timeline, Name::Segment(tick, tenure), Lines::default(), take)
         };
         let segments = stream::iter(cut.tenures.clone()).map(read).buffered(SEGMENTS_AT_ONCE);
-        let segments: Vec<Lines> = segments.try_collect().await?;
+        let mut segments: Vec<Lines> = segments.try_collect().await?;
+        let is_unresolved = |(_, line): &(_, Line)| matches!(line, Line::Unresolved(_));
+        let totals = match segments.iter().any(|it| it.lines.iter().any(is_unresolved)) {
+            true => self.get::<StoredCut>(from.timeline, Name::Cut(tick.previous())).await?.totals,
+            false => Totals::default(),
+        };
         let after = from.past(tick);
         let resolved =
             format!("{{\"cursor\":\"{after}\",\"resolved\":\"{}\"}}\n", time(cut.unix_ms));
-        let merge = move || {
-            let mut lines = Vec::new();
-            for Lines { text, lines: places, .. } in &segments {
-                lines.extend(places.iter().map(|(time, place)| (*time, &text[place.clone()])));
-            }
-            lines.sort_by_key(|(time, _)| *time);
+        let filter = filter.clone();
+        let lines = move || {
+            let mut lines = merge(&mut segments, totals, &filter);
+            lines.extend(resolved.as_bytes());
             lines
-                .into_iter()
-                .map(|(_, line)| line)
-                .chain([resolved.as_bytes()])
-                .collect::<Vec<_>>()
-                .concat()
         };
-        Ok((compute(merge).await?, after))
+        Ok((compute(lines).await?, after))
     }
 }
 

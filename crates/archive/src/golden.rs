@@ -2,6 +2,7 @@
 
 use leaseflow_contract::golden::{self, Sample};
 use leaseflow_protocol::feed::Transaction;
+use leaseflow_protocol::totals::{Portions, Totals};
 
 use crate::packing::{checked, pack, unpack};
 use crate::{Base, Pair, Scan, Start, StoredCut};
@@ -21,6 +22,8 @@ fn what_an_archive_stores_keeps_its_bytes() {
         "Transactions" => sample.encoded::<Vec<Transaction>>(),
         "Start" => sample.encoded::<Start>(),
         "StoredCut" => sample.encoded::<StoredCut>(),
+        "Totals" => sample.encoded::<Totals>(),
+        "Portions" => sample.encoded::<Portions>(),
         "Base" => sample.encoded::<Base>(),
         "Scan" => sample.encoded::<Scan>(),
         "Page" => packed(sample),

@@ -5,6 +5,7 @@
 //! |---|---|
 //! | `start` | A [`Start`] |
 //! | `log/PERIOD/TICK-TENURE` | A segment: [transactions](leaseflow_protocol::feed::Transaction) |
+//! | `log/PERIOD/TICK-TENURE-portions` | Its last write of each escrow and portion, if it has any |
 //! | `cuts/PERIOD/TICK` | A [`StoredCut`] |
 //! | `end` | The tick of the last cut that there was when the archive was stopped |
 //! | `replaced` | The answer to `promoted`: `None`, and then the tick of a cut that has every commit |
@@ -21,6 +22,7 @@ use leaseflow_protocol::archive::Cut;
 use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::store::Shard;
 use leaseflow_protocol::time::{Tick, Timeline};
+use leaseflow_protocol::totals::Totals;
 use leaseflow_protocol::{Key, Space, Tenure, Value};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
@@ -37,6 +39,7 @@ pub type Pair = (Key, Value);
 pub enum Name {
     Start,
     Segment(Tick, Tenure),
+    Portions(Tick, Tenure),
     Cut(Tick),
     End,
     Replaced,
@@ -54,6 +57,9 @@ impl Name {
             Self::Start => "start".to_owned(),
             Self::Segment(tick, tenure) => {
                 format!("log/{}/{tick}-{}", tick.0 / PERIOD_TICKS, tenure.0)
+            }
+            Self::Portions(tick, tenure) => {
+                format!("log/{}/{tick}-{}-portions", tick.0 / PERIOD_TICKS, tenure.0)
             }
             Self::Cut(tick) => format!("cuts/{}/{tick}", tick.0 / PERIOD_TICKS),
             Self::Replaced => "replaced".to_owned(),
@@ -89,6 +95,8 @@ pub struct StoredCut {
     pub cut: Cut,
     /// That of the access tokens, when it was written.
     pub tokens_revision: u64,
+    /// Of the values that were split then.
+    pub totals: Totals,
 }
 
 /// Every key, each as it was at some moment between two cuts (rule 21).

@@ -7,6 +7,7 @@
 //! |---|---|
 //! | [`feed`] | A cut's transactions as JSON lines, and the cursors between them |
 //! | `history` | What can be restored, and dropping what is too old |
+//! | `totals` | What the feed needs at each cut, to add up values that are split |
 //! | `layout` | Each kind of object, and its name |
 //! | `objects` | Putting and getting them, on threads of the archive's own |
 //! | `location` | Which folder or bucket a URL stands for |
@@ -23,6 +24,7 @@ mod location;
 mod objects;
 mod packing;
 mod parts;
+mod totals;
 
 pub use self::error::Error;
 pub use self::history::Moment;

@@ -55,6 +55,9 @@ pub struct Config {
     pub hot_keys_max: usize,
     /// A hot key is shared only if it has this many uses for each write.
     pub uses_per_write_min: u32,
+    /// A plain value that is only added to is split from this many runs a second, if that is also
+    /// more than other workers have in all. With 0 any hot one is, and with `None` none.
+    pub split_runs_per_second_min: Option<u32>,
     /// New keys are handed to nobody at once while more than about this many are made a second.
     pub births_per_second_max: u32,
     /// How long a hot key stays after an optional move, before it may make another.
@@ -90,6 +93,7 @@ impl Config {
             peer_timeout_ms: 250,
             hot_keys_max: 1 << 14,
             uses_per_write_min: 32,
+            split_runs_per_second_min: Some(5000),
             births_per_second_max: 100,
             least_stay_ms: 2000,
             rebalances: true,

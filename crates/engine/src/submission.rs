@@ -8,6 +8,7 @@ use leaseflow_protocol::limits::{
     ARGUMENTS_BYTES_MAX, ID_BYTES_MAX, IMPORT_BYTES_MAX, IMPORT_KEYS_MAX, KEY_BYTES_MAX,
     VALUE_BYTES_CEILING, WORKFLOW_KEYS_CEILING,
 };
+use leaseflow_protocol::portion::Portion;
 use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
 use leaseflow_protocol::restore::{Batch, Kind};
 use leaseflow_protocol::workflow::count_of;
@@ -268,7 +269,7 @@ pub fn check_loaded(key: &Key, value: Option<&Value>) -> Result<(), Problem> {
         Space::User => return check_import(&[(name.to_owned(), value.clone())], is_sound_page),
         Space::Id => return check_outcome(name, value),
         Space::Page => return check_page(name, value),
-        Space::Escrow => count_of(Some(value)).is_ok(),
+        Space::Escrow => count_of(Some(value)).is_ok() || Portion::decode(value).is_some(),
         Space::Queue => Requeue::could_make(name, value),
     };
     is_fit.then_some(()).ok_or_else(|| damaged(&format!("the key {name:?}")))

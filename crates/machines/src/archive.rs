@@ -84,7 +84,12 @@ impl Archive {
             timeline: self.timeline,
             clock_ms: self.clock_ms(now),
             scanning: running.scanning(),
+            first: running.first,
         })
+    }
+
+    pub(crate) fn first(&self) -> Option<Tick> {
+        self.running.as_ref()?.first
     }
 
     pub(crate) fn is_in(&self, timeline: Timeline) -> bool {

@@ -26,7 +26,7 @@ pub struct Advice {
     pub member: String,
     /// A string's contents or a number's digits, as the arguments spell them.
     pub value: String,
-    /// Which worker.
+    /// Which worker. If it is empty, earlier advice about this value should be forgotten.
     pub url: String,
     /// Of two pieces of advice that fit one request, the stronger is right.
     pub strength: u64,

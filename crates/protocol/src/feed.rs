@@ -57,6 +57,8 @@ pub enum Meaning {
     Set,
     /// The outcome of the transaction's own id.
     Outcome,
+    /// A put to a split value, which [`Totals`](crate::totals::Totals) turns into a `Set`.
+    Portion,
 }
 
 /// What a transaction left in one key, of any space.
@@ -91,7 +93,8 @@ impl Transaction {
         Some(self.writes.iter().find(|write| write.meaning == Meaning::Outcome)?.key.name())
     }
 
-    /// Applied in order to the state before it, these give the state after it.
+    /// Applied in order to the state before it, these give the state after it. It must have been
+    /// [resolved](crate::totals::Totals::resolve).
     pub fn changes(&self) -> impl Iterator<Item = (&Key, Edit)> {
         let sets = self.writes.iter().filter(|write| write.meaning == Meaning::Set);
         let explained = self.explained.iter().map(|change| (&change.key, change.edit.clone()));

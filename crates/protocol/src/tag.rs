@@ -14,6 +14,8 @@ pub enum Tag {
     Expiring = 1,
     /// The root page of a sorted collection. In an import, one of its entries.
     Collection = 2,
+    /// A [portion](crate::portion) of a plain value that is split. Its escrows have this too.
+    Portion = 3,
 }
 
 impl Tag {

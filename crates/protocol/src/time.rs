@@ -82,6 +82,8 @@ pub struct Archiving {
     pub timeline: Timeline,
     /// The archive's clock when the view was made. It moves with no new revision.
     pub clock_ms: u64,
+    /// Its first cut, once that is chosen. The feed has every transaction after it.
+    pub first: Option<Tick>,
     /// The base that is being made, if one is.
     pub scanning: Option<Scanning>,
 }

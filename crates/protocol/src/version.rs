@@ -49,6 +49,8 @@ impl ClusterVersion {
     pub const STAGES: Self = Self(22);
     /// Each zone leads its share of the journals, and a worker may choose a tenure in its own.
     pub const ZONES: Self = Self(22);
+    /// A plain value may be split into [portions](crate::portion).
+    pub const PORTIONS: Self = Self(22);
     /// The last of these.
     pub const NEWEST: Self = Self(22);
 

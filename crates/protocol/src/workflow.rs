@@ -10,6 +10,7 @@ use crate::failure::Failure;
 use crate::limits::TOPIC_BYTES_MAX;
 use crate::membership::DeploymentId;
 use crate::number::whole_number;
+use crate::portion::Places;
 use crate::request::{Outcome, Problem};
 use crate::{Key, Value};
 
@@ -84,6 +85,21 @@ pub trait Transaction {
         Ok(Ok(taken as u64))
     }
 
+    /// Whether a proof may turn out to be [needed](Proof::Needed).
+    fn may_need_proof(&self) -> bool {
+        false
+    }
+
+    /// Whether the runner should [prove](Self::prove) what it can, now that the workflow has ended.
+    fn proof(&self) -> Proof {
+        Proof::Needless
+    }
+
+    /// Vouches for this many of the run's `get`s and `set`s of `key`. Nothing depended on the numbers
+    /// at `places`, but that each `set` has them in the same places, plus or minus
+    /// [small whole amounts](crate::portion::AMOUNT_MAX). No call may be vouched for twice.
+    fn prove(&mut self, _key: &str, _calls: u32, _places: Places) {}
+
     /// Makes a call on the sorted collection `name`, and gives its result as JSON, if it has one.
     fn sorted(&mut self, _name: &str, _call: SortedCall) -> Result<Option<Value>, Stop> {
         Err(Stop)
@@ -124,6 +140,17 @@ pub trait Transaction {
     fn schedule(&mut self, _timer: Schedule<'_>) -> Result<Scheduled, Stop> {
         Err(Stop)
     }
+}
+
+/// What a transaction would do with a [proof](Transaction::prove).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Proof {
+    /// Nothing.
+    Needless,
+    /// Learn whether a key could be split.
+    Wanted,
+    /// A `get` gave only a [portion](crate::portion), so with no proof the run is made again.
+    Needed,
 }
 
 /// What a workflow can do with a sorted collection.

@@ -2,6 +2,8 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::num::ParseIntError;
+use std::str::FromStr;
 
 use clap::Parser;
 use clap::builder::RangedU64ValueParser;
@@ -47,6 +49,10 @@ pub struct Config {
     /// Whether workflows' usual paths run as learned traces, and not in the interpreter.
     #[arg(long, value_enum, default_value_t)]
     pub traces: TraceMode,
+    /// Runs a second from which a key that is only added to may be split among workers. With 0
+    /// any hot one is, and with `never` none. [default: 5000, but never on PostgreSQL]
+    #[arg(long, value_name = "N")]
+    pub split_rate: Option<SplitRate>,
     /// Log where the time went of requests that wait longer than this, up to ten a second.
     #[arg(long, value_name = "MS")]
     pub slow_ms: Option<u64>,
@@ -68,6 +74,18 @@ pub enum TraceMode {
     Check,
     /// Learn none.
     Off,
+}
+
+/// The value of `--split-rate`, which is `None` for `never`.
+#[derive(Clone, Copy, Debug)]
+pub struct SplitRate(pub Option<u32>);
+
+impl FromStr for SplitRate {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        (text != "never").then(|| text.parse()).transpose().map(Self)
+    }
 }
 
 fn threads() -> RangedU64ValueParser<usize> {

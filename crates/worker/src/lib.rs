@@ -50,5 +50,5 @@ mod threads;
 mod uploads;
 mod worker;
 
-pub use config::{Config, TraceMode};
+pub use config::{Config, SplitRate, TraceMode};
 pub use worker::Worker;

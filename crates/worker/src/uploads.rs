@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use leaseflow_archive::{Archive, Error, Name};
+use leaseflow_archive::{Archive, Error};
 use leaseflow_engine::{Upload, UploadId};
 use leaseflow_protocol::archive::Status;
 use leaseflow_protocol::time::Archiving;
@@ -41,7 +41,7 @@ impl Uploads {
         let put = async {
             let archive = self.open(&upload.archive).await?;
             let transactions = upload.into_transactions();
-            archive.put(timeline, Name::Segment(tick, tenure), transactions).await
+            archive.put_segment(timeline, (tick, tenure), transactions).await
         };
         put.await.inspect_err(|error| self.note_failure(error)).is_ok()
     }

@@ -9,10 +9,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use leaseflow_engine::{Split, UploadId};
 use leaseflow_protocol::archive::Cut;
 use leaseflow_protocol::collection::is_collection;
-use leaseflow_protocol::feed::{Edit, Transaction};
+use leaseflow_protocol::feed::{Edit, Meaning, Transaction};
 use leaseflow_protocol::time::{Tick, Timeline};
+use leaseflow_protocol::totals::{Portions, Totals};
 use leaseflow_protocol::workflow::count_of;
-use leaseflow_protocol::{Key, Space, Value};
+use leaseflow_protocol::{Key, SnapshotEpoch, Space, Value};
 
 use crate::history::{Cell, History, Run, Writer};
 use crate::shelves;
@@ -24,6 +25,10 @@ pub(crate) struct Archive {
     pub(crate) down_until_us: u64,
     pub(crate) outage_chance: f64,
     pub(crate) replay: Option<Replay>,
+    /// As the keeper stores them with each cut.
+    pub(crate) totals: BTreeMap<(Timeline, Tick), Totals>,
+    /// The snapshot that each split value's latest put in the feed was after.
+    pub(crate) snapshots: BTreeMap<String, SnapshotEpoch>,
 }
 
 /// One timeline, from its base on.
@@ -50,18 +55,43 @@ impl Archive {
         Ok(())
     }
 
-    /// Gives how many transactions it had.
-    pub(crate) fn replay(&mut self, tick: Tick, cut: &Cut, history: &History) -> Checked<u64> {
+    /// Call it for every cut, as it is written.
+    pub(crate) fn add_up(&mut self, timeline: Timeline, tick: Tick, cut: &Cut) {
+        let portions = |&tenure| {
+            let (mut portions, id) = (Portions::default(), UploadId { timeline, tick, tenure });
+            self.segments.get(&id).into_iter().flatten().for_each(|it| portions.note(it));
+            portions
+        };
+        let mut totals = self.totals.get(&(timeline, tick.previous())).cloned().unwrap_or_default();
+        totals.advance(&Vec::from_iter(cut.tenures.iter().map(portions)));
+        self.totals.insert((timeline, tick), totals);
+    }
+
+    /// Gives how many transactions it had, and how many puts to split values.
+    pub(crate) fn replay(&mut self, tick: Tick, cut: &Cut, history: &History) -> Checked<[u64; 2]> {
         let replay = self.replay.as_mut().expect("it has a base");
         require!(tick == replay.reached.next(), Cut, "cut {tick} follows {}", replay.reached);
         let mut transactions = Vec::new();
         for &tenure in &cut.tenures {
             let id = UploadId { timeline: replay.timeline, tick, tenure };
             let Some(segment) = self.segments.get(&id) else { violated!(Cut, "{id:?} is missing") };
-            transactions.extend(segment);
+            transactions.extend(segment.iter().cloned());
         }
         transactions.sort_by_key(|transaction| transaction.time);
-        transactions.iter().try_for_each(|it| replay.apply(it, tick, history))?;
+        let mut totals = self.totals[&(replay.timeline, tick.previous())].clone();
+        let mut portions = 0;
+        for transaction in &mut transactions {
+            let puts = transaction.writes.iter().filter(|it| it.meaning == Meaning::Portion);
+            for name in puts.filter_map(|put| put.total_of()) {
+                let before = self.snapshots.insert(name.to_owned(), transaction.snapshot);
+                let is_in_order = before <= Some(transaction.snapshot);
+                require!(is_in_order, Cut, "the feed could not continue an export of {name}");
+                portions += 1;
+            }
+            replay.restore(transaction, tick);
+            totals.resolve(transaction);
+            replay.feed(transaction, history)?;
+        }
         replay.reached = tick;
         if tick >= replay.good_from && (replay.fed.is_none() || !transactions.is_empty()) {
             let restored = replay.users_keys();
@@ -70,17 +100,20 @@ impl Archive {
             let odd = odd.map(|key| (key, fed.get(key), restored.get(key)));
             require!(odd.is_none(), Cut, "at cut {tick}, the feed and a restore differ in {odd:?}");
         }
-        Ok(transactions.len() as u64)
+        Ok([transactions.len() as u64, portions])
     }
 }
 
 impl Replay {
-    fn apply(&mut self, transaction: &Transaction, tick: Tick, history: &History) -> Checked {
+    fn restore(&mut self, transaction: &Transaction, tick: Tick) {
         for write in &transaction.writes {
             self.stored.insert(write.key.clone(), write.value.clone());
             self.seen.extend(write.value.clone());
             self.written.insert((write.key.clone(), tick));
         }
+    }
+
+    fn feed(&mut self, transaction: &Transaction, history: &History) -> Checked {
         let Some(fed) = &mut self.fed else { return Ok(()) };
         let cell = transaction.writes.iter().find_map(|write| Cell::parse(write.value.as_ref()?));
         if let Some(Cell { by: Writer::Run(run), .. }) = cell {

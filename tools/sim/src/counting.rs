@@ -16,6 +16,10 @@ pub(crate) enum Step {
     Take(u64),
     Read,
     Write(Option<u64>),
+    /// Adds with a plain get and put, and vouches for that as a trace would.
+    Credit(u64),
+    /// The same, but it gives what it read, and so cannot vouch.
+    CreditAndRead(u64),
 }
 
 impl Step {
@@ -32,6 +36,16 @@ impl Step {
         }
     }
 
+    /// Nearly always a credit, since any other step merges a plain value.
+    pub(crate) fn draw_plain(dice: &mut Dice, other_chance: f64) -> Self {
+        match (dice.chance(other_chance), dice.below(4)) {
+            (false, _) => Self::Credit(dice.magnitude(1..=1 << 38) - 1),
+            (true, 0) => Self::CreditAndRead(dice.within(0..=99)),
+            (true, 1) => dice.pick(&[Self::Read, Self::Add(0), Self::Write(Some(7))]),
+            (true, _) => Self::draw(dice),
+        }
+    }
+
     /// Gives what it took or read.
     pub(crate) fn run(self, key: &str, keys: &mut dyn Transaction) -> Result<Option<u64>, Stop> {
         const KIND: &str = "only whole numbers are written to counters";
@@ -39,6 +53,15 @@ impl Step {
             Self::Add(amount) => keys.add(key, amount)?.map(|()| None).expect(KIND),
             Self::Take(amount) => Some(keys.take(key, amount)?.expect(KIND)),
             Self::Read => keys.get(key)?.map(|value| parse(&value).expect(KIND)),
+            Self::Credit(amount) | Self::CreditAndRead(amount) => {
+                let found = Self::Read.run(key, keys)?;
+                Self::Write(Some(found.unwrap_or(0) + amount)).run(key, keys)?;
+                if self == Self::CreditAndRead(amount) {
+                    return Ok(found);
+                }
+                keys.prove(key, 2, found.is_some().into());
+                None
+            }
             Self::Write(count) => {
                 keys.set(key, count.map(|count| count.to_string().into())).map(|()| None)?
             }
@@ -49,7 +72,8 @@ impl Step {
     pub(crate) fn mean(self, count: &mut Option<u64>) -> Option<u64> {
         match self {
             Self::Add(0) => {}
-            Self::Add(amount) => *count = Some(count.unwrap_or(0) + amount),
+            Self::Add(amount) | Self::Credit(amount) => *count = Some(count.unwrap_or(0) + amount),
+            Self::CreditAndRead(amount) => return count.replace(count.unwrap_or(0) + amount),
             Self::Take(amount) => {
                 let taken = amount.min(count.unwrap_or(0));
                 *count = count.map(|count| count - taken);

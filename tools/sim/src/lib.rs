@@ -57,8 +57,9 @@ use std::panic;
 pub use tally::Tally;
 pub use violation::{Property, Violation};
 
-/// Runs one seed. One in eight is then run again, with work on sorted collections mixed in, and
-/// another with keys that expire. Every event is logged through `tracing`, at the debug level.
+/// Runs one seed. One in eight is then run again, with work on sorted collections mixed in, another
+/// with keys that expire, and two with plain values that are split.
+/// Every event is logged through `tracing`, at the debug level.
 pub fn simulate(seed: u64) -> Result<Tally, Violation> {
     let mut tally = judge_twice(seed, world::World::new)?;
     if seed % 8 == 5 {
@@ -80,6 +81,11 @@ fn judge_twice(seed: u64, world: fn(u64) -> world::World) -> Result<Tally, Viola
     if seed % 8 == 1 {
         let mut second = judge(|| Ok(world(seed).with_shelves().run()?.1))?;
         second.0.retain(|name, _| *name == "pages_read");
+        tally.merge(&second);
+    }
+    if seed % 4 == 3 {
+        let mut second = judge(|| Ok(world(seed).with_credits().run()?.1))?;
+        second.0.retain(|name, _| *name == "portions_fed");
         tally.merge(&second);
     }
     Ok(tally)

@@ -109,9 +109,13 @@ fn with_the_archive_on_every_cut_is_whole_and_consistent() {
         (0..THREADS).map(|first| thread::spawn(move || run_share(first))).collect();
     let mut total = Tally::default();
     threads.into_iter().flat_map(|thread| thread.join().unwrap()).for_each(|it| total.merge(&it));
-    for name in
-        ["gaps", "deaths_of_the_exposed", "segments_of_the_retired", "transactions_replayed"]
-    {
+    for name in [
+        "gaps",
+        "deaths_of_the_exposed",
+        "segments_of_the_retired",
+        "transactions_replayed",
+        "portions_fed",
+    ] {
         assert!(total.0[name] > 0, "no seed reached {name}");
     }
 }

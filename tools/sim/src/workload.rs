@@ -57,6 +57,8 @@ pub(crate) struct Workload {
     tariff_write_chance: f64,
     padding_bytes_max: u64,
     imported: BTreeSet<String>,
+    /// If counters are used by plain gets and puts, the chance that a step does more than add.
+    merge_chance: Option<f64>,
 }
 
 impl Workload {
@@ -70,6 +72,7 @@ impl Workload {
             tariff_write_chance: dice.pick(&[0.005, 0.01, 0.02]),
             padding_bytes_max: dice.pick(&[0, 0, 16, 400]),
             imported: BTreeSet::new(),
+            merge_chance: None,
         }
     }
 
@@ -80,6 +83,11 @@ impl Workload {
     /// Half of all requests are then on sorted collections.
     pub(crate) fn dwell_on_shelves(&mut self) {
         self.kinds.resize(2 * self.kinds.len(), Kind::Shelve);
+    }
+
+    pub(crate) fn dwell_on_credits(&mut self, dice: &mut Dice) {
+        self.kinds.resize(4 * self.kinds.len(), Kind::Count);
+        self.merge_chance = Some(dice.pick(&[0.0, 0.002, 0.02]));
     }
 
     pub(crate) fn dwell_on_deadlines(&mut self) {
@@ -98,6 +106,7 @@ impl Workload {
         own_id: Id,
         reused_id: Option<Id>,
     ) -> Operation {
+        let read_chance = self.merge_chance.map_or(0.02, |chance| chance / 4.0);
         let program = match dice.pick(&self.kinds) {
             Kind::Get => return Operation::Get { key: self.any_key(dice) },
             Kind::Look => return Look::draw(dice, request, own_id),
@@ -123,8 +132,8 @@ impl Workload {
             }
             Kind::TwoHot => self.beside_a_cold_key(dice, &[], &["hot/0", "hot/1"]),
             Kind::ReadMostly => self.read_mostly(dice),
-            Kind::Count if dice.chance(0.02) => return self.import_counter(dice, own_id),
-            Kind::Count if dice.chance(0.02) => {
+            Kind::Count if dice.chance(read_chance) => return self.import_counter(dice, own_id),
+            Kind::Count if dice.chance(read_chance) => {
                 return Operation::Get { key: dice.pick(&COUNTERS).into() };
             }
             Kind::Count => self.count(dice),
@@ -212,7 +221,11 @@ impl Workload {
 
     fn count(&self, dice: &mut Dice) -> Program {
         let step_count = dice.pick(&[1, 1, 1, 2, 3]);
-        let steps = (0..step_count).map(|_| (dice.pick(&COUNTERS).into(), Step::draw(dice)));
+        let draw = |dice: &mut Dice| match self.merge_chance {
+            Some(chance) => Step::draw_plain(dice, chance),
+            None => Step::draw(dice),
+        };
+        let steps = (0..step_count).map(|_| (dice.pick(&COUNTERS).into(), draw(dice)));
         let mut steps: Vec<(String, Step)> = steps.collect();
         // Amounts that are drawn apart would hardly ever leave an escrow with exactly nothing.
         if let (key, Step::Add(amount)) = steps[0].clone()

@@ -127,6 +127,13 @@ impl World {
         self
     }
 
+    /// Most requests then add to plain values, which are split as soon as they are hot.
+    pub(crate) fn with_credits(mut self) -> Self {
+        self.clients.workload.dwell_on_credits(&mut self.dice);
+        self.workers.iter_mut().for_each(|it| it.config.split_runs_per_second_min = Some(0));
+        self
+    }
+
     /// With the usual threshold, a key is seldom shared again once it has been written.
     /// The races of read leases need many revocations, close together.
     fn share_eagerly(&mut self) {

@@ -91,6 +91,9 @@ async fn start_unless_given(args: &Args, binary: &Path, dir: &Path) -> Result<Op
     let spec = Spec::new(binary, dir.join("cluster"), workers, stores, base_port);
     let spec = Spec { spare_stores, secured: args.tls, ..spec }.on_postgres(args.postgres);
     let mut spec = Spec { worker_flags: args.worker_flags.clone(), ..spec };
+    if !spec.worker_flags.iter().any(|flag| flag.starts_with("--split-rate")) {
+        spec.worker_flags.push("--split-rate=0".into());
+    }
     if args.faults().contains(&Fault::LoseStoreNode) {
         spec.store_flags.push("--replace-after=3s".into());
     }

@@ -36,6 +36,7 @@ pub(crate) enum Timing {
     /// The archive was off.
     Untimed,
     Timed {
+        timeline: Timeline,
         time: Version,
         is_late: bool,
         transcript: Transcript,
@@ -128,7 +129,8 @@ impl Recorder {
         self.latest.0 = self.latest.0.saturating_add(1);
         self.running.push(self.latest.tick());
         let is_late = Some(Tick::at(on.clock_ms(now_ms))) > self.latest.tick();
-        Timing::Timed { time: self.latest, is_late, transcript: Transcript::default() }
+        let timeline = on.shipment.archive.timeline;
+        Timing::Timed { timeline, time: self.latest, is_late, transcript: Transcript::default() }
     }
 
     /// Call it just before the part's writes, if it has any, go into the journal at `position`.
@@ -147,7 +149,7 @@ impl Recorder {
         self.running.swap_remove(place.expect("a part ends once"));
         let Some((entry, first_image)) = position else { return };
         self.last_entry = entry;
-        if let &Timing::Timed { time, is_late, ref transcript } = timing
+        if let &Timing::Timed { time, is_late, ref transcript, .. } = timing
             && self.is_on()
         {
             let transcript = transcript.bytes().into();

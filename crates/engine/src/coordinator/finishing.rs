@@ -29,6 +29,8 @@ pub(super) const LAST_SHARE: u32 = 4;
 const LAGS_MIN: u64 = 2;
 /// How often deadlines are looked at.
 const REVIEW_INTERVAL_MS: u64 = 40;
+/// One answer in this many may tell its client to forget a route.
+const RUNS_PER_RETRACTION: u64 = 64;
 
 impl Coordinator {
     pub(super) fn take_back(&mut self, part: Part) {
@@ -102,6 +104,12 @@ impl Coordinator {
             answer = Answer::Unknown(Problem::new(Code::Unavailable, message));
         }
         let answer = job.qualify(answer);
+        if let (Origin::Client(ticket), Answer::Decided { .. }) = (job.origin, &answer)
+            && job.has_hot_key
+            && job.task.submission.priority.seed.is_multiple_of(RUNS_PER_RETRACTION)
+        {
+            self.answers.extend(self.retraction(&job).map(|advice| Action::Advise(ticket, advice)));
+        }
         match job.origin {
             Origin::Peer(from, id) if self.cx.view.version >= ClusterVersion::STAGES => {
                 self.forwards_open.remove(&(from, id));
@@ -140,6 +148,13 @@ impl Coordinator {
             self.cx.placement.hottest(keys.iter()).filter(|it| !it.weight.is_counter)?;
         let url = &self.cx.view.member(home)?.profile.url;
         Advice::new(key.name(), workflow, arguments, url, weight.strength)
+    }
+
+    /// Advice to forget the route that may have brought a job here.
+    fn retraction(&self, job: &Job) -> Option<Advice> {
+        let Submission { command, keys, .. } = &*job.task.submission;
+        let (key, (workflow, arguments)) = (self.cx.placement.funnelled(keys)?, command.call()?);
+        Advice::new(key.name(), workflow, arguments, "", 0)
     }
 
     pub(crate) fn handle_abandoned(&mut self, ticket: Ticket) {

@@ -3,14 +3,15 @@
 use leaseflow_protocol::collection::{Misuse, is_collection};
 use leaseflow_protocol::id::is_id;
 use leaseflow_protocol::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX, WORKFLOW_KEYS_MAX};
+use leaseflow_protocol::portion::Places;
 use leaseflow_protocol::workflow::{
-    self, Deadline, NotACounter, Schedule, Scheduled, SortedCall, Stop,
+    self, Deadline, NotACounter, Proof, Schedule, Scheduled, SortedCall, Stop,
 };
-use leaseflow_protocol::{Tenure, Value};
+use leaseflow_protocol::{Tag, Tenure, Value};
 
 use super::quoted_ids::stored_name;
 use crate::layers::collections::Collections;
-use crate::layers::counters::{Counters, replace};
+use crate::layers::counters::{Additions, Counters, replace};
 use crate::layers::expiry::Expiry;
 use crate::layers::queues::{Posting, Sender};
 use crate::transaction::{PlainKey, Transaction};
@@ -18,6 +19,7 @@ use crate::transaction::{PlainKey, Transaction};
 pub(super) struct Api<'a, 'b> {
     keys: &'a mut Transaction<'b>,
     counters: &'a Counters<'a>,
+    additions: Additions,
     posting: Posting<'a>,
     collections: Collections,
     expiry: Expiry<'a>,
@@ -37,6 +39,7 @@ impl<'a, 'b> Api<'a, 'b> {
         Self {
             keys,
             counters,
+            additions: counters.additions(),
             posting: Posting::new(sender),
             collections: Collections::new(expiry.view.version),
             expiry,
@@ -49,6 +52,12 @@ impl<'a, 'b> Api<'a, 'b> {
 
     pub(super) fn for_query(self, is_query: bool) -> Self {
         Self { is_query, ..self }
+    }
+
+    /// Call it as soon as the workflow has returned or aborted.
+    #[inline]
+    pub(super) fn end(&mut self, commits: bool) {
+        self.additions.finish(self.keys, commits);
     }
 
     /// For a run that commits: writes what the layers have kept back. Says whether there was room.
@@ -85,6 +94,7 @@ impl<'a, 'b> Api<'a, 'b> {
     #[inline]
     fn check_key(&mut self, key: &str) -> Result<Option<PlainKey>, Stop> {
         self.keys.check("bytes in a key", key.len(), self.key_bytes_max)?;
+        self.additions.note_call(key);
         let (named, plain) = self.keys.name_key(key);
         self.keys.check("keys in a workflow", named, self.keys_max).map(|()| plain)
     }
@@ -93,7 +103,10 @@ impl<'a, 'b> Api<'a, 'b> {
 impl workflow::Transaction for Api<'_, '_> {
     fn get(&mut self, key: &str) -> Result<Option<Value>, Stop> {
         if let Some(plain) = self.check_plain(key)? {
-            return Ok(self.keys.read_plain(plain));
+            return Ok(self.additions.get_plain(self.keys, plain));
+        }
+        if let Some(partial) = self.additions.get(self.keys, key) {
+            return Ok(Some(partial));
         }
         // A guess may be any other key's value.
         Ok(self
@@ -110,6 +123,7 @@ impl workflow::Transaction for Api<'_, '_> {
         self.keys.check("bytes in a value", bytes, self.value_bytes_max)?;
         match plain {
             Some(plain) => self.keys.write_plain(plain, value),
+            None if self.additions.set(key, value.as_ref(), self.value_bytes_max) => {}
             None => replace(self.keys, key, value),
         }
         Ok(())
@@ -132,6 +146,18 @@ impl workflow::Transaction for Api<'_, '_> {
         self.check_key(name)?;
         self.expiry.read_if_expiring(self.keys, name)?;
         self.collections.call(self.keys, name, call)
+    }
+
+    fn may_need_proof(&self) -> bool {
+        self.keys.has_gathered(|value| Tag::Portion.strip(value).is_some())
+    }
+
+    fn proof(&self) -> Proof {
+        self.additions.proof()
+    }
+
+    fn prove(&mut self, key: &str, calls: u32, places: Places) {
+        self.additions.prove(key, calls, places);
     }
 
     fn take_misuse(&mut self) -> Option<Misuse> {

@@ -13,7 +13,9 @@ use leaseflow_protocol::limits::{
     WORKFLOW_KEYS_MAX,
 };
 use leaseflow_protocol::membership::{DeploymentId, View};
+use leaseflow_protocol::portion::Era;
 use leaseflow_protocol::request::{Answer, Code, Operation, Outcome};
+use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::workflow::Runner;
 use leaseflow_protocol::{SnapshotEpoch, Tenure, Value, prefetch};
 
@@ -146,6 +148,19 @@ impl Part {
         }
     }
 
+    /// That of the split values which its runs may use, unless they may use none.
+    fn era(&self) -> Option<Era> {
+        (self.view.version >= ClusterVersion::PORTIONS).then_some(())?;
+        match (&self.timing, &self.view.archive) {
+            (Timing::Untimed, None) => Some(None),
+            (Timing::Timed { timeline, time, .. }, Some(archive)) => {
+                let is_in_feed = *timeline == archive.timeline && time.tick()? > archive.first?;
+                is_in_feed.then_some(Some((*timeline, self.snapshot)))
+            }
+            _ => None,
+        }
+    }
+
     /// Runs the workflows. This takes as long as they do.
     pub fn execute(self, runner: &mut dyn Runner) -> Executed {
         self.execute_while(runner, || true)
@@ -159,6 +174,7 @@ impl Part {
         mut goes_on: impl FnMut() -> bool,
     ) -> Executed {
         self.prefetch();
+        let era = self.era();
         let carry = self.carry.as_ref().expect("a part that runs has an executor");
         let mut carry = carry.lock().expect("a panic stops the process");
         carry.pass_to(self.number, &mut self.cells);
@@ -178,7 +194,9 @@ impl Part {
                 continue;
             }
             let mut indexes = Cow::Borrowed(indexes);
-            let counters = Counters::new(run.escrow_owner, Some(&self.view));
+            let mut counters = Counters::new(run.escrow_owner, Some(&self.view));
+            // Its keys keep changing, perhaps because it names them after a portion.
+            counters.era = era.filter(|_| !run.reserves);
             run.end = loop {
                 let mut transaction = Transaction::new(&mut self.cells, &indexes)
                     .speculating(run.speculates, None)
@@ -186,6 +204,10 @@ impl Part {
                     .during(&self.outage)
                     .at(store_time);
                 let answer = perform(&run.submission, setting, &counters, &mut transaction, runner);
+                if answer.is_ok() && transaction.is_unproved {
+                    counters.era = None;
+                    continue;
+                }
                 run.has_passed_a_limit |= answer.as_ref().is_ok_and(passed_a_limit);
                 match answer {
                     Ok(answer) if !transaction.has_missed() => {

@@ -200,6 +200,9 @@ fn run(
 ) -> (Ending, bool) {
     let mut api = api.for_query(runner.is_query(invocation.workflow));
     let ending = runner.run(invocation, &mut api);
+    if let Ending::Finished(outcome) = &ending {
+        api.end(matches!(outcome, Outcome::Committed { .. }));
+    }
     match &ending {
         Ending::Finished(Outcome::Committed { .. }) => {
             return api

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use leaseflow_protocol::limits::{IMPORT_KEYS_MAX, KEY_BYTES_MAX, WORKFLOW_KEYS_MAX};
 use leaseflow_protocol::membership::View;
+use leaseflow_protocol::portion::{AMOUNT_MAX, Era, numbers};
 use leaseflow_protocol::workflow::{self, NotACounter, Stop, count_of};
 use leaseflow_protocol::{Key, Space, Value};
 use proptest::collection::vec;
@@ -26,6 +27,12 @@ enum Call {
     Take(u64),
     Get,
     Set(Option<String>),
+    /// Adds to its first number with a get and a put. It vouches for that, unless it tells the sum.
+    Credit {
+        amount: i64,
+        tells: bool,
+        renames: bool,
+    },
 }
 
 #[derive(Clone, Debug)]
@@ -39,6 +46,7 @@ struct Turn {
     aborts: bool,
     /// Its view has no members, so it folds escrows back.
     folds: bool,
+    era: Era,
 }
 
 fn turn() -> impl Strategy<Value = Turn> {
@@ -63,8 +71,37 @@ fn turn() -> impl Strategy<Value = Turn> {
         [prop::bool::weighted(0.2); 2],
     )
         .prop_map(|([worker, escrow_owner], calls, hints, is_contended, [aborts, folds])| {
-            Turn { worker, escrow_owner, calls, hints, is_contended, aborts, folds }
+            Turn { worker, escrow_owner, calls, hints, is_contended, aborts, folds, era: None }
         })
+}
+
+/// Most of its calls are credits, so that plain values stay split for a while.
+fn turn_of_credits() -> impl Strategy<Value = Turn> {
+    let values =
+        &["5", r#"{"a\"1":-3,"b":[0.5,2]}"#, r#"["a",4503599627370000]"#, "[9007190000000000]"];
+    let amount = prop_oneof![-9..9_i64, Just(AMOUNT_MAX as i64)];
+    let rarely = prop::bool::weighted(0.02);
+    let call = prop_oneof![
+        40 => (amount, rarely, rarely)
+            .prop_map(|(amount, tells, renames)| Some(Call::Credit { amount, tells, renames })),
+        2 => prop::sample::select(values).prop_map(|it| Some(Call::Set(Some(it.into())))),
+        1 => Just(Some(Call::Add(0))),
+        2 => Just(None),
+    ];
+    (turn(), vec(call, 4), rarely).prop_map(|(mut turn, calls, is_archived)| {
+        for ((_, old), new) in turn.calls.iter_mut().zip(calls) {
+            *old = new.unwrap_or(old.clone());
+        }
+        Turn { era: is_archived.then(Default::default), ..turn }
+    })
+}
+
+/// As JavaScript would, so it is inexact from 2^53.
+fn credited(value: &[u8], amount: i64, renames: bool) -> Option<Value> {
+    let (mut json, span) = (String::from_utf8(value.into()).unwrap(), numbers(value).next()?.1);
+    let sum = json[span.clone()].parse::<f64>().unwrap() + amount as f64;
+    json.replace_range(span, &sum.to_string());
+    Some(if renames { json.replace('a', "aa") } else { json }.into())
 }
 
 type Seen = Vec<Result<Option<Value>, NotACounter>>;
@@ -75,6 +112,12 @@ fn perform(turn: &Turn, keys: &mut dyn workflow::Transaction) -> Result<Seen, St
         Call::Take(amount) => Ok(keys.take(key, *amount)?.map(|got| Some(got.to_string().into()))),
         Call::Get => keys.get(key).map(Ok),
         Call::Set(value) => keys.set(key, value.clone().map(Value::from)).map(|()| Ok(None)),
+        &Call::Credit { amount, tells, renames } => {
+            let value = keys.get(key)?.and_then(|value| credited(&value, amount, renames));
+            keys.set(key, value.clone().or(Some("0".into())))?;
+            keys.prove(key, 2, (!tells).into());
+            Ok(Ok(value.filter(|_| tells)))
+        }
     };
     turn.calls.iter().map(call).collect()
 }
@@ -112,26 +155,25 @@ impl Keys {
         });
         let declared: BTreeSet<Key> = hints.flatten().collect();
         let (mut gathered, nobody) = (declared.clone(), View::default());
+        let mut era = Some(turn.era);
         for _ in 0..RUNS_MAX {
             let cell = |key: &Key| Cell {
                 is_contended: turn.is_contended,
+                is_crowded: turn.is_contended,
                 ..Cell::held(key.clone(), self.0.get(key).cloned())
             };
             let mut cells: Vec<Cell> = gathered.iter().map(cell).collect();
             let indexes: Vec<usize> = (0..cells.len()).collect();
             let mut transaction = Transaction::new(&mut cells, &indexes);
-            let counters = Counters::new(Some(escrow_owner), turn.folds.then_some(&nobody));
+            let mut counters = Counters::new(Some(escrow_owner), turn.folds.then_some(&nobody));
+            counters.era = era;
             let priority = Priority { unix_ms: 0, seed: 0 };
             let sender = Sender { priority, id: None, fingerprint: None, is_due_timer: false };
-            let seen = perform(
-                turn,
-                &mut Api::new(
-                    &mut transaction,
-                    &counters,
-                    sender,
-                    Expiry { now_ms: 0, lag: Default::default(), view: &nobody },
-                ),
-            );
+            let expiry = Expiry { now_ms: 0, lag: Default::default(), view: &nobody };
+            let mut api = Api::new(&mut transaction, &counters, sender, expiry);
+            let seen = perform(turn, &mut api).inspect(|_| api.end(!turn.aborts));
+            drop(api);
+            era = era.filter(|_| seen.is_err() || !transaction.is_unproved);
             if seen.is_ok() && turn.aborts {
                 transaction.discard_writes();
             }
@@ -154,7 +196,9 @@ impl Keys {
             if let Some(split) = self.0.get(&key).and_then(|value| Split::decode(value)) {
                 let escrows = split.escrows(counter).into_iter().map(|key| self.0.remove(&key));
                 let escrows: Vec<_> = escrows.collect();
-                let is_sound = |value: &Option<Value>| count_of(value.as_deref()).unwrap() >= 0;
+                let is_sound = |value: &Option<Value>| {
+                    split.is_plain() || count_of(value.as_deref()).unwrap() >= 0
+                };
                 assert!(escrows.iter().all(is_sound), "an escrow is overdrawn");
                 self.0.insert(key, split.total(escrows));
             }
@@ -163,20 +207,30 @@ impl Keys {
     }
 }
 
+fn compare(turns: &[Turn]) -> Result<(), TestCaseError> {
+    let (mut plain, mut split) = (Keys::default(), Keys::default());
+    for turn in turns {
+        let mut after = plain.clone();
+        prop_assert_eq!(split.escrow(turn), perform(turn, &mut after).unwrap());
+        if !turn.aborts {
+            plain = after;
+        }
+        prop_assert_eq!(&split.clone().merged(), &plain);
+    }
+    Ok(())
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(2000))]
 
     #[test]
     fn no_workflow_can_tell_that_a_counter_is_split(turns in vec(turn(), 1..80)) {
-        let (mut plain, mut split) = (Keys::default(), Keys::default());
-        for turn in &turns {
-            let mut after = plain.clone();
-            prop_assert_eq!(split.escrow(turn), perform(turn, &mut after).unwrap());
-            if !turn.aborts {
-                plain = after;
-            }
-            prop_assert_eq!(&split.clone().merged(), &plain);
-        }
+        compare(&turns)?;
+    }
+
+    #[test]
+    fn no_workflow_can_tell_that_a_plain_value_is_split(turns in vec(turn_of_credits(), 1..80)) {
+        compare(&turns)?;
     }
 }
 

@@ -116,9 +116,13 @@ impl Leases {
             contention.sequence_hint.clone().map(|(sequence_hint, _)| sequence_hint)
         });
         let value = cached.record.value.clone();
-        let is_contended = cached.key.space() == Space::User
-            && (cx.placement.is_contended(&cached.key, cx.now_ms)
-                || cached.is_borrowed() && value.as_deref().is_some_and(Split::is_split));
+        let is_split_loan =
+            || cached.is_borrowed() && value.as_deref().is_some_and(Split::is_split);
+        let (is_contended, is_crowded) = match cached.key.space() {
+            Space::User if is_split_loan() => (true, false),
+            Space::User => cx.placement.contention(&cached.key, cx.now_ms),
+            _ => (false, false),
+        };
         let (record_bytes, value_bytes) =
             (cached.record.value_bytes(), value.as_ref().map_or(0, |value| value.len()));
         cells.push(Cell {
@@ -129,6 +133,7 @@ impl Leases {
             writable,
             carried_from,
             is_contended,
+            is_crowded,
             sequence_hint,
             is_sequence_news: false,
             counting: Counting::default(),
@@ -141,7 +146,9 @@ impl Leases {
 
     /// The worker that should have an escrow of a contended key, going by a use of it from `entry`.
     pub(crate) fn escrow_owner(&self, cx: &Context, cell: &Cell, entry: Tenure) -> Option<Owner> {
-        let worker = if self.cache[cell.line].is_borrowed() {
+        let is_own =
+            self.cache[cell.line].is_borrowed() || cx.placement.splits_for_borrowers(&cell.key);
+        let worker = if is_own {
             cx.tenure
         } else {
             Some(entry).filter(|entry| cx.placement.is_regular(&cell.key, *entry))?

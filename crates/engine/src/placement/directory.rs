@@ -45,8 +45,10 @@ pub(super) struct Escrow {
     pub(super) key: Key,
     pub(super) used_ms: u64,
     pub(super) since_ms: u64,
-    /// Only for operators, since the counter's home does not see these uses.
+    /// The counter's home does not see these uses.
     pub(super) heat: Heat,
+    /// It is of a plain value.
+    pub(super) is_portion: bool,
 }
 
 pub(super) struct Resident {
@@ -84,7 +86,7 @@ pub(crate) struct Placement {
 
 impl Placement {
     pub(crate) fn new(tenure: Tenure, config: &Config, now_ms: u64) -> Self {
-        let (residents, routes, escrows, loads) = Default::default();
+        let (residents, routes, escrows) = Default::default();
         let (hot_keys_max, owner) = (config.hot_keys_max, Owner::named(&config.profile.name));
         Self {
             retention: Retention::new(config),
@@ -95,7 +97,7 @@ impl Placement {
             routes,
             owner,
             escrows,
-            loads,
+            loads: Loads::new(config.split_runs_per_second_min),
             reviewed_ms: now_ms,
         }
     }
@@ -190,9 +192,11 @@ impl Placement {
             if counting.is_counted {
                 resident.usage.record_count();
             }
-            resident.splitting.record(split, counting.is_read, now_ms);
+            let is_crowd = self.loads.is_crowd(resident.usage.uses_per_second());
+            resident.splitting.record(split, counting, is_crowd, now_ms);
+            resident.usage.is_spread_out = resident.splitting.is_spread_out();
         } else {
-            self.record_if_escrow(key, value.is_some(), writes, now_ms);
+            self.record_if_escrow(key, value, writes, now_ms);
         }
     }
 

@@ -7,16 +7,19 @@
 //! stays where it is, and serves that work until each sender has been told of its escrow.
 
 use leaseflow_protocol::membership::View;
-use leaseflow_protocol::{Key, Space, Tenure};
+use leaseflow_protocol::{Key, Space, Tag, Tenure};
 
-use super::directory::{Escrow, Notice, Placement};
-use super::heat::Heat;
+use super::directory::{Escrow, Notice, Placement, Resident};
+use super::heat::{Heat, per_second};
+use super::usage::Usage;
 use crate::layers::counters::Owner;
 
 /// A key is contended when it has this spread over workers.
 const CONTENDED_WORKERS_MIN: f32 = 1.5;
 /// A worker is a regular user from this count, which is about five uses a second.
 const REGULAR_USES_MIN: f32 = 16.0;
+/// A key is often lent from this count, which is about three loans in two seconds.
+const OFTEN_LENT_MIN: f32 = 4.0;
 /// An escrow that is unused for this long is forgotten, and found again through its counter.
 const ESCROW_IDLE_MS_MAX: u64 = 60_000;
 
@@ -27,19 +30,50 @@ impl Placement {
         escrow.map_or(key, |escrow| &escrow.key)
     }
 
-    /// Whether its regular users should have escrows, if it is a counter.
-    pub(crate) fn is_contended(&self, key: &Key, now_ms: u64) -> bool {
-        self.residents.get(key).is_some_and(|resident| {
-            resident.usage.is_split()
-                || resident.usage.spread() >= CONTENDED_WORKERS_MIN
-                    && resident.splitting.may_split(now_ms)
-        })
+    /// Whether its regular users should have escrows, if it is a counter. And whether it is
+    /// *crowded*, so that the same goes for a plain value.
+    pub(crate) fn contention(&self, key: &Key, now_ms: u64) -> (bool, bool) {
+        let Some(Resident { usage, splitting, .. }) = self.residents.get(key) else {
+            return (false, false);
+        };
+        let is_lent = self.is_often_lent(usage);
+        let is_shared = is_lent || usage.spread() >= CONTENDED_WORKERS_MIN;
+        let is_crowded =
+            is_lent || splitting.is_spread_out() || self.loads.is_crowd(usage.uses_per_second());
+        (usage.is_split() || is_shared && splitting.may_split(now_ms), is_crowded)
+    }
+
+    /// Each loan holds up all the key's other work, and an escrow at the borrower would not.
+    fn is_often_lent(&self, usage: &Usage) -> bool {
+        usage.loans() >= OFTEN_LENT_MIN && self.loads.is_crowd(f32::INFINITY)
+    }
+
+    /// One of `keys` that would be split, if clients had not learned to send all its work here.
+    pub(crate) fn funnelled<'a>(&self, keys: &'a [Key]) -> Option<&'a Key> {
+        let is_funnelled = |Resident { usage, splitting, .. }: &Resident| {
+            splitting.is_spread_out() && self.loads.is_crowd(per_second(usage.uses_at(self.tenure)))
+        };
+        keys.iter().find(|key| self.residents.get(*key).is_some_and(is_funnelled))
     }
 
     /// Whether another worker keeps sending work for a key whose home is here.
     pub(crate) fn is_regular(&self, key: &Key, worker: Tenure) -> bool {
         let resident = self.residents.get(key).filter(|_| worker != self.tenure);
         resident.is_some_and(|resident| resident.usage.uses_at(worker) >= REGULAR_USES_MIN)
+    }
+
+    /// Whether a plain value is to be split for the sake of its borrowers, who then open their own
+    /// escrows. The first is this worker's.
+    pub(crate) fn splits_for_borrowers(&self, key: &Key) -> bool {
+        self.residents.get(key).is_some_and(|Resident { usage, splitting, .. }| {
+            splitting.is_added_to && !usage.is_split() && self.is_often_lent(usage)
+        })
+    }
+
+    /// Whether this worker has a share of the work of a plain value that is split.
+    pub(super) fn has_spread_out(&self, now_ms: u64) -> bool {
+        self.residents.values().any(|it| it.usage.is_split() && it.usage.is_spread_out)
+            || self.escrows.values().any(|it| it.is_portion && it.heat.is_hot(now_ms))
     }
 
     /// If `key` is another worker's escrow, which has been filled here, what to tell that worker.
@@ -57,22 +91,26 @@ impl Placement {
         } else if self.escrows.len() < self.hot_keys_max {
             let key = Key::new(Space::Escrow, &self.owner.escrow_of(counter.name()));
             let heat = Heat::new(0.0, now_ms);
-            self.escrows.insert(counter, Escrow { key, used_ms: now_ms, since_ms: now_ms, heat });
+            self.escrows.insert(
+                counter,
+                Escrow { key, used_ms: now_ms, since_ms: now_ms, heat, is_portion: false },
+            );
         }
     }
 
     pub(super) fn record_if_escrow(
         &mut self,
         key: &Key,
-        has_value: bool,
+        value: Option<&[u8]>,
         writes: u32,
         now_ms: u64,
     ) {
         match Owner::of(key).filter(|(owner, _)| *owner == self.owner) {
-            Some((_, counter)) if has_value => {
+            Some((_, counter)) if value.is_some() => {
                 let counter = Key::user(counter);
                 if let Some(escrow) = self.escrows.get_mut(&counter) {
                     escrow.heat.add(writes as f32, now_ms);
+                    escrow.is_portion = value.is_some_and(Tag::begins);
                 }
                 self.handle_escrow(counter, now_ms);
             }

@@ -36,9 +36,24 @@ pub(crate) struct Loads {
     pub(super) busy_until_ms: u64,
     pub(super) is_leaving: bool,
     others: BTreeMap<Tenure, (Load, u64)>,
+    /// The mean of their runs a second, at the last review.
+    usual_runs_per_second: f32,
+    split_runs_per_second_min: Option<u32>,
+    /// It has a part of a split value, which drew other hot keys to one worker while it was whole.
+    pub(super) has_spread_out: bool,
 }
 
 impl Loads {
+    pub(super) fn new(split_runs_per_second_min: Option<u32>) -> Self {
+        Self { split_runs_per_second_min, ..Self::default() }
+    }
+
+    /// Whether so many runs a second are more than one worker should have.
+    pub(super) fn is_crowd(&self, rate: f32) -> bool {
+        let is_enough = |min| min == 0 || rate >= self.usual_runs_per_second.max(min as f32);
+        self.split_runs_per_second_min.is_some_and(is_enough)
+    }
+
     pub(crate) fn own(&self, is_unfit: bool, now_ms: u64) -> Load {
         let is_busy = self.is_leaving || self.busy_reviews > 0 || now_ms < self.busy_until_ms;
         let runs = if self.is_leaving { f32::INFINITY } else { self.runs_per_second };
@@ -67,9 +82,14 @@ impl Loads {
     pub(super) fn review(&mut self, elapsed_ms: u64, has_ended: impl Fn(Tenure) -> bool) {
         let (runs, waited_ms) = (mem::take(&mut self.runs) as f32, mem::take(&mut self.waited_ms));
         self.runs_per_second = runs * 1000.0 / elapsed_ms as f32;
-        let is_busy = waited_ms as f32 >= BUSY_WAIT_MS * runs.max(1.0);
+        let is_busy = waited_ms as f32 >= BUSY_WAIT_MS * runs.max(1.0)
+            || self.has_spread_out && self.is_crowd(EVEN_SHARE * self.runs_per_second);
         self.busy_reviews = if is_busy { self.busy_reviews.saturating_add(1) } else { 0 };
         self.others.retain(|tenure, _| !has_ended(*tenure));
+        // One that is leaving says that it has no end of them.
+        let rates = self.others.values().map(|it| it.0.runs_per_second).filter(|it| *it < u32::MAX);
+        self.usual_runs_per_second =
+            rates.map(|rate| rate as f32).sum::<f32>() / self.others.len().max(1) as f32;
     }
 
     pub(super) fn is_busy(&self, worker: Tenure) -> bool {
@@ -99,6 +119,10 @@ impl Loads {
                 && load.runs_per_second as f32 + rate <= EVEN_SHARE * (self.runs_per_second - rate)
         };
         self.others.iter().filter(|(_, news)| can_take(news)).map(|(tenure, _)| *tenure).collect()
+    }
+
+    pub(super) fn runs_per_second_at(&self, worker: Tenure) -> Option<u32> {
+        self.others.get(&worker).map(|(load, _)| load.runs_per_second)
     }
 
     /// Counts on a move, until both workers have measured again.

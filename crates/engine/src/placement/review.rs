@@ -47,6 +47,7 @@ impl Placement {
         self.routes.retain(|_, route| now_ms < route.heard_ms + ROUTE_LIFETIME_MS);
         self.forget_idle_escrows(now_ms);
         self.residents.retain(|_, resident| resident.usage.decay(elapsed_ms));
+        self.loads.has_spread_out = self.has_spread_out(now_ms);
         self.loads.review(elapsed_ms, |tenure| view.has_ended(tenure));
         health.slowness.review(now_ms);
         if self.loads.is_leaving || health.cuts.is_cut_off() {
@@ -126,7 +127,13 @@ impl Placement {
                 let takers = self.loads.takers(rate, now_ms);
                 let stranger =
                     takers.get(key.stable_hash() as usize % takers.len().max(1)).copied();
-                if let Some(taker) = resident.usage.busiest_of(&takers).or(stranger) {
+                // Those that send it work are likely to have escrows already.
+                let idlest = takers.iter().filter(|_| self.loads.has_spread_out).min_by_key(|it| {
+                    (resident.usage.uses_at(**it) == 0.0, self.loads.runs_per_second_at(**it))
+                });
+                if let Some(taker) =
+                    idlest.copied().or(resident.usage.busiest_of(&takers)).or(stranger)
+                {
                     (resident.invited, resident.is_shed) = (Some(taker), true);
                     self.loads.busy_until_ms = now_ms + SHED_MEMORY_MS;
                 }

@@ -110,6 +110,9 @@ pub(crate) struct Usage {
     is_counter: bool,
     /// It is a split counter, which most of its users no longer need.
     is_split: bool,
+    /// It is a plain value that is split, or is about to be. Each home finds that out for itself.
+    #[serde(skip)]
+    pub(super) is_spread_out: bool,
 }
 
 impl Usage {
@@ -127,6 +130,7 @@ impl Usage {
             expected: 0.0,
             is_counter: false,
             is_split: false,
+            is_spread_out: false,
         }
     }
 
@@ -186,6 +190,10 @@ impl Usage {
         self.loans += 1.0;
     }
 
+    pub(super) fn loans(&self) -> f32 {
+        self.loans
+    }
+
     pub(super) fn record_slow_move(&mut self) {
         self.slow_moves += 1.0;
     }
@@ -232,8 +240,13 @@ impl Usage {
         if self.is_read_mostly() {
             return Weight::COLD;
         }
+        if self.is_split && self.is_spread_out {
+            // It can be added to anywhere, so any other hot key decides where work runs.
+            return Weight { strength: 2, is_counter: true };
+        }
+        let is_counter = self.is_counter || self.is_spread_out;
         let strength = (self.uses * self.spread().powi(2)).max(self.expected) as u64;
-        Weight { strength: strength.clamp(2, KEY_STRENGTH_MAX), is_counter: self.is_counter }
+        Weight { strength: strength.clamp(2, KEY_STRENGTH_MAX), is_counter }
     }
 
     pub(super) fn is_read_mostly(&self) -> bool {

@@ -151,7 +151,7 @@ fn the_escrows_of_workers_that_have_gone_are_folded_back() {
         }
     }
     assert!(world.count(Counter::Escrows) > 8 && world.count(Counter::Merges) == 0);
-    let split = Split::decode(&world.record(Key::user("budget")).value.unwrap()).unwrap();
+    let split = Split::of_counter(&world.record(Key::user("budget")).value.unwrap()).unwrap();
     assert!(split.owners.len() <= 3, "{split:?}");
     assert_eq!(world.run(A, "read", &["budget"]), [32_000_000]);
 }

@@ -37,6 +37,7 @@ mod revoking;
 mod rules;
 mod sharing;
 mod snapshots;
+mod split_values;
 mod timers;
 mod workflows;
 mod world;

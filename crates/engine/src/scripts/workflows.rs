@@ -47,6 +47,11 @@ impl Runner for Workflows {
             "picky" => return Ending::Refused(Problem::new(Code::InvalidArguments, "no")),
             "add" | "add_query" => keys.iter().map(|key| add(transaction, key)).collect(),
             "add_existing_undeclared" => add_existing(transaction, &keys),
+            "credit" => {
+                let sums: Result<Vec<_>, _> = keys.iter().map(|it| add(transaction, it)).collect();
+                transaction.prove(&keys[0], 2, 1);
+                sums.map(|sums| sums[1..].to_vec())
+            }
             "chase" => chase(transaction, &keys[0]).map(|link| vec![link]),
             "read" | "read_query" => keys.iter().map(|key| read(transaction, key)).collect(),
             "issue" => issue(transaction, &keys[0]).map(|number| vec![number]),

@@ -21,6 +21,8 @@ pub(crate) struct Cell {
     pub carried_from: Option<u32>,
     /// Many workers use it, so if it is a counter it is worth splitting.
     pub is_contended: bool,
+    /// It has too many runs for one worker, or is often lent, so even a plain value is worth splitting.
+    pub is_crowded: bool,
     /// What it held when the part began, once a run has written it.
     pub original: Option<Value>,
     /// Workflows name other keys after its value, so it is a sequence.
@@ -46,6 +48,7 @@ impl Cell {
             writable: true,
             carried_from: None,
             is_contended: false,
+            is_crowded: false,
             original: None,
             sequence_hint: None,
             is_sequence_news: false,
@@ -72,6 +75,8 @@ pub(crate) struct Want {
 pub(crate) struct Counting {
     /// One added to it, or took from it.
     pub is_counted: bool,
+    /// One read it and wrote it, but only to add to it.
+    pub is_added_to: bool,
     /// One read it, which would have merged it.
     pub is_read: bool,
 }

@@ -14,7 +14,7 @@ use crate::archive::{Transcript, Written};
 
 impl Transaction<'_> {
     /// What this run has written to `key`, if anything.
-    fn written(&self, key: &Key) -> Option<&Option<Value>> {
+    pub(crate) fn written(&self, key: &Key) -> Option<&Option<Value>> {
         match &self.accesses[self.find(Space::User, key.name())?] {
             Access::Wrote(value) => Some(value),
             _ => None,
@@ -71,9 +71,10 @@ impl Transaction<'_> {
     ) -> usize {
         let explained = self.explained.as_ref().expect("it was told to explain");
         let mut writes = SmallVec::<[Written; USUAL_KEYS]>::new();
-        for (&index, access) in self.gathered.iter().zip(&self.accesses) {
+        for (place, (&index, access)) in self.gathered.iter().zip(&self.accesses).enumerate() {
             let (Access::Wrote(value), cell) = (access, &self.cells[index]) else { continue };
             let meaning = match cell.key.space() {
+                _ if self.portions.contains(&place) => Meaning::Portion,
                 Space::User if explained.values.get(&cell.key) != Some(value) => Meaning::Set,
                 Space::Id if id.is_some_and(|id| cell.key.is(Space::Id, id)) => Meaning::Outcome,
                 _ => Meaning::Hidden,

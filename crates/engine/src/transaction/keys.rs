@@ -80,6 +80,10 @@ pub(crate) struct Transaction<'a> {
     pub(crate) store_time: StoreTime,
     /// The places of the keys that are deleted even if the writes are discarded.
     expired: Vec<usize>,
+    /// It has seen a part of a split value, and may depend on the whole.
+    pub(crate) is_unproved: bool,
+    /// The places of the writes that stand for puts to split values.
+    pub(super) portions: SmallVec<[usize; 2]>,
 }
 
 impl<'a> Transaction<'a> {
@@ -105,6 +109,8 @@ impl<'a> Transaction<'a> {
             explained: None,
             store_time: StoreTime::default(),
             expired: Vec::new(),
+            is_unproved: false,
+            portions: SmallVec::new(),
         };
         transaction.index_new_keys();
         transaction
@@ -192,6 +198,11 @@ impl<'a> Transaction<'a> {
         self.gathered.iter().map(|index| &self.cells[*index].key)
     }
 
+    /// Whether any gathered key had a value that `suits` before this run.
+    pub(crate) fn has_gathered(&self, suits: impl Fn(&[u8]) -> bool) -> bool {
+        self.gathered.iter().any(|index| self.cells[*index].value.as_deref().is_some_and(&suits))
+    }
+
     /// The last of the gathered keys that is writable, and that `suits` as it was before this run.
     pub(crate) fn find_gathered(
         &self,
@@ -228,11 +239,21 @@ impl<'a> Transaction<'a> {
         (count, gathered.filter(is_plain).map(PlainKey))
     }
 
-    /// Reads it for the user.
+    /// Its key, if that is [crowded](Cell::is_crowded).
+    #[inline]
+    pub(crate) fn crowded(&self, PlainKey(place): &PlainKey) -> Option<&Key> {
+        self.cell(*place).filter(|cell| cell.is_crowded).map(|cell| &cell.key)
+    }
+
+    /// As [`Self::note_read_whole`].
+    #[inline]
+    pub(crate) fn note_read_plain(&mut self, PlainKey(place): &PlainKey) {
+        self.cells[self.gathered[*place]].counting.is_read = true;
+    }
+
     #[inline]
     pub(crate) fn read_plain(&mut self, PlainKey(place): PlainKey) -> Option<Value> {
-        let cell = &mut self.cells[self.gathered[place]];
-        cell.counting.is_read = true;
+        let cell = &self.cells[self.gathered[place]];
         if let Access::Wrote(value) = &self.accesses[place] {
             return value.clone();
         }
@@ -250,6 +271,24 @@ impl<'a> Transaction<'a> {
         let Some(cell) = self.user_cell(name) else { return false };
         cell.counting.is_counted = true;
         cell.is_contended
+    }
+
+    /// The same for a plain value that was only added to.
+    pub(crate) fn note_added(&mut self, name: &str) -> bool {
+        let Some(cell) = self.user_cell(name) else { return false };
+        cell.counting.is_added_to = true;
+        cell.is_contended
+    }
+
+    /// What a gathered key held when the run began.
+    pub(crate) fn before_run(&self, key: &Key) -> Option<&Value> {
+        self.cell(self.find(key.space(), key.name())?)?.value.as_ref()
+    }
+
+    /// Writes a portion of a split value, in place of a put of the whole.
+    pub(crate) fn write_portion(&mut self, holder: &Key, stored: Value) {
+        self.write(holder.space(), holder.name(), Some(stored));
+        self.portions.push(self.cursor);
     }
 
     /// Tells placement that the whole value of a user's key was needed.
@@ -354,6 +393,7 @@ impl<'a> Transaction<'a> {
     }
 
     pub(crate) fn discard_writes(&mut self) {
+        self.portions.clear();
         self.explained.iter_mut().for_each(|explained| *explained = Explained::default());
         for access in self.accesses.iter_mut().filter(|access| matches!(access, Access::Wrote(_))) {
             *access = Access::Read;
@@ -388,6 +428,7 @@ impl<'a> Transaction<'a> {
     /// Whether the run needs a lease that it was not given.
     pub(crate) fn has_missed(&self) -> bool {
         self.read_ungathered
+            || self.is_unproved
             || self.accesses.iter().enumerate().any(|(place, access)| {
                 matches!(access, Access::Wrote(_))
                     && !self.cell(place).is_some_and(|cell| cell.writable)

@@ -6,7 +6,9 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use parking_lot::Mutex;
 
+use super::additions::{KeyUse, key_uses};
 use super::image::Image;
+use super::op::Op;
 use super::record::{Declined, record};
 use super::replay::Replay;
 use super::sample::{Sample, Verdict};
@@ -101,6 +103,28 @@ impl Learner {
         }
     }
 
+    /// Those of a sample's path, if it can be traced. `replay` is left as a run of that would leave it.
+    pub(super) fn key_uses(&self, sample: &Sample, replay: &mut Replay) -> Option<Arc<[KeyUse]>> {
+        let found = catching(|| match self.record(sample, replay) {
+            (Verdict::Same, Some(Ok(ops))) => Some(key_uses(&ops)),
+            _ => None,
+        });
+        found.ok()?
+    }
+
+    fn record(
+        &self,
+        sample: &Sample,
+        replay: &mut Replay,
+    ) -> (Verdict, Option<Result<Vec<Op>, Declined>>) {
+        let (entry, mut recorded) = (&self.image.workflows[sample.workflow], None);
+        let verdict = sample.compare(entry, |host| {
+            let recorded = recorded.insert(record(&self.image, entry, replay, host));
+            recorded.as_ref().ok().map(|(_, ending)| ending.clone())
+        });
+        (verdict, recorded.map(|recorded| recorded.map(|(ops, _)| ops)))
+    }
+
     /// Gives nothing if it finds a difference.
     fn learn(&self, sample: &Sample, replay: &mut Replay) -> Option<()> {
         let (entry, learned) =
@@ -116,14 +140,10 @@ impl Learner {
             }
             Verdict::Unfinished => {}
         }
-        let mut recorded = None;
-        let verdict = sample.compare(entry, |host| {
-            let recorded = recorded.insert(record(&self.image, entry, replay, host));
-            recorded.as_ref().ok().map(|(_, ending)| ending.clone())
-        });
+        let (verdict, recorded) = self.record(sample, replay);
         match (verdict, recorded?) {
             (Verdict::Different, _) => return None,
-            (Verdict::Same, Ok((ops, _))) => {
+            (Verdict::Same, Ok(ops)) => {
                 let tree = tree.with(ops)?;
                 learned.replace_tree(&mut learned.knowledge.lock(), tree);
                 learned.failures.store(learned.failures.load(Relaxed) / 2, Relaxed);

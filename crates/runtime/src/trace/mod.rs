@@ -15,8 +15,10 @@
 //! | `registers`, `replay`, `tree` | Doing them, which is all that a traced run does |
 //! | `tape`, `sample` | What a run in the interpreter did, and comparing with that |
 //! | `image`, `record` | The loaded code, and following a run through it |
+//! | `additions` | Which numbers a trace only adds to, so that a hot key can be split |
 //! | `learner`, `tracer`, `traces` | When to do which, and sharing what is learned |
 
+mod additions;
 pub(crate) mod image;
 mod learner;
 mod op;

@@ -55,11 +55,13 @@ enum Made {
 pub(super) struct Replay {
     pub registers: Box<Registers>,
     made: Vec<Made>,
+    /// Where in its tree the last run ended.
+    pub last_node: usize,
 }
 
 impl Replay {
     pub(super) fn new() -> Self {
-        Self { registers: Registers::new(), made: Vec::new() }
+        Self { registers: Registers::new(), made: Vec::new(), last_node: 0 }
     }
 
     pub(super) fn begin(&mut self, arguments: &[u8]) -> Option<()> {

@@ -2,8 +2,9 @@
 
 use leaseflow_protocol::Value;
 use leaseflow_protocol::collection::Misuse;
+use leaseflow_protocol::portion::Places;
 use leaseflow_protocol::workflow::{
-    Deadline, NotACounter, Schedule, Scheduled, SortedCall, Stop, Transaction,
+    Deadline, NotACounter, Proof, Schedule, Scheduled, SortedCall, Stop, Transaction,
 };
 
 use super::registers::ARENA_BYTES;
@@ -189,6 +190,17 @@ impl Transaction for Tape<'_> {
         let make = |it: &mut dyn Transaction| it.sorted(name, call.clone()).map(Reply::Value);
         reply!(self.call(|| Request::Sorted(name.into(), call.clone()), make), Reply::Value)
     }
+
+    /// The tracer gives its proofs to the real transaction.
+    fn may_need_proof(&self) -> bool {
+        false
+    }
+
+    fn proof(&self) -> Proof {
+        Proof::Needless
+    }
+
+    fn prove(&mut self, _key: &str, _calls: u32, _places: Places) {}
 
     fn take_misuse(&mut self) -> Option<Misuse> {
         self.live().ok()?.take_misuse()

@@ -6,8 +6,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::SyncSender;
 
 use leaseflow_protocol::request::Outcome;
-use leaseflow_protocol::workflow::{Ending, Invocation, Transaction};
+use leaseflow_protocol::workflow::{Ending, Invocation, Proof, Transaction};
 
+use super::additions::prove;
 use super::learner::Learner;
 use super::registers::ARENA_BYTES;
 use super::replay::{Host, Replay};
@@ -96,6 +97,10 @@ impl Tracer {
                 Some(Ending::Stopped) | None => made = self.replay.take_calls(),
                 Some(ending) => {
                     count(&self.counts[workflow].traced);
+                    if transaction.proof() != Proof::Needless {
+                        let uses = cached.tree.key_uses(&self.replay);
+                        prove(uses, &self.replay.registers, transaction);
+                    }
                     return ending;
                 }
             }
@@ -103,7 +108,7 @@ impl Tracer {
         cached.runs_since_sample += 1;
         let is_due =
             self.samples.is_none() || cached.runs_since_sample >= learned.runs_per_sample();
-        let is_kept = (is_check || is_due) && !cached.is_off;
+        let is_kept = (is_check || is_due || transaction.may_need_proof()) && !cached.is_off;
         let mut tape = Tape::new(made, Beyond::Live { transaction, is_kept });
         let ending = interpret(&mut tape);
         // Time may run out anywhere, so that says nothing about the trace.
@@ -123,7 +128,7 @@ impl Tracer {
         }
         cached.runs_since_sample = 0;
         let (calls, is_whole) = tape.into_calls();
-        self.examine(Sample {
+        let sample = Sample {
             workflow,
             // No more is needed to see that they are too long.
             arguments: invocation.arguments.iter().take(ARENA_BYTES + 1).copied().collect(),
@@ -132,17 +137,30 @@ impl Tracer {
             calls,
             is_whole,
             ending: ending.clone(),
-        });
+        };
+        self.examine(sample, transaction);
         ending
     }
 
     /// Checks the tree against a run that the interpreter has made, or has it learn that run's path.
     #[cold]
-    fn examine(&mut self, sample: Sample) {
+    fn examine(&mut self, sample: Sample, transaction: &mut dyn Transaction) {
         let (workflow, counts) = (sample.workflow, &self.counts[sample.workflow]);
         let (entry, tree) = (&self.learner.image.workflows[workflow], &self.caches[workflow].tree);
         let verdict = sample.compare(entry, |host| tree.run(&mut self.replay, host));
         count(if verdict == Verdict::Same { &counts.checked } else { &counts.interpreted });
+        match (verdict, transaction.proof()) {
+            (Verdict::Same, Proof::Wanted | Proof::Needed) => {
+                prove(tree.key_uses(&self.replay), &self.replay.registers, transaction);
+            }
+            // To wait for the learner would cost a merge, for each path at each worker.
+            (Verdict::Unfinished, Proof::Needed) => {
+                if let Some(uses) = self.learner.key_uses(&sample, &mut self.replay) {
+                    prove(&uses, &self.replay.registers, transaction);
+                }
+            }
+            _ => {}
+        }
         match (verdict, &self.samples) {
             (Verdict::Same, _) => {}
             (Verdict::Different, _) => self.learner.workflows[workflow].turn_off(),

@@ -1,7 +1,10 @@
 //! A workflow's traces, joined at the guards where they part.
 
+use std::sync::Arc;
+
 use leaseflow_protocol::workflow::Ending;
 
+use super::additions::{KeyUse, key_uses};
 use super::op::Op;
 use super::replay::{Host, Replay, Turn};
 
@@ -9,6 +12,8 @@ use super::replay::{Host, Replay, Turn};
 pub(super) struct Tree {
     /// Each trace from where it parts from the others, end to end.
     nodes: Vec<Node>,
+    /// For each trace, where it ends among the nodes, and what it does with its keys.
+    ends: Vec<(usize, Arc<[KeyUse]>)>,
     pub paths: u32,
 }
 
@@ -29,10 +34,19 @@ impl Tree {
             match replay.step(&node.op, host) {
                 Ok(()) => place += 1,
                 Err(Turn::GuardFailed) if node.otherwise > 0 => place = node.otherwise as usize,
-                Err(Turn::End(ending)) => return Some(ending),
+                Err(Turn::End(ending)) => {
+                    replay.last_node = place;
+                    return Some(ending);
+                }
                 Err(Turn::GuardFailed | Turn::Leave) => return None,
             }
         }
+    }
+
+    /// Those of the trace that `replay` has just been run to the end of.
+    pub(super) fn key_uses(&self, replay: &Replay) -> &[KeyUse] {
+        let end = self.ends.binary_search_by_key(&replay.last_node, |(node, _)| *node);
+        end.map_or(&[], |end| &self.ends[end].1)
     }
 
     pub(super) fn bytes(&self) -> usize {
@@ -60,7 +74,10 @@ impl Tree {
                 break;
             }
         }
+        let (mut ends, uses) = (self.ends.clone(), key_uses(&ops));
+        let is_new = shared < ops.len();
         nodes.extend(ops.into_iter().skip(shared).map(|op| Node { op, otherwise: 0 }));
-        Some(Self { nodes, paths: self.paths + 1 })
+        ends.extend(is_new.then(|| (nodes.len() - 1, uses)));
+        Some(Self { nodes, ends, paths: self.paths + 1 })
     }
 }

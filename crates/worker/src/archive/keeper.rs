@@ -12,7 +12,8 @@ use leaseflow_protocol::Value;
 use leaseflow_protocol::archive::{ArchiveRequest, Progress};
 use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
-use leaseflow_protocol::time::{Archiving, Timeline};
+use leaseflow_protocol::time::{Archiving, Tick, Timeline};
+use leaseflow_protocol::totals::Totals;
 use tokio::time::sleep;
 
 use super::progress::{POLL_INTERVAL, insist, tell};
@@ -55,7 +56,7 @@ async fn watch(shell: &Shell) {
 
 async fn write_cuts(shell: &Shell, archiving: &Archiving) -> Result<Infallible, Error> {
     let (archive, timeline) = (shell.uploads.open(archiving).await?, archiving.timeline);
-    let (mut saved_tokens, mut saved_code) = (None, DeploymentId(0));
+    let (mut saved_tokens, mut saved_code, mut last_totals) = (None, DeploymentId(0), None);
     loop {
         let Progress { archiving, status, written, resolved, .. } =
             tell(shell, ArchiveRequest::Status).await;
@@ -84,15 +85,35 @@ async fn write_cuts(shell: &Shell, archiving: &Archiving) -> Result<Infallible, 
             }
         }
         let tokens_revision = saved_tokens.unwrap_or_default();
-        let put = |(tick, cut)| {
-            archive.put(timeline, Name::Cut(tick), [StoredCut { cut, tokens_revision }])
+        let mut totals = match last_totals.take().filter(|(tick, _)| Some(*tick) == written) {
+            Some((_, totals)) => totals,
+            None => read_totals(shell, &archive, timeline, written).await?,
         };
         // In order, or the last cut of a cluster that died meanwhile might follow one that is missing.
-        for cut in resolved {
-            put(cut).await?;
+        for (tick, cut) in resolved {
+            archive.advance_totals(timeline, (tick, &cut), &mut totals).await?;
+            let stored = StoredCut { cut, tokens_revision, totals: totals.clone() };
+            archive.put(timeline, Name::Cut(tick), [stored]).await?;
         }
+        last_totals = Some((last, totals));
         tell(shell, ArchiveRequest::Written(timeline, last)).await;
     }
+}
+
+/// Those of the last cut. No later one can be written without them, so their loss is a gap.
+async fn read_totals(
+    shell: &Shell,
+    archive: &Archive,
+    timeline: Timeline,
+    written: Option<Tick>,
+) -> Result<Totals, Error> {
+    let Some(written) = written else { return Ok(Totals::default()) };
+    let cut = archive.get::<StoredCut>(timeline, Name::Cut(written)).await;
+    if let Err(error @ (Error::Missing(_) | Error::Damaged(_))) = &cut {
+        let request = ArchiveRequest::Break(timeline, error.to_string());
+        shell.ask_store(Request::Meta(MetaRequest::Archive(request))).await;
+    }
+    Ok(cut?.totals)
 }
 
 async fn save_code(

@@ -101,7 +101,11 @@ impl Driver {
         if shell.store.has_durable_claims() {
             config.window_jobs *= DURABLE_CLAIMS_WINDOW_FACTOR;
             config.window_widening_max /= DURABLE_CLAIMS_WINDOW_FACTOR;
+            // That store is PostgreSQL, where SQL would show a split value as null.
+            config.split_runs_per_second_min = None;
         }
+        config.split_runs_per_second_min =
+            shell.config.split_rate.map_or(config.split_runs_per_second_min, |rate| rate.0);
         Ok(Self {
             engine: Engine::new(config, shell.store.layout().clone(), rand::random()),
             origin: Instant::now(),

@@ -100,10 +100,12 @@ impl World {
         };
         let timeline = archiving.timeline;
         for (tick, cut) in resolved {
+            self.archive.as_mut().expect("it is on").add_up(timeline, tick, &cut);
             if self.replay().is_some_and(|replay| replay.timeline == timeline) {
-                let count =
+                let [count, portions] =
                     self.archive.as_mut().expect("it is on").replay(tick, &cut, &self.history)?;
                 self.tally.add("transactions_replayed", count);
+                self.tally.add("portions_fed", portions);
             } else {
                 self.check_cuts_are_whole()?;
                 self.tally.add("gaps", self.replay().is_some().into());

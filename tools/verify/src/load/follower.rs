@@ -197,8 +197,11 @@ impl Reader {
     }
 }
 
-/// Whether one job's appends make `new` of `old`, if they are lists.
+/// Whether one job's appends make `new` of `old`, if they are lists, or one put, if they count those.
 fn may_follow(old: &Value, new: &Value) -> bool {
+    if let Some(puts) = new["puts"].as_u64() {
+        return puts == old["puts"].as_u64().unwrap_or(0) + 1;
+    }
     let Some(tail) = new["tail"].as_array() else { return true };
     let appended = tail.iter().rev().take_while(|job| Some(*job) == tail.last()).count();
     new["length"] == old["length"].as_u64().unwrap_or(0) + appended as u64

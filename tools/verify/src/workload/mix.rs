@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use super::{ACCOUNTS_PER_BANK, BANK_COUNT, BUDGET, FEES, HOT_KEYS, Job, Step};
+use super::{ACCOUNTS_PER_BANK, BANK_COUNT, BUDGET, FEES, HOT_KEYS, Job, Step, TAKINGS};
 
 /// Read by every worker, and seldom written.
 const READ_MOSTLY_KEY_COUNT: u32 = 2;
@@ -149,7 +149,8 @@ impl Mix {
             6 => TOP_UP,
             _ => -self.random.random_range(1..=scale),
         };
-        let changes = [(FEES.into(), self.random.random_range(1..=100)), (BUDGET.into(), budget)];
+        let fee = self.random.random_range(1..=100);
+        let changes = [(FEES.into(), fee), (BUDGET.into(), budget), (TAKINGS.into(), fee)];
         Job::Count { changes: changes.into(), abort: self.random.random_ratio(1, 10) }
     }
 

@@ -22,6 +22,8 @@ pub(crate) const HOT_KEYS: [&str; 2] = ["hot/0", "hot/1"];
 pub(crate) const FEES: &str = "counter/fees";
 /// Taken from until it is empty, and now and then topped up.
 pub(crate) const BUDGET: &str = "counter/budget";
+/// A plain value that is only added to, with `get` and `put`.
+pub(crate) const TAKINGS: &str = "counter/takings";
 
 pub(crate) const BANK_COUNT: u32 = 32;
 pub(crate) const ACCOUNTS_PER_BANK: u32 = 8;
@@ -64,7 +66,10 @@ impl Job {
     }
 
     pub(crate) fn read_counters() -> Self {
-        Self::Count { changes: [FEES, BUDGET].map(|key| (key.into(), 0)).into(), abort: false }
+        Self::Count {
+            changes: [FEES, BUDGET, TAKINGS].map(|key| (key.into(), 0)).into(),
+            abort: false,
+        }
     }
 
     pub(crate) fn workflow(&self) -> &'static str {

@@ -8,6 +8,8 @@ import { workflow, abort, type Transaction } from "leaseflow";
 const TAIL_LENGTH = 8;
 const ACCOUNTS_PER_BANK = 8;
 const OPENING_CENTS = 100;
+/** It is no counter, but is split like one if traces show that it is only added to. */
+const TAKINGS = "counter/takings";
 
 /** `prefix` keeps one run's keys apart from everything else in the cluster. */
 type Job = { prefix: string; number: number };
@@ -126,7 +128,11 @@ export const verify_count = workflow({
   run(tx, job) {
     const counts: Record<string, { change: number; found?: number }> = {};
     for (const [key, change] of Object.entries(job.changes)) {
-      if (change > 0) {
+      if (key === TAKINGS) {
+        const { cents, puts } = tx.get(job.prefix + key) ?? { cents: 0, puts: 0 };
+        if (change > 0) tx.put(job.prefix + key, { cents: cents + change, puts: puts + 1 });
+        counts[key] = change > 0 ? { change } : { change, found: cents };
+      } else if (change > 0) {
         tx.add(job.prefix + key, change);
         counts[key] = { change };
       } else if (change < 0) {

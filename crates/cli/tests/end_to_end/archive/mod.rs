@@ -2,6 +2,7 @@
 
 mod feed;
 mod restoring;
+mod split_values;
 mod standby;
 
 use std::collections::BTreeMap;

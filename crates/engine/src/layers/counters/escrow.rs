@@ -4,10 +4,12 @@ use std::cell::OnceCell;
 
 use leaseflow_protocol::feed::Edit;
 use leaseflow_protocol::membership::View;
+use leaseflow_protocol::portion::Era;
 use leaseflow_protocol::workflow::{NotACounter, Stop, count_of};
 use leaseflow_protocol::{Key, Space, Value};
 
-use super::split::{Owner, Split, TAKES_PER_REFILL_MIN};
+use super::additions::Additions;
+use super::split::{Owner, Split, TAKES_PER_REFILL_MIN, sum};
 use crate::ids::Set;
 use crate::transaction::{IMAGE_OVERHEAD_BYTES, Transaction};
 
@@ -25,7 +27,7 @@ struct Escrow {
     held: i128,
 }
 
-fn escrows_max(counter: &str) -> usize {
+pub(super) fn escrows_max(counter: &str) -> usize {
     let name_bytes = 1 + Owner::PREFIX_BYTES + counter.len();
     ESCROWS_MAX.min(ESCROWS_BYTES_MAX / (IMAGE_OVERHEAD_BYTES + name_bytes))
 }
@@ -85,11 +87,17 @@ pub(crate) struct Counters<'a> {
     view: Option<&'a View>,
     /// The same as owners, once that has been needed.
     members: OnceCell<Set<Owner>>,
+    /// That of the plain values which it may split, or use a portion of, if any.
+    pub(crate) era: Option<Era>,
 }
 
 impl<'a> Counters<'a> {
     pub(crate) fn new(escrow_owner: Option<Owner>, view: Option<&'a View>) -> Self {
-        Self { escrow_owner, view, members: OnceCell::new() }
+        Self { escrow_owner, view, members: OnceCell::new(), era: None }
+    }
+
+    pub(crate) fn additions(&self) -> Additions {
+        Additions::new(self.era, self.escrow_owner)
     }
 
     fn has_departed(&self, owner: Owner) -> bool {
@@ -104,13 +112,13 @@ impl<'a> Counters<'a> {
         &self,
         keys: &mut Transaction<'_>,
         key: &str,
-        split: &mut Split,
+        split: &mut Split<i128>,
     ) -> Result<(), Stop> {
         let departed = split.owners.extract_if(.., |owner| self.has_departed(*owner));
         let escrows: Vec<Key> = (departed.take(FOLDS_PER_NEWCOMER_MAX))
             .map(|owner| Key::new(Space::Escrow, &owner.escrow_of(key)))
             .collect();
-        split.pool = split.count(drain(keys, &escrows)?);
+        split.pool = sum(split.pool, drain(keys, &escrows)?);
         Ok(())
     }
 
@@ -136,7 +144,10 @@ impl<'a> Counters<'a> {
         let escrow = self.escrow_at_hand(keys, key)?;
         if change == 0 {
             let value = if escrow.is_some() { None } else { keys.read(Space::User, key)? };
-            let plain = value.filter(|value| !Split::is_split(value));
+            let plain = match value.filter(|value| Split::of_counter(value).is_none()) {
+                Some(_) => merge(keys, key)?,
+                None => None,
+            };
             return Ok(count_of(plain.as_deref()).map(|_| 0));
         }
         if let Some(Escrow { key, held }) = escrow.as_ref().filter(|it| it.held + change >= 0) {
@@ -165,7 +176,7 @@ impl<'a> Counters<'a> {
         if whole.as_ref().is_some_and(|whole| !whole.as_deref().is_some_and(Split::is_split)) {
             return Ok(None);
         }
-        let is_escrow = |key: &&Key| Owner::of(key).is_some_and(|(_, of)| of == counter);
+        let is_escrow = |key: &&Key| Owner::is_escrow_of(key, counter);
         // One that was gathered to be folded would otherwise be used instead, and so never go.
         let is_open = |key: &&Key| {
             keys.peek(Space::Escrow, key.name()).flatten().is_some()
@@ -190,7 +201,7 @@ impl<'a> Counters<'a> {
     ) -> Result<bool, Stop> {
         let (value, needed) = (keys.read(Space::User, key)?, -change.min(0));
         let escrow_owner = if keys.note_counted(key) { self.escrow_owner } else { None };
-        let split = value.as_deref().and_then(Split::decode).or_else(|| {
+        let split = value.as_deref().and_then(Split::of_counter).or_else(|| {
             let pool = count_of(value.as_deref()).ok()?;
             // It starts only with room to spare, or it would be merged again at once.
             let is_worthwhile = escrow_owner.is_some()

@@ -12,10 +12,14 @@
 //! - An escrow has a value exactly while its counter is split and lists it.
 //! - Escrows are ordinary keys, changed by ordinary transactions. So a dead worker's is never lost,
 //!   and the lease protocol knows nothing of this.
+//!
+//! A plain value whose runs only add to it is split in the same way: see `additions`.
 
+mod additions;
 mod escrow;
 mod split;
 
+pub(crate) use self::additions::Additions;
 pub(crate) use self::escrow::{Counters, read_whole, replace};
 #[cfg(test)]
 pub(crate) use self::escrow::{ESCROWS_MAX, merge};

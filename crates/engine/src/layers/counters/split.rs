@@ -1,6 +1,7 @@
 //! How a split counter is stored: a pool in its own key, and a key for each worker's escrow.
 
 use leaseflow_protocol::membership::Member;
+use leaseflow_protocol::portion::{OWNER_BYTES, Portion};
 use leaseflow_protocol::workflow::count_of;
 use leaseflow_protocol::{Key, Space, Tag, Value};
 use serde::{Deserialize, Serialize};
@@ -19,7 +20,7 @@ pub(crate) struct Owner(u32);
 
 impl Owner {
     /// What an escrow's name has before its counter's.
-    pub(super) const PREFIX_BYTES: usize = 8;
+    pub(super) const PREFIX_BYTES: usize = OWNER_BYTES;
 
     pub(crate) fn named(name: &str) -> Self {
         Self(xxh3_64(name.as_bytes()) as u32)
@@ -27,6 +28,12 @@ impl Owner {
 
     pub(crate) fn escrow_of(self, counter: &str) -> String {
         format!("{:08x}{counter}", self.0)
+    }
+
+    #[inline]
+    pub(super) fn is_escrow_of(key: &Key, counter: &str) -> bool {
+        key.space() == Space::Escrow
+            && key.encoded().get(1 + Self::PREFIX_BYTES..) == Some(counter.as_bytes())
     }
 
     /// Whose escrow `key` is, and of which counter.
@@ -43,43 +50,67 @@ impl From<&Member> for Owner {
     }
 }
 
-/// The value of a counter's own key while it is split.
+/// The value of a user's key while it is split.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Split {
-    pub(crate) pool: i128,
+pub struct Split<Kind = Pool> {
+    pub(crate) pool: Kind,
     pub(crate) owners: Vec<Owner>,
 }
 
+/// What is not in the escrows, for either kind of key.
+#[derive(Debug)]
+pub enum Pool {
+    Count(i128),
+    Value(Portion),
+}
+
+/// A counter's pool and these escrows together.
+pub(super) fn sum(pool: i128, escrows: impl IntoIterator<Item = Option<Value>>) -> i128 {
+    let counts = escrows.into_iter().filter_map(|value| count_of(value.as_deref()).ok());
+    counts.fold(pool, i128::saturating_add)
+}
+
+impl Split<Portion> {
+    pub(super) fn encode(&self) -> Value {
+        self.pool.encode(&postcard::to_extend(&self.owners, Vec::new()).expect("it is plain data"))
+    }
+}
+
 impl Split {
-    /// `None` if the value is plain JSON.
+    /// `None` if the value is whole.
     pub fn decode(value: &[u8]) -> Option<Self> {
-        postcard::from_bytes(Tag::SplitCounter.strip(value)?).ok()
+        if let Some(Split { pool, owners }) = Split::of_counter(value) {
+            return Some(Self { pool: Pool::Count(pool), owners });
+        }
+        let (portion, owners) = Portion::decode(value)?;
+        Some(Self { pool: Pool::Value(portion), owners: postcard::from_bytes(owners).ok()? })
     }
 
     pub(crate) fn is_split(value: &[u8]) -> bool {
-        Tag::SplitCounter.strip(value).is_some()
+        Tag::SplitCounter.strip(value).or(Tag::Portion.strip(value)).is_some()
     }
 
-    pub(crate) fn encode(&self) -> Value {
-        postcard::to_extend(self, vec![Tag::SplitCounter as u8])
-            .expect("a split can be encoded")
-            .into()
+    /// Whether it is a plain value, and not a counter.
+    pub(crate) fn is_plain(&self) -> bool {
+        matches!(self.pool, Pool::Value(_))
     }
 
-    /// The keys that hold the rest of the count.
+    /// The keys that hold the rest of it.
     pub fn escrows(&self, counter: &str) -> Vec<Key> {
         self.owners.iter().map(|owner| Key::new(Space::Escrow, &owner.escrow_of(counter))).collect()
     }
 
-    /// The count as JSON, given the values of those keys.
+    /// The whole value as JSON, given the values of those keys.
     pub fn total(&self, escrows: impl IntoIterator<Item = Option<Value>>) -> Value {
-        self.count(escrows).to_string().into()
-    }
-
-    /// The pool and these escrows together.
-    pub(super) fn count(&self, escrows: impl IntoIterator<Item = Option<Value>>) -> i128 {
-        let counts = escrows.into_iter().filter_map(|value| count_of(value.as_deref()).ok());
-        counts.fold(self.pool, i128::saturating_add)
+        match &self.pool {
+            Pool::Count(pool) => sum(*pool, escrows).to_string().into(),
+            Pool::Value(pool) => {
+                let mut total = pool.clone();
+                let portions = escrows.into_iter().filter_map(|it| Some(Portion::decode(&it?)?.0));
+                portions.for_each(|portion| total.add(&portion, 1));
+                total.value()
+            }
+        }
     }
 
     /// What a write did to a counter, if it did more than count.
@@ -94,6 +125,19 @@ impl Split {
             (Space::Escrow, ..) if before.is_none() && after.is_some() => Some(Counter::Escrows),
             _ => None,
         }
+    }
+}
+
+impl Split<i128> {
+    /// `None` unless it is a counter that is split.
+    pub(crate) fn of_counter(value: &[u8]) -> Option<Self> {
+        postcard::from_bytes(Tag::SplitCounter.strip(value)?).ok()
+    }
+
+    pub(crate) fn encode(&self) -> Value {
+        postcard::to_extend(self, vec![Tag::SplitCounter as u8])
+            .expect("a split can be encoded")
+            .into()
     }
 
     /// What an escrow should be given, or `None` if that would not be worth its trip.

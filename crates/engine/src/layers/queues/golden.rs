@@ -2,6 +2,7 @@
 
 use leaseflow_contract::golden;
 use leaseflow_protocol::backup::Section;
+use leaseflow_protocol::portion::Portion;
 use leaseflow_protocol::restore::Mark;
 
 use super::format::{Links, Message, Post, Timer};
@@ -14,7 +15,8 @@ fn what_a_worker_stores_keeps_its_bytes() {
     golden::check(include_str!("golden.txt"), |sample| match sample.type_name {
         "Entries" => sample.encoded::<Vec<Entry>>(),
         "Decisions" => sample.encoded::<Vec<Decision>>(),
-        "Split" => sample.encoded::<Split>(),
+        "Split" => sample.encoded::<Split<i128>>(),
+        "SplitValue" => sample.encoded::<Split<Portion>>(),
         "Posts" => sample.encoded::<Vec<Post<'_>>>(),
         "Links" => sample.encoded::<Links>(),
         "Messages" => sample.encoded::<Vec<Message>>(),

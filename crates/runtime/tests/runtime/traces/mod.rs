@@ -1,5 +1,6 @@
 //! A sandbox with traces does exactly what one without them does.
 
+mod additions;
 mod examples;
 mod generated;
 mod inputs;

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use leaseflow_protocol::Value;
 use leaseflow_protocol::collection::Misuse;
+use leaseflow_protocol::portion::Places;
 use leaseflow_protocol::request::Outcome;
 use leaseflow_protocol::traces::TraceStats;
 use leaseflow_protocol::workflow::{
-    Deadline, Ending, Invocation, Runner, Schedule, Scheduled, SortedCall, Stop, Transaction,
+    Deadline, Ending, Invocation, Proof, Runner, Schedule, Scheduled, SortedCall, Stop, Transaction,
 };
 use leaseflow_runtime::{Bundle, Limits, Sandbox, Traces, Tracing};
 
@@ -25,6 +26,8 @@ pub(super) struct Books {
     pub keys: BTreeMap<String, Value>,
     pub id: Option<String>,
     pub log: Vec<String>,
+    /// If it needs proofs: each one's key, calls and places.
+    pub proofs: Option<Vec<(String, u32, Places)>>,
     misuse: Option<Misuse>,
 }
 
@@ -66,6 +69,18 @@ impl Transaction for Books {
         }
     }
 
+    fn may_need_proof(&self) -> bool {
+        self.proofs.is_some()
+    }
+
+    fn proof(&self) -> Proof {
+        if self.may_need_proof() { Proof::Needed } else { Proof::Needless }
+    }
+
+    fn prove(&mut self, key: &str, calls: u32, places: Places) {
+        self.proofs.as_mut().unwrap().push((key.into(), calls, places));
+    }
+
     fn take_misuse(&mut self) -> Option<Misuse> {
         self.misuse.take()
     }
@@ -95,8 +110,8 @@ impl Transaction for Books {
 }
 
 pub(super) struct Pair {
-    plain: Sandbox,
-    traced: Sandbox,
+    pub plain: Sandbox,
+    pub traced: Sandbox,
     traces: Traces,
     pub books: Books,
 }

@@ -1,0 +1,80 @@
+//! Which plain values are split, and where their work then runs.
+
+use leaseflow_protocol::Key;
+
+use super::world::World;
+use super::{A, B, C, FAILOVER_MS};
+use crate::Counter;
+
+type Traffic<'a> = &'a [(usize, &'a str, &'a [&'a str])];
+
+const EVERYWHERE: Traffic<'static> =
+    &[(A, "credit", &["fees"]), (B, "credit", &["fees"]), (C, "credit", &["fees"])];
+
+fn crowded_from(runs_per_second: u32) -> World {
+    World::with(|config| config.split_runs_per_second_min = Some(runs_per_second))
+}
+
+/// Runs each a hundred times a second, and gives how often `counter` rose meanwhile.
+fn drive(world: &mut World, seconds: u64, traffic: Traffic<'_>, counter: Counter) -> u64 {
+    let before = world.count(counter);
+    for _ in 0..seconds * 100 {
+        for (worker, workflow, keys) in traffic {
+            world.run(*worker, workflow, keys);
+        }
+        world.wait(10);
+    }
+    world.count(counter) - before
+}
+
+#[test]
+fn a_crowded_value_is_added_to_where_its_work_enters_and_outlasts_a_worker() {
+    let mut world = crowded_from(150);
+    assert_eq!(drive(&mut world, 5, EVERYWHERE, Counter::Splits), 1);
+    assert_eq!(drive(&mut world, 5, EVERYWHERE, Counter::Forwards), 0);
+    let home = world.holder("fees").unwrap();
+    world.pause((home + 1) % 3);
+    world.wait(FAILOVER_MS);
+    assert_eq!(world.run((home + 2) % 3, "add", &["fees"]), [3001]);
+}
+
+#[test]
+fn a_value_stays_whole_if_it_is_merely_hot_or_is_often_read() {
+    assert_eq!(drive(&mut World::new(), 5, EVERYWHERE, Counter::Splits), 0);
+    let traffic = [EVERYWHERE, &[(B, "read", &["fees"])]].concat();
+    assert_eq!(drive(&mut crowded_from(150), 5, &traffic, Counter::Splits), 0);
+}
+
+#[test]
+fn a_value_that_is_often_lent_is_split_instead() {
+    let mut world = World::new();
+    let everybody = [A, B, C].map(|worker| (worker, "add", &["promo"][..]));
+    let apart = [&everybody[..], &[(B, "credit", &["fees"][..]); 3]].concat();
+    drive(&mut world, 3, &apart, Counter::Loans);
+    let together = [&apart[..], &[(A, "credit", &["fees", "promo"])]].concat();
+    assert!(drive(&mut world, 1, &together, Counter::Loans) > 0);
+    assert_eq!(drive(&mut world, 10, &together, Counter::Handoffs), 0);
+    assert_eq!(world.run(C, "read", &["fees"]), [5300]);
+}
+
+#[test]
+fn the_hot_keys_that_a_value_drew_to_its_home_leave_once_it_is_split() {
+    let mut world = crowded_from(150);
+    let rides = [["fees", "one"], ["fees", "two"], ["fees", "three"]];
+    let at = |worker| rides.iter().map(move |keys| (worker, "credit", &keys[..]));
+    let traffic: Vec<_> = [A, B, C].into_iter().flat_map(at).collect();
+    drive(&mut world, 10, &traffic, Counter::Sheds);
+    assert_eq!(drive(&mut world, 5, &traffic, Counter::Handoffs), 0);
+    let homes = rides.map(|[_, promo]| world.record(Key::user(promo)).holder);
+    assert!(homes.iter().any(|home| *home != homes[0]), "all are at {homes:?}");
+    assert_eq!(world.count(Counter::Merges), 0);
+}
+
+#[test]
+fn clients_that_send_all_of_a_crowded_values_work_to_its_home_are_told_not_to() {
+    for (rate_min, is_told) in [(150, true), (5000, false)] {
+        let mut world = crowded_from(rate_min);
+        drive(&mut world, 8, &[(A, "credit", &["fees"][..]); 3], Counter::Splits);
+        assert_eq!(world.advice_count > 0, is_told);
+    }
+}

@@ -1,0 +1,55 @@
+# Split values: escrows for plain `get` and `put`
+
+## The problem
+
+On many machines one key's holder [fills at 52,000 runs a second](hottest-worker.md). Kestrel's hottest city needs 57,000 at 400,000, and 143,000 at a million.
+[Counters](counters.md) spread such a key, but the job uses `get` and `put`. A [trace](traces.md) shows that `fees:*` is only added to.
+
+## Giving a run a wrong number
+
+Only the last was built, so the others lost on argument.
+
+| Way | Why not |
+|---|---|
+| Rewrite the trace's get, add and put into `tx.add` | Paths share their start in the tree, so at the get it is not known whether the number will be used. A checked run has no trace to rewrite. |
+| A guard on a range, as `take` has, for promos | `settle` returns `promoLeft`, which is the exact budget. No range stands in for that. **A promo stays one key**, with its holder's ceiling. |
+| **Give the run its portion's value, and ask for a proof afterwards** | |
+
+The `get` gives the value as it was at the split, plus what this worker has added. The default is that such a run has no effects, and is made again on the whole.
+Only a proof lets it commit: every call that named the key is one of the trace's, and the split numbers reach nothing but their own places, through exact additions.
+The engine itself checks that the rest of the text is unchanged. So a run may read a name or a rate beside the sum, and add to a key twice.
+
+- **A checked run** gets the same wrong number in the interpreter, and the trace that agrees with it gives the proof.
+- **A path that is not learned yet** is recorded there and then. Otherwise 300 workers, with dozens of paths each, would cost thousands of merges.
+- **2^53.** A base is under 2^52, 1,025 portions of 2^41 are about 2^51, and a run's 2,000 steps of 2^39 are under 2^50. Past any of those the key is merged.
+
+## The feed
+
+A put's line needs a value that no worker knew. Additions commute, so the feed's order is as good a serial order as any, and the feed adds the portions up.
+A reader that resumes needs the totals at its cut:
+
+| Way | Why not |
+|---|---|
+| It reads back to the split | That may be days |
+| Merge every few seconds | Each merge is in the p99 |
+| The writer of cuts reads every segment | 400,000 transactions a second on one worker |
+| **A segment has its last write of each portion in a small object beside it, and each cut has the totals** | It costs the writer a GET for each segment |
+
+Two cases would still be wrong, and one rule covers both: a split serves one timeline and one snapshot, and begins only after that timeline's first cut.
+
+- What was added before the first cut is in no segment.
+- An export's cursor skips the lines that the export has. If one of those came after a line that it lacks, the reader's last value would be short.
+
+What is lost is real-time order in the feed between two additions to one split key, as for a counter. To keep it would take a message between them, or clocks.
+
+## Placement
+
+| Found | Done |
+|---|---|
+| Learned routes send all of a city to one worker, so the key never looks shared. They last 20 s. | A crowded key gives no advice, and its home retracts what was given |
+| To spread a city costs its drivers and riders their cache | Only from 5,000 runs a second, and above the other workers' mean |
+| Half the rides have a promo, and all of a city's promos had followed its fees to one worker | A split value weighs less than any other hot key. A worker with a portion and over 1.25 times the mean sheds keys. |
+| Shedding gave all to the first taker: 11,500 runs a second, where the mean was 6,300 | Such a worker picks the idlest |
+| In `hot-promo` each city's fees are lent to the promo's holder, and the city waits meanwhile | A key that is lent more than about once a second is split too, and keeps its weight and its routes |
+
+On PostgreSQL nothing is split unless asked for, since `lagging_values` would show null, and a sum in SQL would be short in silence.
