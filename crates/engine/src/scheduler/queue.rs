@@ -7,7 +7,8 @@
 //! when one of those comes back, so a long backlog costs nothing while other work goes past it. Nobody
 //! tells the queue of a job that has left: that is found out when its turn comes.
 
-use std::mem;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 
 use super::job::Job;
 use crate::ids::{JobId, LineId, Map, Priority};
@@ -47,11 +48,11 @@ enum Readiness {
 
 #[derive(Default)]
 pub(super) struct Queue {
-    unexamined: Vec<Item>,
+    /// A heap, so that a batch costs no more to find behind a long backlog.
+    unexamined: BinaryHeap<Reverse<Item>>,
     set_aside: Vec<Item>,
     /// The first of those jobs for each of their keys.
     promised: Map<LineId, Rank>,
-    spare: Vec<Item>,
     /// Jobs that turned out to have lost a key.
     pub preempted: Vec<JobId>,
 }
@@ -69,7 +70,7 @@ impl Queue {
     /// Adds a job that is ready, or one that reserves its keys while it gathers the rest.
     pub(super) fn push(&mut self, id: JobId, job: &Job) {
         let tag = job.tag.expect("a job is tagged before it is scheduled");
-        self.unexamined.push(Item { rank: (tag, job.priority(), id), blocker: None });
+        self.unexamined.push(Reverse(Item { rank: (tag, job.priority(), id), blocker: None }));
     }
 
     pub(super) fn is_any_promised(&self, mut lines: impl Iterator<Item = LineId>) -> bool {
@@ -78,7 +79,7 @@ impl Queue {
 
     /// Has the jobs that were set aside looked at again.
     pub(super) fn reconsider(&mut self) {
-        self.unexamined.append(&mut self.set_aside);
+        self.unexamined.extend(self.set_aside.drain(..).map(Reverse));
         self.promised.clear();
     }
 
@@ -91,13 +92,12 @@ impl Queue {
         is_eligible: impl Fn(JobId) -> bool,
         now_ms: u64,
     ) -> Vec<JobId> {
-        let mut items = mem::replace(&mut self.unexamined, mem::take(&mut self.spare));
-        items.sort();
-        items.dedup_by_key(|item| item.rank);
-        let mut batch = Vec::with_capacity(items.len().min(jobs_max));
-        for item @ Item { rank: rank @ (.., job), .. } in items.drain(..) {
+        let mut batch = Vec::with_capacity(self.unexamined.len().min(jobs_max));
+        let mut passed_over = Vec::new();
+        while batch.len() < jobs_max
+            && let Some(item @ Item { rank: rank @ (.., job), .. }) = self.pop_first()
+        {
             let readiness = match item.blocker {
-                _ if batch.len() == jobs_max => Readiness::PassedOver,
                 Some(line)
                     if self.set_aside.len() >= PROMISES_MAX
                         && (leases.is_running(line) || self.is_promised_before(line, rank)) =>
@@ -109,7 +109,7 @@ impl Queue {
             match readiness {
                 Readiness::Gone => {}
                 Readiness::Preempted => self.preempted.push(job),
-                Readiness::PassedOver => self.unexamined.push(item),
+                Readiness::PassedOver => passed_over.push(Reverse(item)),
                 Readiness::Runnable => batch.push(job),
                 Readiness::Blocked(blocker) => {
                     if self.set_aside.len() < PROMISES_MAX || blocker.is_none() {
@@ -121,8 +121,17 @@ impl Queue {
                 }
             }
         }
-        self.spare = items;
+        self.unexamined.extend(passed_over);
         batch
+    }
+
+    /// A job that was pushed twice comes out once.
+    fn pop_first(&mut self) -> Option<Item> {
+        let Reverse(first) = self.unexamined.pop()?;
+        while self.unexamined.peek().is_some_and(|Reverse(next)| next.rank == first.rank) {
+            self.unexamined.pop();
+        }
+        Some(first)
     }
 
     fn judge(
