@@ -38,6 +38,12 @@ pub(crate) enum Input {
     Stop,
 }
 
+impl Input {
+    pub(crate) fn submissions(&self) -> &[(Arc<Submission>, Responder)] {
+        if let Self::Submissions(submissions) = self { submissions } else { &[] }
+    }
+}
+
 /// A look inside the engine.
 #[derive(Default)]
 pub(crate) struct Report {

@@ -33,9 +33,6 @@ impl Coordinator {
             return self.reply(origin, Answer::Unknown(Problem::new(Code::Timeout, UNCONFIRMED)));
         };
         self.jobs[id].origin = origin;
-        if let Origin::Client(ticket) = origin {
-            self.by_ticket.insert(ticket, id);
-        }
     }
 
     /// Frees the keys of batches that are out of time, or whose credential is revoked, since a

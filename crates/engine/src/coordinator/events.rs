@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use leaseflow_protocol::Tenure;
 use leaseflow_protocol::access::{GoodTokens, RevokedKeys};
 use leaseflow_protocol::membership::{View, rendezvous_hash};
 use leaseflow_protocol::request::Code;
 use leaseflow_protocol::store::{
     JournalRequest, MetaRequest, RecordRequest, Reply, Request, Unavailable,
 };
+use leaseflow_protocol::{Tenure, prefetch};
 
 use super::state::Coordinator;
 use crate::action::{Action, OwnPurpose};
@@ -17,6 +17,7 @@ use crate::config::TICK_MS;
 use crate::leases::Event;
 use crate::membership::Renewing;
 use crate::peers::{Envelope, Message};
+use crate::scheduler::Job;
 use crate::stats::{Counter, Stats};
 
 /// A busy worker asks this many others how they are doing, which is the power of two choices.
@@ -32,6 +33,7 @@ impl Coordinator {
     /// Leaves no key dirty, and no job's news untold.
     fn settle(&mut self) {
         self.leases.reconcile(&mut self.cx);
+        self.leases.gathered().filter_map(|job| self.jobs.get(job)).for_each(prefetch);
         while let Some(event) = self.leases.poll_event() {
             match event {
                 Event::Gathered(job) => self.handle_gathered(job),
@@ -162,6 +164,10 @@ impl Coordinator {
         while let Some(waiters) = self.cx.commit.pop_durable(self.cx.now_ms) {
             let took_ms = self.cx.commit.journal.latency_ms();
             self.cx.health.slowness.record_commit(took_ms, self.cx.now_ms);
+            Job::prefetch_all(waiters.iter().filter_map(|waiter| match waiter {
+                Waiter::Answer(job) => self.jobs.get(*job),
+                _ => None,
+            }));
             for waiter in waiters {
                 match waiter {
                     Waiter::Answer(job) => self.answer_committed(job),
@@ -192,6 +198,7 @@ impl Coordinator {
         actions: &mut Vec<Action>,
     ) {
         self.cx.health.trials.is_out_of_touch = is_out_of_touch;
+        self.drop_abandoned();
         if self.cx.now_ms / TICK_MS > self.ticked_ms / TICK_MS {
             self.tick();
         }

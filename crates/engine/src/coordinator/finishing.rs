@@ -158,11 +158,23 @@ impl Coordinator {
     }
 
     pub(crate) fn handle_abandoned(&mut self, ticket: Ticket) {
-        if let Some(&id) = self.by_ticket.get(&ticket)
-            && !self.jobs[id].is_in_doubt()
-            && self.leases.stage(id) != Some(Stage::Running)
-        {
-            self.give_up(id, Code::Timeout, "the caller hung up");
+        self.abandoned.insert(ticket);
+    }
+
+    /// Few callers hang up, so their jobs are searched for, and no other pays for an index.
+    pub(super) fn drop_abandoned(&mut self) {
+        if self.abandoned.is_empty() {
+            return;
+        }
+        let abandoned = mem::take(&mut self.abandoned);
+        for id in self.jobs.keys().collect::<Vec<_>>() {
+            if let Origin::Client(ticket) = self.jobs[id].origin
+                && abandoned.contains(&ticket)
+                && !self.jobs[id].is_in_doubt()
+                && self.leases.stage(id) != Some(Stage::Running)
+            {
+                self.give_up(id, Code::Timeout, "the caller hung up");
+            }
         }
     }
 
@@ -304,10 +316,7 @@ impl Coordinator {
 
     pub(super) fn reply(&mut self, origin: Origin, answer: Answer) {
         match origin {
-            Origin::Client(ticket) => {
-                self.by_ticket.remove(&ticket);
-                self.answers.push(Action::Answer(ticket, answer));
-            }
+            Origin::Client(ticket) => self.answers.push(Action::Answer(ticket, answer)),
             Origin::Peer(tenure, job) => {
                 self.forwards_open.remove(&(tenure, job));
                 self.cx.send(tenure, Message::Answer(job, answer));

@@ -106,9 +106,6 @@ impl Coordinator {
             diversions: 0,
             stopwatch: Stopwatch::default(),
         });
-        if let Origin::Client(ticket) = origin {
-            self.by_ticket.insert(ticket, id);
-        }
         self.route_by(id, hottest);
     }
 

@@ -18,7 +18,7 @@ use crate::config::Config;
 use crate::context::Context;
 use crate::execute::Part;
 use crate::health::{Health, Outage};
-use crate::ids::{JobId, Map, Set, Ticket};
+use crate::ids::{JobId, Set, Ticket};
 use crate::leases::Leases;
 use crate::membership::Renewing;
 use crate::peers::Peers;
@@ -35,7 +35,8 @@ pub(crate) struct Coordinator {
     /// Oldest first, each with when it came, and at most one for each executor.
     pub(super) parked: VecDeque<(Part, u64)>,
     pub(super) jobs: Jobs,
-    pub(super) by_ticket: Map<Ticket, JobId>,
+    /// The requests whose callers have gone since the last poll.
+    pub(super) abandoned: Set<Ticket>,
     /// The forwarded jobs that we have yet to answer. Their senders repeat them
     /// when we are slow, which is just when more copies would do most harm.
     pub(super) forwards_open: Set<(Tenure, JobId)>,
@@ -81,7 +82,7 @@ impl Coordinator {
             access: Access::default(),
             parked: VecDeque::new(),
             jobs: Jobs::with_key(),
-            by_ticket: Map::default(),
+            abandoned: Set::default(),
             forwards_open: Set::default(),
             answers: Vec::new(),
             ticked_ms: now_ms,

@@ -17,6 +17,7 @@ use crate::ids::LineId;
 /// A key's line, and its share of an index that has just grown and of the tables left behind.
 const LINE_BYTES: usize = size_of::<Line>() + 32;
 
+#[inline]
 fn resident_bytes(cached: &Line) -> usize {
     if cached.lease == Lease::None {
         return 0;
@@ -78,9 +79,13 @@ impl Cache {
 
     /// Prefetches all that finding these keys will read.
     pub(super) fn prefetch_keys<'a>(&self, keys: impl Iterator<Item = &'a Key> + Clone) {
-        keys.clone().for_each(|key| self.index.prefetch(hash_of(key)));
+        self.prefetch_index(keys.clone());
         let lines = keys.flat_map(|key| self.index.candidates(hash_of(key)));
         self.prefetch(lines.filter_map(Place::line));
+    }
+
+    pub(super) fn prefetch_index<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
+        keys.for_each(|key| self.index.prefetch(hash_of(key)));
     }
 
     pub(super) fn prefetch(&self, lines: impl Iterator<Item = LineId>) {

@@ -192,6 +192,7 @@ impl Leases {
         snapshot: SnapshotEpoch,
     ) {
         let open = cx.commit.journal.open_sequence();
+        self.cache.prefetch_index(cells.iter().map(|cell| &cell.key));
         for cell in cells.iter_mut().filter(|cell| cell.writes > 0) {
             self.check_in_cell(cx, cell, snapshot);
         }

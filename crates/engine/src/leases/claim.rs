@@ -124,6 +124,8 @@ impl Leases {
         answers.as_deref().into_iter().for_each(prefetch);
         let batch = self.claims.finish(call, answers.is_some(), cx.now_ms);
         self.cache.prefetch(batch.iter().map(|(line, _)| *line));
+        let users = batch.iter().filter_map(|(line, _)| self.cache.get(*line)?.users().next());
+        users.filter_map(|user| self.jobs.get(user.job)).for_each(prefetch);
         let answers = answers.into_iter().flatten().map(Some).chain(iter::repeat(None));
         for ((line, attempt), answer) in batch.into_iter().zip(answers) {
             // Only its reply can end a first claim, so that is always for the attempt in progress.

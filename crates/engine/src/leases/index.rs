@@ -53,6 +53,7 @@ impl Place {
 }
 
 /// What `key` is indexed by. Ids are never kept, so all are in one table, which stays in cache.
+#[inline]
 pub(super) fn hash_of(key: &Key) -> u64 {
     let hash = key.stable_hash();
     if key.space() == Space::Id { u64::from(hash as u32) } else { hash }
@@ -67,11 +68,13 @@ impl Index {
         Self(vec![Default::default(); TABLES].into())
     }
 
+    #[inline]
     pub(super) fn prefetch(&self, hash: u64) {
         prefetch(self.0[table_of(hash)].start(hash));
     }
 
     /// The places whose keys may have this hash. There is seldom more than one.
+    #[inline]
     pub(super) fn candidates(&self, hash: u64) -> impl Iterator<Item = Place> {
         self.0[table_of(hash)].candidates(hash).map(Place::of)
     }

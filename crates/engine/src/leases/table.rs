@@ -105,6 +105,14 @@ impl Leases {
         self.events.pop_front()
     }
 
+    /// The jobs that [`Self::poll_event`] is about to tell of.
+    pub(crate) fn gathered(&self) -> impl Iterator<Item = JobId> {
+        self.events.iter().filter_map(|event| match event {
+            Event::Gathered(job) => Some(*job),
+            _ => None,
+        })
+    }
+
     pub(crate) fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a Key> + Clone) {
         self.cache.prefetch_keys(keys);
     }

@@ -1,7 +1,7 @@
 //! A request while a worker is responsible for it.
 
-use leaseflow_protocol::Tenure;
-use leaseflow_protocol::request::{Answer, Code};
+use leaseflow_protocol::request::{Answer, Code, Outcome};
+use leaseflow_protocol::{Tenure, prefetch};
 use slotmap::DenseSlotMap;
 
 use crate::admission::Seat;
@@ -59,6 +59,20 @@ pub(crate) enum Phase {
 }
 
 impl Job {
+    /// Prefetches these, and then the answers that they hold.
+    pub(crate) fn prefetch_all<'a>(jobs: impl Iterator<Item = &'a Self> + Clone) {
+        jobs.clone().for_each(prefetch);
+        for job in jobs {
+            if let Phase::Committing(Answer::Decided {
+                outcome: Outcome::Committed { result },
+                ..
+            }) = &job.phase
+            {
+                prefetch(&result[..]);
+            }
+        }
+    }
+
     pub(crate) fn priority(&self) -> Priority {
         self.task.submission.priority
     }

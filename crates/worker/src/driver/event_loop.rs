@@ -40,7 +40,7 @@ const DURABLE_CLAIMS_WINDOW_FACTOR: usize = 4;
 /// A call costs the store about as much as a hundred of its after-images.
 const WRITE_BACK_KEYS: usize = 512;
 /// The memory of more requests than this would not stay in the core's cache until it was used.
-const PREFETCHED_MAX: usize = 256;
+const PREFETCHED_MAX: usize = 32;
 /// How often requests are checked for clients that have hung up.
 const SWEEP_INTERVAL_MS: u64 = 100;
 
@@ -195,14 +195,19 @@ impl Driver {
     }
 
     /// Another core wrote them. Asked for together, they take about as long as one would.
-    fn prefetch_inputs(&self) {
-        let groups = self.inputs.iter().filter_map(|input| match input {
-            Input::Submissions(submissions) => Some(submissions),
-            _ => None,
-        });
-        let submissions = groups.flatten().take(PREFETCHED_MAX);
+    /// Says how many of `inputs` that has covered.
+    fn prefetch_inputs(&self, inputs: &[Input]) -> usize {
+        let mut count = 0;
+        let has_room = |input: &&Input| {
+            let before = count;
+            count += input.submissions().len();
+            before < PREFETCHED_MAX
+        };
+        let inputs = &inputs[..inputs.iter().take_while(has_room).count()];
+        let submissions = inputs.iter().flat_map(Input::submissions);
         submissions.clone().for_each(prefetch);
         self.engine.prefetch(submissions.map(|(submission, _)| &**submission));
+        inputs.len()
     }
 
     fn finish_inline(&mut self, executed: Executed) {
@@ -224,9 +229,12 @@ impl Driver {
         if mem::replace(&mut self.journal_progress, progress) != progress {
             self.engine.handle_journal_progress(now_ms);
         }
-        self.prefetch_inputs();
         let mut inputs = mem::take(&mut self.inputs);
-        inputs.drain(..).for_each(|input| self.handle(now_ms, input));
+        let mut left = inputs.drain(..);
+        while let count @ 1.. = self.prefetch_inputs(left.as_slice()) {
+            left.by_ref().take(count).for_each(|input| self.handle(now_ms, input));
+        }
+        drop(left);
         self.inputs = inputs;
         self.act(now_ms);
     }
