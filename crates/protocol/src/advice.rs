@@ -105,12 +105,7 @@ fn next_scalar(json: &[u8]) -> Option<(&[u8], &[u8])> {
     let Some(string) = json.strip_prefix(b"\"") else {
         return Some(json.split_at(json.iter().take_while(|byte| byte.is_ascii_digit()).count()));
     };
-    let mut is_escaped = false;
-    let end = string.iter().position(|byte| {
-        let is_end = *byte == b'"' && !is_escaped;
-        is_escaped = *byte == b'\\' && !is_escaped;
-        is_end
-    })?;
+    let (end, _) = crate::measure_string(string)?;
     Some((&string[..end], &string[end + 1..]))
 }
 

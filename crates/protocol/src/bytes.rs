@@ -28,6 +28,18 @@ impl<const N: usize> Bytes<N> {
         Self::InPlace(bytes.len() as u8, place)
     }
 
+    /// Adds what it would be in postcard. A copy of a fixed length takes no call and no branch.
+    #[inline]
+    pub(crate) fn encode(&self, out: &mut Vec<u8>) {
+        push_varint(self.len() as u64, out);
+        let end = out.len() + self.len();
+        match self {
+            Self::InPlace(_, place) => out.extend_from_slice(place),
+            Self::Shared(bytes) => out.extend_from_slice(bytes),
+        }
+        out.truncate(end);
+    }
+
     /// What is asked of the allocator: one count, where the standard `Arc` has two, and the bytes.
     pub(crate) fn allocated_bytes(&self) -> usize {
         match self {
@@ -35,6 +47,16 @@ impl<const N: usize> Bytes<N> {
             Self::Shared(bytes) => size_of::<usize>() + bytes.len(),
         }
     }
+}
+
+/// Adds what `number` would be in postcard.
+#[inline]
+pub(crate) fn push_varint(mut number: u64, out: &mut Vec<u8>) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
 }
 
 impl<const N: usize> Deref for Bytes<N> {

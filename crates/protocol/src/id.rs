@@ -24,7 +24,9 @@ pub struct Id {
 
 /// Whether an id can be called this.
 pub fn is_id(name: &str) -> bool {
-    (1..=ID_BYTES_MAX).contains(&name.len()) && name.bytes().all(|byte| byte.is_ascii_graphic())
+    // With no early exit, it takes sixteen bytes at a time.
+    (1..=ID_BYTES_MAX).contains(&name.len())
+        && name.bytes().fold(true, |all, byte| all & byte.is_ascii_graphic())
 }
 
 /// The id that a client means. One that is spelled as a string of RFC 8941, as the IETF spells an

@@ -3,7 +3,8 @@
 //! The hash must resist an attacker. Whoever can make two requests match can run
 //! one, and have the sender of the other told that it committed.
 
-use std::fmt;
+use std::cell::Cell;
+use std::{fmt, mem};
 
 use serde::de::{self, DeserializeOwned, DeserializeSeed, IgnoredAny, MapAccess, SeqAccess};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -16,18 +17,36 @@ use crate::number::{SHORT_INTEGER_END, check_numbers};
 /// Ends a string or an array. It is no part of any UTF-8, and begins no value.
 const END: u8 = 0xff;
 /// Enough that the usual arguments need no allocation.
-const USUAL_BYTES: usize = 512;
+const USUAL_BYTES: usize = 4 << 10;
 const USUAL_MEMBERS: usize = 12;
 
 /// What the one pass over a text has found.
-#[derive(Default)]
 struct Parsed {
     /// See [`Canonical`].
-    bytes: SmallVec<[u8; USUAL_BYTES]>,
+    bytes: Vec<u8>,
     /// Of all its objects.
     members: usize,
     /// Only its spelling can tell whether some number would be rounded.
     has_doubtful_number: bool,
+}
+
+thread_local! {
+    /// The last text's, which is still in the core's cache.
+    static SPARE_BYTES: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
+impl Default for Parsed {
+    fn default() -> Self {
+        Self { bytes: SPARE_BYTES.take(), members: 0, has_doubtful_number: false }
+    }
+}
+
+impl Drop for Parsed {
+    fn drop(&mut self) {
+        self.bytes.clear();
+        self.bytes.shrink_to(USUAL_BYTES);
+        SPARE_BYTES.set(mem::take(&mut self.bytes));
+    }
 }
 
 /// A digest of a workflow's name and arguments. Spacing, the order of an
@@ -93,6 +112,33 @@ pub fn item_texts(array: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::from_fn(move || take(&mut rest).map(|(IgnoredAny, text)| text))
 }
 
+/// For what follows a string's opening quote: the length of its contents, and whether they have
+/// no escape. `None` if it does not end. It looks at eight bytes at a time.
+#[inline]
+pub fn measure_string(text: &[u8]) -> Option<(usize, bool)> {
+    const ONES: u64 = u64::MAX / 0xff;
+    let (mut length, mut is_verbatim) = (0, true);
+    loop {
+        if let Some(word) = text.get(length..)?.first_chunk() {
+            // The lowest bit that is set is in the first byte that is equal.
+            let equal = |byte: u8| {
+                let differences = u64::from_le_bytes(*word) ^ (ONES * u64::from(byte));
+                differences.wrapping_sub(ONES) & !differences & (ONES << 7)
+            };
+            let marks = equal(b'"') | equal(b'\\');
+            length += marks.trailing_zeros() as usize / 8;
+            if marks == 0 {
+                continue;
+            }
+        }
+        match text.get(length)? {
+            b'"' => return Some((length, is_verbatim)),
+            b'\\' => (length, is_verbatim) = (length + 2, false),
+            _ => length += 1,
+        }
+    }
+}
+
 /// An imported value keeps its spacing. In JSON, a raw line break is never inside a string.
 pub fn on_one_line(json: &[u8]) -> Vec<u8> {
     let mut line = json.to_vec();
@@ -110,7 +156,9 @@ fn take<'a, T: DeserializeOwned>(rest: &mut &'a [u8]) -> Option<(T, &'a [u8])> {
 }
 
 fn parse(text: &[u8], parsed: &mut Parsed) -> serde_json::Result<()> {
-    let mut parser = serde_json::Deserializer::from_slice(text);
+    // Checked as a whole, which costs about as much as each of its strings would.
+    let text = str::from_utf8(text).map_err(de::Error::custom)?;
+    let mut parser = serde_json::Deserializer::from_str(text);
     Canonical(parsed).deserialize(&mut parser)?;
     parser.end()
 }
@@ -193,11 +241,14 @@ impl<'de> de::Visitor<'de> for Canonical<'_> {
         self.0.members += members.len();
         // Of two members with one name the last counts, as it does for the workflow.
         members.reverse();
-        members.sort_by_key(|(name, _)| &self.0.bytes[name.clone()]);
-        members.dedup_by_key(|(name, _)| &self.0.bytes[name.clone()]);
+        let bytes = &mut self.0.bytes;
+        // Names soon differ, so a call of `memcmp` would cost more.
+        members
+            .sort_by(|(one, _), (other, _)| bytes[one.clone()].iter().cmp(&bytes[other.clone()]));
+        members.dedup_by_key(|(name, _)| &bytes[name.clone()]);
         let mut hasher = Sha256::new();
-        members.into_iter().for_each(|(_, whole)| hasher.update(&self.0.bytes[whole]));
-        self.0.bytes.truncate(start);
+        members.iter().for_each(|(_, whole)| hasher.update(&bytes[whole.clone()]));
+        bytes.truncate(start);
         self.push(b'{', &hasher.finalize())
     }
 }
@@ -208,6 +259,21 @@ mod tests {
 
     fn of(arguments: &str) -> Fingerprint {
         Fingerprint::of("pay", arguments.as_bytes()).unwrap()
+    }
+
+    #[test]
+    fn a_string_ends_at_its_first_quote_that_is_not_escaped() {
+        for (before, after) in (0..20).flat_map(|before| (0..20).map(move |after| (before, after)))
+        {
+            for middle in ["", "é#]", r#"\""#, r"\\"] {
+                let contents = ["a".repeat(before), middle.into(), "#".repeat(after)].concat();
+                assert_eq!(measure_string(contents.as_bytes()), None);
+                for end in ["\"", r##""#\"1234567""##] {
+                    let measured = measure_string([&contents, end].concat().as_bytes());
+                    assert_eq!(measured, Some((contents.len(), !middle.contains('\\'))));
+                }
+            }
+        }
     }
 
     #[test]

@@ -4,7 +4,6 @@ use std::hash::{Hash, Hasher};
 use std::{fmt, str};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Value;
@@ -50,7 +49,7 @@ impl Space {
 #[derive(Clone, Eq, PartialOrd, Ord)]
 pub struct Key {
     /// The space's tag, then the name in UTF-8.
-    encoded: Encoded,
+    pub(crate) encoded: Encoded,
     hash: u64,
 }
 
@@ -62,10 +61,18 @@ impl Key {
 
     /// The same, for a name that is in pieces.
     pub fn joined<'a>(space: Space, pieces: impl IntoIterator<Item = &'a str>) -> Self {
-        let mut encoded = SmallVec::<[u8; USUAL_BYTES_MAX]>::new();
-        encoded.push(space as u8);
-        pieces.into_iter().for_each(|piece| encoded.extend_from_slice(piece.as_bytes()));
-        Self::hashed(&encoded)
+        let (mut usual, mut end) = ([space as u8; USUAL_BYTES_MAX], 1);
+        let mut pieces = pieces.into_iter().map(str::as_bytes);
+        while let Some(piece) = pieces.next() {
+            let Some(place) = usual.get_mut(end..end + piece.len()) else {
+                let mut long = [&usual[..end], piece].concat();
+                pieces.for_each(|piece| long.extend_from_slice(piece));
+                return Self::hashed(&long);
+            };
+            place.copy_from_slice(piece);
+            end += piece.len();
+        }
+        Self::hashed(&usual[..end])
     }
 
     /// A key that workflows can touch.

@@ -46,7 +46,7 @@ pub mod workflow;
 
 pub use id::{Id, IdWindow};
 pub use index::Index;
-pub use json::{Fingerprint, check_json, item_texts, member_text, on_one_line};
+pub use json::{Fingerprint, check_json, item_texts, measure_string, member_text, on_one_line};
 pub use key::{Key, SLOT_COUNT, Space};
 pub use packed::{PackedImages, Packer};
 pub use prefetch::{Lines, prefetch};

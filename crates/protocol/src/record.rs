@@ -16,6 +16,7 @@
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
+use crate::bytes::push_varint;
 use crate::{Key, Value};
 
 /// One life of a worker, like a ZooKeeper session. Its leases and its journal last only as
@@ -157,9 +158,21 @@ pub struct AfterImage {
 }
 
 impl AfterImage {
-    /// Adds to `bytes` what the after-image of these would be in postcard.
+    /// Adds to `bytes` what the after-image of these would be in postcard. It is written by hand,
+    /// since a commit does this a dozen times.
     pub fn encode(key: &Key, record: &Record, bytes: &mut Vec<u8>) {
-        postcard::to_io(&(key, record), bytes).expect("an after-image can be encoded");
+        let Record { value, holder, token, version, extras } = record;
+        key.encoded.encode(bytes);
+        bytes.push(value.is_some().into());
+        value.iter().for_each(|value| value.0.encode(bytes));
+        bytes.push(holder.is_some().into());
+        holder.iter().for_each(|holder| push_varint(holder.0.into(), bytes));
+        push_varint(token.0, bytes);
+        push_varint(version.0, bytes);
+        match extras.0 {
+            None => bytes.push(0),
+            Some(_) => _ = postcard::to_io(extras, bytes).expect("they are plain data"),
+        }
     }
 
     /// The inverse of that. Panics on any other bytes, so they must not come from outside.

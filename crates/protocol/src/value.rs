@@ -13,7 +13,7 @@ const IN_PLACE_BYTES_MAX: usize = 22;
 /// Immutable bytes that are cheap to clone. Whatever a user sees is JSON text.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(transparent)]
-pub struct Value(Bytes<IN_PLACE_BYTES_MAX>);
+pub struct Value(pub(crate) Bytes<IN_PLACE_BYTES_MAX>);
 
 impl Value {
     /// What it asked of the allocator, which is nothing if it is short.

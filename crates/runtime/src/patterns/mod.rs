@@ -26,6 +26,8 @@ const PIECES_MAX: usize = 8;
 const PROOF_CALLS: u64 = 16;
 /// So about this many hints are wrong before a pattern is found out, however rare its mistakes.
 const CALLS_PER_CHECK: u64 = 32;
+/// A check costs as much as fifty hints, so a pattern that has passed hundreds is checked less often.
+const CALLS_PER_CHECK_MAX: u64 = 512;
 /// A first guess is often wrong by chance, as when two values are equal.
 const GUESSES_MAX: u32 = 8;
 
@@ -76,7 +78,7 @@ impl KeyPatterns {
         shape.calls += 1;
         if let Some(pattern) = &shape.pattern
             && pattern.times_right >= PROOF_CALLS
-            && !shape.calls.is_multiple_of(CALLS_PER_CHECK)
+            && !shape.calls.is_multiple_of(pattern.calls_per_check())
         {
             return pattern.fill(&values);
         }
@@ -104,6 +106,12 @@ impl Pattern {
         };
         let keys = (keys.len() <= WORKFLOW_KEYS_MAX).then_some(keys)?;
         Some(Self { keys: keys.iter().map(guess_key).collect::<Option<_>>()?, times_right: 0 })
+    }
+
+    fn calls_per_check(&self) -> u64 {
+        (self.times_right / PROOF_CALLS)
+            .next_power_of_two()
+            .clamp(CALLS_PER_CHECK, CALLS_PER_CHECK_MAX)
     }
 
     fn fill(&self, values: &[&str]) -> Vec<Key> {

@@ -3,6 +3,7 @@
 use std::hash::{BuildHasher, Hasher};
 
 use foldhash::quality::RandomState;
+use leaseflow_protocol::measure_string;
 use smallvec::SmallVec;
 
 /// Every integer with this many digits is exact in JavaScript, and is printed as it was read.
@@ -28,7 +29,7 @@ impl<'a> Outline<'a> {
             let (start, rest) =
                 (place + usize::from(*first == b'"'), &json.as_bytes()[place + 1..]);
             let (end, is_verbatim) = match first {
-                b'"' => measure_string(rest),
+                b'"' => measure_string(rest).unwrap_or((rest.len(), false)),
                 b'-' | b'0'..=b'9' => measure_number(&json.as_bytes()[place..]),
                 _ => {
                     place += 1;
@@ -47,19 +48,6 @@ impl<'a> Outline<'a> {
         }
         shape.write(&json.as_bytes()[digested..]);
         Self { shape: shape.finish(), values }
-    }
-}
-
-/// The length of a string's contents, and whether they have no escape.
-fn measure_string(text: &[u8]) -> (usize, bool) {
-    let (mut length, mut is_verbatim) = (0, true);
-    loop {
-        match text.get(length) {
-            None => return (text.len(), false),
-            Some(b'"') => return (length, is_verbatim),
-            Some(b'\\') => (length, is_verbatim) = (length + 2, false),
-            Some(_) => length += 1,
-        }
     }
 }
 
