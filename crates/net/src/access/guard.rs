@@ -140,10 +140,34 @@ impl Caller {
         } else if need == Need::Monitor {
             is_unconfirmed = in_time(head, keyring.catch_up_unless_silent()).await?.is_err();
         }
+        Self::admit(keyring, hash, need, is_unconfirmed).map(|(caller, _)| caller)
+    }
+
+    /// The caller that a [`guard`] would let in with no wait, on the token in `authorization`. It is
+    /// not for monitoring, which always waits. A node with no keyring is open.
+    pub fn if_known(
+        keyring: Option<&Arc<Keyring>>,
+        authorization: Option<&str>,
+        need: Need<'_>,
+    ) -> Option<(Self, Rights)> {
+        let Some(keyring) = keyring else { return Some((Self(None), Rights(Basis::Everything))) };
+        let hash = tokens::hash(bearer_token(authorization?)?);
+        Self::admit(keyring.clone(), hash, need, false).ok()
+    }
+
+    fn admit(
+        keyring: Arc<Keyring>,
+        hash: TokenHash,
+        need: Need<'_>,
+        is_unconfirmed: bool,
+    ) -> Result<(Self, Rights), Problem> {
         let (rights, bearer) = keyring.admit(hash);
         let only_monitors = matches!(need, Need::Token | Need::Monitor);
         rights.check(need)?;
-        Ok(Self(Some(Credential::Token { keyring, bearer, only_monitors, is_unconfirmed })))
+        Ok((
+            Self(Some(Credential::Token { keyring, bearer, only_monitors, is_unconfirmed })),
+            rights,
+        ))
     }
 }
 
@@ -224,6 +248,10 @@ async fn in_time<T>(head: &Parts, check: impl Future<Output = T>) -> Result<T, P
 }
 
 fn token_in(head: &Parts) -> Option<&str> {
-    let (scheme, token) = head.headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    bearer_token(head.headers.get(AUTHORIZATION)?.to_str().ok()?)
+}
+
+fn bearer_token(authorization: &str) -> Option<&str> {
+    let (scheme, token) = authorization.split_once(' ')?;
     scheme.eq_ignore_ascii_case("bearer").then_some(token.trim())
 }

@@ -20,4 +20,4 @@ pub use failure::{Failure, json};
 pub use guard::{Caller, GuardWait, guard, let_in};
 pub use keyring::{Keyring, Rights};
 pub use process::{Usage, scrape};
-pub use serve::{Entrance, bounded_http, serve, uncached};
+pub use serve::{Entrance, IDLE_TIMEOUT, bounded_http, serve, uncached};

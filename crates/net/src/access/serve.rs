@@ -23,7 +23,7 @@ use crate::access::browsers::turn_away_other_origins;
 const HEAD_BYTES_MAX: usize = 64 << 10;
 /// Longer than clients' pools and load balancers keep a connection, so that they are the ones to
 /// close it. Otherwise a request may meet the close, and its outcome is unknown.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(20 * 60);
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(20 * 60);
 
 /// What each request of one connection passes through.
 pub struct Entrance {
@@ -49,7 +49,7 @@ impl Entrance {
     }
 
     /// Gives the refusal if `request` may go no further. Otherwise adds what the connection has shown.
-    pub fn screen(&self, request: &mut hyper::Request<Incoming>) -> Option<Response> {
+    pub fn screen<B>(&self, request: &mut hyper::Request<B>) -> Option<Response> {
         if let Some(certificate) = &self.certificate {
             request.extensions_mut().insert(certificate.clone());
         }

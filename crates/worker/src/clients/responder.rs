@@ -37,6 +37,12 @@ pub(crate) enum ReplyTo {
     Step(oneshot::Sender<Answer>),
 }
 
+/// A responder is dropped unanswered only when its worker stops.
+pub(crate) fn or_stopped(received: Result<Answer, oneshot::error::RecvError>) -> Answer {
+    let stopped = |_| Problem::new(Code::Unavailable, "this worker stopped; ask another");
+    received.map_err(stopped).unwrap_or_else(Answer::Unknown)
+}
+
 impl Responder {
     /// Whether the client has hung up, or its certificate has been revoked.
     pub(crate) fn is_abandoned(&self) -> bool {

@@ -15,6 +15,10 @@ use super::spelling::Failure;
 
 const MESSAGE: &str = "the store may have gone back, so the worker started afresh; try again";
 
+pub(super) fn problem() -> Problem {
+    Problem::new(Code::Unavailable, MESSAGE)
+}
+
 pub(super) async fn unless_replaced(
     call: impl Future<Output = Result<Response, Infallible>>,
     mut routers: watch::Receiver<impl Send + Sync + 'static>,
@@ -23,7 +27,7 @@ pub(super) async fn unless_replaced(
         biased;
         response = call => response,
         Ok(()) = routers.changed() => {
-            return Ok(Failure::Unknown(Problem::new(Code::Unavailable, MESSAGE)).into_response());
+            return Ok(Failure::Unknown(problem()).into_response());
         }
     };
     let is_whole = response.body().size_hint().exact().is_some();

@@ -6,12 +6,18 @@
 use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::time::Duration;
 
+use leaseflow_protocol::request::{Code, Problem};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 
-const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 pub(super) const DELIVERY_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// For a client that has hung up, in case it is still reading.
+pub(super) fn problem() -> Problem {
+    Problem::new(Code::Timeout, "the client closed its side")
+}
 
 /// The socket that a request came by. It must not leave the task that has the connection.
 #[derive(Clone, Copy)]

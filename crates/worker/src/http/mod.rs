@@ -10,6 +10,7 @@ mod call;
 mod dashboard;
 mod direct;
 mod export;
+mod fast_path;
 mod hangup;
 mod needs;
 mod operations;
@@ -33,9 +34,11 @@ use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use leaseflow_net::access::{Entrance, Failure, bounded_http, guard, uncached};
 use leaseflow_net::tls::{Port, Transport};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, watch};
 
+use self::fast_path::FastPath;
 use self::hangup::Socket;
 use crate::admin::overview::Survey;
 use crate::shell::Shell;
@@ -88,14 +91,26 @@ pub(crate) fn guarded_router(shell: &Arc<Shell>) -> Routes {
 
 async fn converse(
     transport: &Transport,
-    routers: watch::Receiver<Routes>,
+    mut routers: watch::Receiver<Routes>,
     is_drained: &watch::Sender<bool>,
     stream: TcpStream,
     permit: Arc<OwnedSemaphorePermit>,
 ) -> io::Result<()> {
     let socket = Socket::of(&stream);
-    let stream = transport.accept(Port::Http, stream).await?;
+    let mut stream = transport.accept(Port::Http, stream).await?;
     let entrance = Entrance::new(Router::new(), transport, &stream);
+    let mut is_drained = is_drained.subscribe();
+    let (was_drained, mut unread) = (*is_drained.borrow_and_update(), Vec::new());
+    if !was_drained {
+        let shell = routers.borrow_and_update().shell.clone();
+        let fast_path = FastPath::new(&mut stream, socket, &entrance, &shell);
+        let Some(rest) = fast_path.serve(&routers, is_drained.clone()).await? else {
+            return stream.shutdown().await;
+        };
+        unread = rest;
+    }
+    let (source, sink) = tokio::io::split(stream);
+    let stream = tokio::io::join(io::Cursor::new(unread).chain(source), sink);
     let service = service_fn(move |mut request: hyper::Request<_>| {
         if request.uri().path() == leaseflow_protocol::batch::PATH {
             request.extensions_mut().insert(permit.clone());
@@ -122,8 +137,7 @@ async fn converse(
     http.half_close(true).title_case_headers(true);
     let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service).with_upgrades());
     // A worker that is stopping stays for the rest of a long answer, but not for a long wait.
-    let mut is_drained = is_drained.subscribe();
-    if !*is_drained.borrow_and_update() {
+    if !was_drained {
         tokio::select! {
             biased;
             ended = &mut connection => return ended.map_err(io::Error::other),

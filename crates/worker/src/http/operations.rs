@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 use super::call::{Call, malformed};
 use super::spelling::{self, Failure};
 use crate::clients::limits::Reservation;
-use crate::clients::responder::{ReplyTo, Responder};
+use crate::clients::responder::{ReplyTo, Responder, or_stopped};
 use crate::driver::intake::Intake;
 use crate::stats::timing::Timing;
 
@@ -91,9 +91,7 @@ async fn perform_while_wanted(
     tokio::select! {
         biased;
         answer = perform_timed(call, command, reservation, timing) => answer,
-        () = call.socket.hung_up() => {
-            Ok(Answer::Unknown(Problem::new(Code::Timeout, "the client closed its side")))
-        }
+        () = call.socket.hung_up() => Ok(Answer::Unknown(super::hangup::problem())),
     }
 }
 
@@ -168,8 +166,7 @@ async fn perform_timed(
     let responder =
         Responder { reply_to, received, timeout_ms, reservation, caller, may_read, timing };
     Intake::new(&call.shell).submit(command, responder);
-    let stopped = |_| Problem::new(Code::Unavailable, "this worker stopped; ask another");
-    Ok(receiver.await.map_err(stopped).unwrap_or_else(Answer::Unknown))
+    Ok(or_stopped(receiver.await))
 }
 
 fn turn_away(call: &Call, has_id: bool, problem: Problem) -> Response {
