@@ -4,7 +4,7 @@
 //! misses on all that it touches. So a worker does everything *inline*, on one thread, for as
 //! long as one is enough. It *offloads*, for at least a second:
 //!
-//! - the engine, with the workflows, while its work would fill most of one thread;
+//! - the engine, with the workflows, while its work and the network's would fill most of one thread;
 //! - the workflows to the executors, while that thread is as full, and they are much of its work;
 //! - clients' connections too, while they alone would fill half of one;
 //! - the engine, and a stage whose user code has stalled its thread, for 200 times the stall.
@@ -34,7 +34,9 @@ use crate::threads::tasks::Tasks;
 
 /// Short, so that a spike is offloaded before it has built a long queue.
 const WINDOW: Duration = Duration::from_millis(20);
-const INLINE_CORES_MAX: f32 = 0.65;
+/// The network's own work adds about two thirds to this, on the same thread.
+const INLINE_CORES_MAX: f32 = 0.45;
+const ENGINE_CORES_MAX: f32 = 0.65;
 const INTAKE_CORES_MAX: f32 = 0.5;
 /// Handing runs over adds about this share to the engine's own work, so lighter ones stay with it.
 const HANDOVER_SHARE: f32 = 0.75;
@@ -162,7 +164,7 @@ impl Policy {
             let are_busy = [
                 engine + intake + runs > INLINE_CORES_MAX,
                 intake > INTAKE_CORES_MAX,
-                engine + runs > INLINE_CORES_MAX && runs > HANDOVER_SHARE * engine,
+                engine + runs > ENGINE_CORES_MAX && runs > HANDOVER_SHARE * engine,
             ];
             for (until, _) in self.until.iter_mut().zip(are_busy).filter(|(_, is_busy)| *is_busy) {
                 *until = (now + BUSY_HOLD).max(*until);
@@ -187,11 +189,12 @@ mod tests {
             assert!(now >= policy.until[Stage::Intake as usize], "connections had nothing to do");
             now < policy.until[Stage::Engine as usize]
         };
-        assert!(!is_on_after(WINDOW, 0.5));
+        assert!(!is_on_after(WINDOW, 0.4));
         assert!(!is_on_after(WINDOW / 2, 1.0), "half a window is too little to go on");
         assert!(is_on_after(WINDOW / 2, 1.0));
         assert!(is_on_after(BUSY_HOLD / 2, 0.1));
         assert!(!is_on_after(BUSY_HOLD / 2, 0.1));
+        assert!(is_on_after(WINDOW, 0.6), "with the network's own work, that is a full thread");
     }
 
     #[test]
