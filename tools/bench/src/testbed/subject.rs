@@ -22,7 +22,7 @@ use crate::zones::Zones;
 /// What a sender spends on a batched request, and on each packet of them with its answers' packet.
 const REQUEST_US: f64 = 4.5;
 const PACKET_US: f64 = 25.0;
-const HTTP_SENDER_PER_SECOND: f64 = 25_000.0;
+const HTTP_SENDER_PER_SECOND: f64 = 14_000.0;
 const ROUND_TRIP_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Subject for Testbed {
