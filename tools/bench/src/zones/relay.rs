@@ -5,10 +5,12 @@
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::os::fd::AsRawFd;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use nix::sys::socket::{Shutdown, shutdown};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
@@ -54,6 +56,17 @@ impl Port {
         let address = reservation.local_addr()?;
         Ok(Self { address, listener: bind(address)?.listen(BACKLOG)?, _reservation: reservation })
     }
+
+    /// To close the listener would not do. A child that another thread is spawning has a copy of it
+    /// until its `exec`, and that would go on listening, and keep the next listener from the port.
+    fn refuse(&self) -> io::Result<()> {
+        Ok(shutdown(self.listener.as_raw_fd(), Shutdown::Both)?)
+    }
+
+    fn listen_again(&mut self) -> io::Result<()> {
+        self.listener = bind(self.address)?.listen(BACKLOG)?;
+        Ok(())
+    }
 }
 
 fn bind(address: SocketAddr) -> io::Result<TcpSocket> {
@@ -70,11 +83,12 @@ impl Relay {
                 tokio::spawn(self.clone().join(caller, node));
                 continue;
             }
-            drop((port.listener, caller));
+            port.refuse()?;
+            drop(caller);
             while TcpStream::connect(self.node).await.is_err() {
                 sleep(REDIAL_PAUSE).await;
             }
-            port.listener = bind(port.address)?.listen(BACKLOG)?;
+            port.listen_again()?;
         }
     }
 
@@ -92,5 +106,23 @@ impl Relay {
         let ((from_caller, to_caller), (from_node, to_node)) = (caller.split(), node.split());
         let there = timing.carry(from_caller.as_ref(), to_node, is_cut.clone());
         tokio::try_join!(there, timing.carry(from_node.as_ref(), to_caller, is_cut)).map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::fd::AsFd;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_port_refuses_and_listens_again_while_a_child_has_a_copy_of_it() {
+        let mut port = Port::open().unwrap();
+        let _copy = port.listener.as_fd().try_clone_to_owned().unwrap();
+        port.refuse().unwrap();
+        assert!(TcpStream::connect(port.address).await.is_err());
+        port.listen_again().unwrap();
+        let _caller = TcpStream::connect(port.address).await.unwrap();
+        port.listener.accept().await.unwrap();
     }
 }
