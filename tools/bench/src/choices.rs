@@ -52,6 +52,18 @@ pub(crate) enum Scenario {
     Uniform,
     /// The cost of a lease move, beside a local hit and a store read
     Transfer,
+    /// The next five, which are other applications than Kestrel's
+    Shapes,
+    /// Each request writes three hot keys of a thousand
+    HotSets,
+    /// Each request finds the keys that it writes by reading two others in turn
+    Indirect,
+    /// Reads of whole sets of 64 keys, beside their writers
+    WideReads,
+    /// Reads of any 64 keys, beside their writers
+    ScatteredReads,
+    /// Reads and writes of values of 50 KB
+    LargeValues,
 }
 
 impl fmt::Display for Scenario {

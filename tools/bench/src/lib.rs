@@ -8,6 +8,7 @@
 //! - `zones` puts a distance between its nodes.
 //! - `peers` do the same job on PostgreSQL and Redis. Each, like it, is a `system`.
 //! - A `workload` joins those into set-up, run and check.
+//! - `shapes` are other applications than Kestrel's.
 //! - Each `scenario` says what to run and what to look for, and ends in a `report`.
 //!
 //! Reports go to standard output, and progress to standard error.
@@ -24,6 +25,7 @@ mod peers;
 mod postgres_tuning;
 mod report;
 mod scenario;
+mod shapes;
 mod system;
 mod testbed;
 #[cfg(test)]

@@ -53,6 +53,18 @@ async fn the_archives_worst_lag_is_reported_and_one_that_is_on_keeps_as_much_as_
 }
 
 #[tokio::test]
+async fn other_shapes_of_work_get_right_answers() {
+    let test = TestCluster::start().await;
+    let flags = format!("indirect wide-reads --seconds 1 --url {}", test.worker(0).url);
+    let keys = bench(&test.place, &flags).into_iter().map(|report| {
+        assert_eq!(report["books"]["were_read"], true);
+        assert!(report["findings"][0]["value"].as_f64() > Some(0.0), "{report}");
+        report["books"]["accounts"].as_u64()
+    });
+    assert!(keys.eq([102_100, 12_800].map(Some)));
+}
+
+#[tokio::test]
 async fn old_rides_are_loaded_as_if_they_had_been_settled() {
     let test = TestCluster::start().await;
     let worker = test.worker(0);

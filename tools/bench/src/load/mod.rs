@@ -99,7 +99,7 @@ pub(crate) fn go_ahead_of_the_nodes() {
     _ = setpriority_process(Some(gettid()), NICENESS);
 }
 
-async fn on_own_thread<T: Send + 'static>(
+pub(crate) async fn on_own_thread<T: Send + 'static>(
     work: impl AsyncFnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

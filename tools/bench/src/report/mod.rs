@@ -44,6 +44,7 @@ pub(crate) struct Report {
 pub(crate) enum Measured {
     Load(Box<Figures>),
     Moves(Vec<Cost>),
+    Findings(Vec<Finding>),
 }
 
 /// A stretch of load, after its warm-up.

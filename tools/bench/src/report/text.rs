@@ -61,6 +61,10 @@ impl Display for Report {
         match &self.measured {
             Measured::Load(figures) => figures.fmt(out)?,
             Measured::Moves(costs) => write_costs(out, costs)?,
+            Measured::Findings(findings) => {
+                findings.iter().try_for_each(|finding| writeln!(out, "  {finding}"))?;
+                writeln!(out)?;
+            }
         }
         write_floors(out, &self.floors)?;
         write_conditions(out, &self.setting)?;
@@ -300,7 +304,7 @@ impl Display for Ranges<'_> {
     fn fmt(&self, out: &mut Formatter<'_>) -> Result {
         let summary = |report: &Report| match &report.measured {
             Measured::Load(figures) => Some((report.scenario, figures.all)),
-            Measured::Moves(_) => None,
+            Measured::Moves(_) | Measured::Findings(_) => None,
         };
         let mut runs: Vec<_> = self.0.iter().filter_map(summary).collect();
         runs.sort_by_key(|(scenario, _)| *scenario as usize);

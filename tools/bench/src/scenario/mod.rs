@@ -16,11 +16,11 @@ pub(crate) use self::lost_zone::ZONES_MIN;
 use self::plans::Plans;
 use self::search::Search;
 use crate::args::{Args, ClusterArgs, LoadArgs};
-use crate::choices::Scenario;
-use crate::choices::System;
+use crate::choices::{Protocol, Scenario, System};
 use crate::finding::Finding;
 use crate::finding::Goal::AtMost;
 use crate::report::{Figures, Measured, Report};
+use crate::shapes::{self, Shape};
 use crate::system::Subject;
 use crate::testbed::{Consumers, Testbed};
 use crate::traffic::Class;
@@ -28,6 +28,13 @@ use crate::workload::Workload;
 
 /// Below this, an event and the calm on each side of it do not fit in whole seconds.
 const EVENTFUL_SECONDS_MIN: u32 = 6;
+const SHAPES: [(Scenario, Shape); 5] = [
+    (Scenario::HotSets, Shape::HotSets),
+    (Scenario::Indirect, Shape::Indirect),
+    (Scenario::WideReads, Shape::WideReads),
+    (Scenario::ScatteredReads, Shape::ScatteredReads),
+    (Scenario::LargeValues, Shape::LargeValues),
+];
 
 impl Scenario {
     /// What is run when this is asked for.
@@ -35,6 +42,7 @@ impl Scenario {
         match self {
             Self::Storm => vec![Self::StormWake, Self::StormReroute],
             Self::LostZone => vec![Self::LostZoneKilled, Self::LostZoneSilent],
+            Self::Shapes => SHAPES.map(|(scenario, _)| scenario).into(),
             single => vec![*single],
         }
     }
@@ -85,6 +93,11 @@ impl Scenario {
             args.load.part.count == 1 || self != Self::Mixed && args.scenarios == [self],
             "a run in parts is of one scenario, and not of mixed or of both storms"
         );
+        ensure!(
+            self.shape().is_none()
+                || args.load.accounts_name().is_none() && args.load.protocol() == Protocol::Routed,
+            "{self} has keys and a client of its own; leave out --books, --images, --http and --no-learned-routes"
+        );
         let has_peers = args.systems().iter().any(|system| *system != System::Leaseflow);
         ensure!(
             !has_peers || self == Self::Steady,
@@ -99,6 +112,13 @@ impl Scenario {
     }
 
     pub(crate) async fn run(self, args: &LoadArgs, testbed: &Testbed) -> Result<Report> {
+        if let Some(shape) = self.shape() {
+            let (seed, floors) = (self.choose_seed(args), testbed.floors().await?);
+            let (findings, books) = shapes::run(shape, seed, args, testbed).await?;
+            let (setting, measured) =
+                (testbed.setting(args, books.accounts), Measured::Findings(findings));
+            return Ok(Report { scenario: self, seed, setting, floors, measured, books });
+        }
         let needs_two = [
             Self::PausedOwner,
             Self::StormReroute,
@@ -143,9 +163,7 @@ impl Scenario {
         subject: &S,
         measure: impl AsyncFnOnce(&mut Workload<'_, S>, &Plans<'_>) -> Result<Measured>,
     ) -> Result<Report> {
-        // Small enough for any reader of JSON to keep exact.
-        let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
-        eprintln!("{self}, with --seed {seed}");
+        let seed = self.choose_seed(args);
         let floors = subject.floors().await?;
         let plans = Plans::new(self, args, subject.entries());
         let mut workload = Workload::set_up(subject, plans.population(), args, seed).await?;
@@ -157,6 +175,17 @@ impl Scenario {
         let setting = subject.setting(args, plans.population().account_count());
         let books = workload.check().await?;
         Ok(Report { scenario: self, seed, setting, floors, measured, books })
+    }
+
+    fn choose_seed(self, args: &LoadArgs) -> u64 {
+        // Small enough for any reader of JSON to keep exact.
+        let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
+        eprintln!("{self}, with --seed {seed}");
+        seed
+    }
+
+    fn shape(self) -> Option<Shape> {
+        SHAPES.into_iter().find_map(|(scenario, shape)| (scenario == self).then_some(shape))
     }
 
     fn is_storm(self) -> bool {

@@ -61,6 +61,11 @@ struct TransferArguments {
     cents: u32,
 }
 
+pub(super) fn pool(urls: &[String], dialled: &[String], credentials: &Credentials) -> Result<Pool> {
+    let connections = dialled.iter().map(|url| Connection::new_with(url, credentials));
+    Ok(Pool::advertised_as(connections.collect::<Result<_, _>>()?, urls))
+}
+
 impl Clients {
     /// Must be called within the runtime that will use them.
     pub(crate) fn new(
@@ -74,10 +79,7 @@ impl Clients {
             let connections = dialled.iter().map(|url| Connection::new_with(url, credentials));
             Ok(match protocol {
                 Protocol::Batched => Transport::Batched(connections.collect::<Result<_, _>>()?),
-                Protocol::Routed => Transport::Routed(Pool::advertised_as(
-                    connections.collect::<Result<_, _>>()?,
-                    urls,
-                )),
+                Protocol::Routed => Transport::Routed(pool(urls, dialled, credentials)?),
                 Protocol::Http => Transport::Http(
                     dialled.iter().map(|url| Http::new(url, credentials)).collect::<Result<_>>()?,
                 ),

@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow, ensure};
-use leaseflow_client::{Client, Credentials, Lease};
+use leaseflow_client::{Client, Credentials, Lease, Pool};
 use leaseflow_cluster::{Cluster, Cores, Guard, Node, Release, Role, Spec, SyncStretch};
 use leaseflow_harness::Ports;
 use tempfile::TempDir;
@@ -141,20 +141,26 @@ impl Testbed {
         &self.clients[0]
     }
 
+    /// Makes each zone's client, on the thread that will use them.
+    pub(crate) fn pool_connector(&self) -> impl FnOnce() -> Result<Vec<Pool>> + Send + use<> {
+        let (urls, dialled_urls) = (self.worker_urls.clone(), self.dialled_urls.clone());
+        let (credentials, spare_cores) = (self.credentials.clone(), self.spare_cores.clone());
+        move || {
+            spare_cores.enter();
+            dialled_urls.iter().map(|dialled| clients::pool(&urls, dialled, &credentials)).collect()
+        }
+    }
+
     fn http(&self) -> Result<reqwest::ClientBuilder> {
         Ok(self.credentials.http(&self.worker_urls[0])?)
     }
 
     /// Deploys the Kestrel example with `leaseflow deploy`, in place of whatever is deployed.
     async fn deploy(&self, args: &LoadArgs) -> Result<()> {
-        for (name, source) in SOURCES {
-            std::fs::write(self.folder.path().join(name), source)?;
-        }
         if let Some(seconds) = args.receipt_ttl {
             let source = format!("const TTL_MS = {seconds}000;{EXPIRING}");
             std::fs::write(self.folder.path().join("expiring.ts"), source)?;
         }
-        let mut command = Command::new(env::current_exe()?);
         let entry = match (args.counters, args.events) {
             (true, _) => "counters.ts",
             (_, true) => "events.ts",
@@ -162,6 +168,14 @@ impl Testbed {
             _ if args.receipt_ttl.is_some() => "expiring.ts",
             _ => "index.ts",
         };
+        self.deploy_sources(&SOURCES, entry).await
+    }
+
+    pub(crate) async fn deploy_sources(&self, sources: &[(&str, &str)], entry: &str) -> Result<()> {
+        for (name, source) in sources {
+            std::fs::write(self.folder.path().join(name), source)?;
+        }
+        let mut command = Command::new(env::current_exe()?);
         command
             .args(["deploy", "--allow-removing"])
             .arg(self.folder.path().join(entry))
