@@ -48,7 +48,7 @@ pub(crate) struct Args {
     /// Copies of everything: 1, 3 or 5. [default: 3, or 1 with fewer nodes]
     #[arg(long, value_name = "N")]
     replicas: Option<u16>,
-    /// Raft groups for journals. [default: one for every three founders]
+    /// Raft groups for journals. [default: one for every three founders, and then for each zone]
     #[arg(long, value_name = "N")]
     journal_groups: Option<u16>,
     /// Raft groups for records. [default: two for each founder]
@@ -107,6 +107,7 @@ impl Args {
         config.set_cache_mib(self.cache_mib.unwrap_or(config.cache_mib));
         config.reserve_mib = self.reserve_mib;
         config.marker_directory = self.marker_dir.or(config.marker_directory);
+        config.healing.adds_journal_groups = self.journal_groups.is_none();
         config.healing.replace_after = self.replace_after;
         if let Some(mib) = self.split_above_mib {
             config.healing.split_above_bytes = u64::from(mib) << 20;

@@ -2,7 +2,7 @@
 //!
 //! Dead nodes come first. Balancing and splitting wait until every node with a replica is sound.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::{Itertools, iproduct};
 use leaseflow_protocol::overview::{Healing, HealingActivity as Activity};
@@ -50,6 +50,7 @@ pub(crate) fn decide(survey: &Survey) -> Decision {
         .or_else(|| survey.heal())
         .or_else(|| survey.wait())
         .or_else(|| survey.balance())
+        .or_else(|| survey.add_journal_group())
         .or_else(|| survey.split())
         .unwrap_or_else(|| decision(None, Activity::Idle, "every group has all its replicas"))
 }
@@ -181,7 +182,23 @@ impl Survey {
         if *bytes <= self.config.split_above_bytes || sizes.len() >= count_max {
             return None;
         }
-        let mut zones = self.zones(|node| takes_a_share(node) && has_room(node, bytes / 2));
+        self.split_off(child, self.zones(|node| takes_a_share(node) && has_room(node, bytes / 2)))
+    }
+
+    /// It does not wait for nodes to settle, so that a new store has them before its first workers.
+    fn add_journal_group(&self) -> Option<Decision> {
+        let (in_use, mut zones) = (self.in_use(), self.zones(|node| !node.is_unwanted));
+        zones.retain(|node, _| in_use.contains(node));
+        let names: BTreeSet<_> = zones.values().map(Option::as_ref).collect::<Option<_>>()?;
+        let count = self.groups.keys().filter(|group| matches!(group, Group::Journals(_))).count();
+        if !self.config.adds_journal_groups || count >= names.len().min(SPREAD_GROUPS_MAX.into()) {
+            return None;
+        }
+        self.split_off(Group::Journals(count as u16), zones)
+    }
+
+    fn split_off(&self, child: Group, mut zones: Zones) -> Option<Decision> {
+        let parent = self.shape.parent_of(child)?;
         zones.retain(|node, _| !self.has_stalled(*node));
         let count = usize::from(self.shape.replicas);
         let nodes = plan::initial_nodes(&self.placement(), &zones, child, count);

@@ -21,11 +21,17 @@ pub struct HealingConfig {
     pub replace_after: Option<Duration>,
     /// Record groups whose tables are larger than this are split.
     pub split_above_bytes: u64,
+    /// Whether journal groups are added until each zone can lead one.
+    pub adds_journal_groups: bool,
 }
 
 impl Default for HealingConfig {
     fn default() -> Self {
-        Self { replace_after: Some(Duration::from_secs(300)), split_above_bytes: 16 << 30 }
+        Self {
+            replace_after: Some(Duration::from_secs(300)),
+            split_above_bytes: 16 << 30,
+            adds_journal_groups: false,
+        }
     }
 }
 

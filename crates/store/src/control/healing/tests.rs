@@ -72,6 +72,23 @@ fn settle(survey: &mut Survey) -> (Vec<Action>, Activity) {
     }
 }
 
+#[test]
+fn a_store_with_zones_gets_a_journal_group_for_each_even_while_it_is_new() {
+    let added = |zones, adds_journal_groups| {
+        let mut survey = store(zones);
+        survey.config.adds_journal_groups = adds_journal_groups;
+        survey.nodes.values_mut().for_each(|node| node.is_settled = false);
+        settle(&mut survey).0
+    };
+    let split = |number| Action::Split(Group::Journals(number), [0, 1, 2].into());
+    assert_eq!(added("abc", true), [split(1), split(2)]);
+    for (zones, adds_journal_groups) in
+        [("abc", false), ("aaa", true), ("ab-", true), ("---", true)]
+    {
+        assert_eq!(added(zones, adds_journal_groups), []);
+    }
+}
+
 fn with_node_0_dead(zones: &str) -> Survey {
     let mut survey = store(zones);
     node(&mut survey, 0).liveness = Liveness::Dead;
