@@ -64,6 +64,8 @@ pub struct Config {
     pub least_stay_ms: u64,
     /// Whether hot keys move for affinity, and to spread load.
     pub rebalances: bool,
+    /// Whether an idle key goes to whoever asks with no wait for a commit.
+    pub releases_early: bool,
 }
 
 impl Config {
@@ -97,6 +99,7 @@ impl Config {
             births_per_second_max: 100,
             least_stay_ms: 2000,
             rebalances: true,
+            releases_early: true,
         }
     }
 

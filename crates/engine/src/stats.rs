@@ -51,6 +51,7 @@ counters! {
     LeaseRequestsTimedOut "lease_requests_timed_out" "Lease requests that got no reply in time",
     Stays "stays" "Lease requests answered with: send the work here",
     Handoffs "handoffs" "Leases handed to another worker, loans included",
+    EarlyReleases "early_releases" "Those of them that were idle, and went with no wait for a commit",
     Loans "loans" "Hot keys lent to another worker",
     AffinityMoves "affinity_moves" "Hot keys handed to the worker that uses them most",
     Sheds "sheds" "Hot keys handed away because this worker was overloaded",

@@ -27,7 +27,7 @@ use crate::{Key, Value};
 #[display("tenure {_0}")]
 pub struct Tenure(pub u32);
 
-/// Rises each time a key's holder changes. Zero until the key is first claimed.
+/// Rises each time a key gets a new holder. Zero until the key is first claimed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FencingToken(pub u64);
 
@@ -77,7 +77,7 @@ pub struct Record {
     pub value: Option<Value>,
     /// The only tenure that may change the key.
     pub holder: Option<Tenure>,
-    /// Rises with each change of holder, by one in a handoff and perhaps by more in a claim.
+    /// Rises with each new holder, by one in a handoff and perhaps by more in a claim.
     pub token: FencingToken,
     /// Counts the holders' changes.
     pub version: Version,
@@ -140,6 +140,12 @@ impl Record {
     pub fn pass_to(&mut self, holder: Option<Tenure>) {
         self.holder = holder;
         self.token.0 = self.token.0.saturating_add(1);
+    }
+
+    /// Lets go of the lease under the same token, so this state loses to any later holder's.
+    pub fn release_early(&mut self) {
+        self.holder = None;
+        self.version.0 = self.version.0.saturating_add(1);
     }
 
     /// Whether the record says nothing that its absence would not.

@@ -51,6 +51,8 @@ impl ClusterVersion {
     pub const ZONES: Self = Self(22);
     /// A plain value may be split into [portions](crate::portion).
     pub const PORTIONS: Self = Self(22);
+    /// A worker may answer a lease request by letting go of the key, before that is durable.
+    pub const EARLY_RELEASES: Self = Self(22);
     /// The last of these.
     pub const NEWEST: Self = Self(22);
 

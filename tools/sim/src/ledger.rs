@@ -7,6 +7,8 @@
 //! A soft grant counts from when its group applies it, or from when the client of a tenure that
 //! could still commit accepts it. In the second case it is void if that tenure is retired before
 //! anything has come of it, and its token may then be given again.
+//!
+//! An early release frees its key from when a claim brings it. It is a state only once it is in a log.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -37,6 +39,8 @@ pub(crate) struct Ledger {
     granted: HashMap<Key, Vec<Record>>,
     /// The keys whose latest state is a grant that is in no log, with its taker.
     unlogged: BTreeMap<Key, Tenure>,
+    /// The early releases that claims have brought.
+    released: BTreeSet<(Key, Stamp)>,
     ends: BTreeMap<Tenure, Sequence>,
     sealed: BTreeSet<Tenure>,
     retired: BTreeSet<(Tenure, Shard)>,
@@ -57,6 +61,7 @@ impl Ledger {
             ends,
             sealed,
             retired,
+            released: BTreeSet::new(),
             unwritten: BTreeMap::new(),
             ids_forgotten_before_ms: 0,
             expired_before_ms: 0,
@@ -100,7 +105,7 @@ impl Ledger {
         AfterImage { key, record }: AfterImage,
         tally: &mut Tally,
     ) -> Checked {
-        if !self.has_been(&key, &record) {
+        if !self.has_been(&key, &record) && !self.enter_if_released(&key, &record) {
             let is_grant = self.granted.get(&key).is_some_and(|grants| grants.contains(&record));
             require!(is_grant, Invariant, "{key:?} is offered {record:?}, which nobody made");
             self.claimed(&key, &record, tally)?;
@@ -248,6 +253,38 @@ impl Ledger {
         Ok(())
     }
 
+    /// A claim brings this. It must be durable, or the early release of a token's last durable state.
+    pub(crate) fn observe_known(
+        &mut self,
+        image @ AfterImage { key, record }: &AfterImage,
+    ) -> Checked {
+        if self.place_of_release(key, record).is_none() {
+            return self.check_durable(image);
+        }
+        self.released.insert((key.clone(), record.stamp()));
+        Ok(())
+    }
+
+    /// Where among the key's states `record` belongs, if it is an early release that is in no log.
+    fn place_of_release(&self, key: &Key, record: &Record) -> Option<usize> {
+        let states = self.states.get(key)?;
+        let place = 1 + states.iter().rposition(|state| state.token == record.token)?;
+        let (last, is_soft) =
+            (&states[place - 1], place == states.len() && self.unlogged.contains_key(key));
+        (last.holder.is_some() && released_early(last) == *record && !is_soft).then_some(place)
+    }
+
+    /// Says whether it is an early release that a claim has brought, and that is now in a log.
+    fn enter_if_released(&mut self, key: &Key, record: &Record) -> bool {
+        if record.holder.is_some() || !self.released.contains(&(key.clone(), record.stamp())) {
+            return false;
+        }
+        if let Some(place) = self.place_of_release(key, record) {
+            self.states.entry(key.clone()).or_default().insert(place, record.clone());
+        }
+        self.has_been(key, record)
+    }
+
     /// A client would have to read at just the right worker, and at just the right time.
     fn check_revoked(
         &self,
@@ -268,6 +305,9 @@ impl Ledger {
     }
 
     fn journaled(&mut self, writer: Tenure, AfterImage { key, record }: AfterImage) -> Checked {
+        if self.enter_if_released(&key, &record) {
+            return Ok(());
+        }
         let latest = self.latest(&key);
         let Some(latest) = latest.filter(|latest| latest.holder == Some(writer)) else {
             violated!(Fencing, "{writer} journaled {record:?} for {key:?}, which was {latest:?}")
@@ -294,7 +334,10 @@ impl Ledger {
             let change = || format!("a claim took {key:?} from {latest:?} to {record:?}");
             let is_retired =
                 |tenure: &Tenure| self.retired.contains(&(*tenure, self.layout.shard_of(key)));
-            require!(latest.holder.as_ref().is_none_or(is_retired), Fencing, "{}", change());
+            let is_released =
+                self.released.contains(&(key.clone(), released_early(latest).stamp()));
+            let is_free = latest.holder.as_ref().is_none_or(is_retired) || is_released;
+            require!(is_free, Fencing, "{}", change());
             let is_dropped = record.value.is_none() && latest.sharers().iter().all(is_retired);
             let is_forgotten = is_dropped
                 && forgettable_date_ms(
@@ -312,7 +355,11 @@ impl Ledger {
             let is_in_order =
                 record.token > latest.token && (record.extras == latest.extras || is_forgotten);
             require!(is_in_order, Invariant, "{}", change());
-            tally.add("claims_from_the_retired", latest.holder.is_some().into());
+            tally.add(
+                "claims_from_the_retired",
+                latest.holder.as_ref().is_some_and(is_retired).into(),
+            );
+            tally.add("claims_ahead_of_their_releases", is_released.into());
             tally.add("claims_after_removal", latest.is_vacant().into());
         }
         self.states.entry(key.clone()).or_default().push(record.clone());
@@ -360,6 +407,12 @@ impl Ledger {
         }
         Ok(())
     }
+}
+
+fn released_early(state: &Record) -> Record {
+    let mut released = state.clone();
+    released.release_early();
+    released
 }
 
 /// Whether an id's outcome is the same, and is now kept for longer or is no longer pinned.

@@ -18,10 +18,11 @@ const ARCHIVE_SEEDS: u64 = 160;
 const THREADS: u64 = 4;
 
 /// What the simulator counts for itself, besides faults and answers.
-const RARE_EVENTS: [&str; 32] = [
+const RARE_EVENTS: [&str; 33] = [
     "ambushes",
     "appends_after_seal",
     "claims_after_removal",
+    "claims_ahead_of_their_releases",
     "claims_from_the_retired",
     "claims_of_expired_keys",
     "claims_of_forgotten_ids",

@@ -104,7 +104,8 @@ impl Recorder {
     /// Call it before a record is used.
     #[inline]
     pub(crate) fn observe(&mut self, record: &Record) {
-        self.latest = self.latest.max(record.version);
+        // An early release that was lost may yet give the store this value under the next version.
+        self.latest = self.latest.max(Version(record.version.0.saturating_add(1)));
     }
 
     /// Gives a record that the part being checked in has written its next version.

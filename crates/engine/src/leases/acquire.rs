@@ -8,7 +8,7 @@
 //!
 //! - Attempts are numbered, and a reply counts only for the one in progress (rule 6).
 //! - A lease is adopted only under a higher fencing token than any seen here before (rule 7).
-//! - Only a durable record is passed on (rule 5).
+//! - Only a durable record is passed on (rule 5), or an early release (rule 23).
 
 use leaseflow_protocol::{Key, Record, Stamp, Tenure};
 
@@ -206,6 +206,7 @@ impl Leases {
                 self.resume(line, state);
             }
             LeaseReply::Stay(weight) => self.handle_stay(cx, line, from, weight),
+            LeaseReply::Free { record, heat } => self.handle_free(cx, line, record, heat),
         }
         self.mark_dirty(line);
     }
@@ -265,6 +266,7 @@ impl Leases {
         record.holder == Some(cx.tenure) && record.token > self.cache[line].record.token
     }
 
+    /// `has_asked` if the record is from a handoff, and not from a claim.
     pub(super) fn adopt(
         &mut self,
         cx: &mut Context,
@@ -277,6 +279,7 @@ impl Leases {
         cx.commit.journal.recorder.observe(&record);
         cx.snapshots.enter_that_of(&record, &mut cx.commit.journal);
         self.cache.update(line, |cached| *cached = record);
+        self.cache[line].is_token_journaled = has_asked;
         self.end_attempt(line);
         self.announce(cx, line, has_asked);
         let cached = &self.cache[line];

@@ -155,6 +155,12 @@ impl Leases {
         let cached = &self.cache[line];
         if Self::was_kept(cx, cached) && !request.terms.is_lender {
             cx.placement.retention.record_loss(cached.role, self.cache.circumference());
+            if requests.is_empty()
+                && disposition == Disposition::Give
+                && self.may_release_early(cx, line)
+            {
+                return self.release_early(cx, line, request);
+            }
         }
         self.pass(cx, line, Some(request.from));
         let cached = &mut self.cache[line];

@@ -29,6 +29,8 @@ pub(super) struct Line {
     pub lease: Lease,
     /// The last journal entry with an after-image about this key.
     pub journaled_at: Sequence,
+    /// Some journal has an after-image with its token, or is being given one.
+    pub is_token_journaled: bool,
     pub heat: Heat,
     /// Passes of the clock hand that it survives without another use. Zero when it comes.
     pub credit: u8,
@@ -139,6 +141,7 @@ impl Line {
             record: Record::default(),
             lease: Lease::None,
             journaled_at: Sequence::default(),
+            is_token_journaled: false,
             heat: Heat::new(0.0, now_ms),
             credit: 0,
             role: Role::default(),

@@ -17,7 +17,8 @@
 //! - Only a held key is written or journaled, and none leaves while an executor has it.
 //! - A line is forgotten only when all about it is written back, and no attempt is in progress
 //!   (rules 8 and 9).
-//! - Nothing that tells of a record leaves before that record is durable (rule 3).
+//! - Nothing that tells of a record leaves before that record is durable (rule 3), but for an
+//!   [`early_release`] (rule 23).
 //!
 //! Most keys, such as ids and receipts, are claimed, used by one job and let go. That path touches
 //! one [`line`](mod@line) until the job has run, and allocates nothing. The key is then packed among
@@ -34,6 +35,7 @@ mod claim;
 mod claims;
 mod contention;
 mod departed;
+mod early_release;
 mod evict;
 mod gather;
 mod hand_off;

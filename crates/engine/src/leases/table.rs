@@ -173,7 +173,8 @@ impl Leases {
             }
             change(record);
         });
-        let cached = &self.cache[line];
+        let cached = &mut self.cache[line];
+        cached.is_token_journaled = true;
         assert!(cached.record.stamp() >= before, "a key's stamp never falls");
         cached
     }

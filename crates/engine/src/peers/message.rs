@@ -158,7 +158,7 @@ impl LeaseRequest {
     }
 }
 
-/// Every record in a reply is durable.
+/// Every record in a reply is durable, or is an early release.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum LeaseReply {
     Grant(Grant),
@@ -168,6 +168,11 @@ pub(crate) enum LeaseReply {
     Moved(Record),
     /// The key stays here: send the work.
     Stay(Weight),
+    /// I have let go of the key: claim it, with this record.
+    Free {
+        record: Record,
+        heat: f32,
+    },
 }
 
 /// A lease, with all that its last holder knew about who wants it.

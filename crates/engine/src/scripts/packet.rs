@@ -89,7 +89,11 @@ pub(super) fn request_kind(request: &Request) -> Kind {
 
 pub(super) fn message_kind(envelope: &Envelope) -> Kind {
     match &envelope.message {
-        Message::Reply(.., reply) if matches!(**reply, LeaseReply::Grant(_)) => Kind::Grant,
+        Message::Reply(.., reply)
+            if matches!(**reply, LeaseReply::Grant(_) | LeaseReply::Free { .. }) =>
+        {
+            Kind::Grant
+        }
         Message::Reply(.., reply) if matches!(**reply, LeaseReply::ReadLease(_)) => Kind::ReadLease,
         Message::Forward { .. } | Message::LaggingForward { .. } => Kind::Forward,
         Message::Revoke(..) => Kind::Revoke,

@@ -95,6 +95,8 @@ impl World {
             });
             // Scripts have too few keys to fill a call.
             config.write_back_delay_ms_max = 50;
+            // And theirs are idle, so those about a handoff's races would make none.
+            config.releases_early = false;
             adjust(&mut config);
             Engine::new(config, layout.clone(), index << 32)
         };

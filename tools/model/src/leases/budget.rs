@@ -23,6 +23,9 @@ pub struct Budget {
     /// Keys handed to nobody.
     #[arg(long, default_value_t)]
     pub releases: u8,
+    /// Keys let go for an asker, who is told before that is durable.
+    #[arg(long, default_value_t)]
+    pub early_releases: u8,
     /// Redirections, and replies to claims that failed.
     #[arg(long, default_value_t)]
     pub hints: u8,
@@ -50,6 +53,7 @@ pub(crate) const NOTHING: Budget = Budget {
     deletes: 0,
     handoffs: 0,
     releases: 0,
+    early_releases: 0,
     hints: 0,
     evictions: 0,
     trims: 0,

@@ -105,6 +105,23 @@ impl World {
         Some(())
     }
 
+    /// The asker takes it as it would a redirection, and so may pass it on to anybody.
+    pub(crate) fn release_early(&mut self, holder: Tenure, ask: Attempt) -> Option<()> {
+        let (key, pipeline) = (ask.key, &self.pipelines[holder]);
+        require(self.holds(holder, key))?;
+        let is_durable = pipeline.newest_unwritten(key).is_none_or(|it| it <= pipeline.durable);
+        require(is_durable || self.lacks(Rule::EarlyReleaseHasDurableValue))?;
+        spend(&mut self.left.early_releases)?;
+        let lease = &mut self.leases[holder][key];
+        (lease.record.holder, lease.role, lease.revoking) = (None, Role::Bystander, None);
+        lease.record.stamp.version += 1;
+        let record = lease.record;
+        tell!(self, "{holder} lets go of {key}, and tells {} at once.", ask.tenure);
+        self.append_image(holder, key, record);
+        self.network.insert(Message::Answer(Answer::Moved, ask, record));
+        Some(())
+    }
+
     fn give_up(&mut self, holder: Tenure, key: Key, taker: Option<Tenure>) -> Option<Record> {
         require(self.holds(holder, key))?;
         spend(if taker.is_some() { &mut self.left.handoffs } else { &mut self.left.releases })?;

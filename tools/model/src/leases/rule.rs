@@ -53,6 +53,8 @@ pub enum Rule {
     MovedAfterDurable,
     /// A redirection is never adopted, even if it names the asker.
     MovedIsNotAdopted,
+    /// A key is released early only once all that was journaled of it is durable.
+    EarlyReleaseHasDurableValue,
 
     /// A read lease leaves only once it is durable.
     ReadLeaseAfterDurable,
@@ -103,6 +105,7 @@ impl Rule {
             | Self::ForgetAfterWriteBack
             | Self::NoForgettingMidAttempt => Scenario::HANDOFFS,
             Self::MovedAfterDurable | Self::MovedIsNotAdopted => Scenario::REDIRECTS,
+            Self::EarlyReleaseHasDurableValue => Scenario::EARLY_RELEASE,
             Self::ReadLeaseAfterDurable | Self::ClaimKeepsSharers => Scenario::READ_LEASE_RECOVERY,
             Self::ReadLeaseMatchesAttempt
             | Self::EveryReadLeaseRaisesVersion

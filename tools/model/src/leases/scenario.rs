@@ -69,6 +69,21 @@ impl Scenario {
         },
     };
 
+    /// A key is released early, by a holder that may be recovered before that is durable.
+    pub const EARLY_RELEASE: Self = Self {
+        tenures: 2,
+        keys: 1,
+        budget: Budget {
+            attempts: 3,
+            writes: 1,
+            reads: 1,
+            early_releases: 1,
+            evictions: 1,
+            recoveries: 1,
+            ..NOTHING
+        },
+    };
+
     /// A key is deleted, removed and made again, while old after-images are still about.
     pub const REMOVAL: Self = Self {
         tenures: 2,
@@ -188,11 +203,12 @@ impl Scenario {
         },
     };
 
-    pub(super) const ALL: [(&str, Self); 13] = [
+    pub(super) const ALL: [(&str, Self); 14] = [
         ("recovery", Self::RECOVERY),
         ("handoffs", Self::HANDOFFS),
         ("three tenures", Self::THREE_TENURES),
         ("redirects", Self::REDIRECTS),
+        ("early release", Self::EARLY_RELEASE),
         ("removal", Self::REMOVAL),
         ("removal handoffs", Self::REMOVAL_HANDOFFS),
         ("removal recovery", Self::REMOVAL_RECOVERY),

@@ -18,6 +18,7 @@ pub(crate) enum Step {
 
     BeginAttempt(Tenure, Key),
     HandOff(Tenure, Attempt),
+    ReleaseEarly(Tenure, Attempt),
     Redirect(Tenure, Attempt),
     HandToNobody(Tenure, Key),
     Forget(Tenure, Key),
@@ -69,6 +70,7 @@ impl State for World {
             Step::Deliver(message) => self.deliver(message),
             Step::BeginAttempt(tenure, key) => self.begin_attempt(tenure, key),
             Step::HandOff(holder, ask) => self.hand_off(holder, ask),
+            Step::ReleaseEarly(holder, ask) => self.release_early(holder, ask),
             Step::Redirect(tenure, ask) => self.redirect(tenure, ask),
             Step::HandToNobody(holder, key) => self.hand_to_nobody(holder, key),
             Step::Forget(tenure, key) => self.forget(tenure, key),
@@ -148,5 +150,5 @@ const STEPS_ON_A_KEY: [fn(Tenure, Key) -> Step; 7] = [
     Step::Retire,
 ];
 
-const STEPS_ON_A_REQUEST: [fn(Tenure, Attempt) -> Step; 3] =
-    [Step::HandOff, Step::Redirect, Step::ReadLease];
+const STEPS_ON_A_REQUEST: [fn(Tenure, Attempt) -> Step; 4] =
+    [Step::HandOff, Step::ReleaseEarly, Step::Redirect, Step::ReadLease];

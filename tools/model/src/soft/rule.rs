@@ -97,6 +97,11 @@ pub enum Rule {
     ChildInheritsFloor,
     /// S10. The parent's low-water mark stands still until the child has all its pages.
     FloorAwaitsSplit,
+
+    /// Rule 23. A key is released early only under a token that is in a journal.
+    EarlyReleaseHasJournaledToken,
+    /// Rule 23. The release keeps that token.
+    EarlyReleaseKeepsToken,
 }
 
 impl Rule {
@@ -138,6 +143,9 @@ impl Rule {
             Self::FloorAwaitsGrace => Scenario::REMOVAL_FAILOVER,
             Self::MoveAwaitsPersistence | Self::MoveAwaitsGrace => Scenario::TRANSFER,
             Self::ChildInheritsFloor | Self::FloorAwaitsSplit => Scenario::SPLIT,
+            Self::EarlyReleaseHasJournaledToken | Self::EarlyReleaseKeepsToken => {
+                Scenario::EARLY_RELEASE
+            }
         }
     }
 }

@@ -25,6 +25,9 @@ pub struct Scenario {
     /// How many of those entries may be shares.
     #[arg(long, default_value_t)]
     pub read_leases: u8,
+    /// Keys let go before that is durable.
+    #[arg(long, default_value_t)]
+    pub early_releases: u8,
     /// Tenures sealed and recovered.
     #[arg(long, default_value_t)]
     pub recoveries: u8,
@@ -63,6 +66,7 @@ const TWO_TENURES: Scenario = Scenario {
     grants: 0,
     entries: 0,
     read_leases: 0,
+    early_releases: 0,
     recoveries: 0,
     elections: 0,
     transfers: 0,
@@ -106,6 +110,13 @@ impl Scenario {
         ..TWO_TENURES
     };
 
+    /// An early release is lost, while both its asker and a third tenure claim the key.
+    pub const EARLY_RELEASE: Self = Self { early_releases: 1, elections: 0, ..Self::RECOVERY };
+
+    /// A key is released early around a failover.
+    pub const EARLY_RELEASE_FAILOVER: Self =
+        Self { attempts: 3, grants: 3, entries: 1, early_releases: 1, elections: 1, ..TWO_TENURES };
+
     /// A key is shared before it has a record.
     pub const SHARES: Self = Self {
         attempts: 2,
@@ -144,11 +155,13 @@ impl Scenario {
     pub const SPLIT: Self =
         Self { attempts: 2, grants: 2, entries: 2, floors: 1, splits: 1, ..TWO_TENURES };
 
-    pub(super) const ALL: [(&str, Self); 12] = [
+    pub(super) const ALL: [(&str, Self); 14] = [
         ("failover", Self::FAILOVER),
         ("two failovers", Self::TWO_FAILOVERS),
         ("dismissal", Self::DISMISSAL),
         ("recovery", Self::RECOVERY),
+        ("early release", Self::EARLY_RELEASE),
+        ("early release failover", Self::EARLY_RELEASE_FAILOVER),
         ("shares", Self::SHARES),
         ("removal", Self::REMOVAL),
         ("removal failover", Self::REMOVAL_FAILOVER),

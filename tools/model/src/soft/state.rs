@@ -61,6 +61,8 @@ pub(super) struct Worker {
     pub pipeline: [Option<(Record, Option<Message>)>; 2],
     /// The newest durable after-image, until it is written back.
     pub unwritten: Option<Record>,
+    /// An early release, until it is written back. It may be in no journal.
+    pub releasing: Option<Record>,
     pub attempts: u8,
     pub is_attempting: bool,
 }
@@ -78,7 +80,8 @@ impl Worker {
     pub(super) fn forget_what_it_may(&mut self) {
         if !self.can_write() {
             self.base = Value(None);
-            if !self.is_sharer && !self.is_attempting && self.unwritten.is_none() {
+            if !self.is_sharer && !self.is_attempting && self.unwritten.or(self.releasing).is_none()
+            {
                 self.record = Record::default();
             }
         }

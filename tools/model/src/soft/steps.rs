@@ -35,6 +35,7 @@ pub(super) enum Step {
 
     BeginAttempt(Tenure),
     Journal(Tenure, Change),
+    ReleaseEarly(Tenure),
     Commit(Tenure),
     Seal(Tenure),
     Retire(Tenure),
@@ -89,6 +90,7 @@ impl State for World {
             Step::StopKeeping(tenure, grant) => self.stop_keeping(tenure, grant),
             Step::BeginAttempt(tenure) => self.begin_attempt(tenure),
             Step::Journal(tenure, change) => self.journal(tenure, change),
+            Step::ReleaseEarly(tenure) => self.release_early(tenure),
             Step::Commit(tenure) => self.commit(tenure),
             Step::Seal(tenure) => self.seal(tenure),
             Step::Retire(tenure) => self.retire(tenure),
@@ -208,11 +210,12 @@ impl World {
     }
 }
 
-const STEPS_OF_A_TENURE: [fn(Tenure) -> Step; 7] = [
+const STEPS_OF_A_TENURE: [fn(Tenure) -> Step; 8] = [
     Step::Register,
     Step::AnswerFromLog,
     Step::ApplyConclusion,
     Step::Conclude,
+    Step::ReleaseEarly,
     Step::Commit,
     Step::Seal,
     Step::Retire,

@@ -109,6 +109,25 @@ impl World {
         Some(())
     }
 
+    /// Its entry changes no value, and the network need never deliver it. So it has no commit here.
+    pub(super) fn release_early(&mut self, tenure: Tenure) -> Option<()> {
+        let Worker { is_holder, mut record, pipeline, .. } = self.workers[tenure];
+        require(is_holder && pipeline[0].is_none())?;
+        let is_journaled = self.network.iter().any(|it| it == Message::AfterImage(record));
+        require(is_journaled || self.lacks(Rule::EarlyReleaseHasJournaledToken))?;
+        spend(&mut self.left.early_releases)?;
+        if self.follows(Rule::EarlyReleaseKeepsToken) {
+            (record.holder, record.stamp.version) = (None, record.stamp.version + 1);
+        } else {
+            record.pass_to(None);
+        }
+        let worker = &mut self.workers[tenure];
+        (worker.record, worker.is_holder, worker.releasing) = (record, false, Some(record));
+        self.network.insert(Message::AfterImage(record));
+        tell!(self, "{tenure} releases the key early, as {record}.");
+        Some(())
+    }
+
     pub(super) fn commit(&mut self, tenure: Tenure) -> Option<()> {
         let worker = &mut self.workers[tenure];
         let (record, message) = worker.pipeline[0].take()?;
@@ -124,6 +143,7 @@ impl World {
         self.apply_image(image);
         for worker in &mut self.workers {
             worker.unwritten.take_if(|unwritten| *unwritten == image);
+            worker.releasing.take_if(|releasing| *releasing == image);
         }
         tell!(self, "The write-back of {image} is applied.");
         Some(())

@@ -34,7 +34,7 @@ impl World {
     }
 
     pub(crate) fn serve_claim(&mut self, caller: Caller, shard: Shard, claim: &Claim) -> Checked {
-        claim.known.iter().try_for_each(|lead| self.ledger.check_durable(lead))?;
+        claim.known.iter().try_for_each(|lead| self.ledger.observe_known(lead))?;
         self.consider_overtaking(caller.worker, shard, claim);
         let now_us = self.now_us();
         let reply = self.ask_the_deposed(caller, shard, claim).or_else(|| {
@@ -62,7 +62,7 @@ impl World {
                 images.iter().try_for_each(|image| self.ledger.check_durable(&image))?;
             }
             Order::Serve(Request::Records(_, RecordRequest::Claim { known, .. })) => {
-                known.iter().try_for_each(|image| self.ledger.check_durable(image))?;
+                known.iter().try_for_each(|image| self.ledger.observe_known(image))?;
             }
             _ => {}
         }
