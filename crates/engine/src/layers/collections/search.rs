@@ -1,11 +1,15 @@
 //! Reading a tree.
 
 use leaseflow_protocol::Value;
-use leaseflow_protocol::collection::{Range, SortKey};
+use leaseflow_protocol::collection::{Misuse, Range, SortKey};
 use leaseflow_protocol::workflow::Stop;
 
 use super::page::{Child, Item, Page, end_of};
 use super::tree::Tree;
+use crate::ids::Set;
+
+const IS_DAMAGED: Misuse = c"the sorted collection is damaged, since one of its pages is in two \
+    places; export its entries, and import them under another key";
 
 pub(super) fn get(tree: &mut Tree<'_, '_>, key: &SortKey) -> Result<Option<Value>, Stop> {
     let (start, end) = (key.encoded().to_vec(), [key.encoded(), &[0]].concat());
@@ -41,8 +45,9 @@ fn scan(
     range: &Range,
     visit: &mut dyn FnMut(Item<'_>),
 ) -> Result<(), Stop> {
+    let mut scan = Scan { range, left: range.limit, reached: Set::default(), visit };
     match tree.root().filter(|_| range.start < range.end) {
-        Some(root) => Scan { range, left: range.limit, visit }.page(tree, &root, (&[], Range::END)),
+        Some(root) => scan.page(tree, &root, (&[], Range::END)),
         None => Ok(()),
     }
 }
@@ -51,6 +56,9 @@ struct Scan<'a> {
     range: &'a Range,
     /// How many more entries it needs, beyond those that the missed pages are sure to have.
     left: usize,
+    /// A backup's pages are checked one by one. If they shared children, a few would make more paths
+    /// than could ever be walked.
+    reached: Set<u64>,
     visit: &'a mut dyn FnMut(Item<'_>),
 }
 
@@ -76,6 +84,9 @@ impl Scan<'_> {
                 continue;
             }
             let Child { id, floor } = Child::decode(items[place].1);
+            if !self.reached.insert(id) {
+                return Err(tree.keys.misuse(IS_DAMAGED));
+            }
             let bounds = (items[place].0.max(page_start), end_of(&items, place, page_end));
             match tree.child(page, id)? {
                 Some(child) => self.page(tree, &child, bounds)?,

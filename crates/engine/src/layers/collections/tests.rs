@@ -271,6 +271,26 @@ fn a_new_page_never_takes_the_name_of_one_in_use() {
 }
 
 #[test]
+fn a_tree_whose_pages_share_their_children_is_called_damaged_and_not_walked() {
+    const HEIGHT: u8 = 12;
+    let mut cells = Vec::from_iter((0..=HEIGHT).map(|height| {
+        let child = Child::with_items(u64::from(height).wrapping_sub(1), 2).encode();
+        // Each page's bounds leave room for both of its children.
+        let page = Page::new(height, &[(&[], &child), (&[1, height], &child)]).0;
+        let key = match height {
+            HEIGHT => Key::user("c"),
+            _ => Key::new(Space::Page, &page_name("c", height.into())),
+        };
+        Cell::held(key, is_sound_page(&page).then_some(page))
+    }));
+    let gathered = Vec::from_iter(0..cells.len());
+    let mut keys = Transaction::new(&mut cells, &gathered);
+    let found = Collections::new(ClusterVersion::NEWEST).call(&mut keys, "c", range(json!({})));
+    assert!(found.is_err() && !keys.has_missed());
+    assert!(keys.take_misuse().unwrap().to_string_lossy().contains("is damaged"));
+}
+
+#[test]
 fn pages_keep_their_names_and_bytes() {
     let mut store = Store::default();
     let puts = [json!([-1]), json!([2, "a"]), json!([2, "b"])].map(|key| ("c", put(key, 7)));
