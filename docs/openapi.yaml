@@ -38,6 +38,34 @@ paths:
         "409": { $ref: "#/components/responses/Aborted" }
         default: { $ref: "#/components/responses/NoOutcome" }
 
+  /v1/watch/{name}:
+    post:
+      operationId: watch
+      x-scope: run:{name}
+      summary: Give a query's result once it is not the one last seen, or the time is over
+      parameters:
+        - { name: name, in: path, required: true, schema: { type: string } }
+        - $ref: "#/components/parameters/Seen"
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        description: The query's arguments, at most 1 MiB.
+        required: true
+        content: { application/json: { schema: {} } }
+      responses:
+        "200":
+          description: A result from after the call began. If the time ran out, `digest` is the one that was sent.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [status, result, digest]
+                properties:
+                  status: { const: committed }
+                  result: {}
+                  digest: { type: string }
+        "409": { $ref: "#/components/responses/Aborted" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
   /v1/dry-runs/{name}:
     post:
       operationId: dryRun
@@ -608,6 +636,22 @@ paths:
         "409": { $ref: "#/components/responses/Aborted" }
         default: { $ref: "#/components/responses/NoOutcome" }
 
+  /v1/by-name/watch:
+    post:
+      operationId: watchByName
+      x-scope: run:{name}
+      summary: As `watch`, with the name where no proxy rewrites it
+      parameters:
+        - $ref: "#/components/parameters/Name"
+        - $ref: "#/components/parameters/Target"
+        - $ref: "#/components/parameters/Seen"
+        - $ref: "#/components/parameters/Timeout"
+      requestBody: { $ref: "#/paths/~1v1~1watch~1%7Bname%7D/post/requestBody" }
+      responses:
+        "200": { $ref: "#/paths/~1v1~1watch~1%7Bname%7D/post/responses/200" }
+        "409": { $ref: "#/components/responses/Aborted" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
   /v1/by-name/dry-runs:
     post:
       operationId: dryRunByName
@@ -874,6 +918,11 @@ components:
       in: header
       description: With an id, it takes effect at most once, and a repeat gets the first outcome.
       schema: { $ref: "#/components/schemas/Id" }
+    Seen:
+      name: Leaseflow-Seen
+      in: header
+      description: The `digest` of the last result, from any worker. Without it, the call does not wait.
+      schema: { type: string }
     Traceparent:
       name: traceparent
       in: header

@@ -17,6 +17,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Soft claims](soft-claims.md): one durable write for each settle, and [the fast path](fast-path.md) step by step
 - [Forecasts](new-keys.md), which soft claims replaced
 - [Sorted collections](collections.md): ranges with no phantoms, and queries
+- [Watches](watches.md): following a query, on the leases of its keys
 - [Counters](counters.md): one key that outruns one thread
 - [Split values](split-values.md): escrows for plain `get` and `put`
 - [The hottest worker](hottest-worker.md): what limits it on many machines

@@ -34,6 +34,15 @@ A page of 20, with entries of 103 bytes put in order, took 3 rounds of claims co
 
 With so few riders, leases moved three times as often as in the plain job. No search for the highest rate within 10 ms has been run on an idle machine.
 
+On an otherwise idle machine of 32 hyperthreads, with `--tls --scale 0.1` and six workers, in three alternating runs of 10 s. Its host was noisy, and all but the last were overloaded:
+
+| Offered | Committed a second | µs: workers + store | µs on the engine's thread | A second for each core |
+|---|---|---|---|---|
+| 280,000, plain | 243,000; 139,000; 143,000 | 39–49 + 40–53 | 20–25 | 9,800–12,700 |
+| 140,000, `--filed` | 124,000; 127,000; 140,000 at a p99 of 34 ms | 58–64 + 72–75 | 26–30 | 7,400–7,600 |
+
+So a filed settle has 0.6 of the plain job's best rate for each core, and 0.7 by its busiest thread. Those riders had few entries each.
+
 One collection, from 256 callers in one Node process, on three workers:
 
 | Work | A second | Reruns for each |
@@ -59,3 +68,8 @@ Random puts, deletes and ranges over awkward sort keys matched a model on both s
 
 - An entry's `put` took `{ ttlMs }` and ignored it. It now throws.
 - 2,000 `get`s of entries, each in its own page, timed out after 10 s. A run that speculated was told `undefined`, threw, and so found one page at each try. It is now given the last entry that it found, as a plain key is given its like.
+
+## A tree that is no tree
+
+A backup's pages are checked one by one. Pages that share their children make a number of paths that is exponential in the height, while the limit on pages counts each only once.
+A scan now keeps the ids that it has reached, and throws at a repeat. A write needs no such check, since it follows one path for each of its entries.

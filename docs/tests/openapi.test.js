@@ -119,6 +119,9 @@ test("answers fit their descriptions", async () => {
   await expect(200, "POST /v1/workflows/file", { body: '{"key": "filed", "count": 2}' });
   await expect(200, "POST /v1/dry-runs/file", { body: '{"key": "filed", "count": 3}' });
   await expect(200, "POST /v1/workflows/look", { body: "[]", headers });
+  await expect(200, "POST /v1/watch/look", { body: "[]" });
+  await expect(409, "POST /v1/by-name/watch?name=look", { body: "7" });
+  await expect(404, "POST /v1/watch/increment", { body: "[]" });
   await expect(200, "POST /v1/ranges/filed", { body: '{"limit": 1}' });
   await expect(400, "GET /v1/keys/filed");
   await expect(400, "POST /v1/by-name/ranges?name=a", { body: '{"limit": 1}' });

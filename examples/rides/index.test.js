@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { join } from "node:path";
+import { createInterface } from "node:readline";
 import test from "node:test";
 import { Client } from "leaseflow/client";
 import { Testbed } from "leaseflow/testing";
@@ -23,6 +24,19 @@ test("a bad ride is refused, and its id can be used again", async () => {
   await assert.rejects(client.run("ride", { rider: "cy", driver: "di" }), /cents/);
   const good = { rider: "cy", driver: "di", cents: 1 };
   assert.equal(await client.run("ride", good, { id: "ride-1" }), "ride-1");
+});
+
+test("a live balance follows a ride and a payout", { timeout: 60_000 }, async (t) => {
+  const env = { ...process.env, LEASEFLOW_URL: dev.url };
+  const screen = spawn(process.execPath, [join(import.meta.dirname, "balance.js"), "lu"], { env });
+  t.after(() => screen.kill());
+  const lines = createInterface(screen.stdout)[Symbol.asyncIterator]();
+  assert.equal((await lines.next()).value, "0 cents");
+  await client.run("ride", { rider: "mo", driver: "lu", cents: 900 });
+  assert.equal((await lines.next()).value, "900 cents");
+  await client.run("payout", { key: "earnings:lu", night: 0 });
+  assert.equal((await lines.next()).value, "0 cents");
+  for await (const { id } of client.events("transfers")) return client.ack("transfers", [id]);
 });
 
 test("a statement has the rides of its dates, in pages, whatever is added meanwhile", async () => {

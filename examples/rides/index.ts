@@ -1,4 +1,4 @@
-// Rides with a statement by date, a rider's open holds, and a payout to every driver each night.
+// Rides with a statement by date, a rider's open holds, a live balance, and a payout each night.
 
 import { abort, query, workflow, type Transaction } from "leaseflow";
 import { z } from "zod";
@@ -78,6 +78,13 @@ export const openHolds = query({
     const { entries } = tx.sorted<Hold, [string]>(`holds:${rider}`).range();
     return entries.map(({ key: [hold], value }) => ({ hold, ...value }));
   },
+});
+
+/** What a driver has earned since the last payout. balance.js watches it. */
+export const balance = query({
+  args: z.object({ driver: Name }),
+  keys: ({ driver }) => [`earnings:${driver}`],
+  run: (tx, { driver }) => tx.get<number>(`earnings:${driver}`) ?? 0,
 });
 
 /** `leaseflow each earnings: --run payout` calls this for every driver. */

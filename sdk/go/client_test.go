@@ -26,6 +26,7 @@ func TestCalls(t *testing.T) {
 		t.Run("text that is not UTF-8 is refused", func(t *testing.T) { testBrokenText(t, client) })
 		t.Run("an id replays, and can be looked up or cancelled", func(t *testing.T) { testIDs(t, client) })
 		t.Run("a query stores no id", func(t *testing.T) { testQueries(t, client) })
+		t.Run("a watch follows a query", func(t *testing.T) { testWatches(t, client) })
 		t.Run("any key and any value can be read", func(t *testing.T) { testKeys(t, client) })
 		t.Run("keys are listed over several pages", func(t *testing.T) { testListing(t, client) })
 		t.Run("only handled events are acknowledged", func(t *testing.T) { testEvents(t, client) })
@@ -66,6 +67,23 @@ func testQueries(t *testing.T, client *leaseflow.Client) {
 	outcome, err := client.Outcome(ctx, id)
 	ok(t, err)
 	equal(t, outcome == nil, true)
+}
+
+func testWatches(t *testing.T, client *leaseflow.Client) {
+	watching, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var seen []string
+	err := client.Watch(watching, "look", [][]string{{"get", "watched"}}, func(result json.RawMessage) error {
+		if seen = append(seen, string(result)); len(seen) < 3 {
+			go client.Run(ctx, "increment", object{"keys": []string{"watched"}}, nil)
+		} else {
+			go cancel()
+		}
+		return nil
+	})
+	equal(t, []any{seen, err}, []any{[]string{"[null]", "[1]", "[2]"}, context.Canceled})
+	equal(t, as[*leaseflow.AbortedError](t, client.Watch(ctx, "look", 7, nil)).Code, "exception")
+	equal(t, refusal(t, client.Watch(ctx, "increment", nil, nil)), "unknown_workflow")
 }
 
 func testLargeIntegers(t *testing.T, client *leaseflow.Client) {

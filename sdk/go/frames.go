@@ -17,9 +17,9 @@ const (
 	lengthBytes   = 4
 	frameBytesMax = 2 << 20
 	// Anything longer would hold up the calls behind it.
-	callBytesMax  = 64 << 10
-	verbRunTraced = 8
-	idReused      = "the id was first used with another workflow or other arguments"
+	callBytesMax = 64 << 10
+	verbRunWith  = 8
+	idReused     = "the id was first used with another workflow or other arguments"
 )
 
 var codes = []string{
@@ -36,13 +36,13 @@ func fitsFrame(r *request) bool {
 	if r.id != nil && (len(r.id.Name) > callBytesMax || !r.id.FirstSent.IsZero() && r.id.FirstSent.Unix() < 0) {
 		return false
 	}
-	return r.verb <= verbCancel && len(r.subject)+len(r.body) <= callBytesMax && utf8.ValidString(r.subject)
+	return r.verb <= verbWatch && len(r.subject)+len(r.body) <= callBytesMax && utf8.ValidString(r.subject)
 }
 
 func appendCall(frames []byte, number, timeoutMs uint64, r *request) []byte {
 	start, variant := len(frames), uint64(r.verb)
-	if r.traceparent != "" {
-		variant = verbRunTraced
+	if r.traceparent != "" || r.verb == verbWatch {
+		variant = verbRunWith
 	}
 	frames = append(frames, make([]byte, lengthBytes)...)
 	for _, integer := range []uint64{number, timeoutMs, variant} {
@@ -51,6 +51,8 @@ func appendCall(frames []byte, number, timeoutMs uint64, r *request) []byte {
 	frames = appendText(frames, r.subject)
 	if r.verb == verbRun {
 		frames = appendText(append(appendText(frames, r.body), 1), r.id.Name)
+	} else if r.verb == verbWatch {
+		frames = appendText(append(appendText(frames, r.body), 0, 1), r.seen)
 	}
 	if r.id != nil && r.id.FirstSent.IsZero() {
 		frames = append(frames, 0)

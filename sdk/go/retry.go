@@ -64,12 +64,13 @@ func (b *retryBudget) recordOutcome(tookToken bool) {
 
 type verb uint64
 
-// The first four are numbered as in the batched protocol. The rest are only in HTTP.
+// The first four are numbered as in the batched protocol. Those after a watch are only in HTTP.
 const (
 	verbRun verb = iota
 	verbGet
 	verbOutcome
 	verbCancel
+	verbWatch
 	verbList
 	verbReceive
 	verbAck
@@ -84,6 +85,8 @@ type request struct {
 	body        []byte
 	id          *ID
 	traceparent string
+	// seen is the digest of the last result that a watch was given.
+	seen string
 }
 
 // answer is the body of an HTTP answer, or what that would have been.
@@ -95,6 +98,7 @@ type answer struct {
 	Values                []json.RawMessage
 	Next                  *string
 	Events                []Event
+	Digest                string
 	advice                *advice
 	stream                *stream
 }
@@ -120,6 +124,9 @@ func (c *Client) settle(ctx context.Context, r *request) (answer, error) {
 		deadline = time.Now().Add(c.timeout)
 	}
 	patience, pause, overloads, isInDoubt := patienceFirst, pauseFirst, 0, false
+	if r.verb == verbWatch {
+		patience = watchWait
+	}
 	fail := func(code, message string, cause error) (answer, error) {
 		if !isInDoubt {
 			return answer{}, &RefusedError{Code: code, Message: message, cause: cause}

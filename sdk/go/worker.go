@@ -321,6 +321,9 @@ func toHTTP(r *request) (method, path string, header http.Header) {
 	case verbRun:
 		header.Set("Idempotency-Key", r.id.Name)
 		return "POST", target("workflows", r.subject, ""), header
+	case verbWatch:
+		header.Set("Leaseflow-Seen", r.seen)
+		return "POST", target("watch", r.subject, ""), header
 	case verbGet:
 		return "GET", target("keys", r.subject, ""), header
 	case verbOutcome:
@@ -347,6 +350,8 @@ func isFromWorker(v verb, status int, a *answer) bool {
 		return a.Keys != nil
 	case status == http.StatusOK && v == verbReceive:
 		return a.Events != nil
+	case status == http.StatusOK && v == verbWatch:
+		return a.Digest != ""
 	case status == http.StatusOK:
 		return a.Status == "committed" && v != verbChanges
 	case a.Status == "":

@@ -100,6 +100,11 @@ export type FeedLine = { cursor: string } & (
   { changes: Change[]; workflow?: string; id?: string; deployment?: number } | { resolved: string }
 );
 
+export interface WatchOptions {
+  /** Ends the loop at once. */
+  signal?: AbortSignal;
+}
+
 /** A client of a whole cluster. Make one, and share it. */
 export class Client<Module = AnyWorkflows> {
   constructor(options?: ClientOptions);
@@ -113,6 +118,17 @@ export class Client<Module = AnyWorkflows> {
     args: ArgumentsOf<Module[Name]>,
     options?: RunOptions,
   ): Promise<ResultOf<Module[Name]>>;
+
+  /**
+   * A query's result now, and again whenever it has changed, through any outage. It may skip
+   * results, and never goes back.
+   * @throws {AbortedError | RefusedError}
+   */
+  watch<Name extends NameIn<Module>>(
+    name: Name,
+    args: ArgumentsOf<Module[Name]>,
+    options?: WatchOptions,
+  ): AsyncGenerator<ResultOf<Module[Name]>, void>;
 
   /** A key's value, or `undefined`. The read is strictly serializable. */
   get<T = any>(key: string, options?: CallOptions): Promise<NoInfer<T> | undefined>;

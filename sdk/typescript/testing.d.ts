@@ -1,6 +1,6 @@
 // Types for "leaseflow/testing". README.md is the guide.
 
-import type { AnyWorkflows, ArgumentsOf, Event, NameIn, ResultOf } from "./client.js";
+import type { AnyWorkflows, ArgumentsOf, Event, NameIn, ResultOf, WatchOptions } from "./client.js";
 import type { Page, RangeOptions } from "./workflow.js";
 
 /** A private Leaseflow for one test: the real engine and runtime, on a store in memory. */
@@ -23,6 +23,13 @@ export class Testbed<Module = AnyWorkflows> {
     args: ArgumentsOf<Module[Name]>,
     options?: { id?: string },
   ): Promise<ResultOf<Module[Name]>>;
+
+  /** As a client's. It looks again after each `run`, `put` and `advance`. */
+  watch<Name extends NameIn<Module>>(
+    name: Name,
+    args: ArgumentsOf<Module[Name]>,
+    options?: WatchOptions,
+  ): AsyncGenerator<ResultOf<Module[Name]>, void>;
 
   /** As a client's. */
   get<T = any>(key: string): Promise<NoInfer<T> | undefined>;

@@ -147,7 +147,7 @@ impl Client {
         let crossing = operation.is_bulk().then(|| self.pace.begin(operation.size_bytes()));
         let mut patience = match &crossing {
             Some(crossing) => ATTEMPT_TIMEOUT_FIRST + crossing.time().min(self.timeout / 2),
-            None if operation.is_repeatable() => ATTEMPT_TIMEOUT_FIRST,
+            None if operation.is_repeatable() && !operation.is_watch() => ATTEMPT_TIMEOUT_FIRST,
             None => self.timeout,
         };
         let mut pause = PAUSE_FIRST;

@@ -34,7 +34,7 @@ const SILENCE_MAX: Duration = Duration::from_secs(3);
 /// To give up a route costs only a hop, so it need not wait for a request to expire.
 const ROUTE_SILENCE_MAX: Duration = Duration::from_millis(250);
 const WRITE_BYTES_MAX: usize = 256 << 10;
-/// Calls in flight with no upgrade, each of which takes a socket.
+/// Calls in flight with no upgrade, each of which takes a socket. Watches are not counted.
 const POSTS_MAX: usize = 64;
 const UPGRADE_PAUSE_MAX: Duration = Duration::from_secs(60);
 
@@ -245,19 +245,22 @@ impl Shared {
         if let Link::Upgraded(stream) = link {
             return self.exchange(stream).await;
         }
-        let mut posts = FuturesUnordered::new();
+        let (mut posts, mut watches) = (FuturesUnordered::new(), FuturesUnordered::new());
         let mut upgrade = pin!(self.upgrade_in_the_end());
         let stream = loop {
             tokio::select! {
                 stream = &mut upgrade => break stream,
                 Some(()) = posts.next() => {}
+                Some(()) = watches.next() => {}
                 () = self.wait_for_unsent(), if posts.len() < POSTS_MAX => {
                     let call = self.table.lock().take_call(Instant::now());
-                    posts.extend(call.map(|call| self.post(call)));
+                    let is_watch = call.as_ref().is_some_and(|call| call.operation.is_watch());
+                    let sent = if is_watch { &mut watches } else { &mut posts };
+                    sent.extend(call.map(|call| self.post(call)));
                 }
             }
         };
-        tokio::join!(self.exchange(stream), posts.count());
+        tokio::join!(self.exchange(stream), posts.count(), watches.count());
     }
 
     /// What stood in its way may pass.

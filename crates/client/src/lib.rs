@@ -29,6 +29,7 @@ mod pool;
 mod recipient;
 mod routes;
 mod table;
+mod watch;
 
 pub use body::Download;
 pub use budget::RetryBudget;

@@ -62,8 +62,9 @@ impl Pool {
         recipient: Recipient,
     ) {
         let now = Instant::now();
-        let learned =
-            self.routes.choose(operation, now).filter(|it| !self.connections[*it].is_quiet(now));
+        // A watch that waited there would make the route look dead.
+        let learned = self.routes.choose(operation, now).filter(|_| !operation.is_watch());
+        let learned = learned.filter(|it| !self.connections[*it].is_quiet(now));
         self.connections[learned.unwrap_or(worker)].enqueue(
             operation,
             (now, timeout),

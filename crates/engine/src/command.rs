@@ -40,7 +40,7 @@ impl Command {
                 Self::Query(workflow, arguments, None)
             }
             Self::Client(Operation::RunWith { workflow, arguments, mode, .. })
-                if is_query(&workflow) =>
+                if matches!(mode, Mode::Watch(_)) || is_query(&workflow) =>
             {
                 Self::Query(workflow, arguments, Some(mode))
             }
@@ -70,6 +70,17 @@ impl Command {
             return None;
         };
         is_traceparent(parent).then_some(parent)
+    }
+
+    /// Whether it waits for a query's result to change.
+    pub fn is_watch(&self) -> bool {
+        self.seen().is_some()
+    }
+
+    /// The digest that a watch was sent with.
+    pub(crate) fn seen(&self) -> Option<&str> {
+        let Self::Query(.., Some(Mode::Watch(seen))) = self else { return None };
+        Some(seen)
     }
 
     /// The name of its id, if it has one.
@@ -106,6 +117,7 @@ impl Command {
         let collections = || version.require(ClusterVersion::COLLECTIONS, "a sorted collection");
         match self {
             Self::Range(..) => collections(),
+            _ if self.is_watch() => version.require(ClusterVersion::WATCHES, "a watch"),
             _ => Ok(()),
         }
     }
@@ -123,9 +135,7 @@ impl Command {
             }
             Self::Queue(step) => step.len(),
             Self::Query(workflow, arguments, mode) => {
-                workflow.len()
-                    + arguments.len()
-                    + mode.as_ref().map_or(0, |Mode::Traced(it)| it.len())
+                workflow.len() + arguments.len() + mode.as_ref().map_or(0, Mode::size_bytes)
             }
             Self::Range(name, options) => name.len() + options.len(),
         };

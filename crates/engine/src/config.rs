@@ -32,6 +32,10 @@ pub struct Config {
     pub journal_bytes_max: usize,
     /// With more than this waiting to be uploaded, it is dropped, and the archive has a gap.
     pub archive_bytes_max: usize,
+    /// Watches that may wait at once.
+    pub watches_max: usize,
+    /// What they may take, with their results and the keys that they keep in the cache.
+    pub watch_bytes_max: usize,
 
     /// Workflows in one batch.
     pub batch_jobs_max: usize,
@@ -85,6 +89,8 @@ impl Config {
             flow_jobs_min: 64,
             journal_bytes_max: 32 << 20,
             archive_bytes_max: 256 << 20,
+            watches_max: 100_000,
+            watch_bytes_max: 512 << 20,
             batch_jobs_max: 256,
             entry_bytes_max: 1 << 20,
             appends_in_flight_max: 8,

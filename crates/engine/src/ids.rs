@@ -9,6 +9,8 @@ pub struct Ticket(pub u64);
 slotmap::new_key_type! {
     /// Names a job within one tenure.
     pub(crate) struct JobId;
+    /// Names a watched query and its arguments, within one tenure.
+    pub(crate) struct SubscriptionId;
 }
 
 /// Names a key's line in the cache. It is stable while anything is going on around the key.

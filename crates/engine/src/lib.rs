@@ -16,6 +16,7 @@
 //! | `relay` | The clients of the engine that deliver events and run timers |
 //! | `engine` | The interface: one worker, across its tenures |
 //! | `coordinator` | One tenure. It checks each request's credential, and takes it through the parts below. |
+//! | `watches` | Who waits for a query's result to change, and when it is run again |
 //! | `admission` | Which requests start, wait or are refused: fair queueing with CoDel |
 //! | `scheduler` | Which of the ready ones run next, and on which executor |
 //! | `leases` | The cache and the lock table, and getting and giving keys |
@@ -60,6 +61,7 @@ mod stages;
 mod stats;
 mod submission;
 mod transaction;
+mod watches;
 
 pub use action::{Action, Call};
 pub use admission::Quotas;

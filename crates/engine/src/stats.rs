@@ -45,6 +45,7 @@ counters! {
     Restarts "restarts" "Times that a workflow lost a key before it could run",
     Escalations "escalations" "Times that workflows went to the worker that they were fighting for a key",
     Reservations "reservations" "Workflows that held others back because their keys kept changing",
+    WatchRuns "watch_runs" "Times that a query was run for the watches that wait here",
     Claims "claims" "Keys claimed from the store, taken or not",
     LeaseRequests "lease_requests" "Keys asked of other workers",
     LeaseRequestsRedirected "lease_requests_redirected" "Requests for a key that had moved on",
@@ -128,4 +129,8 @@ pub struct Gauges {
     pub journal_bytes: usize,
     /// What waits to be uploaded to the archive.
     pub archive_bytes: usize,
+    /// Watches that are waiting.
+    pub watches: usize,
+    /// What they take, with their results and keys.
+    pub watch_bytes: usize,
 }

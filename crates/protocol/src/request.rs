@@ -90,6 +90,17 @@ pub struct Nonce {
 pub enum Mode {
     /// If it fails, this W3C `traceparent` is logged with it. One that is malformed is ignored.
     Traced(String),
+    /// It is a query, and is answered once the digest of its result is not this one, or its time is
+    /// over. A result comes as [`Answer::Found`], with the JSON of `{status, result, digest}`.
+    Watch(String),
+}
+
+impl Mode {
+    /// What it adds to its operation.
+    pub fn size_bytes(&self) -> usize {
+        let (Self::Traced(text) | Self::Watch(text)) = self;
+        text.len()
+    }
 }
 
 impl Operation {
@@ -128,6 +139,12 @@ impl Operation {
     /// Whether running it twice is as good as running it once.
     pub fn is_repeatable(&self) -> bool {
         !matches!(self, Self::Run { id: None, .. } | Self::RunWith { id: None, .. })
+            || self.is_watch()
+    }
+
+    /// Whether it waits for a query's result to change.
+    pub fn is_watch(&self) -> bool {
+        matches!(self, Self::RunWith { mode: Mode::Watch(_), .. })
     }
 
     /// Whether it is a batch of an import or a restore. Nobody can look one up or cancel it once its
@@ -142,8 +159,8 @@ impl Operation {
             pairs.iter().map(|(key, value)| Self::OVERHEAD_BYTES + key.len() + value.len()).sum()
         };
         let contents = match self {
-            Self::RunWith { workflow, arguments, mode: Mode::Traced(parent), .. } => {
-                workflow.len() + arguments.len() + parent.len()
+            Self::RunWith { workflow, arguments, mode, .. } => {
+                workflow.len() + arguments.len() + mode.size_bytes()
             }
             Self::Run { workflow, arguments, .. } => workflow.len() + arguments.len(),
             Self::Get { key } => key.len(),

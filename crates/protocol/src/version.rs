@@ -45,6 +45,8 @@ impl ClusterVersion {
     pub const ARCHIVE: Self = Self(22);
     /// A deployment may have queries, and workers send those on with no id.
     pub const QUERIES: Self = Self(22);
+    /// A query may be watched. Workers send such runs on, and share cold keys for them.
+    pub const WATCHES: Self = Self(22);
     /// The answer to a forwarded request says where its time went.
     pub const STAGES: Self = Self(22);
     /// Each zone leads its share of the journals, and a worker may choose a tenure in its own.

@@ -33,6 +33,8 @@ EVENTS_MAX_DEFAULT = 100
 LEASE_S_DEFAULT = 30.0
 # Within the time that a worker is given to answer.
 RECEIVE_WAIT_S = 0.5
+# How long each request of a watch waits, and so how long a frozen worker goes unnoticed.
+WATCH_WAIT_S = 10.0
 VISIBLE_ASCII = re.compile("[!-~]+")
 # Any other is left out, since tracing is no reason to fail a call.
 TRACEPARENT = re.compile("[!-~]{1,256}")
@@ -115,6 +117,16 @@ class AsyncClient:
         if body["status"] == "aborted":
             raise AbortedError(body["code"], body["message"], id)
         return body["result"]
+
+    async def watch(self, name: str, args: Any = None) -> AsyncGenerator[Any, None]:
+        """A query's result now, and again whenever it has changed, through any outage.
+
+        It may skip results, and never goes back. It raises `AbortedError` or `RefusedError`.
+        """
+        watch = watch_of(name, args)
+        while True:
+            result, watch = await self._next_result(watch)
+            yield result
 
     async def get(self, key: str, default: Any = None, *, timeout_s: float | None = None) -> Any:
         """A key's value, or `default`. The read is strictly serializable."""
@@ -244,6 +256,21 @@ class AsyncClient:
             self._settle, given, follow, self._timeout_s if timeout_s is None else timeout_s
         )
 
+    async def _next_result(self, watch: Operation) -> tuple[Any, Operation]:
+        """Waits for one that `watch` has not seen. Also gives the watch that has."""
+        while True:
+            answer = await outlast(self._poll(watch)) or {"digest": watch.seen}
+            if answer.get("status") == "aborted":
+                raise AbortedError(answer["code"], answer["message"])
+            if answer["digest"] != watch.seen:
+                return answer["result"], watch._replace(seen=answer["digest"])
+
+    async def _poll(self, watch: Operation) -> Body:
+        answer = await self._settle(watch, WATCH_WAIT_S)
+        # A frame has the body as its value.
+        body: Body = answer.get("value", answer)
+        return body
+
     async def _page(self, listing: Listing, timeout_s: float | None) -> list[Any]:
         """Takes the next keys, or keys and values, off the front of `listing`."""
         prefix = _checked("a prefix", listing.prefix)
@@ -282,6 +309,10 @@ async def outlast(call: Coroutine[Any, Any, T]) -> T | None:
             raise
     await asyncio.sleep(RECEIVE_WAIT_S)
     return None
+
+
+def watch_of(name: str, args: Any) -> Operation:
+    return Operation("watch", name, args=_to_json(args))
 
 
 def listed_ids(ids: Iterable[str]) -> list[str]:

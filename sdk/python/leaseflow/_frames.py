@@ -15,8 +15,8 @@ LENGTH_BYTES = 4
 FRAME_BYTES_MAX = 2 << 20
 # Anything longer would hold up the calls behind it.
 CALL_CHARACTERS_MAX = 64 << 10
-VERBS = {"run": b"\0", "get": b"\1", "outcome": b"\2", "cancel": b"\3"}
-RUN_TRACED = b"\x08"
+RUN_WITH = b"\x08"
+VERBS = {"run": b"\0", "get": b"\1", "outcome": b"\2", "cancel": b"\3", "watch": RUN_WITH}
 CODES = (
     "bad_request",
     "too_large",
@@ -43,6 +43,8 @@ class Operation(NamedTuple):
     first_sent_ms: int | None = None
     args: str = ""
     traceparent: str | None = None
+    # The digest of the last result that a watch was given.
+    seen: str = ""
 
 
 class Advice(NamedTuple):
@@ -58,7 +60,7 @@ def fits_frame(operation: Operation) -> bool:
 
     So whatever is large or malformed is left to HTTP, where it is answered alone.
     """
-    _, subject, id, first_sent_ms, args, _ = operation
+    _, subject, id, first_sent_ms, args, _, _ = operation
     is_dated_well = (
         first_sent_ms is None or type(first_sent_ms) is int and 0 <= first_sent_ms < 2**64
     )
@@ -66,12 +68,14 @@ def fits_frame(operation: Operation) -> bool:
 
 
 def encode_call(number: int, timeout_ms: int, operation: Operation) -> bytes:
-    verb, subject, id, first_sent_ms, args, traceparent = operation
+    verb, subject, id, first_sent_ms, args, traceparent, seen = operation
     frame = _integer(number) + _integer(min(timeout_ms, 2**32 - 1))
-    frame += (RUN_TRACED if traceparent else VERBS[verb]) + _text(subject)
+    frame += (RUN_WITH if traceparent else VERBS[verb]) + _text(subject)
     if verb == "run":
         frame += _text(args) + b"\1" + _text(id or "")
-    if verb != "get":
+    if verb == "watch":
+        frame += _text(args) + b"\0\1" + _text(seen)
+    elif verb != "get":
         frame += b"\0" if first_sent_ms is None else b"\1" + _integer(first_sent_ms)
     if traceparent:
         frame += b"\0" + _text(traceparent)

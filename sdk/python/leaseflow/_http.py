@@ -34,7 +34,7 @@ class Request(NamedTuple):
     path: str
     headers: dict[str, str]
     body: bytes = b""
-    # What it reads, if anything: "value", "keys", "events", "changes" or "outcome".
+    # What it reads, if anything: "value", "keys", "events", "changes", "digest" or "outcome".
     reads: str | None = None
 
 
@@ -46,7 +46,7 @@ def target(collection: str, name: str, verb: str = "") -> str:
 
 
 def to_http(operation: Operation) -> Request:
-    verb, subject, id, first_sent_ms, args, traceparent = operation
+    verb, subject, id, first_sent_ms, args, traceparent, seen = operation
     headers = {"leaseflow-first-sent": str(first_sent_ms)} if first_sent_ms else {}
     if verb == "get":
         return Request("GET", target("keys", subject), headers, reads="value")
@@ -54,6 +54,9 @@ def to_http(operation: Operation) -> Request:
         return Request("GET", target("outcomes", subject), headers, reads="outcome")
     if verb == "cancel":
         return Request("POST", target("outcomes", subject, "/cancel"), headers)
+    if verb == "watch":
+        headers = {"content-type": "application/json", "leaseflow-seen": seen}
+        return Request("POST", target("watch", subject), headers, args.encode(), "digest")
     headers |= {"content-type": "application/json", "idempotency-key": id or ""}
     headers |= {"traceparent": traceparent} if traceparent else {}
     return Request("POST", target("workflows", subject), headers, args.encode())

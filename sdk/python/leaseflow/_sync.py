@@ -17,6 +17,7 @@ from ._async import (
     Urls,
     listed_ids,
     outlast,
+    watch_of,
 )
 from ._loop import own_thread
 
@@ -66,6 +67,16 @@ class Client:
                 timeout_s=timeout_s,
             )
         )
+
+    def watch(self, name: str, args: Any = None) -> Generator[Any, None, None]:
+        """A query's result now, and again whenever it has changed, through any outage.
+
+        It may skip results, and never goes back. It raises `AbortedError` or `RefusedError`.
+        """
+        watch = watch_of(name, args)
+        while True:
+            result, watch = own_thread().wait(self._client._next_result(watch))
+            yield result
 
     def get(self, key: str, default: Any = None, *, timeout_s: float | None = None) -> Any:
         """A key's value, or `default`. The read is strictly serializable."""

@@ -48,13 +48,15 @@ class Workers:
             lambda: BATCHED_MAX if all[self._preferred].is_open else IDLE_LINKS_MAX
         )
         self._requests = Gate(lambda: IDLE_LINKS_MAX)
-        # These wait at the worker for events, and so would keep each other out.
+        # These wait at the worker for events or a change, and so would keep each other out.
         self._receives = Gate(lambda: math.inf)
 
     async def settle(self, request: Operation | Request, timeout_s: float) -> Body:
         """Gives the body of an answer that is neither refused nor unknown."""
         deadline = time.monotonic() + timeout_s
         patience_s, pause_s, is_in_doubt = PATIENCE_FIRST_S, PAUSE_FIRST_S, False
+        if _is_watch(request):
+            patience_s = timeout_s
         failures: dict[Worker, str] = {}
         overloads = 0
         routed = self._routes.choose(request) if isinstance(request, Operation) else None
@@ -120,7 +122,7 @@ class Workers:
 
     def _gate_for(self, request: Operation | Request) -> Gate:
         if isinstance(request, Operation):
-            return self._operations
+            return self._receives if _is_watch(request) else self._operations
         return self._receives if request.reads == "events" else self._requests
 
     def _add_tokens(self, change: float) -> bool:
@@ -138,6 +140,10 @@ class Workers:
             places = ", or at ".join(failures.values())
             advice = "check the address, and that the worker is running"
             raise AddressError("bad_address", f"cannot reach a worker at {places}; {advice}")
+
+
+def _is_watch(request: Operation | Request) -> bool:
+    return isinstance(request, Operation) and request.verb == "watch"
 
 
 def _unknown(request: Operation | Request, code: str, message: str) -> UnknownError:

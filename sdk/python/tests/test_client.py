@@ -53,6 +53,20 @@ def relay():
         server.server_close()
 
 
+@pytest.mark.parametrize("batching", [True, False])
+def test_a_watch_follows_a_query(connect, cluster, batching):
+    client, key = connect(cluster.urls, batching=batching), f"watched-{batching}"
+    with closing(client.watch("look", [["get", key]])) as results, ThreadPoolExecutor() as pool:
+        assert next(results) == [None]
+        for count in (1, 2):
+            pool.submit(client.run, "increment", {"keys": [key]})
+            assert next(results) == [count]
+    with pytest.raises(AbortedError, match="exception"):
+        next(client.watch("look", 7))
+    with pytest.raises(RefusedError, match="only a query"):
+        next(client.watch("increment", {"keys": [key]}))
+
+
 def test_a_loop_acknowledges_only_the_events_that_it_went_past(client):
     client.run("announce", {"topic": "news", "values": [1, 2]})
     with closing(client.events("news", lease_s=0.001)) as events:

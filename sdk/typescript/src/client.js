@@ -5,7 +5,7 @@
 "use strict";
 
 const { randomUUID } = require("node:crypto");
-const { once } = require("node:events");
+const { once, setMaxListeners } = require("node:events");
 const { readFileSync } = require("node:fs");
 const { setTimeout: sleep } = require("node:timers/promises");
 const { AbortedError, AddressError, GapError, LeaseflowError } = require("./answers.js");
@@ -24,6 +24,8 @@ const PAGE_KEYS = 1000;
 const RECEIVE_WAIT_MS = 500;
 /** How long a loop's last acknowledgement may outlast its signal. */
 const PARTING_ACK_MS = 750;
+/** How long each request of a watch waits, and so how long a frozen worker goes unnoticed. */
+const WATCH_WAIT_MS = 10_000;
 
 /** @typedef {import("../client.js").CallOptions} CallOptions */
 /** @typedef {import("../client.js").IdOptions} IdOptions */
@@ -58,6 +60,25 @@ class Client {
     const traceparent = options.traceparent?.match(TRACEPARENT)?.[0];
     const run = { verb: "run", subject: name, args: toJson(args), id, firstSentMs, traceparent };
     return resultOf(await this.#workers.settle(run, timeoutMs), id);
+  }
+
+  /** @param {string} name @param {unknown} args @param {import("../client.js").WatchOptions} options */
+  async *watch(name, args, { signal } = {}) {
+    checkName("a query's name", name);
+    const watch = { verb: "watch", subject: name, args: toJson(args), seen: "" };
+    const poll = (/** @type {AbortSignal} */ stop) => {
+      // Each attempt adds one.
+      setMaxListeners(Infinity, stop);
+      return this.#workers.settle({ ...watch, signal: stop }, WATCH_WAIT_MS, WATCH_WAIT_MS);
+    };
+    while (!signal?.aborted) {
+      const answer = await outlast(signal, 0, poll);
+      // A frame has the body as its value.
+      const body = answer?.value ?? answer;
+      if (!body || body.digest === watch.seen || signal?.aborted) continue;
+      watch.seen = body.digest;
+      yield resultOf(body);
+    }
   }
 
   /** @param {string} key @param {CallOptions} options */

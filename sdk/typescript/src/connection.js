@@ -57,6 +57,9 @@ class Connection {
     return new Promise((resolve) => {
       const timer = setTimeout(this.#expire, Math.ceil(timeoutMs), number);
       this.#waiting.set(number, { resolve, timer });
+      // A watch that has been given up must not keep Node alive.
+      if (operation.signal?.aborted) timer.unref();
+      operation.signal?.addEventListener("abort", () => timer.unref());
     });
   }
 

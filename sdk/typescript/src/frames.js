@@ -15,7 +15,7 @@ const CALL_CHARACTERS_MAX = 64 << 10;
 /** Room for the numbers and lengths of a call. */
 const CALL_OVERHEAD_BYTES = 64;
 const VERBS = ["run", "get", "outcome", "cancel"];
-const RUN_TRACED = 8;
+const RUN_WITH = 8;
 const CODES = [
   "bad_request",
   "too_large",
@@ -34,7 +34,7 @@ const ID_REUSED = "the id was first used with another workflow or other argument
 
 /**
  * A call that is a transaction. `subject` is the workflow, the key or the id, and `args` is JSON.
- * @typedef {{ verb: string, subject: string, args?: string, id?: string, firstSentMs?: number, traceparent?: string }} Operation
+ * @typedef {{ verb: string, subject: string, args?: string, id?: string, firstSentMs?: number, traceparent?: string, seen?: string, signal?: AbortSignal }} Operation
  * @typedef {{ workflow: string, member: string, value: string, url: string, strength: number }} Advice
  * @typedef {{ body: any, advice?: Advice, isSilence?: boolean }} Reply
  */
@@ -63,17 +63,26 @@ class Encoder {
   #end = 0;
 
   /** @param {number} number @param {number} timeoutMs @param {Operation} operation */
-  push(number, timeoutMs, { verb, subject, args = "", id = "", firstSentMs, traceparent = "" }) {
-    const characters = subject.length + args.length + id.length + traceparent.length;
+  push(number, timeoutMs, operation) {
+    const {
+      verb,
+      subject,
+      args = "",
+      id = "",
+      firstSentMs,
+      traceparent = "",
+      seen = "",
+    } = operation;
+    const characters = subject.length + args.length + id.length + traceparent.length + seen.length;
     this.#reserve(CALL_OVERHEAD_BYTES + 3 * characters);
     const frame = this.#end;
     this.#end += LENGTH_BYTES;
     this.#integer(number);
     this.#integer(Math.min(timeoutMs, 2 ** 32 - 1));
-    this.#integer(traceparent ? RUN_TRACED : VERBS.indexOf(verb));
+    this.#integer(traceparent || verb === "watch" ? RUN_WITH : VERBS.indexOf(verb));
     this.#text(subject);
+    if (verb === "run" || verb === "watch") this.#text(args);
     if (verb === "run") {
-      this.#text(args);
       this.#integer(1);
       this.#text(id);
     }
@@ -82,6 +91,9 @@ class Encoder {
     if (traceparent) {
       this.#integer(0);
       this.#text(traceparent);
+    } else if (verb === "watch") {
+      this.#integer(1);
+      this.#text(seen);
     }
     this.#bytes.writeUInt32LE(this.#end - frame - LENGTH_BYTES, frame);
   }

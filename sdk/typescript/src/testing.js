@@ -16,6 +16,8 @@ class Testbed {
   logs = [];
   #child;
   #idsMade = 0;
+  /** @type {Set<() => void>} */
+  #watches = new Set();
   /** @type {{ resolve(body: any): void, reject(error: Error): void }[]} */
   #waiting = [];
   /** @type {Error | undefined} */
@@ -40,7 +42,7 @@ class Testbed {
   /** @param {Record<string, unknown>} values */
   async put(values) {
     const pairs = Object.entries(values).map(([key, value]) => [key, toJson(value)]);
-    resultOf(await this.#ask({ put: { values: Object.fromEntries(pairs) } }));
+    resultOf(await this.#change({ put: { values: Object.fromEntries(pairs) } }));
   }
 
   /** @param {string} workflow @param {unknown} args @param {{ id?: string }} options */
@@ -50,7 +52,31 @@ class Testbed {
     checkName("a workflow's name", workflow);
     checkId(id);
     const run = { workflow, arguments: toJson(args), id, now: Math.floor(this.now) };
-    return JSON.parse(resultOf(await this.#ask({ run }), id));
+    return JSON.parse(resultOf(await this.#change({ run }), id));
+  }
+
+  /** @param {string} workflow @param {unknown} args @param {{ signal?: AbortSignal }} options */
+  async *watch(workflow, args, { signal } = {}) {
+    checkName("a query's name", workflow);
+    const call = { workflow, arguments: toJson(args) };
+    const first = await this.#ask({ watch: { ...call, now: Math.floor(this.now) } });
+    if (first.status) resultOf(first);
+    let [seen, wake] = ["", () => {}];
+    const look = () => wake();
+    this.#watches.add(look);
+    signal?.addEventListener("abort", look);
+    try {
+      while (!signal?.aborted) {
+        const woken = new Promise((resolve) => (wake = () => resolve(undefined)));
+        const run = { ...call, now: Math.floor(this.now) };
+        const result = resultOf(await this.#ask({ run }));
+        if (result !== seen) yield JSON.parse((seen = result));
+        await woken;
+      }
+    } finally {
+      this.#watches.delete(look);
+      signal?.removeEventListener("abort", look);
+    }
   }
 
   /** @param {string} key */
@@ -90,7 +116,7 @@ class Testbed {
   async advance(ms) {
     const from = Math.floor(this.now);
     this.now += ms;
-    await this.#ask({ advance: { from, to: Math.floor(this.now) } });
+    await this.#change({ advance: { from, to: Math.floor(this.now) } });
   }
 
   /** @param {string} topic */
@@ -103,6 +129,11 @@ class Testbed {
 
   close() {
     this.#child.stdin.end();
+  }
+
+  /** @param {object} question */
+  #change(question) {
+    return this.#ask(question).finally(() => this.#watches.forEach((look) => look()));
   }
 
   /** @param {object} question @returns {Promise<any>} */
@@ -128,6 +159,7 @@ class Testbed {
   #fail(message) {
     this.#failure ??= new Error(message);
     for (const { reject } of this.#waiting.splice(0)) reject(this.#failure);
+    this.#watches.forEach((look) => look());
   }
 
   #holdNodeIfWaiting() {

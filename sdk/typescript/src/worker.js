@@ -34,7 +34,7 @@ const PLAIN_NAME = /^[a-z0-9_-]+([.:][a-z0-9_-]+)*$/;
 const NOT_A_WORKER = "it is not a Leaseflow worker";
 
 /**
- * What it `reads`, if anything, is "value", "keys", "events", "changes" or "outcome".
+ * What it `reads`, if anything, is "value", "keys", "events", "changes", "digest" or "outcome".
  * @typedef {{ method: string, path: string, headers?: Record<string, string>, body?: string, signal?: AbortSignal, reads?: string }} Request
  */
 
@@ -240,7 +240,7 @@ function target(collection, name, verb = "") {
 }
 
 /** @param {Operation} operation @returns {Request} */
-function toHttp({ verb, subject, args, id, firstSentMs, traceparent }) {
+function toHttp({ verb, subject, args, id, firstSentMs, traceparent, seen, signal }) {
   /** @type {Record<string, string>} */
   const headers = {};
   if (firstSentMs !== undefined) headers["leaseflow-first-sent"] = String(Math.floor(firstSentMs));
@@ -251,6 +251,11 @@ function toHttp({ verb, subject, args, id, firstSentMs, traceparent }) {
   }
   if (verb === "cancel") {
     return { method: "POST", path: target("outcomes", subject, "/cancel"), headers };
+  }
+  if (verb === "watch") {
+    Object.assign(headers, { "content-type": "application/json", "leaseflow-seen": seen });
+    const path = target("watch", subject);
+    return { method: "POST", path, headers, body: args, reads: "digest", signal };
   }
   Object.assign(headers, { "content-type": "application/json", "idempotency-key": id });
   return { method: "POST", path: target("workflows", subject), headers, body: args };

@@ -50,9 +50,9 @@ class Workers {
    * @param {Request} request @param {number} timeoutMs
    * @returns {Promise<any>} the body of an answer that is neither refused nor unknown
    */
-  async settle(request, timeoutMs) {
+  async settle(request, timeoutMs, patienceMs = PATIENCE_FIRST_MS) {
     const deadline = performance.now() + timeoutMs;
-    let [patienceMs, pauseMs, isInDoubt] = [PATIENCE_FIRST_MS, PAUSE_FIRST_MS, false];
+    let [pauseMs, isInDoubt] = [PAUSE_FIRST_MS, false];
     let overloads = 0;
     const signal = "signal" in request ? request.signal : undefined;
     let routed = "verb" in request ? this.#routes.choose(request) : undefined;

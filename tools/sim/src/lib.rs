@@ -47,6 +47,7 @@ mod tally;
 #[cfg(test)]
 mod tests;
 mod violation;
+mod watches;
 mod worker;
 mod workflows;
 mod workload;

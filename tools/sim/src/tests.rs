@@ -83,6 +83,13 @@ fn a_few_hundred_seeds_keep_the_promises_and_reach_every_rare_branch() {
         tally.0.retain(|name, _| *name == "queue_pages");
         total.merge(&tally);
     }
+    // Nor do these, whose queries are sent as watches.
+    for seed in 0..12 {
+        let world = World { watches_queries: true, ..World::new(seed).with_shelves() };
+        let (_, mut tally) = world.run().unwrap_or_else(|it| panic!("seed {seed}, watched: {it}"));
+        tally.0.retain(|name, _| *name == Counter::WatchRuns.name());
+        total.merge(&tally);
+    }
     for name in Counter::ALL.iter().map(|counter| counter.name()).chain(RARE_EVENTS) {
         assert!(total.0.get(name).is_some_and(|count| *count > 0), "no seed reached {name}");
     }

@@ -20,7 +20,7 @@ use crate::queues::workflows as posts;
 use crate::shelves;
 
 const WORKFLOW: &str = "program";
-const QUERY: &str = "query";
+pub(crate) const QUERY: &str = "query";
 const LIMIT_EXCEEDED: &str = "limit_exceeded";
 /// What is in an account that has never been written.
 pub(crate) const OPENING_BALANCE: u64 = 100;

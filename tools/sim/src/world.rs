@@ -80,6 +80,7 @@ pub(crate) struct World {
     /// There is one once workflows emit and schedule.
     pub(crate) queue_log: Option<SharedLog>,
     pub(crate) archive: Option<Archive>,
+    pub(crate) watches_queries: bool,
     pub(crate) store_timeout_us: u64,
     pub(crate) store_calls: u64,
     pub(crate) events: u64,
@@ -111,6 +112,7 @@ impl World {
             tally: Tally::default(),
             queue_log: None,
             archive: None,
+            watches_queries: false,
             store_timeout_us: dice.magnitude(100 * MS..=2000 * MS),
             store_calls: 0,
             events: 0,

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use leaseflow_client::{Client, Credentials};
 use tokio::process::Command;
 
-use crate::workload::SOURCE;
+use crate::workload::{SOURCE, WATCHED_SOURCE};
 
 pub(crate) struct Deployer {
     binary: PathBuf,
@@ -15,9 +15,14 @@ pub(crate) struct Deployer {
 }
 
 impl Deployer {
-    pub(crate) fn new(binary: &Path, dir: &Path, credentials: Credentials) -> Result<Self> {
+    pub(crate) fn new(
+        binary: &Path,
+        dir: &Path,
+        credentials: Credentials,
+        has_watches: bool,
+    ) -> Result<Self> {
         let module = dir.join("workflows.ts");
-        std::fs::write(&module, SOURCE)
+        std::fs::write(&module, [SOURCE, if has_watches { WATCHED_SOURCE } else { "" }].concat())
             .with_context(|| format!("cannot write {}", module.display()))?;
         Ok(Self { binary: binary.to_owned(), module, credentials })
     }

@@ -6,11 +6,12 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow, bail};
 use futures::FutureExt;
-use leaseflow_client::Credentials;
+use leaseflow_client::{Client, Credentials};
 use leaseflow_cluster::{Release, Role, Spec};
 use leaseflow_protocol::admin::Status;
 use leaseflow_protocol::version::ClusterVersion;
@@ -22,7 +23,7 @@ use tokio::time::sleep;
 use crate::deploy::Deployer;
 use crate::faults::{Fault, Nemesis, Testbed};
 use crate::history::{Event, Recorder};
-use crate::load::{Bulk, Deadlines, Follower, Guests, Load, Posts};
+use crate::load::{Bulk, Deadlines, Follower, Guests, Load, Posts, Watchers};
 use crate::workload::Mix;
 use crate::{Args, Report};
 
@@ -115,25 +116,15 @@ async fn await_version(version: ClusterVersion, urls: &[String], credentials: &C
     }
 }
 
-async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Result<()> {
-    let binary = args.binary.clone().map_or_else(std::env::current_exe, Ok)?;
-    let testbed = start_unless_given(args, &binary, dir).await?;
-    let urls = testbed.as_ref().map_or_else(|| args.url.clone(), Testbed::worker_urls);
-    let own = testbed.as_ref().filter(|_| args.tls).map(Testbed::credentials);
-    let credentials = own.as_ref().unwrap_or(&args.credentials);
-    let deployer = &Deployer::new(&binary, dir, credentials.clone())?;
-    deployer.deploy(&urls[0]).await?;
-    let load = &Load::new(&urls, credentials, recorder.clone())?;
-    load.open_banks().await?;
-    let bulk = Bulk::new(&urls, credentials, args.bulk_rate)?;
-    let posts = Posts::new(&urls, credentials, args.post_rate)?;
-    let deadlines = Deadlines::new(&urls, credentials)?;
-    let guests = Guests::new(&urls, own.as_ref(), recorder).await?;
-    let mut follower = Follower::new(args, &urls, credentials, dir, load.full_name("")).await?;
-
-    let [mut mix, mut sorted] = [Mix::new, Mix::sorted].map(|mix| mix(seed, urls.len()));
-    let stores = testbed.iter().flat_map(|testbed| testbed.nodes(Role::Store));
-    let mut nemesis = testbed.as_ref().map(|testbed| Nemesis {
+fn nemesis<'a>(
+    testbed: &'a Testbed,
+    load: &'a Arc<Load>,
+    recorder: &'a Recorder,
+    deployer: &'a Deployer,
+    args: &'a Args,
+    seed: u64,
+) -> Nemesis<'a> {
+    Nemesis {
         testbed,
         load,
         recorder,
@@ -143,8 +134,37 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
         corrupted: None,
         is_upgrading: args.upgrades(),
         spread_for: args.stores.into(),
-        spares: stores.rev().take(args.spare_stores.into()).collect(),
-    });
+        spares: testbed
+            .nodes(Role::Store)
+            .into_iter()
+            .rev()
+            .take(args.spare_stores.into())
+            .collect(),
+    }
+}
+
+async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Result<()> {
+    let binary = args.binary.clone().map_or_else(std::env::current_exe, Ok)?;
+    let testbed = start_unless_given(args, &binary, dir).await?;
+    let urls = testbed.as_ref().map_or_else(|| args.url.clone(), Testbed::worker_urls);
+    let own = testbed.as_ref().filter(|_| args.tls).map(Testbed::credentials);
+    let credentials = own.as_ref().unwrap_or(&args.credentials);
+    let status = Client::connect_with(&urls, credentials).await?.status().await?;
+    let has_watches = status.view.version >= ClusterVersion::WATCHES;
+    let deployer = &Deployer::new(&binary, dir, credentials.clone(), has_watches)?;
+    deployer.deploy(&urls[0]).await?;
+    let load = &Load::new(&urls, credentials, recorder.clone())?;
+    load.open_banks().await?;
+    let bulk = Bulk::new(&urls, credentials, args.bulk_rate)?;
+    let posts = Posts::new(&urls, credentials, args.post_rate)?;
+    let deadlines = Deadlines::new(&urls, credentials)?;
+    let watchers = Watchers::new(&urls, credentials)?;
+    let watching = has_watches.then(|| watchers.start(recorder));
+    let guests = Guests::new(&urls, own.as_ref(), recorder).await?;
+    let mut follower = Follower::new(args, &urls, credentials, dir, load.full_name("")).await?;
+
+    let [mut mix, mut sorted] = [Mix::new, Mix::sorted].map(|mix| mix(seed, urls.len()));
+    let mut nemesis = testbed.as_ref().map(|it| nemesis(it, load, recorder, deployer, args, seed));
     let faults = async {
         let Some(nemesis) = &mut nemesis else { return sleep(args.duration()).map(Ok).await };
         nemesis.run().await
@@ -157,6 +177,7 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
         never = bulk.generate(recorder) => never,
         never = from(ClusterVersion::COLLECTIONS).then(|()| on_collections) => never,
         never = from(ClusterVersion::EXPIRY).then(|()| deadlines.generate(recorder)) => never,
+        never = watchers.generate(), if has_watches => never,
         never = posts.generate() => never,
         never = guests.generate() => never,
         never = follower.follow(recorder) => never,
@@ -166,6 +187,9 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
     }
     recorder.note(load.drain().await).await;
     recorder.note(bulk.drain().await).await;
+    if let Some(_watching) = watching {
+        recorder.note(watchers.drain().await).await;
+    }
     // Before the restart too, since that may make a gap.
     recorder.note(follower.compare().await).await;
 

@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use leaseflow_client::{Answer, Operation, Outcome, Problem, Value, new_id};
 use leaseflow_engine::{Command, Event};
+use leaseflow_protocol::request::Mode;
 use leaseflow_runtime::{Console, Limits, Sandbox, compile};
 use serde::Deserialize;
 use serde_json::{Value as Json, json};
@@ -35,6 +36,12 @@ enum Question {
         workflow: String,
         arguments: String,
         id: Option<String>,
+        now: u64,
+    },
+    /// Only a query's first result.
+    Watch {
+        workflow: String,
+        arguments: String,
         now: u64,
     },
     Get {
@@ -82,6 +89,10 @@ fn ask(testbed: &Testbed, question: Question) -> Result<Json> {
         Question::Run { workflow, arguments, id, now } => {
             let id = id.map(Into::into);
             testbed.run(Operation::Run { workflow, arguments: arguments.into(), id }, now)
+        }
+        Question::Watch { workflow, arguments, now } => {
+            let (arguments, mode) = (arguments.into(), Mode::Watch(String::new()));
+            testbed.run(Operation::RunWith { workflow, arguments, id: None, mode }, now)
         }
         Question::Get { key, now } => testbed.run(Operation::Get { key }, now),
         Question::List { prefix } => return Ok(json!({"keys": testbed.keys(&prefix)})),

@@ -26,6 +26,7 @@ impl Coordinator {
             cx.deployments.durable = deployment;
         }
         cx.deployments.enter(deployment, &mut cx.commit.journal);
+        self.watches.handle_deployed();
     }
 
     pub(crate) fn has_code(&self) -> bool {

@@ -184,6 +184,7 @@ impl Coordinator {
     }
 
     pub(crate) fn leave(&mut self) {
+        self.end_watches("this worker is stopping; try another");
         self.cx.commit.write_back.leave();
         for (worker, notice) in self.cx.placement.leave(&self.cx.view, &self.cx.health) {
             self.cx.send(worker, Message::Placement(notice));
@@ -203,6 +204,7 @@ impl Coordinator {
             self.tick();
         }
         self.review_parked();
+        self.poll_watches();
         self.leases.evict_while_full(&mut self.cx);
         loop {
             self.start_queued();
@@ -276,6 +278,10 @@ impl Coordinator {
     fn tick(&mut self) {
         let now_ms = self.cx.now_ms;
         self.leases.tick(&mut self.cx, now_ms - self.ticked_ms);
+        if self.cx.health.trials.is_out_of_touch {
+            // It may have been fenced, and would then never hear of a change.
+            self.end_watches("this worker cannot reach the store; try another");
+        }
         let is_stalled = self.stall().is_some();
         self.cx.commit.journal.tick(now_ms, now_ms - self.ticked_ms, is_stalled);
         self.review_groups();
@@ -325,6 +331,7 @@ impl Coordinator {
     /// Answers every job, and gives up the counts. Whatever was appended or
     /// forwarded may have committed (rule 12).
     pub(crate) fn end(mut self, actions: &mut Vec<Action>) -> Stats {
+        self.end_watches("the worker lost its tenure; try again");
         for job in self.jobs.keys().collect::<Vec<_>>() {
             self.give_up(job, Code::Unavailable, "the worker lost its tenure; try again");
         }

@@ -47,6 +47,7 @@ impl Coordinator {
     pub(super) fn commit(&mut self, part: Part, run_ms: f32) {
         let entry = self.cx.commit.journal.open_sequence();
         let mut unfinished = Vec::new();
+        self.watch_keys_of(&part);
         part.runs.iter().for_each(|run| self.leases.prefetch_keys_of(run.job));
         for run in part.runs {
             self.jobs[run.job].stopwatch.record_run(part.began_us, self.cx.clock_us);
@@ -158,6 +159,7 @@ impl Coordinator {
     }
 
     pub(crate) fn handle_abandoned(&mut self, ticket: Ticket) {
+        self.end_watch(ticket, Code::Timeout, "the caller hung up");
         self.abandoned.insert(ticket);
     }
 
@@ -231,7 +233,11 @@ impl Coordinator {
             }
         }
         let bearers = self.jobs.values().filter_map(|job| job.task.submission.bearer.as_ref());
+        let enforced = self.access.enforced();
         self.access.review(bearers);
+        if self.access.enforced() > enforced {
+            self.end_revoked_watches();
+        }
     }
 
     /// Whether a job that has not run has too little time left for the work ahead of it. A stall is
@@ -320,6 +326,10 @@ impl Coordinator {
             Origin::Peer(tenure, job) => {
                 self.forwards_open.remove(&(tenure, job));
                 self.cx.send(tenure, Message::Answer(job, answer));
+            }
+            Origin::Watch(id) => {
+                let (config, now_ms) = (&self.cx.config, self.cx.now_ms);
+                self.watches.handle_answer(id, answer, &mut self.leases, config, now_ms);
             }
             Origin::Nobody => {}
         }

@@ -19,6 +19,7 @@ mod finishing;
 mod parking;
 mod routing;
 mod state;
+mod subscribing;
 mod watching;
 
 pub(crate) use self::state::Coordinator;

@@ -45,6 +45,9 @@ impl Coordinator {
         if let Err(problem) = submission.command.check_version(self.cx.view.version) {
             return self.reply(Origin::Client(ticket), Answer::Refused(problem));
         }
+        if submission.command.is_watch() {
+            return self.add_watch(ticket, submission);
+        }
         let timeout_ms = submission.timeout_ms;
         let task = Task {
             submission,
@@ -70,7 +73,7 @@ impl Coordinator {
         }
     }
 
-    fn admit(&mut self, origin: Origin, timeout_ms: u32, task: Task) {
+    pub(super) fn admit(&mut self, origin: Origin, timeout_ms: u32, task: Task) {
         if let Err(problem) = self.access.check(task.submission.bearer.as_ref()) {
             return self.reply(origin, task.submission.not_run(problem.code, &problem.message));
         }
@@ -182,6 +185,7 @@ impl Coordinator {
                 return self.forward(id, *home);
             }
             (Client(Operation::Get { .. } | Operation::Outcome { .. }), _) => Weight::NONE,
+            (command, None) if command.is_watch() => Weight::WATCH,
             (_, hottest) => hottest.as_ref().map_or(Weight::COLD, |hottest| hottest.weight),
         };
         // Queues make no new keys in a group that they avoid. The few that they have there are

@@ -25,6 +25,7 @@ use crate::peers::Peers;
 use crate::placement::Placement;
 use crate::scheduler::{Jobs, Scheduler};
 use crate::stats::{Gauges, Stats};
+use crate::watches::Watches;
 
 pub(crate) struct Coordinator {
     pub(super) cx: Context,
@@ -32,6 +33,7 @@ pub(crate) struct Coordinator {
     pub(super) leases: Leases,
     pub(super) scheduler: Scheduler,
     pub(super) access: Access,
+    pub(super) watches: Watches,
     /// Oldest first, each with when it came, and at most one for each executor.
     pub(super) parked: VecDeque<(Part, u64)>,
     pub(super) jobs: Jobs,
@@ -80,6 +82,7 @@ impl Coordinator {
                 groups,
             },
             access: Access::default(),
+            watches: Watches::default(),
             parked: VecDeque::new(),
             jobs: Jobs::with_key(),
             abandoned: Set::default(),
@@ -131,6 +134,8 @@ impl Coordinator {
             cached_bytes,
             journal_bytes: self.cx.commit.bytes(),
             archive_bytes: self.cx.commit.journal.recorder.backlog_bytes(),
+            watches: self.watches.len(),
+            watch_bytes: self.watches.bytes(),
         }
     }
 

@@ -229,7 +229,10 @@ impl Part {
                         }
                         let wants = transaction.wants();
                         match neighbours.supply(&wants, &self.cells, &indexes) {
-                            Some(more) if goes_on() => indexes.to_mut().extend(more),
+                            // A watch hears only of the keys that were gathered for it.
+                            Some(more) if !run.submission.command.is_watch() && goes_on() => {
+                                indexes.to_mut().extend(more)
+                            }
                             _ => break RunEnd::Missed(wants),
                         }
                     }

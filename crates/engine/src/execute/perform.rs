@@ -137,7 +137,7 @@ fn perform_as_named(
             return Ok(Answer::Refused(earlier_restore()));
         }
         // It may write by now, and has no id to keep it from doing so twice.
-        Command::Query(workflow, ..) if !runner.is_query(workflow) => return Ok(redeployed()),
+        Command::Query(name, ..) if !runner.is_query(name) => return Ok(no_query(name, command)),
         Client(
             Operation::Run { workflow, arguments, .. }
             | Operation::RunWith { workflow, arguments, .. },
@@ -276,7 +276,12 @@ fn restore_ids(transaction: &mut Transaction<'_>, pairs: &[(String, Value)]) -> 
     Ok(())
 }
 
-fn redeployed() -> Answer {
+fn no_query(name: &str, command: &Command) -> Answer {
+    if command.is_watch() {
+        let message =
+            format!("no query named {name:?} is deployed, and only a query can be watched");
+        return Answer::Refused(Problem::new(Code::UnknownWorkflow, message));
+    }
     let message = "a deploy has changed this query while it was on its way; ask again";
     Answer::Refused(Problem::new(Code::Unavailable, message))
 }

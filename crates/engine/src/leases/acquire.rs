@@ -224,6 +224,9 @@ impl Leases {
         let cached = &mut self.cache[line];
         assert!(cached.acquisition().is_some(), "rule 6: a grant counts only during an attempt");
         cached.heat.add(heat, cx.now_ms);
+        if cached.contention().is_some_and(|it| it.lent_ms.is_none()) {
+            cached.is_shared_cold = usage.is_none();
+        }
         if !cached.is_borrowed() {
             cx.placement.handle_arrival(&cached.key, usage, cx.now_ms);
         }

@@ -43,6 +43,8 @@ pub(super) struct Cache {
     index: Index,
     resident_bytes: usize,
     hand: usize,
+    /// The watched keys whose records or leases have changed.
+    pub changed: Vec<Key>,
 }
 
 impl Cache {
@@ -54,6 +56,7 @@ impl Cache {
             index: Index::new(),
             resident_bytes: 0,
             hand: 0,
+            changed: Vec::new(),
         }
     }
 
@@ -171,6 +174,10 @@ impl Cache {
         self.resident_bytes -= resident_bytes(cached);
         change(cached);
         self.resident_bytes += resident_bytes(cached);
+        if cached.is_watched {
+            cached.is_watched = false;
+            self.changed.push(cached.key.clone());
+        }
     }
 
     /// How many steps take the clock hand all the way round.

@@ -41,7 +41,8 @@ impl Leases {
     /// Tells placement of the queue for a held key, if there is one.
     pub(super) fn count_waiters(&self, cx: &mut Context, line: LineId) {
         let cached = &self.cache[line];
-        let workers = cached.requests().len();
+        let workers =
+            cached.requests().iter().filter(|it| !it.request.terms.only_watches()).count();
         let is_queued_for =
             cached.user_count() >= WAITING_JOBS_MIN || workers >= WAITING_WORKERS_MIN;
         if is_queued_for && cached.is_at_home() && cached.can_be_hot() {

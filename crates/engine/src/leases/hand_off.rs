@@ -118,7 +118,9 @@ impl Leases {
             return true;
         }
         let mut pinned_until_ms = 0;
-        for user in cached.users().filter(|user| user.exclusive || !is_read_lease) {
+        // A job is known to write only once it has run, and a watch is most often woken by a writer.
+        let passes_readers = is_read_lease && !queued.request.terms.only_watches();
+        for user in cached.users().filter(|user| user.exclusive || !passes_readers) {
             let request = &self.jobs[user.job];
             let is_older = (request.priority, cx.tenure) < queued.request.rank();
             match request.stage {

@@ -41,6 +41,10 @@ pub(super) struct Line {
     pub awaits_packing: bool,
     /// It is on the list of keys to reconcile.
     pub is_dirty: bool,
+    /// See [`watched`](super::watched).
+    pub is_watched: bool,
+    /// Its sharers only watch it, so they are no sign that it is hot.
+    pub is_shared_cold: bool,
     /// How many parts may be writing it, all of them this executor's.
     pub running: u8,
     pub executor: u16,
@@ -148,6 +152,8 @@ impl Line {
             awaits_first_claim: false,
             awaits_packing: false,
             is_dirty: false,
+            is_watched: false,
+            is_shared_cold: false,
             running: 0,
             executor: 0,
             cell: 0,
@@ -246,10 +252,11 @@ impl Line {
         }
     }
 
-    /// Whether no job, worker or attempt has an interest in it.
+    /// Whether no job, watch, worker or attempt has an interest in it.
     pub(super) fn is_idle(&self) -> bool {
         self.first_user.is_none()
             && self.running == 0
+            && !self.is_watched
             && !self.awaits_first_claim
             && self.contention().is_none_or(|it| {
                 it.requests.is_empty()

@@ -47,6 +47,7 @@ mod read_lease;
 mod reconcile;
 mod seals;
 mod table;
+mod watched;
 
 pub(crate) use self::claims::ClaimCall;
 pub(crate) use self::gather::GatherRequest;

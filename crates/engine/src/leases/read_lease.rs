@@ -44,6 +44,9 @@ impl Leases {
         request: LeaseRequest,
     ) {
         cx.stats.count(Counter::ReadLeases);
+        let cached = &mut self.cache[line];
+        cached.is_shared_cold = request.terms.only_watches()
+            && (cached.is_shared_cold || cached.record.sharers().is_empty());
         let sharers = self.cache[line].record.sharers();
         // The reply waits for an append either way (rule 2). If each repeat of a request added to a
         // journal that is behind, they could come faster than it catches up.
@@ -99,7 +102,7 @@ impl Leases {
     pub(super) fn count_sharers(&mut self, cx: &mut Context, line: LineId) {
         let cached = &self.cache[line];
         let sharers = cached.record.sharers().len();
-        if sharers > 0 && cached.is_at_home() {
+        if sharers > 0 && cached.is_at_home() && !cached.is_shared_cold {
             cx.placement.record_sharers(&cached.key, sharers, cx.now_ms);
         }
     }

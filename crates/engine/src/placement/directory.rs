@@ -274,7 +274,9 @@ impl Placement {
     pub(crate) fn decide(&self, key: &Key, asker: Tenure, terms: Terms) -> Disposition {
         let resident = self.residents.get(key).filter(|_| !terms.is_lender);
         let Some(Resident { usage, invited, .. }) = resident else {
-            return if Weight::COLD > terms.hottest {
+            return if terms.only_watches() {
+                Disposition::ReadLease
+            } else if Weight::COLD > terms.hottest {
                 Disposition::Stay(Weight::COLD)
             } else {
                 Disposition::Give

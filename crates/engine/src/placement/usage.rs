@@ -29,6 +29,9 @@ pub(crate) struct Weight {
 impl Weight {
     /// Less than any key's: for work that should never move a key.
     pub(crate) const NONE: Self = Self::of(0);
+    /// Between that and the next: for a watch, which shares a cold key. If it took the key, watches
+    /// at two workers would wake each other for ever.
+    pub(crate) const WATCH: Self = Self { strength: 0, is_counter: true };
     /// That of a key which is not hot.
     pub(crate) const COLD: Self = Self::of(1);
     /// More than any key's: for work that cannot travel.
@@ -77,6 +80,10 @@ pub(crate) struct Terms {
 }
 
 impl Terms {
+    pub(crate) fn only_watches(self) -> bool {
+        self.hottest == Weight::WATCH && !self.exclusive
+    }
+
     /// Terms that satisfy both.
     pub(crate) fn merge(self, other: Self) -> Self {
         Self {

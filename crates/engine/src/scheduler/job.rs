@@ -5,7 +5,7 @@ use leaseflow_protocol::{Tenure, prefetch};
 use slotmap::DenseSlotMap;
 
 use crate::admission::Seat;
-use crate::ids::{JobId, Priority, Ticket};
+use crate::ids::{JobId, Priority, SubscriptionId, Ticket};
 use crate::peers::Task;
 use crate::stages::Stopwatch;
 
@@ -16,6 +16,7 @@ pub(crate) type Jobs = DenseSlotMap<JobId, Job>;
 pub(crate) enum Origin {
     Client(Ticket),
     Peer(Tenure, JobId),
+    Watch(SubscriptionId),
     /// It is a batch that has been answered with a nonce, and awaits confirmation.
     Nobody,
 }

@@ -40,6 +40,7 @@ mod sharing;
 mod snapshots;
 mod split_values;
 mod timers;
+mod watches;
 mod workflows;
 mod world;
 mod write_back;

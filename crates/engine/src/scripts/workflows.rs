@@ -75,7 +75,7 @@ impl Runner for Workflows {
             "add_and_draw" => {
                 add(transaction, &keys[0]).map(|_| vec![invocation.secret.0[0].into()])
             }
-            "file_undeclared" | "page_undeclared" | "book_undeclared" => {
+            "file_undeclared" | "page_undeclared" | "page_query" | "book_undeclared" => {
                 sorted(transaction, invocation.workflow, &keys)
             }
             "lend" => lend(transaction, &keys[0]).map(Vec::from_iter),
@@ -153,7 +153,7 @@ fn sorted(
                 .try_for_each(|it| put(transaction, it))
                 .map(|()| vec![]);
         }
-        "page_undeclared" => format!(r#"{{"from":[{number}],"limit":{count}}}"#),
+        "page_undeclared" | "page_query" => format!(r#"{{"from":[{number}],"limit":{count}}}"#),
         _ => format!(r#"{{"from":[{}],"to":[{}]}}"#, number / 100 * 100, number / 100 * 100 + 100),
     };
     let page = transaction

@@ -6,9 +6,12 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use leaseflow_net::tls::descriptors_max;
 use leaseflow_protocol::request::{Code, Problem};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+/// At the HTTP port. They also take no more than half of the descriptors.
+pub(crate) const CONNECTIONS_MAX: usize = 16 << 10;
 const BYTES_MAX: u32 = 256 << 20;
 const REQUESTS_MAX: u32 = 128 << 10;
 /// Charging each request this much makes one budget enforce both bounds.
@@ -25,6 +28,13 @@ pub(crate) struct MemoryBudget {
 
 /// One request's share of the budget, given back when it is dropped.
 pub(crate) struct Reservation(OwnedSemaphorePermit);
+
+impl Reservation {
+    /// For a watch, which the engine bounds by itself, so that watches leave room for commits.
+    pub(crate) fn give_back(&mut self) {
+        drop(self.0.split(self.0.num_permits()));
+    }
+}
 
 impl MemoryBudget {
     pub(crate) fn new() -> Self {
@@ -80,6 +90,8 @@ pub(crate) struct ConcurrencyLimits {
     pub(crate) dials: Arc<Semaphore>,
     /// Those of them whose last attempt timed out, so that dead peers cannot take every permit.
     pub(crate) redials: Arc<Semaphore>,
+    /// Each keeps a connection, and some must be left for other calls.
+    http_watches: Arc<Semaphore>,
 }
 
 impl ConcurrencyLimits {
@@ -95,7 +107,15 @@ impl ConcurrencyLimits {
             pages: limit(1),
             dials: limit(64),
             redials: limit(8),
+            http_watches: limit(CONNECTIONS_MAX.min(descriptors_max() as usize / 2) / 4 * 3),
         }
+    }
+
+    pub(crate) fn admit_http_watch(&self) -> Result<OwnedSemaphorePermit, Problem> {
+        let message = "too many of this worker's connections have a watch; try another worker, \
+                       or an SDK, whose watches share one connection";
+        let permit = self.http_watches.clone().try_acquire_owned();
+        permit.map_err(|_| Problem::new(Code::Overloaded, message))
     }
 }
 

@@ -259,7 +259,10 @@ impl Driver {
                 }
             }
             Input::Submissions(submissions) => {
-                for (submission, responder) in submissions {
+                for (submission, mut responder) in submissions {
+                    if submission.command().is_watch() {
+                        responder.reservation.give_back();
+                    }
                     let slot = self.tally.slot_of(submission.command());
                     let ticket =
                         Ticket(self.requests.insert((submission.clone(), responder, slot)) as u64);
@@ -305,9 +308,11 @@ impl Driver {
             match action {
                 Action::Answer(ticket, answer) => {
                     let (submission, responder, slot) = self.requests.remove(ticket.0 as usize);
+                    let is_awaited = !submission.command().is_watch()
+                        && !matches!(responder.reply_to, ReplyTo::Step(_));
                     outgoing.spent.push(submission);
                     self.tally.count(slot, &answer);
-                    if !answer.is_overloaded() && !matches!(responder.reply_to, ReplyTo::Step(_)) {
+                    if is_awaited && !answer.is_overloaded() {
                         let latency = now.saturating_duration_since(responder.received);
                         self.tally.record_latency(slot, latency);
                     }

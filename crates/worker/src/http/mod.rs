@@ -41,11 +41,10 @@ use tokio::sync::{Mutex, OwnedSemaphorePermit, watch};
 use self::fast_path::FastPath;
 use self::hangup::Socket;
 use crate::admin::overview::Survey;
+use crate::clients::limits::CONNECTIONS_MAX;
 use crate::shell::Shell;
 use crate::sockets::listener::Listener;
 use crate::threads::offload::{Offload, Stage};
-
-const CONNECTIONS_MAX: usize = 16 << 10;
 
 /// Where calls go, until the worker starts afresh.
 pub(crate) struct Routes {
@@ -158,6 +157,7 @@ fn router(shell: Arc<Shell>) -> Router {
     let waiting = Arc::<topics::Waiting>::default();
     Router::new()
         .route("/v1/workflows/{*name}", post(operations::run))
+        .route("/v1/watch/{*name}", post(operations::watch))
         .route("/v1/dry-runs/{*name}", post(operations::dry_run))
         .route("/v1/outcomes/{*id}", get(operations::outcome).post(operations::cancel))
         .route("/v1/topics/{topic}/receive", post(topics::receive).layer(Extension(waiting)))

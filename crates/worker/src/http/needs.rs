@@ -26,6 +26,7 @@ pub(super) fn of<'a>(head: &Parts, path: &'a str) -> Option<Need<'a>> {
         // Each operation is checked as it is read.
         batch::PATH => Need::Token,
         "/v1/workflows/{*name}" => to_run(path),
+        "/v1/watch/{*name}" => Need::Run(path.strip_prefix("/v1/watch/").unwrap_or(path)),
         "/v1/dry-runs/{*name}" => Need::DryRun,
         "/v1/ranges/" | "/v1/ranges/{*key}" => Need::Read,
         "/v1/backup" => Need::Backup,

@@ -56,6 +56,14 @@ pub(super) async fn run(call: Call, body: Body) -> Result<Response, Failure> {
     Ok(([("server-timing", timing.to_string())], spelling::answer(answer, "")).into_response())
 }
 
+pub(super) async fn watch(call: Call, body: Body) -> Result<Response, Failure> {
+    let (arguments, reservation) = call.read(body, ARGUMENTS_BYTES_MAX).await?;
+    let mode = Mode::Watch(call.header("leaseflow-seen")?.unwrap_or_default().into());
+    let (workflow, arguments) = (call.subject("")?, arguments.into());
+    let operation = Operation::RunWith { workflow, arguments, id: None, mode };
+    Ok(found_json(perform_while_wanted(&call, operation.into(), reservation, None).await?))
+}
+
 fn wants_timing(call: &Call, command: &Command) -> bool {
     let flags = command.traceparent().and_then(|parent| parent.chars().last()?.to_digit(16));
     let is_sampled = flags.is_some_and(|flags| flags & 1 == 1);
@@ -88,6 +96,8 @@ async fn perform_while_wanted(
     reservation: Reservation,
     timing: Option<oneshot::Sender<Timing>>,
 ) -> Result<Answer, Problem> {
+    let is_watch = matches!(&command, Command::Client(operation) if operation.is_watch());
+    let _permit = is_watch.then(|| call.shell.limits.admit_http_watch()).transpose()?;
     tokio::select! {
         biased;
         answer = perform_timed(call, command, reservation, timing) => answer,
@@ -114,10 +124,14 @@ async fn find_json(
     command: Command,
     reservation: Reservation,
 ) -> Result<Response, Failure> {
-    Ok(match perform(call, command, reservation).await? {
+    Ok(found_json(perform(call, command, reservation).await?))
+}
+
+fn found_json(answer: Answer) -> Response {
+    match answer {
         Answer::Found(Some(found)) => spelling::json(StatusCode::OK, found.to_vec()),
         other => spelling::answer(other, ""),
-    })
+    }
 }
 
 pub(super) async fn get(call: Call) -> Result<Response, Failure> {

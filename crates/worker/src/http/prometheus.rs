@@ -61,6 +61,8 @@ fn register_worker(registry: &mut Registry, shell: &Shell, Report { stats, gauge
         ("live_workers", "Live tenures in its view", live_workers),
         ("admitted_bytes", "What admitted requests are charged", shell.memory.used_bytes()),
         ("jobs", "Requests in progress", gauges.jobs),
+        ("watches", "Watches that are waiting", gauges.watches),
+        ("watch_bytes", "What they take, with their results and keys", gauges.watch_bytes),
         ("cached_keys", "Keys in memory", gauges.cached_keys),
         ("cached_bytes", "What the cached keys take", gauges.cached_bytes),
         ("journal_bytes", "The journal that is not yet written back", gauges.journal_bytes),

@@ -17,8 +17,9 @@ use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use super::call::malformed;
 
 /// Each twin's path after `/v1/by-name/`. The name belongs after its first segment.
-const BY_NAME: [&str; 10] = [
+const BY_NAME: [&str; 11] = [
     "workflows",
+    "watch",
     "dry-runs",
     "outcomes",
     "outcomes/cancel",

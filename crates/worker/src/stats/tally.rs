@@ -66,7 +66,9 @@ impl Tally {
     }
 
     pub(crate) fn slot_of(&self, command: &Command) -> WorkflowSlot {
-        let Some((workflow, _)) = command.call() else { return WorkflowSlot::default() };
+        let Some((workflow, _)) = command.call().filter(|_| !command.is_watch()) else {
+            return WorkflowSlot::default();
+        };
         self.slots.get(workflow).copied().unwrap_or_default()
     }
 

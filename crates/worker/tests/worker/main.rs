@@ -10,3 +10,4 @@ mod going_back;
 mod http;
 mod queues;
 mod standby;
+mod watches;

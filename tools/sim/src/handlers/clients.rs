@@ -13,6 +13,7 @@ use crate::agenda::MS;
 use crate::history::Receipt;
 use crate::shelves;
 use crate::violation::{Checked, require, violated};
+use crate::watches::as_if_run;
 use crate::worker::Input;
 use crate::workflows::{Arguments, Program};
 use crate::world::{Event, World};
@@ -112,6 +113,7 @@ impl World {
             {
                 Answer::Unknown(problem)
             }
+            answer if self.watches_queries => as_if_run(&self.history.requests[request], answer),
             answer => answer,
         };
         if self.clients.expect_service {

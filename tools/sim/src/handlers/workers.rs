@@ -19,6 +19,7 @@ use crate::network::Node;
 use crate::queues::host::{counts, is_own};
 use crate::store_client::{RESEND_BYTES_MAX, StoreClient};
 use crate::violation::Checked;
+use crate::watches::watch_if_query;
 use crate::worker::{Input, Process, Worker};
 use crate::workflows::passed_a_limit;
 use crate::world::{EPOCH_UNIX_MS, Event, World};
@@ -136,6 +137,8 @@ impl World {
             match input {
                 Input::Request { call, timeout_ms } => {
                     let operation = self.history.requests[self.history.calls[call].request].clone();
+                    let operation =
+                        if self.watches_queries { watch_if_query(operation) } else { operation };
                     submit(call, operation, timeout_ms, &mut self.history);
                 }
                 Input::Confirmation { call, nonce } => {

@@ -10,6 +10,7 @@ mod deadlines;
 mod follower;
 mod guests;
 mod posts;
+mod watchers;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
@@ -30,6 +31,7 @@ pub(crate) use self::deadlines::Deadlines;
 pub(crate) use self::follower::Follower;
 pub(crate) use self::guests::Guests;
 pub(crate) use self::posts::Posts;
+pub(crate) use self::watchers::Watchers;
 use crate::history::{Purpose, Recorder, Request};
 use crate::workload::{BANK_COUNT, HOT_KEYS, Job, Manner, Mix, Number, Step, Task};
 
