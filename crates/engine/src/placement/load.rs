@@ -96,6 +96,18 @@ impl Loads {
         self.others.get(&worker).is_some_and(|(load, _)| load.is_busy)
     }
 
+    pub(super) fn is_leaving(&self, worker: Tenure) -> bool {
+        self.others.get(&worker).is_some_and(|(load, _)| load.runs_per_second == u32::MAX)
+    }
+
+    /// The runs a second of each, and no less than their mean. One that has little to do may have
+    /// only just started, and be about to get its own keys back.
+    pub(super) fn expected_of(&self, workers: &[Tenure]) -> BTreeMap<Tenure, f32> {
+        let runs = |it| self.others.get(it).map_or(0.0, |(load, _)| load.runs_per_second as f32);
+        let mean = workers.iter().map(runs).sum::<f32>() / workers.len() as f32;
+        workers.iter().map(|worker| (*worker, runs(worker).max(mean))).collect()
+    }
+
     pub(super) fn can_run(&self, worker: Tenure, now_ms: u64) -> bool {
         let news = self.others.get(&worker).filter(|(_, heard_ms)| now_ms < heard_ms + NEWS_MS_MAX);
         news.is_none_or(|(load, _)| !load.is_unfit)

@@ -8,6 +8,7 @@ use leaseflow_protocol::membership::View;
 use leaseflow_protocol::{Key, Tenure};
 
 use super::directory::{Notice, Placement, Resident};
+use super::load::Loads;
 use super::usage::{Reason, Weight};
 use crate::config::Config;
 use crate::health::{Health, SPELL_MS_MIN};
@@ -85,9 +86,34 @@ impl Placement {
             .filter(|other| {
                 self.loads.is_leaving || health.cuts.is_better_connected(*other, self.reviewed_ms)
             });
-        let (busy, roomy): (Vec<_>, Vec<_>) = others.partition(|other| self.loads.is_busy(*other));
-        let successors = if roomy.is_empty() { busy } else { roomy };
+        // A whole worker's load would swamp the few that are not busy.
+        let is_full = if self.loads.is_leaving { Loads::is_leaving } else { Loads::is_busy };
+        let (full, roomy): (Vec<_>, Vec<_>) = others.partition(|it| is_full(&self.loads, *it));
+        let successors = if roomy.is_empty() { full } else { roomy };
+        if self.loads.is_leaving {
+            self.deal_out(&successors);
+        }
         self.residents.iter_mut().for_each(|(key, resident)| resident.shed(key, &successors));
+    }
+
+    /// Gives each key that brings work with it, the hottest first, to whoever then has least to do.
+    fn deal_out(&mut self, successors: &[Tenure]) {
+        let mut loads = self.loads.expected_of(successors);
+        let is_open = |it: &&mut Resident| it.usage.is_hottest() && !it.is_shed;
+        let mut open: Vec<_> = self.residents.values_mut().filter(is_open).collect();
+        open.sort_by(|one, other| {
+            other.usage.uses_per_second().total_cmp(&one.usage.uses_per_second())
+        });
+        for Resident { usage, invited, .. } in open {
+            let least = loads.iter().min_by(|(one, its), (other, theirs)| {
+                its.total_cmp(theirs).then(usage.uses_at(**other).total_cmp(&usage.uses_at(**one)))
+            });
+            let favourite = usage.favourite(self.tenure).filter(|it| successors.contains(it));
+            *invited = favourite.or(least.map(|(worker, _)| *worker));
+            if let Some(load) = invited.and_then(|worker| loads.get_mut(&worker)) {
+                *load += usage.uses_per_second();
+            }
+        }
     }
 
     /// One for all keys. Work that needs two would otherwise go to and fro over the slow link while

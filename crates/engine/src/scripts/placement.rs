@@ -184,6 +184,19 @@ fn a_worker_that_is_leaving_hands_over_even_its_hottest_key_and_is_not_missed() 
     assert_eq!(world.count(Counter::Handoffs), handoffs + 1);
 }
 
+#[test]
+fn a_worker_that_is_leaving_shares_its_hot_keys_out() {
+    let (mut world, keys) = (World::new(), [["a"], ["b"], ["c"], ["d"]]);
+    let at = |worker| keys.each_ref().map(|key| (worker, &key[..]));
+    drive(&mut world, 1, &at(A));
+    drive(&mut world, 2, &[at(A), at(A), at(B)].concat());
+    world.leave(A);
+    drive(&mut world, 1, &at(A));
+    let mut holders = keys.map(|[key]| world.holder(key));
+    holders.sort();
+    assert_eq!(holders, [B, B, C, C].map(Some));
+}
+
 /// Half of the runs need a new key, as those whose ids are in an unreachable shard do.
 /// Says whether all of B's and C's in the last second were answered.
 fn drive_with_ids(world: &mut World, seconds: u64) -> bool {
