@@ -100,7 +100,7 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [If most workers could not commit, none was fenced](new-most-workers-cannot-commit.md)
 - [Workers that lost their large packets voted a healthy one out of reach](new-bad-links-outvote-a-healthy-worker.md)
 - [A leader with a slow or hung disk stalled its group, though its followers were well](new-leaders-disk-stalls-its-group.md)
-- [Workers that lost their large packets never voted out one that nobody could reach](new-bad-links-save-an-unreachable-worker.md). **Open in part.**
+- [Workers that lost their large packets never voted out one that nobody could reach](new-bad-links-save-an-unreachable-worker.md)
 - [A check of a worker's own link outlived its cause, and was not excused by a long message](new-link-check-outlives-its-cause.md)
 - [`backup`, `export` and `import` ran out of time on a slow link, though they were making progress](new-bulk-commands-on-a-slow-link.md)
 - [Requests that had started timed out behind a saturated journal](new-burst-outlasts-its-timeout.md). **Open in part.**

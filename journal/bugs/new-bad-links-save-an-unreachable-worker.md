@@ -24,10 +24,10 @@ On real processes, the fourth worker was fenced after 6 s, and the three went on
 Such a vote takes about 5 s longer than any other. A worker whose journal is out or far behind may now accuse a peer that it cannot dial.
 No format has changed.
 
-## What is left
+## A peer that takes connections and says nothing
 
-A peer that renews and takes connections, and then says nothing, is still not accused by these workers. No dial fails, and their checks are never answered. It keeps its keys, and their work on those waits. Nothing is lost.
+No dial of that one failed, so these workers never accused it. To their engines it looked like a healthy peer whose pings are behind a large message.
 
-No fix was tried. To their engines it looks like a healthy peer whose pings are behind a large message, and that one must not be voted out. A fix needs a further sign from the connection.
-
-`they_vote_out_one_that_takes_connections_and_says_nothing` is expected to fail: after 60 s the tenure is still there. It would have to be given that sign too.
+Now a greeting that has taken 2 s is [made again](../../crates/worker/src/peers/outbound.rs) on a connection whose segments have 536 bytes at most, in both directions. If that takes 2 s too, no MTU explains it, and the peer is accused as if the dial had failed.
+`a_peer_that_takes_connections_and_ignores_even_small_packets_is_unreachable` checks the verdict and the size, on real sockets. `they_vote_out_one_that_takes_connections_and_says_nothing` is given that verdict.
+It was not tried on real processes with a wrong MTU.

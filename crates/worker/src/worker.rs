@@ -252,6 +252,8 @@ mod tests {
     use leaseflow_net::tls::{Authority, Transport};
     use leaseflow_protocol::store::{Layout, PendingReply, Unavailable};
     use parking_lot::Mutex;
+    use socket2::SockRef;
+    use tokio::sync::Notify;
 
     use super::*;
 
@@ -268,6 +270,24 @@ mod tests {
                 return Box::pin(std::future::ready(Err(Unavailable("withheld".into()))));
             }
             Box::pin(std::future::ready(self.1.lock().apply(request, 0)))
+        }
+    }
+
+    #[tokio::test]
+    async fn a_peer_that_takes_connections_and_ignores_even_small_packets_is_unreachable() {
+        let (layout, anywhere) = (Layout::even(1), "127.0.0.1:0".parse().unwrap());
+        let memory = Mutex::new(MemoryStore::new(layout.clone()));
+        let store = Arc::new(Withholding(layout, memory, watch::Sender::new(true)));
+        let worker = Worker::start(Config::new("a", "1", anywhere, anywhere), store).await.unwrap();
+        let mute = TcpListener::bind(anywhere).await.unwrap();
+        let (address, verdict) = (mute.local_addr().unwrap().to_string(), Notify::new());
+        tokio::select! {
+            _ = peers::dial(&worker.shell, &address, 0, || verdict.notify_one()) => panic!("it ended"),
+            verdict = timeout(Duration::from_secs(60), verdict.notified()) => verdict.unwrap(),
+        }
+        for is_narrow in [false, true] {
+            let (caller, _) = mute.accept().await.unwrap();
+            assert_eq!(SockRef::from(&caller).tcp_mss().unwrap() <= 536, is_narrow);
         }
     }
 

@@ -12,4 +12,6 @@ mod survey;
 
 pub(crate) use self::inbound::serve;
 pub(crate) use self::outbound::Peers;
+#[cfg(test)]
+pub(crate) use self::outbound::dial;
 pub(crate) use self::survey::SampleClient;

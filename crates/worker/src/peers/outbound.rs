@@ -10,6 +10,7 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,7 +23,9 @@ use leaseflow_net::wire::{Reader, Writer};
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::version::Versions;
+use socket2::SockRef;
 use tokio::io::{ReadHalf, WriteHalf};
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -35,6 +38,7 @@ use crate::shell::Shell;
 use crate::sockets::outbox::Outbox;
 
 const REPLY_BYTES_MAX: usize = 4 << 10;
+const NARROW_SEGMENT_BYTES: u32 = 536;
 const REDIAL_PAUSE_FIRST: Duration = Duration::from_millis(5);
 const REDIAL_PAUSE_MAX: Duration = Duration::from_millis(250);
 
@@ -172,11 +176,12 @@ impl Link {
 pub(super) type Dialed = (Reader<ReadHalf<Stream>>, WriteHalf<Stream>);
 
 /// A greeting that fails does not make the peer unreachable, since it may take large packets.
-pub(super) async fn dial(
+/// So one that is slow is made again in small ones, only to find out.
+pub(crate) async fn dial(
     shell: &Shell,
     address: &str,
     reply_bytes_max: usize,
-    if_unreachable: impl FnOnce(),
+    if_unreachable: impl Fn(),
 ) -> io::Result<Dialed> {
     let _permit = shell.limits.dials.acquire().await;
     let connected = timeout(PATIENCE, names::dial(address)).await;
@@ -186,6 +191,29 @@ pub(super) async fn dial(
             if_unreachable();
         }
     })?;
+    let peer = stream.peer_addr()?;
+    let doubting = async {
+        sleep(PATIENCE).await;
+        let greeting = async { greet(shell, dial_narrowly(peer).await?, reply_bytes_max).await };
+        if timeout(PATIENCE, greeting).await.is_err() {
+            if_unreachable();
+        }
+        std::future::pending().await
+    };
+    tokio::select! {
+        greeted = greet(shell, stream, reply_bytes_max) => greeted,
+        never = doubting => never,
+    }
+}
+
+/// Neither side then sends a packet that any path could find too large.
+async fn dial_narrowly(peer: SocketAddr) -> io::Result<TcpStream> {
+    let socket = if peer.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    SockRef::from(&socket).set_tcp_mss(NARROW_SEGMENT_BYTES)?;
+    socket.connect(peer).await
+}
+
+async fn greet(shell: &Shell, stream: TcpStream, reply_bytes_max: usize) -> io::Result<Dialed> {
     stream.set_nodelay(true)?;
     let (source, mut sink) = tokio::io::split(shell.config.transport.connect(stream).await?);
     let mut writer = Writer::new(&mut sink);
