@@ -128,6 +128,10 @@ impl RetriedCalls {
         Self { queues: BTreeMap::new(), in_flight_max, pushed: 0 }
     }
 
+    pub(crate) fn set_in_flight_max(&mut self, in_flight_max: usize) {
+        self.in_flight_max = in_flight_max;
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.queues.is_empty()
     }

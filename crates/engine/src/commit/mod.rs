@@ -59,7 +59,9 @@ impl Commit {
     /// Whether more work would only wait for the store, or make recovery long. What waits for a
     /// stuck group has a bound of its own, or it would hold up work that does not need that group.
     pub(crate) fn is_behind(&self) -> bool {
-        self.journal.is_full() || self.bytes() >= self.bytes_max + self.write_back.excused_bytes()
+        self.journal.is_full()
+            || self.write_back.is_in_debt()
+            || self.bytes() >= self.bytes_max + self.write_back.excused_bytes()
     }
 
     /// Whether work that needs a stuck group is turned away.

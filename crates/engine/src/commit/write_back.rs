@@ -7,6 +7,9 @@
 //! with little load or many groups it is rare. Shards and tenures have their intervals out of
 //! phase.
 //!
+//! A commit does not wait for this, so an overload could leave a group with far more than it can apply.
+//! So a group that is slow to answer may be owed only what it has lately taken, and a small floor.
+//!
 //! - Only durable after-images come here (rule 5).
 //! - [`WriteBack::through`] never falls, and passes an entry only when the store has acknowledged
 //!   each of its after-images, or a later one about the same key. Nothing beyond it is trimmed,
@@ -39,6 +42,12 @@ const INTERVAL_MS: u64 = 50;
 const INTERVAL_BYTES_MIN: usize = 64 << 10;
 /// A group is stuck, and not just behind or failing over, once it has taken no call for this long.
 const STUCK_MS: u64 = 2000;
+/// A group is slow while a call has waited this long.
+const SLOW_MS: u64 = 250;
+/// It may then be owed what it has taken in about this time,
+const DEBT_MS: f32 = 1000.0;
+/// and by all workers together, this part of one journal's bound.
+const DEBT_FLOOR_SHARE: usize = 8;
 
 /// What waits to go to one group.
 #[derive(Default)]
@@ -57,6 +66,8 @@ struct Outbox {
     /// When it last acknowledged a call, or had none.
     heard_ms: u64,
     is_stuck: bool,
+    /// What it has acknowledged, which counts for less as it ages.
+    taken_bytes: f32,
     /// The group that it was split from, which has its after-images up to this entry.
     parent: Option<(RecordGroup, Sequence)>,
 }
@@ -79,12 +90,16 @@ pub(crate) struct WriteBack {
     groups: Groups,
     outboxes: Vec<Outbox>,
     calls: RetriedCalls,
-    /// The oldest entry that each unacknowledged call stands for, and the call's size.
-    unacknowledged: BTreeMap<CallId, (Sequence, usize)>,
+    /// The oldest entry that each unacknowledged call stands for, the call's size, and when it was queued.
+    unacknowledged: BTreeMap<CallId, (Sequence, usize, u64)>,
     /// The oldest entry that each group may lack some of.
     lacked: Vec<Sequence>,
     through: Sequence,
     stuck_bytes: usize,
+    debt_floor_bytes: usize,
+    /// Whether some group is owed too much.
+    is_in_debt: bool,
+    ticked_ms: u64,
     pub(super) tail: Tail,
 }
 
@@ -102,6 +117,9 @@ impl WriteBack {
             lacked: groups.all().map(|_| Sequence::default().next()).collect(),
             through: Sequence::default(),
             stuck_bytes: 0,
+            debt_floor_bytes: 0,
+            is_in_debt: false,
+            ticked_ms: 0,
             tail: Tail::default(),
         }
     }
@@ -237,7 +255,7 @@ impl WriteBack {
         let request =
             Request::Records(self.groups.shard_of(group), RecordRequest::WriteBack(images));
         let call = self.calls.push_for(Some(group), request);
-        self.unacknowledged.insert(call, (oldest, bytes));
+        self.unacknowledged.insert(call, (oldest, bytes, self.ticked_ms));
     }
 
     fn find_stuck(&mut self, now_ms: u64) {
@@ -253,6 +271,28 @@ impl WriteBack {
                 self.tail.carry.take_if(|carry| !carry.groups.contains(&group));
             }
         }
+    }
+
+    pub(crate) fn tick(&mut self, workers: usize, now_ms: u64) {
+        let elapsed_ms = now_ms - mem::replace(&mut self.ticked_ms, now_ms);
+        let kept = (-(elapsed_ms as f32) / DEBT_MS).exp();
+        self.outboxes.iter_mut().for_each(|outbox| outbox.taken_bytes *= kept);
+        self.debt_floor_bytes = self.backlog_bytes_max / DEBT_FLOOR_SHARE / workers.max(1);
+        self.review_debts();
+    }
+
+    fn review_debts(&mut self) {
+        let late =
+            self.unacknowledged.iter().filter(|(_, (.., ms))| self.ticked_ms >= ms + SLOW_MS);
+        self.is_in_debt = late.flat_map(|(call, _)| call.group).any(|group| {
+            let outbox = &self.outboxes[usize::from(group.0)];
+            let bytes_max = outbox.taken_bytes as usize + self.debt_floor_bytes;
+            !outbox.is_stuck && outbox.lacked_bytes > bytes_max
+        });
+    }
+
+    pub(super) fn is_in_debt(&self) -> bool {
+        self.is_in_debt
     }
 
     /// Queues what has waited long enough.
@@ -288,10 +328,14 @@ impl WriteBack {
     pub(crate) fn handle_reply(&mut self, call: CallId, succeeded: bool, now_ms: u64) {
         self.calls.finish(call, succeeded, now_ms);
         if succeeded
-            && let Some(((_, bytes), group)) = self.unacknowledged.remove(&call).zip(call.group)
+            && let Some(((_, bytes, _), group)) = self.unacknowledged.remove(&call).zip(call.group)
         {
             let outbox = self.outbox(group);
             (outbox.lacked_bytes, outbox.heard_ms) = (outbox.lacked_bytes - bytes, now_ms);
+            outbox.taken_bytes += bytes as f32;
+            if self.is_in_debt {
+                self.review_debts();
+            }
             self.advance(now_ms);
         }
     }
@@ -301,7 +345,7 @@ impl WriteBack {
         for (lacked, outbox) in self.lacked.iter_mut().zip(&self.outboxes) {
             *lacked = [outbox.oldest, outbox.oldest_rewrite].into_iter().flatten().fold(next, min);
         }
-        for (call, (oldest, _)) in &self.unacknowledged {
+        for (call, (oldest, ..)) in &self.unacknowledged {
             let lacked = &mut self.lacked[usize::from(call.group.expect("it is a write-back").0)];
             *lacked = min(*lacked, *oldest);
         }

@@ -284,6 +284,7 @@ impl Coordinator {
         }
         let is_stalled = self.stall().is_some();
         self.cx.commit.journal.tick(now_ms, now_ms - self.ticked_ms, is_stalled);
+        self.cx.commit.write_back.tick(self.cx.view.members.len(), now_ms);
         self.review_groups();
         self.review_held();
         self.review_jobs();

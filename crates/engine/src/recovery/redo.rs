@@ -30,6 +30,8 @@ use crate::ids::Map;
 /// Before a slow shard is first told which slots are written back. It doubles each time.
 const REPORT_PAUSE_MIN_MS: u64 = 250;
 const REPORT_PAUSE_MAX_MS: u64 = 2000;
+/// To each group. They need no order, and a retirement is not queued until all are answered.
+const WRITE_BACKS_IN_FLIGHT_MAX: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum RedoState {
@@ -77,8 +79,7 @@ impl Redo {
     }
 
     fn starting(first: JournalRequest, state: RedoState, tenure: Tenure, layout: Layout) -> Self {
-        // One call at a time to each group. Groups do not wait for each other.
-        let mut calls = RetriedCalls::new(1);
+        let mut calls = RetriedCalls::new(WRITE_BACKS_IN_FLIGHT_MAX);
         calls.push(Request::Journal(tenure, first));
         Self {
             tenure,
@@ -169,6 +170,8 @@ impl Redo {
             && self.retires
         {
             self.state = RedoState::Leaving;
+            // Nobody would trim the journal of a tenure that was retired first.
+            self.calls.set_in_flight_max(1);
             if self.scan.has_marks {
                 let retire = MetaRequest::Archive(ArchiveRequest::Retire(self.tenure));
                 self.calls.push(Request::Meta(retire));

@@ -1,11 +1,13 @@
 //! What reaches the journal and the records, how often, and what is left there.
 
+use std::collections::VecDeque;
+
 use leaseflow_protocol::Key;
 use leaseflow_protocol::limits::VALUE_BYTES_MAX;
 
 use super::packet::Kind;
 use super::world::World;
-use super::{A, B, FAILOVER_MS};
+use super::{A, B, C, FAILOVER_MS};
 use crate::Counter;
 
 #[test]
@@ -96,4 +98,45 @@ fn a_trickle_is_written_back_in_few_calls_and_a_stream_without_delay() {
     assert!(world.intercept_all(A, Kind::WriteBack).len() <= 4, "two for each shard");
     (0..1000).for_each(|number| drop(world.run(B, "add", &[&format!("stream/{number}")])));
     assert_eq!(world.stored("stream/500"), 1);
+}
+
+/// The store takes four calls a second, in the order that they came, and is offered five times that.
+#[test]
+fn an_overload_leaves_the_records_only_a_few_seconds_behind_and_keeps_them_busy() {
+    let (mut world, mut queue, mut idle_turns) = (World::new(), VecDeque::new(), 0);
+    world.hold(A, Kind::WriteBack);
+    let mut take_turn = |world: &mut World| {
+        world.wait(250);
+        queue.extend(world.intercept_all(A, Kind::WriteBack));
+        queue.pop_front().map(|call| world.inject(call)).is_some()
+    };
+    for turn in 0..24 {
+        for number in 0..(5 << 20) / VALUE_BYTES_MAX {
+            let ticket = world.start(A, "bloat", &[&format!("{turn}/{number}")]);
+            if world.answer(ticket).is_none() {
+                world.abandon(A, ticket);
+            }
+        }
+        idle_turns += usize::from(!take_turn(&mut world));
+    }
+    let turns_left = (0..).take_while(|_| take_turn(&mut world)).count();
+    assert!(turns_left <= 16 && idle_turns == 0, "{turns_left} left, and {idle_turns} idle");
+}
+
+#[test]
+fn a_recovery_has_several_write_backs_on_their_way_to_each_group() {
+    let mut world = World::new();
+    [A, B, C].into_iter().for_each(|worker| world.hold(worker, Kind::WriteBack));
+    let keys = Vec::from_iter((0..6000).map(|number| number.to_string()));
+    for some in keys.chunks(50) {
+        world.run(A, "add", &Vec::from_iter(some.iter().map(String::as_str)));
+    }
+    world.pause(A);
+    world.wait(FAILOVER_MS);
+    let calls = [B, C].map(|worker| world.intercept_all(worker, Kind::WriteBack));
+    let calls = calls.into_iter().max_by_key(Vec::len).unwrap();
+    assert_eq!(calls.len(), 6);
+    calls.into_iter().rev().for_each(|call| world.inject(call));
+    world.wait(500);
+    assert_eq!(world.run(B, "read", &["0", "5999"]), [1, 1]);
 }
