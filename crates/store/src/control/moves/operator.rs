@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::select_ok;
+use futures::future::{join_all, select_ok};
 use itertools::Itertools;
 use leaseflow_protocol::store::Unavailable;
 use tokio::time::sleep;
@@ -89,6 +89,10 @@ impl Client {
                 }
                 // Each group has now shown all the children that it made under earlier desired placements.
                 if self.placement() == placement {
+                    // No log tells these of their last moves, and gossip is slow while any node is down.
+                    let news = self.directory.placement();
+                    join_all(removed.iter().map(|it| self.directory.swap_placements(*it, &news)))
+                        .await;
                     return Ok(());
                 }
             }
