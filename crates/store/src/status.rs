@@ -45,6 +45,9 @@ pub struct NodeStatus {
     /// Unless it is not running.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub room: Option<Room>,
+    /// How long a write to its log has been under way, if that is far too long.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hung_ms: Option<u64>,
     /// The other nodes that do not answer it at all.
     #[serde(default)]
     pub silences: Vec<Silence>,
@@ -108,6 +111,9 @@ pub struct GroupStatus {
     pub last_index: Option<u64>,
     /// The last entry that it has applied.
     pub applied_index: Option<u64>,
+    /// Whether it has yet to apply what was committed while its node was down.
+    #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
+    pub is_behind: bool,
     /// What its table takes on disk.
     #[serde(default)]
     pub table_bytes: u64,
@@ -121,7 +127,10 @@ pub struct GroupStatus {
 
 impl GroupStatus {
     fn is_ready(&self) -> bool {
-        self.phase == Phase::Voting && self.leader.is_some() && self.advice.is_none()
+        self.phase == Phase::Voting
+            && self.leader.is_some()
+            && self.advice.is_none()
+            && !self.is_behind
     }
 }
 
@@ -186,6 +195,7 @@ impl NodeStatus {
             knows_its_groups,
             groups,
             uncompared: Vec::new(),
+            hung_ms: None,
             silences: Vec::new(),
             is_commanded: false,
             healing: None,
@@ -201,7 +211,9 @@ impl NodeStatus {
 
     /// Whether each of its replicas votes, is in touch with a leader, and has nothing in its way.
     pub fn is_ready(&self) -> bool {
-        self.knows_its_groups && self.groups.iter().all(GroupStatus::is_ready)
+        self.knows_its_groups
+            && self.hung_ms.is_none()
+            && self.groups.iter().all(GroupStatus::is_ready)
     }
 
     /// The same, but for the groups that it is only copying.
@@ -209,7 +221,7 @@ impl NodeStatus {
         let is_sound = |group: &GroupStatus| {
             group.is_ready() || group.joining.contains(&self.index) && group.phase != Phase::Stopped
         };
-        self.knows_its_groups && self.groups.iter().all(is_sound)
+        self.knows_its_groups && self.hung_ms.is_none() && self.groups.iter().all(is_sound)
     }
 
     /// For people, such as `ready, leads 3 of 9 groups, in zone west`.
@@ -235,9 +247,13 @@ impl NodeStatus {
     }
 
     fn state(&self) -> String {
+        if let Some(ms) = self.hung_ms {
+            return format!("its log has hung for {} s; check its disk", ms / 1000);
+        }
         let groups = self.groups.iter();
         let in_phase = |phase| groups.clone().filter(|group| group.phase == phase).count();
         let led_by = |leader| groups.clone().filter(|group| group.leader == leader).count();
+        let advised = groups.clone().filter(|group| group.advice.is_some()).count();
         let (state, count) = match &self.fault {
             Some(fault) => return format!("stopped: {fault}"),
             None if !self.knows_its_groups && led_by(None) == 0 => return "starting".to_owned(),
@@ -249,7 +265,8 @@ impl NodeStatus {
                 ("catching up in", in_phase(Phase::CatchingUp))
             }
             None if led_by(None) > 0 => ("has no leader in", led_by(None)),
-            None => ("cannot commit in", groups.filter(|group| group.advice.is_some()).count()),
+            None if advised > 0 => ("cannot commit in", advised),
+            None => ("catching up in", groups.filter(|group| group.is_behind).count()),
         };
         format!("{state} {count} of {} groups", self.groups.len())
     }

@@ -187,6 +187,7 @@ impl Driver {
         let mut rival: Option<BoxFuture<'static, Leader>> = None;
         let (mut heard_at, mut advanced_at) = (Instant::now(), Instant::now());
         let mut finishing_since: Option<Instant> = None;
+        let mut successor = pin!(self.search.clone().follow(self.group, leader.leadership));
         loop {
             let owed = self.waiting.len();
             tokio::select! {
@@ -226,6 +227,7 @@ impl Driver {
                         rival = Some(self.search.clone().seek(self.group, Some(leader.leadership)));
                     }
                 }
+                later = &mut successor => return Some(later),
                 Some(later) = OptionFuture::from(rival.as_mut()) => return Some(later),
                 call = self.incoming.recv(), if owed == 0 || !self.incoming.is_closed() => {
                     let call = call?;

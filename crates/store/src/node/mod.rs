@@ -45,7 +45,7 @@ use crate::threads::{
 };
 
 const REOPEN_PAUSE: Duration = Duration::from_secs(1);
-const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(3);
+const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(6);
 const DEPOSIT_TIMEOUT: Duration = Duration::from_secs(3);
 const RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
 

@@ -156,6 +156,28 @@ fn healing_begins_soon_after_its_delay_and_a_node_that_returns_is_given_a_share_
     run.audit(0);
 }
 
+/// Node 0 has the controller.
+#[test]
+fn a_node_whose_log_hangs_is_replaced_though_it_answers() {
+    for node in [0, 1] {
+        let mut run = start(1, "----", config(DELAY_MS));
+        await_shares(&mut run.world, 3);
+        run.world.nodes[node].disk.state().entry_ms = 1_000_000;
+        run.world.run_for(25_000);
+        assert_eq!(share_of(&run.world, node), 3);
+        let counted = |world: &World| {
+            let others = world.statuses().filter(|it| usize::from(it.index) != node);
+            let groups = others.flat_map(|it| it.groups);
+            groups.filter(|it| it.replicas.contains(&(node as u16))).count()
+        };
+        while let count @ 1.. = counted(&run.world) {
+            run.world.run_until("healed a group", |world| counted(world) < count);
+        }
+        assert!(!run.world.status(node).unwrap().is_ready());
+        run.audit(0);
+    }
+}
+
 #[test]
 fn a_node_that_only_the_controller_cannot_hear_is_not_replaced() {
     let mut run = start(1, "----", config(DELAY_MS));

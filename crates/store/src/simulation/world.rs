@@ -86,6 +86,9 @@ pub(super) struct SimulatedNode {
 thread_local! {
     /// Added to every dial, as by a handshake on a machine that is short of CPU.
     pub(super) static HANDSHAKE: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    /// The addresses that clients have dialled.
+    pub(super) static CLIENT_DIALS: RefCell<Vec<String>> = const { RefCell::new(Vec::new()) };
+    pub(super) static CLIENT_DIALS_HANG: Cell<bool> = const { Cell::new(false) };
 }
 
 /// As the machine with this name has it.
@@ -94,6 +97,12 @@ struct Turmoil(String);
 impl Network for Turmoil {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Connection>> {
         Box::pin(async move {
+            if self.0.starts_with("client") {
+                CLIENT_DIALS.with_borrow_mut(|dials| dials.push(address.into()));
+                if CLIENT_DIALS_HANG.get() {
+                    return std::future::pending().await;
+                }
+            }
             if !HANDSHAKE.get().is_zero() {
                 tokio::time::sleep(HANDSHAKE.get()).await;
             }
@@ -128,6 +137,8 @@ impl World {
         NEXT_SEED.set(seed << 32);
         NEXT_NONCE_SEED.set(Some(seed << 32));
         HANDSHAKE.take();
+        CLIENT_DIALS.take();
+        CLIENT_DIALS_HANG.take();
         LEADS_MS.take();
         let sim = turmoil::Builder::new()
             .rng_seed(seed)

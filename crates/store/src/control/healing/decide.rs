@@ -82,7 +82,7 @@ impl Survey {
     /// Before its last replica goes, so that a restart at any moment after that waits for nobody.
     fn excuse(&self) -> Option<Decision> {
         let dead = self.nodes_where(|node| node.liveness == Liveness::Dead && !node.is_excused);
-        let note = format!("{} has been silent for too long", name(dead.first()?));
+        let note = format!("{} has been silent or hung for too long", name(dead.first()?));
         Some(decision(Some(Action::Excuse(dead)), Activity::Healing, note))
     }
 

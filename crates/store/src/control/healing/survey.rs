@@ -30,7 +30,7 @@ pub(crate) enum Liveness {
     Sound,
     /// It is silent, but not for long enough, or it answers and is not ready.
     Troubled,
-    /// Most others have not heard from it for the whole delay.
+    /// Most others have not heard from it for the whole delay, or its log has hung for as long.
     Dead,
 }
 
@@ -87,7 +87,8 @@ impl Survey {
             let agrees = |other: &&NodeStatus| {
                 other.silences.iter().any(|it| it.node == node && is_long(it.ms))
             };
-            2 * others().filter(agrees).count() > others().count()
+            let is_hung = answers().any(|it| it.index == node && it.hung_ms.is_some_and(is_long));
+            is_hung || 2 * others().filter(agrees).count() > others().count()
         };
         let view_node = |(&node, status): (&NodeIndex, &Option<NodeStatus>)| {
             let is_sound =

@@ -10,8 +10,10 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
+use itertools::Itertools;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{EntryPayload, Precondition};
+use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::command::{NoStep, Stepped};
@@ -29,6 +31,7 @@ use crate::shape::NodeIndex;
 const LAG_MAX: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
+const TURN_TIMEOUT: Duration = Duration::from_secs(1);
 /// A leader that takes longer to save a command's desired placement, or its own log, gives way.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
 const SILENCE_MAX: Duration = Duration::from_millis(500);
@@ -191,9 +194,10 @@ impl Replica {
         Ok(())
     }
 
-    /// Hands the group to its most advanced voter that can lead. Says whether there was one.
+    /// Hands the group to a voter that can lead, and keeps up. Says whether there was one.
     pub(super) async fn step_down(&self, raft: &Raft, must_save: bool) -> bool {
         let Some(successor) = self.successor(raft, must_save).await else { return false };
+        let _prepared = if must_save { None } else { Some(self.prepare(successor).await) };
         self.transfer_to(successor, raft).await;
         true
     }
@@ -201,6 +205,7 @@ impl Replica {
     async fn successor(&self, raft: &Raft, must_save: bool) -> Option<NodeIndex> {
         let mut voters = Membership::of(&raft.metrics().borrow_watched().membership_config).voters;
         voters.remove(&self.context.identity.index);
+        let end = self.log.header().last;
         // Waiting for the report of one that is cut off would outlast an election.
         let asking = voters.iter().map(async |node| {
             let can_save = async { !must_save || self.can_save_at(*node).await };
@@ -208,14 +213,27 @@ impl Replica {
             (fit.await == Ok((true, true))).then_some(*node)
         });
         let successors = join_all(asking).await.into_iter().flatten();
-        successors.max_by_key(|node| (!self.is_impaired(*node), matched(raft, *node)))
+        // Those that keep up are equally good, and one of them would otherwise get every group.
+        let fitness = |node: &NodeIndex| (!self.is_impaired(*node), matched(raft, *node).min(end));
+        let fittest = successors.max_set_by_key(fitness);
+        let groups = self.context.directory.groups().into_iter();
+        let turn = groups.filter(|it| *it < self.group && self.context.is_to_lead(*it)).count();
+        fittest.get(turn.checked_rem(fittest.len())?).copied()
     }
 
     /// For a node that is about to stop. Returns once this replica does not lead, or must.
-    pub(crate) async fn hand_over(&self) {
+    /// Its groups take `turns`, since each pause would be longer beside the others.
+    pub(crate) async fn hand_over(&self, turns: &Mutex<()>) {
         let Some(raft) = self.raft.get() else { return };
         raft.runtime_config().elect(false);
-        while self.leading().is_some() && self.step_down(raft, false).await {}
+        while self.leading().is_some() {
+            let Some(heir) = self.successor(raft, false).await else { return };
+            let _prepared = self.prepare(heir).await;
+            let _turn = timeout(TURN_TIMEOUT, turns.lock()).await;
+            self.transfer_to(heir, raft).await;
+        }
+        // Or a client that is owed nothing just now would next call a machine that has gone.
+        self.handovers.hang_up.notify_waiters();
     }
 
     async fn can_lead_at(&self, node: NodeIndex) -> bool {

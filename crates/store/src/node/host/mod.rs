@@ -32,7 +32,7 @@ use crate::net::{Connection, Introduction, Purpose, Service, Testimony};
 use crate::raft::context::Context;
 use crate::raft::leader_in_touch;
 use crate::raft::log::Log;
-use crate::raft::log::commit::{Committer, Marking, Queue};
+use crate::raft::log::commit::{Committer, Marking, Queue, Syncing};
 use crate::raft::replica::Replica;
 use crate::rollback::boots::BootCheck;
 use crate::rollback::forks::quarantine::discard_settled_forks;
@@ -45,12 +45,15 @@ const CONNECTIONS_MAX: usize = 32 << 10;
 /// The rest are kept for peers.
 const CLIENT_CONNECTIONS_MAX: usize = 28 << 10;
 const MEMBERSHIP_CHECK_INTERVAL: Duration = Duration::from_millis(40);
+/// A sync that has taken this long is hung, and not slow.
+const HUNG_AFTER: Duration = Duration::from_secs(30);
 const LEADER_SILENCE_MAX: Duration = Duration::from_secs(2);
 
 pub(crate) struct Host {
     context: Arc<Context>,
     /// By tier.
     queues: Vec<Queue>,
+    syncs: Vec<Syncing>,
     /// What the marker said at the start.
     marks: Marks,
     marking: Option<Marking>,
@@ -91,7 +94,8 @@ impl Host {
         let marks = marker.as_ref().map(|marker| marker.read()).unwrap_or_default();
         let marking = marker.map(|marker| Arc::new((marker, marks.clone()).into()));
         let committer = |tier| Committer::new(disk.clone(), tier, marking.clone(), metrics);
-        let (committers, queues) = Tier::ALL.into_iter().map(committer).unzip();
+        let (committers, queues): (Vec<_>, _) = Tier::ALL.into_iter().map(committer).unzip();
+        let syncs = committers.iter().map(|it| it.syncing.clone()).collect();
         directory.learn(disk.placement());
         context.draw_first_incarnation()?;
         for group in directory.groups().into_iter().filter(|group| context.has_moved_away(*group)) {
@@ -102,7 +106,8 @@ impl Host {
             }
         }
         let (slots, claim_connections, gateway) = Default::default();
-        let host = Self { context, queues, marks, marking, slots, claim_connections, gateway };
+        let host =
+            Self { context, queues, syncs, marks, marking, slots, claim_connections, gateway };
         for slot in host.add_slots() {
             if host.is_wanted(&slot, host.has_a_log(slot.group)?) {
                 host.open_replica(&slot)?;
@@ -205,7 +210,8 @@ impl Host {
     /// Hands every group that it leads to another node, and takes on no more.
     pub(crate) async fn hand_over(&self) {
         self.context.is_stopping.store(true, Ordering::Relaxed);
-        join_all(self.replicas().iter().map(|replica| replica.hand_over())).await;
+        let turns = Default::default();
+        join_all(self.replicas().iter().map(|replica| replica.hand_over(&turns))).await;
     }
 
     /// The last thing that a node does before it exits.
@@ -275,7 +281,10 @@ impl Host {
         let mut groups = self.context.directory.groups();
         groups.retain(|group| self.context.is_member_of(*group) || has_stopped(*group));
         let replicas: Vec<_> = groups.into_iter().map(|group| self.replica(group)).collect();
+        let longest_sync =
+            self.syncs.iter().filter_map(|it| it.lock().map(|at| at.elapsed())).max();
         NodeStatus {
+            hung_ms: longest_sync.filter(|it| *it >= HUNG_AFTER).map(|it| it.as_millis() as u64),
             program: Program::speaking(self.context.directory.versions),
             knows_its_groups: is_in_touch && replicas.iter().all(Option::is_some),
             groups: replicas.into_iter().flatten().map(|replica| replica.status()).collect(),

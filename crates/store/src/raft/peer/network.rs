@@ -199,7 +199,11 @@ impl RaftNetworkV2<Types> for Peer {
         _: RPCOption,
     ) -> Outcome<TransferLeaderResponse<Types>> {
         let transferring = async {
-            let mut connection = self.dial(Service::TransferLeader).await?;
+            let dialled = self.peers.heir.lock().take_if(|(heir, _)| *heir == self.target);
+            let mut connection = match dialled {
+                Some((_, connection)) => connection,
+                None => self.dial(Service::TransferLeader).await?,
+            };
             connection.send(&request).await?;
             connection.receive().await
         };

@@ -19,18 +19,13 @@ use crate::client::Client;
 use crate::codec::encode;
 use crate::command::Command;
 use crate::consensus::{Proposal, epoch_of};
-use crate::raft::{Raft, leader_in_touch};
-use crate::shape::{Group, NodeIndex};
+use crate::raft::Raft;
+use crate::shape::Group;
 
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// Longer than a healthy client takes to resend.
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
-/// A handover goes ahead after this, and leaves its successor a grace period.
-const DRAIN_TIMEOUT: Duration = Duration::from_millis(250);
-/// Each logs only what was granted during the last, so each is shorter.
-const PRE_DRAIN_ROUNDS: usize = 3;
-const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Replica {
     /// `latest` is the epoch of the vote that was on the disk at the start.
@@ -39,10 +34,11 @@ impl Replica {
             return std::future::pending().await;
         }
         let is_preferred = || self.preferred_leader() == Some(self.context.identity.index);
+        let keeps_rows = || self.leading().is_some() || is_preferred() || self.handovers.is_heir();
         tokio::select! {
             biased;
             failure = self.lead_when_elected(raft, latest) => failure,
-            failure = self.machine.keep_cache_warm(|| self.leading().is_some() || is_preferred()) => failure,
+            failure = self.machine.keep_cache_warm(keeps_rows) => failure,
         }
     }
 
@@ -120,9 +116,14 @@ impl Replica {
             })
         };
         let (mut client, mut stragglers_since, mut count) = (None, Instant::now(), 0);
+        let began = stragglers_since;
         loop {
             sleep(REPORT_INTERVAL).await;
             let Some((is_most, tenures)) = awaited().filter(|(_, all)| !all.is_empty()) else {
+                if count > 0 {
+                    let (group, within_ms) = (self.group, began.elapsed().as_millis());
+                    tracing::info!(%group, within_ms, "every worker has resent or been recovered");
+                }
                 return;
             };
             // While resends keep being applied, the rest may only be waiting their turn here.
@@ -143,51 +144,6 @@ impl Replica {
                 self.log_own(raft, None, Some(Command::Serve(Request::Records(shard, retire))))
                     .await;
             }
-        }
-    }
-
-    /// Logs most of the soft grants while claims are still answered, since none is during a drain.
-    async fn pre_drain(&self) {
-        for _ in 0..PRE_DRAIN_ROUNDS {
-            self.machine.with_grants(|grants, _| grants.hasten());
-            self.upkeep_wanted.notify_one();
-            while self.machine.with_grants(|grants, _| grants.is_hastening()) == Some(true) {
-                sleep(POLL_INTERVAL).await;
-            }
-        }
-    }
-
-    /// Hands the group to `successor`, and waits a little for that. Every planned change of leader
-    /// must come this way: it first logs the soft grants, so that nobody has to resend (S10).
-    pub(crate) async fn transfer_to(&self, successor: NodeIndex, raft: &Raft) {
-        let set_draining = |is_draining| {
-            self.machine.with_grants(|grants, _| grants.set_draining(is_draining));
-        };
-        timeout(DRAIN_TIMEOUT, self.pre_drain()).await.ok();
-        let began = Instant::now();
-        set_draining(true);
-        // Even if this is cancelled.
-        let _resume = scopeguard::guard((), |()| set_draining(false));
-        self.upkeep_wanted.notify_one();
-        let has_clients =
-            || self.machine.with_grants(|_, records| !records.registered().is_empty());
-        let drained = async {
-            while has_clients() == Some(true) {
-                sleep(POLL_INTERVAL).await;
-            }
-        };
-        timeout(DRAIN_TIMEOUT, drained).await.ok();
-        let drain_ms = began.elapsed().as_millis();
-        raft.trigger().transfer_leader(successor).await.ok();
-        let followed = async {
-            while leader_in_touch(raft, TRANSFER_TIMEOUT).is_none_or(|node| node == *raft.node_id())
-            {
-                sleep(POLL_INTERVAL).await;
-            }
-        };
-        if timeout(TRANSFER_TIMEOUT, followed).await.is_ok() {
-            let (group, paused_ms) = (self.group, began.elapsed().as_millis());
-            tracing::info!(%group, drain_ms, paused_ms, "handed over to store node {successor}");
         }
     }
 }

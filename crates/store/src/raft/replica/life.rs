@@ -21,7 +21,6 @@ use crate::raft::peer::validator::Validator;
 use crate::raft::peer::{append, snapshot};
 use crate::rollback::excerpt;
 use crate::rollback::log_check::Extent;
-use crate::rollback::startup::Startup;
 use crate::threads::blocking;
 
 const RETURN_CHECK_INTERVAL: Duration = Duration::from_millis(40);
@@ -63,6 +62,7 @@ impl Replica {
             self.raise_children().boxed(),
             self.drop_copies(raft).boxed(),
             self.track_sizes().boxed(),
+            self.note_when_level(raft).boxed(),
             self.bound_log(raft).boxed(),
         ];
         if has_peers {
@@ -155,15 +155,7 @@ impl Replica {
                 caller.send(&response).await
             }
             (Service::Snapshot, Some(raft)) => self.receive_snapshot(caller, raft).await,
-            (Service::TransferLeader, Some(raft)) => {
-                let request = caller.receive().await?;
-                if self.startup() != Startup::Voting || self.is_stopping() {
-                    return Err(io::Error::other("this replica may not campaign yet"));
-                }
-                let taking_over = raft.handle_transfer_leader(request).map_err(io::Error::other);
-                let response = caller.while_open(taking_over).await?;
-                caller.send(&response).await
-            }
+            (Service::TransferLeader, Some(raft)) => self.serve_transfer(caller, raft).await,
         }
     }
 

@@ -1,5 +1,7 @@
 //! One node's replica of one group: its state, which [`life`] sets to work.
 
+mod claims;
+mod handover;
 mod leading;
 mod life;
 pub(crate) mod proposer;
@@ -12,11 +14,10 @@ use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use leaseflow_machines::{Claim, SoftAnswer};
 use tokio::sync::{Notify, OnceCell, watch};
 
+use self::handover::Handovers;
 use self::submissions::{Queue, Submitted};
-use crate::command::ClaimOutcome;
 use crate::consensus::{HardState, Leadership};
 use crate::control::splits::key_range::KeyRange;
 use crate::health::failover::Failover;
@@ -51,6 +52,10 @@ pub(crate) struct Replica {
     submitted: tokio::sync::Mutex<Submitted>,
     /// Whether it leads, but its quorum answers too late for Raft to take a proposal.
     is_too_far: AtomicBool,
+    /// Whether it has yet to apply what was committed while it was down.
+    is_behind: AtomicBool,
+    /// Whether it has applied all that it knew to be committed a moment ago.
+    pub keeps_up: AtomicBool,
     /// As it was last measured.
     table_bytes: AtomicU64,
     upkeep_wanted: Notify,
@@ -58,6 +63,7 @@ pub(crate) struct Replica {
     moved_away: Notify,
     receiving_snapshot: tokio::sync::Mutex<()>,
     pub failover: Failover,
+    pub handovers: Handovers,
 }
 
 impl Replica {
@@ -106,6 +112,7 @@ impl Replica {
                 witnessed: Arc::default(),
                 me: context.identity.index,
                 ballots: Arc::default(),
+                heir: Arc::default(),
                 log_check: Arc::default(),
                 metrics: Arc::default(),
                 log: log.clone(),
@@ -124,23 +131,15 @@ impl Replica {
             requests,
             submitted: submitted.into(),
             is_too_far: false.into(),
+            is_behind: (shape.replicas > 1).into(),
+            keeps_up: false.into(),
             table_bytes: 0.into(),
             upkeep_wanted: Notify::new(),
             moved_away: Notify::new(),
             receiving_snapshot: tokio::sync::Mutex::default(),
             failover: Failover::default(),
+            handovers: Handovers::default(),
         })
-    }
-
-    pub(crate) async fn claim(&self, claim: &Claim) -> io::Result<ClaimOutcome> {
-        let outcome = self.machine.claim(claim, self.context.now_ms()).await?;
-        if let ClaimOutcome::Answered(reply) = &outcome
-            && reply.answers.contains(&SoftAnswer::NotYet)
-        {
-            // The table may be full.
-            self.upkeep_wanted.notify_one();
-        }
-        Ok(outcome)
     }
 
     pub(crate) fn status(&self) -> GroupStatus {
@@ -150,6 +149,7 @@ impl Replica {
         let mut status =
             GroupStatus::new(self.group, &self.context, &startup, overdue, &key_range, raft);
         status.table_bytes = self.table_bytes.load(Ordering::Relaxed);
+        status.is_behind = self.is_behind.load(Ordering::Relaxed);
         if self.is_too_far.load(Ordering::Relaxed) {
             status.advice = Some(proposer::TOO_FAR.into());
         }

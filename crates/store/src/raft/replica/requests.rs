@@ -52,9 +52,13 @@ impl Replica {
         client.admit_client()?;
         // A client calls on every replica, and so hears of an election the moment it is won.
         let mut server = raft.server_metrics();
+        let election = async {
+            self.handovers.await_election().await;
+            server.wait_until(|server| server.state == ServerState::Leader).await
+        };
         let elected = tokio::select! {
             biased;
-            elected = server.wait_until(|server| server.state == ServerState::Leader) => elected,
+            elected = election => elected,
             hung_up = client.receive() => return hung_up,
         };
         let leadership = elected.map_err(io::Error::other)?.vote.leader_id;
@@ -70,7 +74,10 @@ impl Replica {
         let parts = Notify::new();
         let submitting = self.submit(client.reader, pending, &parts);
         let answering = self.answer(client.writer, answerable, &parts, raft);
-        tokio::try_join!(biased; answering, submitting).map(drop)
+        let hanging_up = self.handovers.hang_up.notified();
+        let hanging_up =
+            hanging_up.map(|()| Err::<(), _>(io::Error::other("this node is stopping")));
+        tokio::try_join!(biased; answering, submitting, hanging_up).map(drop)
     }
 
     async fn submit(

@@ -51,6 +51,7 @@ impl GroupStatus {
             term: metrics.map_or(0, |metrics| metrics.current_term),
             last_index: metrics.and_then(|metrics| metrics.last_log_index),
             applied_index: metrics.and_then(|metrics| Some(metrics.last_applied?.index)),
+            is_behind: false,
             table_bytes: 0,
             handover: Handover::of(directory.shape, group, key_range),
             awaiting: match obstacle {

@@ -4,9 +4,9 @@
 //! None affects what is correct, but for telling a replica that it has moved away.
 
 use std::convert::Infallible;
-use std::io;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
+use std::{io, mem};
 
 use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
@@ -31,6 +31,8 @@ const SNAPSHOT_GRACE: Duration = Duration::from_secs(5);
 /// need. One waits for its turn only until it is this much fuller, so that no entry has to wait.
 const TURN_LEEWAY: f64 = 0.25;
 
+/// Each applies only what was committed during the last, so each is shorter.
+const LEVELLING_ROUNDS: usize = 4;
 const SIZE_INTERVAL: Duration = Duration::from_secs(1);
 const BALANCE_INTERVAL: Duration = Duration::from_millis(250);
 /// How many checks in a row the preferred leader must pass, so that one that
@@ -144,6 +146,29 @@ impl Replica {
                 self.transfer_to(preferred, raft).await;
                 steady_checks = 0;
             }
+        }
+    }
+
+    /// A replica that starts on its marker votes at once. But until it has applied what it missed,
+    /// its group would stall if another node stopped, or if it were handed the group.
+    pub(super) async fn note_when_level(&self, raft: &Raft) -> io::Result<Infallible> {
+        let mut metrics = raft.metrics();
+        for _ in 0..LEVELLING_ROUNDS {
+            let heard = metrics.wait_until(|it| it.cluster_committed.is_some()).await;
+            let committed = heard.map_err(io::Error::other)?.cluster_committed;
+            let applied =
+                metrics.wait_until(|it| it.last_applied >= committed.min(it.cluster_committed));
+            applied.await.map_err(io::Error::other)?;
+        }
+        self.is_behind.store(false, Ordering::Relaxed);
+        let mut due = None;
+        loop {
+            let (applied, committed) = {
+                let metrics = metrics.borrow_watched();
+                (metrics.last_applied, metrics.local_committed)
+            };
+            self.keeps_up.store(applied >= mem::replace(&mut due, committed), Ordering::Relaxed);
+            sleep(BALANCE_INTERVAL).await;
         }
     }
 

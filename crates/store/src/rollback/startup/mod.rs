@@ -56,7 +56,7 @@ pub(crate) struct Report {
     pub stopping: bool,
     /// Whether its node takes the leader of its vote for impaired.
     pub wants_new_leader: bool,
-    /// Whether it could lead now without reading its table for every claim.
+    /// Whether it could lead at once, and without reading its table for every claim.
     pub warm: bool,
     /// An entry that it has applied and made durable, by which it had all of its share of the keys.
     pub filled_by: Option<LogId>,

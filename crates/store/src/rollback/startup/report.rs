@@ -1,6 +1,7 @@
 //! What a replica says of itself to one that is starting.
 
 use std::io;
+use std::sync::atomic::Ordering;
 
 use openraft::StorageHelper;
 
@@ -32,7 +33,7 @@ impl Replica {
             committed_membership,
             stopping,
             wants_new_leader,
-            warm: self.machine.is_cache_warm(),
+            warm: self.machine.is_cache_warm() && self.keeps_up.load(Ordering::Relaxed),
             filled_by,
             deposits,
             released,

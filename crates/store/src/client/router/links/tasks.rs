@@ -172,6 +172,7 @@ impl Router {
         if known.leader >= Some((epoch, node)) {
             return;
         }
+        self.search.announce(group, epoch, node);
         self.hear_epoch(group, known, epoch);
         if known.leader.replace((epoch, node)).is_some() {
             // The last leader may never answer, and its grants would no longer count.

@@ -1,0 +1,122 @@
+//! What a change of leader, or a restart, costs those who are using the group.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use itertools::Itertools;
+use leaseflow_protocol::store::{
+    Claimed, JournalRequest, RecordRequest, Reply, Request, Sequence, Shard, Store,
+};
+use leaseflow_protocol::{Key, Tenure};
+use tokio::time::sleep;
+
+use super::bad_links::{self, Harm};
+use super::scripts::{append, call, settled};
+use super::world::{CLIENT_DIALS, CLIENT_DIALS_HANG, World, incompressible};
+use crate::net::{Purpose, Service};
+use crate::rollback::startup::Report;
+use crate::shape::Group;
+
+fn claim(number: u64) -> Request {
+    let keys = vec![Key::user(&number.to_string())];
+    Request::Records(Shard(0), RecordRequest::claim(Tenure(1), keys, Vec::new()))
+}
+
+/// Counts the calls that have had their effect. Returns once it is well under way.
+fn keep_calling(world: &mut World, request: fn(u64) -> Request) -> Rc<Cell<u64>> {
+    let done = Rc::new(Cell::new(0));
+    let count = done.clone();
+    world.add_client(async move |client| {
+        loop {
+            let is_done = match client.call(request(count.get() + 1)).await {
+                Ok(Reply::Claimed(all)) => {
+                    matches!(&all[..], [Claimed::Record(it)] if it.holder.is_some())
+                }
+                reply => reply.is_ok(),
+            };
+            count.set(count.get() + u64::from(is_done));
+            sleep(Duration::from_millis(1)).await;
+        }
+    });
+    world.run_until("began", |_| done.get() > 100);
+    done
+}
+
+fn await_more(world: &mut World, done: &Cell<u64>) {
+    let before = done.get();
+    world.run_until("went on", |_| done.get() > before + 10);
+}
+
+#[test]
+fn a_successor_grants_keys_to_a_client_that_has_yet_to_dial_it() {
+    let mut world = settled();
+    let granted = keep_calling(&mut world, claim);
+    CLIENT_DIALS_HANG.set(true);
+    world.stop_cleanly(0);
+    await_more(&mut world, &granted);
+}
+
+#[test]
+fn a_client_dials_each_replica_once_however_long_the_successors_election_takes() {
+    let mut world = settled();
+    let appended = keep_calling(&mut world, append);
+    world.nodes.iter().for_each(|node| node.disk.state().sync_ms_max = 60);
+    CLIENT_DIALS.take();
+    world.nodes[0].stopping.notify_one();
+    world.run_until("handed over", |world| world.status(0).unwrap().groups[1].leader > Some(0));
+    await_more(&mut world, &appended);
+    // And once for its placement map.
+    let dials = CLIENT_DIALS.take().into_iter().counts();
+    assert!(dials.values().all(|count| *count <= 2), "{dials:?}");
+}
+
+#[test]
+fn after_a_record_leaders_death_a_client_dials_only_the_winner() {
+    let mut world = settled();
+    let granted = keep_calling(&mut world, claim);
+    CLIENT_DIALS.take();
+    world.end_process(0);
+    await_more(&mut world, &granted);
+    let loser = 3 - world.status(1).unwrap().groups[2].leader.unwrap();
+    assert!(!CLIENT_DIALS.take().contains(&format!("store-{loser}")));
+}
+
+#[test]
+fn a_node_that_stops_shares_its_groups_among_heirs_that_are_warm() {
+    let (mut world, was_warm) = (settled(), Rc::new([const { Cell::new(false) }; 3]));
+    for node in [1, 2] {
+        let was_warm = was_warm.clone();
+        world.add_client(async move |client| {
+            let purpose = Purpose::Replica(Group::Records(Shard(0)), Service::Report);
+            while let Ok(Report { warm, leading: None, .. }) =
+                client.directory.ask(node, purpose).await
+            {
+                was_warm[usize::from(node)].set(warm);
+            }
+        });
+    }
+    keep_calling(&mut world, claim);
+    world.stop_cleanly(0);
+    world.run_for(100);
+    let groups = world.status(1).unwrap().groups;
+    assert!(!groups.iter().map(|group| group.leader).all_equal(), "{groups:?}");
+    assert!(was_warm[usize::from(groups[2].leader.unwrap())].get());
+}
+
+#[test]
+fn a_node_that_starts_on_its_marker_is_ready_only_once_it_has_what_it_missed() {
+    bad_links::enable(0);
+    let mut world = settled();
+    world.stop_cleanly(2);
+    for sequence in (1..=8).map(Sequence) {
+        let append = JournalRequest::Append { sequence, entry: incompressible(64 << 10) };
+        call(&mut world, &[0], Request::Journal(Tenure(1), append)).unwrap();
+    }
+    let applied = |world: &World, node| world.status(node).unwrap().groups[1].applied_index;
+    let missed = applied(&world, 0);
+    bad_links::harm("store-0", "store-2", Harm::Narrows);
+    world.start(2);
+    world.run_until("became ready", World::is_ready);
+    assert!(applied(&world, 2) >= missed);
+}
