@@ -30,7 +30,7 @@ A live balance needed a fan-out of the application's own. The aim was 50,000 wat
 | A queue only for waiters who may be missing a change | Shared, load 50 to 60 | 24–32 | 37–57 | 108–112 |
 
 The first guess was wrong. A wait that ended put its subscription in the second queue, and by its turn the client had asked again. So every renewal's run stood in front of the changes.
-A script that only began watches did not show that. The present one renews them too.
+Only the benchmark shows that. The script shows a change that waits behind arrivals.
 
 A watch that lost its key to a writer asked for it back at once, and was given a read lease before that writer had run. So the write paid for a revocation as well, and 12,000 writes made 7,600 restarts. Its request now waits behind all older jobs.
 

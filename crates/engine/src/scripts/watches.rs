@@ -75,7 +75,7 @@ fn a_watch_that_waits_runs_nothing_and_ends_with_the_same_digest() {
     let tickets = [world.watch(A, &["x", "y"]), world.watch(B, &["y", "x", "z"])];
     let runs = world.count(Counter::WatchRuns);
     world.wait(WAIT_MS.into());
-    assert_eq!(world.count(Counter::WatchRuns), runs);
+    assert_eq!((world.count(Counter::WatchRuns), world.count(Counter::Handoffs)), (runs, 0));
     assert_eq!(tickets.map(|ticket| world.told(ticket).0), [vec![0, 1], vec![1, 0, 0]]);
     world.wait(5000);
     for gauges in [A, B, C].map(|worker| world.gauges(worker)) {
