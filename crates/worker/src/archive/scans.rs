@@ -8,8 +8,9 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
-use leaseflow_archive::{Archive, Error, Name, Scan};
+use leaseflow_archive::{Archive, Error, Name, Scan, StoredCut};
 use leaseflow_protocol::archive::{ArchiveRequest, Scanned};
 use leaseflow_protocol::membership::rendezvous_hash;
 use leaseflow_protocol::store::{RecordRequest, Reply, Request, Shard};
@@ -81,19 +82,21 @@ async fn scan(shell: &Shell, archive: &Archive, duty: &Duty, shard: Shard) -> Re
     let mut scan = begun.unwrap_or(Scan { after, pages: Vec::new(), keys: 0, left });
     let rests = if is_urgent { URGENT_RESTS } else { ROUTINE_RESTS };
     loop {
-        let due = Instant::now() + CHECKPOINT_INTERVAL;
+        let rests = if is_idle(shell, archive, timeline).await { 0 } else { rests };
+        let (due, mut unsent) = (Instant::now() + CHECKPOINT_INTERVAL, None);
         while let Some((_, space, cursor)) = scan.left.pop_if(|_| Instant::now() < due) {
-            let Page { replies, keys, next } = read(shell, (shard, space, cursor), rests).await?;
+            let reading = read(shell, (shard, space, cursor), rests);
+            let (Page { replies, keys, next }, ()) =
+                try_join(reading, upload(archive, timeline, unsent.take())).await?;
             scan.left.extend(next.map(|cursor| (shard, space, Some(cursor))));
             if keys > 0 {
-                let pair = |image: AfterImage| Some((image.key, image.record.value?));
-                let (pairs, number) =
-                    (replies.into_iter().flatten().filter_map(pair), rand::random());
-                archive.put(timeline, Name::Page(after, number), pairs).await?;
+                let number = rand::random();
+                unsent = Some((Name::Page(after, number), replies));
                 scan.pages.push(number);
                 scan.keys += keys;
             }
         }
+        upload(archive, timeline, unsent).await?;
         let scanned = Scanned { is_whole: scan.left.is_empty(), keys: scan.keys };
         archive
             .put(timeline, if scanned.is_whole { whole } else { partial }, [scan.clone()])
@@ -103,6 +106,23 @@ async fn scan(shell: &Shell, archive: &Archive, duty: &Duty, shard: Shard) -> Re
             return Ok(());
         }
     }
+}
+
+/// Whether the latest cut has no commit, so that there is nothing to make way for.
+async fn is_idle(shell: &Shell, archive: &Archive, timeline: Timeline) -> bool {
+    let Some(written) = tell(shell, ArchiveRequest::Status).await.written else { return false };
+    let latest = archive.get::<StoredCut>(timeline, Name::Cut(written)).await;
+    latest.is_ok_and(|latest| latest.cut.tenures.is_empty())
+}
+
+async fn upload(
+    archive: &Archive,
+    timeline: Timeline,
+    page: Option<(Name, Vec<Vec<AfterImage>>)>,
+) -> Result<(), Error> {
+    let Some((name, replies)) = page else { return Ok(()) };
+    let pair = |image: AfterImage| Some((image.key, image.record.value?));
+    archive.put(timeline, name, replies.into_iter().flatten().filter_map(pair)).await
 }
 
 struct Page {
@@ -133,7 +153,7 @@ async fn read(
         }
         page.replies.push(images);
         page.next = cursor;
-        if page.next.is_some() {
+        if page.next.is_some() && rests > 0 {
             sleep(REST_MAX.min(began.elapsed() * rests)).await;
         }
         if page.next.is_none() || bytes >= PAGE_BYTES || Instant::now() >= due {
