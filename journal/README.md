@@ -26,6 +26,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Three zones](zones.md): measuring them, and committing near
 - [A consistent cut](consistent-cut.md), without stopping commits
 - [The archive](archive.md): any second, with no pause
+- [A standby](standby.md): a restore that keeps following
 - [Forgetting ids](id-window.md), with no trust in clocks
 - [Keys that expire](expiry.md), by two clocks
 - [Confirming batches](confirmed-batches.md): a killed import undoes nothing, with no clock

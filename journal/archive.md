@@ -52,7 +52,24 @@ No commit failed or took over 0.2 s. Every cut balanced, and a restore to a chos
 A restore aimed at that cluster under load was refused, and failed no request. Each of six kinds of object was damaged, removed and swapped for another archive's: all 18 were refused.
 
 One hole was found by reading. A restore that woke after another run had opened the cluster went on to set the backup's id window and deploy its code again. It now looks first.
-That look and those two calls are not one step, so a command that is suspended between them can still do it.
+That look and those two calls were not one step. So each is now a compare-and-set against a view in which the cluster was still closed.
+
+## At 300 workers
+
+- **One worker scanned each base**, four pages at a time. Now the view says that a base is wanted, each record shard falls to one worker by rendezvous hashing, and the oldest only joins their lists.
+  Having every worker poll the archive for that was the other option: 300 requests a second for ever, for something that happens once a day.
+- **A scan rests** 3 or 15 times as long as each read took, so it slows with the store and needs no rate to be set. At first it always did, and on machines 2 ms apart an idle cluster's base
+  took 40,000 keys a second from each group. It now rests only if the latest cut has a commit. A load of reads alone is therefore not made way for.
+- **A cut has 300 segments.** Fetched eight at a time from S3, they would take the feed longer than the half second that they cover. It now fetches 64, and makes the next cut while it sends the last.
+- **Decoding is limited to half the cores**, by a semaphore. That hung the feed: cuts that it had fetched ahead, and was not polling, held every permit. No test had a reader 16 cuts behind, and a rehearsal of the benchmark did.
+- **A restore encoded every batch on one task.** Each page or cut now becomes bytes on the thread that reads it. A cut is sorted by slot, which both finds each key's last write, and sends a batch to a few groups rather than to all.
+
+With 60 workers and MinIO on one machine the worst lag was 0.94 s, and with a zone killed or silent at 5,000 settles a second it was 1.3 and 1.7 s.
+
+A test failed by chance, by removing "the middle cut" of 7 to 13, which by name is 13. The check had a hole there too: nothing named the last cut. `archive stop` now does.
+Naming it after every cut would have been two more writes a second, to one object, which some stores limit to one.
+
+A gap at each of PostgreSQL's failovers stays. Workers cannot tell one from a restore, and an archive that went on across a restore would have commits that the cluster lacks.
 
 ## Measurements
 
