@@ -27,6 +27,12 @@ use crate::Sink;
 /// In one entry of the log. Each takes a round trip, so this sets the pace of a full table.
 const PERSISTED_BYTES_MAX: usize = 4 << 20;
 
+/// Grants of new keys are persisted this many times later while write-backs lag. Those are on their
+/// way, so to persist the grants would write each key twice, just when the store is behind.
+const LAGGING_PATIENCE: u64 = 4;
+/// Write-backs are taken to lag where so many grants in a row have more than an eighth such left.
+const STRETCH_GRANTS: usize = 1024;
+
 /// None of these affects what is correct.
 #[derive(Clone, Copy, Debug)]
 pub struct GrantLimits {
@@ -359,14 +365,22 @@ impl Grants {
     }
 
     fn overdue(&self, now_ms: u64) -> Vec<AfterImage> {
-        let is_due = |grant: &SoftGrant| now_ms >= grant.granted_ms + self.limits.persist_after_ms;
-        let mut room_bytes = (self.limits.bytes_max / 2 + 1).min(PERSISTED_BYTES_MAX);
-        let due = self.queue.iter().flatten().take_while(|grant| {
-            let has_room = room_bytes > 0;
-            room_bytes = room_bytes.saturating_sub(SLOT_BYTES + contents_bytes(&grant.image));
-            has_room && (self.is_pressed() || is_due(grant))
-        });
-        due.map(|grant| grant.image.clone()).collect()
+        let (mut due, mut room_bytes) =
+            (Vec::new(), (self.limits.bytes_max / 2 + 1).min(PERSISTED_BYTES_MAX));
+        for start in (0..self.queue.len()).step_by(STRETCH_GRANTS) {
+            let stretch = || self.queue.range(start..).take(STRETCH_GRANTS).flatten();
+            let new_keys = stretch().filter(|grant| grant.image.record.value.is_none()).count();
+            let patience = if new_keys > STRETCH_GRANTS / 8 { LAGGING_PATIENCE } else { 1 };
+            for SoftGrant { image, granted_ms } in stretch() {
+                let is_due = now_ms >= granted_ms + patience * self.limits.persist_after_ms;
+                if room_bytes == 0 || !(is_due || self.is_pressed()) {
+                    return due;
+                }
+                room_bytes = room_bytes.saturating_sub(SLOT_BYTES + contents_bytes(image));
+                due.push(image.clone());
+            }
+        }
+        due
     }
 
     /// An awaited tenure may have a grant below any mark of this epoch, so the low-water mark waits.

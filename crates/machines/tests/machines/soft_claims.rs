@@ -219,6 +219,23 @@ fn s03_a_full_table_grants_nothing_until_it_is_persisted() {
 }
 
 #[test]
+fn s03_new_keys_are_persisted_late_while_many_await_their_write_backs() {
+    let mut leader = Leader::first();
+    let keys = Vec::from_iter((0..2000).map(|number| Key::user(&number.to_string())));
+    let grants = Vec::from_iter(keys.iter().map(|key| leader.grant(ANN, key, &[])));
+    let persisted_by = |leader: &Leader, now_ms| {
+        let upkeep = leader.grants.clone().poll_upkeep(&leader.records, now_ms);
+        upkeep.unwrap_or_default().persist.len()
+    };
+    assert_eq!([750, 2999, 3000].map(|ms| persisted_by(&leader, ms)), [0, 0, 2000]);
+
+    for (number, grant) in grants.into_iter().enumerate().filter(|(number, _)| number % 10 > 0) {
+        leader.write_back(&keys[number], &freed(grant, Some("written")));
+    }
+    assert_eq!([749, 750].map(|ms| persisted_by(&leader, ms)), [0, 200]);
+}
+
+#[test]
 fn s04_others_get_only_a_hint_and_the_taker_hears_through_the_log() {
     let mut leader = Leader::first();
     let granted = leader.grant(ANN, &key(), &[]);
