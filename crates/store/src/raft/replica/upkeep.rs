@@ -4,6 +4,7 @@
 //! None affects what is correct, but for telling a replica that it has moved away.
 
 use std::convert::Infallible;
+use std::f64::consts::GOLDEN_RATIO;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 use std::{io, mem};
@@ -18,6 +19,7 @@ use crate::control::placement::PlacementMap;
 use crate::membership::Membership;
 use crate::raft::Raft;
 use crate::raft::log::index::Landmark;
+use crate::shape::{Group, NodeIndex};
 
 const LOG_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// Bounds how much of the log is applied again after a crash.
@@ -41,6 +43,14 @@ const STEADY_CHECKS: u32 = 12;
 /// The same while long messages are crossing, since a new leader is sent them from the start.
 const CROSSING_STEADY_CHECKS: u32 = 240;
 
+/// How much of its buffer a replica fills for its first checkpoint. All groups fill at one pace, so
+/// they would otherwise be due together, and most would run out of leeway together, time after time.
+fn first_share(group: Group, node: NodeIndex) -> f64 {
+    let Group::Records(shard) = group else { return 1.0 };
+    // Any few multiples of the golden ratio in a row are about evenly spread.
+    1.0 - (f64::from(shard.0) * GOLDEN_RATIO + f64::from(node) / 3.0).fract()
+}
+
 impl Replica {
     /// Checkpoints the table as the log grows, and drops entries well behind it.
     /// Also ends with Raft's error, if Raft stops.
@@ -53,7 +63,7 @@ impl Replica {
         let start = self.log.end();
         // Where the log ended at the last checkpoint since this start, and what that must cover.
         let mut checkpoint: Option<(u64, LogId)> = None;
-        let mut turn = None;
+        let (mut turn, mut share) = (None, first_share(self.group, self.context.identity.index));
         // The first entry that a snapshot's receiver needs, and where the log ended when it had it.
         let (mut needed, mut last_sending) = ((u64::MAX, 0), Instant::now());
         loop {
@@ -66,7 +76,8 @@ impl Replica {
             };
             let saved = checkpoint.map(|(end, _)| end).or(start.map(position)).unwrap_or(0);
             let (buffer_fill, has_ids_to_drop) = self.machine.reasons_to_checkpoint();
-            let fill = buffer_fill.max(end.saturating_sub(saved) as f64 / step_bytes as f64);
+            let fill =
+                (buffer_fill / share).max(end.saturating_sub(saved) as f64 / step_bytes as f64);
             // Or a node that restarts often would apply a longer log again at each start.
             let has_just_replayed = checkpoint.is_none()
                 && start
@@ -83,6 +94,7 @@ impl Replica {
             let begins = is_due && next_turn.is_some() || fill >= 1.0 + TURN_LEEWAY;
             if begins {
                 turn = next_turn.or(turn);
+                share = if buffer_fill >= share { 1.0 } else { share };
                 checkpoint = Some((end, applied));
                 self.log.index_end();
             } else {
@@ -208,5 +220,15 @@ impl Replica {
             }
             sleep(LOG_CHECK_INTERVAL).await;
         }
+    }
+}
+
+#[test]
+fn no_three_of_a_nodes_six_groups_are_due_at_about_one_time() {
+    for (node, first) in itertools::iproduct!(0..30, 0..60) {
+        let groups = (first..first + 6).map(leaseflow_protocol::store::Shard).map(Group::Records);
+        let mut shares = Vec::from_iter(groups.map(|group| first_share(group, node)));
+        shares.sort_by(f64::total_cmp);
+        assert!(shares[0] > 0.0 && shares.windows(3).all(|it| it[2] - it[0] > 0.2), "{shares:?}");
     }
 }
