@@ -48,6 +48,9 @@ pub struct NodeConfig {
     /// Memory for the node. Of what is left for records, up to half gathers changes to them, and
     /// the rest caches them.
     pub cache_mib: usize,
+    /// In place of the one that suits the number of clients. A longer one saves packets and CPU where
+    /// the network is the limit, and adds half as much again to waits. See `journal/store-tail.md`.
+    pub call_interval_ms: Option<u64>,
     /// How much of its log each group keeps. A replica that has missed more is
     /// sent a whole snapshot.
     pub log_retained_bytes: u64,
@@ -87,6 +90,7 @@ impl NodeConfig {
             http_listen,
             transport: Transport::default(),
             sync_stretch: None,
+            call_interval_ms: None,
             threads: 2,
             healing: HealingConfig::default(),
             cache_mib: 512,

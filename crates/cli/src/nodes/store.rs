@@ -63,6 +63,10 @@ pub(crate) struct Args {
     /// Disk to keep free. Writes are refused once a group has no majority with this much. [default: 1024]
     #[arg(long, value_name = "MIB")]
     reserve_mib: Option<u64>,
+    /// Have workers call the store at most once in this time, which saves CPU and lengthens waits.
+    /// The longest that any node asks for counts. [default: by the number of workers]
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(0..=8))]
+    call_interval_ms: Option<u64>,
     /// A memory-backed folder, for proof that the disk is current. [default: /dev/shm]
     #[arg(long, value_name = "DIR")]
     marker_dir: Option<PathBuf>,
@@ -96,6 +100,7 @@ impl Args {
         let Self { cluster_id, index, dir, stores, peer_listen, listen, .. } = self;
         let mut config = NodeConfig::new(cluster_id, index, dir, stores, peer_listen, listen);
         config.zone = self.zone;
+        config.call_interval_ms = self.call_interval_ms;
         config.sync_stretch = self.sync_ms.map(SyncStretch::range);
         config.shape = self.founders.map_or(config.shape, Shape::for_nodes);
         let shape = &mut config.shape;

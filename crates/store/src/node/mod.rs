@@ -315,6 +315,9 @@ fn accept(
 impl NodeConfig {
     pub(crate) fn peer_directory(&self) -> Directory {
         let network = Arc::new(self.transport.clone());
-        Directory::new(network, self.cluster, self.shape, self.peers.clone().into())
+        let directory =
+            Directory::new(network, self.cluster, self.shape, self.peers.clone().into());
+        directory.detector.fix_call_interval(self.call_interval_ms);
+        directory
     }
 }

@@ -34,6 +34,11 @@ pub(crate) fn gateway_for<N: Copy>(tenure: u32, fit: &[N]) -> Option<N> {
 }
 
 impl Detector {
+    /// Has this node ask for an operator's interval, however many clients it has.
+    pub(crate) fn fix_call_interval(&self, interval_ms: Option<u64>) {
+        self.lock().fixed_call_interval_ms = interval_ms;
+    }
+
     /// Sleeps for about `period`. In a crowd, the checks of all of a process's links share a wake-up.
     pub(crate) async fn pause(&self, period: Duration) {
         if self.call_interval_ms() == 0 {
@@ -47,8 +52,6 @@ impl Detector {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::Ordering;
-
     use futures::future::join_all;
     use itertools::Itertools;
 
@@ -70,7 +73,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_crowds_pauses_end_together() {
         let (detector, period) = (Detector::default(), Duration::from_millis(100));
-        detector.call_interval_ms.store(1, Ordering::Relaxed);
+        detector.fix_call_interval(Some(1));
+        detector.end_round();
         let ends = join_all((0..100).map(async |ms| {
             sleep(Duration::from_millis(ms)).await;
             let began = Instant::now();

@@ -90,6 +90,7 @@ struct State {
     /// At a node: each client's last probe, by the number of its connection.
     opinions: BTreeMap<u64, Opinion>,
     clocks: Clocks,
+    fixed_call_interval_ms: Option<u64>,
 }
 
 struct Opinion {
@@ -170,7 +171,8 @@ impl State {
 
     /// What a node asks of its clients.
     fn own_call_interval_ms(&self) -> u64 {
-        crowd::call_interval_ms(self.opinions.len(), self.links.len() + 1)
+        let usual_ms = crowd::call_interval_ms(self.opinions.len(), self.links.len() + 1);
+        self.fixed_call_interval_ms.unwrap_or(usual_ms)
     }
 
     fn end_round(&mut self) {
