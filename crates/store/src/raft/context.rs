@@ -19,6 +19,7 @@ use crate::raft::epochs::Epochs;
 use crate::shape::{Group, Identity, NodeIndex, Tier};
 use crate::state_machine::CacheBudget;
 use crate::storage::Disk;
+use crate::storage::retention::Retention;
 
 pub(crate) struct Context {
     pub name: String,
@@ -115,6 +116,15 @@ impl Context {
         let at_first = self.identity.shape.groups_per_node(Tier::Records);
         let now = records.filter(|group| self.is_member_of(*group)).count();
         self.buffer_bytes_max * at_first / now.max(at_first)
+    }
+
+    /// How much of its log a replica keeps.
+    pub(crate) fn log_share_bytes(&self, tier: Tier) -> u64 {
+        let first_groups = self.identity.shape.groups_per_node(tier);
+        let groups = self.directory.groups().into_iter();
+        let alike = groups.filter(|group| group.tier() == tier && *group != Group::Meta);
+        Retention { tier, usual_bytes: self.log_retained_bytes, first_groups }
+            .share_bytes(alike.filter(|group| self.is_member_of(*group)).count())
     }
 
     pub(crate) fn is_member_of(&self, group: Group) -> bool {

@@ -7,6 +7,7 @@ mod damage;
 mod durable;
 pub(crate) mod folder;
 mod log;
+pub(crate) mod retention;
 mod seal;
 pub(crate) mod table;
 

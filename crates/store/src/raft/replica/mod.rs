@@ -58,6 +58,7 @@ pub(crate) struct Replica {
     pub keeps_up: AtomicBool,
     /// As it was last measured.
     table_bytes: AtomicU64,
+    log_share_bytes: AtomicU64,
     upkeep_wanted: Notify,
     /// Told again and again, for as long as the placement map has the group elsewhere.
     moved_away: Notify,
@@ -120,6 +121,7 @@ impl Replica {
                 obsolete_end: Arc::default(),
                 parts_replicated: Arc::default(),
             },
+            log_share_bytes: context.log_share_bytes(group.tier()).into(),
             context,
             group,
             first_membership: OnceCell::new(),

@@ -55,11 +55,8 @@ impl Replica {
     /// Checkpoints the table as the log grows, and drops entries well behind it.
     /// Also ends with Raft's error, if Raft stops.
     pub(super) async fn bound_log(&self, raft: &Raft) -> io::Result<Infallible> {
-        let retained_bytes = self.context.log_retained_bytes;
-        let step_bytes = (retained_bytes / 2).clamp(1, CHECKPOINT_BYTES_MAX);
-        let position = |Landmark { id, offset }: Landmark| {
-            offset + id.index * (retained_bytes / RETAINED_ENTRIES_MAX)
-        };
+        let note_bytes = self.context.log_retained_bytes / RETAINED_ENTRIES_MAX;
+        let position = |Landmark { id, offset }: Landmark| offset + id.index * note_bytes;
         let start = self.log.end();
         // Where the log ended at the last checkpoint since this start, and what that must cover.
         let mut checkpoint: Option<(u64, LogId)> = None;
@@ -74,6 +71,8 @@ impl Replica {
             else {
                 continue;
             };
+            let retained_bytes = self.log_share_bytes.load(Ordering::Relaxed);
+            let step_bytes = (retained_bytes / 2).clamp(1, CHECKPOINT_BYTES_MAX);
             let saved = checkpoint.map(|(end, _)| end).or(start.map(position)).unwrap_or(0);
             let (buffer_fill, has_ids_to_drop) = self.machine.reasons_to_checkpoint();
             let fill =
@@ -190,6 +189,8 @@ impl Replica {
             self.table_bytes.store(self.machine.table_bytes().await?, Ordering::Relaxed);
             sleep(SIZE_INTERVAL).await;
             self.machine.limit_buffer(self.context.buffer_share_bytes());
+            let log_bytes = self.context.log_share_bytes(self.group.tier());
+            self.log_share_bytes.store(log_bytes, Ordering::Relaxed);
         }
     }
 

@@ -277,6 +277,24 @@ fn a_new_node_frees_its_rewritten_entries_with_no_restart() -> io::Result<()> {
     Ok(())
 }
 
+#[test]
+fn busy_groups_entries_are_not_rewritten_though_the_node_has_gained_groups() -> io::Result<()> {
+    let first = scratch()?;
+    let mut folder = folder_in(first.path());
+    // Each keeps 80 entries, which is a third more than this.
+    (folder.config.shape.journal_groups, folder.config.log_retained_bytes) = (1, 14 << 10);
+    let disk = folder.open()?;
+    for group in (0..3).map(Group::Journals).cycle().take(90) {
+        append(&disk, group, 30).and_then(|_| disk.reclaim())?;
+        for file in log_files(first.path(), "rewrite") {
+            let bytes = fs::read(first.path().join(file))?;
+            assert!(bytes.iter().filter(|byte| **byte != 0).count() < 2 << 10);
+        }
+    }
+    assert!(log_files(first.path(), "raftlog").len() < 10);
+    Ok(())
+}
+
 /// Fills a log, as a leader's is once a snapshot has arrived. Gives the write that drops all but `kept` entries.
 fn write_long_log(disk: &OpenFolder, rounds: usize, kept: u64) -> io::Result<LogWrite> {
     let (mut header, mut index) = (disk.header(SLOW)?, Index::default());

@@ -26,6 +26,7 @@ use super::damage::{Fault, Suspects};
 use super::durable::sync_directory;
 use super::log::fail_stop::FailStop;
 use super::log::guard::Guard;
+use super::retention::Retention;
 use crate::codec::{decode, encode_after};
 use crate::config::NodeConfig;
 use crate::consensus::{Entry, entry_bytes};
@@ -50,7 +51,8 @@ pub(super) struct Logs {
     compacted_files: AtomicU64,
     /// The most that the logs have held since then.
     peak_bytes: AtomicU64,
-    retained_bytes: u64,
+    retention: Retention,
+    file_bytes: u64,
 }
 
 /// An entry as raft-engine wants it: a protobuf, whose first eight bytes here are its number.
@@ -72,9 +74,9 @@ impl Logs {
         suspects: Suspects,
     ) -> io::Result<Self> {
         let directory = data.join(DIRECTORY).join(tier.name());
-        let groups = node.shape.groups_per_node(tier) as u64;
-        let retained_bytes = node.log_retained_bytes;
-        let file_bytes = FILE_BYTES_MAX.min(retained_bytes);
+        let first_groups = node.shape.groups_per_node(tier);
+        let usual_bytes = node.log_retained_bytes;
+        let file_bytes = FILE_BYTES_MAX.min(usual_bytes);
         let files = FailStop::over(&directory, node.shape.replicas == 1)?;
         let guard = Guard::new(files, tier, suspects)?;
         sync_directory(&data.join(DIRECTORY))?;
@@ -83,7 +85,7 @@ impl Logs {
             dir: directory.to_string_lossy().into_owned(),
             target_file_size: ReadableSize(file_bytes),
             // Beyond this, idle groups' entries are moved so that old files can go.
-            purge_threshold: ReadableSize(file_bytes + groups * retained_bytes),
+            purge_threshold: ReadableSize(file_bytes + first_groups as u64 * usual_bytes),
             // It makes none, but keeps those that it has. Freeing them all would stall the disk.
             prefill_for_recycle: true,
             // It allows half as much again as this.
@@ -95,7 +97,8 @@ impl Logs {
         let files = guard.files.clone().into();
         let engine = guard.run(|| Engine::open_with_file_system(config, files))?;
         let (compacted_files, peak_bytes) = (1.into(), 0.into());
-        let logs = Self { engine, guard, compacted_files, peak_bytes, retained_bytes };
+        let retention = Retention { tier, usual_bytes, first_groups };
+        let logs = Self { engine, guard, compacted_files, peak_bytes, retention, file_bytes };
         // A killed process may have left writes that can be read and are not durable.
         // `Engine::sync` does nothing, so this writes something.
         logs.write(|batch| batch.put(SYNC_REGION, HEADER_KEY.into(), Vec::new()))?;
@@ -218,7 +221,20 @@ impl Logs {
         self.bound_rewrite_queue()
     }
 
+    /// Whether the node has gained groups, so that raft-engine would purge too soon.
+    fn needs_more_room(&self) -> bool {
+        let regions = self.engine.raft_groups().into_iter();
+        let groups = regions.filter(|it| ![SYNC_REGION, region(Group::Meta)].contains(it)).count();
+        let (first, last) = self.engine.file_span(LogQueue::Append);
+        let first_bytes = self.retention.first_groups as u64 * self.retention.usual_bytes;
+        (first_bytes..self.retention.unpurged_bytes(groups))
+            .contains(&((last - first) * self.file_bytes))
+    }
+
     fn purge(&self) -> io::Result<()> {
+        if self.needs_more_room() {
+            return Ok(());
+        }
         // raft-engine moves an idle group's entries only after it has named the group so often.
         // Meanwhile the log would grow, and then have more files than it keeps to use again.
         for _ in 0..PURGE_ROUNDS_MAX {
@@ -242,7 +258,7 @@ impl Logs {
         let indexes = self.engine.raft_groups().into_iter().map(|region| self.index_of(region));
         let bytes: u64 = indexes.map(|index| Ok(index?.span_bytes())).sum::<io::Result<_>>()?;
         let peak_bytes = self.peak_bytes.fetch_max(bytes, Ordering::Relaxed);
-        let has_shrunk = peak_bytes > bytes + self.retained_bytes.max(bytes / 2);
+        let has_shrunk = peak_bytes > bytes + self.retention.usual_bytes.max(bytes / 2);
         if has_doubled || has_shrunk {
             self.guard.read_elsewhere(|| {
                 self.engine.purge_manager().must_rewrite_rewrite_queue();
