@@ -53,3 +53,28 @@ What is lost is real-time order in the feed between two additions to one split k
 | In `hot-promo` each city's fees are lent to the promo's holder, and the city waits meanwhile | A key that is lent more than about once a second is split too, and keeps its weight and its routes |
 
 On PostgreSQL nothing is split unless asked for, since `lagging_values` would show null, and a sum in SQL would be short in silence.
+
+## How it is checked
+
+- Generated programs mostly add to a number, and now and then leak it. Whenever a trace vouches, the interpreter must agree with that number raised by up to 2^51. About half of 19,200 runs are vouched for.
+- The counters' property test has plain values too. A quarter of the simulator's seeds run again with them: 1,600 seeds with the archive on passed, with 34,710 such puts in their feeds.
+- `verify` has such a key, and its feed's reader requires each put to count one more than the last.
+- Six planted bugs are each caught.
+
+## Figures
+
+Single runs without TLS, on 32 shared cores with a load of 45 to 65. So they show where work runs, and their waits mean little. Answers were checked.
+
+| Load | Runs a second at the busiest worker | Done | p99 |
+|---|---|---|---|
+| `steady --cities 1 --archive` at 70,000, 6 workers | 19,000, and 6,300 at the idlest | All | 27 ms |
+| The same at 100,000, 4 workers | 30,000-38,000 | 99,400, with 21% sent again | 2,834 ms |
+| `hot-promo` at 30,000, 6 workers | 8,000 | All, with 300 loans a second by its end | 23 ms, and 58 for hot rides |
+| The same with `--split-rate never` | 13,000 | All, with 2,300 loans a second | 1,786 ms, and 1,925 |
+
+**Two other pairs collapsed both ways, and worse with splits.** `hot-promo` at 30,000 did 9,700 a second, against 17,100 with none. One city at 100,000, secured on 6 workers,
+did 30,300 against 48,700. There the engines' threads waited 93 µs for a core for each 25 that they ran. Spread work costs more CPU, since batches are smaller: 63 µs a ride, against 38.
+
+`hot-promo` has a fault of its own, which is older than this. From a cold start, each city's fees are given to the promo's holder before they are hot. The first forward then teaches
+that city's clients the route, so affinity never moves the key back, and 85 to 90% of all rides end at one worker. With splits that worker sheds them after about 4 s.
+It would be better to give no advice for a key whose work comes from one other worker. That is not built.
