@@ -28,8 +28,6 @@ pub(crate) enum Input {
     PeerProgress(Tenure),
     /// From the store, each with the engine's reason for asking. It bounds its calls in flight.
     Replies(Vec<(Call, Result<Reply, Unavailable>)>),
-    /// Its reply follows.
-    AppendTook(Duration),
     /// From that executor's thread. The engine gives out only a few parts at a time.
     Executed(usize, Executed),
     Deployed(DeploymentId),

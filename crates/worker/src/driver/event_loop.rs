@@ -278,7 +278,6 @@ impl Driver {
                 }
                 self.update_standing();
             }
-            Input::AppendTook(time) => self.pacing.record_append(time),
             Input::PeerProgress(tenure) => engine.handle_peer_progress(now_ms, tenure),
             Input::PeerUnreachable(tenure) => engine.handle_peer_unreachable(now_ms, tenure),
             Input::PeerGone(tenure) => engine.handle_peer_gone(now_ms, tenure),

@@ -9,13 +9,12 @@
 
 use std::iter;
 use std::sync::Arc;
-use std::time::Instant;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use leaseflow_engine::{Call, Envelope, Submission};
 use leaseflow_protocol::membership::View;
-use leaseflow_protocol::store::{JournalRequest, Reply, Request, Unavailable};
+use leaseflow_protocol::store::Request;
 use tokio::sync::mpsc;
 
 use crate::inbox::Input;
@@ -58,7 +57,7 @@ pub(crate) async fn carry(shell: Arc<Shell>, mut outgoing: mpsc::UnboundedReceiv
         };
         let Some(Outgoing { calls, envelopes, view: changed, spent }) = next else { return };
         for (call, request) in calls {
-            replies.push(call_store(&shell, request).map(|reply| (call, reply)));
+            replies.push(shell.store.call(request).map(|reply| (call, reply)));
         }
         if let Some(changed) = changed {
             view = changed;
@@ -67,15 +66,4 @@ pub(crate) async fn carry(shell: Arc<Shell>, mut outgoing: mpsc::UnboundedReceiv
         envelopes.into_iter().for_each(|envelope| peers.send(envelope, &view));
         Submission::prefetch_all(spent.iter().map(Arc::as_ref));
     }
-}
-
-/// Appends are timed here, where no wait for a turn is counted.
-fn call_store(shell: &Shell, request: Request) -> impl Future<Output = Result<Reply, Unavailable>> {
-    let is_append = matches!(request, Request::Journal(_, JournalRequest::Append { .. }));
-    let began = is_append.then(Instant::now);
-    shell.store.call(request).inspect(move |reply| {
-        if let Some(began) = began.filter(|_| reply.is_ok()) {
-            shell.tell_engine(Input::AppendTook(began.elapsed()));
-        }
-    })
 }
