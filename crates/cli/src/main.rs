@@ -19,6 +19,7 @@ mod remote;
 mod settings;
 mod terminal;
 mod testbed;
+mod thread_cache;
 
 use std::io::{self, Write};
 use std::process::ExitCode;
