@@ -8,7 +8,7 @@ use std::thread;
 use std::time::Duration;
 
 #[global_allocator]
-static ALLOCATOR: crate::thread_cache::ThreadCached = crate::thread_cache::ThreadCached;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Whatever is given back and then wanted again costs a page fault.
 const PURGE_INTERVAL: Duration = Duration::from_secs(3);

@@ -19,7 +19,6 @@ mod remote;
 mod settings;
 mod terminal;
 mod testbed;
-mod thread_cache;
 
 use std::io::{self, Write};
 use std::process::ExitCode;
