@@ -92,6 +92,19 @@ async fn a_token_for_one_workflow_learns_nothing_of_anothers_outcome() {
 }
 
 #[tokio::test]
+async fn each_call_on_a_connection_that_is_kept_is_checked() {
+    let test = Secured::start().await;
+    let (token, arguments) = (test.token("app", "run:put"), r#"{"key": "a", "value": 1}"#);
+    let [one, other] = [(); 2].map(|()| test.api("worker-0", Some(&token)));
+    for api in [&one, &other] {
+        api.run_as("first", "put", arguments).await.result();
+    }
+    one.run_as("second", "remove", arguments).await.message(403, "refused", "forbidden");
+    test.operate(&["tokens", "revoke", "app"]).succeeds();
+    other.run_as("third", "put", arguments).await.message(401, "refused", "unauthenticated");
+}
+
+#[tokio::test]
 async fn tokens_outlast_a_restart_of_every_node() {
     let test = Secured::start().await;
     let [kept, revoked] = ["kept", "revoked"].map(|name| test.token(name, "read"));
