@@ -181,8 +181,11 @@ impl Coordinator {
                 only = (!self.leases.can_read(key)).then_some(key);
                 Weight::COLD
             }
-            (_, Some(HottestKey { home, .. })) if *home != cx.tenure => {
-                return self.forward(id, *home);
+            (_, Some(HottestKey { home, weight, .. })) if *home != cx.tenure => {
+                match self.leases.inertia(id) {
+                    inertia if inertia > *weight => inertia,
+                    _ => return self.forward(id, *home),
+                }
             }
             (Client(Operation::Get { .. } | Operation::Outcome { .. }), _) => Weight::NONE,
             (command, None) if command.is_watch() => Weight::WATCH,

@@ -247,6 +247,11 @@ impl Leases {
         };
         let waiting = cached.users().filter(|user| user.awaiting).map(|user| user.job);
         for job in waiting.filter(|job| travels(self.jobs[*job].hottest)).collect::<Vec<_>>() {
+            let inertia = self.inertia(job);
+            if inertia > weight {
+                self.jobs[job].hottest = inertia;
+                continue;
+            }
             self.let_go(job);
             self.events.push_back(Event::Redirected(job, holder));
         }

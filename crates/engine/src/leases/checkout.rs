@@ -5,6 +5,7 @@
 
 use leaseflow_protocol::time::FIRST_TIME;
 use leaseflow_protocol::{BeforeImage, Record, SnapshotEpoch, Space, Tenure, Version};
+use smallvec::SmallVec;
 
 use super::line::Line;
 use super::table::{Leases, Need, Stage};
@@ -158,7 +159,7 @@ impl Leases {
 
     /// Tells placement of a job that has run.
     pub(crate) fn record_uses(&mut self, cx: &mut Context, job: JobId, task: &Task) {
-        let request = &self.jobs[job];
+        let (request, mut hot_keys) = (&self.jobs[job], SmallVec::<[_; 4]>::new());
         for (need, role) in
             request.needs.iter().zip(Role::all(task.submission.shape, request.needs.len()))
         {
@@ -172,14 +173,19 @@ impl Leases {
             }
             (cached.credit, cached.role) = ((cached.credit + 1).min(CREDIT_MAX), role);
             if cached.is_at_home() {
-                cx.placement.record_use(
+                let weight = cx.placement.record_use(
                     &cached.key,
                     &cached.heat,
                     task.entry,
                     request.hottest,
                     cx.now_ms,
                 );
+                hot_keys.extend(weight.map(|weight| (need.line, weight)));
             }
+        }
+        if hot_keys.len() > 1 || request.has_asked {
+            let keys = hot_keys.iter().map(|(line, weight)| (&self.cache[*line].key, *weight));
+            cx.placement.record_company(&keys.collect::<SmallVec<[_; 4]>>(), request.has_asked);
         }
     }
 
@@ -223,6 +229,7 @@ impl Leases {
                 Space::User | Space::Page => {
                     let is_first_use = cached.credit == 1 && !cached.heat.is_hot(cx.now_ms);
                     is_first_use
+                        && (is_newborn || !cached.is_large())
                         && !cx.placement.retention.keeps(
                             &cell.key,
                             cached.role,

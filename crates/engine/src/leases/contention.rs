@@ -1,11 +1,15 @@
-//! Who gets a key that jobs at two workers want. Placement decides, with three exceptions.
+//! Who gets a key that jobs at two workers want. Placement decides, with four exceptions.
 //!
 //! **A key that is queued for is hot.** Placement counts uses, but a key that goes to each waiting
 //! worker in turn is used only once for each append, however many want it. It would never count as
 //! hot, and all the others would chase it. So waiting counts too: the key stays, and the work comes.
+//! So does a key with a large value, as soon as anybody asks for it.
 //!
 //! **A key stays with its backlog.** While it is away, all that wait for it stand still. So it does
 //! not leave a backlog for work that could as well come to it.
+//!
+//! **A job stays with its keys**, if it has gathered many. Each would have to be handed off after it, so
+//! it borrows a key that is only lukewarm.
 //!
 //! **Fights are ended by moving the work.** When jobs at several workers each want several of the
 //! same keys, every worker has some of the keys and hardly a job has all of its own. The oldest always
@@ -18,10 +22,10 @@
 //! It takes two to fight. Only a job's own troubles make it escalate, and it only borrows a hot key
 //! whose own jobs have none. Otherwise one slow worker could draw in the work of the whole cluster.
 
-use super::line::Line;
+use super::line::{Lease, Line};
 use super::table::Leases;
 use crate::context::Context;
-use crate::ids::LineId;
+use crate::ids::{JobId, LineId};
 use crate::peers::LeaseRequest;
 use crate::placement::{Disposition, Weight};
 
@@ -31,6 +35,8 @@ const WAITING_JOBS_MIN: usize = 8;
 const WAITING_WORKERS_MIN: usize = 2;
 /// Counts of uses lag behind a backlog. It gives way only to a key with this many times the weight.
 const WEIGHT_FACTOR: u64 = 4;
+/// A job leaves so many keys behind for any hot one.
+const ABANDONED_KEYS_MAX: usize = 8;
 
 /// One key's jobs get up to half of admission's window, and less beside other work.
 fn backlog_jobs_min(cx: &Context) -> usize {
@@ -45,7 +51,7 @@ impl Leases {
             cached.requests().iter().filter(|it| !it.request.terms.only_watches()).count();
         let is_queued_for =
             cached.user_count() >= WAITING_JOBS_MIN || workers >= WAITING_WORKERS_MIN;
-        if is_queued_for && cached.is_at_home() && cached.can_be_hot() {
+        if (is_queued_for || cached.is_large()) && cached.is_at_home() && cached.can_be_hot() {
             let writers = cached.requests().iter().filter(|it| it.request.terms.exclusive).count();
             cx.placement.record_waiters(
                 &cached.key,
@@ -54,6 +60,13 @@ impl Leases {
                 cx.now_ms,
             );
         }
+    }
+
+    /// The weight that it takes to draw a job away from the keys that it has here.
+    pub(crate) fn inertia(&self, job: JobId) -> Weight {
+        let needs = self.jobs.get(job).into_iter().flat_map(|request| &request.needs);
+        let held = needs.filter(|need| self.cache[need.line].lease == Lease::Held).count();
+        Weight::of(held.saturating_sub(ABANDONED_KEYS_MAX).pow(2) as u64)
     }
 
     /// What to do about a lease request for a held key.

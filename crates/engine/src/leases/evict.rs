@@ -54,7 +54,8 @@ impl Leases {
                 break;
             }
             if let Some(line) = self.cache.advance_hand()
-                && let Line { key, role, heat, .. } = &self.cache[line]
+                && let cached @ Line { key, role, heat, .. } = &self.cache[line]
+                && !cached.is_large()
                 && !heat.is_hot(cx.now_ms)
                 && cx.placement.retention.sweeps(key, *role, cx.now_ms)
             {

@@ -13,6 +13,8 @@ use crate::peers::{Grant, LeaseRequest};
 use crate::placement::{Heat, Role, Terms};
 use crate::transaction::SequenceHint;
 
+const LARGE_BYTES_MIN: usize = 8 << 10;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Lease {
     None,
@@ -182,6 +184,11 @@ impl Line {
             Space::Queue => queues::is_index(&self.key),
             Space::User | Space::Escrow | Space::Page => true,
         }
+    }
+
+    /// Whether it costs more to move than any work does. Each move journals the value, and writes it back.
+    pub(super) fn is_large(&self) -> bool {
+        self.record.value_bytes() >= LARGE_BYTES_MIN && self.key.space() == Space::User
     }
 
     pub(super) fn is_borrowed(&self) -> bool {

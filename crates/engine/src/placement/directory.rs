@@ -60,6 +60,11 @@ pub(super) struct Resident {
     /// That is to relieve this worker, so even our own workflows go there.
     pub(super) is_shed: bool,
     pub(super) reason: Reason,
+    /// The hash of the key that last [led](super::coupling) it, which may be its own.
+    pub(super) leader: u64,
+    /// Its recent uses since it came, and those of them that show it to be coupled.
+    pub(super) uses_here: f32,
+    pub(super) coupled_uses: f32,
 }
 
 pub(super) struct Route {
@@ -161,7 +166,7 @@ impl Placement {
     }
 
     /// Notes that a workflow from `entry` ran here on a held key. `hottest` is
-    /// the weight of whichever key brought it here.
+    /// the weight of whichever key brought it here. Gives its own, if it draws work and is whole.
     pub(crate) fn record_use(
         &mut self,
         key: &Key,
@@ -169,12 +174,17 @@ impl Placement {
         entry: Tenure,
         hottest: Weight,
         now_ms: u64,
-    ) {
+    ) -> Option<Weight> {
         if let Some(resident) = self.residents.get_mut(key) {
             resident.usage.record_use(entry, hottest);
-        } else if heat.is_hot(now_ms) {
+            resident.uses_here += 1.0;
+            let weight = resident.usage.weight();
+            return (weight.is_of_hot_key() && !resident.usage.is_split()).then_some(weight);
+        }
+        if heat.is_hot(now_ms) {
             self.settle_in(key, Usage::new(entry), Reason::BecameHot, now_ms);
         }
+        None
     }
 
     /// Notes how a part left a held key.
@@ -209,6 +219,9 @@ impl Placement {
                 invited: None,
                 is_shed: false,
                 reason,
+                leader: 0,
+                uses_here: 0.0,
+                coupled_uses: 0.0,
             };
             self.residents.entry(key.clone()).or_insert(resident);
         }

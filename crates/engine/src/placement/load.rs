@@ -115,9 +115,11 @@ impl Loads {
 
     /// Whether a key should go to `worker`, where its work enters. That saves a hop, so it is right
     /// even if both are busy. Or hops could keep them all busy, and every key where it is.
-    pub(super) fn welcomes(&self, worker: Tenure) -> bool {
+    pub(super) fn welcomes(&self, worker: Tenure, is_coupled: bool) -> bool {
         let has_less = |load: &Load| (load.runs_per_second as f32) < self.runs_per_second;
-        let has_room = |load: &Load| !load.is_busy || has_less(load);
+        let is_staying = |load: &Load| load.runs_per_second < u32::MAX;
+        let has_room =
+            |load: &Load| !load.is_busy || has_less(load) || is_coupled && is_staying(load);
         self.others.get(&worker).is_none_or(|(load, _)| !load.is_unfit && has_room(load))
     }
 

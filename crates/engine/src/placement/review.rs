@@ -8,6 +8,7 @@ use leaseflow_protocol::membership::View;
 use leaseflow_protocol::{Key, Tenure};
 
 use super::directory::{Notice, Placement, Resident};
+use super::heat::decay_factor;
 use super::load::Loads;
 use super::usage::{Reason, Weight};
 use crate::config::Config;
@@ -20,6 +21,13 @@ const ROUTE_LIFETIME_MS: u64 = 10_000;
 const SHED_MEMORY_MS: u64 = 30_000;
 
 impl Resident {
+    /// Says whether the key is still hot.
+    fn decay(&mut self, elapsed_ms: u64) -> bool {
+        let factor = decay_factor(elapsed_ms);
+        (self.uses_here, self.coupled_uses) = (self.uses_here * factor, self.coupled_uses * factor);
+        self.usage.decay(elapsed_ms)
+    }
+
     /// Keeps to the worker that it has invited, whose request may be on its way.
     fn shed(&mut self, key: &Key, successors: &[Tenure]) {
         let stranger =
@@ -47,7 +55,7 @@ impl Placement {
         self.reviewed_ms = now_ms;
         self.routes.retain(|_, route| now_ms < route.heard_ms + ROUTE_LIFETIME_MS);
         self.forget_idle_escrows(now_ms);
-        self.residents.retain(|_, resident| resident.usage.decay(elapsed_ms));
+        self.residents.retain(|_, resident| resident.decay(elapsed_ms));
         self.loads.has_spread_out = self.has_spread_out(now_ms);
         self.loads.review(elapsed_ms, |tenure| view.has_ended(tenure));
         health.slowness.review(now_ms);
@@ -146,10 +154,12 @@ impl Placement {
             if was_sent && now_ms < resident.since_ms + config.least_stay_ms {
                 continue;
             }
-            let welcomes = |it: &Tenure| !view.has_ended(*it) && self.loads.welcomes(*it);
+            let is_coupled = resident.is_coupled();
+            let welcomes =
+                |it: &Tenure| !view.has_ended(*it) && self.loads.welcomes(*it, is_coupled);
             resident.invited = resident.usage.favourite(self.tenure).filter(welcomes);
             // The hottest key would only overload somebody else. It is the others that make way.
-            if resident.invited.is_none() && rank > 0 && self.loads.seeks_relief() {
+            if resident.invited.is_none() && rank > 0 && !is_coupled && self.loads.seeks_relief() {
                 let takers = self.loads.takers(rate, now_ms);
                 let stranger =
                     takers.get(key.stable_hash() as usize % takers.len().max(1)).copied();

@@ -36,6 +36,7 @@ mod restoring;
 mod retention;
 mod revoking;
 mod rules;
+mod shapes;
 mod sharing;
 mod snapshots;
 mod split_values;

@@ -1,0 +1,34 @@
+//! Which hot keys cannot be placed apart from the others.
+//!
+//! A workflow's hottest key *leads* it. A city's fees lead all the work on that city's promos, so if
+//! the fees are shed, the promos follow, and nothing is left to fetch. But say that any market is traded
+//! against any other. Then each that is shed must be borrowed back, and a busy worker only gets busier.
+//!
+//! Such a key is *coupled*: most of its workflows have a hot key that was last led by another, or wait for
+//! another worker's key. It is not shed for load, and goes to where its work comes from, however busy that is.
+
+use leaseflow_protocol::Key;
+
+use super::directory::{Placement, Resident};
+use super::usage::Weight;
+
+impl Resident {
+    pub(super) fn is_coupled(&self) -> bool {
+        2.0 * self.coupled_uses > self.uses_here
+    }
+}
+
+impl Placement {
+    /// Notes that one workflow used these hot keys, which are at home here.
+    pub(crate) fn record_company(&mut self, keys: &[(&Key, Weight)], has_asked: bool) {
+        let Some((leader, _)) = keys.iter().max_by_key(|(_, weight)| *weight) else { return };
+        let (hash, mut has_any_changed) = (leader.stable_hash(), false);
+        let followers = keys.iter().map(|(key, _)| key).filter(|key| *key != leader);
+        for key in followers.chain([leader]) {
+            let Some(resident) = self.residents.get_mut(*key) else { continue };
+            let has_changed = if key == leader { has_any_changed } else { resident.leader != hash };
+            resident.coupled_uses += f32::from(has_changed || has_asked);
+            (resident.leader, has_any_changed) = (hash, has_any_changed || has_changed);
+        }
+    }
+}
