@@ -2,7 +2,9 @@
 //!
 //! Whatever a worker would refuse is caught here, where the line's number is known.
 
-use std::io::{BufRead, Read};
+use std::io::{self, BufRead, BufReader, Read};
+use std::ops::Range;
+use std::vec;
 
 use leaseflow_protocol::collection::{Entry, SortKey};
 use leaseflow_protocol::expiry::{whole_ms, with_deadline};
@@ -10,6 +12,7 @@ use leaseflow_protocol::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
 use leaseflow_protocol::number::check_numbers;
 use leaseflow_protocol::workflow::count_of;
 use leaseflow_protocol::{Value, check_json, member_text};
+use rayon::prelude::*;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
@@ -33,6 +36,9 @@ const OTHER_FORMATS: [(&[u8], &str); 7] = [
     (b"leaseflow backup ", "a backup; use `leaseflow restore`"),
     (b"[", "a JSON array; put one object on each line, as `jq -c '.[]'` does"),
 ];
+const READ_BUFFER_BYTES: usize = 512 << 10;
+/// Fewer are not worth waking a thread for.
+const TASK_LINES_MIN: usize = 64;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 #[derive(Deserialize)]
@@ -52,48 +58,66 @@ fn is_present<'de, D: serde::Deserializer<'de>>(member: D) -> Result<bool, D::Er
     IgnoredAny::deserialize(member).map(|_| true)
 }
 
+type Parsed = Result<(String, Value), BadLine>;
+
 /// The names and values in `input`. Blank lines are skipped.
 pub(super) struct Lines<R> {
-    input: R,
-    line: Vec<u8>,
+    input: BufReader<R>,
+    /// Of the last line that was read.
     number: u64,
+    parsed: vec::IntoIter<Option<Parsed>>,
     pub value_bytes_max: usize,
 }
 
-impl<R: BufRead> Lines<R> {
+impl<R: Read> Lines<R> {
     pub(super) fn new(input: R) -> Self {
-        Self { input, line: Vec::new(), number: 0, value_bytes_max: VALUE_BYTES_MAX }
+        let input = BufReader::with_capacity(READ_BUFFER_BYTES, input);
+        Self { input, number: 0, parsed: Default::default(), value_bytes_max: VALUE_BYTES_MAX }
     }
 
-    fn read_pair(&mut self) -> Result<Option<(String, Value)>, String> {
+    /// Waits for a line, and parses it in parallel with all that came with it. `None` at the end.
+    fn parse_more(&mut self) -> Option<Vec<Option<Parsed>>> {
         // Room for the largest key and value, however they are spaced and escaped.
-        let line_bytes_max = self.value_bytes_max + VALUE_BYTES_MAX;
-        loop {
-            self.line.clear();
+        let (value_bytes_max, line_bytes_max) =
+            (self.value_bytes_max, self.value_bytes_max + VALUE_BYTES_MAX);
+        let (mut text, mut spans) = (Vec::with_capacity(2 * READ_BUFFER_BYTES), Vec::new());
+        while spans.is_empty() || self.input.buffer().contains(&b'\n') {
             self.number += 1;
             let mut bounded = self.input.by_ref().take(line_bytes_max as u64 + 1);
-            let read = bounded.read_until(b'\n', &mut self.line);
-            // Files that have been joined have a mark at the start of each.
-            let line = self.line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&self.line).trim_ascii();
-            let pair = match read {
-                Err(error) => return Err(format!("cannot be read: {error}")),
-                Ok(0) => return Ok(None),
-                Ok(bytes) if bytes > line_bytes_max => {
-                    Err(format!("it is longer than {line_bytes_max} bytes"))
-                }
-                Ok(_) if line.is_empty() => continue,
-                Ok(_) => parse(line, self.value_bytes_max),
+            let span = match bounded.read_until(b'\n', &mut text) {
+                Ok(0) => break,
+                read => read.map(|bytes| text.len() - bytes..text.len()),
             };
-            return pair.map(Some).map_err(|reason| other_format(line).unwrap_or(reason));
+            spans.push((self.number, span));
         }
+        let pair_in = |span: io::Result<Range<usize>>| {
+            let whole = &text[span.map_err(|error| format!("cannot be read: {error}"))?];
+            // Files that have been joined have a mark at the start of each.
+            let line = whole.strip_prefix(BYTE_ORDER_MARK).unwrap_or(whole).trim_ascii();
+            let pair = if whole.len() > line_bytes_max {
+                Err(format!("it is longer than {line_bytes_max} bytes"))
+            } else {
+                (!line.is_empty()).then(|| parse(line, value_bytes_max)).transpose()
+            };
+            pair.map_err(|reason| other_format(line).unwrap_or(reason))
+        };
+        let parsed = spans.into_par_iter().with_min_len(TASK_LINES_MIN).map(|(number, span)| {
+            pair_in(span).map_err(|reason| BadLine { number, reason }).transpose()
+        });
+        (parsed.len() > 0).then(|| parsed.collect())
     }
 }
 
-impl<R: BufRead> Iterator for Lines<R> {
-    type Item = Result<(String, Value), BadLine>;
+impl<R: Read> Iterator for Lines<R> {
+    type Item = Parsed;
 
-    fn next(&mut self) -> Option<Self::Item> {
-        self.read_pair().map_err(|reason| BadLine { number: self.number, reason }).transpose()
+    fn next(&mut self) -> Option<Parsed> {
+        loop {
+            match self.parsed.by_ref().flatten().next() {
+                None => self.parsed = self.parse_more()?.into_iter(),
+                parsed => return parsed,
+            }
+        }
     }
 }
 

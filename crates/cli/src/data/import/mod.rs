@@ -11,9 +11,9 @@ mod lines;
 
 use std::cell::Cell;
 use std::fs::File;
-use std::io::{self, BufRead, BufReader};
+use std::io::{self, Read};
+use std::mem;
 use std::path::{Path, PathBuf};
-use std::{mem, thread};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::try_join_all;
@@ -37,7 +37,8 @@ const PARTITIONS_MAX: usize = 256;
 const PARTITION_QUEUED_BATCHES_MAX: usize = 2;
 /// With its lengths and its id it is still within 1 MiB, where many proxies end a body by default.
 const BATCH_BYTES_MAX: usize = IMPORT_BYTES_MAX - 16 * IMPORT_KEYS_MAX;
-const READ_BUFFER_BYTES: usize = 256 << 10;
+/// So many keep ahead of the one thread that sends.
+const PARSERS: usize = 4;
 const INCOMPLETE: &str = "the import is incomplete; run it again from the start";
 
 #[derive(Debug, clap::Args)]
@@ -72,7 +73,8 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     let mut lines = Lines::new(input);
     lines.value_bytes_max = args.value_bytes as usize;
     // Not joined: after a failure it may be waiting on a terminal for ever.
-    thread::spawn(move || dealt_sender.send(deal(lines, partitions)));
+    let parsers = rayon::ThreadPoolBuilder::new().num_threads(PARSERS).build()?;
+    parsers.spawn(move || _ = dealt_sender.send(deal(lines, partitions)));
     let imported = Cell::new(0);
     let report = |keys: u64| {
         imported.update(|imported| imported + keys);
@@ -96,8 +98,8 @@ pub(crate) async fn run(args: Args) -> Result<()> {
 }
 
 /// The bar follows the bytes that are read, which are never far ahead of those imported.
-fn open(path: &Path) -> Result<(impl BufRead + Send + use<>, ProgressBar)> {
-    let (input, bytes): (Box<dyn io::Read + Send>, u64) = if path == "-" {
+fn open(path: &Path) -> Result<(impl Read + Send + use<>, ProgressBar)> {
+    let (input, bytes): (Box<dyn Read + Send>, u64) = if path == "-" {
         (Box::new(io::stdin()), 0)
     } else {
         let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
@@ -110,13 +112,10 @@ fn open(path: &Path) -> Result<(impl BufRead + Send + use<>, ProgressBar)> {
     };
     let style = ProgressStyle::with_template(template)?;
     let progress = ProgressBar::new(bytes).with_style(style).with_message("0");
-    Ok((
-        BufReader::with_capacity(READ_BUFFER_BYTES, text::decoded(progress.wrap_read(input))),
-        progress,
-    ))
+    Ok((text::decoded(progress.wrap_read(input)), progress))
 }
 
-fn deal(mut lines: Lines<impl BufRead>, mut partitions: Vec<Partition>) -> Result<(), BadLine> {
+fn deal(mut lines: Lines<impl Read>, mut partitions: Vec<Partition>) -> Result<(), BadLine> {
     let dealt = lines.try_for_each(|line| {
         let (key, value) = line?;
         // By slot, so that a batch touches few of the store's shards.
