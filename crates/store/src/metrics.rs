@@ -33,6 +33,7 @@ pub(crate) struct Metrics {
     pub room: Arc<Mutex<Option<Room>>>,
     filter_keys: ByPart<Gauge>,
     filter_bits_per_key: ByPart<Gauge<f64, AtomicU64>>,
+    index_bytes: Gauge,
 }
 
 impl Metrics {
@@ -49,6 +50,7 @@ impl Metrics {
             room: Arc::default(),
             filter_keys: Family::default(),
             filter_bits_per_key: Family::default(),
+            index_bytes: Gauge::default(),
         }
     }
 
@@ -62,6 +64,7 @@ impl Metrics {
 
     pub(crate) fn note_filters(&self, budget: &CacheBudget) {
         let total = budget.total();
+        self.index_bytes.set(total.generations.index_bytes as i64);
         for (part, census) in [("mutable", total.mutable), ("generations", total.generations)] {
             let label = [("part", part)];
             self.filter_keys.get_or_create(&label).set(census.keys as i64);
@@ -82,6 +85,7 @@ impl Metrics {
             room,
             filter_keys,
             filter_bits_per_key,
+            index_bytes,
         } = self.clone();
         let mut root = Registry::default();
         let registry = root.sub_registry_with_prefix("leaseflow_store");
@@ -93,6 +97,7 @@ impl Metrics {
         registry.register("faults", "Times that the node had to reopen its disk", faults);
         registry.register("filter_keys", "Keys that its tables' filters answer for", filter_keys);
         registry.register("filter_bits_per_key", "The memory that those have", filter_bits_per_key);
+        registry.register("index_bytes", "The memory of its generations' indexes", index_bytes);
         if let Ok(disk) = rustix::fs::statvfs(&config.directory) {
             let bytes = |blocks| ConstGauge::new((blocks * disk.f_frsize) as i64);
             let (size, free) = (bytes(disk.f_blocks), bytes(disk.f_bavail));
