@@ -5,7 +5,7 @@ use std::ops::Range;
 use leaseflow_machines::{Records, Resend, SoftReply};
 use leaseflow_protocol::AfterImage;
 use leaseflow_protocol::compat::decode_as;
-use leaseflow_protocol::store::{RecordRequest, Reply, Request};
+use leaseflow_protocol::store::{Listing, RecordRequest, Reply, Request};
 use leaseflow_protocol::version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +51,16 @@ impl Command {
 
     pub(crate) fn about_records(&self) -> Option<&RecordRequest> {
         if let Self::Serve(Request::Records(_, request)) = self { Some(request) } else { None }
+    }
+}
+
+/// Which page `request` is for, if any, and whether it is in reverse.
+pub(crate) fn listing_of(request: &RecordRequest) -> Option<(&Listing, bool)> {
+    match request {
+        RecordRequest::List(listing) => Some((listing, false)),
+        RecordRequest::ListReverse(listing) => Some((listing, true)),
+        RecordRequest::ListUnexpired { listing, reverse, .. } => Some((listing, *reverse)),
+        _ => None,
     }
 }
 

@@ -9,10 +9,13 @@ use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use leaseflow_protocol::admin::KeyPage;
 use leaseflow_protocol::store::{Listing, RecordRequest, Reply};
 use leaseflow_protocol::{Key, SLOT_COUNT, Space, Value};
+use parking_lot::MutexGuard;
+use tokio::time::{Instant, sleep_until};
 
 use super::applier::Applier;
 use super::buffer::Buffer;
@@ -21,28 +24,20 @@ use super::records::Rows;
 use super::state::Query;
 use super::{StateMachine, encode_answer};
 use crate::codec::decode;
-use crate::command::{Answer, Command, Outcome};
+use crate::command::{Answer, Command, Outcome, listing_of};
 use crate::shape::Tier;
 use crate::storage::table::rows::{Stem, key_of, stem};
 use crate::threads::blocking;
 
 /// Fewer than this are copied before a claim would notice.
 const YIELD_CHANGES_MIN: usize = 128;
+/// Between pages, a group that is being written is left alone for so many times as long as it was locked.
+const REST_PER_LOCKED: u32 = 7;
 /// A window that ends before its page does is made so many times wider.
 const WIDENING: usize = 16;
 
 /// What applying a listing answers, in place of its page.
 pub(super) const UNREAD: Answer = Ok(Outcome::Reply(Reply::Done));
-
-/// Which page `request` is for, if any, and whether it is in reverse.
-pub(super) fn listing_of(request: &RecordRequest) -> Option<(&Listing, bool)> {
-    match request {
-        RecordRequest::List(listing) => Some((listing, false)),
-        RecordRequest::ListReverse(listing) => Some((listing, true)),
-        RecordRequest::ListUnexpired { listing, reverse, .. } => Some((listing, *reverse)),
-        _ => None,
-    }
-}
 
 impl StateMachine {
     /// The request in `command`, if its answer must be [completed](Self::complete_listing).
@@ -66,10 +61,14 @@ impl StateMachine {
         if applied != encode_answer(&UNREAD) {
             return Ok(applied);
         }
-        let (_turn, mut no_checkpoint) = (self.listing_turn.lock().await, None);
+        let (mut turn, mut no_checkpoint) = (self.listing_turn.lock().await, None);
+        if let Some(rested) = turn.filter(|rested| *rested > Instant::now()) {
+            sleep_until(rested).await;
+        }
         loop {
             let (applier, request) = (self.applier.clone(), request.clone());
-            if let Some(page) = blocking(move || read_page(&applier, request)).await? {
+            if let Some((page, rest)) = blocking(move || read_page(&applier, request)).await? {
+                *turn = Some(Instant::now() + rest);
                 return Ok(encode_answer(&Ok(page)));
             }
             if no_checkpoint.is_none() {
@@ -79,15 +78,19 @@ impl StateMachine {
     }
 }
 
-/// `None` if the table may have dropped rows meanwhile, which it does only after a checkpoint.
-fn read_page(applier: &Spinning<Applier>, request: RecordRequest) -> io::Result<Option<Outcome>> {
-    let (table, state, generation) = {
+/// And the rest that is due. `None` if the table may have dropped rows meanwhile, which it does only after a checkpoint.
+fn read_page(
+    applier: &Spinning<Applier>,
+    request: RecordRequest,
+) -> io::Result<Option<(Outcome, Duration)>> {
+    let (table, state, generation, changes) = {
         let Applier { cache, state, .. } = &*applier.lock();
-        (cache.table.clone(), state.clone(), cache.buffer.generation())
+        (cache.table.clone(), state.clone(), cache.buffer.generation(), cache.buffer.fresh_rows())
     };
     let (listing, is_reversed) = listing_of(&request).expect("it is a listing");
     // Some have no value.
     let mut names_max = 2 * usize::from(listing.limit) + 64;
+    let mut locked = Duration::ZERO;
     let outcome = loop {
         let (mut window, places) =
             (Window::of(listing, is_reversed, names_max), state.key_range.places.clone());
@@ -95,8 +98,11 @@ fn read_page(applier: &Spinning<Applier>, request: RecordRequest) -> io::Result<
         for slot in
             (0..SLOT_COUNT).take(usize::from(places.end.slot) + 1).skip(places.start.slot.into())
         {
-            if window.copy(&applier.lock().cache.buffer, slot, &mut buffer)? >= YIELD_CHANGES_MIN {
-                // The lock is not fair, and claims are waiting for it.
+            let (applier, began) = (applier.lock(), Instant::now());
+            if window.copy(&applier.cache.buffer, slot, &mut buffer)? >= YIELD_CHANGES_MIN {
+                locked += began.elapsed();
+                // Claims are waiting for it, asleep or spinning.
+                MutexGuard::unlock_fair(applier);
                 std::thread::yield_now();
             }
         }
@@ -110,7 +116,8 @@ fn read_page(applier: &Spinning<Applier>, request: RecordRequest) -> io::Result<
     };
     let cache = &applier.lock().cache;
     let is_sound = Arc::ptr_eq(&cache.table, &table) && cache.buffer.generation() == generation;
-    Ok(is_sound.then_some(outcome))
+    let is_written = cache.buffer.fresh_rows() != changes;
+    Ok(is_sound.then_some((outcome, locked * REST_PER_LOCKED * is_written.into())))
 }
 
 /// The names whose changes a page needs from the buffer. It narrows as enough are found.

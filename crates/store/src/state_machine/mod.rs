@@ -48,7 +48,7 @@ pub(crate) use self::saved::{Applied, Saved};
 pub(crate) use self::state::State;
 use self::state::{Effect, Query};
 use crate::codec::{MESSAGE_BYTES_MAX, encode};
-use crate::command::{Answer, Command};
+use crate::command::{Answer, Command, listing_of};
 use crate::consensus::{Entry, LogId, Proposal, Types, epoch_of};
 use crate::control::splits::key_range::KeyRange;
 use crate::shape::{Group, NodeIndex, Shape};
@@ -86,8 +86,8 @@ pub(crate) struct StateMachine {
     entry_turn: Arc<Mutex<()>>,
     /// Held from a freeze until the table has that, and by a scan that needs it to stand still.
     table_turn: Arc<Mutex<()>>,
-    /// So listings take one core for each group, at most.
-    listing_turn: Arc<Mutex<()>>,
+    /// So listings take one core for each group, at most. It says when the next may begin.
+    listing_turn: Arc<Mutex<Option<tokio::time::Instant>>>,
 }
 
 impl StateMachine {
@@ -255,7 +255,7 @@ impl StateMachine {
     async fn answer(&self, effect: Effect) -> io::Result<Answer> {
         match effect {
             Effect::Answer(answer) => Ok(answer),
-            Effect::Unread(Query::Serve(request)) if listing::listing_of(&request).is_some() => {
+            Effect::Unread(Query::Serve(request)) if listing_of(&request).is_some() => {
                 Ok(listing::UNREAD)
             }
             Effect::Unread(query) => {

@@ -32,7 +32,7 @@ use tokio::time::sleep;
 use self::links::Links;
 use super::search::Search;
 use super::session::{Pending, Session};
-use crate::command::{Command, Outcome, SplitStep, is_for_whole_shard};
+use crate::command::{Command, Outcome, SplitStep, is_for_whole_shard, listing_of};
 use crate::control::placement::PlacementMap;
 use crate::control::splits::key_range::{KeyPlace, KeyRange, Spot, spot_of};
 use crate::net::directory::Directory;
@@ -49,7 +49,8 @@ pub(crate) struct Router {
     pub runtime: Handle,
     links: Links,
     search: Arc<Search>,
-    sessions: RwLock<BTreeMap<Group, Session>>,
+    /// Listings have their own, since a page is slow and a session is answered in order.
+    sessions: RwLock<BTreeMap<(Group, bool), Session>>,
     /// For deployments' code, behind which renewals must not wait.
     code_session: OnceLock<Session>,
     key_ranges: Mutex<Arc<KeyRanges>>,
@@ -82,8 +83,9 @@ impl Router {
             let session = self.code_session.get_or_init(|| self.open(group, true));
             return session.call(command).unwrap_or_else(|refusal| future::err(refusal).boxed());
         }
+        let line = (group, command.about_records().and_then(listing_of).is_some());
         let sessions = self.sessions.read().expect("nothing panics while it holds the sessions");
-        if let Some(session) = sessions.get(&group) {
+        if let Some(session) = sessions.get(&line) {
             return session.call(command).unwrap_or_else(|refusal| future::err(refusal).boxed());
         }
         drop(sessions);
@@ -92,7 +94,7 @@ impl Router {
         }
         let mut sessions =
             self.sessions.write().expect("nothing panics while it holds the sessions");
-        sessions.entry(group).or_insert_with(|| self.open_session(group));
+        sessions.entry(line).or_insert_with(|| self.open_session(group));
         drop(sessions);
         self.ask(group, command)
     }
@@ -279,15 +281,9 @@ impl Router {
     }
 
     fn send_to_all(self: &Arc<Self>, root: Group, request: Request) -> PendingReply {
-        let listing = match &request {
-            Request::Records(_, RecordRequest::List(listing)) => Some((listing.limit, false)),
-            Request::Records(_, RecordRequest::ListReverse(listing)) => Some((listing.limit, true)),
-            Request::Records(_, RecordRequest::ListUnexpired { listing, reverse, .. }) => {
-                Some((listing.limit, *reverse))
-            }
-            _ => None,
-        };
-        let sweeping = self.sweep(root, Arc::new(Command::Serve(request)), KeyPlace::default());
+        let command = Arc::new(Command::Serve(request));
+        let listing = command.about_records().and_then(listing_of).map(|it| (it.0.limit, it.1));
+        let sweeping = self.sweep(root, command, KeyPlace::default());
         Box::pin(async move {
             let mut replies = sweeping.await?;
             if matches!(replies[0], Reply::Traces(_)) {
