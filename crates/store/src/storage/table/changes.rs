@@ -66,12 +66,15 @@ pub(crate) fn settle<'a>(stored: &'a [u8], operand: &'a [u8]) -> &'a [u8] {
 pub(crate) fn combine<'a>(
     mut operands: impl Iterator<Item = &'a [u8]> + Clone,
 ) -> Option<Cow<'a, [u8]>> {
-    let newest = operands.clone().reduce(|old, new| if is_newer(new, old) { new } else { old });
-    let mut combined = Cow::Borrowed(newest?);
+    let mut combined = Cow::Borrowed(newest(operands.clone())?);
     if !may_create(&combined) && operands.any(may_create) {
         *combined.to_mut().first_mut()? = 1;
     }
     Some(combined)
+}
+
+pub(crate) fn newest<'a>(operands: impl Iterator<Item = &'a [u8]>) -> Option<&'a [u8]> {
+    operands.reduce(|old, new| if is_newer(new, old) { new } else { old })
 }
 
 pub(crate) fn may_create(operand: &[u8]) -> bool {
@@ -228,10 +231,13 @@ impl Bucket {
         let combined = keys.map(|same| {
             let earliest = same[0].number();
             let (key, creates) = (get(earliest).0, self.list[earliest as usize].1 & CREATES != 0);
-            match combine(same.iter().map(|it| get(it.number()).1)).expect("no operand is empty") {
-                Cow::Borrowed(row) if creates => (key, Change::Put(row)),
-                operand => (key, Change::Merge(operand)),
-            }
+            let operands = same.iter().map(|it| get(it.number()).1);
+            let change = match creates {
+                // Even if the last may not create, as when the mark passed a grant before its release.
+                true => newest(operands).map(Change::Put),
+                false => combine(operands).map(Change::Merge),
+            };
+            (key, change.expect("no operand is empty"))
         });
         let mut sorted = Vec::with_capacity(order.len());
         sorted.extend(combined);
@@ -327,8 +333,8 @@ mod tests {
                 let newest = operands.iter().reduce(|old, new| if is_newer(new, old) { new } else { old });
                 let creates = operands.iter().any(|operand| may_create(operand));
                 let expected = [&[creates.into()], &newest.unwrap()[1..]].concat();
-                let is_put = created.iter().any(|it| **it == *key) && may_create(newest.unwrap());
-                let expected = if is_put { Change::Put(&expected) } else { Change::Merge((&expected).into()) };
+                let is_put = created.iter().any(|it| **it == *key);
+                let expected = if is_put { Change::Put(newest.unwrap()) } else { Change::Merge((&expected).into()) };
                 prop_assert_eq!(change, expected);
             }
         }

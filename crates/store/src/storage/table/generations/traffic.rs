@@ -13,7 +13,7 @@ use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 
-use crate::storage::table::changes::{Change, combine, encode_operand, may_create};
+use crate::storage::table::changes::{Change, combine, encode_operand, may_create, newest};
 use crate::storage::table::rows::{image_of, record_of, row_key};
 use crate::storage::{Cursor, Table};
 
@@ -208,9 +208,10 @@ impl Traffic {
         let mut changes = vec![(COUNT_KEY, Change::Put(&count))];
         for (key, operands) in &buffer {
             let is_new = may_create(&operands[0]) && !is_mutable(table, key)?;
-            changes.push(match combine(operands.iter().map(|it| &**it)).unwrap() {
-                std::borrow::Cow::Borrowed(row) if is_new => (key, Change::Put(row)),
-                operand => (key, Change::Merge(operand)),
+            let operands = operands.iter().map(|it| &**it);
+            changes.push(match is_new {
+                true => (key, Change::Put(newest(operands).unwrap())),
+                false => (key, Change::Merge(combine(operands).unwrap())),
             });
         }
         table.write(&mut changes.into_iter())
