@@ -20,6 +20,8 @@ pub(super) const SHORT_ROW_BYTES: usize = 128;
 pub(crate) struct CacheBudget {
     pub(super) bytes_max: usize,
     pub(super) used_bytes: AtomicUsize,
+    /// The part of that which the generations take.
+    paid_bytes: AtomicUsize,
     replicas: usize,
     total: Mutex<Share>,
     /// Held for a scan that no leader is waiting for. A node's tables grow at one pace, so their
@@ -57,6 +59,7 @@ impl CacheBudget {
         // It wraps, so that this can also subtract.
         let growth = new.paid_bytes().wrapping_sub(old.paid_bytes());
         self.used_bytes.fetch_add(growth, Ordering::Relaxed);
+        self.paid_bytes.store(total.paid_bytes(), Ordering::Relaxed);
     }
 
     /// For one slot of any replica, once the generations have had theirs.
@@ -77,13 +80,19 @@ impl CacheBudget {
 
     /// Whether rows that nobody has read may be cached too. They never evict any.
     pub(super) fn has_room_to_spare(&self) -> bool {
-        self.used_bytes() < self.bytes_max / 4 * 3
+        self.uses_under_quarters(3)
+    }
+
+    /// Of what the generations leave, or many old rows would keep every row out.
+    fn uses_under_quarters(&self, quarters: usize) -> bool {
+        let paid_bytes = self.paid_bytes.load(Ordering::Relaxed);
+        self.used_bytes() < paid_bytes + self.bytes_max.saturating_sub(paid_bytes) / 4 * quarters
     }
 
     /// How long such a row may be just now. Long ones leave most of that room to the short.
     pub(super) fn unread_row_bytes_max(&self) -> usize {
         match self.has_room_to_spare() {
-            true if self.used_bytes() < self.bytes_max / 4 => usize::MAX,
+            true if self.uses_under_quarters(1) => usize::MAX,
             true => SHORT_ROW_BYTES,
             false => 0,
         }
