@@ -7,15 +7,16 @@
 
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
-use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{io, thread};
 
 use leaseflow_protocol::admin::KeyPage;
 use leaseflow_protocol::store::{Listing, RecordRequest, Reply};
 use leaseflow_protocol::{Key, SLOT_COUNT, Space, Value};
 use parking_lot::MutexGuard;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
 use super::applier::Applier;
 use super::buffer::Buffer;
@@ -25,14 +26,16 @@ use super::state::Query;
 use super::{StateMachine, encode_answer};
 use crate::codec::decode;
 use crate::command::{Answer, Command, Outcome, listing_of};
+use crate::control::splits::key_range::KeyPlace;
 use crate::shape::Tier;
 use crate::storage::table::rows::{Stem, key_of, stem};
-use crate::threads::blocking;
+use crate::threads::{background, blocking};
 
 /// Fewer than this are copied before a claim would notice.
 const YIELD_CHANGES_MIN: usize = 128;
-/// Between pages, a group that is being written is left alone for so many times as long as it was locked.
-const REST_PER_LOCKED: u32 = 7;
+/// A group that is being written is left alone for so many times as long as it was locked.
+const REST_PER_LOCKED: u32 = 3;
+const REST_MAX: Duration = Duration::from_millis(2);
 /// A window that ends before its page does is made so many times wider.
 const WIDENING: usize = 16;
 
@@ -61,63 +64,40 @@ impl StateMachine {
         if applied != encode_answer(&UNREAD) {
             return Ok(applied);
         }
-        let (mut turn, mut no_checkpoint) = (self.listing_turn.lock().await, None);
-        if let Some(rested) = turn.filter(|rested| *rested > Instant::now()) {
-            sleep_until(rested).await;
-        }
+        let (_turn, mut no_checkpoint) = (self.listing_turn.lock().await, None);
+        let (listing, is_reversed) = listing_of(&request).expect("it is a listing");
+        // Some have no value.
+        let mut names_max = 2 * usize::from(listing.limit) + 64;
         loop {
-            let (applier, request) = (self.applier.clone(), request.clone());
-            if let Some((page, rest)) = blocking(move || read_page(&applier, request)).await? {
-                *turn = Some(Instant::now() + rest);
-                return Ok(encode_answer(&Ok(page)));
-            }
-            if no_checkpoint.is_none() {
-                no_checkpoint = Some(self.table_turn.lock().await);
+            let (table, state, generation) = {
+                let Applier { cache, state, .. } = &*self.applier.lock();
+                (cache.table.clone(), state.clone(), cache.buffer.generation())
+            };
+            let mut window = Window::of(listing, is_reversed, names_max);
+            let (applier, places) = (self.applier.clone(), state.key_range.places.clone());
+            let (buffer, window) =
+                blocking(move || Ok((window.copy_all(&applier, places)?, window))).await?;
+            let (query, stored) = (Query::Serve(request.clone()), table.clone());
+            let reading = background(move || {
+                let places = state.key_range.places.clone();
+                state.read(Rows { table: &stored, buffer: &buffer, places }, query, 0)
+            });
+            let outcome = reading.await?;
+            // A table drops rows only after a checkpoint.
+            let is_sound = {
+                let cache = &self.applier.lock().cache;
+                Arc::ptr_eq(&cache.table, &table) && cache.buffer.generation() == generation
+            };
+            match outcome {
+                Outcome::Partial(Reply::Keys(page), _) if !window.covers(&page) => {
+                    names_max *= WIDENING;
+                }
+                _ if is_sound => return Ok(encode_answer(&Ok(outcome))),
+                _ if no_checkpoint.is_none() => no_checkpoint = Some(self.table_turn.lock().await),
+                _ => {}
             }
         }
     }
-}
-
-/// And the rest that is due. `None` if the table may have dropped rows meanwhile, which it does only after a checkpoint.
-fn read_page(
-    applier: &Spinning<Applier>,
-    request: RecordRequest,
-) -> io::Result<Option<(Outcome, Duration)>> {
-    let (table, state, generation, changes) = {
-        let Applier { cache, state, .. } = &*applier.lock();
-        (cache.table.clone(), state.clone(), cache.buffer.generation(), cache.buffer.fresh_rows())
-    };
-    let (listing, is_reversed) = listing_of(&request).expect("it is a listing");
-    // Some have no value.
-    let mut names_max = 2 * usize::from(listing.limit) + 64;
-    let mut locked = Duration::ZERO;
-    let outcome = loop {
-        let (mut window, places) =
-            (Window::of(listing, is_reversed, names_max), state.key_range.places.clone());
-        let mut buffer = Buffer::default();
-        for slot in
-            (0..SLOT_COUNT).take(usize::from(places.end.slot) + 1).skip(places.start.slot.into())
-        {
-            let (applier, began) = (applier.lock(), Instant::now());
-            if window.copy(&applier.cache.buffer, slot, &mut buffer)? >= YIELD_CHANGES_MIN {
-                locked += began.elapsed();
-                // Claims are waiting for it, asleep or spinning.
-                MutexGuard::unlock_fair(applier);
-                std::thread::yield_now();
-            }
-        }
-        let rows = Rows { table: &table, buffer: &buffer, places };
-        match state.read(rows, Query::Serve(request.clone()), 0)? {
-            Outcome::Partial(Reply::Keys(page), _) if !window.covers(&page) => {
-                names_max *= WIDENING;
-            }
-            outcome => break outcome,
-        }
-    };
-    let cache = &applier.lock().cache;
-    let is_sound = Arc::ptr_eq(&cache.table, &table) && cache.buffer.generation() == generation;
-    let is_written = cache.buffer.fresh_rows() != changes;
-    Ok(is_sound.then_some((outcome, locked * REST_PER_LOCKED * is_written.into())))
 }
 
 /// The names whose changes a page needs from the buffer. It narrows as enough are found.
@@ -156,6 +136,29 @@ impl Window {
         self.is_before_end(name)
             && self.order(&self.start.encoded()[1..], name).is_le()
             && name.starts_with(self.prefix.as_bytes())
+    }
+
+    fn copy_all(
+        &mut self,
+        applier: &Spinning<Applier>,
+        places: Range<KeyPlace>,
+    ) -> io::Result<Buffer> {
+        let (mut buffer, changes) = (Buffer::default(), applier.lock().cache.buffer.fresh_rows());
+        let slots = (0..SLOT_COUNT).take(usize::from(places.end.slot) + 1);
+        for slot in slots.skip(places.start.slot.into()) {
+            let (applier, began) = (applier.lock(), Instant::now());
+            if self.copy(&applier.cache.buffer, slot, &mut buffer)? >= YIELD_CHANGES_MIN {
+                let is_written = applier.cache.buffer.fresh_rows() != changes;
+                // Claims are waiting for it, asleep or spinning.
+                MutexGuard::unlock_fair(applier);
+                if is_written {
+                    thread::sleep(REST_MAX.min(began.elapsed() * REST_PER_LOCKED));
+                } else {
+                    thread::yield_now();
+                }
+            }
+        }
+        Ok(buffer)
     }
 
     /// Says how many changes the slot has.

@@ -86,8 +86,8 @@ pub(crate) struct StateMachine {
     entry_turn: Arc<Mutex<()>>,
     /// Held from a freeze until the table has that, and by a scan that needs it to stand still.
     table_turn: Arc<Mutex<()>>,
-    /// So listings take one core for each group, at most. It says when the next may begin.
-    listing_turn: Arc<Mutex<Option<tokio::time::Instant>>>,
+    /// So listings take one core for each group, at most.
+    listing_turn: Arc<Mutex<()>>,
 }
 
 impl StateMachine {

@@ -11,6 +11,7 @@ use leaseflow_protocol::{AfterImage, Key, Record, SLOT_COUNT, Space};
 
 use super::buffer::Buffer;
 use crate::control::splits::key_range::{KeyPlace, spot_of};
+use crate::scheduling::give_way;
 use crate::storage::Table;
 use crate::storage::table::rows::{
     first_row_key, image_of, record_of, row_key, row_key_in, rows_of_slots,
@@ -105,6 +106,7 @@ fn each_slot<R: Iterator<Item = io::Result<AfterImage>>>(
 ) -> Vec<impl Iterator<Item = io::Result<AfterImage>>> {
     let (mut runs, mut next) = (Vec::new(), slots.next());
     while let Some(slot) = next {
+        give_way();
         let mut rows = rows_from(slot).peekable();
         next = match rows.peek() {
             None => None,
