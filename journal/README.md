@@ -57,6 +57,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [The store's data path](store-data-path.md): what a wake-up costs, and doing record work once
 - [Large tables](large-tables.md): cold lookups, room for merges, and exports
 - [Generations](generations.md): rows that are written once, kept apart
+- [Generations at size](generations-at-size.md): what 125 million keys on a node showed
 - [Listing keys by prefix](listing-keys.md)
 - [PostgreSQL as the store](postgresql-store.md)
 - [Upgrading in place, and one node at a time](upgrades.md)

@@ -25,6 +25,7 @@ Now the worker that takes a request notes its lag, if that is over 100 ms, and `
 - Asking for the store's time would take a lock that all intake threads share. They read an atomic offset from the steady clock instead, once a batch. That is also right at once when the wall clock is set back.
 - A submission's layout cannot grow, so the lag travels in a new kind of forward, from version 22, and only when there is one.
 - A worker that has never read the store's clock says so, and the run then counts from the store's time as it knows it.
+- On real processes, a worker's clock was set back by 1, 5, 20 and 29 s and by a day, from its start or just before a call. A key that it gave 3 s lived 3,002 to 3,004 ms for another worker. Five of the six calls were forwarded.
 - Correcting `tx.now` itself would need no format, but would let PostgreSQL's one clock move every workflow's time.
 
 ## Keys that nobody touches

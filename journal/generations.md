@@ -56,7 +56,7 @@ The simulation's move still had not ended after 300 s, so that was taken out.
 
 ## Not measured
 
-Cost at 10 and 30 times the old rides, half an hour with expiry, a restart at 100 million keys, the speed of filling a replica, and the time of a listing's page.
+Cost at 10 and 30 times the old rides, expiry, restarts, filling and listings were left for [later](generations-at-size.md).
 
 ## An independent check
 
