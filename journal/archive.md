@@ -80,7 +80,11 @@ One run each, on a shared and busy 32-core machine, with 2 workers, 3 store node
 | CPU for a settle at 40,000 a second, in the workers | 64 µs | 58 µs, of which 2.7 on the archive's threads |
 | The same in the store | 105 µs | 100 µs |
 
-So whatever else it costs is below that machine's noise. It has not been measured at a cluster's peak.
+So whatever else it costs is below that machine's noise.
+
+[On an idle machine](../docs/operations/archive.md#what-it-costs) it is 4 to 5 µs in the workers at 100,000 a second, of which 3.2 are on the archive's threads, which decode each entry and encode it again.
+That leaves 93% of the peak by the means of three runs, though the pairs gave 105, 82 and 95%. The p99 is 8% higher by the medians, and 12% by the means, so the goal of a tenth is neither clearly met nor missed.
+Uploading entries as they are would save most of the 3.2 µs, and is untried. With one base scanned after another, the p99 was 11.2 ms, beside 11.1 with none.
 
 The base took 6 s. With 600,000 settles after it, the archive had 135 MiB, and was restored into a cluster of the same size in 5.3 s.
 In another run, one reader took the feed of 441,000 settles, or 258 MB, in 4.1 s.
