@@ -45,7 +45,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [A store node that is up, but slow or out of reach](gray-failures.md)
 - [Changing its nodes while it serves](membership.md)
 - [A store that heals](healing.md), balances and splits with no operator
-- [Stalls](stalls.md) at handovers, in a lost zone, and after an overload
+- [Stalls](stalls.md) at handovers, in a lost zone, and after an overload, and [their causes at speed](stalls-at-speed.md)
 - [Moving slots to new groups](moving-slots.md)
 - [Making it fast](store-speed.md), and [where a quorum write's time goes](quorum-write.md)
 - [A commit in one round](one-round.md), and with a node down

@@ -33,6 +33,11 @@ They vouch once for a disk that has all of that. No commit does anything new but
 A node that left a deposit needs a holder at its next start, even with its marker. So if the holder dies just then and the dead node returns, those two now wait, where they would have served.
 That cannot be had too: to the holder, it looks just like the case in which it must vouch.
 
+Here is why no other rule can give both, without trusting a clock. C is down, and B stops cleanly beside A. In one history B reboots, hears only A, and must vote.
+In another A is cut off, and B starts on its marker and takes a write with C. Then C falls silent, and B is put back to the copy from its stop, reboots, and hears only A. It must not vote.
+A's memory and B's disk are the same in both. So either B waits for A on its marker, or it waits for C after a reboot, or an old disk loses a write. The model finds that loss without `MarkerNamesHolders`.
+Depositing only when the machine is shutting down would move the wait to whoever stops a node first and reboots it later.
+
 ## What an independent check found
 
 | Tried | Showed | Now |

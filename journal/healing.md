@@ -13,6 +13,7 @@ It chooses again every two seconds of a move, so a copy to a node that has died 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | Who counts a silence | Each node, by its gossip. Most of those that answer must agree. | The controller alone: it is often the dead node's successor, each handover would start the five minutes again, and one cut link would condemn a live node. |
+| A log that hangs, on a node that answers | The node says how long its sync has been under way. From 30 s, that counts as a silence. | Its leaders' view of its lag: a slow link or a long snapshot looks the same. |
 | Two controllers | Each step names the membership that it was chosen for. | A lease: the steps are safe without one. But a stale *target* would replace two voters at once, so the leader's own check of its last step was not enough. |
 | Knowing that a command runs | Any node that a command asked for a step in the last 8 s says so, and refuses the controller. | A note in the map that the command has ended: a killed command would stop healing for good. |
 | Not waiting for a replaced node | A set of its own in the map | The set of removed nodes: a node that returned would then never be given a share. |
@@ -33,5 +34,4 @@ A node was removed and added back as its replicas were being erased, with genera
 ## What is left
 
 - Replicas are balanced by count, and not by size or load. Journal groups are never split, since they do not grow.
-- A node whose log hangs may still answer gossip. It is then waited for, and not replaced.
 - A new group first starts only once every node has answered. If one of its own dies in that second, it needs `go-on-without`, and its parent serves meanwhile.
