@@ -78,3 +78,18 @@ did 30,300 against 48,700. There the engines' threads waited 93 µs for a core f
 `hot-promo` has a fault of its own, which is older than this. From a cold start, each city's fees are given to the promo's holder before they are hot. The first forward then teaches
 that city's clients the route, so affinity never moves the key back, and 85 to 90% of all rides end at one worker. With splits that worker sheds them after about 4 s.
 It would be better to give no advice for a key whose work comes from one other worker. That is not built.
+
+## An independent check
+
+Real clusters ran 35 workflows on the same 16 keys: eight that only add, and others that return, branch on, copy, swap, round, reorder, expire or delete what they add to.
+The feed was replayed through the same code in Node, and every result and value compared. That was 180,000 runs and about 680 splits, under kills, pauses, redeploys and exports,
+once with `--traces check` and once on PostgreSQL. Cursors, the feed's shares, `restore --to` and a promoted standby all agreed. So did watches, an import, and an upgrade from b160eb71 with a rollback.
+**No commit was wrong.**
+
+| Found | Done |
+|---|---|
+| A key that cooled unread, as a total for each minute does, stayed in every later cut, with each worker's portion. Forty keys on four workers took a cut from 29 bytes to 1,886. | A portion has the tick of its last write. After an idle hour it can only be merged, and a total whose portions all have lapsed is dropped. To end every split each hour would be simpler, but would merge the hot ones too. |
+| After a restart with `--split-rate never`, a split key stayed split | Such a worker uses no portion, so it merges |
+| A standby refused any listing with values that came to a split key, since that ran a `GET` | It adds up the records, as an export does. Both refuse if a listed escrow is not loaded, where an export gave a short sum. |
+| `--log-console` shows a portion's number before the run is made again | Documented, beside the guesses of reconnaissance |
+| A dry run may see a true sum that no line of the feed has, since it merges nothing | That follows from the feed's order |

@@ -49,7 +49,7 @@ impl Archive {
         let read = |tenure| self.find::<Portions>(timeline, Name::Portions(tick, tenure));
         let found = stream::iter(cut.tenures.clone()).map(read).buffered(OBJECTS_AT_ONCE);
         let found: Vec<_> = found.try_collect().await?;
-        totals.advance(&Vec::from_iter(found.into_iter().flatten()));
+        totals.advance(tick, &Vec::from_iter(found.into_iter().flatten()));
         Ok(())
     }
 }

@@ -11,7 +11,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::time::Timeline;
+use crate::time::{TICK_MS, Tick, Timeline};
 use crate::{SnapshotEpoch, Tag, Value};
 
 /// No larger number is split.
@@ -26,13 +26,20 @@ pub const BASE_BYTES_MAX: usize = 512;
 const GROWTH_BYTES_MAX: usize = 16;
 /// What an escrow's name has before that of its user's key.
 pub const OWNER_BYTES: usize = 8;
+/// After an hour with no write, a portion can only be merged. So cuts need not keep its total for ever.
+pub(crate) const IDLE_TICKS_MAX: u64 = 3_600_000 / TICK_MS;
 
 /// Some of a value's [`numbers`]: a bit for each of the first 64.
 pub type Places = u64;
 
 /// While the archive is on, a split serves only the timeline and the snapshot that it began in.
 /// So the feed has all that was added, and the feed's order agrees with any export's.
-pub type Era = Option<(Timeline, SnapshotEpoch)>;
+/// The tick is that of a run, or of a portion's last write.
+pub type Era = Option<(Timeline, SnapshotEpoch, Tick)>;
+
+fn origin(era: Era) -> Option<(Timeline, SnapshotEpoch)> {
+    era.map(|(timeline, snapshot, _)| (timeline, snapshot))
+}
 
 /// Where each number is in well-formed JSON, with its bit among [`Places`], or 0 after the 64th.
 pub fn numbers(json: &[u8]) -> impl Iterator<Item = (Places, Range<usize>)> {
@@ -105,9 +112,20 @@ impl Portion {
         stored[..].into()
     }
 
-    /// When it may be used.
-    pub fn era(&self) -> Era {
-        self.era
+    /// As a run of that era would write it, if such a run may use it.
+    pub fn used_in(self, era: Era) -> Option<Self> {
+        let has_lapsed = era.is_some_and(|(.., tick)| self.has_lapsed(tick));
+        (origin(self.era) == origin(era) && !has_lapsed).then_some(Self { era, ..self })
+    }
+
+    pub(crate) fn has_lapsed(&self, now: Tick) -> bool {
+        self.era.is_some_and(|(.., written)| now.0.saturating_sub(written.0) > IDLE_TICKS_MAX)
+    }
+
+    /// Whether both could be of one split.
+    pub fn is_sibling_of(&self, other: &Self) -> bool {
+        (origin(self.era), &self.base, self.places)
+            == (origin(other.era), &other.base, other.places)
     }
 
     /// The numbers that are split. All else in its value is true.

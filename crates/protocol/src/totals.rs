@@ -9,9 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::feed::{Meaning, Transaction, Write};
 use crate::portion::{OWNER_BYTES, Portion};
+use crate::time::Tick;
 use crate::{Key, Space, Tag, Version};
 
-/// Every split value, by its name, at one place in the feed.
+/// Every split value that may yet be added to, by its name, at one place in the feed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Totals(BTreeMap<String, Total>);
@@ -59,8 +60,8 @@ impl Portions {
 }
 
 impl Totals {
-    /// Goes on to the next cut, given those of its segments in the order of their tenures.
-    pub fn advance(&mut self, segments: &[Portions]) {
+    /// Goes on to the next cut, `tick`, given those of its segments in the order of their tenures.
+    pub fn advance(&mut self, tick: Tick, segments: &[Portions]) {
         let mut writes = Vec::new();
         for (segment, Portions { last_writes, .. }) in segments.iter().enumerate() {
             let last = last_writes.values();
@@ -68,6 +69,7 @@ impl Totals {
         }
         writes.sort_by_key(|(place, _)| *place);
         writes.into_iter().for_each(|(_, write)| _ = self.apply(write));
+        self.0.retain(|_, total| !total.portions.values().all(|it| it.has_lapsed(tick.next())));
     }
 
     fn apply(&mut self, write: &Write) -> Option<&Portion> {
@@ -79,7 +81,7 @@ impl Totals {
         };
         let empty = || Total { sum: portion.sibling(), portions: BTreeMap::new() };
         let total = self.0.entry(name.to_owned()).or_insert_with(empty);
-        if total.sum.sibling() != portion.sibling() {
+        if !total.sum.is_sibling_of(&portion) {
             // It has been split again, and the merge was left out.
             *total = empty();
         }
@@ -98,5 +100,55 @@ impl Totals {
                 *write = Write { key, value: Some(sum.value()), meaning: Meaning::Set };
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SnapshotEpoch;
+    use crate::portion::IDLE_TICKS_MAX;
+    use crate::time::Timeline;
+
+    #[test]
+    fn cuts_keep_a_total_just_as_long_as_any_of_its_portions_can_be_added_to() {
+        let era = |tick| Some((Timeline(1), SnapshotEpoch(0), tick));
+        let empty = Portion::open("100".into(), 1, era(Tick(0))).unwrap();
+        let (mut idle, mut busy, mut totals) = (empty.clone(), empty, Totals::default());
+        let mut fed = Vec::new();
+        for tick in (0..4 * IDLE_TICKS_MAX).map(Tick) {
+            let mut segment = Portions::default();
+            if let Some((escrow, portion, value)) =
+                match (tick.0 / IDLE_TICKS_MAX, tick.0 % IDLE_TICKS_MAX) {
+                    (0, 0) => Some(("0000000afees", &mut idle, "101")),
+                    (1, 0) => Some(("0000000bfees", &mut busy, "110")),
+                    (2, 0) => Some(("0000000bfees", &mut busy, "120")),
+                    _ => None,
+                }
+            {
+                let used = portion.clone().used_in(era(tick)).unwrap();
+                *portion = used.with_value(value.as_bytes()).unwrap();
+                let (key, value) = (Key::new(Space::Escrow, escrow), Some(portion.encode(&[])));
+                let mut transaction = Transaction {
+                    time: tick.first_time(),
+                    snapshot: SnapshotEpoch(0),
+                    workflow: None,
+                    writes: vec![Write { key, value, meaning: Meaning::Portion }],
+                    explained: Vec::new(),
+                };
+                segment.note(&transaction);
+                totals.clone().resolve(&mut transaction);
+                fed.extend(transaction.writes.remove(0).value);
+            }
+            totals.advance(tick, &[segment]);
+            let is_usable = |it: &&Portion| (*it).clone().used_in(era(tick.next())).is_some();
+            assert_eq!(
+                totals.0.contains_key("fees"),
+                [&idle, &busy].iter().any(is_usable),
+                "at {tick}"
+            );
+        }
+        assert_eq!(fed, ["101", "111", "121"].map(Into::into));
+        assert_eq!(totals, Totals::default());
     }
 }

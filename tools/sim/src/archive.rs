@@ -63,7 +63,7 @@ impl Archive {
             portions
         };
         let mut totals = self.totals.get(&(timeline, tick.previous())).cloned().unwrap_or_default();
-        totals.advance(&Vec::from_iter(cut.tenures.iter().map(portions)));
+        totals.advance(tick, &Vec::from_iter(cut.tenures.iter().map(portions)));
         self.totals.insert((timeline, tick), totals);
     }
 

@@ -57,6 +57,8 @@ pub struct Part {
     pub(crate) snapshot: SnapshotEpoch,
     /// That snapshot is still open, so their writes keep the old values too.
     pub(crate) keeps_before_images: bool,
+    /// Otherwise its runs merge any plain value that is split.
+    pub(crate) uses_portions: bool,
     /// Its workflows run this code, or newer.
     pub(crate) deployment: DeploymentId,
     pub(crate) view: Arc<View>,
@@ -150,12 +152,13 @@ impl Part {
 
     /// That of the split values which its runs may use, unless they may use none.
     fn era(&self) -> Option<Era> {
-        (self.view.version >= ClusterVersion::PORTIONS).then_some(())?;
+        (self.uses_portions && self.view.version >= ClusterVersion::PORTIONS).then_some(())?;
         match (&self.timing, &self.view.archive) {
             (Timing::Untimed, None) => Some(None),
             (Timing::Timed { timeline, time, .. }, Some(archive)) => {
-                let is_in_feed = *timeline == archive.timeline && time.tick()? > archive.first?;
-                is_in_feed.then_some(Some((*timeline, self.snapshot)))
+                let tick = time.tick()?;
+                let is_in_feed = *timeline == archive.timeline && tick > archive.first?;
+                is_in_feed.then_some(Some((*timeline, self.snapshot, tick)))
             }
             _ => None,
         }

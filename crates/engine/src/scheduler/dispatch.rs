@@ -378,6 +378,7 @@ impl Scheduler {
             timing: Timing::Unstarted,
             snapshot,
             keeps_before_images: !cx.view.has_snapshot_ended(snapshot),
+            uses_portions: cx.config.split_runs_per_second_min.is_some(),
             deployment: cx.deployments.begin_part(),
             view: Arc::clone(&cx.view),
             outage: Arc::clone(cx.outage()),

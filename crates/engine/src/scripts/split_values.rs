@@ -39,6 +39,19 @@ fn a_crowded_value_is_added_to_where_its_work_enters_and_outlasts_a_worker() {
 }
 
 #[test]
+fn workers_that_never_split_merge_what_was_split_before_them() {
+    let mut world = crowded_from(150);
+    assert_eq!(drive(&mut world, 5, EVERYWHERE, Counter::Splits), 1);
+    for worker in [A, B, C] {
+        world.restart_with(worker, &worker.to_string(), |it| it.split_runs_per_second_min = None);
+    }
+    world.wait(FAILOVER_MS);
+    assert_eq!(drive(&mut world, 2, EVERYWHERE, Counter::Merges), 1);
+    world.wait(500);
+    assert_eq!(world.stored("fees"), 2100);
+}
+
+#[test]
 fn a_value_stays_whole_if_it_is_merely_hot_or_is_often_read() {
     assert_eq!(drive(&mut World::new(), 5, EVERYWHERE, Counter::Splits), 0);
     let traffic = [EVERYWHERE, &[(B, "read", &["fees"])]].concat();

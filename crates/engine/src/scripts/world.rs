@@ -329,14 +329,19 @@ impl World {
 
     /// Kills the worker, and starts one with this name and no code in its place.
     pub(super) fn restart(&mut self, worker: usize, name: &str) {
+        self.restart_with(worker, name, |_| {});
+    }
+
+    pub(super) fn restart_with(&mut self, worker: usize, name: &str, adjust: fn(&mut Config)) {
         let (name, url, peer_address) = (name.into(), String::new(), worker.to_string());
-        let config = Config::new(Profile {
+        let mut config = Config::new(Profile {
             name,
             url,
             peer_address,
             lease_timeout_ms: 2000,
             program: Default::default(),
         });
+        adjust(&mut config);
         self.engines[worker] = Engine::new(config, self.store.layout().clone(), self.now_ms);
         self.packets.retain(|packet| packet.worker != worker);
     }

@@ -76,9 +76,10 @@ pub(crate) async fn values(shell: &Shell, page: &mut KeyPage) -> Result<Vec<Valu
                 page.next = Some(name.clone());
                 return Ok(values);
             }
-            let value = match stored.remove(&Key::user(name)).flatten() {
-                Some(value) if Split::decode(&value).is_some() => count(shell, name).await?,
-                plain => plain,
+            let value = stored.remove(&Key::user(name)).flatten();
+            let value = match value.as_deref().and_then(Split::decode) {
+                Some(split) => gather(shell, name, &split).await?,
+                None => value,
             };
             let Some(value) = value else { continue };
             let value = split_deadline(&value).map(|(_, json)| json.into()).unwrap_or(value);
@@ -106,8 +107,12 @@ async fn read(shell: &Shell, names: &[String]) -> Result<BTreeMap<Key, Option<Va
     Ok(records.map(|(key, record)| (key, record.value)).collect())
 }
 
-/// A split counter's records lag by different amounts, so their sum may be a count that never was.
-async fn count(shell: &Shell, name: &str) -> Result<Option<Value>, Problem> {
+/// A split key's records lag by different amounts, so their sum may be one that never was.
+/// But on a standby nothing runs, and that sum is what is loaded.
+async fn gather(shell: &Shell, name: &str, split: &Split) -> Result<Option<Value>, Problem> {
+    if shell.current_view().await?.is_closed() {
+        return records::total(shell.store.as_ref(), (name, split), |it| it.value).await.map(Some);
+    }
     let get = vec![Operation::Get { key: name.to_owned() }.into()];
     match shell.host().perform(get, unix_ms(), TIMEOUT_MS_DEFAULT).await.pop() {
         Some(Answer::Found(value)) => Ok(value),

@@ -6,12 +6,13 @@
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
+use futures::future::try_join_all;
 use futures::stream::{self, FuturesUnordered};
-use leaseflow_engine::{Redo, Scan};
+use leaseflow_engine::{Redo, Scan, Split};
 use leaseflow_protocol::admin::Lease;
-use leaseflow_protocol::request::Problem;
+use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{RecordRequest, Reply, Request, Store};
-use leaseflow_protocol::{Key, Record, Tenure};
+use leaseflow_protocol::{Key, Record, Tenure, Value};
 
 use crate::shell::{Shell, ask, current_view, misfit};
 
@@ -47,6 +48,22 @@ pub(crate) async fn read(store: &dyn Store, key: &Key) -> Result<Record, Problem
         Reply::Records(mut records) => records.pop().ok_or_else(misfit),
         _ => Err(misfit()),
     }
+}
+
+/// What a split key stands for, if its escrows have the values that `value_of` finds in their records.
+pub(crate) async fn total(
+    store: &dyn Store,
+    (name, split): (&str, &Split),
+    value_of: impl Fn(Record) -> Option<Value>,
+) -> Result<Value, Problem> {
+    let records = try_join_all(split.escrows(name).iter().map(|key| read(store, key))).await?;
+    let escrows: Vec<_> = records.into_iter().map(value_of).collect();
+    let is_whole = escrows.iter().all(|it| it.as_deref().is_some_and(|it| split.fits(it)));
+    if !is_whole && current_view(store).await?.is_closed() {
+        let message = format!("only a part of the key {name:?} is loaded yet; try again");
+        return Err(Problem::new(Code::Unavailable, message));
+    }
+    Ok(split.total(escrows))
 }
 
 /// The default record if the journal's tail does not mention `key`.

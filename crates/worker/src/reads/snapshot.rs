@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::future::{self, BoxFuture, Shared, try_join_all};
+use futures::future::{self, BoxFuture, Shared};
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use leaseflow_engine::Split;
 use leaseflow_protocol::access::TokenList;
@@ -16,7 +16,7 @@ use leaseflow_protocol::membership::{DeploymentId, SnapshotStatus, View};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Shard, Store};
 use leaseflow_protocol::version::ClusterVersion;
-use leaseflow_protocol::{AfterImage, Key, SnapshotEpoch, Space, Value};
+use leaseflow_protocol::{AfterImage, Key, Record, SnapshotEpoch, Space, Value};
 use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::{sleep, timeout};
 
@@ -195,19 +195,15 @@ impl Snapshot {
         for AfterImage { key, record } in images {
             let Some(value) = record.value_at(self.epoch) else { continue };
             let value = match (space == Space::User).then(|| Split::decode(value)).flatten() {
-                Some(split) => self.total(key.name(), &split).await?,
+                Some(split) => {
+                    let value_of = |escrow: Record| escrow.value_at(self.epoch).cloned();
+                    records::total(&*self.store, (key.name(), &split), value_of).await?
+                }
                 None => value.clone(),
             };
             pairs.push((key.name().to_owned(), value));
         }
         Ok((pairs, cursor))
-    }
-
-    /// The plain number that a split counter stood for.
-    async fn total(&self, counter: &str, split: &Split) -> Result<Value, Problem> {
-        let keys = split.escrows(counter);
-        let escrows = try_join_all(keys.iter().map(|key| records::read(&*self.store, key))).await?;
-        Ok(split.total(escrows.iter().map(|escrow| escrow.value_at(self.epoch).cloned())))
     }
 
     async fn unless_down<T>(

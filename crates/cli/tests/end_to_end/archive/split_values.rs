@@ -9,6 +9,7 @@ use leaseflow_cluster::{Cluster, Spec};
 use reqwest::Method;
 use serde_json::{Value, json};
 
+use super::standby::Site;
 use super::{Replica, lines_of, url_in};
 use crate::backup::{beside, small_cluster};
 use crate::harness::{Api, BINARY, Place, TestCluster, eventually};
@@ -91,6 +92,13 @@ async fn a_split_value_is_whole_in_the_feed_an_export_and_a_restore() {
     let cursor = fs::read_to_string(cursor_file).unwrap();
     lines_of(api, &["changes", "--after", &cursor]).await.iter().for_each(|it| continued.apply(it));
     assert!(continued.0.values().eq([&till(cents, sales)]));
+
+    let standby = Site::up(&test.place, "standby", 1, 1).await;
+    beside(&standby.api, &["standby", "follow", &url_in(&test.place)]).await.succeeds();
+    standby.catch_up().await;
+    let listed = lines_of(&standby.api, &["keys", "--values", "--json"]).await;
+    assert_eq!(listed, [json!({"key": "till", "value": till(cents, sales)})]);
+    assert_eq!(lines_of(&standby.api, &["export"]).await, listed);
 
     let (restored, _cluster, _ports) = small_cluster(&test).await;
     beside(&restored, &["restore", &url_in(&test.place)]).await.succeeds();

@@ -15,16 +15,16 @@ use super::{Replica, await_a_cut, deploy_layers, lines_of, url_in};
 use crate::backup::{audit, beside, payment};
 use crate::harness::{Api, BINARY, PATIENCE, Place, Reply, eventually};
 
-struct Site {
+pub(super) struct Site {
     /// That of the last worker, which no test harms.
-    api: Api,
+    pub(super) api: Api,
     client: Client,
     cluster: Guard,
     _ports: Ports,
 }
 
 impl Site {
-    async fn up(place: &Place, name: &str, workers: usize, stores: usize) -> Self {
+    pub(super) async fn up(place: &Place, name: &str, workers: usize, stores: usize) -> Self {
         let ports = Ports::reserve(Spec::port_count(workers, stores)).unwrap();
         let spec = Spec::new(BINARY, place.path(name), workers, stores, ports.base());
         let cluster = Cluster::up(&spec).await.unwrap().down_on_drop();
@@ -38,7 +38,7 @@ impl Site {
             .await
     }
 
-    async fn catch_up(&self) {
+    pub(super) async fn catch_up(&self) {
         let now_ms = Some(unix_ms());
         self.until(|status| status.latest_ms > now_ms).await;
     }

@@ -84,7 +84,7 @@ impl Additions {
             })?,
         };
         let (portion, _) = Portion::decode(&keys.read(holder.space(), holder.name()).ok()??)?;
-        (self.era == Some(portion.era())).then_some(())?;
+        let portion = portion.used_in(self.era?)?;
         let value = portion.value();
         self.partials.push(Partial { holder, portion, written: None, unproved_calls: 1 });
         keys.is_unproved = true;

@@ -100,6 +100,16 @@ impl Split {
         self.owners.iter().map(|owner| Key::new(Space::Escrow, &owner.escrow_of(counter))).collect()
     }
 
+    /// Whether one of those keys could have this value while it is split so.
+    pub fn fits(&self, escrow: &[u8]) -> bool {
+        match &self.pool {
+            Pool::Count(_) => count_of(Some(escrow)).is_ok(),
+            Pool::Value(pool) => {
+                Portion::decode(escrow).is_some_and(|(it, _)| it.is_sibling_of(pool))
+            }
+        }
+    }
+
     /// The whole value as JSON, given the values of those keys.
     pub fn total(&self, escrows: impl IntoIterator<Item = Option<Value>>) -> Value {
         match &self.pool {
