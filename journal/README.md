@@ -55,6 +55,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [The store's share of a settle](store-cpu.md): where an append waits, warm successors, and memory
 - [The store waits for memory](store-memory.md): a buffer with no index, one short lock, and ten minutes on large tables
 - [The store's data path](store-data-path.md): what a wake-up costs, and doing record work once
+- [The store's tail](store-tail.md): waiting for a core, fewer gateways, and work that fed an overload
 - [Large tables](large-tables.md): cold lookups, room for merges, and exports
 - [Generations](generations.md): rows that are written once, kept apart
 - [Generations at size](generations-at-size.md): what 125 million keys on a node showed
