@@ -24,7 +24,9 @@ pub(super) const USUAL_KEYS: usize = 10;
 const SEARCHED_KEYS_MAX: usize = 2 * WORKFLOW_KEYS_MAX;
 
 /// A guess may send a workflow round a loop, so a run is stopped after this many.
-const GUESSES_MAX: usize = 4 * WORKFLOW_KEYS_MAX;
+const GUESSES_MAX: usize = GUESSES_PER_KEY_MAX * WORKFLOW_KEYS_MAX;
+/// Or sooner if they find no more keys, as when the guess for a key refers to that key.
+const GUESSES_PER_KEY_MAX: usize = 4;
 
 /// What a run has done to one key.
 #[derive(Clone, Default)]
@@ -366,6 +368,9 @@ impl<'a> Transaction<'a> {
     fn guess(&mut self, space: Space, name: &str) -> Result<Option<Value>, Stop> {
         self.guesses_left =
             self.guesses_left.checked_sub(1).filter(|_| space == Space::User).ok_or(Stop)?;
+        if GUESSES_MAX - self.guesses_left > GUESSES_PER_KEY_MAX * self.ungathered.len() {
+            return Err(Stop);
+        }
         if let Some(SequenceHint { key, value }) = self.sequence_hint {
             return Ok(value.clone().filter(|_| are_alike(key.name(), name)));
         }
@@ -455,4 +460,19 @@ fn are_alike(one: &str, other: &str) -> bool {
     let [prefix, other_prefix] = names.map(|name| name.rfind([':', '/']).map(|end| &name[..end]));
     let [letters, other_letters] = names.map(|name| name.bytes().filter(|it| !it.is_ascii_digit()));
     prefix.is_some() && prefix == other_prefix || letters.eq(other_letters)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_is_given_guesses_only_while_they_find_more_keys() {
+        let guesses = |keys: usize| {
+            let mut transaction = Transaction::new(&mut [], &[]).speculating(true, None);
+            let names = (0..).map(|number| (number % keys).to_string());
+            names.take_while(|name| transaction.read(Space::User, name).is_ok()).count()
+        };
+        assert_eq!([1, WORKFLOW_KEYS_MAX].map(guesses), [GUESSES_PER_KEY_MAX, GUESSES_MAX]);
+    }
 }
