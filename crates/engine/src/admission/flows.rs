@@ -213,8 +213,10 @@ impl Admission {
         unreachable!("there is always room for the shared flow")
     }
 
-    /// Moves a job to the seat that it has been given in another flow.
-    pub(crate) fn transfer(&mut self, seat: &mut Seat, new: Seat) {
+    /// Moves a job to the seat that it has been given in another flow. To the old one it has ended,
+    /// or a flow that all jobs only pass through would keep its limit for ever.
+    pub(crate) fn transfer(&mut self, seat: &mut Seat, new: Seat, service_ms: f32, now_ms: u64) {
+        self.finish(seat, service_ms, now_ms);
         let admitted_ms = seat.admitted_ms;
         self.remove(&mut mem::replace(seat, Seat { admitted_ms, ..new }));
     }

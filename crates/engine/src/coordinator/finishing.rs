@@ -79,6 +79,7 @@ impl Coordinator {
         self.admission.finish(&mut job.seat, round_ms as f32 + run_ms, cx.now_ms);
         self.leases.record_uses(cx, id, &job.task);
         job.crossed_workers |= self.leases.let_go(id);
+        cx.placement.habits.record_stay(job.task.submission.workflow);
         cx.stats.count(Counter::Finished);
         cx.stats.add(Counter::FinishedLocally, usize::from(!job.crossed_workers));
         job.phase = Phase::Committing(answer);

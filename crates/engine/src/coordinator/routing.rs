@@ -147,8 +147,14 @@ impl Coordinator {
         let hottest = self.hottest_key_of(&job.task);
         if hottest.is_some() && !job.has_hot_key {
             let task = job.task.clone();
+            let round_ms = self.leases.stage(id).map_or(0, |_| self.leases.round(id).1);
             match self.seek_seat(&task, hottest.as_ref(), task.submission.timeout_ms) {
-                Ok(seat) => self.admission.transfer(&mut self.jobs[id].seat, seat),
+                Ok(seat) => self.admission.transfer(
+                    &mut self.jobs[id].seat,
+                    seat,
+                    round_ms as f32,
+                    self.cx.now_ms,
+                ),
                 Err(reason) => return self.give_up(id, Code::Overloaded, reason),
             }
             let job = &mut self.jobs[id];
@@ -181,15 +187,17 @@ impl Coordinator {
                 only = (!self.leases.can_read(key)).then_some(key);
                 Weight::COLD
             }
-            (_, Some(HottestKey { home, weight, .. })) if *home != cx.tenure => {
-                match self.leases.inertia(id) {
-                    inertia if inertia > *weight => inertia,
-                    _ => return self.forward(id, *home),
-                }
-            }
+            (_, Some(hottest)) if hottest.home != cx.tenure => match self.leases.inertia(id) {
+                inertia if inertia > hottest.weight => inertia,
+                _ => return self.forward_to_home(id, hottest),
+            },
             (Client(Operation::Get { .. } | Operation::Outcome { .. }), _) => Weight::NONE,
             (command, None) if command.is_watch() => Weight::WATCH,
-            (_, hottest) => hottest.as_ref().map_or(Weight::COLD, |hottest| hottest.weight),
+            (_, Some(hottest)) => hottest.weight,
+            (_, None) => match self.usual_home(id) {
+                Some(home) => return self.forward(id, home),
+                None => Weight::COLD,
+            },
         };
         // Queues make no new keys in a group that they avoid. The few that they have there are
         // written again and again, which adds nothing to what waits.
@@ -225,6 +233,25 @@ impl Coordinator {
         if job.reserves {
             self.schedule(id);
         }
+    }
+
+    fn forward_to_home(&mut self, id: JobId, HottestKey { key, home, weight }: &HottestKey) {
+        let (task, cx) = (&self.jobs[id].task, &mut self.cx);
+        let was_found = task.hops == 0 && !task.discovered.is_empty();
+        // A counter's work will run here, once that is split.
+        let is_plain = key.space() == Space::User && !weight.is_counter;
+        if was_found && is_plain && task.submission.command.call().is_some() {
+            cx.placement.habits.record_move(task.submission.workflow, *home, cx.now_ms);
+        }
+        self.forward(id, *home);
+    }
+
+    /// Where a job that has just entered would probably find its hot key.
+    fn usual_home(&self, id: JobId) -> Option<Tenure> {
+        let (task, cx) = (&self.jobs[id].task, &self.cx);
+        let home = cx.placement.habits.home_of(task.submission.workflow, cx.now_ms)?;
+        let is_new = task.hops == 0 && task.restarts == 0 && task.discovered.is_empty();
+        (is_new && !cx.view.has_ended(home) && !cx.peers.is_silent(home)).then_some(home)
     }
 
     fn schedule(&mut self, id: JobId) {

@@ -3,6 +3,7 @@
 use leaseflow_protocol::{Key, Space, Tenure};
 use serde::{Deserialize, Serialize};
 
+use super::habits::Habits;
 use super::heat::Heat;
 use super::load::Loads;
 use super::retention::Retention;
@@ -75,6 +76,7 @@ pub(super) struct Route {
 
 pub(crate) struct Placement {
     pub retention: Retention,
+    pub habits: Habits,
     pub(super) tenure: Tenure,
     pub(super) hot_keys_max: usize,
     pub(super) uses_per_write_min: f32,
@@ -95,6 +97,7 @@ impl Placement {
         let (hot_keys_max, owner) = (config.hot_keys_max, Owner::named(&config.profile.name));
         Self {
             retention: Retention::new(config),
+            habits: Habits::default(),
             tenure,
             hot_keys_max,
             uses_per_write_min: config.uses_per_write_min as f32,

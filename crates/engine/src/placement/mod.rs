@@ -10,6 +10,7 @@
 mod coupling;
 mod directory;
 mod escrows;
+mod habits;
 mod heat;
 mod load;
 mod report;

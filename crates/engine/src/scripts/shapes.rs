@@ -66,3 +66,45 @@ fn a_job_that_has_gathered_many_keys_borrows_a_lukewarm_one_and_a_small_job_goes
         assert_eq!(world.count(Counter::Forwards), forwards);
     }
 }
+
+#[test]
+fn jobs_that_always_find_a_hot_key_elsewhere_go_there_before_they_run_until_its_home_dies() {
+    let mut world = World::with(|config| config.rebalances = false);
+    (0..200).for_each(|_| drop(world.run(A, "add", &["hot"])));
+    let mut is_run_at_its_entry = || {
+        world.hold(B, Kind::Results);
+        let ticket = world.start(B, "add_existing_undeclared", &["hot"]);
+        let is_held_up = world.answer(ticket).is_none();
+        world.release(B, Kind::Results);
+        is_held_up
+    };
+    let runs = [(); 20].map(|()| is_run_at_its_entry());
+    assert_eq!((runs[2], runs[19]), (true, false));
+    world.pause(A);
+    world.wait(super::FAILOVER_MS);
+    assert_eq!(world.run(B, "add_existing_undeclared", &["hot"]), [221]);
+}
+
+#[test]
+fn a_workflow_whose_jobs_all_find_a_hot_key_is_not_limited_once_a_flood_is_over() {
+    let mut world = World::with(|config| (config.batch_jobs_max, config.flow_jobs_min) = (4, 4));
+    world.hold(A, Kind::Results);
+    for tick in 0..100 {
+        for number in 0..32 {
+            world.submit(A, "add_existing_undeclared", &[&format!("{tick}/{number}")], None);
+        }
+        world.wait(10);
+        world.let_through(A, Kind::Results);
+    }
+    assert!(world.count(Counter::Overloaded) > 0);
+    world.release(A, Kind::Results);
+    (0..20).for_each(|_| drop(world.run(A, "add", &["hot"])));
+    for _ in 0..300 {
+        world.run(A, "add_existing_undeclared", &["hot"]);
+        world.wait(10);
+    }
+    let refused = world.count(Counter::Overloaded);
+    (0..256).for_each(|_| _ = world.submit(A, "add_existing_undeclared", &["hot"], None));
+    world.settle();
+    assert_eq!(world.count(Counter::Overloaded), refused);
+}
