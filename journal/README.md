@@ -24,6 +24,8 @@ Older entries use older words, which [one entry](words.md) translates.
 - [The whole target](whole-target.md): 300 workers and 2 billion keys in three zones
 - [Learned routes](learned-routes.md): skipping the hop
 - [Three zones](zones.md): measuring them, and committing near
+- [Early releases](early-releases.md): a handoff that waits for one commit
+- [Other shapes of work](shapes.md): hot sets, keys found by reading, wide reads and large values
 - [A consistent cut](consistent-cut.md), without stopping commits
 - [The archive](archive.md): any second, with no pause
 - [A standby](standby.md): a restore that keeps following

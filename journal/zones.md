@@ -61,3 +61,30 @@ Three alternate runs of 12 s at `6a0e14a2`, secured, at 100,000 a second on six 
 | One in each zone | 7.6 to 8.0 | 13.6 to 15.4 | 70 to 73 |
 
 So a near leader saves 1 ms at the median, which the busy machine hid, and costs 10 µs in smaller entries. The goal of 10 ms is missed.
+
+## A journal group for each zone, by default
+
+The founding shape still cannot follow `--zone`. So the healing controller adds journal groups until there are as many as zones, unless `--journal-groups` was given. It does not wait for nodes to settle. Three new store nodes each led one within 3 s of starting. A worker that began before that stays in its group until it restarts.
+
+Handoffs of idle keys now [wait for one commit](early-releases.md).
+
+## The relay's port
+
+A relay once failed with "Address already in use", as it listened again for a node that had come back. A child that is being spawned has a copy of every socket until its `exec`, so closing a listener need not stop it. It is now shut down, which stops all copies. We did not reproduce the failure itself.
+
+## What is left of 10 ms
+
+By reading the code, with a round trip of 1 ms, a settle waits for about this much:
+
+| Wait | Mean ms |
+|---|---|
+| Three turns of the worker | 0.5 |
+| A claim's turn to leave, and its trip | 1.7 |
+| An append's turn to leave | 0.5 |
+| An entry's turn at the leader | 0.3 |
+| The trip to the followers | 1.2 |
+| The sync in progress, and its own, at the slower follower | 1.4 |
+
+That is 5.6, against a median of 7.6 to 8.0. We tried switches for the three kinds of turn, on a machine of its own. But its host was short of CPU: its cores waited for 30% as long as they ran, and the generator took 16 to 18 µs a settle, not 6. Medians were 33 to 105 ms, and moved with the host and not with the switches. So **nothing shows that 10 ms is met**, and no switch was kept.
+
+On that machine `steady` itself fell behind at 150,000 a second, and so did `scattered`, `mixed` and the storms. No answer was wrong. `mixed` did much the worst, with only 24% of workflows local.
