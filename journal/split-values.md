@@ -63,7 +63,15 @@ On PostgreSQL nothing is split unless asked for, since `lagging_values` would sh
 
 ## Figures
 
-Single runs without TLS, on 32 shared cores with a load of 45 to 65. So they show where work runs, and their waits mean little. Answers were checked.
+Every ride on one key, at `ca5af59e`, on an idle 32-core machine, in three alternate runs of
+`bench steady --tls --archive --cities 1 --rate 100000 --senders 3 --workers 6 --scale 0.1 --warm-up 8 --seconds 6 --answers-only`:
+
+| | Settles a second | p50 | p99 | Busiest engine thread | µs a settle, workers + store |
+|---|---|---|---|---|---|
+| Split | **All 100,000** | 5.7-8.1 ms | 17-29 ms | 57-65% | 81 + 71 |
+| `--split-rate never` | 58,600-70,000 | 57-85 ms | 8.6-9.8 s | 96-99% | 33-41 + 51-54 |
+
+The rest are single runs without TLS, on 32 shared cores with a load of 45 to 65. So they show where work runs, and their waits mean little. Answers were checked.
 
 | Load | Runs a second at the busiest worker | Done | p99 |
 |---|---|---|---|
