@@ -101,3 +101,4 @@ once with `--traces check` and once on PostgreSQL. Cursors, the feed's shares, `
 | A standby refused any listing with values that came to a split key, since that ran a `GET` | It adds up the records, as an export does. Both refuse if a listed escrow is not loaded, where an export gave a short sum. |
 | `--log-console` shows a portion's number before the run is made again | Documented, beside the guesses of reconnaissance |
 | A dry run may see a true sum that no line of the feed has, since it merges nothing | That follows from the feed's order |
+| Beside the point: on a kept HTTP connection, a call that waited 500 ms was told "the client closed its side". The fast path had moved the socket, and the check polled the old descriptor. | It takes the descriptor from the stream |

@@ -138,13 +138,18 @@ impl Stream {
 
     /// Whether it has one of the last descriptors that callers get, which no client may keep.
     pub fn has_a_peers_descriptor(&self) -> bool {
-        is_kept_for_peers(match &self.socket {
-            Either::Left(plain) => plain,
-            Either::Right(secured) => &secured.stream.get_ref().0.socket,
-        })
+        is_kept_for_peers(self.socket())
     }
 
-    /// Has the current runtime watch the socket, in place of the one that did.
+    /// What carries it.
+    pub fn socket(&self) -> &TcpStream {
+        match &self.socket {
+            Either::Left(plain) => plain,
+            Either::Right(secured) => &secured.stream.get_ref().0.socket,
+        }
+    }
+
+    /// Has the current runtime watch the socket, in place of the one that did. Its descriptor changes.
     pub fn move_here(&mut self) -> io::Result<()> {
         let socket = match &mut self.socket {
             Either::Left(plain) => plain,

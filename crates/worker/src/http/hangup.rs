@@ -6,9 +6,9 @@
 use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::time::Duration;
 
+use leaseflow_net::tls::Stream;
 use leaseflow_protocol::request::{Code, Problem};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use tokio::net::TcpStream;
 use tokio::time::sleep;
 
 pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -19,13 +19,14 @@ pub(super) fn problem() -> Problem {
     Problem::new(Code::Timeout, "the client closed its side")
 }
 
-/// The socket that a request came by. It must not leave the task that has the connection.
+/// The socket that a request came by. It must not leave the task that has the connection,
+/// or be kept across a [move](Stream::move_here).
 #[derive(Clone, Copy)]
 pub(super) struct Socket(RawFd);
 
 impl Socket {
-    pub(super) fn of(stream: &TcpStream) -> Self {
-        Self(stream.as_raw_fd())
+    pub(super) fn of(stream: &Stream) -> Self {
+        Self(stream.socket().as_raw_fd())
     }
 
     /// Whether the client has closed at least its sending side.

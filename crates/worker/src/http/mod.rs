@@ -95,19 +95,19 @@ async fn converse(
     stream: TcpStream,
     permit: Arc<OwnedSemaphorePermit>,
 ) -> io::Result<()> {
-    let socket = Socket::of(&stream);
     let mut stream = transport.accept(Port::Http, stream).await?;
     let entrance = Entrance::new(Router::new(), transport, &stream);
     let mut is_drained = is_drained.subscribe();
     let (was_drained, mut unread) = (*is_drained.borrow_and_update(), Vec::new());
     if !was_drained {
         let shell = routers.borrow_and_update().shell.clone();
-        let fast_path = FastPath::new(&mut stream, socket, &entrance, &shell);
+        let fast_path = FastPath::new(&mut stream, &entrance, &shell);
         let Some(rest) = fast_path.serve(&routers, is_drained.clone()).await? else {
             return stream.shutdown().await;
         };
         unread = rest;
     }
+    let socket = Socket::of(&stream);
     let (source, sink) = tokio::io::split(stream);
     let stream = tokio::io::join(io::Cursor::new(unread).chain(source), sink);
     let service = service_fn(move |mut request: hyper::Request<_>| {

@@ -1,5 +1,7 @@
 //! A client cannot tell which of the worker's two HTTP servers has its connection.
 
+use std::sync::atomic::Ordering::SeqCst;
+
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -62,4 +64,16 @@ async fn a_call_that_was_let_in_does_not_vouch_for_the_next() {
         let requests = ["Host: localhost", foreign, LAST].map(|it| call("echo", "a", it, "1"));
         assert_eq!(statuses(&converse(&node, &requests, 9999).await), ["200", "403", "200"]);
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_later_call_on_a_connection_may_wait_as_long_as_the_first() {
+    let (store, [node]) = cluster().await;
+    store.claims_stuck.store(true, SeqCst);
+    let patient = "Leaseflow-Timeout-Ms: 900";
+    let headers = ["Leaseflow-Timeout-Ms: 1", patient, &format!("{patient}\r\n{LAST}")];
+    let responses =
+        converse(&node, &headers.map(|it| call("add", "a", it, r#"["x"]"#)), 9999).await;
+    assert_eq!(responses.matches(r#""code":"timeout""#).count(), 3, "{responses}");
+    assert!(!responses.contains("closed its side"), "{responses}");
 }

@@ -36,7 +36,6 @@ const READ_BYTES: usize = 1 << 10;
 
 pub(super) struct FastPath<'a> {
     stream: &'a mut Stream,
-    socket: Socket,
     entrance: &'a Entrance,
     shell: &'a Shell,
     /// The descriptive headers that the entrance last let in.
@@ -47,14 +46,9 @@ pub(super) struct FastPath<'a> {
 }
 
 impl<'a> FastPath<'a> {
-    pub(super) fn new(
-        stream: &'a mut Stream,
-        socket: Socket,
-        entrance: &'a Entrance,
-        shell: &'a Shell,
-    ) -> Self {
+    pub(super) fn new(stream: &'a mut Stream, entrance: &'a Entrance, shell: &'a Shell) -> Self {
         let (screened, last_call) = (Vec::new(), Instant::now());
-        Self { stream, socket, entrance, shell, screened, thread: None, last_call }
+        Self { stream, entrance, shell, screened, thread: None, last_call }
     }
 
     /// Gives what the general server must read first, or `None` if the connection is over.
@@ -142,7 +136,7 @@ impl<'a> FastPath<'a> {
         loop {
             timer.as_mut().await;
             let (now, first_check) = (Instant::now(), self.last_call + CHECK_INTERVAL);
-            if now >= first_check && self.socket.has_stopped_sending() {
+            if now >= first_check && Socket::of(self.stream).has_stopped_sending() {
                 return;
             }
             timer.as_mut().reset(if now < first_check {
