@@ -41,6 +41,7 @@ mod inbox;
 mod loader;
 mod peers;
 mod reads;
+mod shared_chore;
 mod shell;
 mod sockets;
 mod standby;

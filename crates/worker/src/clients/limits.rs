@@ -10,6 +10,8 @@ use leaseflow_net::tls::descriptors_max;
 use leaseflow_protocol::request::{Code, Problem};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::shared_chore::SharedChore;
+
 /// At the HTTP port. They also take no more than half of the descriptors.
 pub(crate) const CONNECTIONS_MAX: usize = 16 << 10;
 const BYTES_MAX: u32 = 256 << 20;
@@ -84,8 +86,10 @@ pub(crate) struct ConcurrencyLimits {
     /// Of deployments and of versions. They are not listings, which wait for every record group.
     pub(crate) reports: Arc<Semaphore>,
     pub(crate) listings: Arc<Semaphore>,
-    /// Those of them that are at the store, where every record group's writes wait behind each.
+    /// Those of them that are at the store, where each takes a core of every record group.
     pub(crate) pages: Arc<Semaphore>,
+    /// Writing back every journal, which each first page needs.
+    pub(crate) catching_up: SharedChore,
     /// Connections being opened to other workers. A slower network therefore gets fewer dials.
     pub(crate) dials: Arc<Semaphore>,
     /// Those of them whose last attempt timed out, so that dead peers cannot take every permit.
@@ -105,6 +109,7 @@ impl ConcurrencyLimits {
             reports: limit(4),
             listings: limit(4),
             pages: limit(1),
+            catching_up: SharedChore::default(),
             dials: limit(64),
             redials: limit(8),
             http_watches: limit(CONNECTIONS_MAX.min(descriptors_max() as usize / 2) / 4 * 3),

@@ -40,7 +40,8 @@ pub(crate) async fn page(shell: &Shell, query: KeyQuery) -> Result<KeyPage, Prob
     let start = start.filter(|start| reverse || !start.is_empty());
     // Records never go back, so once for the first page is enough for all the others.
     if start.is_none() {
-        records::write_back_every_journal(shell.store.as_ref()).await?;
+        let writing_back = records::write_back_every_journal(shell.store.as_ref());
+        shell.limits.catching_up.have_done(writing_back).await?;
     }
     let (shards, limit) = (shell.store.layout().shards(), limit.unwrap_or(KEYS_DEFAULT));
     let share = limit.min(2 * limit / shards.len() as u16 + SPARE_KEYS);
