@@ -29,7 +29,7 @@ use crate::command::{Answer, Command, Outcome, listing_of};
 use crate::control::splits::key_range::KeyPlace;
 use crate::shape::Tier;
 use crate::storage::table::rows::{Stem, key_of, stem};
-use crate::threads::{background, blocking};
+use crate::threads::blocking;
 
 /// Fewer than this are copied before a claim would notice.
 const YIELD_CHANGES_MIN: usize = 128;
@@ -78,7 +78,8 @@ impl StateMachine {
             let (buffer, window) =
                 blocking(move || Ok((window.copy_all(&applier, places)?, window))).await?;
             let (query, stored) = (Query::Serve(request.clone()), table.clone());
-            let reading = background(move || {
+            // At the usual priority, since a full buffer may be waiting for it.
+            let reading = blocking(move || {
                 let places = state.key_range.places.clone();
                 state.read(Rows { table: &stored, buffer: &buffer, places }, query, 0)
             });
