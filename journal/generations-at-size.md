@@ -31,10 +31,14 @@ With 64 clients asking for first pages, at 100,000 settles a second on an idle m
 
 - A page shared its worker's session with write-backs, and a session is answered in order. Listings now have their own.
 - A page looks through the whole buffer under the lock that claims need, and took that lock again at once. It now rests between slots while the group is being written.
-- Its reads ran at the priority of commits.
+- Each first page wrote back every journal. Those that wait together at a worker now share that, with a rest between rounds.
 
 On a busy machine at 40,000 a second, such a flood took p99 from 30 ms to 2,032. With the session and a rest between pages, it was 166 and 293, against 25 and 91 with no flood.
-The other two changes were measured under so much other load that nothing could be told.
+
+Reading pages at a low priority was tried, and taken out. The runs that followed a flood stalled for 6 s, presumably since a page that is read a second time holds off checkpoints.
+
+**It is not wholly mended.** With every change, at a load of 70 on 32 cores, one flood gave a p99 of 148 ms against 50, but another left 3% of requests unanswered.
+The cause was not found, and that second reading is the first suspect. The flood has not been repeated on an idle machine.
 
 ## Filling a node
 
