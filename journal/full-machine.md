@@ -53,3 +53,8 @@ gives the connection to hyper, for good, at anything else. That includes `tracep
 
 A turn costs a worker about 70 µs, by the first attempt's figures, so fewer and busier workers are cheaper. A request crosses between two cores in about 20 cache lines,
 and its claims, entry and write-back in about 30 more. `keys`, the fingerprint and the run still each read the arguments, and to share that might save 1 µs.
+
+## The fast path against the general server
+
+107 requests, usual and malformed, were each sent in five ways (first, pipelined, in slow pieces, half closed, and cut short), with and without TLS, to the programs before and after the fast path.
+It made one difference. If a client ends its TCP stream in mid-request without closing TLS, it gets no 400 before the connection is closed. Nothing runs either way.

@@ -31,3 +31,13 @@ It also catches up *before* it writes `promoted`. Otherwise one that was stuck a
 ## Left out
 
 It does not cross a gap. That would take loading the next base over what it has, and then deleting every key that the base lacks, while it could not be promoted.
+
+## An independent check
+
+Each payment had an id, a counter, a split value, collections, deadlines, an event and a timer. The books balanced, ids replayed, and each timer ran once, after: two secured planned switches in a row,
+with the standby killed whole and its workers killed at the promotion; a race of two standbys for a frozen primary with `--keep 10s`; a killed primary and a standby on PostgreSQL; and a restore through three workers.
+
+- **Mended:** behind a gap with no new base, a promotion was refused even if the primary was dead, with advice to pass `--to`, which it does not take. The standby then had the best state that there was.
+  Simply allowing it would have stopped a running primary and lost all since the gap, so `promote` first watches the new timeline for 4 s.
+- A frozen primary that woke after the promotion acknowledged 23 commits in 0.2 s before it stopped. To prevent that, commits would have to wait for the archive.
+- The loser of a race stays `promoting` for good, closed, and says that another was promoted.

@@ -21,7 +21,7 @@ const PROBES_MAX: usize = 4;
 /// Between listings, which find a cut that is missing, or a later timeline.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(2);
 /// A primary that writes no cut for so long is taken for dead.
-const SILENCE_MAX: Duration = Duration::from_secs(4);
+pub(super) const SILENCE_MAX: Duration = Duration::from_secs(4);
 /// The same, once it has said that it is stopping.
 const STOPPING_SILENCE_MAX: Duration = Duration::from_secs(20);
 pub(super) const STRANDED: &str = "the archive has a gap, which a standby cannot follow it across; \

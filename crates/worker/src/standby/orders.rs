@@ -1,5 +1,7 @@
 //! What an operator asks of a standby. None of it waits for the work, which the workers do by themselves.
 
+use std::time::Duration;
+
 use leaseflow_archive::{Archive, Error, Moment};
 use leaseflow_protocol::access::{TokenHash, wrong_or_revoked};
 use leaseflow_protocol::archive::{ArchiveRequest, Progress};
@@ -7,8 +9,10 @@ use leaseflow_protocol::load::{LoadStage, LoadStep};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::standby::{Followed, Promotion, Stage, StandbyRequest, StandbyStatus};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
+use leaseflow_protocol::time::{TICK_MS, Timeline};
+use tokio::time::{Instant, sleep};
 
-use super::leading::STRANDED;
+use super::leading::{SILENCE_MAX, STRANDED};
 use crate::archive::progress::current;
 use crate::loader::Loader;
 use crate::shell::Shell;
@@ -108,11 +112,35 @@ pub(crate) async fn promote(
 async fn check_can_end(followed: &Followed, name: &str) -> Result<(), Error> {
     let archive = Archive::open_as(&followed.url, &followed.owner).await?;
     archive.check_is_free_for(name).await?;
-    // A later timeline with no base has nothing that a restore could keep either.
-    let Moment { timeline, cut, .. } = archive.moment(None).await?;
-    if timeline != followed.timeline {
-        return Err(Error::Refused(STRANDED.to_owned()));
+    let stranded = || Error::Refused(STRANDED.to_owned());
+    // A later timeline with no base has nothing that a restore could keep either. But a primary that
+    // still runs has all of it, and must not be stopped.
+    let mut later = archive.timelines().await?;
+    later.retain(|timeline| *timeline > followed.timeline);
+    for &timeline in &later {
+        if !archive.bases(timeline).await?.is_empty() {
+            return Err(stranded());
+        }
     }
-    archive.code(timeline, cut.cut.deployment).await?;
+    if let Some(&latest) = later.last()
+        && is_growing(&archive, latest).await?
+    {
+        return Err(stranded());
+    }
+    let (_, last) = archive.last_cut(followed.timeline).await?.ok_or_else(stranded)?;
+    archive.code(followed.timeline, last.cut.deployment).await?;
     archive.tokens().await.map(drop)
+}
+
+/// Whether it gets a cut before its primary would be taken for dead.
+async fn is_growing(archive: &Archive, timeline: Timeline) -> Result<bool, Error> {
+    let last = async || archive.last_cut(timeline).await.map(|last| Some(last?.0));
+    let (before, deadline) = (last().await?, Instant::now() + SILENCE_MAX);
+    while Instant::now() < deadline {
+        sleep(Duration::from_millis(TICK_MS)).await;
+        if last().await? > before {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

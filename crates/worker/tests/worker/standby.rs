@@ -81,3 +81,38 @@ async fn rule_22_a_standby_opens_only_with_every_part_and_then_takes_none() {
     assert_eq!(new.client.view().await.unwrap().id_window.length_ms, Some(3_600_000));
     assert_eq!(new.add(&["first", "last"]).await, [2, 2]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn behind_a_gap_with_no_base_yet_a_standby_replaces_only_a_primary_that_is_dead() {
+    let is_slow = Arc::new(AtomicBool::new(false));
+    let slow = is_slow.clone();
+    let cannot_scan = move |request: &Request| {
+        slow.load(SeqCst) && matches!(request, Request::Records(_, RecordRequest::Scan { .. }))
+    };
+    let old = Node::start(config("old"), Arc::new(Failing(TestStore::new(), cannot_scan))).await;
+    let new = Node::start(config("new"), TestStore::new()).await;
+    old.worker.ready().await;
+    deploy_workflows(&old).await;
+    old.add(&["first"]).await;
+    let folder = tempfile::tempdir().unwrap();
+    let setting = Setting { url: format!("file://{}", folder.path().display()), keep_ms: u64::MAX };
+    old.client.start_archive(&setting).await.unwrap();
+    eventually(async || old.client.archive().await.unwrap().has_base()).await;
+    new.client.follow(&setting.url).await.unwrap();
+    eventually(async || new.client.standby().await.unwrap().stage == Stage::Following).await;
+
+    old.client.stop_archive().await.unwrap();
+    is_slow.store(true, SeqCst);
+    old.client.start_archive(&setting).await.unwrap();
+    eventually(async || new.client.standby().await.unwrap().trouble.is_some()).await;
+    let refusal = new.client.promote().await.unwrap_err().to_string();
+    assert!(refusal.contains("has a gap"), "{refusal}");
+    assert!(!old.client.archive().await.unwrap().has_base());
+
+    drop(old);
+    // A cut may still be on its way.
+    eventually(async || new.client.promote().await.is_ok()).await;
+    eventually(async || new.client.standby().await.unwrap().stage == Stage::Promoted).await;
+    assert_eq!(new.client.promote().await.unwrap().has_every_commit, Some(false));
+    assert_eq!(new.add(&["first"]).await, [2]);
+}
