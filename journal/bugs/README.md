@@ -199,6 +199,7 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [Two guards of soft claims had no test that could fail](new-untested-guards-of-soft-claims.md)
 - [A worker's clients could take the descriptors that it needed to reach the store](new-worker-keeps-no-descriptors.md)
 - [A worker that could not commit took keys again after each fence, and stalled all the others](new-worker-that-cannot-commit-stalls-the-rest.md)
+- [A late after-image hid a generation's row from scans and splits](new-late-after-image-hides-a-generation.md)
 - [An id in quotes was another id](new-quoted-id-is-another-id.md)
 - [The Python client collapsed in a crowd, and leaked its loop under gevent](new-python-client-in-a-crowd.md)
 - [A timer with a used id was dropped in silence](new-timer-with-a-used-id.md)

@@ -119,7 +119,7 @@ fn changed<'a>(
         EitherOrBoth::Left(row) => row,
         EitherOrBoth::Right((key, change)) => Ok((key.to_vec(), change.made_to(&[]).to_vec())),
         EitherOrBoth::Both(row, (_, change)) => {
-            row.map(|(key, stored)| (key, change.made_to(&stored).to_vec()))
+            row.map(|(key, stored)| (key, change.read_over(&stored).to_vec()))
         }
     });
     rows.filter_ok(|(_, row)| !row.is_empty())

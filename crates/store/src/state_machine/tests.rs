@@ -4,6 +4,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use itertools::Itertools;
 use leaseflow_machines::{Claim, Directive, GrantLimits, Grants, MemoryTable, Records, SoftAnswer};
 use leaseflow_protocol::id::encode_date;
 use leaseflow_protocol::limits::CALL_KEYS_MAX;
@@ -11,11 +12,13 @@ use leaseflow_protocol::store::{Claimed, Listing, RecordRequest, Reply, Request,
 use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{AfterImage, FencingToken, Key, Record, Space, Tenure, Version};
 use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
 use super::*;
 use crate::command::{ClaimOutcome, Outcome};
 use crate::consensus::Leadership;
+use crate::control::placement::PlacementMap;
 use crate::storage::Disk;
 use crate::storage::folder::Folder;
 use crate::{ClusterId, NodeConfig};
@@ -46,13 +49,18 @@ fn machine_over(table: Arc<dyn Table>) -> StateMachine {
 
 impl Replicas {
     fn new() -> Self {
+        Self::at(ClusterVersion::default())
+    }
+
+    fn at(raised_floor: ClusterVersion) -> Self {
         let (scratch, unused) = (tempfile::tempdir().unwrap(), SocketAddr::from(([0; 4], 0)));
         let machines = (0..2).map(|number| {
             let directory = scratch.path().join(number.to_string());
             let mut config = NodeConfig::new(ClusterId(1), 0, directory, vec![], unused, unused);
             (config.shape, config.marker_directory) = (SHAPE, None);
-            let table = Folder::lock(&config).unwrap().open().unwrap().open_table(GROUP).unwrap();
-            machine_over(table)
+            let disk = Folder::lock(&config).unwrap().open().unwrap();
+            disk.save_placement(&PlacementMap { raised_floor, ..disk.placement() }).unwrap();
+            machine_over(disk.open_table(GROUP).unwrap())
         });
         let mut model = <(Records, MemoryTable)>::default();
         model.0.enter(epoch_of(LEADERSHIP));
@@ -101,6 +109,22 @@ impl Replicas {
         if restarts {
             self.machines[number] = machine_over(table);
         }
+    }
+
+    async fn check_scan(&mut self) {
+        let (mut scanned, mut next) = (MemoryTable::new(), Some(None));
+        while let Some(cursor) = next {
+            let page = self
+                .call(RecordRequest::Scan { space: Space::User, prefix: String::new(), cursor })
+                .await;
+            let Reply::Page { images, cursor } = page else { panic!("{page:?}") };
+            for AfterImage { key, record } in images {
+                assert_eq!(scanned.insert(key, record), None, "a key came twice");
+            }
+            next = cursor.map(Some);
+        }
+        let expected = self.model.1.iter().filter(|(_, record)| record.value.is_some());
+        assert!(scanned.iter().eq(expected), "a scan gave {} keys", scanned.len());
     }
 
     /// As the first claim that a leader with this replica's table would get.
@@ -219,19 +243,7 @@ async fn scans_and_listings_see_through_the_buffer_without_writing_it() {
     replicas.call(RecordRequest::List(listing.clone())).await;
     replicas.call(RecordRequest::ListReverse(listing)).await;
 
-    let (mut scanned, mut next) = (MemoryTable::new(), Some(None));
-    while let Some(cursor) = next {
-        let page = replicas
-            .call(RecordRequest::Scan { space: Space::User, prefix: String::new(), cursor })
-            .await;
-        let Reply::Page { images, cursor } = page else { panic!("{page:?}") };
-        for AfterImage { key, record } in images {
-            assert_eq!(scanned.insert(key, record), None, "a key came twice");
-        }
-        next = cursor.map(Some);
-    }
-    let expected = replicas.model.1.iter().filter(|(_, record)| record.value.is_some());
-    assert!(scanned.iter().eq(expected));
+    replicas.check_scan().await;
     assert!(
         replicas
             .machines
@@ -357,4 +369,79 @@ async fn grants_that_come_after_their_rows_have_gone_cut_no_page_short_and_go_to
         assert_eq!(page, Reply::Keys(Default::default()));
     }
     assert!(replicas.machines[0].reasons_to_checkpoint().1, "they would stay for ever");
+}
+
+/// As when a client resends a grant to a new leader, or a write-back comes twice.
+#[tokio::test]
+async fn a_late_after_image_hides_no_row_of_a_generation_from_a_scan() {
+    let mut replicas = Replicas::at(ClusterVersion::GENERATIONS);
+    let keys = Vec::from_iter((0..2000).map(|number| Key::user(&number.to_string())));
+    let state = |version: u64| Record {
+        holder: (version == 0).then_some(Tenure(1)),
+        value: (version > 0).then(|| version.to_string().into()),
+        token: FencingToken(1),
+        version: Version(version),
+        ..Record::default()
+    };
+    replicas.call(RecordRequest::WriteBack(Vec::new().into())).await;
+    for request in [images(&keys, |_| Some(state(2))), images(&keys, |it| Some(state(it % 4)))] {
+        for machine in &replicas.machines {
+            while machine.warm_cache(false).await.unwrap() {}
+        }
+        replicas.call(request).await;
+        replicas.check_scan().await;
+        for number in 0..2 {
+            replicas.checkpoint(number, true).await;
+            let table = replicas.machines[number].applier.lock().cache.table.clone();
+            assert_eq!(table.census_of_generations().keys, keys.len());
+        }
+        replicas.check_scan().await;
+    }
+}
+
+#[tokio::test]
+async fn late_after_images_change_no_answer_while_rows_go_to_generations() {
+    for seed in crate::simulation::seeds(0..2) {
+        let mut replicas = Replicas::at(ClusterVersion::GENERATIONS);
+        let (mut random, mut sent) = (SmallRng::seed_from_u64(seed), Vec::<AfterImage>::new());
+        replicas.call(RecordRequest::BeginLoad).await;
+        for round in 1..10 {
+            let (token, version) = (FencingToken(round / 3 + 1), Version(round));
+            for machine in &replicas.machines {
+                let keeps_rows = random.random();
+                while machine.warm_cache(keeps_rows).await.unwrap() {}
+            }
+            let late = Vec::from_iter(sent.iter().filter(|_| random.random_bool(0.1)).cloned());
+            let (first_new, count) = (1500 * (round - 1), sent.len());
+            for number in 0..first_new + 1500 {
+                if number >= first_new || random.random_bool(0.1) {
+                    let value = random.random_bool(0.8).then(|| round.to_string().into());
+                    let record = Record { value, token, version, ..Record::default() };
+                    sent.push(AfterImage { key: Key::user(&number.to_string()), record });
+                }
+            }
+            let keys =
+                Vec::from_iter(late.iter().rev().map(|it| it.key.clone()).unique().take(200));
+            let mut requests = [
+                RecordRequest::AdvanceLoad(token),
+                RecordRequest::WriteBack(late.into()),
+                RecordRequest::WriteBack(sent[count..].to_vec().into()),
+            ];
+            requests.shuffle(&mut random);
+            for request in requests {
+                replicas.call(request).await;
+            }
+            replicas.check_scan().await;
+            replicas.call(RecordRequest::Read(keys.clone())).await;
+            let (epoch, register) = (epoch_of(LEADERSHIP), vec![Tenure(2)]);
+            let listing = Listing { prefix: String::new(), start: round.to_string(), limit: 500 };
+            let directive = Directive { epoch, register, ..Default::default() };
+            replicas.log(Some(directive), RecordRequest::List(listing)).await;
+            for number in 0..2 {
+                let claim = Claim { tenure: Tenure(2), keys: keys.clone(), known: Vec::new() };
+                replicas.check_claim(number, claim).await;
+                replicas.checkpoint(number, random.random()).await;
+            }
+        }
+    }
 }

@@ -46,6 +46,14 @@ impl Change<'_> {
             Self::Merge(operand) => settle(stored, operand),
         }
     }
+
+    /// The same where `stored` may be a generation's. That is the newer if a put has come late.
+    pub(crate) fn read_over<'a>(&'a self, stored: &'a [u8]) -> &'a [u8] {
+        match self {
+            Self::Put(row) if is_newer(stored, row) => stored,
+            _ => self.made_to(stored),
+        }
+    }
 }
 
 /// Replaces what is in `operand`.
@@ -135,8 +143,8 @@ impl Changes {
         self.size_bytes
     }
 
-    /// `is_new` says that the key surely has no row, nor any earlier change. Its row is then put
-    /// rather than merged, which costs the table less at every later read and merge.
+    /// `is_new` says that the key surely has no earlier change, and no row unless in a generation. Its
+    /// row is then put rather than merged, which costs the table less at every later read and merge.
     pub(crate) fn add(&mut self, key: &Key, operand: &[u8], is_new: bool) {
         let stem = stem_of(key);
         let (slot, space) = slot_and_space(stem);
