@@ -29,10 +29,12 @@ pub(crate) async fn lease(shell: &Shell, key: Key) -> Result<Lease, Problem> {
         // What was trimmed from the journal in the meantime is in the record.
         let stored = read(shell.store.as_ref(), &key).await?;
         let newest = std::cmp::max_by_key(journaled, stored, Record::stamp);
-        if newest.token <= record.token {
+        let has_moved = newest.token > record.token;
+        // An early release changes the holder, and not the token.
+        record = std::cmp::max_by_key(record, newest, Record::stamp);
+        if !has_moved {
             break;
         }
-        record = newest;
     }
     let mut name = None;
     if let Some(holder) = record.holder {

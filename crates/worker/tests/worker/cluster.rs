@@ -261,6 +261,22 @@ async fn a_lease_shows_a_handoff_before_it_is_written_back() {
     assert!(after.token > before.token);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lease_shows_an_early_release_before_it_is_written_back() {
+    let (store, [first, second]) = cluster().await;
+    first.hold(&["a"]).await;
+    first.add(&["a"]).await;
+    // Any longer only leaves the key more idle.
+    sleep(Duration::from_millis(200)).await;
+    store.releases_stuck.store(true, SeqCst);
+    let look = async {
+        eventually(async || first.client.lease("a").await.unwrap().holder.is_none()).await;
+        store.releases_stuck.store(false, SeqCst);
+    };
+    assert_eq!(tokio::join!(second.add(&["a"]), look).0, [3]);
+    eventually(async || first.metric("leaseflow_early_releases_total").await >= 1.0).await;
+}
+
 #[tokio::test]
 async fn a_port_in_use_is_named_and_is_free_after_a_shutdown() {
     let store = TestStore::new();

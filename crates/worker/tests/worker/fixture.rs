@@ -10,7 +10,7 @@ use leaseflow_machines::MemoryStore;
 use leaseflow_protocol::store::{
     JournalRequest, Layout, MetaRequest, PendingReply, RecordRequest, Request, Store, Unavailable,
 };
-use leaseflow_protocol::{Tenure, Value};
+use leaseflow_protocol::{AfterImage, Space, Tenure, Value};
 use leaseflow_worker::{Config, Worker};
 use parking_lot::Mutex;
 use reqwest::Method;
@@ -48,6 +48,8 @@ pub(crate) struct TestStore {
     pub(crate) records_slow: watch::Sender<bool>,
     /// Claims fail, so that requests wait for their keys.
     pub(crate) claims_stuck: AtomicBool,
+    /// Whatever would free a user's key fails, be it a write-back or a claim.
+    pub(crate) releases_stuck: AtomicBool,
     /// Scans fail, so that an export waits for its pages.
     pub(crate) scans_stuck: AtomicBool,
     /// Deployments cannot be fetched.
@@ -72,6 +74,7 @@ impl TestStore {
             records_stuck: AtomicBool::new(false),
             records_slow: watch::Sender::new(false),
             claims_stuck: AtomicBool::new(false),
+            releases_stuck: AtomicBool::new(false),
             scans_stuck: AtomicBool::new(false),
             code_stuck: AtomicBool::new(false),
             is_progress_watched: AtomicBool::new(false),
@@ -102,6 +105,9 @@ impl Store for TestStore {
 
     fn call(&self, request: Request) -> PendingReply {
         let stuck = match request {
+            _ if self.releases_stuck.load(Ordering::SeqCst) && frees_a_key(&request) => {
+                &self.releases_stuck
+            }
             Request::Journal(_, JournalRequest::Append { .. }) => &self.journals_stuck,
             Request::Records(_, RecordRequest::WriteBack(_)) => &self.records_stuck,
             Request::Records(_, RecordRequest::Claim { .. }) => &self.claims_stuck,
@@ -132,6 +138,15 @@ impl Store for TestStore {
             }
             reply
         })
+    }
+}
+
+fn frees_a_key(request: &Request) -> bool {
+    let is_release = |it: &AfterImage| it.key.space() == Space::User && it.record.holder.is_none();
+    match request {
+        Request::Records(_, RecordRequest::WriteBack(all)) => all.iter().any(|it| is_release(&it)),
+        Request::Records(_, RecordRequest::Claim { known, .. }) => known.iter().any(is_release),
+        _ => false,
     }
 }
 
