@@ -32,3 +32,18 @@ A base of the archive may see the raised version. So a tenure's clock now passes
 - Anybody may claim the key before the asker. So only a key that has been idle for 50 ms, and that nobody else wants, goes this way.
 - The simulator's ledger required every record in a claim to be durable. It now also takes the early release of a token's last durable state, and nothing else.
 - The scripts' keys are nearly all idle, so those about a handoff's races would have made no handoff. They run with `releases_early` off, and the simulator with it on.
+
+## An independent check
+
+One fault was found: `GET /v1/leases/{key}` took a journaled record only under a higher token. So it named the giver until the release was written back, or the key claimed. It now shows no holder.
+
+Nothing else broke:
+
+| Tried | Early releases |
+|---|---|
+| 2,000 fresh seeds of the simulator, half with the archive | 20,073, with 4,147 claims ahead of their releases |
+| Transfers among 3,000 cold keys, some deleted and some with deadlines. Givers were cut off from the store, and then healed, frozen or killed, some with a store node or another worker, while the record groups were doubled. Each key's history, 16 exports and 6 restores from the archive were checked. | 2,512, and 41 while the giver could not append |
+| The same with no archive, after a roll from `b160eb71` under load | None until it was finalized, and then 1,413 |
+| `verify`, with the archive, and on PostgreSQL with a promotion | Over 1,000 in each |
+
+With `releases_early` on, five of the other scripts do not pass. Two hold the asker's claims, one needs a slow handoff, and two have the store ignore what a claim brings, which no real one does.
