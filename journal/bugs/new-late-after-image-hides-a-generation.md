@@ -21,3 +21,10 @@ A scan [compares them too](../../crates/store/src/storage/table/changes.rs).
 
 `a_late_after_image_hides_no_row_of_a_generation_from_a_scan`, with a planted bug. The tests of the state machine against its model had no generations, and those of generations had no buffer.
 `late_after_images_change_no_answer_while_rows_go_to_generations` now has both, and a mark that is raised as by a load.
+
+## What else that check tried
+
+- Eighty fresh seeds each of the simulations of soft claims, gateways, moves, spreading and upgrades, sixty of healing, and 300 of faults. All passed.
+- `verify --tls` with ten faults of store leaders, at a load of up to 230 on 32 cores. Every promise held.
+- `stores replace` had taken over 100 s in a test, at a load of 120. It had moved eight of nine groups, and replicas were taking over 200 ms to answer their leaders.
+  Side by side on four busy cores, 679eb3a4 reshaped its store in 42 s and 82b3ca41 in 38 s. On one core, neither did in 100 s. So it was starved, and by nothing new.
