@@ -4,7 +4,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use itertools::Itertools;
+use itertools::{Itertools, iproduct};
 use leaseflow_machines::{Claim, Directive, GrantLimits, Grants, MemoryTable, Records, SoftAnswer};
 use leaseflow_protocol::id::encode_date;
 use leaseflow_protocol::limits::CALL_KEYS_MAX;
@@ -406,17 +406,18 @@ async fn late_after_images_change_no_answer_while_rows_go_to_generations() {
         let (mut random, mut sent) = (SmallRng::seed_from_u64(seed), Vec::<AfterImage>::new());
         replicas.call(RecordRequest::BeginLoad).await;
         for round in 1..10 {
-            let (token, version) = (FencingToken(round / 3 + 1), Version(round));
+            let token = FencingToken(round / 3 + 1);
             for machine in &replicas.machines {
                 let keeps_rows = random.random();
                 while machine.warm_cache(keeps_rows).await.unwrap() {}
             }
             let late = Vec::from_iter(sent.iter().filter(|_| random.random_bool(0.1)).cloned());
             let (first_new, count) = (1500 * (round - 1), sent.len());
-            for number in 0..first_new + 1500 {
+            for (number, version) in iproduct!(0..first_new + 1500, [2 * round, 2 * round + 1]) {
                 if number >= first_new || random.random_bool(0.1) {
-                    let value = random.random_bool(0.8).then(|| round.to_string().into());
-                    let record = Record { value, token, version, ..Record::default() };
+                    let value = random.random_bool(0.8).then(|| version.to_string().into());
+                    let record =
+                        Record { value, token, version: Version(version), ..Record::default() };
                     sent.push(AfterImage { key: Key::user(&number.to_string()), record });
                 }
             }
