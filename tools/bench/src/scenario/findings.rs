@@ -31,11 +31,16 @@ pub(super) fn storm(stretch: &Stretch) -> Vec<Finding> {
     vec![
         Finding::plain("worst one-second p99 before the shift", calm_ms, "ms"),
         Finding::new("  from then on", worst_ms, "ms", AtMost(STORM_P99_MS_MAX)),
-        Finding::new("  against before", worst_ms / calm_ms, "times", AtMost(P99_RATIO_MAX)),
+        against_calm(worst_ms, calm_ms),
         Finding::plain("lease moves in the shift", moves / f64::from(end - start), "a second"),
         Finding::plain("local workflows before the shift", local_before, "%"),
         Finding::new(format!("  {settled_s} s after its end"), local_after, "%", local_goal),
     ]
+}
+
+fn against_calm(worst_ms: f64, calm_ms: f64) -> Finding {
+    let ratio = if calm_ms.is_finite() { worst_ms / calm_ms } else { f64::NAN };
+    Finding::new("  against before", ratio, "times", AtMost(P99_RATIO_MAX))
 }
 
 /// How hard a flood really was. The moves include those of the cities' rides.
@@ -81,7 +86,12 @@ pub(super) fn overload(
 /// The longest p99 that counts as normal after an event.
 pub(super) fn normal_p99_ms(Stretch { plan, timeline, .. }: &Stretch) -> f64 {
     let calm = timeline.summary(&Class::ALL, plan.window(0..plan.event_s.start));
-    P99_MS_MAX.max(P99_RATIO_MAX * calm.p99_ms)
+    normal_after(calm.p99_ms)
+}
+
+/// A cluster that was failing before the event has no normal to regain, so no wait is within this.
+fn normal_after(calm_ms: f64) -> f64 {
+    if calm_ms.is_infinite() { f64::NAN } else { P99_MS_MAX.max(P99_RATIO_MAX * calm_ms) }
 }
 
 /// How long after an overload the last slow second ended.
@@ -90,7 +100,8 @@ pub(super) fn recovery(stretch: &Stretch) -> Finding {
     let (normal_ms, end) = (normal_p99_ms(stretch), plan.event_s.end);
     let p99_ms =
         |second: u32| timeline.summary(&Class::ALL, plan.window(second..second + 1)).p99_ms;
-    let recovery_s = match (end..plan.length_s).rfind(|second| p99_ms(*second) > normal_ms) {
+    let is_normal = |second| p99_ms(second) <= normal_ms;
+    let recovery_s = match (end..plan.length_s).rfind(|second| !is_normal(*second)) {
         None => 0.0,
         Some(last) if last + 1 == plan.length_s => f64::INFINITY,
         Some(last) => f64::from(last + 1 - end),
@@ -103,4 +114,17 @@ pub(super) fn recovery(stretch: &Stretch) -> Finding {
 pub(super) fn worst_seconds_ms(Stretch { plan, timeline, .. }: &Stretch) -> [f64; 2] {
     [0..plan.event_s.start, plan.event_s.start..plan.length_s]
         .map(|seconds| timeline.summary(&Class::ALL, plan.window(seconds)).worst_second_p99_ms)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_goal_is_met_against_a_calm_in_which_requests_went_unanswered() {
+        for (calm_ms, met) in [(20.0, Some(true)), (f64::INFINITY, Some(false))] {
+            assert_eq!(against_calm(30.0, calm_ms).met, met);
+            assert_eq!(Finding::new("", 30.0, "ms", AtMost(normal_after(calm_ms))).met, met);
+        }
+    }
 }
