@@ -85,7 +85,7 @@ did 30,300 against 48,700. There the engines' threads waited 93 µs for a core f
 
 `hot-promo` has a fault of its own, which is older than this. From a cold start, each city's fees are given to the promo's holder before they are hot. The first forward then teaches
 that city's clients the route, so affinity never moves the key back, and 85 to 90% of all rides end at one worker. With splits that worker sheds them after about 4 s.
-It would be better to give no advice for a key whose work comes from one other worker. That is not built.
+Such a key now [gives no advice](learned-routes.md#the-funnel).
 
 ## An independent check
 

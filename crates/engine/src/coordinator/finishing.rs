@@ -147,7 +147,7 @@ impl Coordinator {
         let Submission { command, keys, .. } = &*job.task.submission;
         let (workflow, arguments) = command.call()?;
         let HottestKey { key, home, weight } =
-            self.cx.placement.hottest(keys.iter()).filter(|it| !it.weight.is_counter)?;
+            self.cx.placement.hottest(keys.iter()).filter(|it| !it.weight.withholds_advice)?;
         let url = &self.cx.view.member(home)?.profile.url;
         Advice::new(key.name(), workflow, arguments, url, weight.strength)
     }
@@ -155,7 +155,9 @@ impl Coordinator {
     /// Advice to forget the route that may have brought a job here.
     fn retraction(&self, job: &Job) -> Option<Advice> {
         let Submission { command, keys, .. } = &*job.task.submission;
-        let (key, (workflow, arguments)) = (self.cx.placement.funnelled(keys)?, command.call()?);
+        let (placement, (workflow, arguments)) = (&self.cx.placement, command.call()?);
+        let key =
+            placement.funnelled(keys).or_else(|| placement.new_stray(keys, self.cx.now_ms))?;
         Advice::new(key.name(), workflow, arguments, "", 0)
     }
 

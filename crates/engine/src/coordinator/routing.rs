@@ -238,8 +238,8 @@ impl Coordinator {
     fn forward_to_home(&mut self, id: JobId, HottestKey { key, home, weight }: &HottestKey) {
         let (task, cx) = (&self.jobs[id].task, &mut self.cx);
         let was_found = task.hops == 0 && !task.discovered.is_empty();
-        // A counter's work will run here, once that is split.
-        let is_plain = key.space() == Space::User && !weight.is_counter;
+        // A counter's work will run here once that is split, as will that of a key that comes back.
+        let is_plain = key.space() == Space::User && !weight.withholds_advice;
         if was_found && is_plain && task.submission.command.call().is_some() {
             cx.placement.habits.record_move(task.submission.workflow, *home, cx.now_ms);
         }

@@ -181,7 +181,7 @@ impl Leases {
             heat = mem::replace(&mut cached.heat, Heat::new(0.0, cx.now_ms)).uses(cx.now_ms);
             usage = cx.placement.handle_departure(
                 &cached.key,
-                Some(request.from),
+                Some((request.from, request.terms)),
                 &cx.health,
                 cx.now_ms,
             );

@@ -27,6 +27,9 @@ impl Placement {
         for key in followers.chain([leader]) {
             let Some(resident) = self.residents.get_mut(*key) else { continue };
             let has_changed = if key == leader { has_any_changed } else { resident.leader != hash };
+            if key != leader {
+                resident.record_following(1.0, self.reviewed_ms);
+            }
             resident.coupled_uses += f32::from(has_changed || has_asked);
             (resident.leader, has_any_changed) = (hash, has_any_changed || has_changed);
         }

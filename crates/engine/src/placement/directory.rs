@@ -4,7 +4,7 @@ use leaseflow_protocol::{Key, Space, Tenure};
 use serde::{Deserialize, Serialize};
 
 use super::habits::Habits;
-use super::heat::Heat;
+use super::heat::{HOT_USES, Heat};
 use super::load::Loads;
 use super::retention::Retention;
 use super::splitting::Splitting;
@@ -66,6 +66,8 @@ pub(super) struct Resident {
     /// Its recent uses since it came, and those of them that show it to be coupled.
     pub(super) uses_here: f32,
     pub(super) coupled_uses: f32,
+    /// Those that a hotter key led.
+    pub(super) following_uses: f32,
 }
 
 pub(super) struct Route {
@@ -186,6 +188,11 @@ impl Placement {
         }
         if heat.is_hot(now_ms) {
             self.settle_in(key, Usage::new(entry), Reason::BecameHot, now_ms);
+            if hottest.is_of_hot_key()
+                && let Some(resident) = self.residents.get_mut(key)
+            {
+                resident.record_following(HOT_USES, self.reviewed_ms);
+            }
         }
         None
     }
@@ -225,6 +232,7 @@ impl Placement {
                 leader: 0,
                 uses_here: 0.0,
                 coupled_uses: 0.0,
+                following_uses: 0.0,
             };
             self.residents.entry(key.clone()).or_insert(resident);
         }
@@ -238,7 +246,8 @@ impl Placement {
         now_ms: u64,
     ) {
         self.routes.remove(key);
-        if let Some((usage, reason)) = usage {
+        if let Some((mut usage, reason)) = usage {
+            usage.may_be_astray = false;
             self.settle_in(key, usage, reason, now_ms);
         }
     }
@@ -247,7 +256,7 @@ impl Placement {
     pub(crate) fn handle_departure(
         &mut self,
         key: &Key,
-        to: Option<Tenure>,
+        asker: Option<(Tenure, Terms)>,
         health: &Health,
         now_ms: u64,
     ) -> Option<(Usage, Reason)> {
@@ -255,8 +264,10 @@ impl Placement {
         if is_shed && health.slowness.is_outpaced() {
             usage.record_slow_move();
         }
-        self.handle_route(key.clone(), to?, usage.weight(), now_ms);
-        let reason = match (invited == to, is_shed) {
+        let (to, terms) = asker?;
+        usage.may_be_astray = invited != Some(to) && terms.hottest.is_of_hot_key();
+        self.handle_route(key.clone(), to, usage.weight(), now_ms);
+        let reason = match (invited == Some(to), is_shed) {
             (true, true) => Reason::Shed,
             (true, false) => Reason::Affinity,
             (false, _) => Reason::Demand,

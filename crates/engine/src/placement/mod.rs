@@ -17,6 +17,7 @@ mod report;
 mod retention;
 mod review;
 mod splitting;
+mod strays;
 mod usage;
 
 pub(crate) use self::directory::{Disposition, HottestKey, Notice, Placement};

@@ -25,6 +25,7 @@ impl Resident {
     fn decay(&mut self, elapsed_ms: u64) -> bool {
         let factor = decay_factor(elapsed_ms);
         (self.uses_here, self.coupled_uses) = (self.uses_here * factor, self.coupled_uses * factor);
+        self.following_uses *= factor;
         self.usage.decay(elapsed_ms)
     }
 
@@ -64,6 +65,7 @@ impl Placement {
         } else if config.rebalances {
             self.invite(now_ms, config, view, health);
         }
+        self.review_strays(config, view);
         Some(self.routes_to_send().chain(self.reminders(view)).collect())
     }
 

@@ -13,6 +13,8 @@ const COOLED_USES: f32 = 2.0;
 const FORGOTTEN_USES: f32 = 0.05;
 /// From this count, a key that all workers use alike still has a home worth keeping.
 const SETTLED_USES: f32 = 128.0;
+/// A hotter key that leads this share of a key's uses may have drawn it from its own work.
+const DRAWING_SHARE_MIN: f32 = 1.0 / 32.0;
 /// One move from a slow holder is forgotten in this time.
 const SLOW_MOVE_MEMORY_MS: f32 = 600_000.0;
 /// No key weighs as much as an escalated job.
@@ -22,8 +24,9 @@ const KEY_STRENGTH_MAX: u64 = u64::MAX / 2;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Weight {
     pub strength: u64,
-    /// Then clients are not sent to its holder, for it could never be split if all came there.
-    pub is_counter: bool,
+    /// Clients are not sent to its holder. If all came there, it could never be split, nor be
+    /// moved to where its work enters.
+    pub withholds_advice: bool,
 }
 
 impl Weight {
@@ -31,14 +34,14 @@ impl Weight {
     pub(crate) const NONE: Self = Self::of(0);
     /// Between that and the next: for a watch, which shares a cold key. If it took the key, watches
     /// at two workers would wake each other for ever.
-    pub(crate) const WATCH: Self = Self { strength: 0, is_counter: true };
+    pub(crate) const WATCH: Self = Self { strength: 0, withholds_advice: true };
     /// That of a key which is not hot.
     pub(crate) const COLD: Self = Self::of(1);
     /// More than any key's: for work that cannot travel.
     pub(crate) const FIXED: Self = Self::of(u64::MAX);
 
     pub(crate) const fn of(strength: u64) -> Self {
-        Self { strength, is_counter: false }
+        Self { strength, withholds_advice: false }
     }
 
     /// That of the jobs that escalate at `worker`. It is more than any key's,
@@ -120,6 +123,9 @@ pub(crate) struct Usage {
     /// It is a plain value that is split, or is about to be. Each home finds that out for itself.
     #[serde(skip)]
     pub(super) is_spread_out: bool,
+    /// It may belong at another worker, which shows only while clients go their own way.
+    #[serde(skip)]
+    pub(super) may_be_astray: bool,
 }
 
 impl Usage {
@@ -138,6 +144,7 @@ impl Usage {
             is_counter: false,
             is_split: false,
             is_spread_out: false,
+            may_be_astray: false,
         }
     }
 
@@ -249,11 +256,11 @@ impl Usage {
         }
         if self.is_split && self.is_spread_out {
             // It can be added to anywhere, so any other hot key decides where work runs.
-            return Weight { strength: 2, is_counter: true };
+            return Weight { strength: 2, withholds_advice: true };
         }
-        let is_counter = self.is_counter || self.is_spread_out;
+        let withholds_advice = self.is_counter || self.is_spread_out || self.may_be_astray;
         let strength = (self.uses * self.spread().powi(2)).max(self.expected) as u64;
-        Weight { strength: strength.clamp(2, KEY_STRENGTH_MAX), is_counter }
+        Weight { strength: strength.clamp(2, KEY_STRENGTH_MAX), withholds_advice }
     }
 
     pub(super) fn is_read_mostly(&self) -> bool {
@@ -274,6 +281,19 @@ impl Usage {
     pub(super) fn is_worth_returning(&self, holder: Tenure) -> bool {
         let belongs = self.uses >= SETTLED_USES || 2.0 * self.uses_at(holder) > self.uses;
         belongs && self.uses > 2.0 * self.loans + HOT_USES
+    }
+
+    /// Whether so many of its uses are enough to have brought it here.
+    pub(super) fn may_be_drawn_by(&self, uses: f32) -> bool {
+        uses > DRAWING_SHARE_MIN * self.uses
+    }
+
+    /// Whether a real share of its work is forwarded to `holder`, and no few workers stand out in that.
+    pub(super) fn is_scattered(&self, holder: Tenure, worker_count: usize) -> bool {
+        let forwarded = self.uses - self.uses_at(holder);
+        let each_max = forwarded * 2.0 / worker_count.clamp(3, 8) as f32;
+        forwarded > HOT_USES.max(self.uses / 10.0)
+            && self.by_entry().all(|(worker, uses)| worker == holder || uses <= each_max)
     }
 
     /// The one of `workers` that sends most of its workflows, if any sends some.

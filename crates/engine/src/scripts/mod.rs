@@ -19,6 +19,7 @@ mod host;
 mod hot_keys;
 mod id_window;
 mod imports;
+mod learned_routes;
 mod limits;
 mod links;
 mod lost_queues;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use leaseflow_machines::MemoryStore;
 use leaseflow_protocol::access::{Bearer, GoodTokens};
+use leaseflow_protocol::advice::Advice;
 use leaseflow_protocol::expiry::{ClockLag, StoreTime};
 use leaseflow_protocol::membership::Profile;
 use leaseflow_protocol::request::{Answer, Operation, Outcome};
@@ -65,6 +66,7 @@ pub(super) struct World {
     pub now_ms: u64,
     /// How often a client has been told of a better worker.
     pub advice_count: usize,
+    pub last_advice: Option<Advice>,
     /// The size of the largest append that the store has been sent.
     pub largest_entry_bytes: usize,
 }
@@ -85,7 +87,8 @@ impl World {
     pub(super) fn on(store: MemoryStore, adjust: impl Fn(&mut Config)) -> Self {
         let layout = store.layout().clone();
         let engine = |index: u64| {
-            let (name, url, peer_address) = (index.to_string(), String::new(), index.to_string());
+            let (name, url, peer_address) =
+                (index.to_string(), index.to_string(), index.to_string());
             let mut config = Config::new(Profile {
                 name,
                 url,
@@ -127,6 +130,7 @@ impl World {
             tickets: 0,
             now_ms: 0,
             advice_count: 0,
+            last_advice: None,
             largest_entry_bytes: 0,
         };
         world.wait(500);
@@ -476,7 +480,10 @@ impl World {
                 Action::Answer(ticket, answer) => {
                     assert_eq!(self.answers.insert(ticket, answer), None)
                 }
-                Action::Advise(..) => self.advice_count += 1,
+                Action::Advise(_, advice) => {
+                    self.advice_count += 1;
+                    self.last_advice = Some(advice);
+                }
                 Action::Time(..) => {}
                 Action::Execute(part) => {
                     let mut workflows = Workflows {

@@ -1,0 +1,81 @@
+//! Where work ends up when clients follow advice.
+
+use std::collections::HashMap;
+
+use leaseflow_protocol::advice::Advice;
+
+use super::world::World;
+use super::{A, B, C};
+use crate::Counter;
+
+type Traffic<'a> = &'a [(usize, &'a [&'a str])];
+
+const PROMO: Traffic<'static> = &[(A, &["promo"] as &[_]); 12];
+const HOT_RIDES: Traffic<'static> = &[(B, &["promo", "oslo"]), (C, &["promo", "lima"])];
+const BYSTANDERS: Traffic<'static> = &[(B, &["oslo"]), (C, &["lima"])];
+
+#[derive(Default)]
+struct Client {
+    routes: HashMap<String, Advice>,
+}
+
+impl Client {
+    /// Runs each twenty times a second, at its own worker unless it has a route. Counts the forwards.
+    fn drive(&mut self, world: &mut World, seconds: u64, traffic: Traffic<'_>) -> u64 {
+        let before = world.count(Counter::Forwards);
+        for _ in 0..seconds * 20 {
+            for (worker, keys) in traffic {
+                let routes = keys.iter().filter_map(|key| self.routes.get(*key));
+                let route = routes.max_by_key(|route| route.strength);
+                world.run(route.map_or(*worker, |route| route.url.parse().unwrap()), "add", keys);
+                self.routes.extend(world.last_advice.take().map(|it| (it.value.clone(), it)));
+                self.routes.retain(|_, route| !route.url.is_empty());
+            }
+            world.wait(50);
+        }
+        world.count(Counter::Forwards) - before
+    }
+}
+
+#[track_caller]
+fn assert_bystanders_stay_at_home_after(phases: &[Traffic<'_>]) {
+    let (mut world, mut client) = (World::new(), Client::default());
+    client.drive(&mut world, 2, PROMO);
+    for phase in phases {
+        client.drive(&mut world, 3, &[PROMO, phase].concat());
+    }
+    let all = [PROMO, HOT_RIDES, &BYSTANDERS.repeat(4)].concat();
+    client.drive(&mut world, 5, &all);
+    assert_eq!(client.drive(&mut world, 2, &all), 0);
+    assert_eq!(["promo", "oslo", "lima"].map(|key| world.holder(key)), [A, B, C].map(Some));
+}
+
+#[test]
+fn keys_that_became_hot_beside_a_hotter_one_go_to_their_own_work() {
+    assert_bystanders_stay_at_home_after(&[HOT_RIDES, &[HOT_RIDES, BYSTANDERS].concat()]);
+}
+
+#[test]
+fn hot_keys_that_were_given_to_a_hotter_ones_holder_come_back() {
+    let mostly_hot = [&HOT_RIDES.repeat(3), BYSTANDERS].concat();
+    assert_bystanders_stay_at_home_after(&[BYSTANDERS, &mostly_hot]);
+}
+
+#[test]
+fn a_route_that_hides_where_such_a_keys_work_enters_is_retracted() {
+    let (mut world, mut client) = (World::new(), Client::default());
+    client.drive(&mut world, 2, PROMO);
+    let route = Advice::new("oslo", "add", br#"["oslo"]"#, &A.to_string(), 2).unwrap();
+    client.routes.insert("oslo".into(), route);
+    client.drive(&mut world, 8, &[PROMO, HOT_RIDES, &[BYSTANDERS[0]; 7]].concat());
+    assert_eq!(world.holder("oslo"), Some(B));
+}
+
+#[test]
+fn clients_are_sent_to_a_key_whose_work_enters_everywhere_though_it_follows_another() {
+    let (mut world, mut client) = (World::new(), Client::default());
+    client.drive(&mut world, 2, &[PROMO, HOT_RIDES].concat());
+    let scattered = [PROMO, HOT_RIDES, &[A, B, C].map(|worker| (worker, &["oslo"][..]))].concat();
+    assert!(client.drive(&mut world, 4, &scattered) > 0);
+    assert_eq!(client.drive(&mut world, 2, &scattered), 0);
+}
