@@ -29,7 +29,7 @@ Advice only chooses the entry worker, and any worker takes any request. Wrong ad
 
 ## What we got wrong
 
-**Routes can hide the traffic that placement learns from.** Once clients follow a key, all its work seems to enter at its home. For a plain key that is harmless: it has no reason to move, and an overloaded home still sheds it. But a [counter](counters.md) is split only when its work enters at several workers, so advice would have kept it whole on one thread. A key that workflows `add` to or `take` from now gives no advice. We found this by reading, and have a script for it but no measurement.
+**Routes can hide the traffic that placement learns from.** Once clients follow a key, all its work seems to enter at its home. For a plain key we thought that harmless, since an overloaded home still sheds it. [It was not](#the-funnel). And a [counter](counters.md) is split only when its work enters at several workers, so advice would have kept it whole on one thread. A key that workflows `add` to or `take` from now gives no advice. We found this by reading, and have a script for it but no measurement.
 
 ## Figures
 
@@ -39,6 +39,35 @@ Four workers on a quiet 32-core machine, offered 140,000 a second, which is beyo
 |---|---|---|
 | `scattered` | 78,108, 83,322 | 71, 72 |
 | `scattered --learn-routes` | 86,820, 96,542 | 79, 84 |
+
+## The funnel
+
+From a cold start, `hot-promo` gave each city's fees to the global promo's holder while they were cold. One forward then taught the city's clients that route, so affinity never saw where the rides came from.
+A key that a hotter one leads at its home now [gives no advice](../crates/engine/src/placement/strays.rs), unless it was shed there or its work is scattered. Nor does one that is about to move for affinity.
+It uses the flag that counters already had in their weight, so no format changed.
+
+| Way | Why not |
+|---|---|
+| The entry worker withholds advice until it has forwarded for a while | A repeated request, entering elsewhere, teaches the same client. Not built. |
+| No advice if most of a key's work comes from one other worker | At the first forward nothing shows that yet. Not built. |
+| No advice for any newly hot key | Built. It delayed every lone hot key's routes, and the habits of workflows that find their keys by running, which failed a script. |
+| **No advice for a key that follows a hotter one** | |
+
+Six workers on 32 shared cores, at `--scale 0.005`, one run each, counted from the cold start to the end, 10 to 16 s later. An even share is 17%, and about 31% for the promo's holder, which must run every hot ride.
+
+| Load | Runs at the busiest worker, before | After | Forwards, before | After | Keys shed, before | After |
+|---|---|---|---|---|---|---|
+| `hot-promo`, 4,000 + 700 | 74% | 35% | 199 | 2,615 | 0 | 0 |
+| `hot-promo`, 10,000 + 2,000 | 45% | 36% | 1,335 | 7,362 | 119 | 0 |
+| `hot-promo`, 30,000 + 5,000 | 41% | 27% | 13,038 | 24,119 | 1,253 | 195 |
+| `steady`, 10,000 | 17% | 17% | 360 | 383 | 0 | 0 |
+| `scattered`, 10,000 | 32% | 26% | 171 | 211 | 0 | 0 |
+| `storm-reroute`, 10,000 | 17% | 17% | 857 | 872 | 0 | 0 |
+| `storm-wake`, 10,000 | 17% | 17% | 797 | 1,581 | 0 | 0 |
+
+At the two higher rates shedding had already undone part of the funnel. None of these runs collapsed, so they do not show that a collapse is prevented. At 30,000 the p99 was 17 ms before and 29 after, at a load of 35.
+
+Affinity needs twice as many uses from one worker as enter at the holder. So a key stays with the promo if a third of its work uses that, or if the rest enters at several workers. Its other work is then forwarded, unless it is scattered.
 
 ## What it does not do
 
