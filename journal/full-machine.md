@@ -39,6 +39,22 @@ With more prefetching the engine took nearly as long, and the samples moved to t
 **The fast path refuses nothing.** A second server is a second reading of each request, which is how requests are smuggled. So it takes only a short list of headers, and
 gives the connection to hyper, for good, at anything else. That includes `traceparent`, and any other call.
 
+## On an idle machine
+
+`679eb3a4` and then `fee8e42e`, in three alternate runs by [the performance page's method](../docs/performance.md#with-tls-and-tokens). Each had its own generator.
+Over 70 commits lie between them, [the store's](store-tail.md#on-an-idle-machine) among them, so no row is one change's own gain.
+
+| Load | Done a second | p99 ms | Workers' µs | Store's | Generator's |
+|---|---|---|---|---|---|
+| `steady` at 100,000 | All | 11.3-12.1, then 7.6-8.2 | 51-53, then **70-71** | 62-66, then 71-74 | 7-8, then 15 |
+| At 320,000 | 251,000-278,000, then 269,000-313,000 | 8,651-∞, then 1,122-8,978 | 36-40, then 32-35 | 39-42, then 37-41 | 10-12, then 8-9 |
+| `--http` at 100,000 | 98,500 or more | 272-746, then 11.8-15.2 | 112, then 105-106 | 65-66, then 68-70 | 29-30, then 40-41 |
+| `mixed` at 100,000 | 17,000, 92,000 and all, then 89,000 and all twice | ∞, 7,930 and 54, then 6,980, 22 and 14 | 55-186, then 71-77 | 58-172, then 63-67 | 10-84, then 19-22 |
+
+- **At 100,000 workers take a third more CPU.** We suspect the lower threshold for the engine's thread, and more senders, which make smaller packets. Neither was isolated.
+- The old generator sent HTTP 20 to 27 ms late at p99, and the new one 1 to 2, so part of that gain is the generator's.
+- `mixed` can collapse in both, after 5 s of warm-up. Only 15 to 34% of workflows were local, and then 35 to 81%, with 17,000 to 37,000 lease moves a second. The cause was not looked for.
+
 ## What failed
 
 | Tried | Result |

@@ -87,6 +87,13 @@ did 30,300 against 48,700. There the engines' threads waited 93 µs for a core f
 that city's clients the route, so affinity never moves the key back, and 85 to 90% of all rides end at one worker. With splits that worker sheds them after about 4 s.
 Such a key now [gives no advice](learned-routes.md#the-funnel).
 
+On an idle machine, `hot-promo --tls --scale 0.1` at 100,000 ran three times each, alternately, for 8 s after 5. Neither program has that fix, and they differ in more than splits.
+
+| | Bystanders' p99 | Hot rides' | Local | Lease moves a second | Workers' µs |
+|---|---|---|---|---|---|
+| `679eb3a4` | 1,106-1,983 ms | 1,098-1,860 ms | 53-67% | 27,000-35,000 | 57-61 |
+| `fee8e42e` | 7.8-8.6 ms | 18-21 ms | 94% | 4,800-5,200 | 71-73 |
+
 ## An independent check
 
 Real clusters ran 35 workflows on the same 16 keys: eight that only add, and others that return, branch on, copy, swap, round, reorder, expire or delete what they add to.

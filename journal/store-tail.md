@@ -38,8 +38,20 @@ Every six seconds all these doubled. That is when the record groups' buffers fil
   Yielding also serves the records' Raft threads, which take the lock and so could never be in that class. It stops for a while when a yield turns out to be long.
 - **Each group's first checkpoint is early** by a fraction of its own, which keeps them out of phase.
 
-**These three have not been timed on an idle machine**, together or alone, so the 15.4 ms above is the prototype's. On one with a load of 127, the claims' threads waited for a core 0.9 times as long as they ran,
+None of the three was timed alone, and the 15.4 ms above is the prototype's. On a machine with a load of 127, the claims' threads waited for a core 0.9 times as long as they ran,
 against 10 and 5.5 times for the old program just before and after. That is one run, under a load that varied, and the program had other changes too.
+
+## On an idle machine
+
+`679eb3a4` and then `fee8e42e`, which has [the workers' changes](full-machine.md#on-an-idle-machine) too, in three alternate runs by [the performance page's method](../docs/performance.md#with-tls-and-tokens). Times are in ms.
+
+| `steady` | Mean commit stage | p50 | p99 | The store's µs |
+|---|---|---|---|---|
+| 100,000 | 3.4-3.7, then 2.9-3.1 | 4.9-5.2, then 4.4-4.6 | 11.3-12.1, then 7.6-8.2 | 62-66, then 71-74 |
+| 100,000 in three zones | 5.1-5.6, then 4.9-5.4 | 8.2-8.8, then 7.8-8.4 | 17.0-19.3, then 11.8-13.8 | 74-79, then 79-81 |
+| 200,000 | 5.6-6.0, then 4.1-5.8 | 8.0-8.8, then 6.7-7.3 | 24-30, then **2,507, 242** and 15.2 | 44-46, then 47-48 |
+
+At 200,000 the two bad runs' worst seconds had a p99 of 4.3 and 3.0 s, where the old program's worst was 0.1 s. Every request was answered.
 
 ## A crowd
 
