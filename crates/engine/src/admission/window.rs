@@ -27,6 +27,9 @@ const STRAGGLER_ROUNDS: f32 = 4.0;
 /// What is usual is an average over about this many jobs, which fades in about this time.
 const ROUNDS_AVERAGED: f32 = 16.0;
 const ROUND_MEMORY_MS: f32 = 1000.0;
+/// A job that was overtaken counts for at most this many times that. Or a few that wait for one slow
+/// group would make slowness usual, and then fill the window.
+const OVERTAKEN_ROUNDS_MAX: f32 = 2.0;
 /// One commit fades to this in three target times.
 const RECENT_COMMITS_MIN: f32 = 0.05;
 
@@ -87,11 +90,15 @@ impl Window {
 
     /// Notes when a job that has run began to gather, and how long that took.
     pub(crate) fn record_round(&mut self, began_ms: u64, round_ms: u64) {
+        let is_overtaken = began_ms < self.overtaken_before_ms;
+        let counted_ms_max = OVERTAKEN_ROUNDS_MAX * self.round_ms.max(self.patience_ms as f32);
+        let counted_ms =
+            (round_ms as f32).min(if is_overtaken { counted_ms_max } else { f32::MAX });
         self.overtaken_before_ms = self.overtaken_before_ms.max(began_ms);
         self.gathered_ms += (round_ms as f32).min(self.target_ms);
         // One that had all its keys says nothing of how long keys take to come.
         if round_ms > 0 {
-            self.round_ms += (round_ms as f32 - self.round_ms) / ROUNDS_AVERAGED;
+            self.round_ms += (counted_ms - self.round_ms) / ROUNDS_AVERAGED;
         }
     }
 
@@ -122,12 +129,20 @@ mod tests {
 
     use super::*;
 
+    fn usual_window() -> Window {
+        let (name, url, peer_address, program) = Default::default();
+        Window::new(&Config::new(Profile {
+            name,
+            url,
+            peer_address,
+            lease_timeout_ms: 2000,
+            program,
+        }))
+    }
+
     /// How many jobs of a lone flow start together, once each has long taken 40 ms.
     fn jobs_at_once(gathering_ms: u64) -> usize {
-        let (name, url, peer_address, program) = Default::default();
-        let usual =
-            Config::new(Profile { name, url, peer_address, lease_timeout_ms: 2000, program });
-        let mut window = Window::new(&usual);
+        let mut window = usual_window();
         window.share_among(24);
         let mut started = 0;
         for _ in 0..200 {
@@ -139,6 +154,20 @@ mod tests {
             }
         }
         started
+    }
+
+    #[test]
+    fn waits_for_one_slow_group_do_not_become_usual_but_those_of_all_jobs_do() {
+        let overdue_ms = |slow_one_in: u64| {
+            let mut window = usual_window();
+            for now_ms in 1000..2000 {
+                let round_ms = if now_ms % slow_one_in == 0 { 1000 } else { 30 };
+                window.record_round(now_ms - round_ms, round_ms);
+            }
+            window.overdue_ms()
+        };
+        assert!((120..175).contains(&overdue_ms(8)), "{}", overdue_ms(8));
+        assert_eq!(overdue_ms(1), 700);
     }
 
     #[test]

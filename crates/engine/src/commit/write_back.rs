@@ -16,7 +16,7 @@
 //!   unless it has been [carried](super::tail) forward.
 
 use std::cmp::min;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use leaseflow_protocol::store::{
@@ -48,6 +48,9 @@ const SLOW_MS: u64 = 250;
 const DEBT_MS: f32 = 1000.0;
 /// and by all workers together, this part of one journal's bound.
 const DEBT_FLOOR_SHARE: usize = 8;
+/// Debts hold back all work, so they count only if they are to this part of the groups. Fewer are
+/// sick or failing over, and most work does not need them.
+const CREDITORS_SHARE_MIN: usize = 8;
 
 /// What waits to go to one group.
 #[derive(Default)]
@@ -97,7 +100,7 @@ pub(crate) struct WriteBack {
     through: Sequence,
     stuck_bytes: usize,
     debt_floor_bytes: usize,
-    /// Whether some group is owed too much.
+    /// Whether enough groups are owed too much.
     is_in_debt: bool,
     ticked_ms: u64,
     pub(super) tail: Tail,
@@ -284,11 +287,14 @@ impl WriteBack {
     fn review_debts(&mut self) {
         let late =
             self.unacknowledged.iter().filter(|(_, (.., ms))| self.ticked_ms >= ms + SLOW_MS);
-        self.is_in_debt = late.flat_map(|(call, _)| call.group).any(|group| {
+        let is_creditor = |group: &RecordGroup| {
             let outbox = &self.outboxes[usize::from(group.0)];
             let bytes_max = outbox.taken_bytes as usize + self.debt_floor_bytes;
             !outbox.is_stuck && outbox.lacked_bytes > bytes_max
-        });
+        };
+        let creditors: BTreeSet<_> =
+            late.flat_map(|(call, _)| call.group).filter(is_creditor).collect();
+        self.is_in_debt = creditors.len() * CREDITORS_SHARE_MIN >= self.outboxes.len();
     }
 
     pub(super) fn is_in_debt(&self) -> bool {

@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 
 use leaseflow_protocol::Key;
 use leaseflow_protocol::limits::VALUE_BYTES_MAX;
+use leaseflow_protocol::store::{Layout, Request};
 
-use super::packet::Kind;
+use super::packet::{Body, Kind};
 use super::world::World;
 use super::{A, B, C, FAILOVER_MS};
 use crate::Counter;
@@ -121,6 +122,33 @@ fn an_overload_leaves_the_records_only_a_few_seconds_behind_and_keeps_them_busy(
     }
     let turns_left = (0..).take_while(|_| take_turn(&mut world)).count();
     assert!(turns_left <= 16 && idle_turns == 0, "{turns_left} left, and {idle_turns} idle");
+}
+
+#[test]
+fn debts_to_one_slow_group_of_many_hold_up_no_other_work() {
+    let is_served = |slow_groups: u16| {
+        let mut world = World::of(Layout::even(16), |_| {});
+        world.hold(A, Kind::WriteBack);
+        for group in 0..slow_groups {
+            let layout = world.layout().clone();
+            let names = (0..).map(|number: u32| number.to_string());
+            for name in names.filter(|it| layout.shard_of(&Key::user(it)).0 == group).take(40) {
+                world.start(A, "bloat", &[&name]);
+            }
+        }
+        for _ in 0..10 {
+            world.wait(100);
+            for packet in world.intercept_all(A, Kind::WriteBack) {
+                if matches!(&packet.body, Body::Call(_, Request::Records(shard, _)) if shard.0 >= slow_groups)
+                {
+                    world.inject(packet);
+                }
+            }
+        }
+        let ticket = world.start(A, "add", &["bystander"]);
+        world.answer(ticket).is_some()
+    };
+    assert_eq!([is_served(1), is_served(2)], [true, false]);
 }
 
 #[test]
