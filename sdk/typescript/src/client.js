@@ -36,13 +36,17 @@ class Client {
   #timeoutMs;
 
   /** @param {import("../client.js").ClientOptions} options */
-  constructor({
-    urls = process.env.LEASEFLOW_URL || URL_DEFAULT,
-    token = process.env.LEASEFLOW_TOKEN,
-    caFile = process.env.LEASEFLOW_CA,
-    timeoutMs = TIMEOUT_MS_DEFAULT,
-    batching = true,
-  } = {}) {
+  constructor(options = {}) {
+    if (typeof options !== "object" || Array.isArray(options) || options instanceof URL) {
+      throw new TypeError("a client takes options, such as { urls }");
+    }
+    const {
+      urls = process.env.LEASEFLOW_URL || URL_DEFAULT,
+      token = process.env.LEASEFLOW_TOKEN,
+      caFile = process.env.LEASEFLOW_CA,
+      timeoutMs = TIMEOUT_MS_DEFAULT,
+      batching = true,
+    } = options;
     const list = typeof urls === "string" ? urls.split(",") : urls;
     if (list.length === 0) throw new AddressError("bad_address", "no worker's URL was given");
     const ca = caFile ? readFileSync(caFile) : undefined;

@@ -145,6 +145,13 @@ test(
   },
 );
 
+test("addresses in place of options are refused, and not taken for the default", () => {
+  const url = "http://127.0.0.1:1";
+  for (const options of [url, [url], new URL(url)]) {
+    assert.throws(() => new Client(/** @type {any} */ (options)), TypeError);
+  }
+});
+
 test("a lost answer is asked for at another worker, under the same id", async (t) => {
   /** @type {http.IncomingHttpHeaders[]} */
   const seen = [];
