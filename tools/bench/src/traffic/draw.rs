@@ -42,7 +42,7 @@ pub(crate) struct Traffic {
 #[derive(Clone, Copy)]
 pub(super) struct Origin {
     pub(super) entry: usize,
-    city: usize,
+    pub(super) city: usize,
     /// How far the event has got, from 0 to 1.
     shifted: f64,
     due_s: f64,
@@ -74,7 +74,7 @@ impl Traffic {
                 }
                 _ => random.random_range(0..self.worker_count),
             };
-            return Origin { entry: self.avoid_lost(entry, city), city, shifted, due_s };
+            return Origin { entry, city, shifted, due_s };
         }
     }
 

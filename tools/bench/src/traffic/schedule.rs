@@ -101,7 +101,8 @@ impl Iterator for Schedule {
                 let copy_entry = traffic.copy_entry(origin.entry, random);
                 let copy_entry = copy_entry.map(|it| traffic.avoid_lost(it, *turn));
                 let due = Duration::from_secs_f64(due_s);
-                return Some(Arrival { due, entry: origin.entry, copy_entry, class, request });
+                let entry = traffic.avoid_lost(origin.entry, origin.city + origin.entry);
+                return Some(Arrival { due, entry, copy_entry, class, request });
             }
         }
     }

@@ -24,7 +24,7 @@ fn arrivals(source: Source, shape: Shape, worker_count: usize) -> Vec<Arrival> {
         shape,
         event_s: 1..3,
         patience,
-        is_loss_known: Default::default(),
+        is_loss_known: Arc::new(true.into()),
     };
     let traffic = Arc::new(Traffic::new(plan, population(), worker_count));
     let schedule = |index| Schedule::new(traffic.clone(), Share { index, count: 3 }, index as u64);
@@ -51,6 +51,17 @@ fn around_event(arrivals: &[Arrival]) -> [&[Arrival]; 2] {
 #[track_caller]
 fn assert_near(found: f64, expected: f64) {
     assert!((found / expected - 1.0).abs() < 0.05, "{found} is not near {expected}");
+}
+
+#[test]
+fn a_large_citys_rides_at_lost_workers_are_spread_over_the_others() {
+    let lost = Share { index: 0, count: 3 };
+    let arrivals = arrivals(Source::Cities, Shape { lost: Some(lost), ..Shape::default() }, 300);
+    assert_near(arrivals.len() as f64, 5.625 * RATE);
+    for worker in 0..300 {
+        let entering = share(&arrivals, |arrival| arrival.entry == worker);
+        assert!(entering <= if lost.has(worker) { 0.0 } else { 0.03 }, "{entering} at {worker}");
+    }
 }
 
 #[test]
