@@ -205,3 +205,32 @@ The store's folders had young generations and merged ones. With every disk put b
 - During a fault, a request that was sent only once may be answered as a replay: 16 to 36 times in a run. It took effect once. `b160eb71` does so too. So a client must not take that mark to mean that it has been answered before.
 
 Not covered: cut links while generations are full, a real loss of power, wrong clocks, a restore of the archive, several PostgreSQL shards, and the real `b160eb71` on PostgreSQL.
+
+## An independent check of the changes since `679eb3a4`
+
+**No run found a broken promise.** The checker wrote none of those changes. Every run had TLS and tokens, on a shared machine.
+
+The payments above gained what is new. Half of them add to two plain keys, which are [split](split-values.md) with `--split-rate 0`, and whose reads must agree with each other and with the answers so far.
+There are 33 watchers, a reader of the feed whose books must balance at each cut, and proxies that cut links. At the end the feed's copy, a promoted standby and a restored archive
+must each equal the export, but for receipts that expire within the run. A third of the ids must replay, and 3,840 at each of the two copies.
+
+| Commit | Run | Faults | Commits | Splits | Early releases |
+|---|---|---|---|---|---|
+| `b3a74d71` | Payments, rolled from the real `b160eb71`, back and forward, finalized, and restarted in turn while a lost node was healed | Then 34 | 293,273 payments | 183 | 85,255 |
+| | Payments, on two PostgreSQL shards | 42 | 324,414 | 347 | 73,469 |
+| | `verify --archive --spare-stores 2`, seed 1711912257 | 42 | 125,829, and 725,617 in bulk | | |
+| | `verify --archive --postgres 1`, seed 2336346157 | 15 | 47,205, and 153,021 in bulk | | |
+| `240a58f2` | Payments, on two shards | 28 | 149,870 | 188 | 37,889 |
+| | Payments, on one shard, rolled from the real `b160eb71`, back and forward, and finalized | Then 10 | 96,323 | 104 | 17,513 |
+| | `outside-check -id-window 30s -cache-mib 16`, with one backup restored | 35 | 183,414 | | |
+| | `verify --archive --spare-stores 2`, with `lose-store-node` and `reboot-beside-dead`, seed 3440064667 | 6 | 23,764, and 95,650 in bulk | | |
+| `71e198ce` | Payments, on the built-in store | 13 | 98,614 | 72 | 31,115 |
+
+Neither roll split a key or released one early before it was finalized. With every disk put back, as a control, the check reported forks, wrong replays, wrong split totals and a missed watch.
+
+- **Cold keys alone gave only 30 early releases a second**, since workers soon learn not to keep them. They learn that for each workflow, so 200 copies of one gave ten times as many.
+- **One worker refused to start**, in the first run on two shards. The proxies gave each worker its own addresses for the servers, and it came up just after a primary's restart.
+  That is [the guard against a shard that has moved](../docs/operations/postgresql.md#drills-and-shards-that-move). It started at the next try. With the same URLs at every worker, that fault had no such effect.
+- The first roll on PostgreSQL shows nothing: by the checker's mistake it swapped the servers' program too.
+
+Not covered: high rates, a loss of power, wrong clocks, zones, S3, faults of the standby itself, a promotion with the primary dead, sorted collections, the SDKs, and `make promises`.
