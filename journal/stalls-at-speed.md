@@ -1,7 +1,7 @@
 # Stalls at half the peak and more
 
 [The first look](stalls.md) was on a busy machine. This one began with **one run** of each scenario at `679eb3a4`, on an idle one: 32 hyperthreads, secured, scale 0.1, three store nodes and six workers.
-A throwaway patch gave the p99 of each tenth of a second, beside every worker's counters and the nodes' logs. The fixes were then made by reading and in virtual time. **None has been timed on an idle machine.**
+A throwaway patch gave the p99 of each tenth of a second, beside every worker's counters and the nodes' logs. The fixes were then made by reading and in virtual time. They were [timed only together](#after-the-fixes).
 
 | Scenario | A second | Worst second's p99 | Where the time went |
 |---|---|---|---|
@@ -61,3 +61,9 @@ Recoveries and logged claims queue behind it, and it outlasts the overload by as
 A group that has left a call unanswered for 250 ms may now be [owed](../crates/engine/src/commit/write_back.rs) only what it took in the last second, and a floor that the workers share.
 In a script whose store takes a fifth of what is offered, the backlog lasted 7.75 s, and now lasts 3, nearly all of it the floor. The store is never idle. It was not tried on many machines.
 A bound on a call's age alone was ruled out on paper: it acts a second late, and would stop all work whenever one group fails over.
+
+## After the fixes
+
+[Three runs of each](../docs/results/secured.md) at `240a58f2`, of which only one had a quiet host. Their rates differ from those above, and the old program was not run beside them.
+At 100,000 a second, the store's part of a rolling upgrade had a worst second of 37 to 124 ms, where it had 610 at 50,000. Both ends of that upgrade were the new program. The workers' part had 71 to 537.
+Five times 250,000 left a goodput of 170,000 and 178,000, and 134,000 on a starved host.

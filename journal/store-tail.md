@@ -53,6 +53,15 @@ against 10 and 5.5 times for the old program just before and after. That is one 
 
 At 200,000 the two bad runs' worst seconds had a p99 of 4.3 and 3.0 s, where the old program's worst was 0.1 s. Every request was answered.
 
+We suspected split values, and ran three more rounds with `240a58f2`. Each cell has a p99 in ms for each round. The host's share is of all that the program ran in that round.
+
+| | Host's share | 200,000 | With `--split-rate never` | On PostgreSQL, at 15,000 | The store's cores at 500 |
+|---|---|---|---|---|---|
+| `679eb3a4` | 0.2%, 5%, 0.3% | 48, 84, 30 | | 17.3, 25, 17.0 | 1.1, 1.4, 1.0 |
+| `240a58f2` | 38%, 5%, 0.1% | 5,145, 21, 11.3 | 124, 49, 10.9 | 46, 30, 17.4 | 1.4, 1.1, 1.0 |
+
+**That does not settle it.** Waits of seconds came in three of six runs with splits, and in none of three without. But they came only in runs whose host took more than 0.1%, and the old program had one second of 1,044 ms too.
+
 ## A crowd
 
 72 workers and nine nodes on that machine, at 60,000 a second on a beat of 1 ms, took 222 µs a settle in workers and 150 in the store. Journals were 70 of that, and claims 38, of which answering was about 5. The rest of claims is passing them on, and packets.
