@@ -99,3 +99,11 @@ Both were found by reading, after a run on separate machines showed their effect
 | Half a core at 500 a second | It takes 1.02: the journals 0.66, record groups 0.25 and claims 0.09. Each settle is an entry of 1.2 ms, so even free heartbeats would not do. Entries would have to wait some 8 ms for each other, where a settle now takes 1.8. |
 
 **So the goal of 20 µs is missed**, and so is the half core.
+
+## The stall is not from split values
+
+At `028ea015`, secured, in three alternate runs of 12 s at 200,000 a second, p99 was 24, 183 and 991 ms. With `--split-rate never` it was 45, 25 and 2,064.
+The host took 6%, 6% and 2%, so the worst pair had the calmest host. Each run that stalled resent 90,000 to 150,000 requests, and the others none, so admission is probably refusing work.
+The debt of write-backs is the next suspect: with six groups, a debt to one still holds back all work. That is a guess.
+
+At 100,000 a second, the same three had a p99 of 13.9, 10.6 and 7.7 ms, for 69 to 71 µs in workers and 71 to 75 in the store.
