@@ -434,6 +434,20 @@ paths:
           content: { application/json: { schema: { type: "null" } } }
         default: { $ref: "#/components/responses/NoOutcome" }
 
+  /v1/restore/parts:
+    post:
+      operationId: restorePart
+      x-scope: admin
+      summary: Check or load one part of an archive. It is for `leaseflow restore`, and may change.
+      requestBody:
+        required: true
+        content: { application/json: { schema: {} } }
+      responses:
+        "200":
+          description: It is done.
+          content: { application/octet-stream: { schema: {} } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
   /v1/archive:
     parameters:
       - $ref: "#/components/parameters/Timeout"
@@ -1154,6 +1168,7 @@ components:
         archive: { type: object, description: "Where workers upload their commits, while the archive is on." }
         unarchived: { type: array, items: { type: integer } }
         load: { type: object, description: "The restore into this cluster, if there has been one." }
+        has_quoted_ids: { type: boolean, description: "An early release stored ids with quotes, so runs look there too." }
     Archive:
       type: object
       description: Times are in Unix milliseconds, by the store's clock.

@@ -23,6 +23,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [The hottest worker](hottest-worker.md): what limits it on many machines
 - [The whole target](whole-target.md): 300 workers and 2 billion keys in three zones
 - [Learned routes](learned-routes.md): skipping the hop
+- [Hot keys that pile up on one worker](pile-ups.md): old routes, escalation, and a storm that is too dense
 - [Three zones](zones.md): measuring them, and committing near
 - [Early releases](early-releases.md): a handoff that waits for one commit
 - [Other shapes of work](shapes.md): hot sets, keys found by reading, wide reads and large values
@@ -46,6 +47,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [A leader's death, and the length of a restart](restarts.md)
 - [A store node that is up, but slow or out of reach](gray-failures.md)
 - [Changing its nodes while it serves](membership.md)
+- [A store node that comes back](returning-nodes.md): its snapshots and its groups, one at a time
 - [A store that heals](healing.md), balances and splits with no operator
 - [Stalls](stalls.md) at handovers, in a lost zone, and after an overload, and [their causes at speed](stalls-at-speed.md)
 - [Moving slots to new groups](moving-slots.md)
@@ -61,6 +63,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Large tables](large-tables.md): cold lookups, room for merges, and exports
 - [Generations](generations.md): rows that are written once, kept apart
 - [Generations at size](generations-at-size.md): what 125 million keys on a node showed
+- [Long scans](long-scans.md): reading ranges of a shard side by side
 - [Listing keys by prefix](listing-keys.md)
 - [PostgreSQL as the store](postgresql-store.md)
 - [Upgrading in place, and one node at a time](upgrades.md)
@@ -77,6 +80,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [One thread](one-thread.md): a worker runs everything inline until it needs more, and spaces its turns
 - [From 100,000 a second towards 200,000](network-thread.md): the engine leaves the sockets, cores are dealt out, and checkpoints take turns
 - [A worker's data path](data-path.md): runs on the engine's thread, keys that are packed, after-images encoded once, and why the skeleton is still far off
+- [Collapses that feed themselves](collapses.md): a quota that was too wide, funnels at a cold start, and the price of a second thread
 - [What fills one machine](full-machine.md): hyperthreads, a fast path for HTTP, and small gains that did not add up
 - [The last third](noisy-hosts.md): comparing settings on a noisy host, and why fewer threads did not help
 - [Overload](overload.md): admitting by how long work takes
@@ -84,6 +88,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Overload that outlasts its cause](metastable-overload.md): five loops, and a window that closes
 - [The engine in parts](engine-shape.md): a pipelined hot chain, streamed write-backs, and what the thread costs
 - [Hundreds of workers](hundreds-of-workers.md): an overload that did not end, what a thin worker costs, and where its waits come from
+- [A crowd at a new leader](crowds.md): spare connections, one turn in each beat, and what redirects cost
 - [Beats and gateways](gateways.md): how 300 thin workers stopped calling every store node
 
 **What users hold**
@@ -113,3 +118,4 @@ Older entries use older words, which [one entry](words.md) translates.
 - [The baseline](baseline.md) that later versions are measured against
 - [The load generator](load-generator.md) and its checks
 - [Writing the job for PostgreSQL and Redis](peers.md)
+- Figures of earlier commits: [the headlines](results/earlier.md), [one machine](results/one-machine.md), [scenarios](results/scenarios.md) and [PostgreSQL](results/postgresql.md)

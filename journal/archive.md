@@ -71,6 +71,40 @@ Naming it after every cut would have been two more writes a second, to one objec
 
 A gap at each of PostgreSQL's failovers stays. Workers cannot tell one from a restore, and an archive that went on across a restore would have commits that the cluster lacks.
 
+## Split values' totals, at 300 workers
+
+[On many machines](whole-target.md) the archive fell behind for good. Each cut needs its segments' *portions*, which were an object beside each segment that had any, and the oldest worker asked for all 300.
+That is 600 requests a second from one worker, to a server that answered it about 250.
+
+| Option | Requests a second, if 170 of 300 tenures have portions |
+|---|---|
+| As it was, or reading several cuts ahead | 1,544, of which 604 by one worker |
+| The cut names the tenures that have portions | 1,284, and 344. Every city that is more than one worker's share has its fees split, so most have. |
+| **Portions go to the store, in the report that names their segment** | 604, and 6 |
+
+They are about 100 bytes each. The store keeps 8 MiB of them. Beyond that it notes only which segments have some, and those are read instead. Any over 16 KiB are still an object.
+A cut and its portions come in one reply, which the previous release cannot ask for. Asking for them apart would have let a slow writer take "already written" for "has none".
+
+With 60 workers at 3,000 settles a second, and a mock of S3 that takes 20 to 100 ms, requests fell from 307 a second to 123, and the worst lag from 1.3 s to 0.8 (one run each, on a busy machine).
+
+Cuts are still written one after another, since a reader takes a missing one before the last for a loss. That is now the only request in line, so at 60 ms a backlog drains eight times as fast as it grew.
+With 16 workers at 2,000 settles a second, the mock was frozen for 60 s. The lag was under 2 s again 8.7 s later, no commit took over 18 ms, and the feed gave the export.
+
+## Restoring 250 GB
+
+Two billion keys and 20 minutes at the peak are 254 GB in 790,000 objects. The command fetched them twice, and sent them on uncompressed: about an hour on a link of 2 Gbit/s, by arithmetic.
+
+| Option | |
+|---|---|
+| Use a standby, whose workers do the reading | It cannot stop at a time, checks nothing first, and its promotion stops the old cluster |
+| Several commands, each with a share | The queues' links need one process that sees every part, in order |
+| **The command names a part, and a worker checks or loads it** | Only the queues' writes come back |
+
+A part that a worker fails at takes the old way, which has the congestion window and the messages about damage. So nothing new is needed for a worker with no credentials, or of the previous release.
+Parts are admitted by their size, which the check finds. A fixed number would be too many cuts at the peak, or too few for a quiet day's 172,800.
+
+A standby listed the archive every 2 s, and released nothing meanwhile. It now lists only after 2 s with no new cut, or when it is far behind.
+
 ## Measurements
 
 One run each, on a shared and busy 32-core machine, with 2 workers, 3 store nodes, 4.2 million accounts, no TLS, and the archive in a folder:

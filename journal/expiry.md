@@ -72,3 +72,6 @@ A query shows when a deployment loads. A deadline or `tx.sorted` shows only in a
 | Add a guard to the code | A workflow can only abort there, which uses up the id. |
 
 A worker of the previous release would accept the deploy in any case.
+
+Later the first was built after all, but only for as long as such a worker is live. That is the minutes of a roll, which is all that an innocent `ttlMs` then costs, and code can still be deployed before `finalize`.
+What is left is the old program's own doing, and is in the fault model. A query that is not exported keeps that worker on the last deployment, and `deploy` says that it is behind.

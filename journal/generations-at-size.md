@@ -37,8 +37,27 @@ On a busy machine at 40,000 a second, such a flood took p99 from 30 ms to 2,032.
 
 Reading pages at a low priority was tried, and taken out. The runs that followed a flood stalled for 6 s, presumably since a page that is read a second time holds off checkpoints.
 
-**It is not wholly mended.** With every change, at a load of 70 on 32 cores, one flood gave a p99 of 148 ms against 50, but another left 3% of requests unanswered.
-The cause was not found, and that second reading is the first suspect. The flood has not been repeated on an idle machine.
+With all that, at a load of 70 on 32 cores, one flood gave a p99 of 148 ms against 50, but another left 3% of requests unanswered.
+
+### First pages
+
+At 60,000 settles a second, p99 was 18 ms with no flood, 36 beside later pages, and 120 beside first pages. A first page wrote back every journal's whole tail, on a thread that has other clients.
+Rests ended after half a second, and a caller that had waited for one did the work by itself. So nothing bounded it once it was slow.
+These changes are in `227bcb81`, which was left off main: it shows no sure gain, and lets a lagging archive fail listings.
+
+- A worker now remembers how far it has got in each journal, and decodes large pages on another thread.
+- All workers together write back 16 MB a second for listings. Beyond that, a listing waits until the journal's own worker has trimmed it, so it times out if the archive holds trims back.
+- A group that is being written rests between pages, and a page whose client has gone still counts at its worker.
+
+| 64 clients, no TLS | Before | After |
+|---|---|---|
+| p99 at 60,000 a second, on a quiet machine. It was 11 ms with no flood. | Not run | 14, 19 |
+| p99 at 80,000, alternately, as other work filled the machine | 86, 193, 226 | 122, 1,057, 56 |
+| The store's µs a settle in those. It was 62 with no flood. | 111, 113, 106 | 78, 72, 83 |
+
+Every request was answered, but about a third of the pages of earlier floods failed. Without the other thread, p99 was 83 ms against 12. The other changes were not timed apart.
+
+**The work is bounded, but no gain in waits is shown on a machine that is short of CPU.** At a load of 62, a run with one listing client had a p99 of 4 s, and we did not find why.
 
 ## Filling a node
 
@@ -47,8 +66,7 @@ Each of six groups had a write of 1 MiB at the disk, and p99 rose two to six tim
 ## Not mended
 
 - **Memory passes `cache-mib` in a bulk load.** Sealing takes about 26 bytes a row, for two generations at once, and no budget pays for that. It explains about half of the excess.
-- **[A move on busy disks](bugs/new-move-never-ends-on-busy-disks.md).** By the times in that entry, the simulation's newcomer writes some 700 entries at 700 ms each, since no log has been purged yet.
-  Holding clients back cannot shorten what is already logged. A next attempt should send a snapshot, which needs the log purged before the learner is added.
+- **[A move on busy disks](bugs/new-move-never-ends-on-busy-disks.md).**
 
 ## Planted bugs
 

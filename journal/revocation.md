@@ -66,4 +66,6 @@ The executors' wait, the token parts of `Part`, the early answer for a job whose
 
 The host took cores from the first open run. The medians are 3% apart in p50 and 5% in CPU, and the best runs 11% in p50. Most of the CPU is the store's, which checks no token, so it is TLS.
 
+At `9323767a`, for 12 s each, open runs took 131, 139 and 141 µs a settle, and secured ones 140, 149 and 148. Their p99s were 21.0, 11.3 and 7.0 ms, against 17.4, 8.1 and 9.3. All was answered, and the books balanced. The p50s were not kept.
+
 Against `cab0d3a5`, both with `--tls`, for 30 s: that committed 52,000 to 58,000 of the 100,000 a second, and left over a million unanswered in each of three runs. `4c7e5f34` answered all, at a p50 of 5.8 to 6.3 ms.

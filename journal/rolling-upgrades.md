@@ -79,3 +79,11 @@ No table was rewritten. Of 766 and 799 MiB, the files that had gone by then held
 
 Most workers' restarts cost 25 to 50 ms, and the fourth or fifth always cost more. The first store node's cost most. Neither has been traced. Ideas that are untried:
 a store node is ready only once it leads its share again with a warm cache, and a stopping worker closes its port to peers first.
+
+## A worker that is leaving
+
+At 100,000 a second, the workers' restarts had a worst second of 71 to 537 ms, and the store's 37 to 124. Two causes were found by reading, and each is shown by [a script](../crates/engine/src/scripts/restarts.rs).
+
+- **Clients were advised to go back to it.** The others learn of a hot key's next home only at its next review, up to 500 ms later. Until then each answer named the old one, which refuses clients.
+  A learned route also overrides where a retry goes. So a request could be refused time after time, with a pause that doubles.
+- **A city's promos were sent elsewhere than its fees**, by their hashes. The city's new home then borrowed each for every few rides, and those rides waited for a recovery when the lender stopped. They now go with the key that leads them.

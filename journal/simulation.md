@@ -260,3 +260,16 @@ the id window. Half of the seeds with a window now dwell on that fault, and 16 o
 Of the store's spreading seeds 100 to 219, seed 122 failed with "tenure 69 is not retired". Its trace shows the retirement applied in a new epoch, and
 then a deposed leader granting to that tenure from memory. The rules allow that, and the tenure is sealed. So the bookkeeper's check asks too much
 of a soft answer. It has not been changed.
+
+## 10,000 more, and every planted bug, at `09c0161a`
+
+All 259 planted bugs were caught. A seed now takes about 0.37 s of CPU. Seed 3995 failed with nothing planted, and so did five of the 10,000 from 20270108000000.
+None gave a wrong answer. All but the last two pass at that commit with only the changes below, as does 20270108009239, a timeout that we did not trace.
+
+- **3995 and 20270108004637:** an import's confirmation went to another worker, as a balancer may send it, and that one was full and refused it. The batch
+  then kept its keys for its whole 10 s, and its retry timed out behind it. Confirmations now have 1 MiB of their own. To exempt them would have left them unbounded.
+- **20270108003691** was the ledger's mistake. An early release reached its journal 49 ms late, after two later holders had written the key and shared it.
+  The ledger took it for a write behind that sharer's back, though the sharer had the newest value. A release that a claim has already brought is no longer checked as a write.
+  Its value was checked when that became durable.
+- **20270108007555 and 20270108009513 still fail**, with "requests never ended". In the first, the only worker has 22 KB for requests, and the 13 that were left are imports, as far as we looked.
+  Many imports' clients are killed once before they confirm, and each such batch keeps its memory until its timeout, so the others are refused. In both, imports were still committing when the time ran out.

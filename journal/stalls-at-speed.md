@@ -64,6 +64,13 @@ A bound on a call's age alone was ruled out on paper: it acts a second late, and
 
 ## After the fixes
 
-[Three runs of each](../docs/results/secured.md) at `240a58f2`, of which only one had a quiet host. Their rates differ from those above, and the old program was not run beside them.
+[Three runs of each](results/earlier.md#faults-and-overload-secured) at `240a58f2`, of which only one had a quiet host. Their rates differ from those above, and the old program was not run beside them.
 At 100,000 a second, the store's part of a rolling upgrade had a worst second of 37 to 124 ms, where it had 610 at 50,000. Both ends of that upgrade were the new program. The workers' part had 71 to 537.
 Five times 250,000 left a goodput of 170,000 and 178,000, and 134,000 on a starved host.
+
+## A read that went to the wrong shard
+
+Once, in a model of 120 engines under a storm, a shard refused keys that it did not own. A first claim was suspected, but that keeps its cache line until it is answered.
+A later claim does not: a late grant can end its attempt, and the line go to another key. If that claim was then 500 ms late, the worker tested the group by reading the line's new key.
+The store refuses that read every time, so the group would count as lost for the rest of the tenure. The value read is never used, so no answer was wrong.
+Only attempts in progress now give keys to read. [A script](../crates/engine/src/scripts/lost_shard.rs) got the same refusal before that.

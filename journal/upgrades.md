@@ -69,7 +69,17 @@ Three store nodes and two workers on one machine, killed under load two seconds 
 | 200,000 | 1.35, 1.51, 1.35, 1.33, 1.14, 1.38 | 1.50, 1.51, 1.28 |
 | 2,000,000 | 3.72, 3.95, 2.35, 3.78, 2.16, 1.36 | 3.05, 2.44, 3.31 |
 
-The upgrade costs what a restart does, within that noise. Both take about twice as long with ten times the keys, and some runs nearly three times. The likely cause is the log that the import left to replay, which is bounded, but that was not measured.
+The upgrade costs what a restart does, within that noise. Both take about twice as long with ten times the keys, and some runs nearly three times.
+
+The cause is the log. Just after an import the tables were empty, and every key was still to be replayed. So it was measured again with equal logs: an import, a clean restart, 3,000 runs, and a kill.
+These are three alternate runs, opened by `028ea015`, at a load average of 24 to 57.
+
+| Killed | 200,000 keys, in s | 2,000,000 keys, in s | Ratio of medians |
+|---|---|---|---|
+| With all keys in the log | 0.89, 0.89, 0.94 | 2.04, 1.68, 1.94 | 2.2 |
+| With equal logs, and tables of 6 and 64 MB | 0.83, 1.17, 0.92 | 0.99, 1.12, 1.00 | 1.1 |
+
+With equal logs the five nodes had still used more CPU by then: 4.6 s against 1.9.
 
 ## What checking it found
 

@@ -234,3 +234,17 @@ Neither roll split a key or released one early before it was finalized. With eve
 - The first roll on PostgreSQL shows nothing: by the checker's mistake it swapped the servers' program too.
 
 Not covered: high rates, a loss of power, wrong clocks, zones, S3, faults of the standby itself, a promotion with the primary dead, sorted collections, the SDKs, and `make promises`.
+
+## An independent check of the changes since `09bb36ff`
+
+**No run found a broken promise**, at `d522432f`. [The results](../docs/results/promises.md) have the runs, and what was left out. The payments above gained four things:
+
+- **Learned routes.** Three in four of the payments on split values go through the Go SDK, 147,520 in all. Their ids must replay over plain HTTP with the same results.
+- **A roll while healing.** A leader is killed, and 4 s later, as its replicas are made again, the other nodes are swapped in turn. That is done from the real `028ea015`, back, and forward, with the archive on and one reader of the feed throughout.
+  Tables this small heal in seconds, so only the first swaps of a pass meet a move. Finalizing was refused while a store node was dead, as it must be.
+- **Timers and expiry across a restore.** Just before the promotion, 300 workflows each set a timer and a deadline 15 s ahead, and a deadline an hour ahead.
+  At the standby and in the restored cluster, each timer rang once and not early, and only the first key was gone.
+- **A beat**, of 3 ms in the roll and 6 ms with 16 workers. Spare connections were not counted.
+
+On the built-in store the feed had no gap, through the roll and a split of the groups. On PostgreSQL it named four, and the reader began again from an export each time.
+The control, with every disk put back, was not repeated for this checker.

@@ -36,6 +36,14 @@ A watch that lost its key to a writer asked for it back at once, and was given a
 
 The watching worker took about 200 MB. With 100 watchers for each key the p99s were 24 and 108 ms. With 25,000 on one hot key it was 1.35 s, as the limit of 100,000 answers a second and one client's process allow.
 
+## A crowd on a busy key
+
+That 1.35 s was not the limit's doing, which allows a round of 25,000 answers in 250 ms. The next run waited until all had been told of the last, so a change could take two rounds.
+And the benchmark kept every watcher's wait for every write under one lock. Runs now go on while a crowd is told, and about 100 watchers of a key are timed.
+On an idle machine the p99 is 338 to 437 ms, against a floor of one round and one interval, 350. The two changes and the idle machine were not measured apart, but the script fails without the first.
+
+A subscription with few waiters still tells them first, or a worker that was behind would run each twice. To reach 200 ms would take 250,000 answers a second. We kept the limit, since it is what protects commits.
+
 ## What is left
 
 - A key with no value that two workers have watched keeps a record, which names the sharer, until it is written.

@@ -19,7 +19,17 @@ Of about 70 packages tried, the check stopped four that it should (`bson`, `bson
 
 An independent check of about 110 packages found two more that are harmless, `immutable` and `redux`. It left `mathjs` and `jsbn` stopped, since each seeds a generator from the clock. No other read the clock at load, nor did fixed dates in `moment`, `dayjs` or `date-fns`.
 
-A counter cannot be told from a cache. So `@sapphire/snowflake` still repeats within a millisecond, and the docs say so.
+A counter cannot be told from a cache, so `@sapphire/snowflake` went on repeating within a millisecond. No answer is right for it, since twelve bits are too few to draw.
+
+| Option | Verdict |
+|---|---|
+| A list of packages | Most such generators are copied into the user's own file. |
+| Run twice with no rollback between, and compare | It needs real arguments, and would refuse programs that count on starting afresh. |
+| Look for a shift of the time | Two of the first four packages multiply, or join strings. |
+| **Look for a function that steps a lasting counter, and either shifts the time or compares it with the last** | Chosen, in the compiler. It stops six of the seven such packages that were tried, and none of twelve others. The seventh has no counter: it draws its twelve bits, and so collides as it does in Node. |
+
+An independent check found that this refused a daily limit: `if (s.day !== day) { s.day = day; s.count = 0 } s.count++`, with `s` from `tx.get`. It refused its own remedy too, a counter in a key.
+Only a bare local was known not to last. Now so is any part of a local or a parameter, and a callback shares the locals of the function that passes it. A class that does the same with `this` is still refused until its file is allowed.
 
 **Warming could seed too.** A schema with `.default(createId)` was tried on `{}` at load, which started the generator, and the snapshot kept it. To throw from the draw would leave a pool half made. So the trials that drew are noted, and the bundle is loaded again without them, and a third time with no warming if others then draw.
 

@@ -73,3 +73,41 @@ Run 8 had other changes to the workers too, and a healthier store, so it does no
 - At 700,000 a second, the busiest worker used 0.8 of a core for 12,500 rides a second, and over half of all requests for leases were redirected. A million was not tried.
 
 Not run: 30 minutes, id expiry, a silent zone, the hot promo and the storms, and restoring the archive.
+
+## What shape to give it
+
+**The question.** Of the 277 µs and the p50 of 69 ms, how much comes from the number of groups, and where does the rest go? That needs 300 workers and real packets, but no old keys and no archive, so half the store will do.
+
+`028ea015`, on 15 store machines, at 400,000 a second. Each row is one run, and its waits are those of its calm seconds.
+
+| Record groups | Also | p50 / p99 ms | µs: workers, store | Calm after, from a cold start |
+|---|---|---|---|---|
+| 30 | | 60 / 150 | 124, 77 | Over 45 s |
+| 30 | `--split-rate 500` | 71 / 210 | 133, 81 | 18 s |
+| 10 | `--split-rate 2000` | 55 / 130 | 122, 74 | 33 s |
+| 10 | The same, with no learned routes | 75 / 235 | 128, 73 | |
+
+**We had guessed that fewer groups would be much cheaper. They are not**, since a gateway already puts a worker's claims in one packet. Three quarters of a worker's time is in user space, and the profile is flat.
+A settle spends 38 ms gathering keys and 24 committing, where a round trip under load takes 5 at p50 and 30 at p99.
+
+The same machines showed three faults that one machine had not:
+
+| Found | Cause |
+|---|---|
+| Single workers were offered 17,000 to 70,000 rides a second, and refused most | [Routes that nobody retracted](pile-ups.md) |
+| `storm-wake` left 15% unanswered, with learned routes or without | [The same entry](pile-ups.md). It is only partly mended. |
+| A silent zone, at 300,000 a second, left 6% of 75 s unanswered, and its return cost as much as its loss | 104 live workers were fenced with it, and groups were handed to and fro as it came back |
+
+A second rehearsal, at `ae0a69db`, had [one request for each cut](archive.md), and MinIO in sets of two drives. The archive's worst lag was then 1.2 to 5.2 s in three runs. The two changes were not timed apart.
+
+## The final run
+
+**The question** is the first one again, on the mended code, for the whole 30 minutes, with a zone lost. Then the archive is restored to other machines, while the first ones try the hot promo, the storm and a million.
+
+[The results](../docs/results/many-machines.md) have its figures. The keys loaded in 373 s, their base took 5 minutes, and an audit 3.5. The run was cut to 18 minutes for want of time, and not of disk: each node had 13 GB free.
+
+- **Without a zone, workers refused work while they used a fifth of a core.** A commit took 44 ms, against 22. Two store machines had lost 40 to 50% of their CPU to their hosts, and a group with two replicas cannot leave one out. We take it that admission reads such waits as overload. That was not tried apart.
+- **The benchmark counted 10,220,567 answers as wrong.** It asks again about unanswered requests when the run ends, by when their ids had expired. All its examples are that refusal, which is right, and 10,220,280 measured requests were unanswered. The other 287 were not identified, and may be the warm-up's. It should ask sooner.
+- **At a million**, gathering took 84 ms and queues 48, generators sent up to 234 ms late, and the archive fell behind. A restore was reading from MinIO meanwhile. That run waited 7 minutes to begin, and we do not know why.
+- **The paused owner** showed no outage, so the pause presumably missed.
+- **The restore**, to 30 more store nodes and 48 workers, had loaded 69,764 parts and reached the log when a machine of MinIO was lost. With no parity, its objects were gone.

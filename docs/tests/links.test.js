@@ -1,30 +1,71 @@
-// Every link between the pages and into the code leads somewhere, and to the function that it names.
+// Every link between the pages and into the code leads to the file, heading or function
+// that it names.
 
 import assert from "node:assert/strict";
 import { existsSync, readdirSync, readFileSync } from "node:fs";
-import { dirname, join } from "node:path";
+import { basename, dirname, join } from "node:path";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 
 const ROOT = fileURLToPath(new URL("../..", import.meta.url));
 
-const pages = ["docs", "journal"]
-  .flatMap((folder) =>
-    readdirSync(join(ROOT, folder), { recursive: true, encoding: "utf8" }).map((name) =>
-      join(folder, name),
-    ),
-  )
-  .filter((page) => page.endsWith(".md"));
+/** @param {string} path */
+const read = (path) => readFileSync(join(ROOT, path), "utf8");
 
-const links = ["README.md", ...pages].flatMap((page) =>
-  [...readFileSync(join(ROOT, page), "utf8").matchAll(/\[([^\]]*)\]\(([^)#:]+)[)#]/g)].map(
-    ([, text = "", target = ""]) => ({ page, text, path: join(ROOT, dirname(page), target) }),
-  ),
-);
+/** Every file of the project's own. @param {string} folder @returns {string[]} */
+const filesIn = (folder) =>
+  readdirSync(join(ROOT, folder), { withFileTypes: true })
+    .filter(({ name }) => !/^(\..*|target|node_modules|build)$/.test(name))
+    .flatMap((it) => (it.isDirectory() ? filesIn(join(folder, it.name)) : join(folder, it.name)));
+
+const FOLDERS = "crates dashboard docs examples journal packaging scripts sdk tools".split(" ");
+const files = ["README.md", "CHANGELOG.md", "CONTRIBUTING.md", ...FOLDERS.flatMap(filesIn)];
+
+const links = files
+  .filter((file) => file.endsWith(".md"))
+  .flatMap((page) =>
+    [...read(page).matchAll(/\[([^\]]*)\]\(([^)#:]*)(?:#([^)]*))?\)/g)].map(
+      ([, text = "", target, anchor]) => {
+        return { page, text, anchor, path: join(ROOT, dirname(page), target || basename(page)) };
+      },
+    ),
+  );
+
+/** A page's headings, spelled as in links. @param {string} path */
+const anchorsOf = (path) =>
+  [...readFileSync(path, "utf8").matchAll(/^#+ (.*)/gm)].map(([, heading]) =>
+    heading
+      .toLowerCase()
+      .replace(/[^\p{L}\p{N}_ -]/gu, "")
+      .replaceAll(" ", "-"),
+  );
 
 test("every link leads to a file", () => {
   assert.deepEqual(
     links.filter(({ path }) => !existsSync(path)),
+    [],
+  );
+});
+
+test("every anchor is a heading", () => {
+  assert.deepEqual(
+    links.filter(({ path, anchor }) => anchor && !anchorsOf(path).includes(anchor)),
+    [],
+  );
+});
+
+test("every page that the code names exists", () => {
+  const named = files
+    .filter((file) => !/\.(md|png|xz|pyc)$/.test(file))
+    .flatMap((file) =>
+      [...read(file).matchAll(/\b(?:docs|journal)\/[\w/-]+\.md/g)].map(([page]) => ({
+        file,
+        page,
+      })),
+    );
+  assert.ok(named.length > 20);
+  assert.deepEqual(
+    named.filter(({ page }) => !existsSync(join(ROOT, page))),
     [],
   );
 });

@@ -92,6 +92,7 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [The Rust client's admin calls had a whole timeout for each worker](new-admin-timeout-was-per-worker.md)
 - [With another cluster at one of its addresses, a starting worker sometimes exited](new-another-cluster-at-one-address.md)
 - [Two refusals of another format did not say so](new-another-format-is-not-named.md)
+- [An operator's variables, and the worker's unit, broke the manual's own steps](new-operators-shell.md)
 - [A long backlog was counted too high](new-backlog-counts-chunks-twice.md)
 - [A backup that was taken during a restore had part of the data, and replaced a whole one](new-backup-of-half-a-restore.md)
 - [A backup of a cluster that was waiting for its restore replaced the whole one](new-empty-backup-replaces-a-whole-one.md)

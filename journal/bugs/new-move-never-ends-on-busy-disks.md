@@ -23,9 +23,20 @@ The limits for a report, for the lag and for a step were made four times as long
 
 With one log hung, a leader was made to give way only if a majority reported without it. The membership service kept its leader, but committed no more than before. That was taken out too.
 
+`725ed51c`, which is not on main, acts once a leader's last four syncs have each taken 25 ms. It purges the log before it adds a learner, so that a snapshot is sent.
+It tests the learner in the background, with limits of eight syncs, and holds clients back meanwhile. Measuring one wait for the log instead missed most busy disks.
+
+| ms an entry | The command took, in seconds |
+|---|---|
+| 100 | 35 |
+| 300 | Over 300 |
+| 700, begun at four moments | 255, 199, 255, and over 300 |
+
+The first test below passes with it, but only by its timing. The two that did not end were on their last move. It was left out, since it holds clients back and does not surely end.
+
 ## What is left
 
-It is open. A leader would have to slow its clients for a newcomer, or give a vote to one that is far behind. Either lets one bad disk hold up a group that was serving, and neither was built.
+It is open. A leader would have to slow its clients for a newcomer, or give a vote to one that is far behind. Either lets one bad disk hold up a group that was serving.
 Nothing is lost, and the group keeps its old voters.
 
 ## Test

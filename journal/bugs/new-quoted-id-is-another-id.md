@@ -22,13 +22,19 @@ therefore waits if either key's group is out.
 programs' `run`, ran nothing again. Nor did 300 new ids that each raced in three spellings. But a bare cancel said `cancelled` of a timer that waited
 in quotes, which then ran. A lookup or a cancel is now made under the twin's name if only that is in use, and the outcome is copied afterwards.
 
-**What is left.** A *run* or a `tx.schedule` under the bare spelling does not see what was stored with quotes, until a lookup or a cancel has found an outcome.
-So a client that changes its spelling between tries can pay twice, as it could before. Ways to close that, none of them built:
+**A bare run.** At first a *run* or a `tx.schedule` under the bare spelling did not see what was stored with quotes, until a lookup or a cancel had found an outcome.
+So a client that changed its spelling between tries could pay twice, as it could before. Ways to close that:
 
 | Way | Verdict |
 |---|---|
 | Each worker scans for names with quotes as it starts, and reads both keys unless it found none | Every start puts a page before every group's writes. One that starts while a group is out reads both keys until it is back. |
 | Copy the outcomes in the background | The retries come in the first seconds, before it has ended. |
-| A flag in the view, set by the upgrade and by a restore, and cleared once a sweep has copied them all | Exact, and free for other clusters. It takes a new meta request, and a restore that waits for every worker to heed the flag. |
+| A flag in the view, set by the upgrade and by a restore, and cleared once a sweep has copied them all | Exact, but a sweep of millions must be resumable, and a timer that waits cannot be copied. |
+| **The same flag with no sweep: it stays while a scan finds any such name** | Chosen. A scan is one page from each shard, at the end of `finalize` and of a load. A load opens with new tenures, so all heed it. |
 
-**Tests.** `scripts/quoted_ids.rs` in the engine.
+Version 20 has no room for the flag, but only `cab0d3a5`'s clusters are ever at 20, so that version counts as set, and leaving it sets it.
+A run then claims its twin together with its other keys: one more key, and no more round trips. Other clusters pay two comparisons.
+At 8,000 settles a second on a busy machine, version 20 took 652, 646 and 660 µs a commit, and 21 took 562, 517 and 504, in alternate runs. So the second key costs about a quarter more CPU.
+One that an earlier release took to 21 or 22 is covered from when it is finalized to 23. A name that was stored in two layers of quotes is found only as it was spelled.
+
+**Tests.** `scripts/quoted_ids.rs` in the engine, and `end_to_end/ids.rs`.

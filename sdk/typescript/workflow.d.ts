@@ -158,6 +158,7 @@ export function abort(code: string, message?: string): never;
 /**
  * Lets these packages, or these files by their paths from the entry's folder, draw random numbers
  * and read the clock as they load. Every run starts from what they got, so ids made from it repeat.
+ * It also lets them have a generator of Snowflake ids, which repeat too.
  */
 export function allowAtLoad(...names: string[]): void;
 

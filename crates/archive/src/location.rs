@@ -45,6 +45,9 @@ pub(crate) fn connect(text: &str, creates: bool) -> Result<Arc<dyn ObjectStore>,
                 let made = DirBuilder::new().recursive(true).mode(0o700).create(&folder);
                 made.map_err(|error| Error::Refused(format!("cannot make {text}: {error}")))?;
             }
+            // The library's own error leaves the cause out.
+            std::fs::metadata(&folder)
+                .map_err(|error| Error::Unavailable(format!("{}: {error}", folder.display())))?;
             let store = LocalFileSystem::new_with_prefix(folder)?;
             Ok(Arc::new(store.with_fsync(true).with_automatic_cleanup(true)))
         }

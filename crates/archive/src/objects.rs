@@ -213,9 +213,9 @@ impl Archive {
         self.read(timeline, name, read).await
     }
 
-    /// Fails unless the object is there, and whole.
-    pub async fn check(&self, timeline: Timeline, name: Name) -> Result<(), Error> {
-        self.read(timeline, name, |_| Some(())).await
+    /// Fails unless the object is there, and whole. It gives its size in bytes.
+    pub(crate) async fn check(&self, timeline: Timeline, name: Name) -> Result<usize, Error> {
+        self.read(timeline, name, |blocks| Some(blocks.len())).await
     }
 
     async fn read<T: Send + 'static>(

@@ -3,11 +3,9 @@
 
 use std::collections::HashMap;
 
-use futures::{StreamExt, TryStreamExt, stream};
-use leaseflow_protocol::archive::Cut;
+use futures::{StreamExt, TryStreamExt, future, stream};
 use leaseflow_protocol::feed::{Transaction, Write};
-use leaseflow_protocol::load::LoadWrites;
-use leaseflow_protocol::time::{Tick, Timeline};
+use leaseflow_protocol::load::{LoadWrites, PartName, PartObjects};
 use leaseflow_protocol::{Key, Space, Value, Version};
 
 use crate::error::Error;
@@ -18,35 +16,37 @@ const SEGMENTS_AT_ONCE: usize = 32;
 const BATCH_BYTES: usize = 512 << 10;
 
 impl Archive {
-    /// One page of the base after a cut. Once this is polled, it goes on by itself.
-    pub async fn part_of_page(
-        &self,
-        timeline: Timeline,
-        after: Tick,
-        number: u64,
-    ) -> Result<Part, Error> {
-        let (archive, name) = (self.clone(), Name::Page(after, number));
-        let take = |part: &mut Part, (key, value)| part.take((key, Some(value)));
-        aside(async move { archive.fold(timeline, name, Part::new(1, []), take).await }).await?
-    }
-
-    /// The same, for one of the cuts that follow that base.
-    pub async fn part_of_cut(
-        &self,
-        timeline: Timeline,
-        after: Tick,
-        (tick, cut): (Tick, Cut),
-    ) -> Result<Part, Error> {
-        let (archive, version) = (self.clone(), (1 + tick.0 - after.0) as u32);
+    /// Once this is polled, it goes on by itself.
+    pub async fn part(&self, name: PartName) -> Result<Part, Error> {
+        let (archive, version, timeline) = (self.clone(), name.version(), name.timeline);
         let read = async move {
-            let read = |it| {
-                archive.fold(timeline, Name::Segment(tick, it), Segment::default(), Segment::take)
-            };
-            let segments = stream::iter(cut.tenures).map(read).buffered(SEGMENTS_AT_ONCE);
+            let objects = objects_of(&name);
+            if let [page @ Name::Page(..)] = objects[..] {
+                let take = |part: &mut Part, (key, value)| part.take((key, Some(value)));
+                return archive.fold(timeline, page, Part::new(version, []), take).await;
+            }
+            let read = |segment| archive.fold(timeline, segment, Segment::default(), Segment::take);
+            let segments = stream::iter(objects).map(read).buffered(SEGMENTS_AT_ONCE);
             let segments = segments.try_collect().await?;
             compute(move || Part::of_cut(version, segments)).await
         };
         aside(read).await?
+    }
+
+    /// Fails unless each of its objects is there, and whole. It gives their size in bytes.
+    pub async fn check_part(&self, name: &PartName) -> Result<usize, Error> {
+        let checks = stream::iter(objects_of(name)).map(|it| self.check(name.timeline, it));
+        let sizes = checks.buffer_unordered(SEGMENTS_AT_ONCE);
+        sizes.try_fold(0, |sum, bytes| future::ok(sum + bytes)).await
+    }
+}
+
+fn objects_of(name: &PartName) -> Vec<Name> {
+    match &name.objects {
+        PartObjects::Page(number) => vec![Name::Page(name.after, *number)],
+        PartObjects::Segments(tick, all) => {
+            all.iter().map(|it| Name::Segment(*tick, *it)).collect()
+        }
     }
 }
 

@@ -76,7 +76,7 @@ enum Command {
     Export(read::ExportArgs),
     /// Save every key and id, and the deployment, at one consistent snapshot.
     Backup(backup::Args),
-    /// Load a backup into an empty cluster of any size.
+    /// Load a backup, or an archive up to any time, into an empty cluster of any size.
     Restore(restore::Args),
     /// Back up continuously, to a folder or to S3.
     #[command(subcommand)]
@@ -152,9 +152,7 @@ fn main() -> ExitCode {
 }
 
 fn parse() -> Result<Command> {
-    let program = settings::with_variables(Command::command());
-    let arguments = settings::arguments(&program)?;
-    Ok(Command::from_arg_matches(&program.get_matches_from(arguments))?)
+    Ok(Command::from_arg_matches(&settings::parse(Command::command())?)?)
 }
 
 fn print_completions(shell: clap_complete::Shell) -> io::Result<()> {

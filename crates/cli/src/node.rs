@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use leaseflow_cluster::{Cores, ProcessLock};
-use leaseflow_net::tls::Transport;
+use leaseflow_net::tls::{Transport, names_no_host};
 use leaseflow_protocol::version::{ClusterVersion, Versions};
 
 #[derive(Debug, clap::Args)]
@@ -64,10 +64,16 @@ impl Args {
 
     /// How a node that listens at `addresses` is to connect.
     pub(crate) fn transport(&self, addresses: &[SocketAddr]) -> Result<Transport> {
-        match &self.tls_dir {
-            Some(dir) => Ok(Transport::secured(dir)?),
-            None => in_the_clear(addresses, self.insecure),
+        let Some(dir) = &self.tls_dir else { return in_the_clear(addresses, self.insecure) };
+        // Other nodes need no host's name, so a store node that nobody monitors can do without.
+        if names_no_host(dir) {
+            tracing::warn!(
+                "the certificate in {} names no host, so clients and Prometheus will refuse this \
+                 node; give it one from `leaseflow certs issue NAME=HOST`",
+                dir.display()
+            );
         }
+        Ok(Transport::secured(dir)?)
     }
 }
 

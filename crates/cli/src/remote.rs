@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
-use leaseflow_client::{Client, Credentials};
+use anyhow::{Result, bail};
+use leaseflow_client::{Client, Code, Credentials, Error};
 
 /// Which cluster to talk to.
 #[derive(Debug, clap::Args)]
@@ -30,7 +30,14 @@ impl Remote {
     }
 
     pub(crate) async fn connect(&self) -> Result<Client> {
-        let client = Client::connect_with(&self.urls, &self.credentials).await?;
+        let has_both = self.credentials.token.is_some() && self.credentials.tls_dir.is_some();
+        let client = match Client::connect_with(&self.urls, &self.credentials).await {
+            Err(Error::Refused(it)) if has_both && it.code == Code::Unauthenticated => bail!(
+                "{}; to use the certificate in --tls-dir instead, unset LEASEFLOW_TOKEN",
+                it.message
+            ),
+            connected => connected?,
+        };
         client.check_is_of_one_cluster().await?;
         Ok(client.with_timeout(self.timeout()))
     }

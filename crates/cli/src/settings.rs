@@ -1,4 +1,4 @@
-//! Where a node's settings come from: its flags, then variables, then its file.
+//! Where settings come from: flags, then variables, then a node's file.
 //!
 //! All three are spellings of the same flags, so a new flag needs nothing here:
 //! `--cache-mib 512` is `LEASEFLOW_CACHE_MIB=512`, and `cache-mib = 512` in the file.
@@ -12,6 +12,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::parser::ValueSource;
 use clap::{Arg, ArgAction, ArgMatches};
 use leaseflow_net::text;
+use leaseflow_net::tls::names_no_host;
 use leaseflow_protocol::number::whole_number;
 use toml::de::{DeTable, DeValue};
 
@@ -20,7 +21,7 @@ const NODE_COMMANDS: [&str; 2] = ["worker", "store"];
 const ONLY_A_FLAG: &str = "create";
 
 /// Gives each flag of a node its variable.
-pub(crate) fn with_variables(program: clap::Command) -> clap::Command {
+fn with_variables(program: clap::Command) -> clap::Command {
     let add = |flag: Arg| match flag.get_long().filter(|name| *name != ONLY_A_FLAG) {
         Some(name) => {
             let variable = format!("LEASEFLOW_{}", name.to_uppercase().replace('-', "_"));
@@ -33,19 +34,33 @@ pub(crate) fn with_variables(program: clap::Command) -> clap::Command {
     NODE_COMMANDS.into_iter().fold(program, add_all)
 }
 
-/// The command line, followed by whatever a node's file sets and nothing else does.
-pub(crate) fn arguments(program: &clap::Command) -> Result<Vec<OsString>> {
+/// Parses the command line, followed by whatever a node's file sets and nothing else does.
+pub(crate) fn parse(program: clap::Command) -> Result<ArgMatches> {
+    let program = with_variables(program);
     let mut arguments: Vec<OsString> = std::env::args_os().collect();
     // What is missing may be in the file, and what is wrong is reported by the real parse.
-    if let Ok(given) = program.clone().ignore_errors(true).try_get_matches_from(&arguments)
-        && let Some((name, given)) = given.subcommand()
+    let given = program.clone().ignore_errors(true).try_get_matches_from(&arguments);
+    let given = given.unwrap_or_default();
+    if let Some((name, given)) = given.subcommand()
         && let Some(node) = program.find_subcommand(name).filter(|_| NODE_COMMANDS.contains(&name))
         && let Some(file) = given.get_one::<PathBuf>("config")
     {
         let flags = flags_in(file, node, given);
         arguments.extend(flags.with_context(|| format!("cannot use {}", file.display()))?);
     }
-    Ok(arguments)
+    Ok(without_overridden_ca(program, &given).get_matches_from(arguments))
+}
+
+/// The flag `--tls-dir` names an authority too, and so overrides `LEASEFLOW_CA` as `--ca` would.
+fn without_overridden_ca(command: clap::Command, given: &ArgMatches) -> clap::Command {
+    if let Some((name, given)) = given.subcommand() {
+        return command.mut_subcommand(name, |it| without_overridden_ca(it, given));
+    }
+    command.mut_args(|flag| {
+        let is_overridden = flag.get_id() == "ca"
+            && given.value_source("tls_dir") == Some(ValueSource::CommandLine);
+        if is_overridden { flag.env(None) } else { flag }
+    })
 }
 
 fn flags_in(file: &Path, node: &clap::Command, given: &ArgMatches) -> Result<Vec<OsString>> {
@@ -85,6 +100,9 @@ fn flags_of(
         bail!("a file cannot set `{name}`; see `leaseflow {} --help`", node.get_name());
     };
     if given.value_source(flag.get_id().as_str()) > Some(ValueSource::DefaultValue) {
+        if let ("tls-dir", Some(dir)) = (name, value.as_str()) {
+            refuse_operators_certificate(dir.as_ref(), given)?;
+        }
         return Ok(Vec::new());
     }
     if matches!(flag.get_action(), ArgAction::SetTrue) {
@@ -102,6 +120,22 @@ fn flags_of(
         Ok(format!("--{name}={text}"))
     };
     values.into_iter().map(spell).collect()
+}
+
+/// Commands read `LEASEFLOW_TLS_DIR` too, so a node may inherit it from an operator's shell.
+fn refuse_operators_certificate(overridden: &Path, given: &ArgMatches) -> Result<()> {
+    if given.value_source("tls_dir") == Some(ValueSource::EnvVariable)
+        && let Some(dir) = given.get_one::<PathBuf>("tls_dir")
+        && names_no_host(dir)
+        && !names_no_host(overridden)
+    {
+        bail!(
+            "LEASEFLOW_TLS_DIR overrides `tls-dir` with {}, whose certificate is an operator's: it \
+             names no host, so no client could reach this node; unset that variable",
+            dir.display()
+        );
+    }
+    Ok(())
 }
 
 /// Fails as the flag itself would, but without quoting the value.

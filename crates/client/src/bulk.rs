@@ -4,12 +4,13 @@
 //! and then as of a moment before that. None takes effect after its call has ended.
 
 use bytes::Bytes;
-use leaseflow_protocol::load::{Load, LoadStep};
+use leaseflow_protocol::load::{Load, LoadPart, LoadStep, PartAnswer};
 use leaseflow_protocol::request::import_batches;
 use reqwest::Method;
 
+use crate::admin::unreadable;
 use crate::client::decided;
-use crate::{Answer, Client, Code, Error, Operation, Outcome, Problem, Value, new_id};
+use crate::{Answer, Client, Code, Error, Operation, Outcome, Problem, Value, body, new_id};
 
 impl Client {
     /// Writes names and JSON values in order, in as few batches as the limits
@@ -39,6 +40,13 @@ impl Client {
     /// Loads an encoded [batch](leaseflow_protocol::load::LoadBatch). It may be repeated.
     pub async fn load_batch(&self, batch: Bytes) -> Result<(), Error> {
         self.call(Method::POST, "/v1/restore/batches", batch).await
+    }
+
+    /// Has a worker read one part of an archive for itself. It may be repeated.
+    pub async fn load_part(&self, part: &LoadPart) -> Result<PartAnswer, Error> {
+        let part = serde_json::to_vec(part).expect("a part is plain data");
+        let response = self.request(Method::POST, "/v1/restore/parts", part).await?;
+        postcard::from_bytes(&body::whole(response, self.timeout).await?).map_err(unreadable)
     }
 }
 

@@ -150,15 +150,7 @@ impl Endpoint {
     }
 
     pub(crate) fn explain(&self, error: &reqwest::Error) -> String {
-        let (url, cause) = (self.url(), root_cause(error));
-        let advice = if cause.contains("certificate") {
-            "check --ca or LEASEFLOW_CA, and that the node's certificate names this host"
-        } else if cause.contains("invalid HTTP") || cause.contains("corrupt message") {
-            "check whether its URL begins with http:// or https://"
-        } else {
-            "check the address, and that the worker is running"
-        };
-        format!("cannot reach {url}: {cause}; {advice}")
+        why_unreachable(self.url(), error)
     }
 
     /// What an answer that is no success means.
@@ -174,11 +166,23 @@ impl Endpoint {
     }
 
     fn not_a_worker(&self, status: StatusCode) -> String {
-        format!(
-            "{} is not a Leaseflow worker (it answered {status}); check the address",
-            self.url()
-        )
+        let (url, is_unknown) = (self.url(), status == StatusCode::NOT_FOUND);
+        let or_old = if is_unknown { ", or is of a release that lacks this call" } else { "" };
+        format!("{url} is not a Leaseflow worker (it answered {status}){or_old}; check the address")
     }
+}
+
+/// Why a request got no answer from the node at `url`, and what to check.
+pub fn why_unreachable(url: &str, error: &reqwest::Error) -> String {
+    let cause = root_cause(error);
+    let advice = if cause.contains("certificate") {
+        "check --ca or LEASEFLOW_CA, and that the node's certificate names this host"
+    } else if cause.contains("invalid HTTP") || cause.contains("corrupt message") {
+        "check whether its URL begins with http:// or https://"
+    } else {
+        "check the address, and that the node is running"
+    };
+    format!("cannot reach {url}: {cause}; {advice}")
 }
 
 fn root_cause(mut error: &dyn std::error::Error) -> String {

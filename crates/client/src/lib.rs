@@ -36,6 +36,7 @@ pub use budget::RetryBudget;
 pub use client::{Client, new_id};
 pub use connection::Connection;
 pub use credentials::Credentials;
+pub use endpoint::why_unreachable;
 pub use error::Error;
 pub use leaseflow_net::unix_ms;
 pub use leaseflow_protocol::access::{Scope, TokenSpec};

@@ -280,7 +280,9 @@ async fn a_wrong_address_says_what_is_wrong() {
     assert!(complaint("localhost:7400").await.contains("such as http://"));
     assert!(complaint(NOWHERE).await.contains("cannot reach http://127.0.0.1:1"));
     let stranger = Puppet::new().await;
-    for (status, expected) in [(404, "not a Leaseflow worker"), (426, "same version")] {
+    for (status, expected) in
+        [(404, "not a Leaseflow worker"), (404, "lacks this call"), (426, "same version")]
+    {
         let response = format!("HTTP/1.1 {status} No\r\nContent-Length: 0\r\n\r\n");
         let (complaint, _) = tokio::join!(complaint(&stranger.url), stranger.respond(&response));
         assert!(complaint.contains(expected), "{complaint}");

@@ -23,6 +23,7 @@ pub(crate) struct Pace {
     /// Zero if the store asks for none.
     pub interval_ms: u64,
     next_beat_ms: u64,
+    awaits_run: bool,
 }
 
 impl Pace {
@@ -41,7 +42,15 @@ impl Pace {
     ) -> bool {
         let prompt = if self.interval_ms > 0 { PACED_CALLS_MAX } else { PROMPT_CALLS_MAX };
         now_ms >= self.next_beat_ms
+            && !self.awaits_run
             && (calls < prompt || waiting >= calls * calls && waiting * SHARES >= in_flight)
+    }
+
+    /// Call it in each poll. If workflows are about to run on this thread, a beat waits for the poll
+    /// that follows them, or their append would miss it by microseconds. It never waits twice.
+    pub(crate) fn begin_poll(&mut self, interval_ms: u64, is_about_to_run: bool) {
+        self.interval_ms = interval_ms;
+        self.awaits_run = interval_ms > 0 && is_about_to_run && !self.awaits_run;
     }
 
     /// Calls have just left, so the next wait for the beat.
@@ -245,6 +254,18 @@ mod tests {
             is_due.then(|| pace.record_calls(*now_ms)).is_some()
         };
         assert_eq!(Vec::from_iter((5..17).filter(&mut leaves)), [5, 8, 12, 16]);
+    }
+
+    #[test]
+    fn a_beat_waits_for_one_run_and_no_more() {
+        let leaves = |interval_ms| {
+            let mut pace = Pace::default();
+            [(); 2].map(|()| {
+                pace.begin_poll(interval_ms, true);
+                pace.is_due(0, 1, 0, 0)
+            })
+        };
+        assert_eq!((leaves(4), leaves(0)), ([false, true], [true, true]));
     }
 
     #[test]

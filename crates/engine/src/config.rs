@@ -116,3 +116,10 @@ impl Config {
 
 /// Timers are looked at this often, so this is also how late one can be.
 pub(crate) const TICK_MS: u64 = 10;
+
+/// For tests in which a worker's name and addresses play no part.
+#[cfg(test)]
+pub(crate) fn blank_profile() -> Profile {
+    let (name, url, peer_address, program) = Default::default();
+    Profile { name, url, peer_address, lease_timeout_ms: 2000, program }
+}

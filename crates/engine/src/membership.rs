@@ -191,20 +191,11 @@ impl Membership {
 
 #[cfg(test)]
 mod tests {
-    use leaseflow_protocol::membership::Profile;
-
     use super::*;
 
     #[test]
     fn a_membership_that_has_not_answered_is_not_called_early() {
-        let (name, url, peer_address) = Default::default();
-        let profile = Profile {
-            name,
-            url,
-            peer_address,
-            lease_timeout_ms: 2000,
-            program: Default::default(),
-        };
+        let profile = crate::config::blank_profile();
         let (config, mut membership) = (Config::new(profile), Membership::new(0));
         let interval_ms = config.renew_interval_ms();
         assert!(membership.poll(0, &config, None).is_some());

@@ -7,16 +7,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use leaseflow_protocol::Tenure;
-use leaseflow_protocol::archive::{Cut, Gap, Progress, Report, Scanned, Setting, Status, Uploaded};
+use leaseflow_protocol::archive::{
+    Cut, Gap, Progress, Report, ReportedPortions, Scanned, Setting, Status, Uploaded,
+};
+use leaseflow_protocol::self_describing::is_default;
 use leaseflow_protocol::standby::Following;
 use leaseflow_protocol::store::Shard;
 use leaseflow_protocol::time::{Archiving, Scanning, TICK_MS, Tick, Timeline};
+use leaseflow_protocol::{Tenure, Value};
 use serde::{Deserialize, Serialize};
 
 /// Cuts that may wait to be written: twenty minutes' worth.
 const PENDING_MAX: usize = 2400;
-const CUTS_PER_REPLY_MAX: usize = 32;
+const CUTS_PER_REPLY_MAX: usize = 8;
+/// Beyond this, whoever writes a cut finds the portions in the segments themselves.
+const PORTIONS_BYTES_MAX: usize = 8 << 20;
 const GAPS_MAX: usize = 64;
 /// A tenure that is so many ticks behind is said to be waited for.
 const LAGGING_TICKS: u64 = 6;
@@ -63,6 +68,10 @@ struct Running {
     /// The first tick that has yet to end.
     open: Tick,
     pending: BTreeMap<Tick, Cut>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    portions: ReportedPortions,
+    #[serde(default, skip_serializing_if = "is_default")]
+    portions_bytes: usize,
     /// The last cut in the archive, and its time.
     written: Option<(Tick, u64)>,
     /// The cut that its latest base is after.
@@ -198,12 +207,23 @@ impl Archive {
     }
 
     /// Gives how the tenure then stands, unless it owes nothing more.
-    pub(crate) fn report(&mut self, report: &Report, now: Now) -> Option<Uploaded> {
+    pub(crate) fn report(
+        &mut self,
+        report: &Report,
+        mut portions: BTreeMap<Tick, Value>,
+        now: Now,
+    ) -> Option<Uploaded> {
         let running = self.running.as_mut().filter(|_| self.timeline == report.timeline)?;
         let known = running.owing.get_mut(&report.tenure)?;
         for &(tick, is_late) in &report.segments {
             if Some(tick) > known.closed && running.first.is_some_and(|first| tick > first) {
                 running.pending.entry(tick).or_default().tenures.insert(report.tenure);
+                if let Some(bytes) = portions.remove(&tick) {
+                    let fits = running.portions_bytes + bytes.len() <= PORTIONS_BYTES_MAX;
+                    running.portions_bytes += if fits { bytes.len() } else { 0 };
+                    let of_cut = running.portions.entry(tick).or_default();
+                    of_cut.insert(report.tenure, fits.then_some(bytes));
+                }
                 if is_late {
                     running.pending.range_mut(tick..).for_each(|(_, it)| it.unix_ms = now.wall_ms);
                 }
@@ -223,6 +243,8 @@ impl Archive {
     pub(crate) fn written(&mut self, through: Tick) {
         let Some(running) = &mut self.running else { return };
         while let Some(entry) = running.pending.first_entry().filter(|it| *it.key() <= through) {
+            let portions = running.portions.remove(entry.key()).unwrap_or_default();
+            running.portions_bytes -= portions.values().flatten().map(|it| it.len()).sum::<usize>();
             running.written = Some((*entry.key(), entry.remove().unix_ms));
         }
         if let Some((tick, unix_ms)) = running.written.filter(|_| running.base.is_some()) {
@@ -264,9 +286,11 @@ impl Archive {
         owing.filter(move |(_, it)| it.closed < Some(due)).map(|(tenure, _)| *tenure)
     }
 
-    pub(crate) fn progress(&self, waiting_for: Vec<String>, now: Now) -> Progress {
+    pub(crate) fn progress(&self, waiting_for: Vec<String>, has_cuts: bool, now: Now) -> Progress {
         let (running, span) = (self.running.as_ref(), &self.span);
         let shards = running.and_then(|running| Some(running.scan.as_ref()?.1.values()));
+        let (resolved, portions) =
+            running.filter(|_| has_cuts).map(Running::resolved).unwrap_or_default();
         Progress {
             status: Status {
                 url: running.map(|_| span.url.clone()),
@@ -282,7 +306,8 @@ impl Archive {
             owner: self.owner.clone(),
             archiving: self.archiving(now),
             written: running.and_then(|running| running.written).map(|(tick, _)| tick),
-            resolved: running.map(Running::resolved).unwrap_or_default(),
+            resolved,
+            portions,
             standby: self.standby.clone(),
             wall_ms: now.wall_ms,
             scanned_shards: shards.into_iter().flatten().filter(|it| it.is_whole).count(),
@@ -295,9 +320,11 @@ impl Running {
         self.scan.as_ref().map(|&(after, _)| Scanning { after, is_urgent: self.base.is_none() })
     }
 
-    fn resolved(&self) -> Vec<(Tick, Cut)> {
+    fn resolved(&self) -> (Vec<(Tick, Cut)>, ReportedPortions) {
         let is_closed = |tick: Tick| self.owing.values().all(|it| it.closed >= Some(tick));
         let resolved = self.pending.range(..self.open).take_while(|(tick, _)| is_closed(**tick));
-        resolved.take(CUTS_PER_REPLY_MAX).map(|(tick, cut)| (*tick, cut.clone())).collect()
+        let portions = |tick: Tick| (tick, self.portions.get(&tick).cloned().unwrap_or_default());
+        let resolved = resolved.take(CUTS_PER_REPLY_MAX);
+        resolved.map(|(&tick, cut)| ((tick, cut.clone()), portions(tick))).unzip()
     }
 }

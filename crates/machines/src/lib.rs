@@ -24,7 +24,4 @@ pub use meta::Meta;
 pub use records::grants::{Claim, GrantLimits, Grants, SoftAnswer, SoftReply};
 pub use records::resend_queue::ResendQueue;
 pub use records::{Directive, LeaderEpoch, Records, Resend};
-pub use table::{MemoryTable, Sink, Table};
-
-/// A page of a journal or of a scan ends once it has this many bytes.
-pub const PAGE_BYTES: usize = 1 << 20;
+pub use table::{MemoryTable, PAGE_BYTES, Sink, Table};

@@ -188,6 +188,10 @@ impl Meta {
                 self.membership.report_full(node);
                 Reply::Done
             }
+            MetaRequest::NoteQuotedIds { has_any, load_revision } => {
+                self.membership.note_quoted_ids(has_any, load_revision);
+                Reply::Done
+            }
             MetaRequest::AdvanceExpiry { now_ms } => {
                 self.membership.advance_expiry(now_ms);
                 Reply::View(self.view())
@@ -203,8 +207,8 @@ impl Meta {
     pub fn query(&self, request: &MetaRequest) -> Option<Reply> {
         match request {
             MetaRequest::View => Some(Reply::View(self.view())),
-            MetaRequest::Archive(ArchiveRequest::Status) => {
-                Some(self.membership.archive_progress())
+            MetaRequest::Archive(asked @ (ArchiveRequest::Status | ArchiveRequest::Resolved)) => {
+                Some(self.membership.archive_progress(*asked == ArchiveRequest::Resolved))
             }
             MetaRequest::Code(id) => Some(self.code(*id)),
             MetaRequest::Deployments => Some(self.deployments()),

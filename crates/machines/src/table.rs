@@ -6,6 +6,9 @@ use std::ops::Bound;
 
 use leaseflow_protocol::{AfterImage, Key, Record};
 
+/// A page of a journal or of a scan ends once it has this many bytes.
+pub const PAGE_BYTES: usize = 1 << 20;
+
 /// The records of a group, as its applied entries have left them.
 pub trait Table {
     /// Why a read failed.

@@ -5,16 +5,16 @@
 //! which names its segments. Whatever breaks the run of cuts leaves a [`Gap`], and begins a new
 //! [`Timeline`].
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use crate::access::TokenHash;
-use crate::membership::DeploymentId;
+use crate::deployment::DeploymentId;
 use crate::standby::{Following, StandbyRequest};
-use crate::store::Shard;
+use crate::store::layout::Shard;
 use crate::time::{Archiving, Tick, Timeline};
-use crate::{IdWindow, Tenure};
+use crate::{IdWindow, Tenure, Value, is_default};
 
 /// A request about the archive. One that names a timeline changes nothing in any other.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,7 +70,15 @@ pub enum ArchiveRequest {
     },
     /// About another cluster's, which this one follows.
     Standby(StandbyRequest),
+    /// As [`Self::Report`], with the encoded [portions](crate::totals::Portions) of some segments.
+    ReportWithPortions(Report, BTreeMap<Tick, Value>),
+    /// As [`Self::Status`], with the cuts that are to be written next.
+    Resolved,
 }
+
+/// What was reported of some segments' portions: their bytes, or `None` if the store had no room for
+/// those. Any other segment has its portions in an object beside it, if it has any.
+pub type ReportedPortions = BTreeMap<Tick, BTreeMap<Tenure, Option<Value>>>;
 
 /// How far the scan of one shard has got. Further is greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -183,8 +191,12 @@ pub struct Progress {
     pub archiving: Option<Archiving>,
     /// The timeline's last cut that is in the archive.
     pub written: Option<Tick>,
-    /// The next few after that, if they are resolved.
+    /// The next few after that, if they are resolved. Once there is [`ArchiveRequest::Resolved`], only
+    /// that gives them, so no earlier release can write a cut without its portions.
     pub resolved: Vec<(Tick, Cut)>,
+    /// Of those cuts' segments.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub portions: ReportedPortions,
     /// How many shards the base that is being made has all of.
     pub scanned_shards: usize,
     /// How far this cluster has followed another's.

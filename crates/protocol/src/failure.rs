@@ -7,8 +7,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::Value;
+use crate::deployment::DeploymentId;
 use crate::limits::VALUE_BYTES_MAX;
-use crate::membership::DeploymentId;
 
 /// The abort codes that mean a bug in the workflow.
 pub const FAILURE_CODES: [&str; 2] = ["exception", "limit_exceeded"];

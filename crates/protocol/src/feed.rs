@@ -8,7 +8,7 @@ use std::str::FromStr;
 use derive_more::Display;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
-use crate::membership::DeploymentId;
+use crate::deployment::DeploymentId;
 use crate::{Key, SnapshotEpoch, Value, Version};
 
 /// One change to a user's key.

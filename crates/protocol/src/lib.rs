@@ -13,6 +13,7 @@ pub mod batch;
 mod bytes;
 pub mod collection;
 pub mod compat;
+mod deployment;
 pub mod expiry;
 pub mod failure;
 pub mod feed;

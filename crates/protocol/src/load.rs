@@ -6,12 +6,17 @@
 //! higher version. So batches may come in any order, and any number of times. One that comes after
 //! the cluster is open is an old after-image like any other, and changes nothing.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::access::{TokenHash, TokenSpec};
-use crate::membership::DeploymentId;
-use crate::{FencingToken, Key, Value};
+use crate::deployment::DeploymentId;
+use crate::time::{Tick, Timeline};
+use crate::{FencingToken, Key, Tenure, Value};
 
+/// So many batches of one part are on their way to the store at once.
+pub const BATCHES_PER_PART_MAX: usize = 8;
 /// How the name of a [standby](crate::standby)'s source begins.
 pub(crate) const STANDBY_SOURCE: &str = "standby ";
 const STANDBY: &str =
@@ -113,6 +118,71 @@ pub struct LoadBatch {
     pub version: u32,
     /// Keys of any space, with their values as they are stored.
     pub writes: Vec<(Key, Option<Value>)>,
+}
+
+/// What `POST /v1/restore/parts` takes, so that a worker reads one part of an archive for itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LoadPart {
+    /// The archive,
+    pub url: String,
+    /// and whose it is.
+    pub owner: String,
+    /// Which part.
+    pub name: PartName,
+    /// What to do with it.
+    pub task: PartTask,
+}
+
+/// One page of a base, or one of the cuts that follow it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartName {
+    /// Where it is.
+    pub timeline: Timeline,
+    /// The cut that the base is after.
+    pub after: Tick,
+    /// What has its writes.
+    pub objects: PartObjects,
+}
+
+/// What has a part's writes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PartObjects {
+    /// By its number.
+    Page(u64),
+    /// A cut's, by their tenures.
+    Segments(Tick, BTreeSet<Tenure>),
+}
+
+/// What a worker does with a part.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PartTask {
+    /// It sees that each object is whole.
+    Check,
+    /// It gives the queues' writes.
+    Read,
+    /// It also loads the others, for this source.
+    Load(String),
+}
+
+/// The answer to a [`LoadPart`], in postcard.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct PartAnswer {
+    /// After a check: the size of its objects.
+    pub stored_bytes: usize,
+    /// Otherwise: the queues' writes, which are not loaded as they are.
+    pub queued: Vec<(Key, Option<Value>)>,
+}
+
+impl PartName {
+    /// That of its records, as in [`LoadBatch`].
+    pub fn version(&self) -> u32 {
+        match self.objects {
+            PartObjects::Page(_) => 1,
+            PartObjects::Segments(tick, _) => tick.next().0.saturating_sub(self.after.0) as u32,
+        }
+    }
 }
 
 /// The writes of a [`LoadBatch`], as they are encoded.

@@ -15,6 +15,7 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+pub use crate::deployment::DeploymentId;
 use crate::load::Load;
 use crate::time::Archiving;
 use crate::version::{ClusterVersion, Program};
@@ -22,12 +23,6 @@ use crate::{IdWindow, SnapshotEpoch, Tenure};
 
 /// How many workers are asked whether one can be reached, however many there are.
 const PROBERS_MAX: usize = 15;
-
-/// Numbers deployments from 1. Zero means that nothing is deployed.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct DeploymentId(pub u64);
 
 /// What is remembered of a deployment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -169,6 +164,9 @@ pub struct View {
     /// The restore into this cluster, if there has been one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub load: Option<Box<Load>>,
+    /// Some id may be stored under a name with [quotes](crate::id::quoted), by an early release.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub has_quoted_ids: bool,
 }
 
 crate::self_describing!(View);
@@ -183,6 +181,12 @@ impl View {
     /// What a request is told if so.
     pub fn why_closed(&self) -> &'static str {
         self.load.as_ref().map_or("", |load| load.why_closed())
+    }
+
+    /// Whether a new id must also be looked for under its name with quotes.
+    #[inline]
+    pub fn may_have_quoted_ids(&self) -> bool {
+        self.has_quoted_ids || self.version == ClusterVersion::BASE
     }
 
     /// Whether some member may still run the code of an earlier deployment.

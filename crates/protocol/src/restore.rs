@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::membership::DeploymentId;
+use crate::deployment::DeploymentId;
 use crate::{Space, Value};
 
 /// One transaction of an earlier release's restore.

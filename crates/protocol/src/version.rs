@@ -55,8 +55,12 @@ impl ClusterVersion {
     pub const PORTIONS: Self = Self(22);
     /// A worker may answer a lease request by letting go of the key, before that is durable.
     pub const EARLY_RELEASES: Self = Self(22);
+    /// Reports of segments have their [portions](crate::totals::Portions), which were objects.
+    pub const REPORTED_PORTIONS: Self = Self(23);
+    /// A view says whether [ids are stored with quotes](crate::membership::View::has_quoted_ids).
+    pub const QUOTED_IDS: Self = Self(23);
     /// The last of these.
-    pub const NEWEST: Self = Self(22);
+    pub const NEWEST: Self = Self(23);
 
     /// Refuses `feature` unless this, the cluster's version, is the one `needed` or a later one.
     pub fn require(self, needed: Self, feature: &str) -> Result<(), Problem> {

@@ -5,10 +5,10 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::collection::{Entry, Misuse, Range, SortKey};
+use crate::deployment::DeploymentId;
 use crate::expiry::StoreTime;
 use crate::failure::Failure;
 use crate::limits::TOPIC_BYTES_MAX;
-use crate::membership::DeploymentId;
 use crate::number::whole_number;
 use crate::portion::Places;
 use crate::request::{Outcome, Problem};

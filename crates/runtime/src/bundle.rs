@@ -62,6 +62,14 @@ pub enum DecodeError {
     TooLarge,
 }
 
+/// The name of the package that a `file:line` is in, or else the file's.
+pub(crate) fn owner_of(place: &str) -> &str {
+    let file = place.rsplit_once(':').map_or(place, |(file, _)| file);
+    let Some((_, path)) = file.rsplit_once(PACKAGES) else { return file };
+    let end = path.match_indices('/').nth(path.starts_with('@').into());
+    end.map_or(path, |(end, _)| &path[..end])
+}
+
 impl Bundle {
     /// The files that this was compiled from. A decoded bundle has none.
     pub fn sources(&self) -> &[PathBuf] {
@@ -87,6 +95,11 @@ impl Bundle {
             Some([format, ..]) => Err(DecodeError::Format(*format)),
             _ => Err(DecodeError::Malformed),
         }
+    }
+
+    /// Whether any of its code has this text. Comments and types are gone.
+    pub fn mentions(&self, text: &str) -> bool {
+        self.modules.iter().any(|module| module.code.contains(text))
     }
 
     pub(crate) fn module(&self, name: &str) -> Option<&Module> {

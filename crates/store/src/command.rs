@@ -9,14 +9,26 @@ use leaseflow_protocol::store::{Listing, RecordRequest, Reply, Request};
 use leaseflow_protocol::version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::decode;
+use crate::codec::{decode, encode};
 use crate::compat::v19;
 use crate::consensus::LogId;
 use crate::control::desired::DesiredPlacement;
 use crate::control::splits::key_range::{KeyPlace, KeyRange};
 use crate::fingerprint::Digests;
 use crate::membership::{Membership, Nodes};
-use crate::shape::{Group, NodeIndex};
+use crate::shape::{Group, NodeIndex, Shape};
+
+/// What applying a listing answers, in place of its page.
+pub(crate) const UNREAD: Answer = Ok(Outcome::Reply(Reply::Done));
+
+/// How every write-back to `group` begins: all that comes before the number of its after-images.
+pub(crate) fn write_back_prefix(shape: Shape, group: Group) -> Option<Vec<u8>> {
+    let Group::Records(shard) = shape.root_of(group) else { return None };
+    let empty = Request::Records(shard, RecordRequest::WriteBack(Vec::new().into()));
+    let mut bytes = encode(&Command::Serve(empty));
+    assert_eq!(bytes.pop(), Some(0), "an empty write-back ends with its length");
+    Some(bytes)
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {

@@ -7,10 +7,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
+use leaseflow_archive::Part;
 use leaseflow_engine::{check_loaded, is_backed_up, messages_in};
 use leaseflow_net::access::tokens;
 use leaseflow_protocol::access::{TokenHash, wrong_or_revoked};
-use leaseflow_protocol::load::{Load, LoadBatch, LoadStage, LoadStep};
+use leaseflow_protocol::load::{
+    BATCHES_PER_PART_MAX, Load, LoadPart, LoadStage, LoadStep, LoadWrites, PartAnswer, PartTask,
+};
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{Layout, MetaRequest, RecordRequest, Reply, Request, Shard};
@@ -19,6 +23,7 @@ use leaseflow_protocol::{AfterImage, FencingToken, Key, Packer, Record, Space, V
 use tokio::time::sleep;
 
 use crate::admin::deployments::off_the_runtime;
+use crate::admin::quoted_ids;
 use crate::reads::records::write_back_every_journal;
 use crate::shell::{Shell, misfit};
 
@@ -188,6 +193,7 @@ impl Loader<'_> {
             Ok(())
         };
         try_join_all(self.shell.store.layout().shards().map(end_at)).await?;
+        quoted_ids::look_for(self.shell).await?;
         self.replace(Load { stage, ..load }, 0).await
     }
 
@@ -199,16 +205,33 @@ impl Loader<'_> {
     }
 }
 
-pub(crate) async fn load_batch(shell: &Shell, batch: LoadBatch) -> Result<(), Problem> {
+pub(crate) async fn take_part(shell: &Shell, part: LoadPart) -> Result<PartAnswer, Problem> {
+    let archive = shell.uploads.open_as(&part.url, &part.owner).await?;
+    if let PartTask::Check = part.task {
+        let stored_bytes = archive.check_part(&part.name).await?;
+        return Ok(PartAnswer { stored_bytes, ..PartAnswer::default() });
+    }
+    let Part { version, batches, queued } = archive.part(part.name).await?;
+    if let PartTask::Load(source) = &part.task {
+        let load = |it: LoadWrites| load_batch(shell, (source, version), it.into_writes());
+        stream::iter(batches).map(Ok).try_for_each_concurrent(BATCHES_PER_PART_MAX, load).await?;
+    }
+    Ok(PartAnswer { queued, ..PartAnswer::default() })
+}
+
+pub(crate) async fn load_batch(
+    shell: &Shell,
+    (source, version): (&str, u32),
+    writes: impl Iterator<Item = (Key, Option<Value>)> + Send + 'static,
+) -> Result<(), Problem> {
     // A batch that is late changes nothing, so an old view will do for taking one.
     let known = shell.standing.borrow().view.load.clone();
     let load = match known.filter(|load| load.stage == LoadStage::Loading) {
         Some(load) => *load,
         None => current(shell).await?,
     };
-    let LoadBatch { source, version, writes } = batch;
-    let requests = prepare(shell, (load.token, version), writes.into_iter().map(checked)).await?;
-    if own(load, &source)?.stage == LoadStage::Loading {
+    let requests = prepare(shell, (load.token, version), writes.map(checked)).await?;
+    if own(load, source)?.stage == LoadStage::Loading {
         write(shell, requests).await
     } else {
         Ok(())

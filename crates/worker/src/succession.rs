@@ -18,6 +18,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use leaseflow_engine::Redo;
 use leaseflow_protocol::Tenure;
+use leaseflow_protocol::Value;
 use leaseflow_protocol::store::{
     Groups, Incarnation, JournalRequest, Layout, MetaRequest, PendingHealth, PendingRaise,
     PendingReply, RecordRequest, Reply, Request, Store, Traces, Unavailable,
@@ -85,6 +86,14 @@ impl Store for Gate {
 
     fn journal_progress(&self) -> u64 {
         self.store.journal_progress()
+    }
+
+    fn slot_of_cursor(&self, cursor: &Value) -> Option<usize> {
+        self.store.slot_of_cursor(cursor)
+    }
+
+    fn cursor_of_slot(&self, slot: usize) -> Option<Value> {
+        self.store.cursor_of_slot(slot)
     }
 
     fn call(&self, request: Request) -> PendingReply {

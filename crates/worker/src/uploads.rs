@@ -3,9 +3,10 @@
 use std::time::{Duration, Instant};
 
 use leaseflow_archive::{Archive, Error};
-use leaseflow_engine::{Upload, UploadId};
+use leaseflow_engine::{Upload, UploadId, UploadOutcome};
 use leaseflow_protocol::archive::Status;
 use leaseflow_protocol::time::Archiving;
+use leaseflow_protocol::version::ClusterVersion;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 
@@ -22,28 +23,31 @@ pub(crate) struct Uploads {
 }
 
 impl Uploads {
-    pub(crate) async fn open(
-        &self,
-        Archiving { url, owner, .. }: &Archiving,
-    ) -> Result<Archive, Error> {
-        if let Some((_, archive)) = self.opened.lock().as_ref().filter(|(opened, _)| opened == url)
+    pub(crate) async fn open(&self, archiving: &Archiving) -> Result<Archive, Error> {
+        self.open_as(&archiving.url, &archiving.owner).await
+    }
+
+    pub(crate) async fn open_as(&self, url: &str, owner: &str) -> Result<Archive, Error> {
+        if let Some((opened, archive)) = &*self.opened.lock()
+            && opened == url
+            && archive.owner() == owner
         {
             return Ok(archive.clone());
         }
         let archive = Archive::open_as(url, owner).await?;
-        *self.opened.lock() = Some((url.clone(), archive.clone()));
+        *self.opened.lock() = Some((url.to_owned(), archive.clone()));
         Ok(archive)
     }
 
-    /// Says whether it succeeded.
-    pub(crate) async fn put(&self, upload: Upload) -> bool {
+    pub(crate) async fn put(&self, upload: Upload, version: ClusterVersion) -> UploadOutcome {
         let UploadId { timeline, tick, tenure } = upload.id;
         let put = async {
             let archive = self.open(&upload.archive).await?;
             let transactions = upload.into_transactions();
-            archive.put_segment(timeline, (tick, tenure), transactions).await
+            archive.put_segment(timeline, (tick, tenure), transactions, version).await
         };
-        put.await.inspect_err(|error| self.note_failure(error)).is_ok()
+        let stored = put.await.inspect_err(|error| self.note_failure(error));
+        stored.map_or(UploadOutcome::Failed, |portions| UploadOutcome::Stored { portions })
     }
 
     pub(crate) fn note_failure(&self, error: &Error) {

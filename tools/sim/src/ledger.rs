@@ -144,10 +144,9 @@ impl Ledger {
                         return images.iter().try_for_each(|image| self.check_durable(image));
                     }
                     for image in entry.into_images() {
-                        self.check_revoked(&image, workers)?;
                         let stamps = self.unwritten.entry(image.key.clone()).or_default();
                         stamps.insert(*tenure, image.record.stamp());
-                        self.journaled(*tenure, image)?;
+                        self.journaled(*tenure, image, workers)?;
                     }
                 }
             }
@@ -304,10 +303,13 @@ impl Ledger {
         Ok(())
     }
 
-    fn journaled(&mut self, writer: Tenure, AfterImage { key, record }: AfterImage) -> Checked {
-        if self.enter_if_released(&key, &record) {
+    fn journaled(&mut self, writer: Tenure, image: AfterImage, workers: &[Worker]) -> Checked {
+        // That repeats a value that was durable, and later holders may have written and shared others.
+        if self.enter_if_released(&image.key, &image.record) {
             return Ok(());
         }
+        self.check_revoked(&image, workers)?;
+        let AfterImage { key, record } = image;
         let latest = self.latest(&key);
         let Some(latest) = latest.filter(|latest| latest.holder == Some(writer)) else {
             violated!(Fencing, "{writer} journaled {record:?} for {key:?}, which was {latest:?}")

@@ -6,14 +6,16 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use humantime::{format_duration, parse_duration};
 use indicatif::{ProgressBar, ProgressStyle};
+use leaseflow_client::Client;
 use leaseflow_protocol::archive::{Gap, Setting, Status};
-use tokio::time::{Instant, sleep};
 
+use super::showing::{Patience, StatusArgs, show_lag};
 use crate::output;
 use crate::remote::Remote;
 use crate::terminal::{exact_time, printable};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// `--json` has them all.
+const NAMES_MAX: usize = 3;
 const UNFINISHED: &str =
     "the archive is on, but cannot be restored yet; see `leaseflow archive status`";
 
@@ -30,13 +32,7 @@ pub(crate) enum Command {
         remote: Remote,
     },
     /// Show the span that can be restored, the lag, and any gap.
-    Status {
-        /// Print it as JSON.
-        #[arg(long)]
-        json: bool,
-        #[command(flatten)]
-        remote: Remote,
-    },
+    Status(StatusArgs),
     /// Stop. What the archive has stays, and can still be restored.
     Stop(Remote),
 }
@@ -46,11 +42,7 @@ pub(crate) async fn run(command: Command) -> Result<()> {
         Command::Start { archive, keep, remote } => {
             start(Setting { url: archive, keep_ms: keep.as_millis().try_into()? }, &remote).await?
         }
-        Command::Status { json: true, remote } => {
-            let status = serde_json::to_string(&remote.connect().await?.archive().await?)?;
-            return Ok(writeln!(output::stdout()?, "{status}")?);
-        }
-        Command::Status { remote, .. } => remote.connect().await?.archive().await?,
+        Command::Status(args) => return args.print(Client::archive, show).await,
         Command::Stop(remote) => remote.connect().await?.stop_archive().await?,
     };
     show(&status)
@@ -60,17 +52,13 @@ async fn start(setting: Setting, remote: &Remote) -> Result<Status> {
     let client = remote.connect().await?;
     let mut status = client.start_archive(&setting).await?;
     let style = ProgressStyle::with_template("{spinner} the base has {human_pos} keys, {elapsed}")?;
-    let (progress, mut moved) = (ProgressBar::no_length().with_style(style), Instant::now());
+    let (progress, mut patience) =
+        (ProgressBar::no_length().with_style(style), Patience::new(remote));
     while !status.has_base() {
         ensure!(status.url.is_some(), "the archive was stopped meanwhile");
-        ensure!(moved.elapsed() < remote.timeout(), "{UNFINISHED}, and the workers' logs");
-        sleep(POLL_INTERVAL).await;
+        ensure!(patience.lasts(status.scanned_keys).await, "{UNFINISHED}, and the workers' logs");
         status = client.archive().await.context(UNFINISHED)?;
-        let keys = status.scanned_keys.unwrap_or(0);
-        if keys > progress.position() {
-            moved = Instant::now();
-        }
-        progress.set_position(keys);
+        progress.set_position(status.scanned_keys.unwrap_or(0));
     }
     progress.finish_and_clear();
     Ok(status)
@@ -93,18 +81,16 @@ fn show(status: &Status) -> Result<()> {
             exact_time(latest_ms)
         )?;
     }
-    if let Some(lag_ms) = status.lag_ms {
-        writeln!(out, "its lag is {}", length(lag_ms))?;
-    }
+    show_lag(status.lag_ms)?;
     if let Some(keys) = status.scanned_keys {
         writeln!(out, "the next base has {keys} keys so far")?;
     }
     if !status.waiting_for.is_empty() {
-        writeln!(
-            out,
-            "it is waiting for {}; see the workers' logs",
-            printable(&status.waiting_for.join(", "))
-        )?;
+        let (named, others) = status.waiting_for.split_at(status.waiting_for.len().min(NAMES_MAX));
+        let others =
+            if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
+        let named = named.join(", ");
+        writeln!(out, "it is waiting for {}{others}; see the workers' logs", printable(&named))?;
     }
     for Gap { from_ms, to_ms, reason } in &status.gaps {
         let to = to_ms.map_or("now".to_owned(), |to_ms| exact_time(to_ms).to_string());

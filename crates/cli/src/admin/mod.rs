@@ -4,6 +4,7 @@ pub(crate) mod archive;
 pub(crate) mod deploy;
 pub(crate) mod failures;
 pub(crate) mod id_window;
+mod showing;
 pub(crate) mod standby;
 pub(crate) mod status;
 pub(crate) mod stores;

@@ -1,18 +1,16 @@
 //! `leaseflow standby`: a cluster that follows another's archive, until it takes its place.
 
 use std::io::Write;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use humantime::format_duration;
+use leaseflow_client::Client;
 use leaseflow_protocol::standby::{Stage, StandbyStatus};
-use tokio::time::{Instant, sleep};
 
+use super::showing::{Patience, StatusArgs, show_lag};
 use crate::output;
 use crate::remote::Remote;
 use crate::terminal::{exact_time, printable};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const UNFINISHED: &str =
     "the promotion has not ended, and goes on by itself; see `leaseflow standby status`";
 
@@ -26,13 +24,7 @@ pub(crate) enum Command {
         remote: Remote,
     },
     /// Show how far behind it is.
-    Status {
-        /// Print it as JSON.
-        #[arg(long)]
-        json: bool,
-        #[command(flatten)]
-        remote: Remote,
-    },
+    Status(StatusArgs),
     /// Stop the primary for good, if it still runs, and open the standby for service.
     Promote(Remote),
 }
@@ -40,11 +32,7 @@ pub(crate) enum Command {
 pub(crate) async fn run(command: Command) -> Result<()> {
     let status = match command {
         Command::Follow { archive, remote } => remote.connect().await?.follow(&archive).await?,
-        Command::Status { json: true, remote } => {
-            let status = serde_json::to_string(&remote.connect().await?.standby().await?)?;
-            return Ok(writeln!(output::stdout()?, "{status}")?);
-        }
-        Command::Status { remote, .. } => remote.connect().await?.standby().await?,
+        Command::Status(args) => return args.print(Client::standby, show).await,
         Command::Promote(remote) => promote(&remote).await?,
     };
     show(&status)
@@ -52,17 +40,13 @@ pub(crate) async fn run(command: Command) -> Result<()> {
 
 async fn promote(remote: &Remote) -> Result<StandbyStatus> {
     let client = remote.connect().await?;
-    let (mut status, mut moved) = (client.promote().await?, Instant::now());
+    let (mut status, mut patience) = (client.promote().await?, Patience::new(remote));
     while status.stage == Stage::Promoting {
-        if moved.elapsed() > remote.timeout() {
+        if !patience.lasts(status.latest_ms).await {
             show(&status)?;
             bail!(UNFINISHED);
         }
-        sleep(POLL_INTERVAL).await;
-        let before = std::mem::replace(&mut status, client.standby().await.context(UNFINISHED)?);
-        if status.latest_ms > before.latest_ms {
-            moved = Instant::now();
-        }
+        status = client.standby().await.context(UNFINISHED)?;
     }
     // This time it waits until the workers serve.
     Ok(client.promote().await.unwrap_or(status))
@@ -83,9 +67,7 @@ fn show(status: &StandbyStatus) -> Result<()> {
     if let Some(latest_ms) = status.latest_ms {
         writeln!(out, "it has the primary's commits up to {}", exact_time(latest_ms))?;
     }
-    if let Some(lag_ms) = status.lag_ms {
-        writeln!(out, "its lag is {}", format_duration(Duration::from_millis(lag_ms)))?;
-    }
+    show_lag(status.lag_ms)?;
     let verdict = status.has_every_commit.map(|has_all| match has_all {
         true => "the primary stopped first, so none was lost",
         false => {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::{FutureExt, select_ok};
-use leaseflow_client::{Code, Problem, Status};
+use leaseflow_client::{Code, Problem, Status, why_unreachable};
 use leaseflow_protocol::membership::Profile;
 use leaseflow_protocol::overview::{HeldKey, Overview, StoreHealth, WorkerHealth};
 use leaseflow_protocol::traces::TraceStats;
@@ -108,10 +108,7 @@ fn problems(workers: &[WorkerHealth], stores: &[StoreHealth]) -> Vec<String> {
 async fn get<T: DeserializeOwned>(remote: &Remote, url: &str, what: &str) -> Result<T> {
     let http = remote.credentials.http(url)?.timeout(ANSWER_TIMEOUT.min(remote.timeout()));
     let response = http.build()?.get(format!("{}/v1/{what}", url.trim_end_matches('/'))).send();
-    let response = response.await.map_err(|error| {
-        let cause = anyhow::Error::new(error).root_cause().to_string();
-        anyhow!("cannot reach {url}: {cause}; check the address, and that the node runs")
-    })?;
+    let response = response.await.map_err(|error| anyhow!(why_unreachable(url, &error)))?;
     let answer = response.json().await.ok();
     answer.with_context(|| format!("{url} is not a Leaseflow node; check the address"))
 }

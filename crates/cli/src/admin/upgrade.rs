@@ -44,6 +44,9 @@ pub(crate) async fn run(command: Command) -> Result<()> {
 fn describe(out: &mut impl Write, upgrade: &Upgrade) -> Result<()> {
     let Upgrade { version, target, can_be_undone, nodes, obstacles } = upgrade;
     writeln!(out, "The cluster is at version {version}.\n")?;
+    let mut nodes: Vec<_> = nodes.iter().collect();
+    // Shorter first, so that worker-2 comes before worker-10.
+    nodes.sort_by_key(|it| (it.name.trim_end_matches(char::is_numeric), it.name.len(), &it.name));
     for Node { name, program } in nodes {
         let program = program.as_ref().map_or("does not answer".to_owned(), ToString::to_string);
         writeln!(out, "  {name:<12} {program}")?;

@@ -11,7 +11,8 @@ use serde_json::{Value, json};
 
 use crate::harness::{Api, BINARY, Finished, Place, TestCluster, WORKFLOWS, eventually, leaseflow};
 
-const OLD: u32 = ClusterVersion::NEWEST.0 - 1;
+/// The last that lacks the features which are tried here.
+const OLD: u32 = 21;
 const NEW: u32 = ClusterVersion::NEWEST.0;
 
 struct Upgrading {
@@ -175,6 +176,8 @@ async fn a_new_cluster_has_the_newest_version_and_nothing_to_finalize() {
     let test = TestCluster::start().await;
     let shown = test.worker(0).command(&["upgrade", "status"]).succeeds();
     assert!(shown.contains(&format!("at version {NEW}")) && shown.contains("nothing to finalize"));
+    let status = test.worker(0).call(Method::GET, "/v1/status").await;
+    assert_eq!(status.body["view"].get("has_quoted_ids"), None);
     let program = leaseflow(Path::new("."), &["--version"]).succeeds();
     assert!(program.contains(&format!("to {NEW})")), "{program}");
 }

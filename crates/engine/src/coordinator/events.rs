@@ -216,6 +216,8 @@ impl Coordinator {
         }
         self.ask_for_confirmations();
         actions.extend(self.scheduler.drain_parts().map(Action::Execute));
+        let has_parts = matches!(actions.last(), Some(Action::Execute(_)));
+        self.cx.pace.begin_poll(call_interval_ms, has_parts && !self.scheduler.is_parallel);
 
         let cx = &mut self.cx;
         let (tenure, now_ms) = (cx.tenure, cx.now_ms);
@@ -228,7 +230,6 @@ impl Coordinator {
             actions.push(call(OwnPurpose::Seal(sharer), seal));
         }
         let earlier = actions.len();
-        cx.pace.interval_ms = call_interval_ms;
         self.leases.poll_claims(cx, |claim, request| {
             actions.push(call(OwnPurpose::Claim(claim), request))
         });

@@ -107,7 +107,6 @@ impl Coordinator {
         }
         let answer = job.qualify(answer);
         if let (Origin::Client(ticket), Answer::Decided { .. }) = (job.origin, &answer)
-            && job.has_hot_key
             && job.task.submission.priority.seed.is_multiple_of(RUNS_PER_RETRACTION)
         {
             self.answers.extend(self.retraction(&job).map(|advice| Action::Advise(ticket, advice)));
@@ -148,7 +147,10 @@ impl Coordinator {
         let (workflow, arguments) = command.call()?;
         let HottestKey { key, home, weight } =
             self.cx.placement.hottest(keys.iter()).filter(|it| !it.weight.withholds_advice)?;
-        let url = &self.cx.view.member(home)?.profile.url;
+        // One that is leaving passes on what is forwarded, but refuses clients.
+        let home =
+            self.cx.view.member(home).filter(|_| !self.cx.placement.loads.is_leaving(home))?;
+        let url = &home.profile.url;
         Advice::new(key.name(), workflow, arguments, url, weight.strength)
     }
 
@@ -156,8 +158,9 @@ impl Coordinator {
     fn retraction(&self, job: &Job) -> Option<Advice> {
         let Submission { command, keys, .. } = &*job.task.submission;
         let (placement, (workflow, arguments)) = (&self.cx.placement, command.call()?);
-        let key =
-            placement.funnelled(keys).or_else(|| placement.new_stray(keys, self.cx.now_ms))?;
+        let key = placement
+            .funnelled(keys, self.cx.now_ms)
+            .or_else(|| placement.new_stray(keys, self.cx.now_ms))?;
         Advice::new(key.name(), workflow, arguments, "", 0)
     }
 

@@ -26,6 +26,10 @@ use crate::transaction::Want;
 
 /// A job escalates after this many hops and restarts together.
 const DETOURS_MAX: u8 = 4;
+/// Or this many if it has a split key, whose work is too much for the one worker where fights end.
+const SPLIT_DETOURS_MAX: u8 = 8;
+/// A job follows routes for this many hops.
+const ROUTED_HOPS_MAX: u8 = 3;
 /// If every group is only very slow, each is lost in turn, and a job must in the end wait for one.
 const DIVERSIONS_MAX: u8 = 2;
 /// However many its restarts, a job that is stuck keeps its other keys no longer than this.
@@ -34,9 +38,12 @@ const PATIENCE_MS_MAX: u64 = 1280;
 const SPARE_KEYS_MAX: usize = 4;
 /// The store is behind when it owes this many keys for each job of the window.
 const CLAIMS_PER_JOB_MAX: usize = 8;
+/// A full worker still passes on this much of confirmations. A batch whose confirmation is refused
+/// keeps its keys until its timeout.
+const CONFIRMATIONS_BYTES: usize = 1 << 20;
 
 impl Coordinator {
-    pub(crate) fn handle_request(&mut self, ticket: Ticket, submission: Arc<Submission>) {
+    pub(crate) fn handle_request(&mut self, ticket: Ticket, mut submission: Arc<Submission>) {
         if self.cx.view.id_window.is_in_force()
             && let Err(problem) = submission.check_first_sent()
         {
@@ -47,6 +54,9 @@ impl Coordinator {
         }
         if submission.command.is_watch() {
             return self.add_watch(ticket, submission);
+        }
+        if self.cx.view.may_have_quoted_ids() && submission.command.call().is_some() {
+            Arc::make_mut(&mut submission).declare_quoted_id();
         }
         let timeout_ms = submission.timeout_ms;
         let task = Task {
@@ -69,8 +79,18 @@ impl Coordinator {
         } else if let Err(problem) = task.submission.check_again() {
             self.reply(Origin::Peer(from, job), Answer::Refused(problem));
         } else if self.forwards_open.insert((from, job)) {
+            self.forget_circular_routes(from, &task);
             self.admit(Origin::Peer(from, job), timeout_ms, task);
         }
+    }
+
+    /// A route that would send a job back, or on and on, is out of date here or somewhere on its way.
+    /// Without it the job asks for the key, and the holder's reply is the truth.
+    fn forget_circular_routes(&mut self, from: Tenure, task: &Task) {
+        while let Some(HottestKey { key, home, .. }) = self.hottest_key_of(task)
+            && (home == from || task.hops >= ROUTED_HOPS_MAX)
+            && self.cx.placement.forget_route(&key)
+        {}
     }
 
     pub(super) fn admit(&mut self, origin: Origin, timeout_ms: u32, task: Task) {
@@ -87,6 +107,11 @@ impl Coordinator {
             return self.confirm(origin, nonce);
         }
         let hottest = self.hottest_key_of(&task);
+        if let (Origin::Peer(from, _), None) = (origin, &hottest)
+            && let Some(notice) = self.cx.placement.correction(&task.submission.keys)
+        {
+            self.cx.send(from, Message::Placement(notice));
+        }
         let seat = match self.seek_seat(&task, hottest.as_ref(), timeout_ms) {
             Ok(seat) => seat,
             Err(reason) => {
@@ -130,6 +155,10 @@ impl Coordinator {
             workflow: *workflow,
             entry: task.entry,
             bytes: *bytes as usize,
+            reserved_bytes: match command {
+                Client(Operation::Confirm(_)) => CONFIRMATIONS_BYTES,
+                _ => 0,
+            },
             timeout_ms,
         };
         let argument_hash = || {
@@ -176,9 +205,7 @@ impl Coordinator {
                     false => self.forward(id, tenure),
                 };
             }
-            _ if task.hops.saturating_add(task.restarts) >= DETOURS_MAX => {
-                Weight::escalated_at(cx.tenure)
-            }
+            _ if self.escalates(task) => Weight::escalated_at(cx.tenure),
             (_, Some(HottestKey { key, home, .. }))
                 if *home != cx.tenure && cx.view.has_ended(*home) =>
             {
@@ -233,6 +260,12 @@ impl Coordinator {
         if job.reserves {
             self.schedule(id);
         }
+    }
+
+    fn escalates(&self, task: &Task) -> bool {
+        let (placement, detours) = (&self.cx.placement, task.hops.saturating_add(task.restarts));
+        let has_split_key = || task.wants(placement).any(|(key, _)| placement.is_split(key));
+        detours >= DETOURS_MAX && (detours >= SPLIT_DETOURS_MAX || !has_split_key())
     }
 
     fn forward_to_home(&mut self, id: JobId, HottestKey { key, home, weight }: &HottestKey) {

@@ -46,7 +46,11 @@ impl Leases {
 
     /// A call's worth of the keys that `group` has yet to answer for.
     pub(crate) fn unanswered_keys(&self, group: RecordGroup) -> Vec<Key> {
-        let cached = self.claims.unanswered(group).filter_map(|line| self.cache.get(line));
+        // Once a grant has ended an attempt, its line may go to a key of any group.
+        let is_open =
+            |&(line, attempt): &Wanted| attempt.is_none_or(|it| self.is_in_progress(line, it));
+        let cached =
+            self.claims.unanswered(group).filter(is_open).filter_map(|it| self.cache.get(it.0));
         let keys: BTreeSet<_> = cached.take(CLAIM_KEYS_MAX).map(|cached| &cached.key).collect();
         keys.into_iter().cloned().collect()
     }

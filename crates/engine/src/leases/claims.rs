@@ -91,9 +91,9 @@ impl Claims {
     }
 
     /// Those in flight come first.
-    pub(super) fn unanswered(&self, group: RecordGroup) -> impl Iterator<Item = LineId> {
+    pub(super) fn unanswered(&self, group: RecordGroup) -> impl Iterator<Item = Wanted> {
         let Queue { calls, unsent, .. } = &self.queues[usize::from(group.0)];
-        calls.iter().flat_map(|call| &call.batch).chain(unsent).map(|(line, _)| *line)
+        calls.iter().flat_map(|call| &call.batch).chain(unsent).copied()
     }
 
     pub(super) fn tick(&mut self, now_ms: u64) {

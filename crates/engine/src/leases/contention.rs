@@ -20,7 +20,8 @@
 //! them.
 //!
 //! It takes two to fight. Only a job's own troubles make it escalate, and it only borrows a hot key
-//! whose own jobs have none. Otherwise one slow worker could draw in the work of the whole cluster.
+//! unless most of that key's own jobs have escalated too. Otherwise one slow worker could draw in the
+//! work of the whole cluster, and so could the oldest, since a busy key always has some job in trouble.
 
 use super::line::{Lease, Line};
 use super::table::Leases;
@@ -80,7 +81,8 @@ impl Leases {
             return backlog.map_or(disposition, Disposition::Stay);
         }
         let own = Weight::escalated_at(cx.tenure);
-        let is_fought_over = cached.users().any(|user| self.jobs[user.job].hottest == own);
+        let fighters = cached.users().filter(|user| self.jobs[user.job].hottest == own).count();
+        let is_fought_over = 2 * fighters > cached.user_count();
         match disposition {
             _ if is_fought_over && own > request.terms.hottest => Disposition::Stay(own),
             Disposition::Lend if is_fought_over => Disposition::Give,

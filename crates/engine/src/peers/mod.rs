@@ -252,7 +252,7 @@ impl Peers {
 
 #[cfg(test)]
 mod tests {
-    use leaseflow_protocol::membership::{Member, Profile};
+    use leaseflow_protocol::membership::Member;
 
     use super::*;
 
@@ -260,14 +260,8 @@ mod tests {
 
     fn view() -> View {
         let member = |number| {
-            let (name, url, peer_address, expiry_reason, serving) = Default::default();
-            let profile = Profile {
-                name,
-                url,
-                peer_address,
-                lease_timeout_ms: 2000,
-                program: Default::default(),
-            };
+            let (expiry_reason, serving) = Default::default();
+            let profile = crate::config::blank_profile();
             Member { tenure: Tenure(number), profile, expiry_reason, serving }
         };
         let members = (1..=WORKERS).map(member).collect();

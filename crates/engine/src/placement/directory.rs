@@ -183,6 +183,7 @@ impl Placement {
         if let Some(resident) = self.residents.get_mut(key) {
             resident.usage.record_use(entry, hottest);
             resident.uses_here += 1.0;
+            resident.settle_if_used_at(self.tenure);
             let weight = resident.usage.weight();
             return (weight.is_of_hot_key() && !resident.usage.is_split()).then_some(weight);
         }
@@ -220,7 +221,8 @@ impl Placement {
         }
     }
 
-    fn settle_in(&mut self, key: &Key, usage: Usage, reason: Reason, now_ms: u64) {
+    fn settle_in(&mut self, key: &Key, mut usage: Usage, reason: Reason, now_ms: u64) {
+        usage.is_new = matches!(reason, Reason::BecameHot);
         if self.residents.len() < self.hot_keys_max {
             let resident = Resident {
                 usage,
@@ -296,6 +298,11 @@ impl Placement {
         } else if self.routes.len() < self.hot_keys_max || self.routes.contains_key(&key) {
             self.routes.insert(key, Route { holder, weight, heard_ms: now_ms });
         }
+    }
+
+    /// Says whether there was one.
+    pub(crate) fn forget_route(&mut self, key: &Key) -> bool {
+        self.routes.remove(key).is_some()
     }
 
     pub(crate) fn decide(&self, key: &Key, asker: Tenure, terms: Terms) -> Disposition {

@@ -106,21 +106,14 @@ impl Recoveries {
 mod tests {
     use std::collections::BTreeSet;
 
-    use leaseflow_protocol::membership::{DeploymentId, ExpiryReason, Member, Profile};
+    use leaseflow_protocol::membership::{DeploymentId, ExpiryReason, Member};
 
     use super::*;
 
     const WORKERS: u32 = 100;
 
     fn view_of(ended: u32, live: u32) -> View {
-        let (name, url, peer_address) = Default::default();
-        let profile = Profile {
-            name,
-            url,
-            peer_address,
-            lease_timeout_ms: 2000,
-            program: Default::default(),
-        };
+        let profile = crate::config::blank_profile();
         let member = |number| Member {
             tenure: Tenure(number),
             profile: profile.clone(),

@@ -67,6 +67,18 @@ fn a_confirmation_that_is_late_puts_its_batch_before_what_came_meanwhile() {
 }
 
 #[test]
+fn a_full_worker_passes_a_confirmation_on() {
+    let mut world = World::with(|config| config.job_bytes_max = 1);
+    let nonce = world.hold_import(A, "wallet");
+    world.hold_import(B, "other");
+    let payment = world.start(B, "add", &["wallet"]);
+    assert!(world.answer(payment).unwrap().is_overloaded());
+    let confirmation = world.confirm(B, nonce);
+    assert!(matches!(world.answer(confirmation), Some(Answer::Decided { .. })));
+    assert_eq!(world.run(C, "read", &["wallet"]), [7]);
+}
+
+#[test]
 fn a_worker_that_was_suspended_with_a_confirmation_undoes_nothing() {
     let mut world = World::new();
     let nonce = world.hold_batch(A, import_of("wallet"), u32::MAX);

@@ -79,3 +79,22 @@ fn clients_are_sent_to_a_key_whose_work_enters_everywhere_though_it_follows_anot
     assert!(client.drive(&mut world, 4, &scattered) > 0);
     assert_eq!(client.drive(&mut world, 2, &scattered), 0);
 }
+
+#[test]
+fn a_key_that_became_hot_at_a_stray_worker_goes_to_its_work() {
+    let (mut world, mut client) = (World::new(), Client::default());
+    (0..10).for_each(|_| drop(world.run(A, "add", &["oslo"])));
+    client.drive(&mut world, 3, &[BYSTANDERS[0]; 8]);
+    assert_eq!(world.holder("oslo"), Some(B));
+}
+
+#[test]
+fn a_new_hot_key_stops_drawing_work_as_soon_as_it_proves_to_be_only_read() {
+    let mut world = World::new();
+    world.place(A, "tariff");
+    for (worker, reads) in [(A, 8), (B, 100)] {
+        (0..reads).for_each(|_| assert_eq!(world.run(worker, "read", &["tariff"]), [1]));
+    }
+    let forwards = world.count(Counter::Forwards);
+    assert!((1..10).contains(&forwards), "{forwards}");
+}

@@ -306,3 +306,29 @@ fn a_recovery_that_hears_of_a_split_late_still_frees_the_other_group() {
     world.wait(1000);
     assert_eq!(world.run(B, "read", &[&lost[0]]), [2]);
 }
+
+#[test]
+fn a_group_with_a_late_claim_is_not_asked_for_the_next_key_in_that_cache_line() {
+    let mut world = World::new();
+    let [key, next] = [LOST, SOUND].map(|shard| names_in(shard).next().unwrap());
+    world.place(A, &key);
+    // The grant is so late that B claims again, and then it overtakes that claim.
+    world.hold(B, Kind::Grant);
+    let add = world.start(B, "add", &[&key]);
+    world.hold(B, Kind::Claim);
+    world.wait(300);
+    let late_claim = world.intercept(B, Kind::Claim);
+    world.release(B, Kind::Claim);
+    world.release(B, Kind::Grant);
+    assert_eq!(world.result(add), [2]);
+    // The key leaves, and one of the other shard takes its line.
+    assert_eq!(world.run(C, "add", &[&key]), [3]);
+    world.place(B, &next);
+
+    // The store would refuse a read of that one, here as a panic, and the group seem lost for good.
+    world.wait(2000);
+    world.inject(late_claim);
+    world.wait(500);
+    assert_eq!(world.engine(B).outage().unwrap().lost(), []);
+    assert_eq!(world.run(B, "add", &[&key, &next]), [4, 2]);
+}

@@ -2,13 +2,17 @@
 
 use std::cell::RefCell;
 
+use leaseflow_machines::{MemoryStore, Meta};
 use leaseflow_protocol::id::{PLACEHOLDER, encode_date};
 use leaseflow_protocol::request::{Answer, Operation, Outcome};
+use leaseflow_protocol::store::{Layout, MetaRequest, Request};
+use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{Fingerprint, Value};
 
 use super::host::{Worker, finish, workers};
 use super::world::World;
 use crate::decision::Decision;
+use crate::stats::Counter;
 
 const SPELLINGS: [&str; 3] = [r#""a\\b""#, r"a\b", r#""\"a\\\\b\"""#];
 
@@ -72,6 +76,35 @@ fn an_id_that_was_stored_with_its_quotes_does_not_run_again() {
     assert_eq!(c.ask(Operation::Outcome { id: c.id("seen") }), seen);
     assert_eq!(b.commit("add", &["x"], Some("seen")), [8]);
     assert_eq!(a.commit("read", &["x"], None), [0]);
+}
+
+/// One that has not been finalized, and one where a scan has found some.
+fn worlds_with_quoted_ids() -> [RefCell<World>; 2] {
+    let mut meta = Meta::before_any_entry();
+    meta.enter(ClusterVersion::BASE);
+    let upgraded = World::on(MemoryStore::with_meta(Layout::even(2), meta), |_| {});
+    let mut scanned = World::new();
+    scanned.ask(Request::Meta(MetaRequest::NoteQuotedIds { has_any: true, load_revision: 0 }));
+    [upgraded, scanned].map(RefCell::new)
+}
+
+#[test]
+fn a_bare_run_or_timer_finds_what_was_stored_with_quotes() {
+    for world in worlds_with_quoted_ids() {
+        let [a, b, c] = workers(&world);
+        a.plant_commit(r#""paid""#, "[7]");
+        a.plant_commit(r#""fired""#, "[8]");
+        a.plant(r#""due""#, PLACEHOLDER[..].into());
+        a.pass(1000);
+        assert_eq!(b.commit("add", &["x"], Some("paid")), [7]);
+        assert_eq!(b.commit("add", &["x"], Some("due")), [1]);
+        assert_eq!(c.commit("add", &["x"], Some(r#""due""#)), [1]);
+        assert_eq!(world.borrow().count(Counter::Reruns), 0);
+        a.commit("schedule_undeclared", &["add", "0", "fired"], None);
+        a.pass(100);
+        finish(a.queues.run_due_timers(&a)).unwrap();
+        assert_eq!(c.commit("add", &["x"], Some("new")), [2]);
+    }
 }
 
 #[test]

@@ -178,6 +178,27 @@ fn a_crowd_that_begins_and_renews_its_watches_delays_no_change() {
 }
 
 #[test]
+fn a_crowd_on_a_busy_key_is_told_recent_results() {
+    let mut world = World::new();
+    let poll = |world: &mut World, seen: &str| {
+        world.submit_at(A, watch_of("read_query", &["x"], seen), world.now_ms, WAIT_MS)
+    };
+    let mut crowd = Vec::from_iter((0..25_000).map(|_| (poll(&mut world, ""), 0)));
+    for count in 1..100 {
+        world.run(A, "add", &["x"]);
+        world.wait(10);
+        for (ticket, told) in &mut crowd {
+            if world.answer(*ticket).is_some() {
+                let (result, digest) = world.told(*ticket);
+                (*ticket, *told) = (poll(&mut world, &digest), result[0]);
+            }
+            // It takes 25 ticks to tell them all, and runs are 10 apart.
+            assert!(count - *told <= 36, "told of {told} after {count}");
+        }
+    }
+}
+
+#[test]
 fn a_watched_range_sees_an_entry_come() {
     let mut world = World::new();
     world.run(B, "file_undeclared", &["rides", "0", "1000"]);

@@ -17,6 +17,8 @@ const CHANGING_INTERVAL_MS: u64 = 100;
 const UNCHANGED_INTERVAL_MS: u64 = 30;
 /// After a quiet time they may be this far ahead of that, since one write can wake them twice.
 const BURST_MS: u64 = 200;
+/// Beside the answers to this many waiters, a run costs little.
+const CROWD: usize = 100;
 
 pub(super) struct Subscription {
     /// The latest waiter's, and when that came.
@@ -107,15 +109,20 @@ impl Subscription {
         self.running_for.is_some()
     }
 
+    /// Whether a waiter has yet to be compared with the latest answer.
+    pub(super) fn is_telling(&self) -> bool {
+        let untold = |latest: &Latest| self.waiters.range(latest.compared..latest.ran_for).next();
+        self.latest.as_ref().and_then(untold).is_some()
+    }
+
     /// Whether a waiter may be missing a change, and is not just beginning or renewing its wait.
     pub(super) fn is_urgent(&self, now_ms: u64) -> bool {
         let Some(latest) = self.latest.as_ref().filter(|_| !self.waiters.is_empty()) else {
             return false;
         };
-        let is_telling = self.waiters.range(latest.compared..latest.ran_for).next().is_some();
         let seen = self.submission().command.seen().filter(|seen| !seen.is_empty());
         self.stale_ms <= now_ms + CHANGING_INTERVAL_MS
-            || latest.is_change && is_telling
+            || latest.is_change && self.is_telling()
             || seen.is_some() && seen != latest.digest.as_deref()
     }
 
@@ -137,6 +144,12 @@ impl Subscription {
         let ran_for = self.latest.as_ref().map_or(0, |latest| latest.ran_for);
         let has_newcomer = self.waiters.range(ran_for..).next().is_some();
         self.allowed_ms.max(if has_newcomer { 0 } else { self.stale_ms })
+    }
+
+    /// Whether the next run should not wait until all have been told of the last. A crowd takes so
+    /// long to tell that its last members would get an old result.
+    pub(super) fn is_overdue(&self, now_ms: u64) -> bool {
+        self.waiters.len() >= CROWD && !self.is_running() && self.next_run_ms() <= now_ms
     }
 
     /// The run is nobody's. Each waiter's credential is checked as it is answered.

@@ -235,15 +235,17 @@ impl Watches {
         if let Some(timer_ms) = subscription.timer_ms.take() {
             self.timers.remove(&(timer_ms, id));
         }
-        if subscription.is_running() {
-            return None;
-        }
-        if let Some((ticket, digest)) = subscription.next_to_compare() {
+        if !subscription.is_overdue(now_ms)
+            && let Some((ticket, digest)) = subscription.next_to_compare()
+        {
             self.tokens = self.tokens.saturating_sub(1);
             if self.waiters[&ticket].submission.command.seen() != digest {
                 return self.remove(ticket, now_ms);
             }
             self.enqueue(id, Cause::End);
+            return None;
+        }
+        if subscription.is_running() {
             return None;
         }
         let unused_since_ms = subscription.unused_since_ms();
@@ -253,7 +255,11 @@ impl Watches {
             self.timers.insert((due_ms, id));
         } else if unused_since_ms.is_none() {
             self.tokens = self.tokens.saturating_sub(TOKENS_PER_RUN);
-            return Some(Step::Run(id, subscription.begin_run(now_ms).into()));
+            let run = subscription.begin_run(now_ms);
+            if subscription.is_telling() {
+                self.enqueue(id, Cause::End);
+            }
+            return Some(Step::Run(id, run.into()));
         } else {
             self.unwatch(id, leases);
             let subscription = self.subscriptions.remove(id)?;

@@ -1,10 +1,13 @@
 //! The membership service's part in the [archive](crate::archive): it knows who may be committing.
 
-use leaseflow_protocol::Tenure;
+use std::collections::BTreeMap;
+
 use leaseflow_protocol::archive::{ArchiveRequest, Cut, Report};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::Reply;
 use leaseflow_protocol::time::{Scanning, Tick};
+use leaseflow_protocol::version::ClusterVersion;
+use leaseflow_protocol::{Tenure, Value};
 
 use super::Membership;
 use crate::archive::Now;
@@ -26,7 +29,11 @@ impl Membership {
     pub(crate) fn archive(&mut self, request: ArchiveRequest) -> Reply {
         let scanning = self.scanning();
         match request {
-            ArchiveRequest::Report(report) => return self.hear_report(&report),
+            ArchiveRequest::Report(report) => return self.hear_report(&report, BTreeMap::new()),
+            ArchiveRequest::ReportWithPortions(report, portions) => {
+                return self.hear_report(&report, portions);
+            }
+            ArchiveRequest::Resolved => return self.archive_progress(true),
             ArchiveRequest::Break(timeline, reason) => {
                 if self.archive.is_in(timeline) {
                     self.break_timeline(&reason);
@@ -76,29 +83,30 @@ impl Membership {
             _ => {}
         }
         self.revision += u64::from(self.scanning() != scanning);
-        self.archive_progress()
+        self.archive_progress(false)
     }
 
     fn scanning(&self) -> Option<Scanning> {
         self.archive.archiving(self.now())?.scanning
     }
 
-    pub(crate) fn archive_progress(&self) -> Reply {
+    pub(crate) fn archive_progress(&self, wants_cuts: bool) -> Reply {
+        let has_cuts = wants_cuts || self.version < ClusterVersion::REPORTED_PORTIONS;
         let name_of = |tenure: Tenure| match self.members.get(&tenure) {
             Some(state) => state.member.profile.name.clone(),
             None => format!("{tenure}, which has ended"),
         };
         let waiting_for = self.archive.lagging(self.now()).map(name_of).collect();
-        Reply::Archive(Box::new(self.archive.progress(waiting_for, self.now())))
+        Reply::Archive(Box::new(self.archive.progress(waiting_for, has_cuts, self.now())))
     }
 
-    fn hear_report(&mut self, report: &Report) -> Reply {
+    fn hear_report(&mut self, report: &Report, portions: BTreeMap<Tick, Value>) -> Reply {
         let clock_ms = self.archive.clock_ms(self.now());
         if self.archive.is_in(report.timeline) && report.tick > Tick::at(clock_ms).next() {
             self.archive.skip(report.tick.end_ms() - clock_ms);
             self.break_timeline(WENT_BACK);
         }
-        let uploaded = self.archive.report(report, self.now());
+        let uploaded = self.archive.report(report, portions, self.now());
         uploaded.map_or(Reply::Done, |uploaded| Reply::Archived { clock_ms, uploaded })
     }
 

@@ -65,6 +65,8 @@ pub(crate) struct Membership {
     expiry: ExpiryHorizon,
     #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
     full_disks: FullDisks,
+    #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
+    has_quoted_ids: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,6 +141,7 @@ impl Membership {
             version_floor: self.version_floor,
             expired_before_ms: self.expiry.before_ms,
             full_node: self.full_disks.node.clone(),
+            has_quoted_ids: self.has_quoted_ids,
         }
     }
 

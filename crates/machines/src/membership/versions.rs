@@ -12,9 +12,19 @@ use super::Membership;
 impl Membership {
     pub(crate) fn enter(&mut self, version: ClusterVersion) {
         if version > self.version {
+            // Its old version said as much, and it holds until somebody has looked.
+            self.has_quoted_ids |= self.version <= ClusterVersion::BASE
+                && self.revision > 0
+                && version >= ClusterVersion::QUOTED_IDS;
             (self.version, self.version_floor) = (version, self.version_floor.max(version));
             // Revision 0 says that no worker has ever been here.
             self.revision += u64::from(self.revision > 0);
+        }
+    }
+
+    pub(crate) fn note_quoted_ids(&mut self, has_any: bool, load_revision: u64) {
+        if load_revision == self.load.revision && has_any != self.has_quoted_ids {
+            (self.has_quoted_ids, self.revision) = (has_any, self.revision + 1);
         }
     }
 

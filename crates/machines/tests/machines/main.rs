@@ -1,5 +1,6 @@
 //! One short script for each rule of the store contract.
 
+mod archive;
 mod inheritance;
 mod journals;
 mod meta;

@@ -69,3 +69,15 @@ fn the_version_never_falls_and_each_rise_is_a_new_view() {
     [21, 20, 21].into_iter().for_each(|version| meta.enter(ClusterVersion(version)));
     assert_eq!((meta.view().version, meta.view().revision), (ClusterVersion(21), revision + 1));
 }
+
+#[test]
+fn ids_with_quotes_are_expected_after_an_upgrade_until_a_scan_of_the_latest_load_finds_none() {
+    assert!(!Meta::default().view().may_have_quoted_ids());
+    let mut meta = at_version_20();
+    begin(&mut meta, "new", 20, 23).unwrap();
+    meta.enter(ClusterVersion::QUOTED_IDS);
+    for (load_revision, is_expected) in [(1, true), (0, false)] {
+        meta.apply(MetaRequest::NoteQuotedIds { has_any: false, load_revision }, 0);
+        assert_eq!(meta.view().may_have_quoted_ids(), is_expected);
+    }
+}

@@ -31,4 +31,4 @@ pub use files::{Error, NODE_NAME};
 pub(crate) use folder::PeerCertificate;
 pub(crate) use transport::Exposure;
 pub use transport::{Stream, Transport};
-pub use trust::client_config;
+pub use trust::{client_config, names_no_host};

@@ -21,6 +21,8 @@ use rustls::version::TLS13;
 use rustls::{CertificateError, ClientConfig, RootCertStore, ServerConfig};
 use x509_cert::Certificate;
 use x509_cert::der::Decode;
+use x509_cert::ext::pkix::SubjectAltName;
+use x509_cert::ext::pkix::name::GeneralName;
 
 use crate::text;
 use crate::tls::files::{AUTHORITIES_FILE, Error, NODE_FILE, NODE_NAME, REVOKED_FILE};
@@ -108,6 +110,19 @@ pub fn client_config(ca: Option<&Path>, node_dir: Option<&Path>) -> Result<Clien
     };
     let key = node_dir.map(|dir| Pem::read(&dir.join(NODE_FILE))?.certified_key());
     Ok(dialing(Arc::new(roots), key.transpose()?))
+}
+
+/// Whether the folder's certificate is like an operator's, which no client accepts from a server.
+/// It is false of one that cannot be read, since using that gives a better error.
+pub fn names_no_host(node_dir: &Path) -> bool {
+    let names = || {
+        let chain = Pem::read(&node_dir.join(NODE_FILE)).ok()?.certificates().ok()?;
+        let own = Certificate::from_der(chain.first()?).ok()?;
+        own.tbs_certificate.get::<SubjectAltName>().ok()?
+    };
+    names().is_some_and(|(_, SubjectAltName(names))| {
+        matches!(&names[..], [GeneralName::DnsName(name)] if name.as_str() == NODE_NAME)
+    })
 }
 
 /// The SHA-256 of its public key.

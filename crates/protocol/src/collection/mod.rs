@@ -3,16 +3,11 @@
 mod range;
 mod sort_key;
 
-use std::ffi::CStr;
-
 pub use self::range::Range;
-pub use self::sort_key::SortKey;
+pub use self::sort_key::{Misuse, SortKey};
 use crate::limits::COLLECTION_ENTRY_BYTES_MAX;
 use crate::number::check_numbers;
 use crate::{Tag, Value, check_json};
-
-/// The rule that a call has broken. A workflow gets it as a `TypeError`.
-pub type Misuse = &'static CStr;
 
 /// Whether a user's key with this value is a collection.
 #[inline]

@@ -2,7 +2,7 @@
 
 use serde_json::{Map, Value as Json};
 
-use super::{Misuse, SortKey};
+use super::sort_key::{Misuse, SortKey};
 use crate::limits::{RANGE_ENTRIES_DEFAULT, RANGE_ENTRIES_MAX};
 use crate::member_text;
 

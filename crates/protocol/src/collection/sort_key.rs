@@ -4,12 +4,15 @@
 //! UTF-8 with one added to each byte, and a zero. No item begins another, so a sort key begins with
 //! some items exactly if its bytes begin with theirs.
 
+use std::ffi::CStr;
 use std::io::Write;
 
-use super::Misuse;
 use crate::limits::{SORT_KEY_BYTES_MAX, SORT_KEY_ITEMS_MAX};
 use crate::number::{EXACT_INTEGER_MAX, check_numbers};
 use crate::{Value, item_texts};
+
+/// The rule that a call has broken. A workflow gets it as a `TypeError`.
+pub type Misuse = &'static CStr;
 
 const NUMBER: u8 = 1;
 const STRING: u8 = 2;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Layout, Shard};
+use super::layout::{Layout, Shard};
 use crate::{Key, SLOT_COUNT};
 
 /// The number of a record group. Modulo the number of shards, it is that of its shard.

@@ -16,23 +16,23 @@
 mod bounded;
 mod groups;
 mod incarnation;
+pub(crate) mod layout;
 mod numbering;
 mod requests;
 
 use std::pin::Pin;
 
-use serde::{Deserialize, Serialize};
-
 pub use self::bounded::bounded;
 pub use self::groups::{Groups, RecordGroup};
 pub use self::incarnation::{Incarnation, Succession, Traces};
+pub use self::layout::{Layout, Shard};
 pub use self::numbering::Numbers;
 pub use self::requests::{
     Claimed, JournalRequest, Listing, MetaRequest, RecordRequest, Reply, Request, Sequence,
 };
+use crate::Value;
 use crate::overview::StoreHealth;
 use crate::version::ClusterVersion;
-use crate::{Key, SLOT_COUNT};
 
 /// A connection to a store.
 pub trait Store: Send + Sync + 'static {
@@ -57,6 +57,16 @@ pub trait Store: Send + Sync + 'static {
     /// Rises while calls to journals wait for a long message, and that is seen to be crossing.
     fn journal_progress(&self) -> u64 {
         0
+    }
+
+    /// The slot that a scan has reached, if this store scans in the order of slots.
+    fn slot_of_cursor(&self, _cursor: &Value) -> Option<usize> {
+        None
+    }
+
+    /// The cursor with which such a store's scan begins at a slot.
+    fn cursor_of_slot(&self, _slot: usize) -> Option<Value> {
+        None
     }
 
     /// Sends `request` now, whether or not the future is polled, and fails
@@ -100,32 +110,3 @@ pub type PendingHealth<'a> = Pin<Box<dyn Future<Output = Vec<StoreHealth>> + Sen
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the store is unavailable: {0}")]
 pub struct Unavailable(pub String);
-
-/// The index of a record shard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Shard(pub u16);
-
-/// Which record shard owns each slot. That never changes, however the store grows.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Layout {
-    owners: Vec<Shard>,
-    shard_count: u16,
-}
-
-impl Layout {
-    /// Deals the slots out evenly.
-    pub fn even(shard_count: u16) -> Self {
-        let owners = (0..SLOT_COUNT as u16).map(|slot| Shard(slot % shard_count)).collect();
-        Self { owners, shard_count }
-    }
-
-    /// The shard that has `key`'s record.
-    pub fn shard_of(&self, key: &Key) -> Shard {
-        self.owners[key.slot()]
-    }
-
-    /// Every record shard.
-    pub fn shards(&self) -> impl ExactSizeIterator<Item = Shard> + use<> {
-        (0..self.shard_count).map(Shard)
-    }
-}

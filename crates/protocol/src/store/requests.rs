@@ -156,6 +156,13 @@ pub enum MetaRequest {
     },
     /// As [`Self::Begin`], for a worker that is nearer to some journal shards than to others.
     BeginAmong(Profile, u64, super::Numbers),
+    /// Sets [`View::has_quoted_ids`], unless the load has changed. → [`Reply::Done`]
+    NoteQuotedIds {
+        /// What a scan found.
+        has_any: bool,
+        /// The load's, from before that scan.
+        load_revision: u64,
+    },
 }
 
 impl Request {
@@ -184,8 +191,12 @@ impl MetaRequest {
         match self {
             Self::ReportFull { .. } => ClusterVersion::FULL_DISKS,
             Self::AdvanceExpiry { .. } => ClusterVersion::EXPIRY,
+            Self::Archive(ArchiveRequest::ReportWithPortions(..) | ArchiveRequest::Resolved) => {
+                ClusterVersion::REPORTED_PORTIONS
+            }
             Self::Archive(_) | Self::ReplaceLoad { .. } => ClusterVersion::ARCHIVE,
             Self::Heartbeat(_) => ClusterVersion::HEARTBEATS,
+            Self::NoteQuotedIds { .. } => ClusterVersion::QUOTED_IDS,
             Self::BeginAmong(..) => ClusterVersion::ZONES,
             Self::RaiseVersionFloor { .. } => ClusterVersion::BASE,
             _ => ClusterVersion::UNVERSIONED,

@@ -8,6 +8,7 @@ mod commonjs;
 mod constants;
 mod flaw;
 mod resolve;
+mod snowflakes;
 mod transpile;
 mod typescript;
 mod unit;
@@ -26,7 +27,7 @@ pub use self::flaw::CompileError;
 use self::flaw::Flaw;
 use self::resolve::Resolver;
 use self::unit::{Format, Unit};
-use crate::bundle::{BUILT_IN_MODULE, Bundle, Module, PACKAGES};
+use crate::bundle::{BUILT_IN_MODULE, Bundle, Module, PACKAGES, owner_of};
 use crate::panics::catching;
 
 const ARGUMENTS_PER_CALL_MAX: usize = 1000;
@@ -42,11 +43,27 @@ pub fn compile(entry: &Path) -> Result<Bundle, CompileError> {
         units.push(unit.map_err(|flaw| flaw.in_file(&file, &files_read()))?);
     }
     sources.extend(resolver.tsconfigs());
+    for (unit, file) in units.iter().zip(&sources) {
+        check_ids(unit, &units).map_err(|flaw| flaw.in_file(file, &sources))?;
+    }
     let bundle = Bundle { modules: commonjs::link(&units), sources };
     if bundle.encode().len() > DEPLOYMENT_BYTES_MAX {
         return Err(Flaw::too_large().in_file(entry, &bundle.sources));
     }
     Ok(bundle)
+}
+
+fn check_ids(unit: &Unit, all: &[Unit]) -> Result<(), Flaw> {
+    let (line, owner) = (unit.usage.snowflake, owner_of(&unit.module.name));
+    if line.is_none() || all.iter().flat_map(|it| &it.usage.allowed).any(|name| name == owner) {
+        return Ok(());
+    }
+    let message = format!(
+        "this seems to make ids of the time and a counter. Every run starts that counter again, so \
+         they would repeat. Use crypto.randomUUID(), or keep the counter in a key. Or, if it is \
+         harmless, import allowAtLoad from \"leaseflow\" and call allowAtLoad({owner:?})"
+    );
+    Err(Flaw { line, message })
 }
 
 /// A file can meet a bug in oxc. That breaks no invariant here, as nothing outlasts a compilation.

@@ -16,9 +16,9 @@ use oxc::transformer_plugins::{ReplaceGlobalDefines, ReplaceGlobalDefinesConfig}
 use super::adapt::adapt;
 use super::constants::Uses;
 use super::flaw::Flaw;
-use super::typescript;
 use super::unit::Format;
 use super::usage::Usage;
+use super::{snowflakes, typescript};
 use crate::bundle::Origin;
 use crate::isolate::Stack;
 
@@ -109,6 +109,7 @@ fn script_module(
     check(text, &parsed.diagnostics)?;
     let mut program = parsed.program;
     program.hashbang = None;
+    let snowflake = snowflakes::find(&program);
 
     let analysis = SemanticBuilder::new_compiler().with_enum_eval(true);
     let analysed = analysis.with_check_syntax_error(true).build(&program);
@@ -148,7 +149,8 @@ fn script_module(
         })
         .collect();
     origins.dedup_by_key(|origin| (origin.line, origin.source_line));
-    let usage = Usage::of(&program, format == Format::CommonJs);
+    let mut usage = Usage::of(&program, format == Format::CommonJs);
+    usage.snowflake = snowflake.map(|offset| line_at(text, offset));
     Ok(Output { code: adapted.finish(generated.code), origins, format, usage })
 }
 

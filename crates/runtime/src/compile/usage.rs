@@ -24,6 +24,10 @@ pub(super) struct Usage {
     pub reexported: Vec<String>,
     /// Its top-level constants that are made by a call, as a schema is.
     pub constants: Vec<String>,
+    /// The line of a [generator of ids that would repeat](super::snowflakes).
+    pub snowflake: Option<u32>,
+    /// What it passes to `allowAtLoad`.
+    pub allowed: Vec<String>,
     is_commonjs: bool,
 }
 
@@ -102,6 +106,12 @@ impl<'a> Visit<'a> for Usage {
     }
 
     fn visit_call_expression(&mut self, call: &CallExpression<'a>) {
+        if call.callee_name() == Some("allowAtLoad") {
+            self.allowed.extend(call.arguments.iter().filter_map(|argument| match argument {
+                Argument::StringLiteral(name) => Some(name.value.trim_start_matches("./").into()),
+                _ => None,
+            }));
+        }
         match &call.arguments[..] {
             [Argument::StringLiteral(specifier)]
                 if self.is_commonjs && call.callee.is_specific_id("require") =>

@@ -25,6 +25,40 @@ fn load_with(top_level: &str, limits: Limits) -> Result<Sandbox, LoadError> {
 }
 
 #[test]
+fn a_generator_of_the_time_and_a_counter_is_refused_unless_that_is_allowed() {
+    let compile = |body: &str, allowance: &str| {
+        let main = format!("import {{ allowAtLoad }} from 'leaseflow'; import 'ids'; {allowance}");
+        let ids = format!("let n, last, from;\nexport function next(given) {{ {body} }}");
+        compile_files(&[("main.ts", &main), ("node_modules/ids/index.js", &ids)])
+    };
+    for body in [
+        "const t = Date.now(); t === last ? n = n + 1 & 4095 : n = 0; last = t; return [t, n]",
+        "let t = this.timeGen(); if (this.last != t) this.n = 0; this.last = t; return ++this.n",
+        "const i = this[n]; this[n] = i + 1n; return given.timestamp - from << 22n | i",
+        "n += 1n; return BigInt(Date.now()) << 22n | n",
+        "let i = 0n; return () => BigInt(Date.now()) << 22n | i++",
+        "return given.map(() => BigInt(Date.now()) << 22n | from.n++)",
+    ] {
+        let (error, remedy) =
+            (compile(body, "").expect_err(body).to_string(), "allowAtLoad(\"ids\")");
+        assert!(error.contains("ids/index.js:2") && error.ends_with(remedy), "{error}");
+        compile(body, remedy).expect(body);
+    }
+    for body in [
+        "let i = given.get('n'); i++; return BigInt(Date.now()) << 22n | i",
+        "if (given === last) n++; else n = 0; last = given",
+        "const t = Date.now(); if (t === last) n++; else n = Math.random(); last = t",
+        "this.offset++; return given.time << 8",
+        "const s = given.get('s'); s.n++; given.put('s', s); return BigInt(Date.now()) << 22n | s.n",
+        "const t = Date.now() / 6e4 | 0; if (given.t !== t) { given.t = t; given.n = 0 } given.n++",
+        "const t = Date.now(), all = {}; if (last !== t) last = t; all[t] = (all[t] ?? 0) + 1",
+        "let at, i = 0; given.forEach((it) => { const t = it.time; if (t !== at) i++; at = t })",
+    ] {
+        compile(body, "").expect(body);
+    }
+}
+
+#[test]
 fn a_new_deployment_that_seeds_itself_fails_unless_that_is_allowed() {
     let draws = "main.ts:1 draws a random number as it loads";
     for (top_level, fault, owner) in [

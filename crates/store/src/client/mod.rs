@@ -19,6 +19,7 @@ use std::sync::{Arc, Mutex};
 use futures::FutureExt;
 use futures::future::{self, BoxFuture, join_all};
 use leaseflow_net::tls::Transport;
+use leaseflow_protocol::Value;
 use leaseflow_protocol::store::{
     Groups, Incarnation, JournalRequest, Layout, MetaRequest, PendingHealth, PendingRaise,
     PendingReply, RecordRequest, Request, Shard, Store, Unavailable,
@@ -28,6 +29,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::introduction::introduce;
 pub(crate) use self::router::Router;
+use crate::control::splits::key_range::KeyPlace;
 use crate::net::directory::Directory;
 use crate::net::{Introduction, Purpose};
 use crate::shape::{ClusterId, Group, NodeIndex, Shape};
@@ -92,6 +94,11 @@ impl Client {
         let router = Arc::new(Router::new(directory.clone()));
         let (layout, groups) = (Arc::new(directory.shape.layout()), Arc::default());
         Self { layout, groups, router, directory, zone: None, _probes: None }
+    }
+
+    /// For a worker in the zone that store nodes know by this name.
+    pub fn in_zone(self, name: Option<String>) -> Self {
+        Self { zone: name.map(zone::Zone::new), ..self }
     }
 
     /// Gives this client a say in which nodes lead.
@@ -179,6 +186,14 @@ impl Store for Client {
         self.router.journal_progress.load(Ordering::Relaxed)
     }
 
+    fn slot_of_cursor(&self, cursor: &Value) -> Option<usize> {
+        KeyPlace::of_cursor(Some(cursor)).map(|place| place.slot.into())
+    }
+
+    fn cursor_of_slot(&self, slot: usize) -> Option<Value> {
+        KeyPlace::of_slot(slot as u16).to_cursor()
+    }
+
     fn call(&self, request: Request) -> PendingReply {
         if let Request::Records(_, RecordRequest::RetireThrough(_))
         | Request::Journal(_, JournalRequest::SealThrough) = request
@@ -191,7 +206,8 @@ impl Store for Client {
         }
         let request = match (request, &self.zone) {
             (Request::Meta(MetaRequest::Begin { profile, nonce }), Some(zone)) => {
-                return zone.clone().begin(self.clone(), profile, nonce).boxed();
+                let (directory, router) = (self.directory.clone(), self.router.clone());
+                return zone.clone().begin(directory, router, profile, nonce).boxed();
             }
             (Request::Meta(request), _) => {
                 Request::Meta(request.shortened(self.directory.placement().version()))

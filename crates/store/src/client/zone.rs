@@ -8,7 +8,8 @@ use leaseflow_protocol::store::{MetaRequest, Reply, Request, Unavailable};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
-use super::Client;
+use super::router::Router;
+use crate::net::directory::Directory;
 
 /// A tenure that ends sooner may have had a sick journal group, which the next must be free to leave.
 const SOUND_TENURE_MIN: Duration = Duration::from_secs(20);
@@ -20,21 +21,19 @@ pub(super) struct Zone {
     begun: Mutex<Option<Instant>>,
 }
 
-impl Client {
-    /// For a worker in the zone that store nodes know by this name.
-    pub fn in_zone(self, name: Option<String>) -> Self {
-        Self { zone: name.map(|name| Arc::new(Zone { name, begun: Mutex::default() })), ..self }
-    }
-}
-
 impl Zone {
+    pub(super) fn new(name: String) -> Arc<Self> {
+        Arc::new(Self { name, begun: Mutex::default() })
+    }
+
     pub(super) async fn begin(
         self: Arc<Self>,
-        client: Client,
+        directory: Directory,
+        router: Arc<Router>,
         profile: Profile,
         nonce: u64,
     ) -> Result<Reply, Unavailable> {
-        let (directory, send) = (&client.directory, |it| client.router.send(Request::Meta(it), 0));
+        let send = |it| router.send(Request::Meta(it), 0);
         let near = || directory.placement().tenures_led_in(directory.shape, &self.name);
         if near().is_none() {
             // A new store's nodes have heard of each other's zones by the time that it serves.

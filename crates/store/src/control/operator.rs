@@ -3,6 +3,7 @@
 //! Its list may have any of the nodes, in any order. So an address stands for a node only once that
 //! node has answered there. For the rest it uses the addresses that the nodes have for each other.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 
 use futures::future::join_all;
@@ -14,6 +15,20 @@ use crate::client::Client;
 use crate::client::introduction::introduce;
 use crate::net::directory::Directory;
 
+/// A peer port says nothing to a stranger, so the way in which the call failed is all there is to go by.
+fn advice(transport: &Transport, failure: ErrorKind) -> &'static str {
+    use ErrorKind::{BrokenPipe, ConnectionReset, InvalidData, UnexpectedEof};
+    if !matches!(failure, BrokenPipe | ConnectionReset | InvalidData | UnexpectedEof) {
+        ""
+    } else if transport.is_secured() {
+        "; check that this is its peer address, as `leaseflow status` shows it, and that \
+         --tls-dir or LEASEFLOW_TLS_DIR is of this cluster"
+    } else {
+        "; a secured store needs an operator's certificate in --tls-dir, and no token will do. \
+         Otherwise, check that this is its peer address, as `leaseflow status` shows it"
+    }
+}
+
 impl Client {
     /// Learns about a store from all of `addresses` that answer within about a second.
     pub async fn connect_as_operator(
@@ -23,7 +38,7 @@ impl Client {
         let attempts =
             addresses.iter().map(async |address| match introduce(transport, address).await {
                 Ok(introduction) => Ok((address, introduction)),
-                Err(error) => Err(format!("{address}: {error}")),
+                Err(error) => Err(format!("{address}: {error}{}", advice(transport, error.kind()))),
             });
         let (met, failures): (Vec<_>, Vec<_>) =
             join_all(attempts).await.into_iter().partition_result();

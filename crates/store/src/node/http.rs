@@ -15,9 +15,9 @@ use tokio::net::TcpListener;
 
 use crate::client::Client;
 use crate::config::NodeConfig;
-use crate::node::Watch;
+use crate::node::outside::Watch;
 
-pub(crate) async fn serve(listener: TcpListener, config: &NodeConfig, watch: Arc<Watch>) {
+pub(super) async fn serve(listener: TcpListener, config: &NodeConfig, watch: Arc<Watch>) {
     let is_secured = config.transport.is_secured();
     let own = config.clone();
     let metrics =

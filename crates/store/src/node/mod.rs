@@ -8,6 +8,7 @@ pub(crate) mod embedded;
 pub(crate) mod host;
 mod http;
 mod log_threads;
+mod outside;
 mod room;
 #[cfg(test)]
 mod tests;
@@ -29,6 +30,7 @@ use tokio::sync::watch;
 
 use self::host::{Host, Opened};
 use self::log_threads::LogThreads;
+use self::outside::Watch;
 use crate::config::{Error, NodeConfig};
 use crate::control::healing::state::HealingState;
 use crate::metrics::Metrics;
@@ -57,25 +59,6 @@ pub struct Node {
     watch: Arc<Watch>,
     stop: watch::Sender<bool>,
     threads: Vec<JoinHandle<()>>,
-}
-
-/// What can be seen of a node from outside its runtime.
-pub(crate) struct Watch {
-    /// The host while it runs, and the status to show while it does not.
-    current: Mutex<(Weak<Host>, NodeStatus)>,
-    pub metrics: Metrics,
-}
-
-impl Watch {
-    pub(crate) fn status(&self) -> NodeStatus {
-        let (host, stopped) = &*self.current.lock();
-        host.upgrade().map_or_else(|| stopped.clone(), |host| host.status())
-    }
-
-    fn show(&self, host: Weak<Host>, fault: Option<String>) {
-        let mut current = self.current.lock();
-        (current.0, current.1.fault) = (host, fault);
-    }
 }
 
 impl Node {
@@ -227,6 +210,9 @@ impl Supervisor {
             log_retained_bytes: self.config.log_retained_bytes,
             buffer_bytes_max: self.config.buffer_bytes_max(),
             checkpoint_turn: tokio::sync::Semaphore::new(1),
+            snapshot_turn: Default::default(),
+            hand_backs: Default::default(),
+            preferred_leaders: Default::default(),
             cache_budget: CacheBudget::new(self.config.row_cache_bytes(), self.config.shape),
             runtimes: runtimes.each_ref().map(handles),
             claim_runtimes: handles(&claim_runtimes),

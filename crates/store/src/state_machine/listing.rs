@@ -25,7 +25,7 @@ use super::records::Rows;
 use super::state::Query;
 use super::{StateMachine, encode_answer};
 use crate::codec::decode;
-use crate::command::{Answer, Command, Outcome, listing_of};
+use crate::command::{Command, Outcome, UNREAD, listing_of};
 use crate::control::splits::key_range::KeyPlace;
 use crate::shape::Tier;
 use crate::storage::table::rows::{Stem, key_of, stem};
@@ -38,9 +38,6 @@ const REST_PER_LOCKED: u32 = 3;
 const REST_MAX: Duration = Duration::from_millis(2);
 /// A window that ends before its page does is made so many times wider.
 const WIDENING: usize = 16;
-
-/// What applying a listing answers, in place of its page.
-pub(super) const UNREAD: Answer = Ok(Outcome::Reply(Reply::Done));
 
 impl StateMachine {
     /// The request in `command`, if its answer must be [completed](Self::complete_listing).

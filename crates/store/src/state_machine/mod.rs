@@ -32,6 +32,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use futures::{Stream, TryStreamExt};
 use leaseflow_protocol::Value;
 use leaseflow_protocol::compat::Unreadable;
+use leaseflow_protocol::store::RecordRequest;
 use leaseflow_protocol::version::ClusterVersion;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias;
@@ -48,7 +49,7 @@ pub(crate) use self::saved::{Applied, Saved};
 pub(crate) use self::state::State;
 use self::state::{Effect, Query};
 use crate::codec::{MESSAGE_BYTES_MAX, encode};
-use crate::command::{Answer, Command, listing_of};
+use crate::command::{Answer, Command, UNREAD, listing_of, write_back_prefix};
 use crate::consensus::{Entry, LogId, Proposal, Types, epoch_of};
 use crate::control::splits::key_range::KeyRange;
 use crate::shape::{Group, NodeIndex, Shape};
@@ -106,7 +107,7 @@ impl StateMachine {
             group,
             shape,
             newest,
-            write_back_prefix: write_back::prefix(shape, group),
+            write_back_prefix: write_back_prefix(shape, group),
             buffer_bytes_max: Arc::new(buffer_bytes_max.into()),
             budget,
             applier: Arc::new(Spinning(applier.into())),
@@ -255,8 +256,13 @@ impl StateMachine {
     async fn answer(&self, effect: Effect) -> io::Result<Answer> {
         match effect {
             Effect::Answer(answer) => Ok(answer),
-            Effect::Unread(Query::Serve(request)) if listing_of(&request).is_some() => {
-                Ok(listing::UNREAD)
+            Effect::Unread(Query::Serve(request)) if listing_of(&request).is_some() => Ok(UNREAD),
+            Effect::Unread(Query::Serve(claim @ RecordRequest::Claim { .. })) => {
+                self.answer_logged_claim(&claim).await.map(Ok)
+            }
+            // It reads no row, and after a zone's loss a grace period waits for a hundred.
+            Effect::Unread(query @ Query::Serve(RecordRequest::Retire(_))) => {
+                self.applier.lock().reader(query)().map(Ok)
             }
             Effect::Unread(query) => {
                 let reader = self.applier.lock().reader(query);

@@ -341,7 +341,7 @@ async fn a_listing_waits_for_no_entry_and_its_pages_see_every_change_in_the_buff
         while let Some(start) = next {
             let listing = Listing { prefix: String::new(), start, limit: 2 };
             let request = RecordRequest::ListUnexpired { listing, reverse, now_ms: 0 };
-            let page = machine.complete_listing(request, encode_answer(&listing::UNREAD)).await;
+            let page = machine.complete_listing(request, encode_answer(&UNREAD)).await;
             let page: Answer = crate::codec::decode(&page.unwrap()).unwrap();
             let Ok(Outcome::Partial(Reply::Keys(page), _)) = page else { panic!("{page:?}") };
             names.extend(page.keys);

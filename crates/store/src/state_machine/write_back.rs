@@ -10,7 +10,7 @@
 use std::ops::Range;
 
 use leaseflow_protocol::expiry::deadline_of;
-use leaseflow_protocol::store::{RecordRequest, Reply, Request};
+use leaseflow_protocol::store::Reply;
 use leaseflow_protocol::{FencingToken, Key, Lines, Version};
 use postcard::take_from_bytes;
 
@@ -19,11 +19,9 @@ use super::applier::Applier;
 use super::prefetch::{Access, Level};
 use super::raw_image::RawImage;
 use super::state::{Shard, State};
-use crate::codec::encode;
-use crate::command::{Answer, Command, Outcome};
+use crate::command::{Answer, Outcome};
 use crate::control::splits::key_range::spot_of;
 use crate::scheduling::give_way;
-use crate::shape::{Group, Shape};
 
 /// The most that a claim waits to see applied.
 const SLICE_IMAGES: usize = 48;
@@ -45,15 +43,6 @@ struct Image {
     operand: Range<usize>,
 }
 
-/// How every write-back to `group` begins: all that comes before the number of its after-images.
-pub(super) fn prefix(shape: Shape, group: Group) -> Option<Vec<u8>> {
-    let Group::Records(shard) = shape.root_of(group) else { return None };
-    let empty = Request::Records(shard, RecordRequest::WriteBack(Vec::new().into()));
-    let mut bytes = encode(&Command::Serve(empty));
-    assert_eq!(bytes.pop(), Some(0), "an empty write-back ends with its length");
-    Some(bytes)
-}
-
 /// Whether [`StateMachine::apply_write_back`] would take all of it. It copies nothing.
 pub(super) fn is_well_formed(encoded: &[u8]) -> bool {
     let skip_image = |rest, _| {
@@ -65,12 +54,12 @@ pub(super) fn is_well_formed(encoded: &[u8]) -> bool {
 }
 
 impl StateMachine {
-    /// What follows the [`prefix`], if `command` is a write-back to this group.
+    /// What follows the [prefix](crate::command::write_back_prefix), if `command` is a write-back to this group.
     pub(super) fn images_in<'a>(&self, command: &'a [u8]) -> Option<&'a [u8]> {
         command.strip_prefix(self.write_back_prefix.as_deref()?)
     }
 
-    /// Takes what follows the [`prefix`]. `None` if it is malformed.
+    /// Takes what follows that prefix. `None` if it is malformed.
     pub(super) fn apply_write_back(&self, encoded: &[u8]) -> Option<Answer> {
         let (count, mut rest) = take_from_bytes::<usize>(encoded).ok()?;
         let images = Vec::with_capacity(count.min(SLICE_IMAGES));

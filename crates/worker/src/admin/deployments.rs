@@ -10,9 +10,10 @@ use std::time::Duration;
 use leaseflow_protocol::Value;
 use leaseflow_protocol::access::{TokenHash, wrong_or_revoked};
 use leaseflow_protocol::admin::Deployments;
-use leaseflow_protocol::membership::{DeploymentId, Note};
+use leaseflow_protocol::membership::{DeploymentId, Note, View};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request, Store};
+use leaseflow_protocol::version::{ClusterVersion, Versions};
 use leaseflow_protocol::workflow::Runner;
 use leaseflow_runtime::{Bundle, Limits, LoadError, Sandbox};
 use tokio::sync::OwnedSemaphorePermit;
@@ -24,6 +25,44 @@ use crate::inbox::{Deployment, Input};
 use crate::shell::{Shell, ask, misfit};
 
 const RELOAD_PAUSE: Duration = Duration::from_secs(1);
+/// Signs of features that show only in a run. A release without one would run the code unaware.
+const SIGNS: [(&str, ClusterVersion); 5] = [
+    ("ttlMs", ClusterVersion::EXPIRY),
+    ("expiresAtMs", ClusterVersion::EXPIRY),
+    (".expiresAt(", ClusterVersion::EXPIRY),
+    (".expire(", ClusterVersion::EXPIRY),
+    (".sorted(", ClusterVersion::COLLECTIONS),
+];
+
+/// What [`try_out`] has learned of some code.
+pub(crate) struct Tried {
+    pub workflows: Vec<String>,
+    has_queries: bool,
+    signs: Vec<(&'static str, ClusterVersion)>,
+}
+
+impl Tried {
+    /// A sign may be innocent, so it is refused only while a worker would misread the feature.
+    pub(crate) fn check_versions(&self, view: &View) -> Result<(), Problem> {
+        if self.has_queries {
+            view.version.require(ClusterVersion::QUERIES, "a query")?;
+        }
+        for (sign, needed) in &self.signs {
+            let live = view.members.iter().filter(|member| member.expiry_reason.is_none());
+            let mut profiles = live.map(|member| &member.profile);
+            if let Some(old) = profiles.find(|it| it.program.versions.newest < *needed) {
+                let message = format!(
+                    "this code has `{sign}`, and {} runs a release with no deadlines or \
+                     collections, so nothing was deployed; upgrade every worker first, or if the \
+                     code means something else by it, deploy at {}",
+                    old.name, old.url
+                );
+                return Err(Problem::new(Code::UpgradePending, message));
+            }
+        }
+        Ok(())
+    }
+}
 
 /// Loads each deployment that a view names.
 pub(crate) async fn follow(shell: Arc<Shell>) {
@@ -60,13 +99,13 @@ async fn load(shell: &Shell, id: DeploymentId) -> Result<Vec<String>, String> {
     .await
 }
 
-/// Loads `code` and throws it away, to name its workflows, and say whether any is a query.
+/// Loads `code` and throws it away.
 /// `permit` lasts as long as the loading, even if the caller gives up.
 pub(crate) async fn try_out(
     code: Value,
     limits: Limits,
     permit: OwnedSemaphorePermit,
-) -> Result<(Vec<String>, bool), Problem> {
+) -> Result<Tried, Problem> {
     off_the_runtime(move || {
         let _permit = permit;
         let bundle = Bundle::decode(&code)
@@ -77,7 +116,10 @@ pub(crate) async fn try_out(
         })?;
         let workflows = sandbox.workflows();
         let has_queries = workflows.iter().any(|name| sandbox.is_query(name));
-        Ok((workflows, has_queries))
+        let signs = SIGNS
+            .into_iter()
+            .filter(|(sign, needed)| Versions::own().contains(*needed) && bundle.mentions(sign));
+        Ok(Tried { workflows, has_queries, signs: signs.collect() })
     })
     .await
 }

@@ -3,7 +3,7 @@
 //! 1. See that every node speaks the new version. If one does not, nothing has changed.
 //! 2. Have the membership service shut out workers of the previous release.
 //! 3. Have the store shut out its nodes of that release, and then use the new version.
-//! 4. Wait until every worker has heard.
+//! 4. Look for [ids with quotes](quoted_ids), and wait until every worker has heard.
 //!
 //! Each step may be repeated, by any worker, so one that is cut short is simply run again.
 
@@ -15,7 +15,7 @@ use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 use leaseflow_protocol::upgrade::Upgrade;
 use tokio::time::sleep;
 
-use crate::admin::rollout;
+use crate::admin::{quoted_ids, rollout};
 use crate::shell::{Shell, misfit};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -37,6 +37,7 @@ pub(crate) async fn finalize(shell: &Shell, by: Option<TokenHash>) -> Result<Upg
             return Err(Problem::new(code, message));
         }
         if version == target {
+            quoted_ids::look_for(shell).await?;
             rollout::complete(shell).await?;
             return Ok(upgrade);
         }

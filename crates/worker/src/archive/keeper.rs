@@ -14,6 +14,7 @@ use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 use leaseflow_protocol::time::{Archiving, Tick, Timeline};
 use leaseflow_protocol::totals::Totals;
+use leaseflow_protocol::version::ClusterVersion;
 use tokio::time::sleep;
 
 use super::progress::{POLL_INTERVAL, insist, tell};
@@ -58,8 +59,12 @@ async fn write_cuts(shell: &Shell, archiving: &Archiving) -> Result<Infallible, 
     let (archive, timeline) = (shell.uploads.open(archiving).await?, archiving.timeline);
     let (mut saved_tokens, mut saved_code, mut last_totals) = (None, DeploymentId(0), None);
     loop {
-        let Progress { archiving, status, written, resolved, .. } =
-            tell(shell, ArchiveRequest::Status).await;
+        let request = match shell.standing.borrow().view.version {
+            version if version < ClusterVersion::REPORTED_PORTIONS => ArchiveRequest::Status,
+            _ => ArchiveRequest::Resolved,
+        };
+        let Progress { archiving, status, written, resolved, portions, .. } =
+            tell(shell, request).await;
         let is_current = archiving.is_some_and(|now| now.timeline == timeline);
         let Some((&(first, _), &(last, _))) =
             resolved.first().zip(resolved.last()).filter(|_| is_current)
@@ -89,9 +94,10 @@ async fn write_cuts(shell: &Shell, archiving: &Archiving) -> Result<Infallible, 
             Some((_, totals)) => totals,
             None => read_totals(shell, &archive, timeline, written).await?,
         };
+        let portions = archive.portions(timeline, &resolved, portions).await?;
         // In order, or the last cut of a cluster that died meanwhile might follow one that is missing.
-        for (tick, cut) in resolved {
-            archive.advance_totals(timeline, (tick, &cut), &mut totals).await?;
+        for ((tick, cut), portions) in resolved.into_iter().zip(portions) {
+            totals.advance(tick, &portions);
             let stored = StoredCut { cut, tokens_revision, totals: totals.clone() };
             archive.put(timeline, Name::Cut(tick), [stored]).await?;
         }

@@ -106,9 +106,10 @@ impl Driver {
         }
         config.split_runs_per_second_min =
             shell.config.split_rate.map_or(config.split_runs_per_second_min, |rate| rate.0);
+        let origin = Instant::now();
         Ok(Self {
             engine: Engine::new(config, shell.store.layout().clone(), rand::random()),
-            origin: Instant::now(),
+            origin,
             inbox,
             inputs: Vec::new(),
             is_stopped: false,
@@ -116,7 +117,7 @@ impl Driver {
             advice: None,
             next_sweep_ms: 0,
             network,
-            pacing: Pacing::new(Instant::now()),
+            pacing: Pacing::new(origin),
             view: Arc::default(),
             executors: Executors::start(&shell)?,
             tally: Tally::default(),
@@ -290,7 +291,7 @@ impl Driver {
                 engine.handle_deployed(deployment);
             }
             Input::Report(reply) => drop(reply.send(self.report())),
-            Input::Uploaded(id, succeeded) => engine.handle_uploaded(now_ms, id, succeeded),
+            Input::Uploaded(id, outcome) => engine.handle_uploaded(now_ms, id, &outcome),
             Input::Leave => engine.handle_leaving(now_ms),
             Input::Stop => self.is_stopped = true,
         }
@@ -347,9 +348,9 @@ impl Driver {
             self.executors.dispatch();
         }
         while let Some(upload) = self.engine.poll_upload() {
-            let (shell, id) = (self.shell.clone(), upload.id);
+            let (shell, id, version) = (self.shell.clone(), upload.id, self.view.version);
             self.shell.tasks.spawn(async move {
-                shell.tell_engine(Input::Uploaded(id, shell.uploads.put(upload).await));
+                shell.tell_engine(Input::Uploaded(id, shell.uploads.put(upload, version).await));
             });
         }
         if shell.queues.observe(&mut self.engine) {

@@ -2,24 +2,33 @@
 //!
 //! Most of what a small turn costs is wake-ups and system calls, here and at the store, and a request
 //! waits for three turns. So the interval grows with the load, and stays far below a commit's time.
-//! With few requests in flight there is none, and nor is there once a turn's own work fills it. While
-//! a crowded store has calls wait for a beat, two or three turns in each beat are enough.
+//! With few requests in flight there is none, and nor is there once a turn's own work fills it.
+//!
+//! While a crowded store has calls wait for a beat, a turn begins on each beat. A thin worker takes no other:
+//! it reads what has come, runs what is ready, and sends the claims and the append together.
 
 use std::time::{Duration, Instant};
 
 const INTERVAL_PER_REQUEST: Duration = Duration::from_micros(10);
 /// However many are in flight, only a high rate makes it longer than this.
 const USUAL_INTERVAL: Duration = Duration::from_micros(200);
+const USUAL_INTERVALS_PER_MS: u32 = 1000 / USUAL_INTERVAL.subsec_micros();
 /// It is reached at this rate, and is in proportion below that.
 const INTERVAL_MAX: Duration = Duration::from_millis(1);
 const FULL_RATE: f32 = 50_000.0;
+/// Above this, even a short turn has enough in it that a longer one saves little.
+const THIN_RATE_MAX: f32 = 4000.0;
 const RATE_WINDOW: Duration = Duration::from_millis(50);
 /// The kernel may lengthen any sleep by this much.
 const TIMER_SLACK: Duration = Duration::from_micros(50);
 
 pub(crate) struct Pacing {
+    /// That of the engine's clock, from which beats are counted.
+    origin: Instant,
     turn_began: Instant,
     interval: Duration,
+    nap: Duration,
+    next_beat: Option<Instant>,
     window_began: Instant,
     arrivals: usize,
     per_second: f32,
@@ -36,11 +45,14 @@ pub(crate) struct Load {
 }
 
 impl Pacing {
-    pub(crate) fn new(now: Instant) -> Self {
+    pub(crate) fn new(origin: Instant) -> Self {
         Self {
-            turn_began: now,
+            origin,
+            turn_began: origin,
             interval: Duration::ZERO,
-            window_began: now,
+            nap: Duration::ZERO,
+            next_beat: None,
+            window_began: origin,
             arrivals: 0,
             per_second: 0.0,
         }
@@ -55,25 +67,49 @@ impl Pacing {
         }
         let share = if load.feeds_executors { 0.0 } else { self.per_second / FULL_RATE };
         let by_requests = INTERVAL_PER_REQUEST * load.in_flight as u32;
-        let by_beat = by_requests.min(USUAL_INTERVAL) * (1 + 2 * load.call_interval_ms as u32);
+        let by_beat =
+            |per_ms| by_requests.min(USUAL_INTERVAL) * (1 + per_ms * load.call_interval_ms as u32);
         let by_rate = by_requests.min(INTERVAL_MAX.mul_f32(share.min(1.0)));
-        (self.turn_began, self.interval) = (now, by_beat.max(by_rate));
+        // Work that passes between threads waits for several turns, so it gets two or three in a beat.
+        let short = by_beat(2).max(by_rate);
+        self.interval = if load.feeds_executors || self.per_second > THIN_RATE_MAX {
+            short
+        } else {
+            by_beat(USUAL_INTERVALS_PER_MS).max(by_rate)
+        };
+        (self.turn_began, self.nap) = (now, (short / 2).saturating_sub(TIMER_SLACK));
+        let now_ms = (now - self.origin).as_millis() as u64;
+        let beat_ms = (now_ms + 1).checked_next_multiple_of(load.call_interval_ms);
+        self.next_beat = beat_ms.map(|ms| self.origin + Duration::from_millis(ms));
     }
 
     /// How long to sleep, for the next turn to begin on time.
     pub(crate) fn pause(&self, now: Instant) -> Duration {
-        (self.turn_began + self.interval).saturating_duration_since(now + TIMER_SLACK)
+        let pause = (self.turn_began + self.interval).saturating_duration_since(now + TIMER_SLACK);
+        self.next_beat.map_or(pause, |beat| pause.min(beat.saturating_duration_since(now)))
     }
 
     /// For intake threads, which a request waits for twice.
     pub(crate) fn nap(&self) -> Duration {
-        (self.interval / 2).saturating_sub(TIMER_SLACK)
+        self.nap
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_crowds_turn_is_on_the_beat_however_late_the_last_began() {
+        let (origin, ms) = (Instant::now(), Duration::from_millis(1));
+        for began in [6, 8, 11].map(|at| origin + ms * at) {
+            let mut pacing = Pacing::new(origin);
+            let load =
+                Load { arrivals: 8, in_flight: 50, feeds_executors: false, call_interval_ms: 6 };
+            pacing.begin_turn(began, load);
+            assert_eq!(began + pacing.pause(began), origin + 12 * ms);
+        }
+    }
 
     #[test]
     fn only_many_requests_at_a_high_rate_wait_long_for_a_turn() {

@@ -19,7 +19,6 @@ use leaseflow_protocol::membership::{DeploymentId, Note};
 use leaseflow_protocol::overview::Overview;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::upgrade::Upgrade;
-use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::workflow::Runner;
 use leaseflow_protocol::{IdWindow, Key, Value};
 use leaseflow_runtime::Limits;
@@ -77,11 +76,9 @@ async fn switch_to(
     let limits = if options.was_accepted { limits.once_accepted() } else { limits };
     let seen = call.number(REPLACES_HEADER)?.map(DeploymentId);
     call.confirm_afresh().await?;
-    let (workflows, has_queries) = deployments::try_out(code.clone(), limits, permit).await?;
-    if has_queries {
-        let version = call.ask(call.shell.current_view()).await?.version;
-        version.require(ClusterVersion::QUERIES, "a query")?;
-    }
+    let tried = deployments::try_out(code.clone(), limits, permit).await?;
+    tried.check_versions(&call.ask(call.shell.current_view()).await?)?;
+    let workflows = tried.workflows;
     let [author, message] = [options.author, options.message]
         .map(|text| text[..text.floor_char_boundary(NOTE_BYTES_MAX)].to_owned());
     let note = Note { author, message, token: call.caller.rights().token_name().map(String::from) };

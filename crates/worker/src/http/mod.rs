@@ -182,6 +182,7 @@ fn router(shell: Arc<Shell>) -> Router {
         .route("/v1/standby/promote", post(restore::promote))
         .route("/v1/restore", post(restore::step))
         .route("/v1/restore/batches", post(restore::batch))
+        .route("/v1/restore/parts", post(restore::part))
         .route("/v1/id-window", put(admin::set_id_window))
         .route("/v1/tokens", get(admin::tokens).post(admin::create_token))
         .route("/v1/tokens/{name}", delete(admin::revoke_token))

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use super::call::{Call, malformed};
 use super::spelling::Failure;
 use crate::admin::deployments::off_the_runtime;
-use crate::loader::{Loader, load_batch};
+use crate::loader::{Loader, load_batch, take_part};
 use crate::shell::Shell;
 use crate::standby::orders;
 
@@ -77,8 +77,19 @@ async fn await_service(shell: &Shell, workers: usize) -> Result<(), Problem> {
 pub(super) async fn batch(call: Call, body: Body) -> Result<Json<()>, Failure> {
     let (bytes, _reservation) = call.read(body, BODY_BYTES_MAX).await?;
     let batch = off_the_runtime(move || postcard::from_bytes::<LoadBatch>(&bytes)).await;
-    let batch = batch.map_err(|_| malformed("the batch is damaged"))?;
-    call.change("the store did not take the batch in time", load_batch(&call.shell, batch))
-        .await
-        .map(Json)
+    let LoadBatch { source, version, writes } =
+        batch.map_err(|_| malformed("the batch is damaged"))?;
+    let loading = load_batch(&call.shell, (&source, version), writes.into_iter());
+    call.change("the store did not take the batch in time", loading).await.map(Json)
+}
+
+pub(super) async fn part(call: Call, body: Body) -> Result<Vec<u8>, Failure> {
+    let part = call.json(body, BODY_BYTES_MAX).await?;
+    // It cannot be restored into, and may be serving.
+    if call.shell.standing.borrow().view.archive.is_some() {
+        return Err(malformed("this cluster's own archive is on").into());
+    }
+    let late = "the archive or the store did not answer in time";
+    let answer = call.change(late, take_part(&call.shell, part)).await?;
+    Ok(postcard::to_stdvec(&answer).expect("it is plain data"))
 }

@@ -3,4 +3,5 @@
 pub(crate) mod listing;
 pub(crate) mod outage;
 pub(crate) mod records;
+pub(crate) mod scan_range;
 pub(crate) mod snapshot;

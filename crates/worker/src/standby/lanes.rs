@@ -6,6 +6,7 @@ use futures::future::{Either, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use leaseflow_archive::{Base, Name, Part};
 use leaseflow_engine::{Requeue, is_backed_up, is_outbox};
+use leaseflow_protocol::load::{BATCHES_PER_PART_MAX, PartName, PartObjects};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::standby::{LANES, StandbyRequest};
 use leaseflow_protocol::{Key, Space, Value};
@@ -18,7 +19,6 @@ use crate::loader::checked;
 
 /// Each may be half a second of a whole cluster's commits.
 const PARTS_AT_ONCE: usize = 3;
-const BATCHES_AT_ONCE: usize = 8;
 
 pub(super) async fn load(source: &Source<'_>, lanes: &[u64]) -> Result<Infallible, Problem> {
     let (following, followed, mut pages) = (source.following().await, source.followed, Vec::new());
@@ -51,14 +51,13 @@ pub(super) async fn load(source: &Source<'_>, lanes: &[u64]) -> Result<Infallibl
 
 async fn load_part(source: &Source<'_>, number: u64, page: Option<u64>) -> Result<(), Problem> {
     let Source { archive, followed, .. } = source;
-    let Part { version, batches, queued } = match page {
-        Some(page) => archive.part_of_page(followed.timeline, followed.after, page).await?,
-        None => {
-            let tick = followed.cut_of(number + 1);
-            let cut = (tick, source.cut(tick).await?);
-            archive.part_of_cut(followed.timeline, followed.after, cut).await?
-        }
+    let tick = followed.cut_of(number + 1);
+    let objects = match page {
+        Some(page) => PartObjects::Page(page),
+        None => PartObjects::Segments(tick, source.cut(tick).await?.tenures),
     };
+    let name = PartName { timeline: followed.timeline, after: followed.after, objects };
+    let Part { version, batches, queued } = archive.part(name).await?;
     let mut queues = Part::new(version, []);
     for (key, value) in queued.into_iter().filter(|(key, _)| is_backed_up(key.name())) {
         queues.load(&carried_over(key, value)?);
@@ -67,7 +66,7 @@ async fn load_part(source: &Source<'_>, number: u64, page: Option<u64>) -> Resul
     let check = move |write: (Key, _)| if is_aside(&write.0) { Ok(write) } else { checked(write) };
     let batches = stream::iter(batches.into_iter().chain(queues.batches)).map(Ok);
     batches
-        .try_for_each_concurrent(BATCHES_AT_ONCE, |batch| {
+        .try_for_each_concurrent(BATCHES_PER_PART_MAX, |batch| {
             source.write((number, version), batch.into_writes().map(check))
         })
         .await

@@ -17,8 +17,8 @@ use super::source::Source;
 use crate::archive::progress::{POLL_INTERVAL, tell};
 
 /// So many cuts are asked for by name. Beyond them a listing is cheaper.
-const PROBES_MAX: usize = 4;
-/// Between listings, which find a cut that is missing, or a later timeline.
+const PROBES_MAX: usize = 16;
+/// After so long with no new cut, a listing finds one that is missing, or a later timeline.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(2);
 /// A primary that writes no cut for so long is taken for dead.
 pub(super) const SILENCE_MAX: Duration = Duration::from_secs(4);
@@ -62,6 +62,9 @@ impl Releaser<'_> {
         let probe = |tick: Tick| archive.find::<StoredCut>(followed.timeline, Name::Cut(tick));
         while found < PROBES_MAX && probe(last.next()).await?.is_some() {
             (last, found) = (last.next(), found + 1);
+        }
+        if found > 0 {
+            self.review_due = Instant::now() + REVIEW_INTERVAL;
         }
         if found == PROBES_MAX || Instant::now() >= self.review_due {
             if archive.timelines().await?.pop() > Some(followed.timeline) {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::try_join3;
 use leaseflow_archive::{Archive, Error, Moment};
 use leaseflow_protocol::access::{TokenHash, wrong_or_revoked};
 use leaseflow_protocol::archive::{ArchiveRequest, Progress};
@@ -115,7 +116,8 @@ async fn check_can_end(followed: &Followed, name: &str) -> Result<(), Error> {
     let stranded = || Error::Refused(STRANDED.to_owned());
     // A later timeline with no base has nothing that a restore could keep either. But a primary that
     // still runs has all of it, and must not be stopped.
-    let mut later = archive.timelines().await?;
+    let (timelines, last) = (archive.timelines(), archive.last_cut(followed.timeline));
+    let (mut later, last, _) = try_join3(timelines, last, archive.tokens()).await?;
     later.retain(|timeline| *timeline > followed.timeline);
     for &timeline in &later {
         if !archive.bases(timeline).await?.is_empty() {
@@ -127,9 +129,8 @@ async fn check_can_end(followed: &Followed, name: &str) -> Result<(), Error> {
     {
         return Err(stranded());
     }
-    let (_, last) = archive.last_cut(followed.timeline).await?.ok_or_else(stranded)?;
-    archive.code(followed.timeline, last.cut.deployment).await?;
-    archive.tokens().await.map(drop)
+    let (_, last) = last.ok_or_else(stranded)?;
+    archive.code(followed.timeline, last.cut.deployment).await.map(drop)
 }
 
 /// Whether it gets a cut before its primary would be taken for dead.

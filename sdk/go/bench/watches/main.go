@@ -15,6 +15,7 @@ import (
 	"sort"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"leaseflow"
@@ -28,6 +29,9 @@ var (
 	length     = flag.Duration("for", 20*time.Second, "how long to write")
 	prefix     = leaseflow.NewID().Name
 )
+
+// timedPerKey is about how many of a key's watchers are timed. To time a crowd would slow it.
+const timedPerKey = 100
 
 // tally has when each key was written, and the waits of each kind, all in µs.
 type tally struct {
@@ -48,8 +52,8 @@ func connect(url string) *leaseflow.Client {
 	return client
 }
 
-func (t *tally) watch(client *leaseflow.Client, key int, told *int, started func()) {
-	kind, last := "told of a change", int64(-1)
+func (t *tally) watch(client *leaseflow.Client, key int, isTimed bool, has *atomic.Int64, started func()) {
+	kind, last, told := "told of a change", int64(-1), 0
 	if key == 0 {
 		kind = "told of a change to the hot key"
 	}
@@ -60,10 +64,14 @@ func (t *tally) watch(client *leaseflow.Client, key int, told *int, started func
 		} else if last < 0 {
 			started()
 		}
+		last = us
+		if has.Store(us); !isTimed {
+			return nil
+		}
 		t.Lock()
 		defer t.Unlock()
-		for last = us; *told < len(t.written[key]) && t.written[key][*told] <= us; *told++ {
-			t.waits[kind] = append(t.waits[kind], time.Now().UnixMicro()-t.written[key][*told])
+		for ; told < len(t.written[key]) && t.written[key][told] <= us; told++ {
+			t.waits[kind] = append(t.waits[kind], time.Now().UnixMicro()-t.written[key][told])
 		}
 		return nil
 	}))
@@ -95,11 +103,12 @@ func main() {
 		clients = append(clients, connect(url))
 	}
 	t := &tally{written: map[int][]int64{}, waits: map[string][]int64{}}
-	told, began := make([]int, *watchCount), time.Now()
+	has, began := make([]atomic.Int64, *watchCount), time.Now()
 	var starting sync.WaitGroup
 	starting.Add(*watchCount)
-	for watcher := range told {
-		go t.watch(clients[0], watcher%*keyCount, &told[watcher], starting.Done)
+	for watcher := range has {
+		isTimed := rand.Intn(*watchCount) < timedPerKey**keyCount
+		go t.watch(clients[0], watcher%*keyCount, isTimed, &has[watcher], starting.Done)
 	}
 	starting.Wait()
 	fmt.Printf("%d watches began in %.1f s\n", *watchCount, time.Since(began).Seconds())
@@ -108,8 +117,8 @@ func main() {
 	time.Sleep(2 * time.Second)
 
 	t.Lock()
-	for watcher, count := range told {
-		if count < len(t.written[watcher%*keyCount]) {
+	for watcher := range has {
+		if written := t.written[watcher%*keyCount]; len(written) > 0 && has[watcher].Load() < written[len(written)-1] {
 			log.Fatalf("watcher %d has missed the last value", watcher)
 		}
 	}

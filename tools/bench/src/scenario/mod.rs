@@ -60,10 +60,6 @@ impl Scenario {
             !has_event || args.load.seconds.is_none_or(|seconds| seconds >= EVENTFUL_SECONDS_MIN),
             "{self} does not fit in under {EVENTFUL_SECONDS_MIN} s; pass more --seconds"
         );
-        ensure!(
-            self != Self::PausedOwner || args.cluster.url.is_none(),
-            "{self} stops a worker's process, so it must start its own cluster; leave out --url"
-        );
         let ClusterArgs { url, postgres, stores, previous, zones, .. } = &args.cluster;
         ensure!(
             !self.loses_a_zone() || postgres.is_none() && *stores >= 3 && *zones >= Some(ZONES_MIN),

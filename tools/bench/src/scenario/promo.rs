@@ -5,6 +5,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use leaseflow_client::unix_ms;
 use tokio::time::sleep;
 
 use crate::finding::Goal::AtMost;
@@ -16,6 +17,8 @@ use crate::workload::{Stretch, Workload, sleep_until_second};
 pub(super) const PAUSE_S: u32 = 3;
 const HOT_P99_MS_MAX: f64 = 25.0;
 const OUTAGE_S_MAX: f64 = 2.5;
+/// How late an operator may be in pausing the holder.
+const OPERATOR_SLACK: Duration = Duration::from_millis(500);
 
 pub(super) async fn hot(
     workload: &mut Workload<'_>,
@@ -50,10 +53,16 @@ pub(super) async fn paused(
     let (testbed, key) = (workload.testbed, promo_key(workload));
     let pause_at_s = plan.window(plan.event_s.clone()).start;
     let pause = async |start: Instant| {
+        let Ok(cluster) = testbed.cluster() else {
+            sleep_until_second(start, 0).await;
+            let at = unix_ms() + 1000 * pause_at_s as u64;
+            eprintln!("pause the holder of {key} at Unix ms {at}, for {PAUSE_S} s");
+            return Ok(("its holder".to_owned(), Duration::from_secs(pause_at_s as u64)));
+        };
         sleep_until_second(start, pause_at_s).await;
         let holder = testbed.lease(&key).await?.holder;
         let holder = holder.context("nobody holds the promo; pass a longer --warm-up")?;
-        let node = testbed.cluster()?.node(&holder)?;
+        let node = cluster.node(&holder)?;
         node.pause()?;
         let paused_at = start.elapsed();
         sleep(Duration::from_secs(PAUSE_S.into())).await;
@@ -64,7 +73,8 @@ pub(super) async fn paused(
     // Finding the holder may have taken a while.
     let start_s = paused_at.as_secs_f64().round() as u32 - stretch.plan.warm_up_s;
     stretch.plan.event_s = start_s..start_s + PAUSE_S;
-    let served_at = stretch.timeline.first_hot_commit_after(paused_at);
+    let slack = if testbed.cluster().is_ok() { Duration::ZERO } else { OPERATOR_SLACK };
+    let served_at = stretch.timeline.first_hot_commit_after(paused_at + slack);
     let outage_s = served_at.map_or(f64::INFINITY, |at| at.saturating_sub(paused_at).as_secs_f64());
     let name = format!("promo served again, from the pause of {holder}");
     let outage = Finding::new(name, outage_s, "s", AtMost(OUTAGE_S_MAX));

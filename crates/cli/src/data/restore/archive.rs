@@ -1,19 +1,19 @@
 //! An archive, as a source: the pages of a base, and then the log, a cut at a time.
 
-use std::num::NonZero;
-use std::thread::available_parallelism;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::{Stream, StreamExt, TryStreamExt, future, stream};
-use leaseflow_archive::{Archive, Moment, Name, Part, StoredCut};
+use leaseflow_archive::{Archive, Moment, Name};
+use leaseflow_protocol::load::{Load, PartName, PartObjects, PartTask};
 
 use super::loading::{Source, Target};
+use super::readers::Readers;
 use super::settings::Settings;
 use crate::terminal::{exact_time, progress_bar};
 
-const OBJECTS_AT_ONCE: usize = 32;
-/// And one for each core. Each may be half a second of a whole cluster's commits.
-const CUTS_AT_ONCE_MAX: usize = 8;
+/// Several times the interval between cuts.
+const SHORTFALL_USUAL_MAX_MS: u64 = 2_000;
 
 /// With no `target`, it only checks.
 pub(super) async fn restore(url: &str, to_ms: Option<u64>, target: Option<Target>) -> Result<()> {
@@ -38,20 +38,41 @@ pub(super) async fn restore(url: &str, to_ms: Option<u64>, target: Option<Target
     let Moment { timeline, ref base, tick, .. } = moment;
     let part_count = base.pages.len() as u64 + (tick.0 - base.after.0);
     let settings = settings_of(&archive, &moment).await.context(UNFIT)?;
-    check(&archive, &moment, part_count).await.context(UNFIT)?;
+    let readers = Readers::new(url, &archive, target.as_ref()).await?;
+    let progress = progress_bar("checking", part_count);
+    let sizes = readers.check(names(&archive, &moment)).inspect(|_| progress.inc(1));
+    let sizes: Result<Vec<_>> = sizes.try_collect().await;
+    progress.finish_and_clear();
+    let sizes = sizes.context(UNFIT)?;
     let contents = format!(
         "a base of {} keys and ids, and every commit from then until {}",
         base.keys,
         exact_time(settings.unix_ms)
     );
+    if let Some(to_ms) = to_ms.filter(|to_ms| *to_ms > settings.unix_ms + SHORTFALL_USUAL_MAX_MS) {
+        let shortfall = Duration::from_secs((to_ms - settings.unix_ms) / 1000);
+        eprintln!(
+            "warning: the archive's last cut before {} is {} earlier; check that time and its zone",
+            exact_time(to_ms),
+            humantime::format_duration(shortfall)
+        );
+    }
     let Some(target) = target else {
         eprintln!("{url} is whole, with {contents}");
         return Ok(());
     };
     let name = asked + &serde_json::to_string(&(timeline, base.after, tick))?;
-    target
-        .restore(Source { name, contents, part_count, parts: parts(&archive, &moment), settings })
-        .await
+    // Those that an earlier run has loaded are read again, for their queues.
+    let parts = |Load { source, parts, .. }| {
+        let task = move |number| {
+            if number < parts { PartTask::Read } else { PartTask::Load(source.clone()) }
+        };
+        let sizes = stream::iter(sizes.into_iter().zip((0..).map(task)));
+        readers.read(
+            names(&archive, &moment).zip(sizes).map(|(name, (size, task))| Ok((name?, size, task))),
+        )
+    };
+    target.restore(Source { name, contents, part_count, parts, settings }).await
 }
 
 async fn settings_of(archive: &Archive, moment: &Moment) -> Result<Settings> {
@@ -61,34 +82,13 @@ async fn settings_of(archive: &Archive, moment: &Moment) -> Result<Settings> {
     Ok(Settings { unix_ms: cut.unix_ms, code, id_window: cut.id_window, tokens })
 }
 
-/// Reads every object that the restore will.
-async fn check(
-    archive: &Archive,
-    Moment { timeline, base, tick, .. }: &Moment,
-    part_count: u64,
-) -> Result<()> {
-    let progress = progress_bar("checking", part_count);
-    let pages = stream::iter(&base.pages).map(|page| Ok(vec![Name::Page(base.after, *page)]));
-    let segments = archive.cuts(*timeline, base.after.next(), *tick).map_ok(
-        |(tick, StoredCut { cut, .. })| {
-            cut.tenures.into_iter().map(|tenure| Name::Segment(tick, tenure)).collect()
-        },
-    );
-    let parts = pages.chain(segments).inspect(|_| progress.inc(1));
-    let names = parts.map_ok(|names| stream::iter(names).map(Ok)).try_flatten();
-    let checked =
-        names.try_for_each_concurrent(OBJECTS_AT_ONCE, |name| archive.check(*timeline, name)).await;
-    progress.finish_and_clear();
-    Ok(checked?)
-}
-
-fn parts(archive: &Archive, moment: &Moment) -> impl Stream<Item = Result<Part>> {
+fn names(archive: &Archive, moment: &Moment) -> impl Stream<Item = Result<PartName>> {
     let &Moment { timeline, ref base, tick, .. } = moment;
-    let page = move |number: &u64| archive.part_of_page(timeline, base.after, *number);
-    let cut =
-        move |(tick, StoredCut { cut, .. })| archive.part_of_cut(timeline, base.after, (tick, cut));
-    let cuts_at_once = available_parallelism().map_or(1, NonZero::get).clamp(2, CUTS_AT_ONCE_MAX);
-    let log =
-        archive.cuts(timeline, base.after.next(), tick).map_ok(cut).try_buffered(cuts_at_once);
-    stream::iter(&base.pages).map(page).buffered(OBJECTS_AT_ONCE).chain(log).err_into()
+    let pages = stream::iter(&base.pages).map(|number| Ok(PartObjects::Page(*number)));
+    let cuts = archive.cuts(timeline, base.after.next(), tick);
+    let cuts = cuts.map_ok(|(tick, it)| PartObjects::Segments(tick, it.cut.tenures));
+    pages
+        .chain(cuts)
+        .map_ok(move |objects| PartName { timeline, after: base.after, objects })
+        .err_into()
 }

@@ -36,6 +36,7 @@ pub(super) struct Source<Parts> {
     /// For people.
     pub(super) contents: String,
     pub(super) part_count: u64,
+    /// Gives them, once the load has begun.
     pub(super) parts: Parts,
     pub(super) settings: Settings,
 }
@@ -85,9 +86,9 @@ struct Loading {
 }
 
 impl Target {
-    pub(super) async fn restore(
+    pub(super) async fn restore<Parts: Stream<Item = Result<Part>>>(
         self,
-        source: Source<impl Stream<Item = Result<Part>>>,
+        source: Source<impl FnOnce(Load) -> Parts>,
     ) -> Result<()> {
         let clients = self.remote.connect_to_each().await?;
         let begin = LoadStep::Begin(source.name);
@@ -98,10 +99,11 @@ impl Target {
         }
         let (window, progress) =
             (Window::new(self.remote.timeout()), progress_bar("loading", source.part_count));
+        let parts = (source.parts)(load.clone());
         let loading = Loading { clients, target: self, load, window };
         let names: Vec<_> =
             source.settings.tokens.iter().map(|(_, spec)| printable(&spec.name)).collect();
-        let restored = loading.go_on(source.parts, source.settings, &progress).await;
+        let restored = loading.go_on(parts, source.settings, &progress).await;
         progress.finish_and_clear();
         restored.context("the restore is incomplete; run it again to go on")?;
         eprintln!("restored {}, in {:.1?}", source.contents, progress.elapsed());
@@ -159,15 +161,18 @@ impl Loading {
     ) -> Result<()> {
         let batches = parts.zip(stream::iter(0..)).map(|(part, number)| {
             let Part { version, batches, .. } = part?;
+            let is_empty = batches.is_empty();
             let batches = batches.into_iter().filter(move |_| number >= skipped);
-            let batches = batches.map(move |it| it.encode(&self.load.source, version));
+            let batches = batches.map(move |it| Some(it.encode(&self.load.source, version)));
+            // A part counts as progress even if a worker has loaded all of it.
+            let batches = batches.chain(is_empty.then_some(None));
             anyhow::Ok(stream::iter(batches).map(move |batch| anyhow::Ok((number, batch))))
         });
         let mut clients = self.clients.iter().cycle();
         let sends = batches.try_flatten().map_ok(|(number, batch)| {
             let client = clients.next().expect("there is a worker");
             async move {
-                let batch = bytes::Bytes::from(batch);
+                let Some(batch) = batch.map(bytes::Bytes::from) else { return Ok(number) };
                 let attempt = async || {
                     self.target.insist(async || client.load_batch(batch.clone()).await).await
                 };

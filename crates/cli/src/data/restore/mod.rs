@@ -7,6 +7,7 @@
 mod archive;
 mod file;
 mod loading;
+mod readers;
 mod settings;
 
 use std::path::PathBuf;
@@ -49,7 +50,8 @@ fn parse_time(text: &str) -> Result<u64, &'static str> {
 
 pub(crate) async fn run(Args { file, to, check, parallel, remote, .. }: Args) -> Result<()> {
     let Some(path) = file else { return abandon(&remote).await };
-    let parallel = parallel.unwrap_or((8 * remote.urls.len()).clamp(32, 256) as u16);
+    let parallel =
+        parallel.unwrap_or((8 * remote.urls.len()).clamp(readers::BATCHES_MIN, 256) as u16);
     let target = (!check).then_some(loading::Target { remote, parallel });
     match path.to_str().filter(|name| is_archive_url(name)) {
         Some(url) => archive::restore(url, to, target).await,

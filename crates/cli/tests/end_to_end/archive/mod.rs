@@ -1,6 +1,7 @@
 //! The archive, the change feed, and going back in time.
 
 mod feed;
+mod long_scans;
 mod restoring;
 mod split_values;
 mod standby;

@@ -65,6 +65,9 @@ async fn a_cluster_that_is_killed_whole_is_restored_to_a_chosen_second() {
     let (new, _cluster, _ports) = small_cluster(&test).await;
     new.command(&["restore", &url, "--to", "2001-01-01T00:00:00+02:00"])
         .fails_saying("nothing before");
+    let too_late = new.command(&["restore", &url, "--check", "--to", "2999-01-01T00:00:00Z"]);
+    assert!(too_late.stderr.contains("check that time and its zone"), "{too_late:?}");
+    new.command(&["restore", &format!("{url}-typo")]).fails_saying("-typo: No such file");
     new.command(&["restore", &url, "--to", &rfc_3339(chosen_ms)]).succeeds();
     eventually("the timer", async || new.get("fired").await).await;
     let mut restored = Replica::exported(&new, &[]).await;
@@ -161,38 +164,39 @@ async fn an_archive_in_s3_feeds_changes_and_is_restored() {
     eventually("the server", async || reqwest::get(&health).await.ok()?.error_for_status().ok())
         .await;
 
-    let run = async |arguments: &[&str]| {
+    let run = async |secret: &str, arguments: &[&str]| {
         let mut command = Command::new(BINARY);
         command.env("AWS_ENDPOINT_URL", format!("http://{address}")).env("AWS_ALLOW_HTTP", "true");
-        command
-            .envs([("AWS_ACCESS_KEY_ID", "tester"), ("AWS_SECRET_ACCESS_KEY", "only-for-tests")]);
-        Finished::from(command.args(arguments).current_dir(place.path("")).output().await.unwrap())
-            .succeeds()
+        command.envs([("AWS_ACCESS_KEY_ID", "tester"), ("AWS_SECRET_ACCESS_KEY", secret)]);
+        let output = command.args(arguments).current_dir(place.path("")).output().await.unwrap();
+        let finished = Finished::from(output);
+        let said = finished.stderr.clone();
+        finished.succeeds();
+        said
     };
-    run(&[
-        "cluster",
-        "up",
-        "--dir=old",
-        "--workers=2",
-        "--stores=1",
-        "--base-port",
-        &place.base_port.to_string(),
-    ])
-    .await;
-    let cluster = Cluster::open(&place.path("old")).unwrap().down_on_drop();
-    let old = Api::new(cluster.worker_urls().remove(0));
+    let up = async |name: &str, secret: &str| {
+        let ports = Ports::reserve(Spec::port_count(2, 1)).unwrap();
+        let port = ports.base().to_string();
+        run(
+            secret,
+            &["cluster", "up", "--dir", name, "--workers=2", "--stores=1", "--base-port", &port],
+        )
+        .await;
+        let cluster = Cluster::open(&place.path(name)).unwrap().down_on_drop();
+        (Api::new(cluster.worker_urls().remove(0)), cluster, ports)
+    };
+    let (old, _cluster, _ports) = up("old", "only-for-tests").await;
     deploy_layers(&old, &place).await;
     old.put("before", json!(1)).await;
     old.command(&["archive", "start", "s3://bucket/of/ours"]).succeeds();
     old.put("after", json!(2)).await;
     assert!(old.command(&["changes"]).succeeds().contains(r#"[{"key":"after","value":2}]"#));
 
-    let new_ports = Ports::reserve(Spec::port_count(1, 1)).unwrap();
-    let new = Cluster::up(&Spec::new(BINARY, place.path("new"), 1, 1, new_ports.base()))
-        .await
-        .unwrap()
-        .down_on_drop();
-    let new = Api::new(new.worker_urls().remove(0));
-    run(&["restore", "s3://bucket/of/ours", "--url", &new.url]).await;
-    assert_eq!(Replica::exported(&new, &[]).await, Replica::exported(&old, &[]).await);
+    for (secret, can_workers_read) in [("only-for-tests", true), ("mistyped", false)] {
+        let (new, cluster, _ports) = up(secret, secret).await;
+        let urls = cluster.worker_urls().join(",");
+        let said = run("only-for-tests", &["restore", "s3://bucket/of/ours", "--url", &urls]).await;
+        assert_eq!(said.contains("so this machine does"), !can_workers_read, "{said}");
+        assert_eq!(Replica::exported(&new, &[]).await, Replica::exported(&old, &[]).await);
+    }
 }

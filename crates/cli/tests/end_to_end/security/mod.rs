@@ -3,6 +3,7 @@
 mod data;
 mod endpoints;
 mod held;
+mod mistakes;
 mod ports;
 mod tokens;
 

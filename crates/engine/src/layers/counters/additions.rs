@@ -11,8 +11,7 @@ use leaseflow_protocol::workflow::Proof;
 use leaseflow_protocol::{Key, Space, Tag, Value};
 use smallvec::SmallVec;
 
-use super::escrow::escrows_max;
-use super::split::{Owner, Split};
+use super::split::{Owner, Split, escrows_max};
 use crate::transaction::{PlainKey, Transaction};
 
 /// A split value that a run has been given a part of.

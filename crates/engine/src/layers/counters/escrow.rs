@@ -9,15 +9,10 @@ use leaseflow_protocol::workflow::{NotACounter, Stop, count_of};
 use leaseflow_protocol::{Key, Space, Value};
 
 use super::additions::Additions;
-use super::split::{Owner, Split, TAKES_PER_REFILL_MIN, sum};
+use super::split::{ESCROWS_MAX, Owner, Split, TAKES_PER_REFILL_MIN, escrows_max, sum};
 use crate::ids::Set;
-use crate::transaction::{IMAGE_OVERHEAD_BYTES, Transaction};
+use crate::transaction::Transaction;
 
-/// A counter is split no further than this, which bounds the keys of a merge.
-pub(crate) const ESCROWS_MAX: usize = 1024;
-/// Nor beyond where clearing its escrows, whose names are longer than its own, would take this
-/// much of a journal entry. An import may replace a thousand counters.
-const ESCROWS_BYTES_MAX: usize = 80 << 10;
 /// More than one, so that a list shrinks after a cluster has. The newcomer waits for their claims.
 const FOLDS_PER_NEWCOMER_MAX: usize = 4;
 
@@ -25,11 +20,6 @@ const FOLDS_PER_NEWCOMER_MAX: usize = 4;
 struct Escrow {
     key: Key,
     held: i128,
-}
-
-pub(super) fn escrows_max(counter: &str) -> usize {
-    let name_bytes = 1 + Owner::PREFIX_BYTES + counter.len();
-    ESCROWS_MAX.min(ESCROWS_BYTES_MAX / (IMAGE_OVERHEAD_BYTES + name_bytes))
 }
 
 /// Reads a user's key for the user, which takes the whole count if it is a counter.

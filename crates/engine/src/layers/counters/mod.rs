@@ -20,8 +20,10 @@ mod escrow;
 mod split;
 
 pub(crate) use self::additions::Additions;
+#[cfg(test)]
+pub(crate) use self::escrow::merge;
 pub(crate) use self::escrow::{Counters, read_whole, replace};
 #[cfg(test)]
-pub(crate) use self::escrow::{ESCROWS_MAX, merge};
+pub(crate) use self::split::ESCROWS_MAX;
 pub(crate) use self::split::Owner;
 pub use self::split::Split;

@@ -8,11 +8,22 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::stats::Counter;
+use crate::transaction::IMAGE_OVERHEAD_BYTES;
 
+/// A counter is split no further than this, which bounds the keys of a merge.
+pub(crate) const ESCROWS_MAX: usize = 1024;
+/// Nor beyond where clearing its escrows, whose names are longer than its own, would take this
+/// much of a journal entry. An import may replace a thousand counters.
+const ESCROWS_BYTES_MAX: usize = 80 << 10;
 /// A refill leaves enough for at least this many others.
 const REFILLS_IN_POOL_MIN: i128 = 32;
 /// An escrow is not worth its trip unless it covers this many takes.
 pub(super) const TAKES_PER_REFILL_MIN: i128 = 4;
+
+pub(super) fn escrows_max(counter: &str) -> usize {
+    let name_bytes = 1 + Owner::PREFIX_BYTES + counter.len();
+    ESCROWS_MAX.min(ESCROWS_BYTES_MAX / (IMAGE_OVERHEAD_BYTES + name_bytes))
+}
 
 /// Names a worker's escrows. It comes from the worker's name, so it outlasts tenures.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

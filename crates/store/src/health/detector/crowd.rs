@@ -4,12 +4,6 @@
 //! one to each leader. If all of 30 nodes were gateways, the second kind would be 900, and nearly
 //! every key would have a packet to itself again. So in a large store only some nodes are.
 
-use std::time::Duration;
-
-use tokio::time::{Instant, sleep, sleep_until};
-
-use super::Detector;
-
 /// So many clients for each gateway add a millisecond to the call interval. A gateway then gets at
 /// most 16,000 batches of claims a second.
 pub(crate) const CLIENTS_PER_INTERVAL_MS: usize = 8;
@@ -33,29 +27,16 @@ pub(crate) fn gateway_for<N: Copy>(tenure: u32, fit: &[N]) -> Option<N> {
     Some(fit[(tenure as usize).checked_rem(gateway_count(fit.len()))?])
 }
 
-impl Detector {
-    /// Has this node ask for an operator's interval, however many clients it has.
-    pub(crate) fn fix_call_interval(&self, interval_ms: Option<u64>) {
-        self.lock().fixed_call_interval_ms = interval_ms;
-    }
-
-    /// Sleeps for about `period`. In a crowd, the checks of all of a process's links share a wake-up.
-    pub(crate) async fn pause(&self, period: Duration) {
-        if self.call_interval_ms() == 0 {
-            return sleep(period).await;
-        }
-        let origin = *self.first_pause.get_or_init(Instant::now);
-        let periods = (origin.elapsed() + period).div_duration_f64(period).round();
-        sleep_until(origin + period.mul_f64(periods)).await;
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use futures::future::join_all;
     use itertools::Itertools;
+    use tokio::time::{Instant, sleep};
 
     use super::*;
+    use crate::health::detector::Detector;
 
     #[test]
     fn a_large_store_has_few_gateways_with_even_shares_though_it_loses_a_zone() {

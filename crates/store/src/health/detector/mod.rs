@@ -28,7 +28,7 @@ use std::time::Duration;
 
 use leaseflow_protocol::Value;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use self::clocks::Clocks;
 pub(crate) use self::crossings::Crossings;
@@ -199,6 +199,21 @@ impl State {
 }
 
 impl Detector {
+    /// Has this node ask for an operator's interval, however many clients it has.
+    pub(crate) fn fix_call_interval(&self, interval_ms: Option<u64>) {
+        self.lock().fixed_call_interval_ms = interval_ms;
+    }
+
+    /// Sleeps for about `period`. In a crowd, the checks of all of a process's links share a wake-up.
+    pub(crate) async fn pause(&self, period: Duration) {
+        if self.call_interval_ms() == 0 {
+            return sleep(period).await;
+        }
+        let origin = *self.first_pause.get_or_init(Instant::now);
+        let periods = (origin.elapsed() + period).div_duration_f64(period).round();
+        sleep_until(origin + period.mul_f64(periods)).await;
+    }
+
     /// The longest that any node asks for. Zero unless the store is crowded.
     pub(crate) fn call_interval_ms(&self) -> u64 {
         self.call_interval_ms.load(Ordering::Relaxed)

@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{io, iter};
 
@@ -18,10 +18,12 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep};
 
-use super::Host;
 use crate::client::Router;
 use crate::command::ClaimOutcome;
 use crate::net::{ClaimCall, Connection, Notice, PATIENCE_MAX};
+use crate::raft::context::Context;
+use crate::raft::replica::Replica;
+use crate::shape::Group;
 
 /// A connection is not read while so many of its keys are unanswered.
 const KEYS_AT_ONCE_MAX: usize = 2048;
@@ -30,7 +32,14 @@ const STRAGGLER_WAIT: Duration = Duration::from_millis(10);
 const FLUSH_BYTES: usize = 256 << 10;
 const WRITE_STALL_MAX: Duration = Duration::from_secs(10);
 
-pub(crate) async fn serve(host: &Host, client: Connection) -> io::Result<()> {
+/// What claims need of their node.
+pub(super) struct Host<'a> {
+    pub context: &'a Context,
+    pub gateway: &'a OnceLock<Arc<Router>>,
+    pub replica: &'a (dyn Fn(Group) -> Option<Arc<Replica>> + Sync),
+}
+
+pub(super) async fn serve(host: &Host<'_>, client: Connection) -> io::Result<()> {
     client.admit_client()?;
     let Connection { mut reader, mut writer, .. } = client;
     let (mut epochs_sent, mut placement_sent) = Default::default();
@@ -40,7 +49,7 @@ pub(crate) async fn serve(host: &Host, client: Connection) -> io::Result<()> {
         let is_holding = writer.queued_bytes() > 0;
         tokio::select! {
             biased;
-            epochs = host.context().epochs.after(&epochs_sent) => {
+            epochs = host.context.epochs.after(&epochs_sent) => {
                 writer.push(&Notice::Epochs((*epochs).clone()));
                 epochs_sent = epochs;
             }
@@ -80,7 +89,7 @@ pub(crate) async fn serve(host: &Host, client: Connection) -> io::Result<()> {
             }
         }
         // So that the client is connected to any node that may come to lead.
-        let placement = host.context().directory.placement();
+        let placement = host.context.directory.placement();
         if !Arc::ptr_eq(&placement, &placement_sent) {
             writer.push(&Notice::PlacementMap(Box::new((*placement).clone())));
             placement_sent = placement;
@@ -89,15 +98,15 @@ pub(crate) async fn serve(host: &Host, client: Connection) -> io::Result<()> {
     }
 }
 
-async fn answer(host: &Host, call: &ClaimCall) -> io::Result<ClaimOutcome> {
+async fn answer(host: &Host<'_>, call: &ClaimCall) -> io::Result<ClaimOutcome> {
     let Some((group, claim)) = &call.claim else { return Ok(ClaimOutcome::NotNow) };
-    if call.is_for_gateway && !host.context().epochs.leads(*group) {
-        let connect = || Arc::new(Router::new(host.context().directory.copy()));
+    if call.is_for_gateway && !host.context.epochs.leads(*group) {
+        let connect = || Arc::new(Router::new(host.context.directory.copy()));
         if let Some(sent) = host.gateway.get_or_init(connect).forward_claim(*group, claim) {
-            host.context().metrics.claims_forwarded.inc();
+            host.context.metrics.claims_forwarded.inc();
             return Ok(sent.await.unwrap_or(ClaimOutcome::NotNow));
         }
-    } else if let Some(replica) = host.replica(*group) {
+    } else if let Some(replica) = (host.replica)(*group) {
         return replica.claim(claim).await;
     }
     Ok(ClaimOutcome::NotNow)

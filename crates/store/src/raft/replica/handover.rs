@@ -10,10 +10,9 @@ use std::time::Duration;
 
 use futures::TryFutureExt;
 use openraft::raft::TransferLeaderRequest;
-use tokio::sync::{Notify, RwLock};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Replica;
+use super::{Handovers, Replica};
 use crate::consensus::Types;
 use crate::net::{Connection, Purpose, Service};
 use crate::raft::peer::Peers;
@@ -30,16 +29,6 @@ const DRAIN_TIMEOUT: Duration = Duration::from_millis(250);
 /// Each logs only what was granted during the last, so each is shorter.
 const PRE_DRAIN_ROUNDS: usize = 3;
 const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
-
-#[derive(Default)]
-pub(crate) struct Handovers {
-    /// Each connection on which a leader may hand over to this replica holds a clone.
-    offers: Arc<()>,
-    /// Written while this replica's successor is being elected.
-    election: RwLock<()>,
-    /// Ends its clients' connections.
-    pub hang_up: Notify,
-}
 
 impl Handovers {
     pub(super) fn is_heir(&self) -> bool {
@@ -102,6 +91,7 @@ impl Replica {
         timeout(DRAIN_TIMEOUT, drained).await.ok();
         let drain_ms = began.elapsed().as_millis();
         let _election = self.handovers.election.write().await;
+        *self.failover.offered.lock() = self.leading().map(|it| (it, Instant::now()));
         raft.trigger().transfer_leader(successor).await.ok();
         let followed = async {
             while leader_in_touch(raft, TRANSFER_TIMEOUT).is_none_or(|node| node == *raft.node_id())

@@ -17,11 +17,10 @@ use crate::consensus::{Types, Vote, epoch_of};
 use crate::health::detector::Crossings;
 use crate::net::{Connection, Service};
 use crate::raft::Raft;
+use crate::raft::peer::append;
 use crate::raft::peer::validator::Validator;
-use crate::raft::peer::{append, snapshot};
 use crate::rollback::excerpt;
 use crate::rollback::log_check::Extent;
-use crate::threads::blocking;
 
 const RETURN_CHECK_INTERVAL: Duration = Duration::from_millis(40);
 
@@ -71,6 +70,8 @@ impl Replica {
                 self.peers.survey_ahead().boxed(),
                 self.call_the_roll(raft).boxed(),
                 self.yield_to_wider_reach(raft).boxed(),
+                self.take_back_in_turn(raft).boxed(),
+                self.watch_own_pace(raft).boxed(),
                 self.log.save_commits_when_idle().boxed(),
             ]);
         }
@@ -154,19 +155,11 @@ impl Replica {
                 }
                 caller.send(&response).await
             }
-            (Service::Snapshot, Some(raft)) => self.receive_snapshot(caller, raft).await,
+            (Service::Snapshot, Some(raft)) => {
+                self.receive_snapshot(caller, raft, self.validator(raft)).await
+            }
             (Service::TransferLeader, Some(raft)) => self.serve_transfer(caller, raft).await,
         }
-    }
-
-    async fn receive_snapshot(&self, caller: Connection, raft: &Raft) -> io::Result<()> {
-        let _alone = self.receiving_snapshot.try_lock().map_err(io::Error::other)?;
-        let (disk, group) = (self.context.disk.clone(), self.group);
-        let staged = blocking(move || disk.stage_table(group)).await?;
-        snapshot::receive(caller, staged, raft, (&self.peers, &self.machine), self.validator(raft))
-            .await?;
-        self.context.metrics.snapshots_installed.inc();
-        Ok(())
     }
 
     async fn hear_candidate(&self, caller: &mut Connection) -> io::Result<VoteRequest<Types>> {

@@ -6,6 +6,8 @@ mod leading;
 mod life;
 pub(crate) mod proposer;
 mod requests;
+mod resend_wave;
+mod snapshots;
 mod status;
 mod submissions;
 mod upkeep;
@@ -14,9 +16,8 @@ use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use tokio::sync::{Notify, OnceCell, watch};
+use tokio::sync::{Notify, OnceCell, RwLock, watch};
 
-use self::handover::Handovers;
 use self::submissions::{Queue, Submitted};
 use crate::consensus::{HardState, Leadership};
 use crate::control::splits::key_range::KeyRange;
@@ -55,16 +56,27 @@ pub(crate) struct Replica {
     /// Whether it has yet to apply what was committed while it was down.
     is_behind: AtomicBool,
     /// Whether it has applied all that it knew to be committed a moment ago.
-    pub keeps_up: AtomicBool,
+    keeps_up: AtomicBool,
     /// As it was last measured.
     table_bytes: AtomicU64,
     log_share_bytes: AtomicU64,
     upkeep_wanted: Notify,
     /// Told again and again, for as long as the placement map has the group elsewhere.
     moved_away: Notify,
-    receiving_snapshot: tokio::sync::Mutex<()>,
+    /// Holds when one was last given up for want of room.
+    receiving_snapshot: tokio::sync::Mutex<Option<tokio::time::Instant>>,
     pub failover: Failover,
     pub handovers: Handovers,
+}
+
+#[derive(Default)]
+pub(crate) struct Handovers {
+    /// Each connection on which a leader may hand over to this replica holds a clone.
+    offers: Arc<()>,
+    /// Written while this replica's successor is being elected.
+    election: RwLock<()>,
+    /// Ends its clients' connections.
+    pub hang_up: Notify,
 }
 
 impl Replica {
@@ -153,7 +165,7 @@ impl Replica {
         status.table_bytes = self.table_bytes.load(Ordering::Relaxed);
         status.is_behind = self.is_behind.load(Ordering::Relaxed);
         if self.is_too_far.load(Ordering::Relaxed) {
-            status.advice = Some(proposer::TOO_FAR.into());
+            status.advice = Some(status::TOO_FAR.into());
         }
         if let advice @ Some(_) = self.fork_advice() {
             (status.phase, status.leader, status.advice) = (Phase::Stopped, None, advice);
@@ -166,12 +178,17 @@ impl Replica {
         self.context.directory.membership(self.group).nodes().contains(&node)
     }
 
+    /// Whether it could lead at once, and without reading its table for every claim.
+    pub(crate) fn is_warm(&self) -> bool {
+        self.machine.is_cache_warm() && self.keeps_up.load(Ordering::Relaxed)
+    }
+
     pub(crate) fn is_stopping(&self) -> bool {
         self.context.is_stopping.load(Ordering::Relaxed)
     }
 
     pub(crate) fn preferred_leader(&self) -> Option<NodeIndex> {
-        self.context.directory.placement().preferred_leader(self.context.identity.shape, self.group)
+        self.context.preferred_leader(self.group)
     }
 
     pub(crate) fn leading(&self) -> Option<Leadership> {

@@ -16,6 +16,8 @@ use crate::status::{GroupStatus, Handover, Phase};
 
 /// A leader that has been out of touch for this long is not reported as one.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
+pub(super) const TOO_FAR: &str = "nothing can commit, since most replicas take 200 ms or more to \
+                                  answer their leader. Check the network between the store nodes";
 
 impl GroupStatus {
     pub(super) fn new(
@@ -38,7 +40,7 @@ impl GroupStatus {
         let overdue = (!overdue.is_empty()).then(|| Obstacle::Awaiting(Vec::from_iter(overdue)));
         let obstacle = obstacle.or(overdue.as_ref()).filter(|_| leader.is_none());
         let membership = directory.membership(group);
-        let preferred = directory.placement().preferred_leader(directory.shape, group);
+        let preferred = context.preferred_leader(group);
         let replicas =
             membership.voters.iter().copied().sorted_by_key(|node| Some(*node) != preferred);
         Self {

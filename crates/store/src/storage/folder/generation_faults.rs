@@ -70,7 +70,10 @@ fn after_each_cut(
         (images.clone(), Mutex::new((steady_image(folder), steady_image(folder))));
     let injection = Injection::under(folder, move |operation, path| {
         if matches!(operation, Operation::Sync | Operation::Remove) {
-            let (mut image, (names, contents)) = (steady_image(&root), &mut *synced.lock());
+            // Locked first, since RocksDB's threads come here too, and the files and what has been
+            // synced of them must be of one moment.
+            let (names, contents) = &mut *synced.lock();
+            let mut image = steady_image(&root);
             let now = image.clone();
             image.retain(|file, bytes| {
                 if is_generation(file) {

@@ -5,7 +5,6 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use leaseflow_protocol::version::ClusterVersion;
-use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 /// Sealing takes about this much memory for each row, and may take as much as one buffer.
@@ -36,8 +35,6 @@ pub(crate) struct Settings {
     pub(super) merge_turns: Semaphore,
     /// A table has its rows twice until its sweep ends.
     pub(super) sweep_turn: Arc<Semaphore>,
-    /// Held while a piece of a snapshot is written, so that a sync of the log waits for just one.
-    pub(super) arrival_turn: Mutex<()>,
     pub(super) is_allowed: AtomicBool,
 }
 
@@ -55,7 +52,6 @@ impl Settings {
             filter_bytes: Arc::default(),
             merge_turns: Semaphore::new(MERGES_MAX),
             sweep_turn: Semaphore::new(1).into(),
-            arrival_turn: Mutex::default(),
             is_allowed: false.into(),
         }
     }

@@ -7,7 +7,6 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use itertools::Either;
 
@@ -18,8 +17,6 @@ use super::writer::Output;
 use crate::storage::Sorted;
 
 const PIECE_PREFIX: u8 = 0xff;
-/// The sender bears only so much silence.
-const TURN_WAIT_MAX: Duration = Duration::from_secs(1);
 
 type Row = io::Result<(Vec<u8>, Vec<u8>)>;
 
@@ -96,9 +93,7 @@ impl Arrival {
             Some(output) => output,
             None => Output::to(parts.create_file()?),
         };
-        let turn = parts.settings.arrival_turn.try_lock_for(TURN_WAIT_MAX);
         output.write(piece)?;
-        drop(turn);
         if output.written_bytes < listed.bytes {
             self.output = Some(output);
         } else if (output.written_bytes, output.hasher.digest()) == (listed.bytes, listed.checksum)

@@ -1,10 +1,10 @@
 # Leaseflow on PostgreSQL
 
-**Apart from its first section, this page was measured on the old design, from before [soft claims](../../journal/soft-claims.md).** Only `steady` on one shard
+**Apart from its first section, this page was measured on the old design, from before [soft claims](../soft-claims.md).** Only `steady` on one shard
 [has been run again](one-machine.md#with-postgresql-as-the-store), and its throughput was no lower.
 
 Measured at `59b55cc`, with PostgreSQL 15. Each shard is a primary and two standbys. **Every promise was kept, and
-neither goal for speed is met.** [Which store to choose](../operations/postgresql.md#which-store).
+neither goal for speed is met.** [Which store to choose](../../docs/operations/postgresql.md#which-store).
 
 ## On separate machines
 
@@ -113,7 +113,7 @@ host sends a search down, so these are rough: the serializable function also pas
 | Steal | 15 | 15 | 3 | 2 | 1 |
 
 A second shard gains little here, since it shares the same cores and disk.
-[The journal](../../journal/postgresql-store.md#where-the-rest-goes) says where the time goes.
+[The journal](../postgresql-store.md#where-the-rest-goes) says where the time goes.
 
 ## On 32 cores
 
