@@ -56,7 +56,7 @@ impl ClusterVersion {
     /// A worker may answer a lease request by letting go of the key, before that is durable.
     pub const EARLY_RELEASES: Self = Self(22);
     /// The last of these.
-    pub const NEWEST: Self = Self(22);
+    pub const NEWEST: Self = Self(23);
 
     /// Refuses `feature` unless this, the cluster's version, is the one `needed` or a later one.
     pub fn require(self, needed: Self, feature: &str) -> Result<(), Problem> {

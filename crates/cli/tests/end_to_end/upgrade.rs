@@ -11,7 +11,8 @@ use serde_json::{Value, json};
 
 use crate::harness::{Api, BINARY, Finished, Place, TestCluster, WORKFLOWS, eventually, leaseflow};
 
-const OLD: u32 = ClusterVersion::NEWEST.0 - 1;
+/// The last that lacks the features which are tried here.
+const OLD: u32 = 21;
 const NEW: u32 = ClusterVersion::NEWEST.0;
 
 struct Upgrading {

@@ -116,6 +116,7 @@ fn the_first_tables_and_the_meta_shards_rules_in_each_version_never_change() {
         (20, "f448b30581b56e54"),
         (21, "f66f76bcd5f3e126"),
         (22, "52c4ad4738cf62ba"),
+        (23, "56b258167d537e35"),
     ];
     assert_eq!(ClusterVersion(digests[digests.len() - 1].0), ClusterVersion::NEWEST);
     assert_eq!(
