@@ -13,6 +13,7 @@
 //! | `location` | Which folder or bucket a URL stands for |
 //! | `packing` | An object's bytes |
 //! | `parts` | A page or a cut, as the batches of a load |
+//! | `promotion` | The objects by which a standby takes its primary's place |
 
 mod error;
 pub mod feed;
@@ -24,6 +25,7 @@ mod location;
 mod objects;
 mod packing;
 mod parts;
+mod promotion;
 mod totals;
 
 pub use self::error::Error;

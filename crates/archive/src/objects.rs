@@ -24,7 +24,6 @@ use crate::layout::Name;
 use crate::{location, packing};
 
 const IDENTITY: &str = "archive.json";
-const PROMOTED: &str = "promoted";
 /// Rises with any change to what an object holds.
 const FORMAT: u32 = 1;
 const NETWORK_THREADS: usize = 2;
@@ -43,8 +42,8 @@ struct Identity {
 /// An open archive. It is cheap to clone.
 #[derive(Clone, Debug)]
 pub struct Archive {
-    store: Arc<dyn ObjectStore>,
-    url: Arc<str>,
+    pub(crate) store: Arc<dyn ObjectStore>,
+    pub(crate) url: Arc<str>,
     owner: Arc<str>,
 }
 
@@ -99,7 +98,7 @@ impl Archive {
     }
 
     /// Changes nothing if there is such an object.
-    async fn put_first(&self, name: &'static str, bytes: Vec<u8>) -> Result<(), Error> {
+    pub(crate) async fn put_first(&self, name: &'static str, bytes: Vec<u8>) -> Result<(), Error> {
         let store = self.store.clone();
         let put =
             async move { store.put_opts(&name.into(), bytes.into(), PutMode::Create.into()).await };
@@ -107,29 +106,6 @@ impl Archive {
             Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
             Err(error) => Err(error.into()),
         }
-    }
-
-    /// Names the standby that takes the owner's place, if any does.
-    pub async fn promoted(&self) -> Result<Option<Bytes>, Error> {
-        self.bytes(PROMOTED.into()).await
-    }
-
-    /// Fails if that is another than `standby`.
-    pub async fn check_is_free_for(&self, standby: &str) -> Result<(), Error> {
-        if self.promoted().await?.is_none_or(|promoted| promoted == standby) {
-            return Ok(());
-        }
-        Err(Error::Refused(format!(
-            "another standby of {} has been promoted; follow its archive",
-            self.url
-        )))
-    }
-
-    /// Has the owner stop for good. Only the first standby to ask succeeds.
-    pub async fn promote(&self, standby: &str) -> Result<(), Error> {
-        self.check_owner().await?;
-        self.put_first(PROMOTED, standby.into()).await?;
-        self.check_is_free_for(standby).await
     }
 
     async fn connect(url: &str, creates: bool) -> Result<Self, Error> {
@@ -159,7 +135,7 @@ impl Archive {
         }
     }
 
-    async fn check_owner(&self) -> Result<(), Error> {
+    pub(crate) async fn check_owner(&self) -> Result<(), Error> {
         if self.read_owner().await? == *self.owner {
             return Ok(());
         }
@@ -173,7 +149,7 @@ impl Archive {
         xxh3_64(format!("{}/{path}", self.owner).as_bytes())
     }
 
-    async fn bytes(&self, path: Path) -> Result<Option<Bytes>, Error> {
+    pub(crate) async fn bytes(&self, path: Path) -> Result<Option<Bytes>, Error> {
         let store = self.store.clone();
         match aside(async move { store.get(&path).await?.bytes().await }).await? {
             Err(object_store::Error::NotFound { .. }) => Ok(None),
