@@ -1,9 +1,11 @@
 //! How Leaseflow's processes talk, whatever they have to say.
 //!
 //! [`wire`] frames messages, [`tls`] secures the connections under them, and
-//! [`access`] decides who may do what at an HTTP port. [`names`] dials.
+//! [`access`] decides who may do what at an HTTP port. [`names`] dials, and [`fan_out`] waits for
+//! many calls at once.
 
 pub mod access;
+pub mod fan_out;
 pub mod names;
 pub mod text;
 pub mod tls;

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use futures::TryFutureExt;
-use futures::future::{BoxFuture, try_join_all};
+use futures::future::BoxFuture;
+use leaseflow_net::fan_out::all_or_first_error;
 use leaseflow_protocol::AfterImage;
 use leaseflow_protocol::store::{
     Incarnation, JournalRequest, Layout, MetaRequest, PendingRaise, PendingReply, RecordRequest,
@@ -186,7 +187,7 @@ impl Store for PostgresStore {
                 return Err(Unavailable(format!("this worker does not speak version {version}")));
             }
             let raise = |pools: &Pools| pools.background.call(Batch::RaiseVersion(version));
-            try_join_all(self.shards.iter().map(raise)).await?;
+            all_or_first_error(self.shards.iter().map(raise)).await?;
             self.versioning.enforce(version);
             Ok(())
         })
@@ -196,7 +197,7 @@ impl Store for PostgresStore {
         if let Request::Journal(_, JournalRequest::SealThrough) = request {
             let seal = |pools: &Pools| pools.background.call(Batch::new(request.clone()));
             let misfit = || Unavailable(Error::malformed("a reply").to_string());
-            let sealing = try_join_all(self.shards.iter().map(seal));
+            let sealing = all_or_first_error(self.shards.iter().map(seal));
             return Box::pin(async move { Reply::merge_traces(sealing.await?).ok_or_else(misfit) });
         }
         let Some(pool) = self.pool_for(&request) else {
@@ -240,5 +241,5 @@ fn write_back(pool: &Pool, mut images: Vec<AfterImage>) -> PendingReply {
     let slices = images
         .chunks(WRITE_BACK_IMAGES_MAX)
         .map(|slice| pool.call(Batch::Records(RecordRequest::WriteBack(slice.to_vec().into()))));
-    Box::pin(try_join_all(slices).map_ok(|_| Reply::Done))
+    Box::pin(all_or_first_error(slices).map_ok(|_| Reply::Done))
 }

@@ -6,9 +6,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use leaseflow_engine::{check_loaded, is_backed_up, messages_in};
 use leaseflow_net::access::tokens;
+use leaseflow_net::fan_out::all_or_first_error;
 use leaseflow_protocol::access::{TokenHash, wrong_or_revoked};
 use leaseflow_protocol::load::{Load, LoadBatch, LoadStage, LoadStep};
 use leaseflow_protocol::membership::View;
@@ -165,7 +166,7 @@ impl Loader<'_> {
             Reply::Token(token) => Ok(token),
             _ => Err(misfit()),
         };
-        let tokens = try_join_all(self.shell.store.layout().shards().map(begin_at)).await?;
+        let tokens = all_or_first_error(self.shell.store.layout().shards().map(begin_at)).await?;
         let token = tokens.into_iter().fold(FencingToken(1), FencingToken::max);
         self.replace(
             Load { stage: LoadStage::Loading, source: source.to_owned(), token, ..load },
@@ -187,7 +188,7 @@ impl Loader<'_> {
             }
             Ok(())
         };
-        try_join_all(self.shell.store.layout().shards().map(end_at)).await?;
+        all_or_first_error(self.shell.store.layout().shards().map(end_at)).await?;
         self.replace(Load { stage, ..load }, 0).await
     }
 
@@ -280,6 +281,6 @@ async fn leftovers(shell: &Shell) -> Result<Option<Vec<AfterImage>>, Problem> {
         }
         Ok(Some(all))
     };
-    let found = try_join_all(shell.store.layout().shards().map(of_shard)).await?;
+    let found = all_or_first_error(shell.store.layout().shards().map(of_shard)).await?;
     Ok(found.into_iter().collect::<Option<Vec<_>>>().map(|found| found.concat()))
 }

@@ -9,8 +9,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures::future::try_join_all;
 use leaseflow_cluster::{Cluster, Node};
+use leaseflow_net::fan_out::all_or_first_error;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -63,7 +63,7 @@ pub(crate) async fn make_spare_log_files(cluster: &Cluster, args: &LoadArgs) -> 
         let made = spawn_blocking(move || make_log_files(&folder, count)).await?;
         made.with_context(|| format!("cannot write {}'s log files; check the disk", server.name))
     };
-    try_join_all(servers(cluster).map(make)).await.map(drop)
+    all_or_first_error(servers(cluster).map(make)).await.map(drop)
 }
 
 fn make_log_files(folder: &Path, count: u64) -> io::Result<()> {
@@ -89,8 +89,8 @@ fn servers(cluster: &Cluster) -> impl Iterator<Item = &Node> {
 pub(crate) async fn come_to_rest(cluster: &Cluster) -> Result<()> {
     // A standby can only save up to a checkpoint that it has replayed.
     for _ in 0..2 {
-        try_join_all(servers(cluster).map(|server| server.sql("checkpoint"))).await?;
-        let waiting = try_join_all(servers(cluster).map(wait_for_standbys));
+        all_or_first_error(servers(cluster).map(|server| server.sql("checkpoint"))).await?;
+        let waiting = all_or_first_error(servers(cluster).map(wait_for_standbys));
         timeout(CATCH_UP_TIMEOUT, waiting).await.context("a standby stays behind")??;
     }
     Ok(())

@@ -70,7 +70,7 @@ async fn the_first_migration_shuts_out_schema_13_and_is_not_taken_for_a_restore(
     let before = read(copy).await;
 
     let config = servers.config();
-    futures::future::try_join_all([(); 4].map(|()| open(&config))).await.unwrap();
+    leaseflow_net::fan_out::all_or_first_error([(); 4].map(|()| open(&config))).await.unwrap();
     assert_eq!(read("select schema_version::text from leaseflow.shard").await, "14");
     assert_eq!(read("select cluster_version::text from leaseflow.meta_checkpoint").await, "20");
     assert_eq!(read(copy).await, before);

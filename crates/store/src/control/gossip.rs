@@ -8,7 +8,8 @@ use std::io;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::future::{try_join, try_join_all};
+use futures::future::try_join;
+use leaseflow_net::fan_out::all_or_first_error;
 use tokio::time::sleep;
 
 use crate::control::placement::{Address, Boot, PlacementMap};
@@ -64,7 +65,7 @@ impl Context {
             self.has_gossiped.store(true, Ordering::Relaxed);
             io::Result::Ok(None)
         });
-        Ok(try_join_all(exchanges).await?.into_iter().flatten().collect())
+        Ok(all_or_first_error(exchanges).await?.into_iter().flatten().collect())
     }
 
     /// Fails if the two maps are of different creations, since neither node then learns anything.

@@ -33,7 +33,7 @@ use crate::raft::log::commit::Committer;
 use crate::shape::{ClusterId, Identity, NodeIndex, Shape};
 use crate::state_machine::CacheBudget;
 use crate::status::NodeStatus;
-use futures::future::try_join_all;
+use leaseflow_net::fan_out::all_or_first_error;
 
 pub(super) const CLUSTER: ClusterId = ClusterId(1);
 
@@ -408,7 +408,7 @@ impl SimulatedNode {
             biased;
             () = self.killed.notified() => Ok(()),
             () = parting => Ok(()),
-            fault = try_join_all(committers.into_iter().map(Committer::run)) => fault.map(drop),
+            fault = all_or_first_error(committers.into_iter().map(Committer::run)) => fault.map(drop),
             fault = host.clone().run(callers.boxed_local()) => Err(fault),
             never = reporting => never,
             never = stopping => never,

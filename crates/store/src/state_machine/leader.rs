@@ -8,8 +8,8 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use futures::future::try_join_all;
 use leaseflow_machines::{Claim, Directive, GrantLimits, Grants, LeaderEpoch, Records};
+use leaseflow_net::fan_out::all_or_first_error;
 use leaseflow_protocol::{Lines, Record, Value};
 use tokio::time::Instant;
 
@@ -133,7 +133,7 @@ impl StateMachine {
                 };
                 async move { if is_quick { read() } else { blocking(read).await } }
             });
-        Ok(try_join_all(readers).await?.concat())
+        Ok(all_or_first_error(readers).await?.concat())
     }
 }
 

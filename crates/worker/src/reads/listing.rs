@@ -11,8 +11,8 @@ use std::mem;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::try_join_all;
 use leaseflow_engine::{Host, Split};
+use leaseflow_net::fan_out::all_or_first_error;
 use leaseflow_protocol::admin::{KeyPage, KeyQuery};
 use leaseflow_protocol::expiry::split_deadline;
 use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
@@ -57,7 +57,7 @@ pub(crate) async fn page(shell: &Shell, query: KeyQuery) -> Result<KeyPage, Prob
         _ => Err(misfit()),
     };
     let turn = shell.limits.pages.acquire().await.expect("it is never closed");
-    let mut pages = pin!(try_join_all(shards.map(ask)));
+    let mut pages = pin!(all_or_first_error(shards.map(ask)));
     let in_turn = timeout(TURN_MAX, &mut pages).await;
     drop(turn);
     let pages = match in_turn {
@@ -104,7 +104,7 @@ async fn read(shell: &Shell, names: &[String]) -> Result<BTreeMap<Key, Option<Va
         Reply::Records(records) => Ok(keys.into_iter().zip(records)),
         _ => Err(misfit()),
     };
-    let records = try_join_all(by_shard.into_iter().map(ask)).await?.into_iter().flatten();
+    let records = all_or_first_error(by_shard.into_iter().map(ask)).await?.into_iter().flatten();
     Ok(records.map(|(key, record)| (key, record.value)).collect())
 }
 

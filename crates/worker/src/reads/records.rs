@@ -6,9 +6,9 @@
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
-use futures::future::try_join_all;
 use futures::stream::{self, FuturesUnordered};
 use leaseflow_engine::{Redo, Scan, Split};
+use leaseflow_net::fan_out::all_or_first_error;
 use leaseflow_protocol::admin::Lease;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{RecordRequest, Reply, Request, Store};
@@ -58,7 +58,8 @@ pub(crate) async fn total(
     (name, split): (&str, &Split),
     value_of: impl Fn(Record) -> Option<Value>,
 ) -> Result<Value, Problem> {
-    let records = try_join_all(split.escrows(name).iter().map(|key| read(store, key))).await?;
+    let records =
+        all_or_first_error(split.escrows(name).iter().map(|key| read(store, key))).await?;
     let escrows: Vec<_> = records.into_iter().map(value_of).collect();
     let is_whole = escrows.iter().all(|it| it.as_deref().is_some_and(|it| split.fits(it)));
     if !is_whole && current_view(store).await?.is_closed() {

@@ -2,10 +2,11 @@
 
 use std::convert::Infallible;
 
-use futures::future::{Either, try_join_all};
+use futures::future::Either;
 use futures::{StreamExt, TryStreamExt, stream};
 use leaseflow_archive::{Base, Name, Part};
 use leaseflow_engine::{Requeue, is_backed_up, is_outbox};
+use leaseflow_net::fan_out::all_or_first_error;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::standby::{LANES, StandbyRequest};
 use leaseflow_protocol::{Key, Space, Value};
@@ -45,7 +46,7 @@ pub(super) async fn load(source: &Source<'_>, lanes: &[u64]) -> Result<Infallibl
         }
     };
     let lanes = lanes.iter().map(|lane| Either::Left(load_from(following.next_in(*lane))));
-    let all = try_join_all(lanes.chain([Either::Right(listen)]));
+    let all = all_or_first_error(lanes.chain([Either::Right(listen)]));
     all.await.map(|ended: Vec<Infallible>| ended[0])
 }
 

@@ -3,10 +3,10 @@
 //! Any of it may be done twice, or after the cluster is open. Records then get the same writes with
 //! the same stamps, and each setting is a compare-and-set against a view of a closed cluster.
 
-use futures::future::try_join_all;
 use leaseflow_archive::Part;
 use leaseflow_engine::Requeue;
 use leaseflow_net::access::tokens;
+use leaseflow_net::fan_out::all_or_first_error;
 use leaseflow_protocol::load::{Load, LoadStage};
 use leaseflow_protocol::membership::Note;
 use leaseflow_protocol::request::{Code, Problem};
@@ -117,5 +117,5 @@ async fn scan(
         }
         Ok(())
     };
-    try_join_all(shell.store.layout().shards().map(of_shard)).await.map(drop)
+    all_or_first_error(shell.store.layout().shards().map(of_shard)).await.map(drop)
 }

@@ -15,7 +15,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use futures::future::try_join_all;
+use leaseflow_net::fan_out::all_or_first_error;
 use rustix::process::setpriority_process;
 use rustix::thread::gettid;
 use tokio::sync::oneshot;
@@ -80,7 +80,7 @@ impl Load {
             })
         });
         let mut whole = Timeline::default();
-        for (page, timeline) in try_join_all(senders).await? {
+        for (page, timeline) in all_or_first_error(senders).await? {
             ledger.push(page);
             whole.merge(&timeline);
         }

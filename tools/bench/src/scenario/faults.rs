@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use futures::future::try_join_all;
 use leaseflow_cluster::{Node, Role};
+use leaseflow_net::fan_out::all_or_first_error;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, sleep_until};
 
@@ -42,7 +42,7 @@ pub(super) async fn kill(
         Ok(victims)
     };
     let (stretch, victims) = workload.run_beside(plan, kill).await?;
-    try_join_all(victims.iter().map(|victim| victim.start())).await?;
+    all_or_first_error(victims.iter().map(|victim| victim.start())).await?;
     cluster.wait_until_ready().await?;
 
     let Stretch { plan, timeline, .. } = &stretch;
@@ -70,7 +70,7 @@ pub(super) async fn kill_unannounced(victims: &[&Node], is_known: &AtomicBool) -
     victims.iter().try_for_each(|victim| victim.begin_to_kill())?;
     sleep(HEALTH_CHECK).await;
     is_known.store(true, Ordering::Relaxed);
-    try_join_all(victims.iter().map(|victim| blocking(victim, Node::kill))).await.map(drop)
+    all_or_first_error(victims.iter().map(|victim| blocking(victim, Node::kill))).await.map(drop)
 }
 
 /// Stops the store node that leads most groups as a service manager would, and starts it again.

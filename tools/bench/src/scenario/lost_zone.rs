@@ -4,9 +4,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use anyhow::Result;
-use futures::future::try_join_all;
 use leaseflow_client::unix_ms;
 use leaseflow_cluster::Node;
+use leaseflow_net::fan_out::all_or_first_error;
 
 use super::faults::kill_unannounced;
 use super::findings::normal_p99_ms;
@@ -41,7 +41,7 @@ pub(super) async fn lose(
             kill_unannounced(&victims, &is_known).await?;
             sleep_until_second(start, away.end).await;
             zones.set_cut(false);
-            try_join_all(victims.into_iter().map(Node::start)).await?;
+            all_or_first_error(victims.into_iter().map(Node::start)).await?;
             cluster.wait_until_ready().await?;
         } else {
             sleep_until_second(start, 0).await;

@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use futures::future::try_join_all;
+use leaseflow_net::fan_out::all_or_first_error;
 
 use crate::check::Page;
 use crate::job::{Call, Reply, Request, Transfer};
@@ -106,7 +106,7 @@ impl Bench {
             let keys = keys.clone().skip(client as usize).step_by(client_count as usize);
             pay_each(&self.clients, worker, 2 * client + worker, keys)
         });
-        for (call, wait) in try_join_all(clients).await?.into_iter().flatten() {
+        for (call, wait) in all_or_first_error(clients).await?.into_iter().flatten() {
             self.page.record(&call, &Reply::Done);
             tally.waits.record(Some(wait));
         }

@@ -6,9 +6,9 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use leaseflow_client::Download;
+use leaseflow_net::fan_out::all_or_first_error;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
@@ -74,7 +74,8 @@ impl Testbed {
     pub(super) async fn meet(&self, names: Names, stage: &str) -> Result<()> {
         let note = |part| names.run_note(stage, part);
         self.leave_note(&note(self.part.index), &()).await?;
-        try_join_all((0..self.part.count).map(|part| self.await_note::<()>(note(part)))).await?;
+        all_or_first_error((0..self.part.count).map(|part| self.await_note::<()>(note(part))))
+            .await?;
         Ok(())
     }
 
@@ -95,7 +96,8 @@ impl Testbed {
         } else {
             export(0, Some(&self.await_note::<String>(note).await?)).await?
         };
-        let rest = try_join_all((1..each).map(|index| export(index, Some(&snapshot)))).await?;
+        let rest =
+            all_or_first_error((1..each).map(|index| export(index, Some(&snapshot)))).await?;
         Ok(rest.into_iter().map(|(share, _)| share).chain([first]).collect())
     }
 

@@ -121,7 +121,7 @@ impl Testbed {
 
     pub(super) async fn are_ready(&self, nodes: &[&Node]) -> bool {
         let asking = nodes.iter().map(|node| self.http.get(format!("{}/readyz", node.url)).send());
-        let answers = futures::future::try_join_all(asking).await;
+        let answers = leaseflow_net::fan_out::all_or_first_error(asking).await;
         answers.is_ok_and(|answers| answers.iter().all(|answer| answer.status().is_success()))
     }
 
@@ -132,7 +132,7 @@ impl Testbed {
             let node = node.clone();
             tokio::task::spawn_blocking(move || node.kill())
         });
-        futures::future::try_join_all(deaths).await?.into_iter().collect()
+        leaseflow_net::fan_out::all_or_first_error(deaths).await?.into_iter().collect()
     }
 
     /// Lets it hand its work over first.

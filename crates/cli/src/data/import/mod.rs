@@ -16,9 +16,9 @@ use std::mem;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use futures::future::try_join_all;
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use leaseflow_client::{Client, Operation, Value, new_id};
+use leaseflow_net::fan_out::all_or_first_error;
 use leaseflow_net::text;
 use leaseflow_protocol::Key;
 use leaseflow_protocol::limits::{
@@ -84,7 +84,7 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     let sends = (queues.into_iter().enumerate())
         .map(|(partition, queue)| send(client.shifted(partition), queue, &window, report));
     let sent = tokio::select! {
-        sent = try_join_all(sends) => sent,
+        sent = all_or_first_error(sends) => sent,
         () = interrupted => Err(anyhow!("it was interrupted")),
     };
     progress.finish_and_clear();

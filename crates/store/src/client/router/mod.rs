@@ -17,10 +17,11 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, OnceLock, RwLock};
 use std::time::Duration;
 
-use futures::future::{self, join_all, try_join_all};
+use futures::future::{self, join_all};
 use futures::{FutureExt, TryFutureExt};
 use itertools::Itertools;
 use leaseflow_machines::Claim;
+use leaseflow_net::fan_out::all_or_first_error;
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::admin::KeyPage;
 use leaseflow_protocol::store::{
@@ -230,7 +231,7 @@ impl Router {
             let part = part_of(request, owners.iter().map(|owner| *owner == group));
             self.send_to(group, Request::Records(shard, part), detours)
         };
-        let (replies, first) = (try_join_all(groups.iter().map(send_part)), groups[0]);
+        let (replies, first) = (all_or_first_error(groups.iter().map(send_part)), groups[0]);
         let (RecordRequest::Claim { keys, .. } | RecordRequest::Read(keys)) = request else {
             return replies.map_ok(|_| Reply::Done).boxed();
         };
@@ -246,7 +247,7 @@ impl Router {
             .filter(|group| matches!(group, Group::Journals(_)))
             .map(|group| self.send_to(group, request.clone(), 0));
         let merge = |replies| Reply::merge_traces(replies).ok_or(misfit(Group::Journals(0)));
-        try_join_all(sent).map(move |replies| merge(replies?)).boxed()
+        all_or_first_error(sent).map(move |replies| merge(replies?)).boxed()
     }
 
     /// Retires `tenure` at each group that has nothing at stake but `slots` (rule 4). An old key range
@@ -326,7 +327,7 @@ impl Router {
             };
             router.learn(group, &key_range);
             let released = key_range.released(router.directory.shape);
-            let successors = try_join_all(
+            let successors = all_or_first_error(
                 released.map(|(successor, due)| router.sweep(successor, command.clone(), due)),
             );
             Ok([reply].into_iter().chain(successors.await?.into_iter().flatten()).collect())

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use leaseflow_net::fan_out::all_or_first_error;
 use openraft::storage::RaftLogStorageExt;
 use tokio::time::sleep;
 
@@ -107,7 +107,7 @@ impl Replica {
         let nodes = directory.membership(child).nodes();
         let asking = nodes.iter().map(|node| directory.ask(*node, purpose));
         let reports: Reports =
-            nodes.iter().copied().zip(try_join_all(asking).await.ok()?).collect();
+            nodes.iter().copied().zip(all_or_first_error(asking).await.ok()?).collect();
         let filled_by = || reports.values().map(|report| report.filled_by);
         let is_everywhere =
             startup::witnesses(&reports).is_subset(&nodes) && filled_by().all(|by| by.is_some());

@@ -5,7 +5,8 @@ use std::io;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
+use leaseflow_net::fan_out::all_or_first_error;
 use leaseflow_protocol::version::ClusterVersion;
 use openraft::StorageHelper;
 use tokio::time::{Instant, sleep};
@@ -55,7 +56,7 @@ impl Replica {
             holder.send(&deposit).await?;
             holder.receive::<()>().await
         });
-        try_join_all(leaving).await.map(drop)
+        all_or_first_error(leaving).await.map(drop)
     }
 
     /// The first is committed, and they are the same if the last has been applied.

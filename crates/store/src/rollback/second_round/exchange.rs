@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use leaseflow_net::fan_out::all_or_first_error;
 use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
@@ -96,7 +96,7 @@ impl Peers {
                 sleep(REDIAL_INTERVAL).await;
             }
         });
-        try_join_all(asking).await?;
+        all_or_first_error(asking).await?;
         std::future::pending().await
     }
 

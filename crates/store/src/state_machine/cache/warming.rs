@@ -14,7 +14,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use leaseflow_net::fan_out::all_or_first_error;
 use leaseflow_protocol::Space;
 
 use super::budget::SHORT_ROW_BYTES;
@@ -104,7 +104,7 @@ impl StateMachine {
             let scan = move |number| Ok((number, read(&*table, number, bytes)?));
             background(move || numbers.into_iter().map(scan).collect::<io::Result<Vec<_>>>())
         });
-        for (number, scanned) in try_join_all(scans).await?.into_iter().flatten() {
+        for (number, scanned) in all_or_first_error(scans).await?.into_iter().flatten() {
             self.with_cache_of(table, |cache| install(cache, number, scanned)).transpose()?;
         }
         Ok(())
