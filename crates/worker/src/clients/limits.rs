@@ -4,7 +4,7 @@
 //! control, which refuses work long before these limits are near.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use leaseflow_net::tls::descriptors_max;
 use leaseflow_protocol::request::{Code, Problem};
@@ -90,6 +90,8 @@ pub(crate) struct ConcurrencyLimits {
     pub(crate) pages: Arc<Semaphore>,
     /// Writing back every journal, which each first page needs.
     pub(crate) catching_up: SharedChore,
+    /// The last deadline that had passed before that was last done.
+    pub(crate) caught_up_ms: AtomicU64,
     /// Connections being opened to other workers. A slower network therefore gets fewer dials.
     pub(crate) dials: Arc<Semaphore>,
     /// Those of them whose last attempt timed out, so that dead peers cannot take every permit.
@@ -110,6 +112,7 @@ impl ConcurrencyLimits {
             listings: limit(4),
             pages: limit(1),
             catching_up: SharedChore::default(),
+            caught_up_ms: AtomicU64::default(),
             dials: limit(64),
             redials: limit(8),
             http_watches: limit(CONNECTIONS_MAX.min(descriptors_max() as usize / 2) / 4 * 3),

@@ -3,12 +3,16 @@
 //! Keys are hashed over the shards, so every shard has some of every page. Nothing
 //! is kept between pages, and any worker can give the next one.
 //!
+//! A record lags its holder's journal, where its deadline may have been put off. So a key is left
+//! out only for a deadline that had passed before every journal was written back.
+//!
 //! Values come from the records, so that no lease moves. Each was committed, but a page is no
 //! snapshot.
 
 use std::collections::BTreeMap;
 use std::mem;
 use std::pin::pin;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use leaseflow_engine::{Host, Split};
@@ -38,16 +42,37 @@ const TURN_MAX: Duration = Duration::from_secs(1);
 pub(crate) async fn page(shell: &Shell, query: KeyQuery) -> Result<KeyPage, Problem> {
     let KeyQuery { prefix, start, limit, reverse, .. } = query;
     let start = start.filter(|start| reverse || !start.is_empty());
-    // Records never go back, so once for the first page is enough for all the others.
-    if start.is_none() {
-        let writing_back = records::write_back_every_journal(shell.store.as_ref());
-        shell.limits.catching_up.have_done(writing_back).await?;
-    }
-    let (shards, limit) = (shell.store.layout().shards(), limit.unwrap_or(KEYS_DEFAULT));
-    let share = limit.min(2 * limit / shards.len() as u16 + SPARE_KEYS);
+    let is_first = start.is_none();
     let start = start.or_else(|| reverse.then(|| Listing::end_of(&prefix))).unwrap_or_default();
-    let listing = Listing { prefix, start, limit: share };
-    let request = match shell.queues.expired_through_ms(&shell.host()) {
+    let listing = Listing { prefix, start, limit: limit.unwrap_or(KEYS_DEFAULT) };
+    let now_ms = shell.queues.expired_through_ms(&shell.host());
+    // Records never go back, so a later page needs no write-back unless a deadline in it is new.
+    if !is_first {
+        // One that is ahead was by clocks that have since been put back.
+        let caught_up_ms = shell.limits.caught_up_ms.load(Ordering::Acquire);
+        let settled_ms = now_ms.map(|now_ms| if caught_up_ms <= now_ms { caught_up_ms } else { 0 });
+        let page = list(shell, &listing, reverse, now_ms).await?;
+        if settled_ms == now_ms || page == list(shell, &listing, reverse, settled_ms).await? {
+            return Ok(page);
+        }
+    }
+    let writing_back = records::write_back_every_journal(shell.store.as_ref());
+    shell.limits.catching_up.have_done(writing_back).await?;
+    shell.limits.caught_up_ms.store(now_ms.unwrap_or(0), Ordering::Release);
+    list(shell, &listing, reverse, now_ms).await
+}
+
+/// A page as the records have it, less the keys whose deadlines are no later than `now_ms`.
+async fn list(
+    shell: &Shell,
+    listing: &Listing,
+    reverse: bool,
+    now_ms: Option<u64>,
+) -> Result<KeyPage, Problem> {
+    let (shards, limit) = (shell.store.layout().shards(), listing.limit);
+    let share = limit.min(2 * limit / shards.len() as u16 + SPARE_KEYS);
+    let listing = Listing { limit: share, ..listing.clone() };
+    let request = match now_ms {
         Some(now_ms) => RecordRequest::ListUnexpired { listing, reverse, now_ms },
         None if reverse => RecordRequest::ListReverse(listing),
         None => RecordRequest::List(listing),

@@ -3,6 +3,7 @@
 mod archive;
 mod batch;
 mod cluster;
+mod deadlines;
 mod fast_path;
 mod fixture;
 mod fuzz;
