@@ -23,6 +23,9 @@
 //! `control`, `health` and `rollback` each have plain state, which the modules below them hold, and
 //! tasks, which `raft::replica::life` and `node::host` start.
 
+// A seed of the simulation must replay exactly.
+#![warn(clippy::iter_over_hash_type)]
+
 mod client;
 mod codec;
 mod command;
@@ -47,6 +50,7 @@ mod state_machine;
 mod status;
 mod storage;
 mod threads;
+mod watch;
 
 pub use client::Client;
 pub use config::{Error, NodeConfig};

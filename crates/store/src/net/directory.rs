@@ -11,10 +11,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use leaseflow_protocol::store::Incarnation;
 use leaseflow_protocol::version::{ClusterVersion, Versions};
+use openraft::async_runtime::{WatchReceiver, WatchSender};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 
 use crate::control::placement::PlacementMap;
 use crate::fingerprint::Fingerprint;
@@ -26,6 +27,7 @@ use crate::rollback::startup::{self, Report, Reports};
 use crate::shape::{ClusterId, Group, Identity, NodeIndex, Shape};
 use crate::status::NodeStatus;
 use crate::storage::LogEnds;
+use crate::watch;
 
 /// Clones learn together.
 #[derive(Clone)]
@@ -54,7 +56,8 @@ impl Directory {
         shape: Shape,
         given: Arc<[String]>,
     ) -> Self {
-        let (detector, bound_to, refusals, witnessed, placement, paces) = Default::default();
+        let (detector, bound_to, refusals, witnessed, paces) = Default::default();
+        let placement = watch::sender(Arc::default());
         let versions = Versions::own();
         Self {
             network,
@@ -73,7 +76,7 @@ impl Directory {
 
     /// One that learns apart from this, as a node's own client must: its news is not saved.
     pub(crate) fn copy(&self) -> Self {
-        Self { placement: watch::Sender::new(self.placement()), ..self.clone() }
+        Self { placement: watch::sender(self.placement()), ..self.clone() }
     }
 
     /// A worker's, for the latest incarnation that this one knows of.
@@ -88,7 +91,7 @@ impl Directory {
     }
 
     pub(crate) fn placement(&self) -> Arc<PlacementMap> {
-        self.placement.borrow().clone()
+        self.placement.borrow_watched().clone()
     }
 
     pub(crate) fn learn(&self, news: PlacementMap) {
@@ -112,13 +115,13 @@ impl Directory {
 
     /// What it offers in a greeting.
     pub(crate) fn spoken(&self) -> Versions {
-        self.versions.from_floor(self.placement.borrow().version_floor())
+        self.versions.from_floor(self.placement.borrow_watched().version_floor())
     }
 
     /// Call it before anything that a peer has sent is stored. The folder would otherwise have what
     /// the previous release cannot read, and still let that in. The peer sends it again.
     pub(crate) fn check_storable(&self, version: ClusterVersion) -> io::Result<()> {
-        if version > self.placement.borrow().version_floor() {
+        if version > self.placement.borrow_watched().version_floor() {
             return Err(io::Error::other(format!(
                 "this node is not yet at cluster version {version}"
             )));
@@ -129,7 +132,7 @@ impl Directory {
     /// Ends once the placement map names any other.
     pub(crate) async fn outlive(&self, incarnation: Incarnation) {
         let mut placement = self.placement.subscribe();
-        placement.wait_for(|placement| placement.incarnation != incarnation).await.ok();
+        placement.wait_until(|placement| placement.incarnation != incarnation).await.ok();
     }
 
     pub(crate) fn membership(&self, group: Group) -> Membership {

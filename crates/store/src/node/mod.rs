@@ -4,6 +4,8 @@
 //! to be damaged, the node drops everything that it has in memory, says why in
 //! its status, and starts again from the disk as often as it takes.
 
+#![expect(clippy::disallowed_types, clippy::disallowed_methods, reason = "no simulation runs this")]
+
 pub(crate) mod embedded;
 pub(crate) mod host;
 mod http;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use leaseflow_contract::insist;
 use leaseflow_protocol::store::{
-    Incarnation, JournalRequest, MetaRequest, RecordRequest, Request, Sequence, Store,
+    Incarnation, JournalRequest, MetaRequest, RecordRequest, Request, Sequence, Shard, Store,
 };
 use leaseflow_protocol::{Key, Tenure};
 use tokio::time::sleep;
@@ -18,17 +18,22 @@ use super::scripts::SHAPE;
 use super::seeds;
 use super::spreading::await_handovers;
 use super::world::{World, incompressible};
+use crate::consensus::LogId;
 use crate::control::placement::PlacementMap;
 use crate::membership::{FIRST_LOG_ID, Membership};
 use crate::shape::Group;
 use crate::status::{NodeStatus, Phase};
+use crate::storage::Disk;
 
 const NODES: [usize; 3] = [0, 1, 2];
+const GROUPS: [Group; 3] = [Group::Meta, Group::Journals(0), Group::Records(Shard(0))];
 
 /// What has become of a client that is bound to its incarnation, and calls every kind of group.
 #[derive(Default)]
 struct Worker {
     replies: Cell<u64>,
+    /// The same, for each of [`GROUPS`].
+    replies_of: [Cell<u64>; 3],
     is_superseded: Cell<bool>,
 }
 
@@ -44,10 +49,11 @@ fn add_worker(world: &mut World) -> (Rc<Worker>, usize) {
             Request::Journal(Tenure(1), JournalRequest::Read { after: Sequence(0) }),
             Request::Records(shard, RecordRequest::claim(Tenure(1), vec![key], Vec::new())),
         ];
-        let calling = calls.map(async |call| {
+        let calling = calls.iter().zip(&seen.replies_of).map(async |(call, own)| {
             loop {
                 let is_served = client.call(call.clone()).await.is_ok();
                 seen.replies.update(|replies| replies + u64::from(is_served));
+                own.update(|replies| replies + u64::from(is_served));
                 sleep(Duration::from_millis(20)).await;
             }
         });
@@ -145,10 +151,11 @@ fn a_store_whose_disks_are_all_old_is_a_new_incarnation() {
 }
 
 /// The first has asked its peers by then, but has not yet fetched what only the second had.
-#[test]
-fn a_store_whose_disks_go_back_one_after_the_other_is_a_new_incarnation() {
-    bad_links::enable(2);
-    let mut world = started(2);
+/// That is node 0, which is left stopped. Also gives what it had committed in each group.
+fn put_two_back(seed: u64) -> (World, Rc<Worker>, [Option<LogId>; 3]) {
+    println!("seed {seed}");
+    bad_links::enable(seed);
+    let mut world = started(seed);
     let (worker, _) = add_worker(&mut world);
     world.kill(&[2]);
     let mut copies = disks(&world);
@@ -175,11 +182,46 @@ fn a_store_whose_disks_go_back_one_after_the_other_is_a_new_incarnation() {
             |node: NodeStatus| node.groups.iter().all(|it| it.phase != Phase::Waiting);
         world.status(1).is_some_and(has_targets)
     });
+    let committed = GROUPS.map(|group| world.nodes[0].disk.header(group).unwrap().committed);
     put_back(&mut world, 0);
     bad_links::heal();
+    (world, worker, committed)
+}
+
+pub(super) fn go_back_one_after_the_other(seed: u64) -> World {
+    let (mut world, worker, _) = put_two_back(seed);
     let replies = worker.replies.get();
     start_all(&mut world);
     assert_superseded(&mut world, &worker, replies);
+    world
+}
+
+/// In some seeds the next leader has heard of a commit that no log has any more.
+#[test]
+fn a_store_whose_disks_go_back_one_after_the_other_is_a_new_incarnation() {
+    seeds(0..48).for_each(|seed| drop(go_back_one_after_the_other(seed)));
+}
+
+/// While node 0 is down, nobody can know that it has gone back. A group that needs nothing of it goes on.
+#[test]
+fn no_group_that_has_lost_a_write_answers_while_the_second_old_disk_is_away() {
+    for seed in seeds(0..12) {
+        let (mut world, worker, committed) = put_two_back(seed);
+        let last = |node: usize, group| world.nodes[node].disk.header(group).unwrap().last;
+        let kept = GROUPS.map(|group| last(1, group).max(last(2, group)));
+        let shortened = (0..GROUPS.len()).filter(|group| kept[*group] < committed[*group]);
+        let their_replies =
+            || Vec::from_iter(shortened.clone().map(|group| worker.replies_of[group].get()));
+        let before = their_replies();
+        assert!(!before.is_empty());
+        world.run_for(500 * (1 + seed % 3));
+        start_all(&mut world);
+        world.run_until("told the worker", |_| worker.is_superseded.get());
+        // For replies that were on their way.
+        world.run_for(50);
+        assert_superseded(&mut world, &worker, worker.replies.get());
+        assert_eq!(their_replies(), before);
+    }
 }
 
 #[test]
@@ -214,7 +256,7 @@ fn a_worker_spreads_an_incarnation_that_the_nodes_cannot_tell_each_other_of() {
 
 #[test]
 fn an_incarnation_that_was_drawn_in_ignorance_of_a_move_does_not_outlast_the_news() {
-    let since = Some(crate::consensus::LogId { index: 9, ..FIRST_LOG_ID });
+    let since = Some(LogId { index: 9, ..FIRST_LOG_ID });
     let moved = PlacementMap::of_group(Group::Meta, Membership { since, ..Membership::default() });
     let knowing = PlacementMap { incarnation: Incarnation(10), ..moved };
     let removed = PlacementMap { incarnation: Incarnation(20), ..PlacementMap::default() };

@@ -3,6 +3,8 @@
 //! One is the random election timeout. The other is that tokio wakes the receivers
 //! of a watch channel in a random order, which only an unstable flag can seed.
 
+#![expect(clippy::disallowed_types, reason = "this is what takes their place")]
+
 use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;

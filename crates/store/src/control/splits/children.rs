@@ -5,6 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use leaseflow_net::fan_out::all_or_first_error;
+use openraft::async_runtime::{WatchReceiver, WatchSender};
 use openraft::storage::RaftLogStorageExt;
 use tokio::time::sleep;
 
@@ -53,9 +54,9 @@ impl Replica {
     pub(crate) async fn raise_children(&self) -> io::Result<Infallible> {
         let mut key_range = self.key_range.subscribe();
         loop {
-            key_range.wait_for(|range| range.receiver().is_some()).await.ok();
+            key_range.wait_until(|range| range.receiver().is_some()).await.ok();
             sleep(CHECK_INTERVAL).await;
-            let child = self.key_range.borrow().receiver().cloned();
+            let child = self.key_range.borrow_watched().receiver().cloned();
             if let Some(child) = child.filter(|_| self.leading().is_some()) {
                 tokio::select! {
                     biased;
@@ -86,9 +87,9 @@ impl Replica {
             kept.map(|child| child.group)
         };
         loop {
-            key_range.wait_for(|range| next(range).is_some()).await.ok();
+            key_range.wait_until(|range| next(range).is_some()).await.ok();
             sleep(COPIES_CHECK_INTERVAL).await;
-            let child = next(&self.key_range.borrow());
+            let child = next(&self.key_range.borrow_watched());
             if let Some(child) = child.filter(|_| self.leading().is_some())
                 && let Some(filled_by) = self.filled_everywhere(child).await
             {

@@ -11,8 +11,9 @@ mod hold_down;
 mod partial_cuts;
 mod replace;
 
+use std::sync::Arc;
+
 use parking_lot::Mutex;
-use tokio::sync::watch;
 
 use self::hold_down::HoldDown;
 use crate::consensus::Vote;
@@ -20,7 +21,7 @@ use crate::consensus::Vote;
 #[derive(Default)]
 pub(crate) struct Failover {
     seeking_leader: tokio::sync::Mutex<()>,
-    pub ignored_leader: watch::Sender<Option<Vote>>,
+    pub ignored_leader: Arc<Mutex<Option<Vote>>>,
     /// When it last had a leader.
     led_at: Mutex<Option<tokio::time::Instant>>,
     hold_down: Mutex<HoldDown>,

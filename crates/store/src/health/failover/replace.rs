@@ -65,13 +65,13 @@ impl Replica {
                     group = %self.group,
                     "replacing store node {leader} as leader, since it is slow or out of reach"
                 );
-                self.failover.ignored_leader.send_replace(Some(vote));
+                *self.failover.ignored_leader.lock() = Some(vote);
                 // For the entries that were let in before, which would renew its lease.
                 sleep(NOTICE).await;
                 self.campaign_in_turn(raft, vote).await?;
                 let mut server = raft.server_metrics();
                 timeout(IGNORING_MAX, server.wait_until(|server| server.vote != vote)).await.ok();
-                self.failover.ignored_leader.send_replace(None);
+                *self.failover.ignored_leader.lock() = None;
             }
             sleep(ATTEMPT_PAUSE).await;
         }

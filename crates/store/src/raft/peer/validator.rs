@@ -13,7 +13,7 @@ use openraft::RaftMetrics;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::AppendEntriesRequest;
 use openraft::type_config::alias::WatchReceiverOf;
-use tokio::sync::watch;
+use parking_lot::Mutex;
 
 use crate::consensus::{LogId, Types, Vote, version_of};
 use crate::membership::Nodes;
@@ -37,12 +37,12 @@ pub(crate) struct Validator {
     pub log: Log,
     pub fork: Arc<Fork>,
     /// A leader that is being replaced, and is sent no acknowledgements meanwhile.
-    pub ignored: watch::Receiver<Option<Vote>>,
+    pub ignored: Arc<Mutex<Option<Vote>>>,
 }
 
 impl Validator {
     pub(super) fn check_append(&self, request: &AppendEntriesRequest<Types>) -> io::Result<()> {
-        if *self.ignored.borrow() == Some(request.vote) {
+        if *self.ignored.lock() == Some(request.vote) {
             return Err(io::Error::other("that leader is being replaced"));
         }
         check_index(request.leader_commit)?;

@@ -192,7 +192,7 @@ impl Replica {
 
     fn validator(&self, raft: &Raft) -> Validator {
         let (others, fork) = (self.context.other_nodes(), self.peers.fork.clone());
-        let (log, ignored) = (self.log.clone(), self.failover.ignored_leader.subscribe());
+        let (log, ignored) = (self.log.clone(), self.failover.ignored_leader.clone());
         let directory = self.context.directory.clone();
         Validator {
             group: self.group,

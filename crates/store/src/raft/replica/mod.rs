@@ -14,7 +14,8 @@ use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use tokio::sync::{Notify, OnceCell, watch};
+use openraft::async_runtime::WatchSender;
+use tokio::sync::{Notify, OnceCell};
 
 use self::handover::Handovers;
 use self::submissions::{Queue, Submitted};
@@ -32,6 +33,7 @@ use crate::rollback::startup::standing::Standing;
 use crate::shape::{Group, NodeIndex};
 use crate::state_machine::{Saved, StateMachine};
 use crate::status::{GroupStatus, Phase};
+use crate::watch;
 
 pub(crate) struct Replica {
     pub context: Arc<Context>,
@@ -127,7 +129,7 @@ impl Replica {
             first_membership: OnceCell::new(),
             log,
             machine,
-            key_range: watch::Sender::default(),
+            key_range: watch::sender(KeyRange::default()),
             raft: OnceLock::new(),
             resends,
             requests,
@@ -145,7 +147,7 @@ impl Replica {
     }
 
     pub(crate) fn status(&self) -> GroupStatus {
-        let key_range = self.key_range.borrow();
+        let key_range = self.key_range.borrow_watched();
         let (startup, raft) = (self.startup(), self.raft.get());
         let overdue = self.peers.log_check.overdue(self.log.header().last);
         let mut status =

@@ -10,7 +10,7 @@ use std::time::Duration;
 use std::{io, mem};
 
 use openraft::LogIdOptionExt;
-use openraft::async_runtime::WatchReceiver;
+use openraft::async_runtime::{WatchReceiver, WatchSender};
 use tokio::time::{Instant, sleep};
 
 use super::Replica;
@@ -215,9 +215,9 @@ impl Replica {
                 self.moved_away.notify_waiters();
             }
             let key_range = self.machine.key_range();
-            if key_range.revision != self.key_range.borrow().revision {
+            if key_range.revision != self.key_range.borrow_watched().revision {
                 self.context.learn(PlacementMap::of_key_range(&key_range)).await?;
-                self.key_range.send_replace(key_range);
+                self.key_range.send_if_different(key_range);
             }
             sleep(LOG_CHECK_INTERVAL).await;
         }
