@@ -157,7 +157,7 @@ impl Session {
     ) -> Result<(), Error> {
         let Some(standbys) = self.standbys.clone() else { return Ok(()) };
         let mut pause = LOOK_PAUSE_MIN;
-        while standbys.lack(barrier, &standing, self.endpoint)? {
+        while standbys.lack(barrier, &standing, self.endpoint).await? {
             if pause > LOOK_PAUSE_MAX {
                 return Err(standbys.complaint(&standing)?);
             }

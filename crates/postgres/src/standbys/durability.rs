@@ -5,6 +5,8 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, future};
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{sleep, timeout};
@@ -15,7 +17,7 @@ use crate::Error;
 use crate::connection::login::{Endpoint, Login};
 use crate::connection::transfer::in_time;
 use crate::standbys::roll_call;
-use crate::standbys::roster::{Barrier, Roster, Sender, Start};
+use crate::standbys::roster::{Barrier, Relayed, Roster, Sender, Start};
 use crate::standbys::standby_list::StandbyList;
 
 /// Gives the row for [`Standbys::lack`].
@@ -62,12 +64,37 @@ impl Standbys {
     ///
     /// That the barrier returned proves nothing. Commits wait only while a flag is up, which the
     /// checkpointer raises when it gets round to a reload, however long sessions have had the setting.
-    pub(crate) fn lack(
+    pub(crate) async fn lack(
         &self,
         barrier: Barrier,
         standing: &Row,
         primary: Endpoint,
     ) -> Result<bool, Error> {
+        let (missing, relayed) = self.shortfall(barrier, standing, primary)?;
+        if missing == 0 {
+            return Ok(false);
+        }
+        let start = standing.try_get("start")?;
+        // Each is a task, so that one which is silent is forgotten though another has answered.
+        let asking = relayed.into_iter().map(|standby| {
+            let roster = self.roster.clone();
+            tokio::spawn(async move {
+                let answer = in_time(standby.1.has_flushed(barrier.position)).await;
+                answer.inspect_err(|_| roster.lock().forget(start, &standby))
+            })
+        });
+        let confirmations = FuturesUnordered::from_iter(asking)
+            .filter(|answer| future::ready(matches!(answer, Ok(Ok(true)))));
+        Ok(confirmations.take(missing).count().await < missing)
+    }
+
+    /// How many more standbys must have `barrier`, and those that may yet say so themselves.
+    fn shortfall(
+        &self,
+        barrier: Barrier,
+        standing: &Row,
+        primary: Endpoint,
+    ) -> Result<(usize, Vec<Relayed>), Error> {
         if !standing.try_get::<_, bool>("fsync")? {
             return Err(too_weak("fsync is off; turn it on"));
         }
@@ -93,19 +120,18 @@ impl Standbys {
         let is_outside = |name| list.quorum().is_some() && roster.is_outside(start, name);
         let unnamed =
             Vec::from_iter(senders.iter().filter(|sender| !names_all || is_outside(sender.name)));
-        let mut reached = roster.count_unnamed(&unnamed, barrier);
-        if names_all {
-            reached += roster.count_named(start, &senders, barrier);
-        }
-        let is_enough = reached >= quorum.awaited;
-        if !is_enough && unnamed.len() < senders.len() {
+        let (direct, relayed) =
+            if names_all { roster.count_named(start, &senders, barrier) } else { (0, Vec::new()) };
+        let missing =
+            quorum.awaited.saturating_sub(direct + roster.count_unnamed(&unnamed, barrier));
+        if missing > 0 && unnamed.len() < senders.len() {
             for server in roster.unaccounted(start, &senders) {
                 if let Some(turn) = roster.turn(start, server) {
                     self.begin_roll_call(server, primary, start, turn);
                 }
             }
         }
-        Ok(!is_enough)
+        Ok((missing, relayed))
     }
 
     /// For a call that has waited long enough.
@@ -126,16 +152,12 @@ impl Standbys {
     ) {
         let (login, roster) = (self.login.clone(), self.roster.clone());
         tokio::spawn(async move {
-            let others = Vec::from_iter(roster.lock().possible_standbys(start));
-            let others = others.into_iter().filter(|other| *other != primary.server);
-            let others = Vec::from_iter(others.map(|other| &login.servers[other]));
+            let listed = (&login.servers[primary.server], primary.address.ip());
             let ask = |endpoint| {
-                let (login, others) = (&login, &others);
+                let login = &login;
                 async move {
                     let asked = in_time(login.open(endpoint)).await?;
-                    roll_call::ask(&asked.client, login.open(primary), start, others)
-                        .await
-                        .map(Some)
+                    roll_call::ask(asked, login.open(primary), start, listed).await.map(Some)
                 }
             };
             let late = Error::Unavailable("it is silent, or far behind".to_owned());

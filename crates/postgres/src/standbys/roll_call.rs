@@ -2,8 +2,12 @@
 //!
 //! Neither end knows the other's process. But a connection that a standby had before the primary
 //! listed them, and that brings it what was logged afterwards, was in the list.
+//!
+//! That holds only if it follows the primary directly. Any other name for its source may be a proxy's, or
+//! that of a server which relays the log. Such a standby is asked about each commit.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use tokio::time::sleep;
@@ -35,29 +39,42 @@ const LOG: &str = "select position, ('x' || left(pg_walfile_name(position), 8)):
 const HAS_RECEIVED: &str = "select flushed_lsn >= $2 and received_tli = $3 \
     from pg_stat_wal_receiver where pid = $1 and received_tli <= $3";
 
-/// What `server` is to the primary that began at `start`. It goes on for as long as a standby lags.
-/// One that follows any of `standbys` gets the log too, but a connection of its name is then a copy's.
+/// A standby's end of one replication connection, on the timeline of the primary that it was found with.
+pub(crate) struct Receiver {
+    standby: Connection,
+    pid: i32,
+    timeline: i32,
+}
+
+impl Receiver {
+    /// Fails once that connection has ended.
+    pub(crate) async fn has_flushed(&self, position: PgLsn) -> Result<bool, Error> {
+        let Self { standby, pid, timeline } = self;
+        let arguments =
+            [(pid as _, Type::INT4), (&position as _, Type::PG_LSN), (timeline as _, Type::INT4)];
+        let row = standby.client.query_typed(HAS_RECEIVED, &arguments).await?.pop();
+        Ok(row.ok_or_else(stray)?.try_get(0)?)
+    }
+}
+
+/// What `server` is to the primary that began at `start`, and that the URL has as `listed`. It goes on
+/// for as long as a standby lags.
 pub(crate) async fn ask(
-    server: &Client,
+    server: Connection,
     primary: impl Future<Output = Result<Connection, Error>>,
     start: Start,
-    standbys: &[&Server],
+    (listed, address): (&Server, IpAddr),
 ) -> Result<Role, Error> {
-    let stray = || Error::Unavailable("it does not follow this primary".to_owned());
-    if let Some(own) = start_if_primary(server).await? {
+    if let Some(own) = start_if_primary(&server.client).await? {
         return if own == start { Ok(Role::Primary) } else { Err(stray()) };
     }
-    let receiver = server.query_typed(RECEIVER, &[]).await?.pop().ok_or_else(stray)?;
+    let receiver = server.client.query_typed(RECEIVER, &[]).await?.pop().ok_or_else(stray)?;
     let (pid, name): (i32, String) = (receiver.try_get("pid")?, name_of(&receiver)?);
     let (host, port): (&str, i32) =
         (receiver.try_get("sender_host")?, receiver.try_get("sender_port")?);
-    let is_source = |other: &&Server| {
-        i32::from(other.port) == port
-            && [&other.name, &other.host].iter().any(|name| name.eq_ignore_ascii_case(host))
-    };
-    if standbys.iter().any(is_source) {
-        return Err(Error::Unavailable(format!("it follows {host}:{port}, and not this primary")));
-    }
+    let spellings = [&listed.name, &listed.host, &address.to_string()];
+    let is_direct =
+        i32::from(listed.port) == port && spellings.iter().any(|it| it.eq_ignore_ascii_case(host));
 
     let connection = primary.await?;
     let primary = &connection.client;
@@ -70,20 +87,15 @@ pub(crate) async fn ask(
     let name = senders.first().ok_or_else(unseen)?.try_get("name")?;
     let logged = primary.query_typed_one(LOG, &[]).await?;
     let (position, timeline): (PgLsn, i32) = (logged.try_get(0)?, logged.try_get(1)?);
-    loop {
-        let arguments =
-            [(&pid as _, Type::INT4), (&position as _, Type::PG_LSN), (&timeline as _, Type::INT4)];
-        if server
-            .query_typed(HAS_RECEIVED, &arguments)
-            .await?
-            .pop()
-            .ok_or_else(stray)?
-            .try_get(0)?
-        {
-            return Ok(Role::Standby { name, among });
-        }
+    let receiver = Receiver { standby: server, pid, timeline };
+    while !receiver.has_flushed(position).await? {
         sleep(POLL_INTERVAL).await;
     }
+    Ok(Role::Standby { name, among, relayed: (!is_direct).then(|| receiver.into()) })
+}
+
+fn stray() -> Error {
+    Error::Unavailable("it does not follow this primary".to_owned())
 }
 
 fn name_of(receiver: &Row) -> Result<String, Error> {

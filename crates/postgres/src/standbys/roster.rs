@@ -17,6 +17,7 @@ use tokio::sync::OwnedMutexGuard;
 use tokio_postgres::types::PgLsn;
 
 use crate::Error;
+use crate::standbys::roll_call::Receiver;
 
 /// When a process began, by its server's clock, which tells it from every other there.
 pub(crate) type Start = SystemTime;
@@ -56,15 +57,19 @@ pub(crate) struct Sender<'a> {
 }
 
 /// What a server in the URL has shown itself to be.
-#[derive(Clone, PartialEq, Eq)]
 pub(crate) enum Role {
     Primary,
     /// Its connection is one of `among`, which are all that had its name.
     Standby {
         name: String,
         among: Vec<Start>,
+        /// Set if it may get the log from another server, so that those may all be copies'.
+        relayed: Option<Arc<Receiver>>,
     },
 }
+
+/// A server's place in the URL, and where to ask it about a commit.
+pub(crate) type Relayed = (usize, Arc<Receiver>);
 
 /// What roll calls have shown of one server.
 #[derive(Default)]
@@ -106,29 +111,41 @@ impl Roster {
         answer.failure = outcome.map(|role| answer.role = Some(role)).err();
     }
 
+    /// For one that has failed to answer. It needs another roll call, unless it has had one since.
+    pub(crate) fn forget(&mut self, primary: Start, (server, receiver): &Relayed) {
+        self.answers.entry((primary, *server)).or_default().role.take_if(|role| {
+            matches!(role, Role::Standby { relayed: Some(own), .. } if Arc::ptr_eq(own, receiver))
+        });
+    }
+
     /// How many servers the URL names, at most. Several proxies may all stand for the primary.
     pub(crate) fn servers_named(&self, primary: Start) -> usize {
-        let primaries = self.roles(primary).filter(|role| *role == Some(&Role::Primary)).count();
+        let primaries =
+            self.roles(primary).filter(|role| matches!(role, Some(Role::Primary))).count();
         self.servers - primaries.saturating_sub(1)
     }
 
-    /// How many names have `barrier` at a server that the URL names.
+    /// How many names have `barrier` at a server that the URL names, and the servers to ask about others.
     pub(crate) fn count_named(
         &self,
         primary: Start,
         senders: &[Sender],
         barrier: Barrier,
-    ) -> usize {
+    ) -> (usize, Vec<Relayed>) {
         let has_it = |start: &Start| {
             senders
                 .iter()
                 .any(|sender| sender.start == *start && sender.flushed >= barrier.position)
         };
-        let names = self.roles(primary).filter_map(|role| match role? {
-            Role::Standby { name, among } if among.iter().all(has_it) => Some(name),
+        let names = self.roles(primary).enumerate().filter_map(|(server, role)| match role? {
+            Role::Standby { name, among, relayed } if among.iter().all(has_it) => {
+                Some((name, relayed.clone().map(|receiver| (server, receiver))))
+            }
             _ => None,
         });
-        BTreeSet::from_iter(names).len()
+        let names = BTreeMap::from_iter(names);
+        let direct = names.values().filter(|relayed| relayed.is_none()).count();
+        (direct, names.into_values().flatten().collect())
     }
 
     /// Whether all the servers have answered, and none to `name`.
@@ -138,12 +155,6 @@ impl Roster {
             Some(Role::Standby { name: own, .. }) => own != name,
             None => false,
         })
-    }
-
-    /// The servers that have not shown themselves to be the primary.
-    pub(crate) fn possible_standbys(&self, primary: Start) -> impl Iterator<Item = usize> {
-        let roles = self.roles(primary).enumerate();
-        roles.filter(|(_, role)| *role != Some(&Role::Primary)).map(|(server, _)| server)
     }
 
     /// How many names have `barrier` at all of their `senders`, and have one that is no copy.
@@ -165,7 +176,7 @@ impl Roster {
         for (server, role) in self.roles(primary).enumerate() {
             match role {
                 Some(Role::Primary) => {}
-                Some(Role::Standby { name, among }) if among.iter().all(is_open) => {
+                Some(Role::Standby { name, among, .. }) if among.iter().all(is_open) => {
                     known.push(name.as_str())
                 }
                 _ => servers.push(server),

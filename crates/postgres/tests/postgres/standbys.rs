@@ -106,6 +106,58 @@ async fn a_copy_does_not_pass_for_a_standby_that_follows_the_other_standby() {
     assert_confirms_nothing(&servers, &store).await;
 }
 
+async fn follow(standby: &Node, source: &str, relay: &Node) {
+    standby.sql(&format!("alter system set primary_conninfo = '{source}'")).await.unwrap();
+    let since = relay.sql("select now()").await.unwrap().unwrap();
+    standby.sql("select pg_reload_conf()").await.unwrap();
+    let is_new = format!("state = 'streaming' and backend_start > '{since}'");
+    until(relay, &format!("select 1 from pg_stat_replication where {is_new}")).await;
+}
+
+/// To the primary, that looks just like a standby behind a proxy.
+#[tokio::test]
+async fn a_copy_does_not_pass_for_a_standby_that_follows_a_server_outside_the_url() {
+    let servers = Servers::for_shards(2).await;
+    let standbys: Vec<_> = servers.shard().standbys().collect();
+    let copy = stranger(&servers, &standbys[0].name).await;
+    follow(standbys[0], &copy.url, copy).await;
+    standbys[1].kill().unwrap();
+    until_following(&servers, 1).await;
+    let store = servers.connected(&append(1)).await;
+    standbys[0].kill().unwrap();
+    assert_confirms_nothing(&servers, &store).await;
+
+    standbys[0].start().await.unwrap();
+    insist(&store, append(2)).await;
+}
+
+#[tokio::test]
+async fn a_copy_does_not_pass_for_a_standby_that_follows_the_other_by_another_name() {
+    let servers = Servers::for_shards(2).await;
+    let standbys: Vec<_> = servers.shard().standbys().collect();
+    let (relay, last) = (standbys[0], standbys[1]);
+    follow(last, &relay.url.replace("127.0.0.1", "localhost"), relay).await;
+    stranger(&servers, &last.name).await;
+    until_following(&servers, 2).await;
+    let store = servers.connected(&append(1)).await;
+    relay.kill().unwrap();
+    until_following(&servers, 1).await;
+    assert_confirms_nothing(&servers, &store).await;
+}
+
+#[tokio::test]
+async fn a_standby_counts_though_it_follows_the_primary_through_a_proxy() {
+    let servers = Servers::start().await;
+    let standbys: Vec<_> = servers.shard().standbys().collect();
+    standbys[1].kill().unwrap();
+    let store = servers.connected(&append(1)).await;
+    for sequence in [2, 3] {
+        let (proxy, _switch) = tunnel_to(servers.primary().peer_address).await;
+        follow(standbys[0], &proxy, servers.primary()).await;
+        insist(&store, append(sequence)).await;
+    }
+}
+
 #[tokio::test]
 async fn a_worker_joins_while_one_standby_is_down() {
     let servers = Servers::start().await;
