@@ -149,6 +149,10 @@ impl Meta {
                 self.membership.complete_succession(succession);
                 Reply::Done
             }
+            MetaRequest::NoteQueuesChecked => {
+                self.membership.note_queues_checked();
+                Reply::Done
+            }
             MetaRequest::Resign(tenure) => {
                 self.membership.give_up_on(tenure, ExpiryReason::Resigned);
                 Reply::Done

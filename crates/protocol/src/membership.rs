@@ -169,6 +169,13 @@ pub struct View {
     /// The restore into this cluster, if there has been one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub load: Option<Box<Load>>,
+    /// This incarnation's own, and so the same for all of a tenure. Layers put it in the names of
+    /// new keys, so that nothing which a store that went back has left is taken for one of them.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub salt: u32,
+    /// The store may have gone back, and nobody has looked yet for messages that no index leads to.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub has_unchecked_queues: bool,
 }
 
 crate::self_describing!(View);

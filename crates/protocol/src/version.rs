@@ -55,6 +55,8 @@ impl ClusterVersion {
     pub const PORTIONS: Self = Self(22);
     /// A worker may answer a lease request by letting go of the key, before that is durable.
     pub const EARLY_RELEASES: Self = Self(22);
+    /// Each incarnation has a [salt](crate::membership::View::salt), and checks the queues.
+    pub const SALTS: Self = Self(23);
     /// The last of these.
     pub const NEWEST: Self = Self(23);
 

@@ -65,6 +65,10 @@ pub(crate) struct Membership {
     expiry: ExpiryHorizon,
     #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
     full_disks: FullDisks,
+    #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
+    salt: u32,
+    #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
+    has_unchecked_queues: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,6 +136,8 @@ impl Membership {
             id_date_ms: self.horizon.id_date_ms(),
             forget_ids_before_ms: self.horizon.forget_before_ms,
             tokens_revision,
+            salt: self.salt,
+            has_unchecked_queues: self.has_unchecked_queues,
             load: (self.load.revision > 0).then(|| Box::new(self.load.clone())),
             archive: self.archive.archiving(self.now()).map(Box::new),
             unarchived: self.archive.untrimmed.iter().copied().collect(),

@@ -5,8 +5,11 @@
 //! retired all up to there. Until then it calls none of them retired, since a record group would
 //! take its word, and drop what their journals still have to write back.
 
+use std::mem;
+
 use leaseflow_protocol::membership::ExpiryReason;
 use leaseflow_protocol::store::{Incarnation, Succession, Traces};
+use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{SnapshotEpoch, Tenure};
 
 use super::Membership;
@@ -51,7 +54,15 @@ impl Membership {
         self.tenures_begun = done.earlier.0;
         // Records may have before-images for snapshots that have been forgotten here.
         self.snapshots.skip_to(SnapshotEpoch(u64::from(done.earlier.0) * SNAPSHOTS_PER_TENURE));
+        if self.version >= ClusterVersion::SALTS {
+            self.salt = done.incarnation.salt();
+            self.has_unchecked_queues = done.earlier > Tenure(0);
+        }
         self.revision += 1;
+    }
+
+    pub(crate) fn note_queues_checked(&mut self) {
+        self.revision += u64::from(mem::take(&mut self.has_unchecked_queues));
     }
 
     pub(super) fn is_in_succession(&self) -> bool {

@@ -13,6 +13,7 @@ use std::collections::BTreeSet;
 
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Tenure;
 
@@ -22,6 +23,13 @@ use crate::Tenure;
 )]
 #[display("incarnation {_0:x}")]
 pub struct Incarnation(pub u128);
+
+impl Incarnation {
+    /// See [`View::salt`](crate::membership::View::salt). Zero is for those from before salts.
+    pub fn salt(self) -> u32 {
+        (xxh3_64(&self.0.to_le_bytes()) as u32).max(1)
+    }
+}
 
 /// How far the membership service has got with the last incarnation that it was told of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -156,6 +156,8 @@ pub enum MetaRequest {
     },
     /// As [`Self::Begin`], for a worker that is nearer to some journal shards than to others.
     BeginAmong(Profile, u64, super::Numbers),
+    /// Clears [the view's flag](crate::membership::View::has_unchecked_queues). → [`Reply::Done`]
+    NoteQueuesChecked,
 }
 
 impl Request {
@@ -187,6 +189,7 @@ impl MetaRequest {
             Self::Archive(_) | Self::ReplaceLoad { .. } => ClusterVersion::ARCHIVE,
             Self::Heartbeat(_) => ClusterVersion::HEARTBEATS,
             Self::BeginAmong(..) => ClusterVersion::ZONES,
+            Self::NoteQueuesChecked => ClusterVersion::SALTS,
             Self::RaiseVersionFloor { .. } => ClusterVersion::BASE,
             _ => ClusterVersion::UNVERSIONED,
         }
