@@ -275,8 +275,8 @@ fn transcribe(
     let (Timing::Timed { transcript, .. }, command) = (timing, &run.submission.command) else {
         return 0;
     };
-    let commits =
-        matches!(answer, Answer::Decided { outcome: Outcome::Committed { .. }, replayed: false });
+    let commits = matches!(answer, Answer::Decided { outcome: Outcome::Committed { .. }, .. })
+        && (command.id().is_none() || transaction.has_written_an_id());
     // What any other run writes is only the deletion of expired keys.
     let writes = commits && !matches!(command, Command::Query(..));
     let workflow = command.call().filter(|_| writes).map(|(name, _)| (name, code()));

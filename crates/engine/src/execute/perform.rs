@@ -7,6 +7,7 @@ use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Answer, Code, Operation, Outcome, Problem};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop};
 use leaseflow_protocol::{Id, IdWindow, Space, Tenure, Value};
+use serde::Serialize;
 
 use super::api::Api;
 use super::direct;
@@ -14,7 +15,7 @@ use super::dry_run::Effects;
 use super::failure::record_if_failure;
 use super::quoted_ids::{adopt_outcome, stored_name, used_twin};
 use crate::command::Command::{self, Client};
-use crate::decision::Decision;
+use crate::decision::{Decision, nonce_of};
 use crate::ids::Priority;
 use crate::layers::counters::Counters;
 use crate::layers::expiry::Expiry;
@@ -39,7 +40,11 @@ fn date_ms(id: &Id, submission: &Submission, view: &View) -> u64 {
 }
 
 /// The answer for an id with no outcome, if it may have had one that is forgotten (rule 14).
-fn refuse_if_expired(command: &Command, window: IdWindow) -> Option<Answer> {
+fn refuse_if_expired(command: &Command, has_placeholder: bool, window: IdWindow) -> Option<Answer> {
+    // A placeholder is never forgotten, so a timer that finds its own has not run.
+    if has_placeholder && matches!(command, Command::Timer(..)) {
+        return None;
+    }
     let id = command.dated_id().filter(|id| window.has_expired(id))?;
     let is_plain_lookup =
         matches!(command, Client(Operation::Outcome { .. })) && id.first_sent_ms.is_none();
@@ -101,13 +106,14 @@ fn perform_as_named(
     transaction: &mut Transaction<'_>,
     runner: &mut dyn Runner,
 ) -> Result<Answer, Stop> {
-    let Submission { command, fingerprint, .. } = submission;
+    let Submission { command, fingerprint, priority, .. } = submission;
     let stored = command.id().map(|id| transaction.read(Space::Id, id)).transpose()?.flatten();
-    let fingerprint = match Decision::fingerprint_if_open(stored.as_deref(), *fingerprint) {
-        ControlFlow::Continue(fingerprint) => fingerprint,
-        ControlFlow::Break(answer) => return Ok(answer),
-    };
-    if let Some(refusal) = refuse_if_expired(command, view.id_window) {
+    let fingerprint =
+        match Decision::fingerprint_if_open(stored.as_deref(), *fingerprint, *priority) {
+            ControlFlow::Continue(fingerprint) => fingerprint,
+            ControlFlow::Break(answer) => return Ok(answer),
+        };
+    if let Some(refusal) = refuse_if_expired(command, stored.is_some(), view.id_window) {
         return Ok(refusal);
     }
     let mut has_room = true;
@@ -181,11 +187,16 @@ fn decide(
     transaction: &mut Transaction<'_>,
 ) -> Result<Answer, Stop> {
     if let Some(id) = submission.command.dated_id() {
-        assert!(!view.id_window.has_expired(id), "rule 14: an expired id gets no new outcome");
+        let is_waiting = || transaction.holds(Space::Id, &id.name, is_placeholder);
+        assert!(
+            !view.id_window.has_expired(id) || is_waiting(),
+            "rule 14: an expired id gets no new outcome"
+        );
         // Whoever decides a timer's id, the outcome must last until that timer has left its queue.
         let date_ms = date_ms(id, submission, view);
         let date_ms =
             if submission.sender().is_timer(transaction)? { pinned(date_ms) } else { date_ms };
+        let decision = (&decision, nonce_of(submission.priority));
         store_decision(transaction, id, date_ms, &decision);
     }
     Ok(Answer::Decided { outcome: decision.outcome, replayed: false })
@@ -256,7 +267,12 @@ fn outcome_of(
     })
 }
 
-fn store_decision(transaction: &mut Transaction<'_>, id: &Id, date_ms: u64, decision: &Decision) {
+fn store_decision(
+    transaction: &mut Transaction<'_>,
+    id: &Id,
+    date_ms: u64,
+    decision: &impl Serialize,
+) {
     let mut date = Vec::with_capacity(USUAL_OUTCOME_BYTES);
     date.extend(encode_date(date_ms));
     let stored = postcard::to_extend(decision, date).expect("an outcome can be encoded");

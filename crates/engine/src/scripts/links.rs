@@ -71,6 +71,11 @@ fn a_forward_that_is_lost_in_a_broken_link_does_not_wait_out_its_time() {
         world.wait(1500);
         assert!(matches!(world.answer(without_id), Some(Answer::Unknown(_))));
         assert_eq!(world.result(with_id), [count]);
+        let repeat = world.submit(A, "add", &["hot"], Some("id"));
+        world.wait(1500);
+        let is_replay =
+            |it| matches!(world.answer(it), Some(Answer::Decided { replayed: true, .. }));
+        assert_eq!([with_id, repeat].map(is_replay), [false, true]);
     }
 }
 

@@ -21,6 +21,13 @@ impl Transaction<'_> {
         }
     }
 
+    /// A run that only found its id's outcome has not.
+    pub(crate) fn has_written_an_id(&self) -> bool {
+        self.accesses.iter().enumerate().any(|(place, access)| {
+            matches!(access, Access::Wrote(_)) && self.key(place).space() == Space::Id
+        })
+    }
+
     /// A layer is about to write the user's key `name`, in a way that is no put or delete.
     #[inline]
     pub(crate) fn begin_change(&mut self, name: &str) {

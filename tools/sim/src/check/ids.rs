@@ -24,7 +24,10 @@ pub(super) type Decisions<'a> = BTreeMap<&'a str, Decision<'a>>;
 
 pub(super) fn decisions(history: &History) -> Checked<Decisions<'_>> {
     let (mut ids, mut findings) = <(Ids<_, _>, Findings)>::default();
-    let mut winners = BTreeMap::new();
+    let (mut winners, mut sendings) = (BTreeMap::new(), BTreeMap::<&str, usize>::new());
+    for id in history.calls.iter().filter_map(|call| history.requests[call.request].id()) {
+        *sendings.entry(id).or_default() += 1;
+    }
     for id in history.requests.iter().filter_map(Operation::id) {
         ids.observe_silence(id, Silence::Unknown, &mut findings);
     }
@@ -42,6 +45,9 @@ pub(super) fn decisions(history: &History) -> Checked<Decisions<'_>> {
             // A lookup that finds no outcome gets a place in the serial order, which says more.
             _ => continue,
         };
+        if telling == Telling::Replay && sendings[id] == 1 {
+            violated!(ExactlyOnce, "the id {id} was sent once, and answered as a replay");
+        }
         if !winners.contains_key(id) {
             winners.insert(id, winner(history, id, outcome)?);
         }
