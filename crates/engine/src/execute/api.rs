@@ -41,7 +41,7 @@ impl<'a, 'b> Api<'a, 'b> {
             counters,
             additions: counters.additions(),
             posting: Posting::new(sender),
-            collections: Collections::new(expiry.view.version),
+            collections: Collections::new(expiry.view),
             expiry,
             keys_max: WORKFLOW_KEYS_MAX,
             key_bytes_max: KEY_BYTES_MAX,

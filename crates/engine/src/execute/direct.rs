@@ -16,7 +16,7 @@ pub(super) fn get(
     expiry: Expiry<'_>,
     keys: &mut Transaction<'_>,
 ) -> Result<Answer, Stop> {
-    Collections::new(expiry.view.version)
+    Collections::new(expiry.view)
         .check_plain(keys, name)
         .map_err(|Stop| refuse_misuse(name, keys))?;
     Ok(Answer::Found(expiry.read(keys, name)?.map(|(json, _)| json)))
@@ -30,7 +30,7 @@ pub(super) fn range(
 ) -> Result<Answer, Stop> {
     let range = Range::parse(options).expect("a submission has been checked");
     expiry.read_if_expiring(keys, name)?;
-    let page = Collections::new(expiry.view.version).call(keys, name, SortedCall::Range(range));
+    let page = Collections::new(expiry.view).call(keys, name, SortedCall::Range(range));
     page.map(Answer::Found).map_err(|Stop| refuse_misuse(name, keys))
 }
 
@@ -40,7 +40,7 @@ pub(super) fn import(
     expiry: Expiry<'_>,
     keys: &mut Transaction<'_>,
 ) -> Result<(), Stop> {
-    let mut collections = Collections::for_import(expiry.view.version);
+    let mut collections = Collections::for_import(expiry.view);
     for (name, value) in pairs {
         let written = match Entry::from_import(value) {
             Some(entry) => {

@@ -11,9 +11,7 @@ use axum::body::Body;
 use axum::http::{Version, header};
 use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, future, stream};
-use leaseflow_engine::{
-    Waiting, collection_of_page, entries_in, is_backed_up, is_outbox, messages_in,
-};
+use leaseflow_engine::{Waiting, entries_in, is_backed_up, is_outbox, messages_in};
 use leaseflow_net::access::Caller;
 use leaseflow_protocol::access::Need;
 use leaseflow_protocol::admin::{HEARTBEAT_HEADER, SNAPSHOT_HEADER};
@@ -87,7 +85,7 @@ async fn export_share(
     now_ms: u64,
 ) -> Result<Response, Failure> {
     let parse = |name: &str| {
-        let numbers: Option<Vec<u64>> = name.split('-').map(|it| it.parse().ok()).collect();
+        let numbers: Option<Vec<u64>> = name.split('.').map(|it| it.parse().ok()).collect();
         let [nonce, epoch, now_ms] = numbers?.try_into().ok()?;
         Some((nonce, Some(SnapshotEpoch(epoch)), now_ms))
     };
@@ -103,7 +101,7 @@ async fn export_share(
     if epoch.is_some_and(|epoch| epoch != snapshot.epoch) {
         return Err(lost().into());
     }
-    let name = format!("{nonce}-{}-{now_ms}", snapshot.epoch.0);
+    let name = format!("{nonce}.{}.{now_ms}", snapshot.epoch.0);
     Ok(([(SNAPSHOT_HEADER, name)], export_of(snapshot, prefix, now_ms, call)?).into_response())
 }
 
@@ -113,15 +111,8 @@ fn export_of(
     now_ms: u64,
     call: Call,
 ) -> Result<Response, Failure> {
-    let keys = snapshot.clone().scan(Key::user(&prefix));
-    let pages = snapshot.clone().scan_pages(&prefix).map_ok(move |pages| {
-        let by_collection = |(name, page): (String, Value)| {
-            let collection = collection_of_page(&name).filter(|it| it.starts_with(&prefix))?;
-            Some((collection.to_owned(), page))
-        };
-        pages.into_iter().filter_map(by_collection).collect()
-    });
-    json_lines(&call, snapshot, keys.chain(pages), move |name, value, lines| {
+    let pages = snapshot.clone().scan_with_leaves(&prefix);
+    json_lines(&call, snapshot, pages, move |name, value, lines| {
         if is_collection(value) {
             return entries_in(value)
                 .for_each(|entry| spelling::push_entry_line(lines, name, entry));

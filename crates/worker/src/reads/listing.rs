@@ -9,7 +9,6 @@
 //! Values come from the records, so that no lease moves. Each was committed, but a page is no
 //! snapshot.
 
-use std::collections::BTreeMap;
 use std::mem;
 use std::pin::pin;
 use std::sync::atomic::Ordering;
@@ -96,13 +95,14 @@ async fn list(
 pub(crate) async fn values(shell: &Shell, page: &mut KeyPage) -> Result<Vec<Value>, Problem> {
     let (mut values, mut bytes) = (Vec::new(), 0);
     for names in mem::take(&mut page.keys).chunks(READ_KEYS_MAX) {
-        let mut stored = read(shell, names).await?;
+        let keys = Vec::from_iter(names.iter().map(|name| Key::user(name)));
+        let mut stored = records::read_all(shell.store.as_ref(), &keys).await?;
         for name in names {
             if bytes >= VALUES_BYTES_MAX {
                 page.next = Some(name.clone());
                 return Ok(values);
             }
-            let value = stored.remove(&Key::user(name)).flatten();
+            let value = stored.remove(&Key::user(name)).and_then(|record| record.value);
             let value = match value.as_deref().and_then(Split::decode) {
                 Some(split) => gather(shell, name, &split).await?,
                 None => value,
@@ -115,22 +115,6 @@ pub(crate) async fn values(shell: &Shell, page: &mut KeyPage) -> Result<Vec<Valu
         }
     }
     Ok(values)
-}
-
-async fn read(shell: &Shell, names: &[String]) -> Result<BTreeMap<Key, Option<Value>>, Problem> {
-    let mut by_shard = BTreeMap::<_, Vec<Key>>::new();
-    for key in names.iter().map(|name| Key::user(name)) {
-        by_shard.entry(shell.store.layout().shard_of(&key)).or_default().push(key);
-    }
-    let ask = async |(shard, keys): (_, Vec<Key>)| match shell
-        .ask_store(Request::Records(shard, RecordRequest::Read(keys.clone())))
-        .await
-    {
-        Reply::Records(records) => Ok(keys.into_iter().zip(records)),
-        _ => Err(misfit()),
-    };
-    let records = all_or_first_error(by_shard.into_iter().map(ask)).await?.into_iter().flatten();
-    Ok(records.map(|(key, record)| (key, record.value)).collect())
 }
 
 /// A split key's records lag by different amounts, so their sum may be one that never was.

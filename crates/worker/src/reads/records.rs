@@ -3,6 +3,7 @@
 //! A record lags its holder's journal by a round of write-back. So a reader either
 //! looks in that journal too, or first has every journal written back.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
@@ -50,6 +51,27 @@ pub(crate) async fn read(store: &dyn Store, key: &Key) -> Result<Record, Problem
         Reply::Records(mut records) => records.pop().ok_or_else(misfit),
         _ => Err(misfit()),
     }
+}
+
+/// With one call to each of their shards.
+pub(crate) async fn read_all(
+    store: &dyn Store,
+    keys: &[Key],
+) -> Result<BTreeMap<Key, Record>, Problem> {
+    let mut by_shard = BTreeMap::<_, Vec<Key>>::new();
+    for key in BTreeSet::from_iter(keys) {
+        by_shard.entry(store.layout().shard_of(key)).or_default().push(key.clone());
+    }
+    let read = async |(shard, keys): (_, Vec<Key>)| match ask(
+        store,
+        Request::Records(shard, RecordRequest::Read(keys.clone())),
+    )
+    .await
+    {
+        Reply::Records(records) => Ok(keys.into_iter().zip(records)),
+        _ => Err(misfit()),
+    };
+    Ok(all_or_first_error(by_shard.into_iter().map(read)).await?.into_iter().flatten().collect())
 }
 
 /// What a split key stands for, if its escrows have the values that `value_of` finds in their records.

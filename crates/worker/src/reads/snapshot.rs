@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::{self, BoxFuture, Shared};
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
-use leaseflow_engine::Split;
+use leaseflow_engine::{Split, Walk};
 use leaseflow_protocol::access::TokenList;
 use leaseflow_protocol::feed::Share;
 use leaseflow_protocol::membership::{DeploymentId, SnapshotStatus, View};
@@ -35,6 +35,8 @@ const IDLE_MAX: Duration = Duration::from_secs(600);
 pub(crate) const OUTAGE_MAX: Duration = Duration::from_secs(30);
 /// Each has one page on its way, of about a mebibyte at most.
 const SHARDS_AT_ONCE_MAX: usize = 16;
+/// Pages of collections in one round of reads, which usually come to half a mebibyte.
+const PAGES_AT_ONCE_MAX: usize = 256;
 
 /// Names, and the values that they had at the snapshot.
 pub(crate) type Pairs = Vec<(String, Value)>;
@@ -124,7 +126,33 @@ impl Snapshot {
         stream::iter(shards).flat_map_unordered(SHARDS_AT_ONCE_MAX, pages_of)
     }
 
-    /// The same for the pages of collections. A store of an earlier version has no such space.
+    /// The same for users' keys, with the leaves of their collections under those keys' names.
+    pub(crate) fn scan_with_leaves(
+        self: Arc<Self>,
+        prefix: &str,
+    ) -> impl Stream<Item = Result<Pairs, Problem>> + use<> {
+        let with_leaves = |snapshot: Arc<Self>, pairs: Pairs| {
+            let leaves = stream::try_unfold((snapshot, Walk::below(&pairs)), Self::next_leaves);
+            stream::iter([Ok(pairs)]).chain(leaves)
+        };
+        let keys = self.clone().scan(Key::user(prefix));
+        keys.map_ok(move |pairs| with_leaves(self.clone(), pairs)).try_flatten()
+    }
+
+    async fn next_leaves(
+        (snapshot, mut walk): (Arc<Self>, Walk),
+    ) -> Result<Option<(Pairs, (Arc<Self>, Walk))>, Problem> {
+        let wanted = Vec::from_iter(walk.wanted().take(PAGES_AT_ONCE_MAX));
+        if wanted.is_empty() {
+            return Ok(None);
+        }
+        let records = snapshot.unless_down(records::read_all(&*snapshot.store, &wanted)).await?;
+        let page = |key| records.get(key)?.value_at(snapshot.epoch).cloned();
+        let leaves = walk.take(wanted.iter().map(page).collect());
+        Ok(Some((leaves, (snapshot, walk))))
+    }
+
+    /// The same for all pages of collections. A store of an earlier version has no such space.
     pub(crate) fn scan_pages(
         self: Arc<Self>,
         prefix: &str,

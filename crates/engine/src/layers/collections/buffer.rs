@@ -9,6 +9,7 @@ use std::mem;
 use leaseflow_protocol::collection::{Misuse, SortKey, is_collection};
 use leaseflow_protocol::feed::Edit;
 use leaseflow_protocol::limits::{WORKFLOW_ENTRY_WRITES_MAX, WORKFLOW_PAGES_MAX};
+use leaseflow_protocol::membership::View;
 use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::workflow::{SortedCall, Stop};
 use leaseflow_protocol::{Space, Value};
@@ -27,6 +28,7 @@ type Updates = BTreeMap<SortKey, Option<Value>>;
 
 pub(crate) struct Collections {
     version: ClusterVersion,
+    salt: u32,
     pub(super) shape: Shape,
     budget: PageBudget,
     pending: BTreeMap<String, Updates>,
@@ -36,10 +38,11 @@ pub(crate) struct Collections {
 }
 
 impl Collections {
-    pub(crate) fn new(version: ClusterVersion) -> Self {
+    pub(crate) fn new(view: &View) -> Self {
         let budget = PageBudget { touched: Set::default(), pages_max: WORKFLOW_PAGES_MAX };
         Self {
-            version,
+            version: view.version,
+            salt: view.salt,
             shape: Shape::USUAL,
             budget,
             pending: BTreeMap::new(),
@@ -49,8 +52,8 @@ impl Collections {
     }
 
     /// The size of a batch bounds its pages.
-    pub(crate) fn for_import(version: ClusterVersion) -> Self {
-        let mut collections = Self::new(version);
+    pub(crate) fn for_import(view: &View) -> Self {
+        let mut collections = Self::new(view);
         collections.budget.pages_max = usize::MAX;
         collections
     }
@@ -178,6 +181,7 @@ impl Collections {
     }
 
     fn tree<'a, 'b>(&'a mut self, keys: &'a mut Transaction<'b>, name: &'a str) -> Tree<'a, 'b> {
-        Tree { keys, name, shape: self.shape, budget: &mut self.budget, has_missed: false }
+        let (shape, salt, budget) = (self.shape, self.salt, &mut self.budget);
+        Tree { keys, name, shape, budget, has_missed: false, misfits: 0, salt }
     }
 }

@@ -11,12 +11,17 @@
 //!
 //! Pages are never merged, and have no links to their siblings, or a write would touch more of them.
 //!
+//! A store that goes back may leave each page as it was at a moment of its own. So a page counts only
+//! within the *bounds* that its parent gives it, and no change may show or hide anything but its own
+//! entries, even if a page has more, or two parents.
+//!
 //! | Module | Is |
 //! |---|---|
 //! | `page` | How one page is named and stored |
 //! | `tree` | Getting at one collection's pages |
 //! | `search`, `update` | Reading a tree, and changing it |
 //! | `buffer` | One run's calls, whose writes wait until it ends |
+//! | `walk` | Every leaf, for an export |
 
 mod buffer;
 mod page;
@@ -25,7 +30,9 @@ mod search;
 mod tests;
 mod tree;
 mod update;
+mod walk;
 
 pub(crate) use self::buffer::Collections;
 pub(crate) use self::page::is_sound_page;
 pub use self::page::{collection_of_page, entries_in};
+pub use self::walk::Walk;

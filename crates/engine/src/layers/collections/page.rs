@@ -4,7 +4,7 @@
 //! A leaf has height 0, and its items are entries. In any other page, an item's value is a [`Child`],
 //! and its key is where that child begins. The first child begins where its parent does.
 
-use leaseflow_protocol::collection::{Entry, SortKey};
+use leaseflow_protocol::collection::{Entry, Range, SortKey};
 use leaseflow_protocol::{Tag, Value};
 
 const ID_DIGITS: usize = 16;
@@ -12,6 +12,10 @@ const LENGTHS_BYTES: usize = 4;
 
 /// A key and a value, in a page's bytes or on their way there.
 pub(super) type Item<'a> = (&'a [u8], &'a [u8]);
+
+/// Where a page begins and ends, by its parent.
+pub(super) type Bounds<'a> = (&'a [u8], &'a [u8]);
+pub(super) const EVERYTHING: Bounds<'static> = (&[], Range::END);
 
 pub(super) fn item_bytes((key, value): &Item<'_>) -> usize {
     LENGTHS_BYTES + key.len() + value.len()
@@ -60,17 +64,32 @@ impl Page {
         Self(bytes.into())
     }
 
+    /// What a parent finds under a child's name. If the store has lost that child, it is empty.
+    pub(super) fn below(parent_height: u8, stored: Option<Value>) -> Self {
+        stored.map(Self).filter(|page| page.height() < parent_height).unwrap_or_default()
+    }
+
     pub(super) fn height(&self) -> u8 {
         self.0.get(1).copied().unwrap_or(0)
     }
 
-    /// Those before `end`, where its parent says that it ends. It has others only if the store has
-    /// lost a split of it.
-    pub(super) fn items(&self, end: &[u8]) -> Vec<Item<'_>> {
+    /// Those within its bounds, and whether it *fits* them: it has some, and no others.
+    pub(super) fn items(&self, (start, end): Bounds<'_>) -> (Vec<Item<'_>>, bool) {
         let mut items = Vec::with_capacity(self.0.len() / 24 + 1);
         items.extend(items_of(&self.0));
+        let count = items.len();
         items.truncate(items.partition_point(|(key, _)| *key < end));
-        items
+        items.drain(..self.place_of(&items, start));
+        let fits = count > 0 && items.len() == count;
+        (items, fits)
+    }
+
+    /// The first of its `items` that can have anything from `key` on.
+    pub(super) fn place_of(&self, items: &[Item<'_>], key: &[u8]) -> usize {
+        match self.height() {
+            0 => items.partition_point(|(first, _)| *first < key),
+            _ => items.partition_point(|(first, _)| *first <= key).saturating_sub(1),
+        }
     }
 }
 
@@ -85,9 +104,14 @@ fn items_of(page: &[u8]) -> impl Iterator<Item = Item<'_>> {
     })
 }
 
-/// Where the child at `place` ends, in a page that ends at `end`.
-pub(super) fn end_of<'a>(items: &[Item<'a>], place: usize, end: &'a [u8]) -> &'a [u8] {
-    items.get(place + 1).map_or(end, |(key, _)| key)
+/// The bounds of the child at `place`, given its parent's.
+pub(super) fn bounds_of<'a, Bytes: AsRef<[u8]>>(
+    children: &'a [(Bytes, Bytes)],
+    place: usize,
+    (start, end): Bounds<'a>,
+) -> Bounds<'a> {
+    let start = if place == 0 { start } else { children[place].0.as_ref() };
+    (start, children.get(place + 1).map_or(end, |(key, _)| key.as_ref()))
 }
 
 pub(super) fn page_name(collection: &str, id: u64) -> String {

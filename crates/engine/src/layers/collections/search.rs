@@ -1,15 +1,11 @@
 //! Reading a tree.
 
 use leaseflow_protocol::Value;
-use leaseflow_protocol::collection::{Misuse, Range, SortKey};
+use leaseflow_protocol::collection::{Range, SortKey};
 use leaseflow_protocol::workflow::Stop;
 
-use super::page::{Child, Item, Page, end_of};
+use super::page::{Bounds, Child, EVERYTHING, Item, Page, bounds_of};
 use super::tree::Tree;
-use crate::ids::Set;
-
-const IS_DAMAGED: Misuse = c"the sorted collection is damaged, since one of its pages is in two \
-    places; export its entries, and import them under another key";
 
 pub(super) fn get(tree: &mut Tree<'_, '_>, key: &SortKey) -> Result<Option<Value>, Stop> {
     let (start, end) = (key.encoded().to_vec(), [key.encoded(), &[0]].concat());
@@ -45,9 +41,9 @@ fn scan(
     range: &Range,
     visit: &mut dyn FnMut(Item<'_>),
 ) -> Result<(), Stop> {
-    let mut scan = Scan { range, left: range.limit, reached: Set::default(), visit };
+    let mut scan = Scan { range, left: range.limit, visit };
     match tree.root().filter(|_| range.start < range.end) {
-        Some(root) => scan.page(tree, &root, (&[], Range::END)),
+        Some(root) => scan.page(tree, &root, EVERYTHING),
         None => Ok(()),
     }
 }
@@ -56,9 +52,6 @@ struct Scan<'a> {
     range: &'a Range,
     /// How many more entries it needs, beyond those that the missed pages are sure to have.
     left: usize,
-    /// A backup's pages are checked one by one. If they shared children, a few would make more paths
-    /// than could ever be walked.
-    reached: Set<u64>,
     visit: &'a mut dyn FnMut(Item<'_>),
 }
 
@@ -67,13 +60,10 @@ impl Scan<'_> {
         &mut self,
         tree: &mut Tree<'_, '_>,
         page: &Page,
-        (page_start, page_end): (&[u8], &[u8]),
+        bounds: Bounds<'_>,
     ) -> Result<(), Stop> {
-        let (items, Range { start, end, reverse, .. }) = (page.items(page_end), self.range);
-        let first = match page.height() {
-            0 => items.partition_point(|(key, _)| *key < start.as_slice()),
-            _ => items.partition_point(|(key, _)| *key <= start.as_slice()).saturating_sub(1),
-        };
+        let ((items, _), Range { start, end, reverse, .. }) = (page.items(bounds), self.range);
+        let first = page.place_of(&items, start);
         let mut places = first..items.partition_point(|(key, _)| *key < end.as_slice());
         while self.left > 0
             && let Some(place) = if *reverse { places.next_back() } else { places.next() }
@@ -84,10 +74,7 @@ impl Scan<'_> {
                 continue;
             }
             let Child { id, floor } = Child::decode(items[place].1);
-            if !self.reached.insert(id) {
-                return Err(tree.keys.misuse(IS_DAMAGED));
-            }
-            let bounds = (items[place].0.max(page_start), end_of(&items, place, page_end));
+            let bounds = bounds_of(&items, place, bounds);
             match tree.child(page, id)? {
                 Some(child) => self.page(tree, &child, bounds)?,
                 None if start.as_slice() <= bounds.0 && bounds.1 <= end.as_slice() => {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use leaseflow_protocol::collection::{Entry, Range, SortKey};
+use leaseflow_protocol::membership::View;
 use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::workflow::{SortedCall, Stop};
 use leaseflow_protocol::{Key, Space, Value};
@@ -12,10 +13,11 @@ use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use serde::Serialize;
 use serde_json::{Value as Json, json};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::page::{Child, Page, end_of, page_name};
+use super::page::{Child, EVERYTHING, Page, bounds_of, page_name};
 use super::tree::Shape;
-use super::{Collections, entries_in, is_sound_page};
+use super::{Collections, Walk, entries_in, is_sound_page};
 use crate::transaction::{Cell, Transaction};
 
 const FOUR: Shape = Shape { items_max: 4, ..Shape::USUAL };
@@ -126,8 +128,13 @@ impl Call {
     }
 }
 
-#[derive(Default)]
-struct Store(BTreeMap<Key, Value>);
+fn collections(salt: u32) -> Collections {
+    Collections::new(&View { version: ClusterVersion::NEWEST, salt, ..View::default() })
+}
+
+/// With its incarnation's salt.
+#[derive(Clone, Default)]
+struct Store(BTreeMap<Key, Value>, u32);
 
 impl Store {
     /// Gathers just what the last run wanted, until one commits. Gives its results, and the rounds.
@@ -141,7 +148,7 @@ impl Store {
         for rounds in 0..1000 {
             let gathered = Vec::from_iter(0..cells.len());
             let mut keys = Transaction::new(&mut cells, &gathered).speculating(speculates, None);
-            let mut collections = Collections::new(ClusterVersion::NEWEST);
+            let mut collections = collections(self.1);
             collections.shape = shape;
             let call =
                 |(name, call): &(&str, SortedCall)| collections.call(&mut keys, name, call.clone());
@@ -178,14 +185,14 @@ impl Store {
         (start, end): (&[u8], &[u8]),
     ) -> [usize; 2] {
         let page = Page(self.0[key].clone());
-        let items = page.items(Range::END);
+        let (items, _) = page.items(EVERYTHING);
         assert!(is_sound_page(&page.0) && (floor..=FOUR.items_max).contains(&items.len()));
         let mut bounded = items.iter().skip(usize::from(page.height() > 0));
         assert!(bounded.all(|(key, _)| (start..end).contains(key)));
         let mut counts = [1, entries_in(&page.0).count()];
-        for (place, (first, child)) in items.iter().enumerate().filter(|_| page.height() > 0) {
+        for (place, (_, child)) in items.iter().enumerate().filter(|_| page.height() > 0) {
             let Child { id, floor } = Child::decode(child);
-            let bounds = (start.max(first), end_of(&items, place, end));
+            let bounds = bounds_of(&items, place, (start, end));
             let below = self.check(
                 name,
                 &Key::new(Space::Page, &page_name(name, id)),
@@ -195,6 +202,22 @@ impl Store {
             counts = [counts[0] + below[0], counts[1] + below[1]];
         }
         counts
+    }
+
+    /// Its entries, as an export finds them.
+    fn exported(&self, name: &str) -> Vec<(i64, Json)> {
+        let root = self.0.get(&Key::user(name)).map(|root| (name.to_owned(), root.clone()));
+        let (mut walk, mut leaves) = (Walk::below(root.as_slice()), Vec::from_iter(root));
+        while walk.wanted().next().is_some() {
+            let pages = walk.wanted().take(3).map(|key| self.0.get(&key).cloned()).collect();
+            leaves.extend(walk.take(pages));
+        }
+        let parse = |json: &[u8]| serde_json::from_slice::<Json>(json).unwrap();
+        let entries = leaves.iter().flat_map(|(_, leaf)| entries_in(leaf));
+        let mut entries =
+            Vec::from_iter(entries.map(|(key, it)| (parse(&key)[0].as_i64().unwrap(), parse(it))));
+        entries.sort_by_key(|(number, _)| *number);
+        entries
     }
 
     fn levels(&self, name: &str) -> usize {
@@ -225,6 +248,40 @@ proptest! {
             prop_assert_eq!(counts, [store.0.len(), model.len()], "no page is orphaned");
         }
     }
+
+    /// Spans are few, so that the same pages are split again, and their ids come again.
+    #[test]
+    fn so_does_one_whose_pages_go_back_each_to_a_moment_of_its_own(
+        turns in vec((0..8_i64, 1..9_i64, 1..4_usize, any::<bool>(), option::weighted(0.08, any::<u64>())), 20..70)
+    ) {
+        let (mut store, mut past, mut model) = (Store::default(), Vec::new(), BTreeMap::new());
+        for (turn, (first, count, step, is_put, loss)) in turns.into_iter().enumerate() {
+            past.push(store.clone());
+            if let Some(seed) = loss {
+                let moment = |key: &Key| xxh3_64_with_seed(key.encoded(), seed) as usize;
+                let mut versions = BTreeMap::<&Key, Vec<_>>::new();
+                for (key, page) in past.iter().flat_map(|it| &it.0) {
+                    versions.entry(key).or_insert_with(|| vec![None]).push(Some(page.clone()));
+                }
+                let choose = |(key, all): (&Key, Vec<Option<Value>>)| {
+                    Some((key.clone(), all[moment(key) % all.len()].clone()?))
+                };
+                store = Store(versions.into_iter().filter_map(choose).collect(), store.1 + 1);
+                model = BTreeMap::from_iter(store.exported("c"));
+            }
+            let mut calls = Vec::new();
+            for number in (first * 12..(first + count) * 12).step_by(step) {
+                calls.push(("c", if is_put { put([number], turn) } else { SortedCall::Delete(sort_key([number])) }));
+                if is_put { model.insert(number, json!(turn)) } else { model.remove(&number) };
+            }
+            store.run(FOUR, true, &calls);
+            let (found, _) = store.run(FOUR, true, &[("c", range(json!({"limit": 1000})))]);
+            let entries = model.iter().map(|(number, value)| json!({"key": [number], "value": value}));
+            prop_assert_eq!(found, [Some(json!({"entries": Vec::from_iter(entries)}))]);
+            prop_assert_eq!(store.exported("c"), Vec::from_iter(model.clone()));
+            prop_assert!(store.0.values().all(|page| is_sound_page(page)), "a backup takes every page");
+        }
+    }
 }
 
 #[test]
@@ -250,12 +307,30 @@ fn an_entry_of_a_page_that_is_not_at_hand_is_guessed_to_be_like_the_last() {
     let mut cells = Vec::from_iter(store.0.into_iter().map(|(key, it)| Cell::held(key, Some(it))));
     let gathered = Vec::from_iter(0..cells.len());
     let mut keys = Transaction::new(&mut cells, &gathered).speculating(true, None);
-    let mut collections = Collections::new(ClusterVersion::NEWEST);
+    let mut collections = collections(0);
     let found = [1, 0, 2, 8].map(|number| {
         let found = collections.call(&mut keys, "c", SortedCall::Get(sort_key([number])));
         (found.unwrap().map(|json| json[0] - b'0'), keys.has_missed())
     });
     assert_eq!(found, [(Some(1), false), (None, false), (Some(2), false), (Some(2), true)]);
+}
+
+/// The feed has every put and delete, and orders runs by the keys that they write.
+#[test]
+fn a_put_or_a_delete_that_changes_nothing_still_writes_its_leaf() {
+    let delete = SortedCall::Delete(sort_key([99]));
+    for (entries, call) in [(0, delete.clone()), (1, delete.clone()), (9, delete), (9, put([1], 0))]
+    {
+        let mut store = Store::default();
+        store.run(FOUR, true, &Vec::from_iter((0..entries).map(|it| ("c", put([it], 0)))));
+        let mut cells = vec![Cell::held(Key::user("c"), store.0.remove(&Key::user("c")))];
+        cells.extend(store.0.into_iter().map(|(key, page)| Cell::held(key, Some(page))));
+        let (gathered, mut collections) = (Vec::from_iter(0..cells.len()), collections(0));
+        let mut keys = Transaction::new(&mut cells, &gathered);
+        collections.call(&mut keys, "c", call).and_then(|_| collections.flush(&mut keys)).unwrap();
+        keys.commit();
+        assert_eq!(cells.iter().filter(|cell| cell.writes > 0).count(), 1);
+    }
 }
 
 #[test]
@@ -271,8 +346,8 @@ fn a_new_page_never_takes_the_name_of_one_in_use() {
 }
 
 #[test]
-fn a_tree_whose_pages_share_their_children_is_called_damaged_and_not_walked() {
-    const HEIGHT: u8 = 12;
+fn a_tree_whose_pages_share_their_children_is_not_walked_by_every_path() {
+    const HEIGHT: u8 = 63;
     let mut cells = Vec::from_iter((0..=HEIGHT).map(|height| {
         let child = Child::with_items(u64::from(height).wrapping_sub(1), 2).encode();
         // Each page's bounds leave room for both of its children.
@@ -285,9 +360,8 @@ fn a_tree_whose_pages_share_their_children_is_called_damaged_and_not_walked() {
     }));
     let gathered = Vec::from_iter(0..cells.len());
     let mut keys = Transaction::new(&mut cells, &gathered);
-    let found = Collections::new(ClusterVersion::NEWEST).call(&mut keys, "c", range(json!({})));
-    assert!(found.is_err() && !keys.has_missed());
-    assert!(keys.take_misuse().unwrap().to_string_lossy().contains("is damaged"));
+    let found = collections(0).call(&mut keys, "c", range(json!({})));
+    assert_eq!((found, keys.has_missed()), (Ok(Some(r#"{"entries":[]}"#.into())), false));
 }
 
 #[test]

@@ -42,6 +42,10 @@ pub(super) struct Tree<'a, 'b> {
     pub budget: &'a mut PageBudget,
     /// It has read a page that was not gathered, so what it found or wrote means nothing.
     pub has_missed: bool,
+    /// How many of the pages that it has come to for a change did not fit their bounds.
+    pub misfits: usize,
+    /// With this in its id, a new page is not one that a parent has lost and still names.
+    pub salt: u32,
 }
 
 impl Tree<'_, '_> {
@@ -52,13 +56,21 @@ impl Tree<'_, '_> {
         Some(Page(root?.unwrap_or_default()))
     }
 
-    /// The same for a child of `parent`. If the store has lost it, it is empty, as any lost key is.
+    /// The same for a child of `parent`.
     pub(super) fn child(&mut self, parent: &Page, id: u64) -> Result<Option<Page>, Stop> {
         let name = self.touch(id)?;
-        let stored = self.keys.read_if_gathered(Space::Page, &name);
+        Ok(self.read(parent, &name))
+    }
+
+    /// The same, for one that the workflow has not asked for, and which is not held against it.
+    pub(super) fn neighbour(&mut self, parent: &Page, id: u64) -> Option<Page> {
+        self.read(parent, &page_name(self.name, id))
+    }
+
+    fn read(&mut self, parent: &Page, name: &str) -> Option<Page> {
+        let stored = self.keys.read_if_gathered(Space::Page, name);
         self.has_missed |= stored.is_none();
-        let is_below = |page: &Page| page.height() < parent.height();
-        Ok(stored.map(|stored| stored.map(Page).filter(is_below).unwrap_or_default()))
+        stored.map(|stored| Page::below(parent.height(), stored))
     }
 
     pub(super) fn write_root(&mut self, page: Option<Page>) {
@@ -76,7 +88,7 @@ impl Tree<'_, '_> {
     /// page at hand, and so never takes one that is in use.
     pub(super) fn new_id(&mut self, mut id: u64, end: &[u8]) -> u64 {
         loop {
-            id = xxh3_64_with_seed(end, id);
+            id = xxh3_64_with_seed(end, id ^ u64::from(self.salt));
             let name = page_name(self.name, id);
             if !self.keys.holds(Space::Page, &name, |_| true) {
                 return id;

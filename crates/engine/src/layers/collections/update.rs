@@ -1,72 +1,135 @@
 //! Changing a tree: all of a run's puts and deletes, in one walk from the root.
 //!
-//! A parent is written only if a child is split, is emptied, or falls below its floor.
+//! A parent is written only if a child is split, is emptied, or falls below its floor. A leaf is
+//! written even if it stays the same, since only a write puts a run before the next in the feed.
+
+use std::borrow::Cow;
 
 use leaseflow_protocol::Value;
 use leaseflow_protocol::collection::{Range, SortKey};
 use leaseflow_protocol::workflow::Stop;
 
-use super::page::{Child, Item, Page, end_of, item_bytes};
+use super::page::{Bounds, Child, EVERYTHING, Item, Page, bounds_of, item_bytes};
 use super::tree::{Shape, Tree};
 
 /// A put, or with no value a delete.
 pub(super) type Update = (SortKey, Option<Value>);
-/// Items of an inner page: where each child begins, and the encoded child.
-type Children = Vec<(Value, Value)>;
+/// Items of an inner page: where each child begins, and the encoded child. One that has just been
+/// emptied leaves a *gap*, which has no bytes for that.
+type Children<'a> = Vec<(Cow<'a, [u8]>, Cow<'a, [u8]>)>;
+
+/// What to do under a page.
+#[derive(Clone, Copy)]
+enum Task<'a> {
+    Update(&'a [Update]),
+    /// See that the pages down to its first leaf fit their bounds.
+    FitFirst,
+    FitLast,
+}
 
 /// `updates` are in order, one for each sort key.
 pub(super) fn apply(tree: &mut Tree<'_, '_>, updates: &[Update]) -> Result<(), Stop> {
     let Some(root) = tree.root() else { return Ok(()) };
-    edit(tree, &root, Range::END, updates, &mut |tree, items, is_append| {
+    edit(tree, &root, EVERYTHING, Task::Update(updates), &mut |tree, items, is_append| {
         write_root(tree, root.height(), items, is_append).map(|()| None)
     })
     .map(drop)
 }
 
-/// Stores a page's new items, given whether the last of them is new and ends the collection. Gives
-/// what takes that page's place in its parent, if anything does.
-type Store<'a> =
-    &'a mut dyn FnMut(&mut Tree<'_, '_>, &[Item<'_>], bool) -> Result<Option<Children>, Stop>;
+/// What takes a page's place in its parent, if anything does.
+type Edited = Result<Option<Children<'static>>, Stop>;
+/// Stores a page's new items, given whether the last of them is new and ends the collection.
+type Store<'a> = &'a mut dyn FnMut(&mut Tree<'_, '_>, &[Item<'_>], bool) -> Edited;
 
-/// Makes the updates under `page`, and calls `store` if that changes the page itself.
+/// Does the task under `page`, and calls `store` if the page itself is to be written.
 fn edit(
     tree: &mut Tree<'_, '_>,
     page: &Page,
-    end: &[u8],
-    mut updates: &[Update],
+    bounds: Bounds<'_>,
+    task: Task<'_>,
     store: Store<'_>,
-) -> Result<Option<Children>, Stop> {
-    let old = page.items(end);
-    let mut replaced = Vec::new();
-    let new = if page.height() == 0 {
-        merge(&old, updates)
-    } else {
-        while let [(first, _), ..] = updates {
-            let place = old.partition_point(|(key, _)| *key <= first.encoded()) - 1;
-            let end = end_of(&old, place, end);
-            let own;
-            (own, updates) = updates.split_at(updates.partition_point(|it| it.0.encoded() < end));
-            let children = edit_child(tree, page, old[place], end, own)?;
-            replaced.extend(children.map(|children| (place, children)));
+) -> Edited {
+    let ((old, fits), mut children) = (page.items(bounds), Children::new());
+    tree.misfits += usize::from(!fits);
+    let new = match (page.height(), task) {
+        (0, Task::Update(updates)) => merge(&old, updates),
+        (0, _) if fits => return Ok(None),
+        (0, _) => old.clone(),
+        _ => {
+            let mut replaced = Vec::new();
+            for (place, task) in share_out(page, &old, bounds, task) {
+                let bounds = bounds_of(&old, place, bounds);
+                let edited = edit_child(tree, page, old[place].1, bounds, task)?;
+                replaced.extend(edited.map(|children| (place, children)));
+            }
+            if replaced.is_empty() && fits {
+                return Ok(None);
+            }
+            children.extend(old.iter().map(|&(start, child)| (start.into(), child.into())));
+            for (place, replacement) in replaced.into_iter().rev() {
+                children.splice(place..=place, replacement);
+            }
+            tidy(tree, page, &mut children, bounds)?;
+            borrowed(&children)
         }
-        if replaced.is_empty() {
-            return Ok(None);
-        }
-        let mut new = old.clone();
-        for (place, children) in replaced.iter().rev() {
-            new.splice(place..=place, borrowed(children));
-        }
-        new
     };
-    if new == old {
-        return Ok(None);
-    }
-    let is_append = end == Range::END && new.last().map(|it| it.0) > old.last().map(|it| it.0);
+    let is_append = bounds.1 == Range::END && new.last().map(|it| it.0) > old.last().map(|it| it.0);
     store(tree, &new, is_append)
 }
 
-fn borrowed(children: &Children) -> impl Iterator<Item = Item<'_>> {
-    children.iter().map(|(start, child)| (&**start, &**child))
+/// The children that have a part in `task`, by their places.
+fn share_out<'a>(
+    page: &Page,
+    children: &[Item<'_>],
+    bounds: Bounds<'_>,
+    task: Task<'a>,
+) -> Vec<(usize, Task<'a>)> {
+    let mut updates = match task {
+        Task::Update(updates) => updates,
+        Task::FitFirst => return vec![(0, task)],
+        Task::FitLast => return vec![(children.len() - 1, task)],
+    };
+    Vec::from_iter(std::iter::from_fn(|| {
+        let place = page.place_of(children, updates.first()?.0.encoded());
+        let (_, end) = bounds_of(children, place, bounds);
+        let own = updates.split_off(..updates.partition_point(|it| it.0.encoded() < end))?;
+        Some((place, Task::Update(own)))
+    }))
+}
+
+/// Closes the gaps. The neighbour that takes one over must fit first, or what it has outside its
+/// bounds would come to light. So must both ends of a page that is to be split, and so deleted: only
+/// they can show that another parent names it too.
+fn tidy(
+    tree: &mut Tree<'_, '_>,
+    page: &Page,
+    children: &mut Children<'_>,
+    bounds: Bounds<'_>,
+) -> Result<(), Stop> {
+    let fit = |tree: &mut Tree<'_, '_>, children: &mut Children<'_>, place: usize, task| {
+        let bounds = bounds_of(children, place, bounds);
+        let edited = edit_child(tree, page, &children[place].1, bounds, task)?;
+        Ok(edited.map(|replacement| drop(children.splice(place..=place, replacement))).is_none())
+    };
+    loop {
+        children.dedup_by(|next, one| next.1.is_empty() && one.1.is_empty());
+        let (gap, count) = (children.iter().position(|it| it.1.is_empty()), children.len());
+        if let Some(gap) = gap {
+            let (heir, task) = if gap > 0 { (gap - 1, Task::FitLast) } else { (1, Task::FitFirst) };
+            if count == 1 || fit(tree, children, heir, task)? {
+                children.remove(gap);
+            }
+        } else if split(tree.shape, page.height(), &borrowed(children), false).len() <= 1
+            || fit(tree, children, 0, Task::FitFirst)?
+                && fit(tree, children, count - 1, Task::FitLast)?
+        {
+            return Ok(());
+        }
+    }
+}
+
+fn borrowed<'a>(children: &'a Children<'_>) -> Vec<Item<'a>> {
+    children.iter().map(|(start, child)| (&**start, &**child)).collect()
 }
 
 fn merge<'a>(mut entries: &[Item<'a>], updates: &'a [Update]) -> Vec<Item<'a>> {
@@ -85,28 +148,40 @@ fn merge<'a>(mut entries: &[Item<'a>], updates: &'a [Update]) -> Vec<Item<'a>> {
 fn edit_child(
     tree: &mut Tree<'_, '_>,
     parent: &Page,
-    (start, child): Item<'_>,
-    end: &[u8],
-    updates: &[Update],
-) -> Result<Option<Children>, Stop> {
-    let Child { id, floor } = Child::decode(child);
-    let Some(page) = tree.child(parent, id)? else {
-        if parent.height() == 1 {
+    child: &[u8],
+    bounds @ (start, end): Bounds<'_>,
+    task: Task<'_>,
+) -> Edited {
+    let (Child { id, floor }, is_update) = (Child::decode(child), matches!(task, Task::Update(_)));
+    let page = if is_update { tree.child(parent, id)? } else { tree.neighbour(parent, id) };
+    let Some(page) = page else {
+        if is_update && parent.height() == 1 {
             // A read lease of a leaf would only cost another round.
             tree.write(id, None)?;
         }
         return Ok(None);
     };
-    edit(tree, &page, end, updates, &mut |tree, items, is_append| {
-        if items.is_empty() {
-            return tree.write(id, None).map(|()| Some(Vec::new()));
-        }
+    let misfits_before = tree.misfits;
+    edit(tree, &page, bounds, task, &mut |tree, items, is_append| {
+        // Otherwise another parent may name it too, so it is copied, and left as it is.
+        let is_own = tree.misfits == misfits_before;
         let pieces = split(tree.shape, page.height(), items, is_append);
         if pieces.len() > 1 && page.height() == 0 && end == Range::END {
             tree.gather_spares(id);
         }
-        let children = write_pieces(tree, id, page.height(), &pieces, (start, end))?;
-        Ok((pieces.len() > 1 || items.len() < floor.into()).then_some(children))
+        let keeps_id = is_own && (pieces.len() == 1 || pieces.len() > 1 && page.height() == 0);
+        let children = match (pieces.is_empty(), keeps_id) {
+            (true, _) => vec![(start.to_vec().into(), Cow::default())],
+            (_, true) => write_pieces(tree, id, page.height(), &pieces, bounds)?,
+            (_, false) => {
+                let id = tree.new_id(id, end);
+                write_pieces(tree, id, page.height(), &pieces, bounds)?
+            }
+        };
+        if is_own && !keeps_id {
+            tree.write(id, None)?;
+        }
+        Ok((!keeps_id || pieces.len() > 1 || items.len() < floor.into()).then_some(children))
     })
 }
 
@@ -135,14 +210,14 @@ fn split<'a>(
     pieces
 }
 
-/// The first piece keeps the id, and begins where the page did.
+/// The first piece has that id, and begins where the page did.
 fn write_pieces(
     tree: &mut Tree<'_, '_>,
     mut id: u64,
     height: u8,
     pieces: &[&[Item<'_>]],
-    (start, end): (&[u8], &[u8]),
-) -> Result<Children, Stop> {
+    (start, end): Bounds<'_>,
+) -> Result<Children<'static>, Stop> {
     let mut children = Children::with_capacity(pieces.len());
     let mut key_before = None;
     for piece in pieces {
@@ -154,7 +229,8 @@ fn write_pieces(
             }
         };
         tree.write(id, Some(Page::new(height, piece)))?;
-        children.push((start.into(), Child::with_items(id, piece.len()).encode()));
+        let child = Child::with_items(id, piece.len()).encode();
+        children.push((start.to_vec().into(), child.to_vec().into()));
         key_before = piece.last().map(|(key, _)| *key);
     }
     Ok(children)
@@ -175,15 +251,15 @@ fn write_root(
     let pieces = split(tree.shape, height, items, is_append);
     if pieces.len() > 1 {
         let id = tree.new_id(height.into(), &[]);
-        let children = write_pieces(tree, id, height, &pieces, (&[], Range::END))?;
-        return write_root(tree, height + 1, &Vec::from_iter(borrowed(&children)), is_append);
+        let children = write_pieces(tree, id, height, &pieces, EVERYTHING)?;
+        return write_root(tree, height + 1, &borrowed(&children), is_append);
     }
     let root = Page::new(height, items);
     if let ([(_, only)], 1..) = (items, height) {
         let id = Child::decode(only).id;
         let child = tree.child(&root, id)?.unwrap_or_default();
         tree.write(id, None)?;
-        return write_root(tree, child.height(), &child.items(Range::END), false);
+        return write_root(tree, child.height(), &child.items(EVERYTHING).0, false);
     }
     tree.write_root((!items.is_empty()).then_some(root));
     Ok(())
