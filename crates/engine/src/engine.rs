@@ -276,7 +276,7 @@ impl Engine {
         let is_rejoining = self.stats.get(Counter::TenuresBegun) > 0;
         self.stats.count(Counter::TenuresBegun);
         let (config, store) = (self.config.clone(), (self.layout.clone(), self.groups.clone()));
-        let code = (self.loaded, self.membership.view.deployment);
+        let code = (self.loaded, &*self.membership.view);
         let mut current = Coordinator::new(tenure, config, store, self.now_ms, is_rejoining, code);
         if self.now_ms < self.trials_end_ms {
             current.begin_trial(self.trials_end_ms);

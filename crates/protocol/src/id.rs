@@ -8,6 +8,7 @@
 
 use std::borrow::Cow;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::ID_BYTES_MAX;
@@ -101,16 +102,34 @@ pub const PLACEHOLDER: [u8; 8] = UNDATED_PIN_MS.to_be_bytes();
 /// Goes between that and a timer's fingerprint. No outcome begins so.
 const TIMER_TAG: u8 = 2;
 
+/// How a waiting timer's message was last posted. Placeholders of earlier releases lack this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Posted {
+    /// The [salt](crate::membership::View::salt) then. Under another, the message may be lost.
+    pub salt: u32,
+    /// When the timer is due.
+    pub at_ms: u64,
+}
+
 /// The value of the id of a waiting timer with this fingerprint.
-pub fn placeholder(timer: Option<Fingerprint>) -> Value {
+pub fn placeholder(timer: Option<Fingerprint>, posted: Posted) -> Value {
     let Some(timer) = timer else { return PLACEHOLDER[..].into() };
-    let value = postcard::to_extend(&(TIMER_TAG, timer), PLACEHOLDER.to_vec());
+    let value = postcard::to_extend(&(TIMER_TAG, timer, posted), PLACEHOLDER.to_vec());
     value.expect("it is plain data").into()
+}
+
+fn decode_placeholder<T: DeserializeOwned>(value: &[u8]) -> Option<T> {
+    postcard::from_bytes(value.strip_prefix(&PLACEHOLDER)?.strip_prefix(&[TIMER_TAG])?).ok()
 }
 
 /// The fingerprint in a [`placeholder`].
 pub fn waiting_timer(value: &[u8]) -> Option<Fingerprint> {
-    postcard::from_bytes(value.strip_prefix(&PLACEHOLDER)?.strip_prefix(&[TIMER_TAG])?).ok()
+    decode_placeholder(value)
+}
+
+/// The rest of it.
+pub fn posted(value: &[u8]) -> Option<Posted> {
+    decode_placeholder(value).map(|(_, posted): (Fingerprint, _)| posted)
 }
 
 /// Whether an id's value is a [`placeholder`], and so no outcome.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use leaseflow_protocol::admin::HotKey;
-use leaseflow_protocol::membership::{DeploymentId, Stall};
+use leaseflow_protocol::membership::{DeploymentId, Stall, View};
 use leaseflow_protocol::store::{Groups, Layout};
 use leaseflow_protocol::{Key, Record, SnapshotEpoch, Tenure};
 
@@ -58,7 +58,7 @@ impl Coordinator {
         (layout, groups): (Layout, Groups),
         now_ms: u64,
         is_rejoining: bool,
-        (loaded, required): (DeploymentId, DeploymentId),
+        (loaded, view): (DeploymentId, &View),
     ) -> Self {
         Self {
             admission: Admission::new(tenure, &config),
@@ -76,7 +76,7 @@ impl Coordinator {
                 deployments: Barrier::at(loaded),
                 peers: Peers::new(tenure, is_rejoining),
                 health: Health::new(&layout, &groups),
-                placement: Placement::new(tenure, &config, now_ms),
+                placement: Placement::new(tenure, &config, view.salt, now_ms),
                 config,
                 layout,
                 groups,
@@ -90,7 +90,7 @@ impl Coordinator {
             answers: Vec::new(),
             ticked_ms: now_ms,
             is_sealed: false,
-            required,
+            required: view.deployment,
         }
     }
 

@@ -147,8 +147,8 @@ impl Keys {
 
     /// Runs the turn as an engine would: again, with what it touched, until it misses nothing.
     fn escrow(&mut self, turn: &Turn) -> Seen {
-        let owner = Owner::named(&turn.worker.to_string());
-        let escrow_owner = Owner::named(&turn.escrow_owner.to_string());
+        let owner = Owner::named(&turn.worker.to_string(), 0);
+        let escrow_owner = Owner::named(&turn.escrow_owner.to_string(), 0);
         let escrow = |counter: &str| Key::new(Space::Escrow, &owner.escrow_of(counter));
         let hints = COUNTERS.iter().zip(turn.hints).flat_map(|(counter, (whole, own))| {
             [whole.then(|| Key::user(counter)), own.then(|| escrow(counter))]
@@ -237,7 +237,7 @@ proptest! {
 #[test]
 fn one_workflow_can_merge_as_many_escrows_as_the_limits_allow() {
     let counters: Vec<String> = (0..WORKFLOW_KEYS_MAX).map(|number| number.to_string()).collect();
-    let owners: Vec<Owner> = (0..ESCROWS_MAX).map(|it| Owner::named(&it.to_string())).collect();
+    let owners: Vec<Owner> = (0..ESCROWS_MAX).map(|it| Owner::named(&it.to_string(), 0)).collect();
     let split = Split { pool: 7, owners };
     let whole = |counter: &String| Cell::held(Key::user(counter), Some(split.encode()));
     let mut cells: Vec<Cell> = counters.iter().map(whole).collect();
@@ -259,7 +259,7 @@ fn one_workflow_can_merge_as_many_escrows_as_the_limits_allow() {
 #[test]
 fn an_import_can_replace_any_counters_within_one_entry() {
     let name = "n".repeat(KEY_BYTES_MAX);
-    let owners = (0..ESCROWS_MAX).map(|it| Owner::named(&it.to_string()));
+    let owners = (0..ESCROWS_MAX).map(|it| Owner::named(&it.to_string(), 0));
     let escrow = |owner: Owner| Cell::held(Key::new(Space::Escrow, &owner.escrow_of(&name)), None);
     let mut cells = vec![Cell { is_contended: true, ..Cell::held(Key::user(&name), None) }];
     cells.extend(owners.clone().map(escrow));

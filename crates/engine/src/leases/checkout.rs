@@ -154,7 +154,7 @@ impl Leases {
         } else {
             Some(entry).filter(|entry| cx.placement.is_regular(&cell.key, *entry))?
         };
-        cx.view.member(worker).map(Owner::from)
+        cx.view.member(worker).map(|member| Owner::of_member(member, &cx.view))
     }
 
     /// Tells placement of a job that has run.

@@ -94,9 +94,9 @@ pub(crate) struct Placement {
 }
 
 impl Placement {
-    pub(crate) fn new(tenure: Tenure, config: &Config, now_ms: u64) -> Self {
+    pub(crate) fn new(tenure: Tenure, config: &Config, salt: u32, now_ms: u64) -> Self {
         let (residents, routes, escrows) = Default::default();
-        let (hot_keys_max, owner) = (config.hot_keys_max, Owner::named(&config.profile.name));
+        let (hot_keys_max, owner) = (config.hot_keys_max, Owner::named(&config.profile.name, salt));
         Self {
             retention: Retention::new(config),
             habits: Habits::default(),

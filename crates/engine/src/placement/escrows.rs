@@ -80,7 +80,7 @@ impl Placement {
     /// If that is lost, a review repeats it.
     pub(crate) fn offer(&self, key: &Key, view: &View) -> Option<(Tenure, Notice)> {
         let (owner, counter) = Owner::of(key).filter(|(owner, _)| *owner != self.owner)?;
-        let escrow_owner = view.live().find(|member| Owner::from(*member) == owner)?;
+        let escrow_owner = view.live().find(|member| Owner::of_member(member, view) == owner)?;
         Some((escrow_owner.tenure, Notice::Escrow(Key::user(counter))))
     }
 
@@ -127,8 +127,9 @@ impl Placement {
     pub(super) fn reminders(&self, view: &View) -> impl Iterator<Item = (Tenure, Notice)> {
         self.residents.iter().flat_map(move |(key, resident)| {
             let owners = resident.splitting.owners.as_deref().unwrap_or_default();
-            let is_listed =
-                move |worker| view.member(worker).is_some_and(|it| owners.contains(&it.into()));
+            let is_listed = move |worker| {
+                view.member(worker).is_some_and(|it| owners.contains(&Owner::of_member(it, view)))
+            };
             let workers = resident.usage.by_entry().map(|(worker, _)| worker);
             workers
                 .filter(move |worker| {

@@ -123,7 +123,12 @@ impl Queues {
 
     /// Goes on only while that gets somewhere, so that no tenure holds up the others. Says whether
     /// nothing is left.
-    async fn sweep_tenure(&self, host: &impl Host, tenure: Tenure, is_retired: bool) -> bool {
+    pub(super) async fn sweep_tenure(
+        &self,
+        host: &impl Host,
+        tenure: Tenure,
+        is_retired: bool,
+    ) -> bool {
         let mut round = Round::of(tenure, Site::all().collect(), is_retired);
         round.timeout_ms = if is_retired { round.timeout_ms } else { ENDED_TIMEOUT_MS };
         loop {

@@ -12,10 +12,12 @@
 //! | `batch_size` | How many timers a worker takes at once |
 //! | `state` | What one worker's loops share |
 //! | `delivery` | From outboxes to indexes |
+//! | `checking` | Finding what a store that went back has left out of those |
 //! | `consumer`, `timers` | From indexes to whoever receives events, and to timers' workflows |
 //! | `reclaiming` | Having the store drop expired keys |
 
 mod batch_size;
+mod checking;
 mod clock;
 mod consumer;
 mod delivery;

@@ -9,6 +9,7 @@ use std::mem;
 use leaseflow_protocol::Key;
 use leaseflow_protocol::id::Id;
 use leaseflow_protocol::request::{Answer, Code, Outcome, Problem};
+use leaseflow_protocol::version::ClusterVersion;
 
 use super::batch_size::{BATCH_TIMERS_MAX, BATCH_TIMERS_MIN};
 use super::consumer::{Receive, by_chunk, remove};
@@ -16,7 +17,7 @@ use super::host::{Host, RETRY_PAUSE_MS, sleep, step};
 use super::state::{Late, Queues};
 use crate::command::Command;
 use crate::layers::queues::chunks::Opened;
-use crate::layers::queues::format::{Message, MessageId, TIMERS, Timer, decode};
+use crate::layers::queues::format::{Guard, Message, MessageId, TIMERS, Timer, decode};
 use crate::layers::queues::index::{Due, Name};
 use crate::layers::queues::steps::QueueStep;
 use crate::stats::Counter;
@@ -136,11 +137,17 @@ impl Queues {
         // These could only keep the others waiting.
         let outage = self.outage();
         timers.retain(|(_, timer)| outage.lost().is_empty() || !outage.covers(&Key::id(&timer.id)));
+        // Its placeholder lets such a timer run however late, and its outcome is kept for a window
+        // after its time. So a second message, which a store that went back may leave, never runs.
+        let version = self.state().view.version;
+        let is_guarded =
+            |it: &Timer| version >= ClusterVersion::SALTS && it.guard == Guard::Placeholder;
         let (mut done, mut late) = (Vec::new(), Vec::new());
         for _ in 0..TRIES_MAX {
             let run = |(_, timer): &(_, Timer)| {
                 assert!(timer.at_ms <= now_ms, "a timer never runs early");
-                let id = Id { name: timer.id.clone(), first_sent_ms: Some(lease_end_ms) };
+                let sent_ms = if is_guarded(timer) { timer.at_ms } else { lease_end_ms };
+                let id = Id { name: timer.id.clone(), first_sent_ms: Some(sent_ms) };
                 Command::Timer(timer.workflow.clone(), timer.arguments.clone(), id)
             };
             let runs = timers.iter().map(run).collect();
@@ -151,6 +158,12 @@ impl Queues {
                 {
                     self.state().stats.count(Counter::TimersRun);
                     done.push((place, Key::id(&timer.id), size_bytes(outcome)));
+                    continue;
+                }
+                if is_guarded(&timer)
+                    && let Answer::Refused(Problem { code: Code::IdExpired, .. }) = &answer
+                {
+                    done.push((place, Key::id(&timer.id), 0));
                     continue;
                 }
                 self.defer(&timer, &answer, now_ms);

@@ -16,10 +16,14 @@ pub(super) const LONG_AFTER_MS: u64 = 1700;
 
 pub(super) fn with_a_window() -> World {
     let mut world = World::new();
+    set_a_window(&mut world);
+    world
+}
+
+pub(super) fn set_a_window(world: &mut World) {
     let window = IdWindow { length_ms: Some(WINDOW_MS), horizon_ms: world.now_ms - WINDOW_MS };
     world.ask(Request::Meta(MetaRequest::SetIdWindow { window, revision: 0, by: None }));
     world.wait(300);
-    world
 }
 
 impl World {

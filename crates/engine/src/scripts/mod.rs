@@ -14,6 +14,7 @@ mod early_releases;
 mod events;
 mod expiry;
 mod gathering;
+mod going_back;
 mod hints;
 mod host;
 mod hot_keys;

@@ -85,6 +85,14 @@ impl World {
     }
 
     pub(super) fn on(store: MemoryStore, adjust: impl Fn(&mut Config)) -> Self {
+        Self::starting_at(0, store, adjust)
+    }
+
+    pub(super) fn starting_at(
+        now_ms: u64,
+        store: MemoryStore,
+        adjust: impl Fn(&mut Config),
+    ) -> Self {
         let layout = store.layout().clone();
         let engine = |index: u64| {
             let (name, url, peer_address) =
@@ -127,8 +135,8 @@ impl World {
             held: Vec::new(),
             packets: Vec::new(),
             answers: HashMap::new(),
-            tickets: 0,
-            now_ms: 0,
+            tickets: now_ms << 32,
+            now_ms,
             advice_count: 0,
             last_advice: None,
             largest_entry_bytes: 0,
@@ -143,6 +151,10 @@ impl World {
         let owner = |slot| slot % shards + if moves(slot) { shards } else { 0 };
         self.groups = Groups::new(layout, |slot| RecordGroup(owner(slot) as u16));
         self.engines.iter_mut().for_each(|engine| engine.set_groups(self.groups.clone()));
+    }
+
+    pub(super) fn copy_of_store(&self) -> MemoryStore {
+        self.store.clone()
     }
 
     pub(super) fn layout(&self) -> &Layout {

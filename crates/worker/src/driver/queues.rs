@@ -25,6 +25,8 @@ pub(crate) fn start(shell: &Arc<Shell>) {
     let (relay, sweeper) = (shell.clone(), shell.clone());
     shell.tasks.spawn(async move { relay.queues.deliver(&relay.host()).await });
     shell.tasks.spawn(async move { sweeper.queues.sweep(&sweeper.host()).await });
+    let checker = shell.clone();
+    shell.tasks.spawn(async move { checker.queues.check(&checker.host()).await });
     let (timekeeper, reclaimer) = (shell.clone(), shell.clone());
     shell.tasks.spawn(async move { timekeeper.queues.keep_time(&timekeeper.host()).await });
     shell.tasks.spawn(async move { reclaimer.queues.reclaim(&reclaimer.host()).await });

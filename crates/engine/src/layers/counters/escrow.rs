@@ -102,8 +102,8 @@ impl<'a> Counters<'a> {
 
     fn has_departed(&self, owner: Owner) -> bool {
         let Some(view) = self.view else { return false };
-        let members = self.members.get_or_init(|| view.members.iter().map(Owner::from).collect());
-        !members.contains(&owner)
+        let owners = || view.members.iter().map(|it| Owner::of_member(it, view)).collect();
+        !self.members.get_or_init(owners).contains(&owner)
     }
 
     /// Returns to the pool a few escrows whose workers have gone. Every newcomer does this, so a
@@ -178,9 +178,14 @@ impl<'a> Counters<'a> {
         }
         let is_escrow = |key: &&Key| Owner::is_escrow_of(key, counter);
         // One that was gathered to be folded would otherwise be used instead, and so never go.
+        let is_in_use = |whole: &Value, owner: Owner| {
+            Split::decode(whole).is_some_and(|split| split.owners.contains(&owner))
+                && !self.has_departed(owner)
+        };
         let is_open = |key: &&Key| {
+            let is_in_use = |whole| Owner::of(key).is_some_and(|(it, _)| is_in_use(whole, it));
             keys.peek(Space::Escrow, key.name()).flatten().is_some()
-                && (whole.is_none() || Owner::of(key).is_some_and(|(it, _)| !self.has_departed(it)))
+                && whole.iter().flatten().all(is_in_use)
         };
         let Some(key) = keys.gathered_keys().filter(is_escrow).find(is_open).cloned() else {
             let is_ungathered = whole.is_none() && !keys.gathered_keys().any(|key| is_escrow(&key));

@@ -9,7 +9,8 @@
 //! for the worker that it came from.
 //!
 //! - Neither the pool nor an escrow is ever negative.
-//! - An escrow has a value exactly while its counter is split and lists it.
+//! - An escrow has a value exactly while its counter is split and lists it. A store that goes back
+//!   can break that, so each incarnation has owners of its own. Earlier escrows are only drained.
 //! - Escrows are ordinary keys, changed by ordinary transactions. So a dead worker's is never lost,
 //!   and the lease protocol knows nothing of this.
 //!

@@ -1,11 +1,11 @@
 //! How a split counter is stored: a pool in its own key, and a key for each worker's escrow.
 
-use leaseflow_protocol::membership::Member;
+use leaseflow_protocol::membership::{Member, View};
 use leaseflow_protocol::portion::{OWNER_BYTES, Portion};
 use leaseflow_protocol::workflow::count_of;
 use leaseflow_protocol::{Key, Space, Tag, Value};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::stats::Counter;
 
@@ -14,7 +14,8 @@ const REFILLS_IN_POOL_MIN: i128 = 32;
 /// An escrow is not worth its trip unless it covers this many takes.
 pub(super) const TAKES_PER_REFILL_MIN: i128 = 4;
 
-/// Names a worker's escrows. It comes from the worker's name, so it outlasts tenures.
+/// Names a worker's escrows. It comes from the worker's name and the view's salt, so it outlasts
+/// tenures, but not an incarnation of the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Owner(u32);
 
@@ -22,8 +23,12 @@ impl Owner {
     /// What an escrow's name has before its counter's.
     pub(super) const PREFIX_BYTES: usize = OWNER_BYTES;
 
-    pub(crate) fn named(name: &str) -> Self {
-        Self(xxh3_64(name.as_bytes()) as u32)
+    pub(crate) fn named(name: &str, salt: u32) -> Self {
+        Self(xxh3_64_with_seed(name.as_bytes(), salt.into()) as u32)
+    }
+
+    pub(crate) fn of_member(member: &Member, view: &View) -> Self {
+        Self::named(&member.profile.name, view.salt)
     }
 
     pub(crate) fn escrow_of(self, counter: &str) -> String {
@@ -41,12 +46,6 @@ impl Owner {
         let name = (key.space() == Space::Escrow).then(|| key.name())?;
         let (owner, counter) = name.split_at_checked(Self::PREFIX_BYTES)?;
         Some((Self(u32::from_str_radix(owner, 16).ok()?), counter))
-    }
-}
-
-impl From<&Member> for Owner {
-    fn from(member: &Member) -> Self {
-        Self::named(&member.profile.name)
     }
 }
 
@@ -112,11 +111,13 @@ impl Split {
 
     /// The whole value as JSON, given the values of those keys.
     pub fn total(&self, escrows: impl IntoIterator<Item = Option<Value>>) -> Value {
+        // One that is left from an earlier split of this key may have added to other numbers.
+        let escrows = escrows.into_iter().map(|value| value.filter(|it| self.fits(it)));
         match &self.pool {
             Pool::Count(pool) => sum(*pool, escrows).to_string().into(),
             Pool::Value(pool) => {
                 let mut total = pool.clone();
-                let portions = escrows.into_iter().filter_map(|it| Some(Portion::decode(&it?)?.0));
+                let portions = escrows.filter_map(|it| Some(Portion::decode(&it?)?.0));
                 portions.for_each(|portion| total.add(&portion, 1));
                 total.value()
             }

@@ -55,7 +55,11 @@ pub(super) fn write_chunks(
     let write_one = |Chunk { queue, name, messages }| {
         let home = chunk_key(queue, name);
         let site = site_of(&home);
-        write(keys, &site.key(&home, &keys.outage().layout), Some(&messages));
+        let key = site.key(&home, &keys.outage().layout);
+        // An outbox that went back is sorted twice, and then has no more than its chunks were given.
+        if !keys.holds(Space::Queue, key.name(), |_| true) {
+            write(keys, &key, Some(&messages));
+        }
         Some((queue.to_owned(), pointer_to(name, site, &messages)?))
     };
     sorting.into_chunks(names).into_iter().filter_map(write_one).collect()

@@ -255,6 +255,11 @@ pub(crate) fn outbox_of(key: &Key, tenure: Tenure) -> Option<u32> {
     number.parse().ok().filter(|_| owner.parse() == Ok(tenure.0))
 }
 
+/// Whose outbox or list this is.
+pub(crate) fn owner_of(key: &Key) -> Option<Tenure> {
+    key.name().split('/').nth(1)?.parse().ok().map(Tenure)
+}
+
 pub(crate) fn is_index(key: &Key) -> bool {
     name_after(key, "i/").is_some()
 }

@@ -2,6 +2,7 @@
 
 use leaseflow_contract::golden;
 use leaseflow_protocol::backup::Section;
+use leaseflow_protocol::id::Posted;
 use leaseflow_protocol::portion::Portion;
 use leaseflow_protocol::restore::Mark;
 
@@ -21,6 +22,7 @@ fn what_a_worker_stores_keeps_its_bytes() {
         "Links" => sample.encoded::<Links>(),
         "Messages" => sample.encoded::<Vec<Message>>(),
         "Timers" => sample.encoded::<Vec<Timer>>(),
+        "Posted" => sample.encoded::<Posted>(),
         "Index" => sample.encoded::<Index>(),
         "Pointers" => sample.encoded::<Vec<Pointer>>(),
         "Marks" => sample.encoded::<Vec<Mark>>(),

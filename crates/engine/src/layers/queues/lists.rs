@@ -138,7 +138,7 @@ impl List {
                 due.filter(|(_, key)| keys.can_reach(key)).take(UNPARKED_KEYS_MAX).collect();
             let stored: Vec<_> = due.iter().map(|(_, key)| read::<Links>(keys, key)).collect();
             for ((slot, key), links) in due.into_iter().zip(stored) {
-                let links = links?.expect("it goes only with the name that leads to it");
+                let links = links?.unwrap_or_default();
                 if room > 0 {
                     room = room.saturating_sub(links.pending.len());
                     delete(keys, &key);

@@ -28,7 +28,8 @@
 //!   timer may run however late. Removing the message unpins the id, at a date no earlier than any
 //!   delivery, or the client that decided it, said that it was first sent (rule 14).
 //!
-//! Nothing is ever scanned, so removed messages cost nothing, and a backlog rests in the store.
+//! Removed messages cost nothing, and a backlog rests in the store. It is scanned only if the store
+//! may have gone back, which can break any of those rules. So no step takes one for granted.
 //!
 //! | Module | Is |
 //! |---|---|

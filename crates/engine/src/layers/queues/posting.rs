@@ -4,7 +4,9 @@
 
 use std::sync::Once;
 
-use leaseflow_protocol::id::{encode_date, is_pinned, pinned, placeholder, split_date};
+use leaseflow_protocol::id::{
+    Posted, encode_date, is_pinned, pinned, placeholder, posted, split_date,
+};
 use leaseflow_protocol::limits::{
     KEY_BYTES_MAX, VALUE_BYTES_MAX, WORKFLOW_MESSAGE_BYTES_MAX, WORKFLOW_MESSAGES_MAX,
 };
@@ -52,6 +54,7 @@ impl Sender<'_> {
 /// The events and timers that a run has made so far.
 pub(crate) struct Posting<'a> {
     pub sender: Sender<'a>,
+    salt: u32,
     /// Encoded [`Post`]s.
     events: Vec<u8>,
     timers: Vec<(Timer, Option<Fingerprint>)>,
@@ -61,7 +64,12 @@ pub(crate) struct Posting<'a> {
 
 impl<'a> Posting<'a> {
     pub(crate) fn new(sender: Sender<'a>) -> Self {
-        Self { sender, events: Vec::new(), timers: Vec::new(), count: 0, bytes: 0 }
+        Self { sender, salt: 0, events: Vec::new(), timers: Vec::new(), count: 0, bytes: 0 }
+    }
+
+    /// For a run that may set timers.
+    pub(crate) fn salted(self, salt: u32) -> Self {
+        Self { salt, ..self }
     }
 
     fn admit(&mut self, transaction: &mut Transaction<'_>, body: &Value) -> Result<(), Stop> {
@@ -98,17 +106,26 @@ impl<'a> Posting<'a> {
         stored.map(|stored| first_use(&stored)).or(is_made_up(id).then_some(None))
     }
 
+    /// When the timer that waits under `id` is due, if the store may have lost its message.
+    fn time_if_in_doubt(&self, transaction: &Transaction<'_>, id: &str) -> Option<u64> {
+        let Posted { salt, at_ms } = posted(&transaction.peek(Space::Id, id)??)?;
+        let has_spare = self.timers.iter().any(|(timer, _)| timer.id == id);
+        // With no salt, some worker may be of a release that would run both.
+        (self.salt != 0 && salt != self.salt && !has_spare).then_some(at_ms)
+    }
+
     /// For a run that commits: adds its messages to its writes. Says whether there was room.
     pub(crate) fn finish(
         self,
         transaction: &mut Transaction<'_>,
         tenure: Tenure,
     ) -> Result<bool, Stop> {
-        let Self { sender, events: mut posts, timers, .. } = self;
+        let Self { sender, salt, events: mut posts, timers, .. } = self;
         for (timer, fingerprint) in timers {
             // All are touched before any stops the run, so that one miss finds them all.
-            let Ok(None) = transaction.read(Space::Id, &timer.id) else { continue };
-            transaction.write(Space::Id, &timer.id, Some(placeholder(fingerprint)));
+            let Ok(_) = transaction.read(Space::Id, &timer.id) else { continue };
+            let placeholder = placeholder(fingerprint, Posted { salt, at_ms: timer.at_ms });
+            transaction.write(Space::Id, &timer.id, Some(placeholder));
             let (due_ms, body) = (timer.at_ms, encode(&timer));
             push(&mut posts, &Post::Message { queue: TIMERS, due_ms, body });
         }
@@ -152,6 +169,11 @@ impl<'a> Posting<'a> {
                 let advice = "a timer schedules its own id, which changes nothing; to run again \
                               it needs another";
                 WARNING.call_once(|| tracing::warn!(id, workflow, "{advice}"));
+            }
+            if let Some(at_ms) = self.time_if_in_doubt(transaction, id) {
+                let (id, workflow) = (id.to_owned(), workflow.to_owned());
+                let spare = Timer { id, guard: Guard::Placeholder, at_ms, workflow, arguments };
+                self.timers.push((spare, fingerprint));
             }
             return Ok(Scheduled::Repeat(id.to_owned()));
         }

@@ -232,7 +232,8 @@ fn take(
         }
         let key = page_key(queue, first.name);
         let page: Option<Vec<Pointer>> = read(keys, &key)?;
-        index.pointers.extend(page.expect("a page has one pointer, and goes with it"));
+        // If the store has lost it, the sweeper's check links its chunks again.
+        index.pointers.extend(page.unwrap_or_default());
         delete(keys, &key);
         index.advance(now_ms);
         pages_left -= 1;
