@@ -1,10 +1,11 @@
-//! Respelling what QuickJS would otherwise misread. Nothing here changes what code means.
+//! Respelling what oxc or QuickJS would otherwise misread. Nothing here changes what code means.
 
 use oxc::allocator::{Allocator, CloneIn, TakeIn, Vec};
 use oxc::ast::ast::{
-    ExportAllDeclaration, ExportFromDeclaration, ExportSpecifier, Expression, ImportDeclaration,
-    ImportDeclarationSpecifier, ImportOrExportKind, ModuleExportName, NewExpression, Program,
-    Statement, Str, StringLiteral, TaggedTemplateExpression,
+    AssignmentExpression, AssignmentTarget, ExportAllDeclaration, ExportFromDeclaration,
+    ExportSpecifier, Expression, ImportDeclaration, ImportDeclarationSpecifier, ImportOrExportKind,
+    ModuleExportName, NewExpression, NumberBase, NumericLiteral, Program, Statement, Str,
+    StringLiteral, TaggedTemplateExpression,
 };
 use oxc::ast::builder::AstBuilder;
 use oxc::ast_visit::{VisitMut, walk_mut};
@@ -35,7 +36,7 @@ pub(super) fn adapt<'a>(
     for statement in &mut program.body {
         name_namespace(allocator, statement, is_commonjs);
     }
-    Adapter(AstBuilder::new(allocator)).visit_program(program);
+    Adapter(AstBuilder::new(allocator), program.source_text).visit_program(program);
     let mut masker = Masker { allocator, has_masks: false };
     masker.visit_program(program);
     Adapted { has_masks: masker.has_masks }
@@ -104,7 +105,8 @@ impl<'a> VisitMut<'a> for Masker<'a> {
     }
 }
 
-struct Adapter<'a>(AstBuilder<'a>);
+/// With the source's text.
+struct Adapter<'a>(AstBuilder<'a>, &'a str);
 
 impl<'a> VisitMut<'a> for Adapter<'a> {
     /// QuickJS reads `new new A().b()` as `new (new A().b())`. oxc prints no
@@ -115,6 +117,41 @@ impl<'a> VisitMut<'a> for Adapter<'a> {
             let span = new.callee.span();
             let alone = Vec::from_value_in(new.callee.take_in(&self.0), &self.0);
             new.callee = Expression::new_sequence_expression(span, alone, &self.0);
+        }
+    }
+
+    /// oxc rounds a long number at each digit, unless it is a decimal.
+    fn visit_numeric_literal(&mut self, number: &mut NumericLiteral<'a>) {
+        let radix = match number.base {
+            NumberBase::Binary => 2,
+            NumberBase::Octal => 8,
+            NumberBase::Hex => 16,
+            NumberBase::Float | NumberBase::Decimal => return,
+        };
+        let Some(text) = number.raw else { return };
+        let (mut leading, mut scale) = (0_u128, 1.0);
+        for digit in text.chars().filter_map(|it| it.to_digit(radix)) {
+            if leading >> 64 == 0 {
+                leading = leading * u128::from(radix) + u128::from(digit);
+            } else {
+                (leading, scale) = (leading | u128::from(digit != 0), scale * f64::from(radix));
+            }
+        }
+        number.value = leading as f64 * scale;
+    }
+
+    /// `(name) = () => {}` gives the function no name, and oxc drops the parentheses.
+    fn visit_assignment_expression(&mut self, assignment: &mut AssignmentExpression<'a>) {
+        walk_mut::walk_assignment_expression(self, assignment);
+        if let AssignmentTarget::AssignmentTargetIdentifier(name) = &assignment.left
+            && assignment.span.start < name.span.start
+            && self.1[name.span.end as usize..].trim_start().starts_with(')')
+            && assignment.right.is_anonymous_function_definition()
+        {
+            let span = assignment.right.span();
+            let both =
+                [Expression::new_null_literal(span, &self.0), assignment.right.take_in(&self.0)];
+            assignment.right = Expression::new_sequence_expression(span, both, &self.0);
         }
     }
 

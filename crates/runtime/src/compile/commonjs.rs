@@ -1,6 +1,6 @@
 //! CommonJS files as ES modules, which are all that the sandbox loads.
 //!
-//! A file becomes a module whose one export, `__load`, runs it the first time that it is called.
+//! A file becomes a module whose export `__load` runs it the first time that it is called.
 //! So `require` is as lazy as Node's, and sees the same half-made exports in a cycle.
 //!
 //! An `import` needs names that are known before anything runs. It is pointed at a *facade*: a
@@ -10,6 +10,7 @@
 //!
 //! As in Node, an import is a copy of the value that the name had once the file had run. The file's
 //! `__import` takes those copies once, so that no importer sees what an earlier one has changed.
+//! Facades only pass them on, so a name that `export *` meets by two routes is one variable.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,10 +25,10 @@ pub(super) const NAMESPACE: &str = "__namespace";
 /// Ends the specifier that asks for it. So it has a facade of its own, which no `export *` shows.
 pub(super) const NAMESPACE_SUFFIX: &str = "?namespace";
 
-/// Declares a function that gives `object` a getter for each property of `all` that it lacks.
-const MIRROR: &str = "function __mirror(object, all, read = (name) => all[name]) {
-  for (const name of Object.getOwnPropertyNames(all)) if (!Object.hasOwn(object, name)) {
-    const enumerable = name !== '__esModule' && {}.propertyIsEnumerable.call(all, name);
+/// Declares a function that gives `object` a getter for each of `names` that it lacks, in order.
+const MIRROR: &str = "function __mirror(object, all, names, read) {
+  for (const name of names.sort()) if (!Object.hasOwn(object, name)) {
+    const enumerable = name === 'default' || name !== '__esModule' && {}.propertyIsEnumerable.call(all, name);
     Object.defineProperty(object, name, { get: () => read(name), enumerable });
   }
   return object;
@@ -43,7 +44,10 @@ pub(super) fn link(units: &[Unit]) -> Vec<Module> {
     let link_one = |unit: &Unit| {
         if unit.format == Format::CommonJs {
             let mut module = wrap(unit, &by_name);
-            module.code.extend(copied.get(module.name.as_str()).map(import_function));
+            module.code.extend(copied.get(&*module.name).map(|it| import_function(unit, it)));
+            if module.code.contains("__mirror(") {
+                module.code += MIRROR;
+            }
             return module;
         }
         let mut module = unit.module.clone();
@@ -70,7 +74,7 @@ fn copied_names<'a>(units: &'a [Unit], by_name: &Units<'a>) -> BTreeMap<&'a str,
                 continue;
             }
             let mut wanted = importer.usage.wanted[specifier].clone();
-            if wanted.remove(EVERY_NAME) | wanted.remove(NAMESPACE) {
+            if wanted.remove(EVERY_NAME) || wanted.contains(NAMESPACE) {
                 wanted.extend(exported_names(imported, by_name));
             }
             copied.entry(file.as_str()).or_default().extend(wanted);
@@ -79,15 +83,49 @@ fn copied_names<'a>(units: &'a [Unit], by_name: &Units<'a>) -> BTreeMap<&'a str,
     copied
 }
 
+/// What a CommonJS file exports its copy of `name` as, in quotes.
+fn copy_of(name: &str) -> Json {
+    format!("copy of {name}").into()
+}
+
 /// A getter that throws is left to throw for whoever asks for it.
-fn import_function(names: &BTreeSet<String>) -> String {
-    let names = Json::from_iter(names.iter().map(String::as_str));
+fn import_function(unit: &Unit, names: &BTreeSet<String>) -> String {
+    // As in bundlers, a file that was an ES module keeps its default. By Node's rules it does not.
+    let may_have_been_module =
+        unit.module.code.contains("__esModule") || !unit.module.imports.is_empty();
+    let bundled = if may_have_been_module { "Bundled" } else { "Node" };
+    let mut exports = format!(
+        "__defaultNode, __default{bundled} as __defaultBundled, \
+         __namespaceNode, __namespace{bundled} as __namespaceBundled"
+    );
+    let (mut variables, mut steps) = (String::new(), String::new());
+    for (number, name) in names.iter().filter(|name| *name != NAMESPACE).enumerate() {
+        variables += &format!(", __copy{number}");
+        exports += &format!(", __copy{number} as {}", copy_of(name));
+        let name = Json::from(name.as_str());
+        steps +=
+            &format!("try {{ copies.set({name}, __copy{number} = all?.[{name}]); }} catch {{}}");
+    }
+    if names.contains(NAMESPACE) {
+        steps += "const inherited = Object.getPrototypeOf(Object(all));
+  const namespace = (chosen) => __mirror(
+    Object.create(inherited === Object.prototype ? null : inherited),
+    Object(all),
+    Object.getOwnPropertyNames(Object(all)).concat(!all?.__esModule || 'default' in all ? 'default' : []),
+    (name) => name === 'default' ? chosen : read(name));
+  __namespaceNode = namespace(all);
+  __namespaceBundled = __defaultBundled === all ? __namespaceNode : namespace(__defaultBundled);";
+    }
     format!(
-        "var __imported; export function __import() {{
+        "var __imported, __defaultNode, __defaultBundled, __namespaceNode, __namespaceBundled{variables};
+export {{ {exports} }};
+export function __import() {{
   if (__imported) return __imported;
-  const all = __load(), copies = new Map();
-  for (const name of {names}) try {{ copies.set(name, all?.[name]); }} catch {{}}
-  return __imported = {{ all, read: (name) => copies.has(name) ? copies.get(name) : all?.[name] }};
+  const all = __defaultNode = __load(), copies = new Map();
+  const read = (name) => copies.has(name) ? copies.get(name) : all?.[name];
+  __defaultBundled = all?.__esModule && 'default' in all ? all.default : all;
+  {steps}
+  return __imported = {{ all, read }};
 }}"
     )
 }
@@ -112,11 +150,10 @@ fn wrap(unit: &Unit, by_name: &Units<'_>) -> Module {
     }
     if cases.contains("__mark(") {
         // As in Node, so that code which was compiled from `import` finds the default export.
-        imports += &format!(
-            "{MIRROR} function __mark(all) {{
-  return 'default' in all ? __mirror(Object.create(null, {{ __esModule: {{ value: true }} }}), all) : all;
-}}"
-        );
+        imports += "function __mark(all) {
+  const marked = Object.create(null, { __esModule: { value: true } });
+  return 'default' in all ? __mirror(marked, all, Object.getOwnPropertyNames(all), (name) => all[name]) : all;
+}";
     }
     module.origins.iter_mut().for_each(|origin| origin.line += 1);
     // Only declarations, which are hoisted, so `__load` works before this module's turn has come.
@@ -163,22 +200,13 @@ fn facade(
         names.extend(spelled_out.iter().cloned());
     }
     names.retain(|name| name != "default" && name != "__esModule");
-    // As in bundlers: a file that was an ES module keeps its default, except by Node's own rules.
-    let default = match importer.module.name.ends_with(".mjs") {
-        true => "all",
-        false => "all?.__esModule && 'default' in all ? all.default : all",
-    };
+    let rules = if importer.module.name.ends_with(".mjs") { "Node" } else { "Bundled" };
     let mut code = format!(
-        "import {{ __import }} from 'file';
-const {{ all, read }} = __import(), chosen = {default}; export default chosen;"
+        "import {{ __import }} from 'file'; export {{ __default{rules} as default }} from 'file';
+const {{ all, read }} = __import();"
     );
     if wants_namespace {
-        code += &format!(
-            "{MIRROR} const inherited = Object.getPrototypeOf(Object(all));
-const {NAMESPACE} = Object.create(inherited === Object.prototype ? null : inherited);
-if (!all?.__esModule || 'default' in all) Object.assign({NAMESPACE}, {{ default: chosen }});
-__mirror({NAMESPACE}, Object(all), read); export {{ {NAMESPACE} }};"
-        );
+        code += &format!("export {{ __namespace{rules} as {NAMESPACE} }} from 'file';");
     }
     if wants_every_name {
         let known =
@@ -191,9 +219,9 @@ const missed = Object.keys(Object(all)).filter((name) => !known.has(name)).join(
 if (missed) throw new Error({what} + ` would leave out ${{missed}}; export them by name`);"
         );
     }
-    for (number, name) in names.iter().enumerate() {
+    for name in &names {
         let quoted = Json::from(name.as_str());
-        code += &format!("const _{number} = read({quoted}); export {{ _{number} as {quoted} }};");
+        code += &format!("read({quoted}); export {{ {} as {quoted} }} from 'file';", copy_of(name));
         // A package may have been written for bundlers, which let it look for what is not there.
         let importer = &importer.module.name;
         if !spelled_out.contains(name) && !importer.contains(PACKAGES) {
@@ -202,7 +230,7 @@ if (missed) throw new Error({what} + ` would leave out ${{missed}}; export them 
                  type, write `import type` or `export type`"
             );
             code += &format!(
-                "if (_{number} === undefined && !({quoted} in Object(all))) throw new Error({});",
+                "if (read({quoted}) === undefined && !({quoted} in Object(all))) throw new Error({});",
                 Json::from(lack)
             );
         }

@@ -4,10 +4,14 @@
 //! and `export` means exactly what the language says. Types are removed, not checked.
 
 mod adapt;
+mod classes;
 mod commonjs;
 mod constants;
+mod effects;
 mod flaw;
+mod imports;
 mod resolve;
+mod settings;
 mod transpile;
 mod typescript;
 mod unit;
@@ -25,6 +29,7 @@ use self::commonjs::NAMESPACE_SUFFIX;
 pub use self::flaw::CompileError;
 use self::flaw::Flaw;
 use self::resolve::Resolver;
+use self::settings::Settings;
 use self::unit::{Format, Unit};
 use crate::bundle::{BUILT_IN_MODULE, Bundle, Module, PACKAGES};
 use crate::panics::catching;
@@ -82,8 +87,17 @@ fn compile_file(
         let format = other.and_then(|it| transpile::format_of(&it, &read(&it).ok()?).ok());
         specifier != BUILT_IN_MODULE && format == Some(Format::CommonJs)
     };
-    let transpile::Output { mut code, origins, format, usage } =
-        transpile::transpile(file, text, &is_commonjs)?;
+    let transpile = |settings| transpile::transpile(file, text, settings, &is_commonjs);
+    let unclear = |why| Flaw { line: None, message: format!("cannot tell what it means: {why}") };
+    let (settings, missing_base) = resolver.settings(file).map_err(unclear)?;
+    let output = transpile(settings)?;
+    if let Some(why) = missing_base {
+        let agrees = |other| transpile(other).is_ok_and(|it| it.does_the_same_as(&output));
+        if !(agrees(Settings::default()) && agrees(Settings::OPPOSITE)) {
+            return Err(unclear(why));
+        }
+    }
+    let transpile::Output { mut code, origins, format, usage } = output;
 
     let mut imports = BTreeMap::new();
     for (specifier, offset) in &usage.specifiers {

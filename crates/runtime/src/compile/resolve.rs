@@ -2,10 +2,13 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use oxc_resolver::{Resolution, ResolveError, ResolveOptions, TsconfigDiscovery};
+use oxc_resolver::{Resolution, ResolveError, ResolveOptions, TsConfig, TsconfigDiscovery};
 
+use super::settings::{Settings, Surroundings};
 use super::unit::Format;
 use crate::bundle::PACKAGES;
 
@@ -39,34 +42,61 @@ impl Resolver {
         Self { imports, requires, tsconfigs: RefCell::default() }
     }
 
-    /// Those that [`check_tsconfig`](Self::check_tsconfig) has read, or tried to.
+    /// Those that it has read, or tried to.
     pub(super) fn tsconfigs(&self) -> Vec<PathBuf> {
         self.tsconfigs.borrow().iter().cloned().collect()
     }
 
-    /// Fails if settings that bear on `specifier` cannot be read. It might mean another file then.
-    pub(super) fn check_tsconfig(&self, importer: &Path, specifier: &str) -> Result<(), String> {
+    /// The `tsconfig.json` that applies to a file, or why it cannot be read.
+    fn tsconfig(&self, file: &Path) -> Result<Option<Arc<TsConfig>>, String> {
         let mut read = self.tsconfigs.borrow_mut();
         // The search passes over a file that is unreadable, or is not UTF-8.
-        let nearest = nearest_tsconfig(importer).map(|file| self.imports.resolve_tsconfig(file));
-        let error = match nearest.transpose().and_then(|_| self.imports.find_tsconfig(importer)) {
-            Ok(None) => return Ok(()),
-            Ok(Some(tsconfig)) => {
+        let nearest = nearest_tsconfig(file).map(|file| self.imports.resolve_tsconfig(file));
+        match nearest.transpose().and_then(|_| self.imports.find_tsconfig(file)) {
+            Ok(found) => Ok(found.inspect(|tsconfig| {
                 read.insert(tsconfig.path().to_owned());
                 read.extend(tsconfig.extended_paths().iter().cloned());
-                let may_lack_paths = tsconfig.extends.is_some() && !is_path(specifier);
-                match tsconfig.diagnostics().first().filter(|_| may_lack_paths) {
-                    Some(flaw) => explain_tsconfig(&flaw.path, &flaw.error),
-                    None => return Ok(()),
-                }
-            }
+            })),
             Err(ResolveError::TsconfigLoadFailed { path, source }) => {
                 read.insert(path.clone());
-                explain_tsconfig(&path, &source)
+                Err(explain_tsconfig(&path, &source))
             }
-            Err(other) => other.to_string(),
+            Err(other) => Err(other.to_string()),
+        }
+    }
+
+    /// Fails if settings that bear on `specifier` cannot be read. It might mean another file then.
+    pub(super) fn check_tsconfig(&self, importer: &Path, specifier: &str) -> Result<(), String> {
+        match self.tsconfig(importer)?.and_then(|it| missing_base(&it)) {
+            Some(why) if !is_path(specifier) => {
+                Err(format!("cannot tell what \"{specifier}\" means: {why}"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// How `tsc` would compile a file, and why that is not certain, if it is not.
+    pub(super) fn settings(&self, file: &Path) -> Result<(Settings, Option<String>), String> {
+        let Some(tsconfig) = self.tsconfig(file)? else { return Ok(Default::default()) };
+        let (options, extension) =
+            (&tsconfig.compiler_options, file.extension().unwrap_or_default());
+        if extension != "ts"
+            && extension != "mts"
+            && options.allow_js.or(options.check_js) != Some(true)
+        {
+            return Ok(Default::default());
+        }
+        let typescript = manifest_field(file, "node_modules/typescript/package.json", "version");
+        let major = typescript.and_then(|it| it.split('.').next()?.parse::<u32>().ok());
+        let around = Surroundings {
+            has_old_defaults: major.is_none_or(|major| major < 6),
+            is_in_module_package: manifest_field(file, "package.json", "type").as_deref()
+                == Some("module"),
+            has_module_extension: extension == "mts" || extension == "mjs",
         };
-        Err(format!("cannot tell what \"{specifier}\" means: {error}"))
+        let settings = Settings::of(options, &around)
+            .map_err(|why| format!("{}: {why}", tsconfig.path().display()))?;
+        Ok((settings, missing_base(&tsconfig)))
     }
 
     /// The file's real path, or what is wrong and what to do.
@@ -100,12 +130,23 @@ impl Resolver {
     }
 }
 
+fn nearest(file: &Path, name: &str) -> Option<PathBuf> {
+    file.ancestors().skip(1).map(|folder| folder.join(name)).find(|found| found.is_file())
+}
+
 /// A package's own is for building it, and no longer applies.
 fn nearest_tsconfig(importer: &Path) -> Option<PathBuf> {
-    let mut candidates = importer.ancestors().skip(1).map(|folder| folder.join("tsconfig.json"));
-    candidates
-        .find(|file| file.is_file())
-        .filter(|_| !importer.to_string_lossy().contains(PACKAGES))
+    nearest(importer, "tsconfig.json").filter(|_| !importer.to_string_lossy().contains(PACKAGES))
+}
+
+fn manifest_field(file: &Path, manifest: &str, field: &str) -> Option<String> {
+    let text = fs::read(nearest(file, manifest)?).ok()?;
+    serde_json::from_slice::<serde_json::Value>(&text).ok()?[field].as_str().map(String::from)
+}
+
+fn missing_base(tsconfig: &TsConfig) -> Option<String> {
+    let flaw = tsconfig.diagnostics().first().filter(|_| tsconfig.extends.is_some())?;
+    Some(explain_tsconfig(&flaw.path, &flaw.error))
 }
 
 fn is_path(specifier: &str) -> bool {

@@ -10,16 +10,17 @@ use oxc::diagnostics::Diagnostics;
 use oxc::parser::{ParseOptions, Parser, ParserReturn};
 use oxc::semantic::SemanticBuilder;
 use oxc::span::SourceType;
-use oxc::transformer::{Module, TransformOptions, Transformer};
+use oxc::transformer::{Module, Transformer};
 use oxc::transformer_plugins::{ReplaceGlobalDefines, ReplaceGlobalDefinesConfig};
 
 use super::adapt::adapt;
 use super::constants::Uses;
 use super::flaw::Flaw;
-use super::typescript;
+use super::settings::{Fields, Settings};
 use super::unit::Format;
 use super::usage::Usage;
-use crate::bundle::Origin;
+use super::{classes, imports, typescript};
+use crate::bundle::{BUILT_IN_MODULE, Origin};
 use crate::isolate::Stack;
 
 /// oxc recurses without a bound, but each level takes at least a byte of
@@ -42,14 +43,25 @@ pub(super) struct Output {
     pub usage: Usage,
 }
 
+impl Output {
+    /// Whether it loads the same files and runs the same code, whatever unused names it imports.
+    pub(super) fn does_the_same_as(&self, other: &Self) -> bool {
+        let is_code = |line: &&str| !line.starts_with("import ") && *line != "export {};";
+        let loads = |it: &&(String, u32)| it.0 != BUILT_IN_MODULE;
+        let [ours, theirs] = [self, other].map(|it| it.usage.specifiers.iter().filter(loads));
+        ours.eq(theirs) && self.code.lines().filter(is_code).eq(other.code.lines().filter(is_code))
+    }
+}
+
 /// `is_commonjs` says that of a specifier in the file.
 pub(super) fn transpile(
     file: &Path,
     text: &str,
+    settings: Settings,
     is_commonjs: &dyn Fn(&str) -> bool,
 ) -> Result<Output, Flaw> {
     let Some(language) = language_of(file)? else { return json_module(text) };
-    on_stack(&stack_for(text)?, || script_module(file, text, language, is_commonjs))
+    on_stack(&stack_for(text)?, || script_module(file, text, language, settings, is_commonjs))
 }
 
 pub(super) fn format_of(file: &Path, text: &str) -> Result<Format, Flaw> {
@@ -102,6 +114,7 @@ fn script_module(
     file: &Path,
     text: &str,
     language: SourceType,
+    settings: Settings,
     is_commonjs: &dyn Fn(&str) -> bool,
 ) -> Result<Output, Flaw> {
     let allocator = Allocator::default();
@@ -118,7 +131,17 @@ fn script_module(
     let constants = Uses::of(&program, &scoping);
     check(text, &constants.flaws)?;
 
-    let mut options = TransformOptions::default();
+    check(text, &classes::check(&program, &scoping, settings.fields))?;
+
+    let mut options = settings.transform_options();
+    if settings.keeps_imports {
+        imports::keep_reexports(&mut program);
+    }
+    if language.is_javascript() && settings.fields == Fields::Assigned {
+        // oxc moves fields only as it removes types.
+        program.source_type = program.source_type.with_typescript(true);
+        options.typescript.only_remove_type_imports = true;
+    }
     if format == Format::Module {
         options.env.module = Module::Esm;
     }
@@ -128,6 +151,9 @@ fn script_module(
     constants.respell(&allocator, &mut program);
     // The transformer leaves identifiers that its own scoping does not know.
     let scoping = SemanticBuilder::new().build(&program).semantic.into_scoping();
+    if settings.emits_commonjs {
+        check(text, &imports::check_as_commonjs(&program, &scoping))?;
+    }
     let defines = ReplaceGlobalDefinesConfig::new(&DEFINES).expect("they are well formed");
     let _ = ReplaceGlobalDefines::new(&allocator, defines).build(scoping, &mut program);
     typescript::mend_enums(&allocator, &mut program);
