@@ -98,3 +98,46 @@ since then one slow worker would come to another state than the rest. Two kinds 
 
 `localeCompare` had gone from 0.2 µs to 1.5, or 4.5 with a locale, so a sort of a few thousand names would pass the CPU limit. It made a collator and checked its arguments each time.
 Keeping the latest of both gives 0.7 to 1.3 µs, on a busy machine. A process that loads an empty module took 10 ms and 29 MB before the new built-ins, and 12 to 14 ms and 34 MB after.
+
+## Scopes, objects and modules
+
+An independent check found a dozen more differences, which `bugs/r2-13` to `r2-17` describe. The generated programs had missed them all, since each rule was written around a fault that we knew.
+The new rules compose: every kind of variable in every kind of block, left in every way (`scopes.grammar`); sparse arrays, and objects that change as they are copied (`objects.grammar`); classes, against `tsc` itself under three settings; and graphs of ES and CommonJS modules.
+Each fails on the earlier build. After the known faults were mended, they and the tests written with them found these:
+
+| It found | Now |
+|---|---|
+| `list[n] = x` made an array longer though its `length` was read-only, if it had room to spare | It throws |
+| `Object.defineProperties` defined each property before it had read the next | It reads all first |
+| `structuredClone` copied a property that a getter had deleted | It does not |
+| A proxy could misreport the value or the getter of a property that cannot change | It throws |
+| `parseInt` of a long text in base 36 and the like had another last digit | V8's |
+| The compiler rounded a long hexadecimal literal at each digit | Once |
+
+Node 20 departs from the standard in three ways, so the graphs avoid them: it keeps one of two clashing names if the clash is itself exported again, takes one namespace by two routes for two, and refuses some cycles that resolve.
+
+**test262** (`3bdf15a6e2`) was run once, with QuickJS's own runner and its list of features to skip.
+
+| Run | Tests | Failed before | Fail now |
+|---|---|---|---|
+| `language`, on the patched interpreter | 44,070 | 27 | 15 |
+| With `built-ins` and `annexB` | 82,681 | 133 | 119 |
+| `language`'s strict, synchronous tests, as modules, through our compiler and sandbox | 12,455 | | 198 |
+
+Of the 15, four need `with`, which modules cannot have, and two need `import()`. Seven are refusals to parse, and two accept a syntax error, which the compiler refuses.
+Those of `built-ins` are mostly about built-ins that Node 20 lacks, or asynchronous iterators. The 198 need a script's globals, break a built-in that loading uses, or fail to compile. None was a wrong answer of the compiler's.
+
+**During a roll**, an older worker has the older interpreter. The compiler's new output needs nothing new of it. But a new worker would accept a loop with two labels, which an older one cannot load, or a closure that it runs wrongly.
+So the interpreter notes when it parses or links one of those four constructs, and a new deployment with one waits for cluster version 23. We chose that over respelling them in the compiler, since an older compiler may be the one that deploys.
+zod, lodash, Valibot, decimal.js, dayjs and uuid have none. Faults that show only on some values, such as the sparse array's, cannot be seen at load, and last on each worker until it is replaced.
+
+## `tsconfig.json`
+
+| Settings | Since | So |
+|---|---|---|
+| `useDefineForClassFields`, `verbatimModuleSyntax`, `allowJs`, and what `target` and `module` imply of them | oxc can do the same | Obeyed. Where its moved fields would differ, the class is refused. |
+| `preserveValueImports`, `importsNotUsedAsValues`, a `target` that says ES5 | `tsc` has dropped the first two, and the last changes loops, spreads and subclasses | Refused. A target that is ES5 only by default gets that target's fields and modules, and nothing is lowered. |
+| A `module` that is not ES | It is too common to refuse, and changes when a file loads and the order of its names | Code that could see either is refused. |
+| `experimentalDecorators`, `emitDecoratorMetadata`, `jsx` | Nothing here compiles those | Any decorator is refused. oxc had dropped a parameter's in silence. |
+| `esModuleInterop` | It matters only to CommonJS output, and the manual says how those imports go | Not read |
+| `alwaysStrict`, `importHelpers`, `noEmitHelpers`, `downlevelIteration`, `preserveConstEnums`, `removeComments`, `rewriteRelativeImportExtensions` | They change nothing that a module of ES2015 or later computes | Not read |

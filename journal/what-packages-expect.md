@@ -19,9 +19,23 @@ Of about 70 packages tried, the check stopped four that it should (`bson`, `bson
 
 An independent check of about 110 packages found two more that are harmless, `immutable` and `redux`. It left `mathjs` and `jsbn` stopped, since each seeds a generator from the clock. No other read the clock at load, nor did fixed dates in `moment`, `dayjs` or `date-fns`.
 
-A counter cannot be told from a cache. So `@sapphire/snowflake` still repeats within a millisecond, and the docs say so.
-
 **Warming could seed too.** A schema with `.default(createId)` was tried on `{}` at load, which started the generator, and the snapshot kept it. To throw from the draw would leave a pool half made. So the trials that drew are noted, and the bundle is loaded again without them, and a third time with no warming if others then draw.
+
+## Counters
+
+`@sapphire/snowflake` repeats within a millisecond, and lodash's `uniqueId` always does, so records replaced each other. We had held that a counter cannot be told from a cache. It can, by what it does: carried over to a second run with the same inputs, a cache changes nothing, and a counter changes the names that are written.
+
+| Option | Verdict |
+|---|---|
+| Know Snowflake's shape in the syntax, and fail the deploy | Built, and not kept. It goes by words such as `time` in the source, and misses `uniqueId` and `++last`. |
+| Fail a run that changes a number of its module | Every cache with a size does. |
+| Carry counters over | Each thread would count by itself, and a rerun would touch other keys. |
+| Fail a run as soon as it writes under a counted name | `order:7:line:${++line}` is sound, and the manual allows it. |
+| **Fail only if a counted name is taken, and was not read** | Chosen. Exactly that would lose a record. |
+
+An interpreted run's calls are written down. Some runs are then *rehearsed*: made twice on the same answers, with no rollback between. Those are runs that write a name of a new position, length or first byte, runs that a trace may be learned from, and one in 256. A name that also changes with the seed is random, as nanoid's are, and is let be. Any other that changes puts the workflow on guard in that sandbox: the run is made again, and from then on reads before it writes, and is not traced.
+
+Writing the calls down costs about a fifth for a run that only makes nine calls: 6.7 to 8.0 µs before, and 8.4 to 8.9 after, in three alternate runs on a busy machine. Traced runs pay nothing. An id that is only returned is not seen, since `return ++calls` is the manual's own promise. A program that numbers an order's lines with such a counter, and writes the order again without reading it, now fails and is told to read first.
 
 ## `crypto`
 

@@ -28,9 +28,17 @@ const PACKAGE: &str = "rquickjs-sys-0.15.0";
 const PACKAGE_VARIABLE: &str = "RQUICKJS_SYS_DIR";
 /// Each file that we build, and its patches in order.
 const PATCHED: [(&str, &[&str]); 3] = [
-    ("quickjs.c", &["quickjs.patch", "quickjs/language.patch", "quickjs/inspect.patch"]),
+    (
+        "quickjs.c",
+        &[
+            "quickjs.patch",
+            "quickjs/language.patch",
+            "quickjs/inspect.patch",
+            "quickjs/semantics.patch",
+        ],
+    ),
     ("libregexp.c", &["quickjs/regexp.patch", "quickjs/inspect-regexp.patch"]),
-    ("dtoa.c", &["quickjs/numbers.patch"]),
+    ("dtoa.c", &["quickjs/numbers.patch", "quickjs/digits.patch"]),
 ];
 
 fn main() -> Result<(), Box<dyn Error>> {

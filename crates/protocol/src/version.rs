@@ -57,6 +57,8 @@ impl ClusterVersion {
     pub const EARLY_RELEASES: Self = Self(22);
     /// Each incarnation has a [salt](crate::membership::View::salt), and checks the queues.
     pub const SALTS: Self = Self(23);
+    /// A deployment may have the loops and exports that earlier interpreters get wrong.
+    pub const MENDED_INTERPRETER: Self = Self(23);
     /// The last of these.
     pub const NEWEST: Self = Self(23);
 

@@ -19,6 +19,7 @@ mod harness;
 mod healing;
 mod id_window;
 mod ids;
+mod language;
 mod late;
 mod lifecycle;
 mod many_keys;

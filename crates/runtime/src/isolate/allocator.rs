@@ -19,6 +19,8 @@ pub(crate) struct Allocator {
     /// The first address never handed out.
     pub(super) top: usize,
     end: usize,
+    /// How many bytes were last allowed.
+    allowed: usize,
     /// Abandons a guest that has run out of memory.
     halt: fn() -> !,
     /// For each class, a list of free blocks linked through their first words.
@@ -36,12 +38,25 @@ fn class_of(bytes: usize) -> (usize, usize) {
 impl Allocator {
     /// Hands out the addresses from `floor` to `end`, which must be writable.
     pub(super) fn new(floor: usize, end: usize, halt: fn() -> !) -> Self {
-        Self { floor, top: floor, end, halt, free: [ptr::null_mut(); CLASS_COUNT] }
+        Self {
+            floor,
+            top: floor,
+            end,
+            allowed: end - floor,
+            halt,
+            free: [ptr::null_mut(); CLASS_COUNT],
+        }
     }
 
     /// Hands out this many more bytes, which must be writable, whatever was allowed before.
     pub(super) fn allow(&mut self, bytes: usize) {
-        self.end = self.top + bytes;
+        (self.end, self.allowed) = (self.top + bytes, bytes);
+    }
+
+    /// How much a guest may allocate before it must free its garbage. That is less as room runs
+    /// out, but never so little that one which keeps everything does nothing but collect.
+    pub(crate) fn garbage_allowed(&self) -> usize {
+        ((self.end - self.top) / 2).clamp(self.allowed / 16, self.allowed / 4)
     }
 
     /// Never fails: with no room left the guest is halted, so it has no error to catch.

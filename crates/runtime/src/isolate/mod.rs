@@ -30,7 +30,7 @@ pub(crate) use self::allocator::Allocator;
 use self::heap::Heap;
 use self::mapping::Access;
 use self::running::Running;
-pub(crate) use self::running::{allow_tick, halt, meter_unless, take_input};
+pub(crate) use self::running::{allow_tick, halt, meter_unless, must_stop, take_input};
 pub(crate) use self::stack::Stack;
 use crate::limits::{Limit, Limits, MEMORY_BYTES_CEILING};
 

@@ -33,6 +33,11 @@ pub(crate) fn halt(passed: Option<Limit>) -> ! {
     unreachable!("only a guest halts, and it is never resumed");
 }
 
+/// Whether the guest that calls this will be abandoned when it next touches its heap.
+pub(crate) fn must_stop() -> bool {
+    Running::with(|running| running.revoked_for()).flatten().is_some()
+}
+
 /// Gives the guest that calls this one more tick of CPU time, unless it has already run out.
 pub(crate) fn allow_tick() {
     let add = |ticks: u32| (ticks > 0).then(|| ticks.saturating_add(1));

@@ -11,8 +11,8 @@ use foldhash::HashMap;
 use rquickjs_sys as sys;
 
 use super::call::{Call, Failure, Program};
-use super::host;
 use super::quickjs::{Context, Handle, Kind, Permanent, Thrown, quickjs};
+use super::{host, patched};
 use crate::bundle::{BUILT_IN_MODULE, Module};
 use crate::isolate::Allocator;
 use crate::limits::{Limit, Limits, MESSAGE_BYTES_MAX};
@@ -34,7 +34,7 @@ const PRELUDE: &str = concat!(
 const WORKFLOWS_MAX: u32 = 10_000;
 
 /// Collecting cycles writes to every page of the snapshot, and the rollback
-/// frees everything anyway. So only a call that allocates this much collects.
+/// frees everything anyway. So only a call that allocates this much collects, or one with little room.
 const BYTES_BEFORE_COLLECTING: i64 = 8 << 20;
 
 pub(super) struct Workflow {
@@ -63,6 +63,7 @@ pub(super) fn load(
 ) -> Program {
     let context = Context::new(allocator);
     call.attach(context);
+    patched::watch_garbage(context);
     quickjs!(JS_SetModuleLoaderFunc(
         context.runtime(),
         Some(resolve),
@@ -163,13 +164,7 @@ fn settle_heap(context: Context) {
     let threshold = usage.malloc_size + BYTES_BEFORE_COLLECTING;
     quickjs!(JS_SetGCThreshold(context.runtime(), threshold as _));
     // Otherwise merely using a function, a shape or a name would make its page hot.
-    // SAFETY: the runtime is the running guest's, and is never freed.
-    unsafe { JS_SealRuntime(context.runtime()) };
-}
-
-unsafe extern "C" {
-    /// From `quickjs.patch`.
-    fn JS_SealRuntime(runtime: *mut sys::JSRuntime);
+    patched::seal(context);
 }
 
 /// Replaces the `text` buffer with a module's name or specifier.

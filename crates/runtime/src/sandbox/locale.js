@@ -173,6 +173,9 @@
     return `${value}`;
   };
 
+  // Only these have another order than their language. Our tables would guess more from a region.
+  const VARIANT = /^(bs-Cyrl|ff-Adlm|fr-CA|kk-Arab|sr-Latn|zh-(Hant|TW|HK|MO)|[a-z]{2})\b/i;
+
   const collationOf = (locales, given) => {
     const options = optionsOf(given, COLLATION_OPTIONS, "or compare with <");
     const { sensitivity = "variant", numeric, caseFirst, ignorePunctuation } = options;
@@ -186,7 +189,7 @@
     // Our tables order these otherwise than Node's.
     if (/^(bo|iw|ji|kl|ln|mo|se|sh|tl|yi)\b/i.test(locale)) refuse(`ordering in ${locale}`, "use en");
     const keywords = `-u-kn-${!!numeric}${caseFirst ? `-kf-${caseFirst}` : ""}`;
-    return `${locale}${keywords} ${sensitivity} ${!!ignorePunctuation}`;
+    return `${VARIANT.exec(locale)[0]}${keywords} ${sensitivity} ${!!ignorePunctuation}`;
   };
 
   // A sort gives the same arguments over and over, and to check them costs more than to compare.

@@ -9,6 +9,7 @@ use jiff::tz::TimeZone;
 use leaseflow_protocol::limits::ARGUMENTS_BYTES_MAX;
 
 use super::call::Call;
+use super::collator::Unordered;
 use super::quickjs::{Context, Handle, Kind, Thrown};
 
 /// No locale or zone has a longer name.
@@ -35,9 +36,14 @@ pub(super) fn collate(
         settings.append_to(text, NAME_BYTES_MAX);
         let (texts, settings) = text.split_at(one.bytes + other.bytes);
         let (one, other) = texts.split_at(one.bytes);
-        call.progress.collator.compare(settings, one, other)
+        call.progress.collator.compare(settings, [one, other])
     };
-    Ok(order.map_or(context.undefined(), |order| context.number((order as i8).into())))
+    let too_slow = c"localeCompare takes no text with such long runs of marks or digits; use <";
+    match order {
+        Ok(order) => Ok(context.number((order as i8).into())),
+        Err(Unordered::Invalid) => Ok(context.undefined()),
+        Err(Unordered::TooSlow) => Err(context.throw_type_error(too_slow)),
+    }
 }
 
 /// How many milliseconds the named zone is ahead of UTC at a time, or `undefined` if none has that name.

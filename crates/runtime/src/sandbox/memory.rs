@@ -48,3 +48,8 @@ unsafe extern "C" fn usable_size(block: *const c_void) -> size_t {
     // SAFETY: as in `free`.
     unsafe { Allocator::capacity(block.cast()) as size_t }
 }
+
+pub(super) unsafe extern "C" fn garbage_allowed(allocator: *mut c_void) -> size_t {
+    // SAFETY: as in `malloc`.
+    unsafe { (*allocator.cast::<Allocator>()).garbage_allowed() as size_t }
+}

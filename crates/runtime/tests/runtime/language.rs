@@ -77,6 +77,7 @@ fn other_operations_that_were_wrong() {
         ((list) => list.indexOf(9, { valueOf: () => (list.push(9), 0) }))([1])
         ((o) => `${o.in / 2}` / ((a = 1) => a)())({ in: 4 })
         ((a = `4` / 2, b = 6 / 2) => a + b)()
+        ((f, g) => [((f) = () => {}).name, (g = () => {}).name])()
         [0.1.toString(3), 1e23.toString(36)]
         ["2026-01-15t10:00z", "15-Jan-2026", "1/15/2026, 6:00:00 PM", "2026-1-5", "x1"].map(Date.parse)
         "#,
@@ -107,4 +108,43 @@ fn a_loop_of_a_regex_keeps_no_state_for_each_character() {
         let ending = sandbox.run(invocation("main", &argument), &mut Keys::default());
         assert_eq!(ending, committed("true"), "{pattern}");
     }
+}
+
+#[test]
+fn a_closure_keeps_the_variables_of_its_turn_however_that_ends() {
+    assert_as_in_node(
+        "
+        ((all) => { for (let n = 0; n < 2; n++) { all.push(() => n); continue } return all })([]).map((it) => it())
+        ((all) => { a: b: for (let n = 0; n++ < 2; ) { all.push(() => n); continue a } return all })([]).map((it) => it())
+        ((all) => { for (const n of [1, 2]) try { const own = n; all.push(() => own); throw 0 } catch {} return all })([]).map((it) => it())
+        ((all) => { for (const n of [1, 2]) try { try { throw n } catch (e) { all.push(() => e); throw e } } catch {} return all })([]).map((it) => it())
+        ",
+    );
+}
+
+#[test]
+fn an_array_has_no_item_past_its_length_and_no_length_from_a_refused_item() {
+    assert_as_in_node(
+        "
+        ((all) => { for (let n = 0; n < 200; n++) all[1000 + n] = n; all.length = 0; return all })([])
+        ((all) => (Object.defineProperty(all, 'length', { value: 1, writable: false })[1] = 2))([1, 2])
+        ((all) => [Reflect.defineProperty(all, 2, { value: 3 }), all])(Object.seal([1, 2]))
+        ",
+    );
+}
+
+#[test]
+fn every_digit_of_a_long_number_counts() {
+    assert_as_in_node(
+        r#"
+        [0, 30, 790, 5000].map((zeros) => Number(`9007199254740993.${"0".repeat(zeros)}1`))
+        [0, 30, 790, 5000].map((zeros) => parseFloat(`-0.009007199254740993${"0".repeat(zeros)}1e18 kg`))
+        [Number(`9007199254740993.${"0".repeat(900)}`), JSON.parse(`9007199254740993.${"0".repeat(50)}1`)]
+        [1n, 0n, -1n].map((more) => [Number, parseInt].map((read) => read(`${(2n ** 53n + 1n << 200n) + more}`)))
+        [1n, 0n, -1n].map((more) => Number((2n ** 53n + 1n << 200n) + more))
+        [1n, 0n, -1n].map((more) => [Number(`${5n ** 1075n + more}e-1075`), Number(`${2n ** 1024n - 2n ** 970n + more}`)])
+        [9007199254740993.00000000000000000000000000000001, 0x200000000000010000000000000000001]
+        Array.from({ length: 35 }, (_, n) => [40n, 90n].map((power) => parseInt((7n ** power).toString(n + 2), n + 2))).join()
+        "#,
+    );
 }

@@ -3,6 +3,7 @@
 use leaseflow_protocol::workflow::Runner;
 use leaseflow_runtime::{Limits, Sandbox};
 
+use crate::limits::cpu_time;
 use crate::node::assert_as_in_node;
 use crate::support::*;
 
@@ -30,6 +31,13 @@ fn what_cannot_be_obeyed_throws_and_says_what_works() {
         ("'a'.localeCompare('😀'[0])", "toWellFormed"),
         ("1.5.toLocaleString('en', new (class { get unit() { return 'day' } }))", "unit"),
         ("'a'.localeCompare('b'.repeat(2 << 20))", "1 MiB"),
+        (r"'\u0f71'.repeat(200).localeCompare('\u0f71'.repeat(5000))", "runs of marks"),
+        (
+            r"((it) => it.localeCompare(it + 1))(('\u0f73'.repeat(400) + 'a').repeat(99))",
+            "runs of marks",
+        ),
+        (r"'a'.localeCompare('a' + '\u0301\u0316'.repeat(9000))", "runs of marks"),
+        ("'1'.localeCompare('٣'.repeat(9000), 'en', { numeric: true })", "or digits"),
         ("'i'.toLocaleUpperCase('tr')", "toUpperCase"),
         ("'I'.toLocaleLowerCase('az-AZ')", "toLowerCase"),
     ] {
@@ -109,4 +117,47 @@ fn a_load_that_runs_out_of_time_is_not_done_again_with_other_answers() {
     let limits = Limits { load_cpu_ms: 200, ..Limits::default().once_accepted() };
     let refusal = Sandbox::load(&bundle(&source), limits).err().unwrap().to_string();
     assert!(refusal.contains("CPU limit"), "{refusal}");
+}
+
+#[test]
+fn long_texts_with_short_runs_of_marks_and_digits_are_compared() {
+    assert_as_in_node(
+        r#"
+        "e\u0301\u0316 0123456789".repeat(60_000).localeCompare("f", "en", { numeric: true })
+        ["base", "accent", "case", "variant"].flatMap((sensitivity) => [..."eéÉEf"].map((it) => (it + "x".repeat(2000)).localeCompare("é" + "x".repeat(2000), "fr-CA", { sensitivity })))
+        Array.from({ length: 90 }, (_, n) => ["ch", "cz", "10"].map((it) => `${"a".repeat(180 + n)}${it}${"b".repeat(2000)}`.localeCompare(`á${"a".repeat(179 + n)}${it > "a" ? "d" : 9}${"b".repeat(2000)}`, "cs", { numeric: true }))).join()
+        "1".repeat(900_000).localeCompare("2")
+        `a${"\u0301".repeat(500)}`.localeCompare("b")
+        "#,
+    );
+}
+
+#[test]
+fn ideographs_are_in_nodes_order_and_a_script_or_region_changes_only_what_it_does_there() {
+    let ideographs = "[[0x2f00, 1], [0x3400, 31], [0x4e00, 101], [0x57c0, 1], [0xf900, 2], [0x20000, 199]]\
+        .flatMap(([first, step]) => Array.from({ length: 200 }, (_, n) => String.fromCodePoint(first + n * step)))";
+    let others = "'重庆', '重要', '沈阳', '藏文', ...'虫崇沈弞銺啊锕匙們⺀aäčћђаә가あ', 'a埋', 'A城', 'b埋', '㈱埋', '㈱城', '埋b', '城a', 'côte', 'coté'";
+    let locales = "en ja ko zh zh-TW zh-US zh-Hant-CN zh-Hans-HK ja-Latn en-Hans sr-ME sr-Latn-ME \
+        bs-Cyrl fr-CA fr-Latn-CA kk-CN az-Cyrl sv-Cyrl";
+    let sorts = locales.split(' ').map(|locale| {
+        format!(
+            "[...{ideographs}, {others}].sort((a, b) => a.localeCompare(b, '{locale}')).join()\n"
+        )
+    });
+    assert_as_in_node(&sorts.collect::<String>());
+}
+
+/// Each would take minutes.
+#[test]
+fn a_comparison_that_takes_squared_time_is_stopped_at_the_cpu_limit() {
+    for (letter, locale) in [("c", "hu"), ("\u{e40}", "en")] {
+        let text = format!("'{letter}'.repeat({})", 999_999 / letter.len());
+        let mut sandbox = load(&main_with(&format!(
+            "return `e${{{text}}}`.localeCompare(`é${{{text}}}`, '{locale}')"
+        )));
+        let before = cpu_time();
+        let ending = run(&mut sandbox, "main");
+        assert!(aborted_saying(&ending, "limit_exceeded", "CPU"), "{ending:?}");
+        assert!((cpu_time() - before).as_secs() < 2);
+    }
 }

@@ -2,16 +2,19 @@
 
 mod compiling;
 mod fuzzing;
+mod garbage;
 mod generated;
 mod globals;
 mod isolation;
 mod language;
 mod limits;
 mod locales;
+mod mended;
 mod node;
 mod packages;
 mod patterns;
 mod projects;
+mod repeats;
 mod schemas;
 mod seeding;
 mod settings;

@@ -11,7 +11,7 @@ use crate::generated::Code;
 use crate::support::{IMPORT, compile_files, run};
 
 /// Has `log`, and `trace`, which runs a program and gives what each of its statements logged.
-const HARNESS: &str = include_str!("node.js");
+pub(crate) const HARNESS: &str = include_str!("node.js");
 /// Of a statement or of its log, in a report.
 const SHOWN_CHARS_MAX: usize = 1_500;
 

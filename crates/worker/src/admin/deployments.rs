@@ -13,6 +13,7 @@ use leaseflow_protocol::admin::Deployments;
 use leaseflow_protocol::membership::{DeploymentId, Note};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request, Store};
+use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::workflow::Runner;
 use leaseflow_runtime::{Bundle, Limits, LoadError, Sandbox};
 use tokio::sync::OwnedSemaphorePermit;
@@ -60,13 +61,13 @@ async fn load(shell: &Shell, id: DeploymentId) -> Result<Vec<String>, String> {
     .await
 }
 
-/// Loads `code` and throws it away, to name its workflows, and say whether any is a query.
+/// Loads `code` and throws it away, to name its workflows, and what in it needs which version.
 /// `permit` lasts as long as the loading, even if the caller gives up.
 pub(crate) async fn try_out(
     code: Value,
     limits: Limits,
     permit: OwnedSemaphorePermit,
-) -> Result<(Vec<String>, bool), Problem> {
+) -> Result<(Vec<String>, Vec<(ClusterVersion, &'static str)>), Problem> {
     off_the_runtime(move || {
         let _permit = permit;
         let bundle = Bundle::decode(&code)
@@ -77,7 +78,11 @@ pub(crate) async fn try_out(
         })?;
         let workflows = sandbox.workflows();
         let has_queries = workflows.iter().any(|name| sandbox.is_query(name));
-        Ok((workflows, has_queries))
+        let mut needs = Vec::from_iter(has_queries.then_some((ClusterVersion::QUERIES, "a query")));
+        // What was deployed before runs no worse on an older worker than it did then.
+        let mended = sandbox.mended().filter(|_| !limits.is_accepted);
+        needs.extend(mended.map(|what| (ClusterVersion::MENDED_INTERPRETER, what)));
+        Ok((workflows, needs))
     })
     .await
 }

@@ -19,7 +19,6 @@ use leaseflow_protocol::membership::{DeploymentId, Note};
 use leaseflow_protocol::overview::Overview;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::upgrade::Upgrade;
-use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::workflow::Runner;
 use leaseflow_protocol::{IdWindow, Key, Value};
 use leaseflow_runtime::Limits;
@@ -77,10 +76,10 @@ async fn switch_to(
     let limits = if options.was_accepted { limits.once_accepted() } else { limits };
     let seen = call.number(REPLACES_HEADER)?.map(DeploymentId);
     call.confirm_afresh().await?;
-    let (workflows, has_queries) = deployments::try_out(code.clone(), limits, permit).await?;
-    if has_queries {
+    let (workflows, needs) = deployments::try_out(code.clone(), limits, permit).await?;
+    for (needed, feature) in needs {
         let version = call.ask(call.shell.current_view()).await?.version;
-        version.require(ClusterVersion::QUERIES, "a query")?;
+        version.require(needed, feature)?;
     }
     let [author, message] = [options.author, options.message]
         .map(|text| text[..text.floor_char_boundary(NOTE_BYTES_MAX)].to_owned());

@@ -41,6 +41,8 @@ defineGlobal("structuredClone", function structuredClone(original, options) {
   function cloneMembers(object) {
     const copy = remember(object, Array.isArray(object) ? new Array(object.length) : {});
     for (const name of Object.keys(object)) {
+      // A getter may have deleted it.
+      if (!Object.hasOwn(object, name)) continue;
       if (name in copy) defineOwn(copy, name, clone(object[name]), true);
       else copy[name] = clone(object[name]);
     }

@@ -2,7 +2,9 @@
 //!
 //! Set `SEEDS=1000..2000` for a longer run. Each seed is one deployment.
 
+mod classes;
 mod grammar;
+mod modules;
 
 use std::env;
 use std::ops::Range;
@@ -11,11 +13,13 @@ pub(crate) use self::grammar::{Code, Grammar};
 use crate::node::{Program, differences};
 
 /// The rules: `statement` is where a program's statements come from.
-pub(crate) const LANGUAGE: [&str; 4] = [
+pub(crate) const LANGUAGE: [&str; 6] = [
     include_str!("values.grammar"),
     include_str!("built_ins.grammar"),
     include_str!("locales.grammar"),
     include_str!("statements.grammar"),
+    include_str!("scopes.grammar"),
+    include_str!("objects.grammar"),
 ];
 /// Declares the variables and helpers that those use.
 pub(crate) const PREAMBLE: &str = include_str!("preamble.js");
@@ -92,4 +96,19 @@ fn generated_dates_are_as_in_node() {
 #[test]
 fn generated_locales_are_as_in_node() {
     assert_all_as_in_node("log(@localized);");
+}
+
+#[test]
+fn generated_closures_are_as_in_node() {
+    assert_all_as_in_node("@with_closures");
+}
+
+#[test]
+fn generated_sparse_arrays_are_as_in_node() {
+    assert_all_as_in_node("@with_sparse_array");
+}
+
+#[test]
+fn generated_copies_of_objects_are_as_in_node() {
+    assert_all_as_in_node("@with_copies");
 }

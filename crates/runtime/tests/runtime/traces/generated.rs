@@ -80,3 +80,18 @@ fn generated_programs_in_the_whole_language_are_the_same_traced() {
     let share = compare_programs(&Grammar::new(&LANGUAGE), top_level, body, 9);
     assert!(share > 0.02, "only {share} were traced");
 }
+
+#[test]
+fn generated_closures_are_the_same_traced() {
+    let top_level = "const watched = (...items) => items;";
+    // What no trace follows is left out.
+    let narrowed = "capture:
+  later.push(«() => k¦() => own¦() => `${k} ${own}`»);
+way_out:
+  «continue¦continue¦break¦continue outer¦continue first¦break outer¦if (a.x > 9) throw 1»;";
+    let grammar = Grammar::new(&[&LANGUAGE[..], &[narrowed]].concat());
+    let body = "const later = []; let turn = 0, k = a.x, own = a.s; @outer_loop
+        return later.map((it) => it() ?? null);";
+    let share = compare_programs(&grammar, top_level, body, 9);
+    assert!(share > 0.1, "only {share} were traced");
+}

@@ -8,3 +8,5 @@ mod learning;
 mod ordinary_code;
 mod pair;
 mod table;
+
+pub(crate) use self::pair::UNCHECKED;

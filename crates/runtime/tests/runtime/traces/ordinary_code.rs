@@ -111,3 +111,23 @@ fn a_property_whose_name_is_too_long_for_the_image_is_still_found() {
     let arguments = [1, 2].map(|fee| format!("[{:?},{fee}]", "x".repeat(600)));
     pair.run_all(&arguments.each_ref().map(String::as_str));
 }
+
+#[test]
+fn loops_that_make_closures_are_traced_with_a_variable_for_each_turn() {
+    for looping in [
+        "for (let n = 1; n < 3; n++) { later.push(() => a * n); if (n < 2) continue }",
+        "one: two: for (let n = 0; n++ < 2; ) { later.push(() => a * n); continue one }",
+        "for (const n of [1, 2]) try { const due = a * n; later.push(() => due) } catch {}",
+        "for (const n of [1, 2]) try { const due = a * n; return later.push(() => due) } finally { continue }",
+    ] {
+        let body = format!("const later = []; {looping} return later.map((it) => it())");
+        let mut pair = Pair::of(&main_with(&body));
+        let stats = pair.run_all(&["1", "2"]);
+        assert_eq!((stats.interpreted, stats.obstacle), (1, None), "{looping}");
+        assert_eq!(
+            pair.compare(invocation("main", "100")),
+            Ok(committed("[100,200]")),
+            "{looping}"
+        );
+    }
+}

@@ -1,0 +1,42 @@
+//! What our patches add to QuickJS's interface.
+
+use std::ffi::{CStr, c_char, c_void};
+
+use rquickjs_sys::{JSRuntime, size_t};
+
+use super::memory;
+use super::quickjs::Context;
+
+unsafe extern "C" {
+    fn JS_SealRuntime(runtime: *mut JSRuntime);
+    fn JS_SetGarbageAllowed(
+        runtime: *mut JSRuntime,
+        allowed: unsafe extern "C" fn(*mut c_void) -> size_t,
+    );
+    fn JS_BoundGarbage(runtime: *mut JSRuntime);
+    fn JS_GetMended(runtime: *mut JSRuntime) -> *const c_char;
+}
+
+/// Makes all that exists immortal.
+pub(super) fn seal(context: Context) {
+    // SAFETY: the runtime is the running guest's, and is never freed.
+    unsafe { JS_SealRuntime(context.runtime()) };
+}
+
+/// From now on, each collection of cycles sets the next for before memory would run out.
+pub(super) fn watch_garbage(context: Context) {
+    // SAFETY: as in `seal`, and the function takes what the runtime's `malloc` does.
+    unsafe { JS_SetGarbageAllowed(context.runtime(), memory::garbage_allowed) };
+}
+
+/// The same for a call's first collection, once the call has been given its memory.
+pub(super) fn bound_garbage(context: Context) {
+    // SAFETY: as in `seal`.
+    unsafe { JS_BoundGarbage(context.runtime()) };
+}
+
+/// A construct that has been loaded, and that `semantics.patch` gives its right meaning.
+pub(super) fn mended(context: Context) -> Option<&'static str> {
+    // SAFETY: it only reads the runtime, and gives null or a literal.
+    unsafe { CStr::from_ptr(JS_GetMended(context.runtime()).as_ref()?) }.to_str().ok()
+}
