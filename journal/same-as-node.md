@@ -103,7 +103,7 @@ Keeping the latest of both gives 0.7 to 1.3 µs, on a busy machine. A process th
 
 An independent check found a dozen more differences, which `bugs/r2-13` to `r2-17` describe. The generated programs had missed them all, since each rule was written around a fault that we knew.
 The new rules compose: every kind of variable in every kind of block, left in every way (`scopes.grammar`); sparse arrays, and objects that change as they are copied (`objects.grammar`); classes, against `tsc` itself under three settings; and graphs of ES and CommonJS modules.
-Each fails on the earlier build. After the known faults were mended, they and the tests written with them found these:
+Each fails on the earlier build: 80 programs of closures in 100, 783 of sparse arrays in 800, and 82 graphs in 200 as they were first written. After the known faults were mended, they and the tests written with them found these:
 
 | It found | Now |
 |---|---|
@@ -139,5 +139,6 @@ zod, lodash, Valibot, decimal.js, dayjs and uuid have none. Faults that show onl
 | `preserveValueImports`, `importsNotUsedAsValues`, a `target` that says ES5 | `tsc` has dropped the first two, and the last changes loops, spreads and subclasses | Refused. A target that is ES5 only by default gets that target's fields and modules, and nothing is lowered. |
 | A `module` that is not ES | It is too common to refuse, and changes when a file loads and the order of its names | Code that could see either is refused. |
 | `experimentalDecorators`, `emitDecoratorMetadata`, `jsx` | Nothing here compiles those | Any decorator is refused. oxc had dropped a parameter's in silence. |
+| No `isolatedModules` | `tsc` then inlines a `const enum` across files, and drops its import | A file with effects that only such imports load is refused. |
 | `esModuleInterop` | It matters only to CommonJS output, and the manual says how those imports go | Not read |
 | `alwaysStrict`, `importHelpers`, `noEmitHelpers`, `downlevelIteration`, `preserveConstEnums`, `removeComments`, `rewriteRelativeImportExtensions` | They change nothing that a module of ES2015 or later computes | Not read |

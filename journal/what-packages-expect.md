@@ -35,7 +35,7 @@ An independent check of about 110 packages found two more that are harmless, `im
 
 An interpreted run's calls are written down. Some runs are then *rehearsed*: made twice on the same answers, with no rollback between. Those are runs that write a name of a new position, length or first byte, runs that a trace may be learned from, and one in 256. A name that also changes with the seed is random, as nanoid's are, and is let be. Any other that changes puts the workflow on guard in that sandbox: the run is made again, and from then on reads before it writes, and is not traced.
 
-Writing the calls down costs about a fifth for a run that only makes nine calls: 6.7 to 8.0 µs before, and 8.4 to 8.9 after, in three alternate runs on a busy machine. Traced runs pay nothing. An id that is only returned is not seen, since `return ++calls` is the manual's own promise. A program that numbers an order's lines with such a counter, and writes the order again without reading it, now fails and is told to read first.
+Writing the calls down costs about a fifth for a run that only makes nine calls: 6.7 to 8.0 µs before, and 8.4 to 8.9 after, in three alternate runs on a busy machine. Traced runs pay nothing. An id that is only returned is not seen, since `return ++calls` is the manual's own promise. Nor is one that names a property inside a value. A rehearsal does show that value changing, but so does `{ line: ++line }`, and the key has been read, so nothing tells a slip from a wish. A program that numbers an order's lines with such a counter, and writes the order again without reading it, now fails and is told to read first.
 
 ## `crypto`
 

@@ -10,6 +10,7 @@ mod constants;
 mod effects;
 mod flaw;
 mod imports;
+mod inlining;
 mod resolve;
 mod settings;
 mod transpile;
@@ -47,6 +48,11 @@ pub fn compile(entry: &Path) -> Result<Bundle, CompileError> {
         units.push(unit.map_err(|flaw| flaw.in_file(&file, &files_read()))?);
     }
     sources.extend(resolver.tsconfigs());
+    if let Some(place) = inlining::left_out(&units) {
+        let message = "runs code as it loads, but tsc would leave it out, since it is imported only \
+                       for a const enum; set \"isolatedModules\" in tsconfig.json";
+        return Err(Flaw { line: None, message: message.into() }.in_file(&sources[place], &sources));
+    }
     let bundle = Bundle { modules: commonjs::link(&units), sources };
     if bundle.encode().len() > DEPLOYMENT_BYTES_MAX {
         return Err(Flaw::too_large().in_file(entry, &bundle.sources));
@@ -97,7 +103,7 @@ fn compile_file(
             return Err(unclear(why));
         }
     }
-    let transpile::Output { mut code, origins, format, usage } = output;
+    let transpile::Output { mut code, origins, format, usage, inlining } = output;
 
     let mut imports = BTreeMap::new();
     for (specifier, offset) in &usage.specifiers {
@@ -126,7 +132,7 @@ fn compile_file(
         }
     }
     let module = Module { name, code, imports, origins };
-    Ok(Unit { module, format, usage })
+    Ok(Unit { module, format, usage, inlining })
 }
 
 /// The path from the entry's folder, so that a bundle is the same wherever it is compiled.

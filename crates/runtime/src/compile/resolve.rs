@@ -92,6 +92,7 @@ impl Resolver {
             has_old_defaults: major.is_none_or(|major| major < 6),
             is_in_module_package: manifest_field(file, "package.json", "type").as_deref()
                 == Some("module"),
+            isolates_modules: isolates_modules(&tsconfig),
             has_module_extension: extension == "mts" || extension == "mjs",
         };
         let settings = Settings::of(options, &around)
@@ -142,6 +143,17 @@ fn nearest_tsconfig(importer: &Path) -> Option<PathBuf> {
 fn manifest_field(file: &Path, manifest: &str, field: &str) -> Option<String> {
     let text = fs::read(nearest(file, manifest)?).ok()?;
     serde_json::from_slice::<serde_json::Value>(&text).ok()?[field].as_str().map(String::from)
+}
+
+fn isolates_modules(tsconfig: &TsConfig) -> bool {
+    let setting = |file: &Path| {
+        let mut text = super::read(file).ok()?;
+        json_strip_comments::strip(&mut text).ok()?;
+        let json: serde_json::Value = serde_json::from_str(&text).ok()?;
+        json["compilerOptions"]["isolatedModules"].as_bool()
+    };
+    let is_inherited = || tsconfig.extended_paths().iter().any(|it| setting(it) == Some(true));
+    setting(tsconfig.path()).unwrap_or_else(is_inherited)
 }
 
 fn missing_base(tsconfig: &TsConfig) -> Option<String> {

@@ -25,21 +25,28 @@ pub(super) struct Settings {
     pub keeps_imports: bool,
     /// `tsc` would make calls of `require`, or the like, of the imports.
     pub emits_commonjs: bool,
+    /// `tsc` would copy the values of another file's `const enum`, and drop their import.
+    pub inlines_enums: bool,
 }
 
-/// What decides the settings that a `tsconfig.json` leaves out.
+/// What decides the settings, besides the options that the resolver reads.
 pub(super) struct Surroundings {
     /// Before TypeScript 6, the target was ES5 unless one was given.
     pub has_old_defaults: bool,
     /// Its `package.json` has `"type": "module"`.
     pub is_in_module_package: bool,
     pub has_module_extension: bool,
+    pub isolates_modules: bool,
 }
 
 impl Settings {
     /// Code that comes out the same by these as by the default needs no settings to be known.
-    pub(super) const OPPOSITE: Self =
-        Self { fields: Fields::Assigned, keeps_imports: true, emits_commonjs: true };
+    pub(super) const OPPOSITE: Self = Self {
+        fields: Fields::Assigned,
+        keeps_imports: true,
+        emits_commonjs: true,
+        inlines_enums: true,
+    };
 
     pub(super) fn of(options: &CompilerOptions, around: &Surroundings) -> Result<Self, String> {
         let word = |option: &Option<String>| option.as_deref().map(str::to_ascii_lowercase);
@@ -73,7 +80,8 @@ impl Settings {
             None => year < 2015,
         };
         let keeps_imports = options.verbatim_module_syntax == Some(true);
-        Ok(Self { fields, keeps_imports, emits_commonjs })
+        let inlines_enums = !keeps_imports && !around.isolates_modules;
+        Ok(Self { fields, keeps_imports, emits_commonjs, inlines_enums })
     }
 
     pub(super) fn transform_options(self) -> TransformOptions {

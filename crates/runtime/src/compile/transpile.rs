@@ -16,6 +16,7 @@ use oxc::transformer_plugins::{ReplaceGlobalDefines, ReplaceGlobalDefinesConfig}
 use super::adapt::adapt;
 use super::constants::Uses;
 use super::flaw::Flaw;
+use super::inlining::Inlining;
 use super::settings::{Fields, Settings};
 use super::unit::Format;
 use super::usage::Usage;
@@ -41,6 +42,7 @@ pub(super) struct Output {
     pub origins: Vec<Origin>,
     pub format: Format,
     pub usage: Usage,
+    pub inlining: Inlining,
 }
 
 impl Output {
@@ -107,7 +109,13 @@ fn json_module(text: &str) -> Result<Output, Flaw> {
     }
     // As a literal, a member named `__proto__` would set the prototype instead.
     let code = format!("export default JSON.parse({});", serde_json::Value::from(text));
-    Ok(Output { code, origins: Vec::new(), format: Format::Json, usage: Usage::default() })
+    Ok(Output {
+        code,
+        origins: Vec::new(),
+        format: Format::Json,
+        usage: Usage::default(),
+        inlining: Inlining::default(),
+    })
 }
 
 fn script_module(
@@ -133,6 +141,7 @@ fn script_module(
 
     check(text, &classes::check(&program, &scoping, settings.fields))?;
 
+    let mut inlining = Inlining::of(&program);
     let mut options = settings.transform_options();
     if settings.keeps_imports {
         imports::keep_reexports(&mut program);
@@ -153,6 +162,9 @@ fn script_module(
     let scoping = SemanticBuilder::new().build(&program).semantic.into_scoping();
     if settings.emits_commonjs {
         check(text, &imports::check_as_commonjs(&program, &scoping))?;
+    }
+    if settings.inlines_enums && language.is_typescript() {
+        inlining.note_imports(&program);
     }
     let defines = ReplaceGlobalDefinesConfig::new(&DEFINES).expect("they are well formed");
     let _ = ReplaceGlobalDefines::new(&allocator, defines).build(scoping, &mut program);
@@ -175,7 +187,7 @@ fn script_module(
         .collect();
     origins.dedup_by_key(|origin| (origin.line, origin.source_line));
     let usage = Usage::of(&program, format == Format::CommonJs);
-    Ok(Output { code: adapted.finish(generated.code), origins, format, usage })
+    Ok(Output { code: adapted.finish(generated.code), origins, format, usage, inlining })
 }
 
 /// oxc warns where it goes on with code that means something else, so a warning is an error too.

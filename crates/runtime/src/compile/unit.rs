@@ -1,5 +1,6 @@
 //! What compiling one file gives to linking.
 
+use super::inlining::Inlining;
 use super::usage::Usage;
 use crate::bundle::Module;
 
@@ -15,4 +16,5 @@ pub(super) struct Unit {
     pub module: Module,
     pub format: Format,
     pub usage: Usage,
+    pub inlining: Inlining,
 }

@@ -128,3 +128,12 @@ fn caches_and_random_ids_cost_no_failure_and_no_read() {
         assert_eq!(served, (vec![committed("null"); 3], 0), "{body}");
     }
 }
+
+/// Only the names that a run writes under are compared.
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_id_from_a_counter_replaces_nothing_inside_a_value() {
+    let body = "tx.put('receipts', { ...tx.get('receipts'), [++last]: a })";
+    let (endings, _) = serve("let last = 0", body, &["1", "2"]);
+    assert!(is_refused(&endings[1]), "known issue: a receipt was replaced");
+}

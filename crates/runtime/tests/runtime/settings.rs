@@ -148,3 +148,28 @@ fn what_comes_out_the_same_is_not_refused() {
         assert_eq!(project.in_sandbox("main.ts"), Ok(json!(62)));
     }
 }
+
+#[test]
+fn a_file_that_tsc_would_leave_out_for_a_const_enum_is_not_run_in_silence() {
+    let main = "import { loaded } from './loaded.js'; import { Kind } from './kinds.js';
+        export const result = [loaded, Kind.Card]";
+    let kinds = "import { loaded } from './loaded.js'; export const enum Kind { Card = 3 }";
+    for (options, more_main, more_kinds, is_refused) in [
+        ("", "", "loaded.push('kinds')", true),
+        (r#", /* on */ "isolatedModules": true"#, "", "loaded.push('kinds')", false),
+        ("", "import './kinds.js'", "loaded.push('kinds')", false),
+        ("", "", "", false),
+    ] {
+        let project = project(&[FILES[1], ("package.json", r#"{"type": "module"}"#)]);
+        project.write("tsconfig.json", &tsconfig(&format!(r#""target": "es2022"{options}"#)));
+        project.write("main.ts", &format!("{main}; {more_main}"));
+        project.write("kinds.ts", &format!("{kinds}; {more_kinds}"));
+        let ours = project.in_sandbox("main.ts");
+        if is_refused {
+            assert!(ours.unwrap_err().contains("kinds.ts: runs code as it loads"));
+        } else {
+            project.build();
+            assert_eq!(ours, Ok(project.in_node(["built/main.js".to_owned()]).remove(0)));
+        }
+    }
+}

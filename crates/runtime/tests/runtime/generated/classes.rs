@@ -5,12 +5,17 @@ use crate::node::HARNESS;
 use crate::projects::Project;
 
 const CLASSES_PER_SEED: usize = 25;
+const CLASSES_PER_FILE: usize = 200;
 
 #[test]
 fn generated_classes_are_as_tsc_compiles_them() {
     let grammar = Grammar::new(&[include_str!("classes.grammar")]);
     let classes = seeds().flat_map(|seed| grammar.generate("@class", seed).take(CLASSES_PER_SEED));
     let classes: Vec<_> = classes.map(|it| it.typescript).collect();
+    classes.chunks(CLASSES_PER_FILE).for_each(compare);
+}
+
+fn compare(classes: &[String]) {
     let guarded = |class| format!("try {{ {class} }} catch (e) {{ log(e); }} next();\n");
     let body: String = classes.iter().map(guarded).collect();
     let source = format!(
