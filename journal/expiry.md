@@ -71,4 +71,4 @@ A query shows when a deployment loads. A deadline or `tx.sorted` shows only in a
 | Refuse such calls on the first parameter of `run` | It misses every helper that is passed `tx`. It also refuses code that is deployed early and called after `finalize`, as `verify`'s is. |
 | Add a guard to the code | A workflow can only abort there, which uses up the id. |
 
-A worker of the previous release would accept the deploy in any case.
+A worker of the previous release would accept the deploy in any case. [A guard at loading](bugs/r2-36-older-worker-misreads-code.md) was built later.

@@ -31,4 +31,6 @@ So a client that changes its spelling between tries can pay twice, as it could b
 | Copy the outcomes in the background | The retries come in the first seconds, before it has ended. |
 | A flag in the view, set by the upgrade and by a restore, and cleared once a sweep has copied them all | Exact, and free for other clusters. It takes a new meta request, and a restore that waits for every worker to heed the flag. |
 
+[That was closed later](r2-35-old-ids-and-timers.md).
+
 **Tests.** `scripts/quoted_ids.rs` in the engine.

@@ -3,7 +3,7 @@
 use leaseflow_protocol::access::Bearer;
 use leaseflow_protocol::collection::{Entry, Range, is_collection};
 use leaseflow_protocol::expiry::{ClockLag, DEADLINE_MS_MAX, split_deadline};
-use leaseflow_protocol::id::{is_id, is_placeholder, unquoted};
+use leaseflow_protocol::id::{is_id, is_placeholder, quoted, unquoted};
 use leaseflow_protocol::limits::{
     ARGUMENTS_BYTES_MAX, ID_BYTES_MAX, IMPORT_BYTES_MAX, IMPORT_KEYS_MAX, KEY_BYTES_MAX,
     VALUE_BYTES_CEILING, WORKFLOW_KEYS_CEILING,
@@ -132,6 +132,12 @@ impl Submission {
     /// Lets it begin only while `bearer`'s credential is good, at whichever worker it has come to.
     pub fn on_behalf_of(self, bearer: Option<Bearer>) -> Self {
         Self { bearer, ..self }
+    }
+
+    /// Saves a run with a bare id from missing the name that has quotes.
+    pub(crate) fn declare_quoted_id(&mut self) {
+        let twin = self.command.id().filter(|id| unquoted(id) == *id).map(quoted);
+        self.keys.extend(twin.filter(|twin| is_id(twin)).map(|twin| Key::id(&twin)));
     }
 
     /// Asks to be told where its time goes.

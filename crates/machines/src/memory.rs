@@ -2,6 +2,7 @@
 //! For tests.
 
 use leaseflow_protocol::store::{Layout, RecordRequest, Reply, Request, Unavailable};
+use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{Key, Record};
 
 use crate::{Claim, Directive, GrantLimits, Grants, Journals, MemoryTable, Meta, Records};
@@ -55,6 +56,11 @@ impl MemoryStore {
         }
         let shards = self.shards.iter_mut().zip(earlier.shards);
         shards.filter(|_| is_lost()).for_each(|(shard, earlier)| *shard = earlier);
+    }
+
+    /// Raises the cluster's version.
+    pub fn enter(&mut self, version: ClusterVersion) {
+        self.meta.enter(version);
     }
 
     /// How this store is sharded.

@@ -153,6 +153,10 @@ impl Meta {
                 self.membership.note_queues_checked();
                 Reply::Done
             }
+            MetaRequest::NoteNoQuotedIds => {
+                self.membership.note_no_quoted_ids();
+                Reply::Done
+            }
             MetaRequest::Resign(tenure) => {
                 self.membership.give_up_on(tenure, ExpiryReason::Resigned);
                 Reply::Done

@@ -173,9 +173,12 @@ pub struct View {
     /// new keys, so that nothing which a store that went back has left is taken for one of them.
     #[serde(default, skip_serializing_if = "crate::is_default")]
     pub salt: u32,
-    /// The store may have gone back, and nobody has looked yet for messages that no index leads to.
+    /// Nobody has checked the queues since the store was upgraded or loaded, or may have gone back.
     #[serde(default, skip_serializing_if = "crate::is_default")]
     pub has_unchecked_queues: bool,
+    /// Some id may be stored under a name with [quotes](crate::id::quoted), by an early release.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub has_quoted_ids: bool,
 }
 
 crate::self_describing!(View);
@@ -190,6 +193,12 @@ impl View {
     /// What a request is told if so.
     pub fn why_closed(&self) -> &'static str {
         self.load.as_ref().map_or("", |load| load.why_closed())
+    }
+
+    /// Whether a new id must also be looked for under its name with quotes.
+    #[inline]
+    pub fn may_have_quoted_ids(&self) -> bool {
+        self.has_quoted_ids || self.version == ClusterVersion::BASE
     }
 
     /// Whether some member may still run the code of an earlier deployment.

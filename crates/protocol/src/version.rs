@@ -55,6 +55,8 @@ impl ClusterVersion {
     pub const PORTIONS: Self = Self(22);
     /// A worker may answer a lease request by letting go of the key, before that is durable.
     pub const EARLY_RELEASES: Self = Self(22);
+    /// A view says whether [ids are stored with quotes](crate::membership::View::has_quoted_ids).
+    pub const QUOTED_IDS: Self = Self(23);
     /// Each incarnation has a [salt](crate::membership::View::salt), and checks the queues.
     pub const SALTS: Self = Self(23);
     /// A deployment may have the loops and exports that earlier interpreters get wrong.

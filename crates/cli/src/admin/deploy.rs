@@ -45,7 +45,9 @@ impl Note {
 }
 
 pub(crate) async fn run(args: Args) -> Result<()> {
-    let (bundle, options) = (compile(&args.file)?, args.note.options(args.allow_removing));
+    let (mut bundle, options) = (compile(&args.file)?, args.note.options(args.allow_removing));
+    // The worker that takes it may be of a release that would not.
+    bundle.guard();
     announce(&args.remote.connect().await?.deploy(bundle.encode().to_vec(), &options).await?)
 }
 

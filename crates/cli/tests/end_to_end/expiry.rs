@@ -111,3 +111,22 @@ async fn a_deadline_waits_for_its_cluster_version() {
     started.0.worker(0).run("lend", json!("x")).await.message(409, "refused", "upgrade_pending");
     assert_eq!(started.0.worker(0).get("x").await, None);
 }
+
+#[tokio::test]
+async fn code_with_a_deadline_is_not_deployed_while_a_worker_would_drop_that() {
+    let flags = vec!["--newest-version=21".to_owned()];
+    let started =
+        start(|spec| Spec { worker_flags: flags.clone(), store_flags: flags, ..spec }).await;
+    let (test, file) = (&started.0, started.0.place.write("expiry.js", WORKFLOWS));
+    let upgrade = async |number: usize| {
+        let mut node = test.cluster.node(&format!("worker-{number}")).unwrap().clone();
+        node.stop().unwrap();
+        node.command.retain(|word| !word.starts_with("--newest-version"));
+        node.start().await.unwrap();
+        let ask = async || test.worker(number).request(Method::GET, "/readyz").send().await.ok();
+        eventually("the worker", async || ask().await?.error_for_status().ok()).await;
+        test.worker(number).command(&["deploy", &file])
+    };
+    upgrade(0).await.fails_saying("worker-1 runs a release with no deadlines");
+    upgrade(1).await.succeeds();
+}

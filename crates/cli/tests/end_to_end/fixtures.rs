@@ -21,6 +21,14 @@ struct Expected {
     opening: BTreeMap<String, Value>,
     constants: BTreeMap<String, Value>,
     tokens: BTreeMap<String, String>,
+    /// The lines of an export that have a deadline or a sort key.
+    #[serde(default)]
+    layered: Vec<Value>,
+    /// How many of the answers an archive is sure to have, and its feed until then.
+    #[serde(default)]
+    archived: usize,
+    #[serde(default)]
+    feed: String,
 }
 
 #[derive(Deserialize)]
@@ -46,7 +54,7 @@ struct Served<'a> {
 
 impl Fixture {
     async fn unpack(name: &str) -> Self {
-        let place = Place::new().await;
+        let place = Place::with_ports(2 * Spec::port_count(3, 3)).await;
         let archive = format!("{}/tests/fixtures/{name}.tar.xz", env!("CARGO_MANIFEST_DIR"));
         let mut tar = Command::new("tar");
         tar.args(["--extract", "--no-same-owner", "--xz", "--file", &archive]);
@@ -56,29 +64,33 @@ impl Fixture {
     }
 
     /// Its own `cluster.json`, with only the paths and the ports changed, and new certificates.
-    fn move_cluster(&self) -> Guard {
-        let home = self.place.path("");
+    fn move_cluster(&self, folder: &str, base_port: u16) -> Guard {
+        let home = self.place.path(folder);
         let mut text = fs::read_to_string(home.join("cluster.json")).unwrap();
         let spec = &serde_json::from_str::<Value>(&text).unwrap()["spec"];
         let old = |name: &str| spec[name].as_str().unwrap();
         let markers = format!(
             "/dev/shm/leaseflow-{:016x}",
-            std::process::id() as u64 * 65_536 + u64::from(self.place.base_port)
+            std::process::id() as u64 * 65_536 + u64::from(base_port)
         );
         text = text.replace(old("binary"), BINARY).replace(old("dir"), home.to_str().unwrap());
         text = text.replace(&format!("/dev/shm/leaseflow-{}", old("nonce")), &markers);
         for offset in 0..Spec::port_count(3, 3) as u64 {
-            let [old, new] = [spec["base_port"].as_u64().unwrap(), self.place.base_port.into()];
-            text = text.replace(&format!(":{}", old + offset), &format!(":{}", new + offset));
+            let [old, new] = [spec["base_port"].as_u64().unwrap(), base_port.into()];
+            // The NUL keeps a new port from being taken for an old one.
+            text = text.replace(&format!(":{}", old + offset), &format!(":\0{}", new + offset));
         }
-        fs::write(home.join("cluster.json"), text).unwrap();
+        fs::write(home.join("cluster.json"), text.replace('\0', "")).unwrap();
 
         let cluster = Cluster::open(&home).unwrap().down_on_drop();
-        for node in cluster.nodes() {
-            leaseflow(&home, &["certs", "issue", &format!("{}=127.0.0.1", node.name)]).succeeds();
+        if let Some(token) = self.expected.tokens.get("owner") {
+            for node in cluster.nodes() {
+                leaseflow(&home, &["certs", "issue", &format!("{}=127.0.0.1", node.name)])
+                    .succeeds();
+            }
+            leaseflow(&home, &["certs", "issue", "operator"]).succeeds();
+            fs::write(cluster.token_file(), token).unwrap();
         }
-        leaseflow(&home, &["certs", "issue", "operator"]).succeeds();
-        fs::write(cluster.token_file(), &self.expected.tokens["owner"]).unwrap();
         for node in cluster.with_role(Role::Store) {
             let marker = PathBuf::from(format!("{markers}-{}", node.name));
             fs::create_dir(&marker).unwrap();
@@ -126,12 +138,17 @@ impl Served<'_> {
         api.settle(request.header("leaseflow-first-sent", answer.first_sent)).await
     }
 
+    /// The plain values. The other lines must be as they were saved.
     fn export(&self) -> BTreeMap<String, Value> {
-        let entry = |line: &str| {
-            let line: Value = serde_json::from_str(line).unwrap();
-            (line["key"].as_str().unwrap().to_owned(), line["value"].clone())
-        };
-        self.command(&["export"]).succeeds().lines().map(entry).collect()
+        let text = self.command(&["export"]).succeeds();
+        let lines = text.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+        let (mut layered, plain): (Vec<_>, Vec<_>) =
+            lines.partition(|line| line.get("sortKey").or(line.get("expiresAtMs")).is_some());
+        layered.sort_by_key(|line| line["sortKey"][0].as_u64());
+        assert!(layered == self.fixture.expected.layered);
+        let entry =
+            |line: &Value| (line["key"].as_str().unwrap().to_owned(), line["value"].clone());
+        plain.iter().map(entry).collect()
     }
 
     /// Every answer is repeated, every timer runs once, every event comes, and the books balance.
@@ -147,14 +164,28 @@ impl Served<'_> {
         self.command(&["run", "transfer", arguments, "--id=new", "--first-sent", &now_ms])
             .succeeds();
 
+        if !expected.layered.is_empty() {
+            self.command(&["run", "sell", "3"]).succeeds();
+            assert!(self.command(&["run", "ledger"]).succeeds().contains(r#""result":400}"#));
+        }
+
         // A request that was never answered may have committed too.
         let mut receipts = self.export();
+        let mut sales = receipts.clone();
+        sales.retain(|key, _| key.starts_with("sale:"));
         receipts.retain(|key, _| key.starts_with("receipt:"));
         let ids = BTreeSet::from_iter(receipts.keys().map(|key| &key["receipt:".len()..]));
         for answer in expected.answers.iter().filter(|answer| answer.workflow == "transfer") {
             assert_eq!(ids.contains(&*answer.id), answer.text.contains("committed"));
         }
+        for answer in expected.answers.iter().filter(|answer| answer.workflow == "sell") {
+            assert_eq!(sales[&format!("sale:{}", answer.id)].to_string(), answer.arguments);
+        }
         let mut books = expected.opening.clone();
+        if let Some(till) = books.get_mut("till") {
+            till["cents"] = sales.values().map(|it| it.as_i64().unwrap()).sum::<i64>().into();
+        }
+        books.extend(sales);
         for (id, receipt) in ids.iter().zip(receipts.values()) {
             let cents = receipt["cents"].as_i64().unwrap();
             for (side, change) in [("from", -cents - 1), ("to", cents)] {
@@ -215,7 +246,7 @@ impl Served<'_> {
 
 async fn open_cluster(name: &str, version: u32, has_rebooted: bool) {
     let fixture = Fixture::unpack(name).await;
-    let cluster = fixture.move_cluster();
+    let cluster = fixture.move_cluster("", fixture.place.base_port);
     if has_rebooted {
         cluster.nodes().iter().for_each(|node| node.forget_marker().unwrap());
     } else {
@@ -251,6 +282,11 @@ async fn a_cluster_of_d1463ae2_that_was_killed_in_a_split_opens_whole() {
     open_cluster("d1463ae2/cluster", 21, false).await;
 }
 
+#[tokio::test]
+async fn a_cluster_of_028ea015_that_was_killed_in_a_split_opens_whole() {
+    open_cluster("028ea015/cluster", 22, false).await;
+}
+
 async fn open_postgres(name: &str, version: u32) {
     let fixture = Fixture::unpack(name).await;
     // PostgreSQL may run as another user, who must be able to reach its folder.
@@ -283,6 +319,11 @@ async fn a_postgres_database_of_d1463ae2_opens_whole() {
     open_postgres("d1463ae2/postgres", 21).await;
 }
 
+#[tokio::test]
+async fn a_postgres_database_of_028ea015_opens_whole() {
+    open_postgres("028ea015/postgres", 22).await;
+}
+
 async fn open_dev(name: &str) {
     let fixture = Fixture::unpack(name).await;
     let address = format!("127.0.0.1:{}", fixture.place.base_port);
@@ -305,13 +346,50 @@ async fn a_dev_folder_of_d1463ae2_opens_whole() {
     open_dev("d1463ae2/dev").await;
 }
 
+#[tokio::test]
+async fn a_dev_folder_of_028ea015_opens_whole() {
+    open_dev("028ea015/dev").await;
+}
+
 async fn restore(name: &str) {
-    let fixture = Fixture::unpack(name).await;
+    restore_from(&Fixture::unpack(name).await, "backup").await;
+}
+
+async fn restore_from(fixture: &Fixture, source: &str) {
     let spec = Spec::new(BINARY, fixture.place.path("cluster"), 2, 3, fixture.place.base_port);
     let cluster = Cluster::up(&spec).await.unwrap().down_on_drop();
     let served = fixture.served_at(&cluster.worker_urls()[0], None);
-    served.command(&["restore", "backup"]).succeeds();
+    served.command(&["restore", source]).succeeds();
     served.assert_whole().await;
+}
+
+#[tokio::test]
+async fn an_archive_of_028ea015_is_restored_whole() {
+    let mut fixture = Fixture::unpack("028ea015/archive").await;
+    fixture.expected.answers.truncate(fixture.expected.archived);
+    restore_from(&fixture, &format!("file://{}", fixture.place.path("archive").display())).await;
+}
+
+#[tokio::test]
+async fn a_primary_and_a_standby_of_028ea015_go_on_with_their_archive() {
+    let fixture = Fixture::unpack("028ea015/archive").await;
+    let [primary, standby] = [("primary", 0), ("standby", 1)].map(|(folder, place)| {
+        let base_port = fixture.place.base_port + place * Spec::port_count(3, 3) as u16;
+        let cluster = fixture.move_cluster(folder, base_port);
+        // Their workers look for the archive in the folder that they are started in.
+        leaseflow(&fixture.place.path(""), &["cluster", "up", "--dir", folder]).succeeds();
+        cluster
+    });
+    let (primary, standby) = (fixture.served_by(&primary).await, fixture.served_by(&standby).await);
+    primary.command(&["run", "sell", "7"]).succeeds();
+    assert!(primary.command(&["changes"]).succeeds().starts_with(&fixture.expected.feed));
+    assert!(standby.command(&["standby", "promote"]).succeeds().contains("none was lost"));
+    standby.assert_whole().await;
+}
+
+#[tokio::test]
+async fn a_backup_of_028ea015_is_restored_whole() {
+    restore("028ea015/backup").await;
 }
 
 #[tokio::test]

@@ -1,10 +1,14 @@
 //! An id has one outcome, whoever asks and whenever.
 
 use futures::future::join_all;
+use leaseflow_client::Client;
+use leaseflow_protocol::id::encode_date;
+use leaseflow_protocol::request::Operation;
 use reqwest::Method;
 use serde_json::json;
 
-use crate::harness::TestCluster;
+use crate::backup::small_cluster;
+use crate::harness::{PATIENCE, TestCluster};
 
 const INCREMENT: &str = r#"{"keys": ["count"], "note": 1}"#;
 
@@ -96,4 +100,21 @@ async fn a_cancel_and_a_run_that_race_agree_on_the_winner() {
         commits += u64::from(run.status == 200);
     }
     assert_eq!(test.worker(0).get("count").await, Some(json!(commits)));
+}
+
+#[tokio::test]
+async fn a_restore_notices_ids_that_were_stored_with_quotes() {
+    let test = TestCluster::start().await;
+    // With no fingerprint, it committed and gave 7.
+    let decision = [&encode_date(1)[..], b"\0\0\x017"].concat();
+    let pairs = vec![(r#""paid""#.to_owned(), decision.into())];
+    let client = Client::connect([&test.worker(0).url]).await.unwrap().with_timeout(PATIENCE);
+    client.load(Operation::Restore { id: "plant".into(), pairs }).await.unwrap();
+
+    let backup = test.place.path("backup").display().to_string();
+    test.worker(0).command(&["backup", &backup]).succeeds();
+    let (restored, _cluster, _ports) = small_cluster(&test).await;
+    restored.command(&["restore", &backup]).succeeds();
+    assert_eq!(restored.run_as("paid", "increment", INCREMENT).await.result(), &json!(7));
+    assert_eq!(restored.run_as("new", "increment", INCREMENT).await.result(), &json!([1]));
 }

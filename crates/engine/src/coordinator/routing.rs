@@ -36,7 +36,7 @@ const SPARE_KEYS_MAX: usize = 4;
 const CLAIMS_PER_JOB_MAX: usize = 8;
 
 impl Coordinator {
-    pub(crate) fn handle_request(&mut self, ticket: Ticket, submission: Arc<Submission>) {
+    pub(crate) fn handle_request(&mut self, ticket: Ticket, mut submission: Arc<Submission>) {
         if self.cx.view.id_window.is_in_force()
             && let Err(problem) = submission.check_first_sent()
         {
@@ -47,6 +47,9 @@ impl Coordinator {
         }
         if submission.command.is_watch() {
             return self.add_watch(ticket, submission);
+        }
+        if self.cx.view.may_have_quoted_ids() && submission.command.call().is_some() {
+            Arc::make_mut(&mut submission).declare_quoted_id();
         }
         let timeout_ms = submission.timeout_ms;
         let task = Task {

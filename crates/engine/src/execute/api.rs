@@ -9,11 +9,11 @@ use leaseflow_protocol::workflow::{
 };
 use leaseflow_protocol::{Tag, Tenure, Value};
 
-use super::quoted_ids::stored_name;
+use super::quoted_ids::{stored_name, used_twin};
 use crate::layers::collections::Collections;
 use crate::layers::counters::{Additions, Counters, replace};
 use crate::layers::expiry::Expiry;
-use crate::layers::queues::{Posting, Sender};
+use crate::layers::queues::{Posting, Sender, check_identified};
 use crate::transaction::{PlainKey, Transaction};
 
 pub(super) struct Api<'a, 'b> {
@@ -204,6 +204,11 @@ impl workflow::Transaction for Api<'_, '_> {
         self.check_writable()?;
         assert!(timer.id.is_none_or(is_id), "the runner checks an id");
         let id = timer.id.map(|spelled| stored_name(spelled, self.keys)).transpose()?;
-        self.posting.schedule(self.keys, Schedule { id: id.as_deref(), ..timer })
+        // A miss does not stop the run, so that one miss finds all of its timers' ids.
+        let twin = (id.as_deref().filter(|_| self.expiry.view.may_have_quoted_ids()))
+            .and_then(|name| used_twin(name, self.keys).ok()?);
+        let id = twin.as_deref().or(id.as_deref());
+        id.map_or(Ok(()), |id| check_identified(self.keys, id, self.expiry.view))?;
+        self.posting.schedule(self.keys, Schedule { id, ..timer })
     }
 }

@@ -79,7 +79,10 @@ fn perform_as_spelled(
 ) -> Result<Answer, Stop> {
     let spelled = submission.command.id().unwrap_or_default();
     let name = stored_name(spelled, transaction)?;
-    if let Client(Operation::Outcome { id } | Operation::Cancel { id }) = &submission.command
+    let command = &submission.command;
+    if (matches!(command, Client(Operation::Outcome { .. } | Operation::Cancel { .. }))
+        || view.may_have_quoted_ids() && command.call().is_some())
+        && let Some(id) = command.dated_id()
         && let Some(twin) = used_twin(&name, transaction)?
     {
         let of_twin = renamed(submission, &twin);

@@ -2,7 +2,8 @@
 //!
 //! New outcomes go under the [`unquoted`] name. But a store or a backup may have one under a name
 //! with its quotes, which is as final as any, so a request that is spelled so looks there first.
-//! A run with a bare id reads only its own key, since a second would slow every commit.
+//! A second key would slow every commit, so a run with a bare id reads one only where
+//! [the view](leaseflow_protocol::membership::View::may_have_quoted_ids) calls for it.
 
 use std::borrow::Cow;
 
@@ -24,8 +25,7 @@ pub(super) fn stored_name<'a>(
     Ok(if is_kept_as_spelled { spelled.into() } else { name })
 }
 
-/// For a lookup or a cancel, which must not say that the id never ran if it did in quotes, or will:
-/// the name with quotes, if only that has an outcome or a timer.
+/// The name with quotes, if only that has an outcome or a timer.
 pub(super) fn used_twin(
     name: &str,
     transaction: &mut Transaction<'_>,

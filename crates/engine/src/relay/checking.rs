@@ -3,26 +3,33 @@
 //! A store that goes back may keep an outbox and lose its place in the registry, or keep a chunk and
 //! lose its pointer. So the sweeper scans for both, while the queues go on serving. Records lag, which
 //! can only make a pointer too many.
+//!
+//! An upgrade or a load is checked too, for what the first release stored: placeholders that do not
+//! say which timer waits, and ids with quotes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use leaseflow_protocol::id::{PLACEHOLDER, Posted, placeholder};
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Shard};
-use leaseflow_protocol::{Key, Space, Value};
+use leaseflow_protocol::{Fingerprint, Key, Space, Value};
 
 use super::host::{Host, sleep, step};
 use super::state::Queues;
 use crate::ids::Set;
 use crate::layers::queues::format::{
-    Message, TIMERS, chunk_key, decode, index_key, owner_of, page_key, parse_chunk, pointer_to,
+    Message, TIMERS, Timer, chunk_key, decode, index_key, owner_of, page_key, parse_chunk,
+    pointer_to,
 };
 use crate::layers::queues::index::{Index, Name, Pointer};
 use crate::layers::queues::sites::Site;
 use crate::layers::queues::steps::{QueueStep, STEP_CHUNKS_MAX};
 
 const RETRY_MS: u64 = 500;
+const STEP_TIMERS_MAX: usize = 256;
 
-/// How far a scan of the queues' keys has got.
+/// How far a scan has got.
 struct Scan {
+    space: Space,
     prefix: &'static str,
     /// The shards that are left, with their cursors.
     left: Vec<(Shard, Option<Value>)>,
@@ -45,10 +52,26 @@ impl Queues {
 
     /// `None` if it is not, or no longer, this worker's to do.
     pub(crate) async fn check_if_due(&self, host: &impl Host) -> Option<()> {
+        self.look_for_quoted_ids(host).await?;
         self.sweep_every_outbox(host).await?;
         self.link_every_chunk(host).await?;
         let done = Request::Meta(MetaRequest::NoteQueuesChecked);
         self.insist(host, || host.call_store(done.clone())).await.map(drop)
+    }
+
+    /// Until it is known that there are none, each run claims a second key for its id.
+    async fn look_for_quoted_ids(&self, host: &impl Host) -> Option<()> {
+        if !self.state().view.has_quoted_ids {
+            return Some(());
+        }
+        let mut scan = Scan { space: Space::Id, ..self.scan("\"") };
+        while !scan.left.is_empty() {
+            if !self.next_page(host, &mut scan).await?.is_empty() {
+                return Some(());
+            }
+        }
+        let none = Request::Meta(MetaRequest::NoteNoQuotedIds);
+        self.insist(host, || host.call_store(none.clone())).await.map(drop)
     }
 
     async fn sweep_every_outbox(&self, host: &impl Host) -> Option<()> {
@@ -72,25 +95,60 @@ impl Queues {
         while !scan.left.is_empty() {
             let chunks = self.next_page(host, &mut scan).await?;
             let mut strays = BTreeMap::<&str, Vec<Pointer>>::new();
+            let mut timers = Vec::new();
             for (key, value) in &chunks {
                 let Some((queue, name)) = parse_chunk(key.name()) else { continue };
                 if !linked.contains_key(queue) {
                     linked.insert(queue.to_owned(), self.chunks_in_index(host, queue).await?);
+                }
+                let messages: Vec<Message> = decode(value);
+                if queue == TIMERS {
+                    timers.extend(messages.iter().map(|it| decode::<Timer>(&it.body)));
                 }
                 let is_there =
                     |site: &Site| site.key(&chunk_key(queue, name), &self.layout) == *key;
                 if !linked[queue].contains(&name)
                     && let Some(site) = Site::all().find(is_there)
                 {
-                    let pointer = pointer_to(name, site, &decode::<Vec<Message>>(value));
+                    let pointer = pointer_to(name, site, &messages);
                     strays.entry(queue).or_default().extend(pointer);
                 }
             }
             for (queue, pointers) in strays {
                 self.relink(host, queue, &pointers).await?;
             }
-            if linked.contains_key(TIMERS) {
+            if !timers.is_empty() {
                 self.look_for_timers(host, 0);
+                self.identify(host, timers).await?;
+            }
+        }
+        Some(())
+    }
+
+    /// Completes those of the timers' placeholders that are bare. Only their leases move.
+    async fn identify(&self, host: &impl Host, timers: Vec<Timer>) -> Option<()> {
+        let mut by_shard = BTreeMap::<Shard, Vec<Timer>>::new();
+        for timer in timers {
+            by_shard.entry(self.layout.shard_of(&Key::id(&timer.id))).or_default().push(timer);
+        }
+        for (shard, timers) in &by_shard {
+            for timers in timers.chunks(STEP_TIMERS_MAX) {
+                let read = RecordRequest::Read(timers.iter().map(|it| Key::id(&it.id)).collect());
+                let call = || host.call_store(Request::Records(*shard, read.clone()));
+                let Reply::Records(records) = self.insist(host, call).await? else { return None };
+                let bare =
+                    Vec::from_iter(timers.iter().zip(records).filter_map(|(timer, record)| {
+                        record.value.filter(|value| **value == PLACEHOLDER)?;
+                        let fingerprint = Fingerprint::of(&timer.workflow, &timer.arguments).ok();
+                        let posted = Posted { salt: 0, at_ms: timer.at_ms };
+                        Some((timer.id.clone(), placeholder(fingerprint, posted)))
+                    }));
+                let identify = || async {
+                    step::<()>(host, QueueStep::Identify(bare.clone()), host.unix_ms()).await.ok()
+                };
+                if !bare.is_empty() {
+                    self.insist(host, identify).await?;
+                }
             }
         }
         Some(())
@@ -123,13 +181,16 @@ impl Queues {
     }
 
     fn scan(&self, prefix: &'static str) -> Scan {
-        Scan { prefix, left: self.layout.shards().map(|shard| (shard, None)).collect() }
+        Scan {
+            space: Space::Queue,
+            prefix,
+            left: self.layout.shards().map(|shard| (shard, None)).collect(),
+        }
     }
 
     async fn next_page(&self, host: &impl Host, scan: &mut Scan) -> Option<Vec<(Key, Value)>> {
         let (shard, cursor) = scan.left.pop()?;
-        let request =
-            RecordRequest::Scan { space: Space::Queue, prefix: scan.prefix.into(), cursor };
+        let request = RecordRequest::Scan { space: scan.space, prefix: scan.prefix.into(), cursor };
         let call = || host.call_store(Request::Records(shard, request.clone()));
         let Reply::Page { images, cursor } = self.insist(host, call).await? else { return None };
         scan.left.extend(cursor.map(|cursor| (shard, Some(cursor))));

@@ -146,11 +146,12 @@ impl Worker<'_> {
     }
 }
 
-fn check_queues(workers: &[Worker<'_>]) {
+pub(super) fn check_queues(workers: &[Worker<'_>]) {
     for worker in workers {
         worker.observe();
         finish(worker.queues.check_if_due(worker));
     }
+    workers[A].pass(500);
 }
 
 #[test]

@@ -6,6 +6,7 @@ use leaseflow_protocol::Key;
 use leaseflow_protocol::request::{Answer, Operation, Problem};
 
 use super::A;
+use super::going_back::check_queues;
 use super::host::{Worker, finish, workers};
 use super::id_window::{LONG_AFTER_MS, with_a_window};
 use super::packet::Kind;
@@ -127,8 +128,9 @@ fn a_timers_id_stands_for_one_workflow_whether_it_waits_has_run_or_was_cancelled
 #[test]
 fn a_timer_whose_placeholder_has_no_fingerprint_runs_and_may_be_repeated() {
     let world = RefCell::new(World::new());
-    let [a, b, _] = workers(&world);
-    restore_old_timers(&a, Writes::new(), 0, &[("old", true)]);
+    let all @ [a, b, _] = &workers(&world);
+    restore_old_timers(a, Writes::new(), 0, &[("old", true)]);
+    check_queues(all);
     b.schedule(0, "old");
     a.pass(100);
     a.run_due_timers();

@@ -14,8 +14,9 @@ use leaseflow_protocol::store::{
     Groups, JournalRequest, Layout, MetaRequest, RecordGroup, RecordRequest, Reply, Request, Shard,
     Unavailable,
 };
+use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::workflow::Secret;
-use leaseflow_protocol::{Id, Key, Record, Space, Tenure, Value};
+use leaseflow_protocol::{AfterImage, Id, Key, Record, Space, Tenure, Value};
 
 use super::FAILOVER_MS;
 use super::packet::{Body, Kind, Packet, message_kind, request_kind};
@@ -151,6 +152,20 @@ impl World {
         let owner = |slot| slot % shards + if moves(slot) { shards } else { 0 };
         self.groups = Groups::new(layout, |slot| RecordGroup(owner(slot) as u16));
         self.engines.iter_mut().for_each(|engine| engine.set_groups(self.groups.clone()));
+    }
+
+    pub(super) fn finalize(&mut self, version: ClusterVersion) {
+        self.store.enter(version);
+        self.wait(500);
+    }
+
+    /// Puts a record in the store, as some other release's worker would have.
+    pub(super) fn write_back(&mut self, key: Key, record: Record) {
+        let shard = self.layout().shard_of(&key);
+        self.ask(Request::Records(
+            shard,
+            RecordRequest::WriteBack(vec![AfterImage { key, record }].into()),
+        ));
     }
 
     pub(super) fn copy_of_store(&self) -> MemoryStore {

@@ -22,6 +22,7 @@ impl Membership {
             }
         }
         (self.load, self.tenures_begun) = (next, self.tenures_begun.max(tenures));
+        self.expect_old_data();
         self.revision += 1;
     }
 }

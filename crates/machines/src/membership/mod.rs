@@ -69,6 +69,8 @@ pub(crate) struct Membership {
     salt: u32,
     #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
     has_unchecked_queues: bool,
+    #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
+    has_quoted_ids: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -138,6 +140,7 @@ impl Membership {
             tokens_revision,
             salt: self.salt,
             has_unchecked_queues: self.has_unchecked_queues,
+            has_quoted_ids: self.has_quoted_ids,
             load: (self.load.revision > 0).then(|| Box::new(self.load.clone())),
             archive: self.archive.archiving(self.now()).map(Box::new),
             unarchived: self.archive.untrimmed.iter().copied().collect(),

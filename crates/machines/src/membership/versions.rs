@@ -14,8 +14,22 @@ impl Membership {
         if version > self.version {
             (self.version, self.version_floor) = (version, self.version_floor.max(version));
             // Revision 0 says that no worker has ever been here.
-            self.revision += u64::from(self.revision > 0);
+            if self.revision > 0 {
+                self.revision += 1;
+                self.expect_old_data();
+            }
         }
+    }
+
+    /// An upgrade or a load may bring the ids and timers of any release, until a worker has looked.
+    pub(crate) fn expect_old_data(&mut self) {
+        if self.version >= ClusterVersion::QUOTED_IDS {
+            (self.has_quoted_ids, self.has_unchecked_queues) = (true, true);
+        }
+    }
+
+    pub(crate) fn note_no_quoted_ids(&mut self) {
+        self.revision += u64::from(std::mem::take(&mut self.has_quoted_ids));
     }
 
     /// A worker must speak the cluster's version, and the one that it is about to have.

@@ -158,6 +158,8 @@ pub enum MetaRequest {
     BeginAmong(Profile, u64, super::Numbers),
     /// Clears [the view's flag](crate::membership::View::has_unchecked_queues). → [`Reply::Done`]
     NoteQueuesChecked,
+    /// Clears [another](crate::membership::View::has_quoted_ids). → [`Reply::Done`]
+    NoteNoQuotedIds,
 }
 
 impl Request {
@@ -190,6 +192,7 @@ impl MetaRequest {
             Self::Heartbeat(_) => ClusterVersion::HEARTBEATS,
             Self::BeginAmong(..) => ClusterVersion::ZONES,
             Self::NoteQueuesChecked => ClusterVersion::SALTS,
+            Self::NoteNoQuotedIds => ClusterVersion::QUOTED_IDS,
             Self::RaiseVersionFloor { .. } => ClusterVersion::BASE,
             _ => ClusterVersion::UNVERSIONED,
         }

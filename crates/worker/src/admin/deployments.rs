@@ -10,10 +10,10 @@ use std::time::Duration;
 use leaseflow_protocol::Value;
 use leaseflow_protocol::access::{TokenHash, wrong_or_revoked};
 use leaseflow_protocol::admin::Deployments;
-use leaseflow_protocol::membership::{DeploymentId, Note};
+use leaseflow_protocol::membership::{DeploymentId, Note, View};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request, Store};
-use leaseflow_protocol::version::ClusterVersion;
+use leaseflow_protocol::version::{ClusterVersion, Versions};
 use leaseflow_protocol::workflow::Runner;
 use leaseflow_runtime::{Bundle, Limits, LoadError, Sandbox};
 use tokio::sync::OwnedSemaphorePermit;
@@ -85,6 +85,26 @@ pub(crate) async fn try_out(
         Ok((workflows, needs))
     })
     .await
+}
+
+/// Has no worker load `code` whose release would misread it, and refuses it while one is live.
+pub(crate) fn guard(code: Value, view: &View) -> Result<Value, Problem> {
+    let needed = ClusterVersion::EXPIRY.max(ClusterVersion::COLLECTIONS);
+    let bundle = (view.version < needed && Versions::own().contains(needed))
+        .then(|| Bundle::decode(&code).ok())
+        .flatten();
+    let Some((sign, bundle)) = bundle.and_then(|mut it| Some((it.guard()?, it))) else {
+        return Ok(code);
+    };
+    let Some(old) = view.live().find(|it| it.profile.program.versions.newest < needed) else {
+        return Ok(bundle.encode());
+    };
+    let message = format!(
+        "this code has `{sign}`, and {} runs a release with no deadlines or collections, so \
+         nothing was deployed; upgrade every worker first",
+        old.profile.name
+    );
+    Err(Problem::new(Code::UpgradePending, message))
 }
 
 /// Waits until this worker serves `current` or something newer. Names that deployment, unless it

@@ -84,6 +84,7 @@ async fn switch_to(
     let [author, message] = [options.author, options.message]
         .map(|text| text[..text.floor_char_boundary(NOTE_BYTES_MAX)].to_owned());
     let note = Note { author, message, token: call.caller.rights().token_name().map(String::from) };
+    let code = deployments::guard(code, &call.ask(call.shell.current_view()).await?)?;
     let by = call.caller.token();
     let late = "the deployment has not reached every worker yet; see the status for who is behind";
     loop {

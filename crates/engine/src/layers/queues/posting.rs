@@ -5,11 +5,14 @@
 use std::sync::Once;
 
 use leaseflow_protocol::id::{
-    Posted, encode_date, is_pinned, pinned, placeholder, posted, split_date,
+    PLACEHOLDER, Posted, encode_date, is_pinned, pinned, placeholder, posted, split_date,
 };
 use leaseflow_protocol::limits::{
     KEY_BYTES_MAX, VALUE_BYTES_MAX, WORKFLOW_MESSAGE_BYTES_MAX, WORKFLOW_MESSAGES_MAX,
 };
+use leaseflow_protocol::membership::View;
+use leaseflow_protocol::request::{Code, Problem};
+use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::workflow::{Schedule, Scheduled, Stop, is_topic};
 use leaseflow_protocol::{Fingerprint, Key, Space, Tenure, Value, check_json};
 use xxhash_rust::xxh3::xxh3_64;
@@ -186,6 +189,25 @@ impl<'a> Posting<'a> {
         self.timers.push((timer, fingerprint));
         Ok(Scheduled::New(id))
     }
+}
+
+/// Refuses a run that sets a timer under `id`, while nobody knows which timer waits there.
+pub(crate) fn check_identified(
+    transaction: &mut Transaction<'_>,
+    id: &str,
+    view: &View,
+) -> Result<(), Stop> {
+    if !transaction.holds(Space::Id, id, |value| value == PLACEHOLDER) {
+        return Ok(());
+    }
+    transaction.read(Space::Id, id)?;
+    let what = "a timer under the id of an earlier release's timer";
+    view.version.require(ClusterVersion::SALTS, what).map_err(|it| transaction.refuse(it))?;
+    if view.has_unchecked_queues {
+        let message = format!("{what} waits until those have been read; try again");
+        return Err(transaction.refuse(Problem::new(Code::Unavailable, message)));
+    }
+    Ok(())
 }
 
 /// Uses any of the tenure's outboxes that is at hand. With none, the run misses one. If it is

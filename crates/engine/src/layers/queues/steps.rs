@@ -3,6 +3,7 @@
 //! Those on an index carry only pointers. That key is hot, so they go to its home. Those on
 //! chunks run where they are asked for, so a message goes straight from producer to consumer.
 
+use leaseflow_protocol::id::PLACEHOLDER;
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::store::RecordGroup;
 use leaseflow_protocol::workflow::Stop;
@@ -49,6 +50,8 @@ pub(crate) enum QueueStep {
         /// If they are timers, their ids.
         timer_keys: Vec<Key>,
     },
+    /// Gives these ids these placeholders, if they still have bare ones. → `()`
+    Identify(Vec<(String, Value)>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -89,6 +92,7 @@ impl QueueStep {
                 let chunks = messages.iter().map(|(name, _)| chunk_key(queue, *name));
                 chunks.chain(timer_keys.iter().cloned()).collect()
             }
+            Self::Identify(ids) => ids.iter().map(|(id, _)| Key::id(id)).collect(),
         }
     }
 
@@ -139,6 +143,14 @@ impl QueueStep {
             }
             Self::Remove { queue, messages, .. } => {
                 encode(&remove(keys, &queue, &messages, store_ms)?)
+            }
+            Self::Identify(ids) => {
+                for (id, placeholder) in ids {
+                    if keys.read(Space::Id, &id)?.is_some_and(|value| *value == PLACEHOLDER) {
+                        keys.write(Space::Id, &id, Some(placeholder));
+                    }
+                }
+                encode(&())
             }
         })
     }
