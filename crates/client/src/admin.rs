@@ -279,13 +279,25 @@ impl Client {
         seen: u64,
         IdWindow { length_ms, horizon_ms }: IdWindow,
     ) -> Result<Option<IdWindow>, Error> {
-        let trailing_ms = length_ms.map_or(0, |length_ms| unix_ms().saturating_sub(length_ms));
+        // A horizon never falls, so this machine's clock alone must not raise it.
+        let now_ms = unix_ms().min(self.latest_server_ms().await?);
+        let trailing_ms = length_ms.map_or(0, |length_ms| now_ms.saturating_sub(length_ms));
         let window = IdWindow { length_ms, horizon_ms: horizon_ms.max(trailing_ms) };
         let body = serde_json::to_vec(&window).expect("a window is plain data");
         let condition = Some((SEEN_REVISION_HEADER, seen));
         let answer = self.request_if(condition, Method::PUT, "/v1/id-window", body);
         let set: IdWindow = self.json(answer.await?).await?;
         Ok((set.length_ms == length_ms && set.horizon_ms >= window.horizon_ms).then_some(set))
+    }
+
+    /// The end of the second that a worker dates its answer with.
+    async fn latest_server_ms(&self) -> Result<u64, Error> {
+        let answer = self.request(Method::GET, "/v1/status", "").await?;
+        let date = || {
+            let date = httpdate::parse_http_date(answer.headers().get("date")?.to_str().ok()?);
+            date.ok()?.duration_since(std::time::UNIX_EPOCH).ok()
+        };
+        Ok((date().ok_or_else(|| unreadable("it has no Date".to_owned()))?.as_secs() + 1) * 1000)
     }
 
     async fn lines(&self, what: &'static str, query: &str) -> Result<Download, Error> {

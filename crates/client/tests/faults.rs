@@ -8,6 +8,7 @@ use leaseflow_client::{
     Problem,
 };
 use leaseflow_net::wire::{Reader, Writer};
+use leaseflow_protocol::IdWindow;
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::advice::Advice;
 use leaseflow_protocol::batch::{Call, FRAME_BYTES_MAX, Return, UPGRADE};
@@ -384,6 +385,24 @@ async fn a_proxys_page_does_not_pass_for_a_success() {
         }
     }
     assert_eq!(fooled, []);
+}
+
+#[tokio::test]
+async fn a_clock_that_is_ahead_does_not_shorten_the_id_window() {
+    let worker = Puppet::new().await;
+    let (client, _line) = worker.client(&[]).await;
+    let answer = |body: &str| {
+        let head = "Connection: close\r\nDate: Thu, 01 Jan 1970 00:01:39 GMT";
+        format!("HTTP/1.1 200 OK\r\n{head}\r\nContent-Length: {}\r\n\r\n{body}", body.len())
+    };
+    let set = IdWindow { length_ms: Some(60_000), horizon_ms: 40_000 };
+    let serving = async {
+        let status = worker.respond(&answer("{}")).await;
+        (status, worker.respond(&answer(&serde_json::to_string(&set).unwrap())).await)
+    };
+    // It takes a lower horizon than it asked for to be somebody else's.
+    let setting = client.set_id_window_as_of(0, IdWindow { horizon_ms: 0, ..set });
+    assert_eq!(tokio::join!(setting, serving).0.unwrap(), Some(set));
 }
 
 /// On a slow link a worker begins a backup only at its timeout, which must not be after the client's.
