@@ -283,8 +283,8 @@ async fn a_cluster_of_d1463ae2_that_was_killed_in_a_split_opens_whole() {
 }
 
 #[tokio::test]
-async fn a_cluster_of_028ea015_that_was_killed_in_a_split_opens_whole() {
-    open_cluster("028ea015/cluster", 22, false).await;
+async fn a_cluster_of_09bb36ff_that_was_killed_in_a_split_opens_whole() {
+    open_cluster("09bb36ff/cluster", 22, false).await;
 }
 
 async fn open_postgres(name: &str, version: u32) {
@@ -320,8 +320,8 @@ async fn a_postgres_database_of_d1463ae2_opens_whole() {
 }
 
 #[tokio::test]
-async fn a_postgres_database_of_028ea015_opens_whole() {
-    open_postgres("028ea015/postgres", 22).await;
+async fn a_postgres_database_of_09bb36ff_opens_whole() {
+    open_postgres("09bb36ff/postgres", 22).await;
 }
 
 async fn open_dev(name: &str) {
@@ -347,8 +347,8 @@ async fn a_dev_folder_of_d1463ae2_opens_whole() {
 }
 
 #[tokio::test]
-async fn a_dev_folder_of_028ea015_opens_whole() {
-    open_dev("028ea015/dev").await;
+async fn a_dev_folder_of_09bb36ff_opens_whole() {
+    open_dev("09bb36ff/dev").await;
 }
 
 async fn restore(name: &str) {
@@ -364,15 +364,15 @@ async fn restore_from(fixture: &Fixture, source: &str) {
 }
 
 #[tokio::test]
-async fn an_archive_of_028ea015_is_restored_whole() {
-    let mut fixture = Fixture::unpack("028ea015/archive").await;
+async fn an_archive_of_09bb36ff_is_restored_whole() {
+    let mut fixture = Fixture::unpack("09bb36ff/archive").await;
     fixture.expected.answers.truncate(fixture.expected.archived);
     restore_from(&fixture, &format!("file://{}", fixture.place.path("archive").display())).await;
 }
 
 #[tokio::test]
-async fn a_primary_and_a_standby_of_028ea015_go_on_with_their_archive() {
-    let fixture = Fixture::unpack("028ea015/archive").await;
+async fn a_primary_and_a_standby_of_09bb36ff_go_on_with_their_archive() {
+    let fixture = Fixture::unpack("09bb36ff/archive").await;
     let [primary, standby] = [("primary", 0), ("standby", 1)].map(|(folder, place)| {
         let base_port = fixture.place.base_port + place * Spec::port_count(3, 3) as u16;
         let cluster = fixture.move_cluster(folder, base_port);
@@ -388,8 +388,8 @@ async fn a_primary_and_a_standby_of_028ea015_go_on_with_their_archive() {
 }
 
 #[tokio::test]
-async fn a_backup_of_028ea015_is_restored_whole() {
-    restore("028ea015/backup").await;
+async fn a_backup_of_09bb36ff_is_restored_whole() {
+    restore("09bb36ff/backup").await;
 }
 
 #[tokio::test]
