@@ -22,15 +22,48 @@ The store therefore *releases* cuts, a promotion ends the releases, and the clus
 
 ## Stopping the primary
 
-The only thing that both clusters can reach is the archive. The standby creates `promoted` there, which only one can, and the primary's oldest worker looks for that twice a second.
-Closing a cluster already ended every tenure, so stopping needed no new rule: the primary closes, waits for the retirements, and names the next cut.
+The only thing that both clusters can reach is the archive. The standby creates `promoted` there, which only one can.
 
-A fixed wait for that answer would turn a slow planned switch into an unplanned one. So the standby waits for as long as new cuts arrive, and 4 s more.
-It also catches up *before* it writes `promoted`. Otherwise one that was stuck at a damaged object would stop the primary, and then never open.
+**What failed.** The first design was loops with timeouts in the worker. The primary closed at once, since closing already ended every tenure, and the standby took new cuts for its sign of life.
+Both were wrong with a backlog: [ending a tenure throws it away, and cuts wait behind it](bugs/r2-01-planned-promotion-loses-a-backlog.md). No simulator ran those loops.
 
-## Left out
+It is now two state machines with no I/O, in a crate of their own. A simulation runs them against the real membership service, with eleven kinds of fault and two standbys, for 1,000 seeds in about 15 s.
 
-It does not cross a gap. That would take loading the next base over what it has, and then deleting every key that the base lacks, while it could not be promoted.
+| Question | Chosen | Not chosen |
+|---|---|---|
+| How does a primary stop, and keep its tenures? | Its load's *source* becomes `yielding`, and the stage stays open. No rule of the store changes, so it works before an upgrade is finalized. | A new stage works only from cluster version 23. Every worker reading `promoted` is 600 requests a second with 300 workers. |
+| When is the pulse written? | Always, by the two oldest workers, each without waiting for the last | Only after a claim: the first would be two slow requests late, and the standby could not tell before its claim whether the primary lives. |
+| Does the pulse need the store? | It outlasts the store by 5 s | If it did not need it, workers whose store is lost would hold a promotion up for ever. |
+| How far must the standby be before its claim? | At the cut that the pulse named when it began. It checks the rest. | A low lag: a primary that outruns its link would never be replaced. |
+| What if stopping makes a gap all the same, as when a worker dies then? | The stopped primary makes a base, names a last cut there, and the standby crosses | Opening before the gap, with a loss |
+
+A tenure counts as exposed through the last tick in which it had a backlog, so a primary that has lagged waits for one more cut. At first it did so only if the first wait was long.
+A test of whole workers caught that, when a backlog went up at once. The simulation had missed it, since its tenures went on reporting after their end.
+
+**Mixed releases.** A primary of version 22 has no pulse, and closes at once. A later standby first waits for a cut that is recent, allows it 60 s of silence once it has answered, and crosses the gap if it makes one.
+Until it is finalized it cannot cross, so it claims only at a lag under 7 s, or after 20 s of silence. Without that, a trial with the released program left both clusters closed.
+A standby of version 22 gives up 20 s after the last cut. So a finalized primary that is slow writes an answer which that release cannot read, and at which it waits.
+
+## Crossing a gap
+
+| Option | Why not |
+|---|---|
+| Load the next base beside the old state, and switch | Twice the disk, and a second name for every key |
+| Empty the store, and load afresh | It writes every key twice |
+| Compare the base with the store, key by key | The two clusters' shards differ, so their orders do |
+
+The base is loaded over what there is, under a higher fencing token. Then one scan deletes each record that still has a lower one. The state in between is no cut, so every object up to the base's first cut is checked first,
+which reads it twice. Until then the standby can be promoted where it is, and afterwards it needs no primary to get across.
+
+Each base's parts are numbered from 2^37 above the last's. So a late release, or a late word that a part is loaded, is simply old, and only the last release needed a new rule.
+Raising the low-water mark does not fence a late write of an old part, since it still merges into a tombstone that is not yet dropped. So the standby crosses only when no lane can load any more.
+
+## A primary that cannot read the archive
+
+It cannot both serve through an outage of the archive and be sure to stop for a promotion. Take two runs. In one the archive is down. In the other only the primary's link to it is, and the standby is promoted.
+The primary gets the same answers in both, and has no other link to the standby, so it does the same in both. It must serve in the first, so it serves in the second. A lease from the archive would choose the other way.
+
+What could be narrowed was: a primary that can only read stops, two workers look, and a worker that starts, or wakes from a freeze of 3 s, looks before it serves.
 
 ## An independent check
 

@@ -32,6 +32,8 @@ spec:
     metadata:
       labels: *worker
     spec:
+      # It stops within seconds, unless it has a backlog for the archive.
+      terminationGracePeriodSeconds: 1200
       automountServiceAccountToken: false
       # Their variables would begin with LEASEFLOW_, as settings do.
       enableServiceLinks: false

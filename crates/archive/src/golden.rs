@@ -2,6 +2,7 @@
 
 use leaseflow_contract::golden::{self, Sample};
 use leaseflow_protocol::feed::Transaction;
+use leaseflow_protocol::standby::{Answer, Pulse};
 use leaseflow_protocol::totals::{Portions, Totals};
 
 use crate::packing::{checked, pack, unpack};
@@ -26,6 +27,8 @@ fn what_an_archive_stores_keeps_its_bytes() {
         "Portions" => sample.encoded::<Portions>(),
         "Base" => sample.encoded::<Base>(),
         "Scan" => sample.encoded::<Scan>(),
+        "Answers" => sample.encoded::<Vec<Answer>>(),
+        "Pulse" => sample.encoded::<Pulse>(),
         "Page" => packed(sample),
         other => panic!("{other} is not a stored type"),
     });

@@ -1,5 +1,5 @@
 //! Each kind of object, and its name. Beside them is `archive.json`, with the format and the owner,
-//! and perhaps `promoted`, which names the standby that has taken its place.
+//! and the objects of [standbys](crate::promotion).
 //!
 //! | In `timelines/TIMELINE/` | Has |
 //! |---|---|
@@ -8,7 +8,8 @@
 //! | `log/PERIOD/TICK-TENURE-portions` | Its last write of each escrow and portion, if it has any |
 //! | `cuts/PERIOD/TICK` | A [`StoredCut`] |
 //! | `end` | The tick of the last cut that there was when the archive was stopped |
-//! | `replaced` | The answer to `promoted`: `None`, and then the tick of a cut that has every commit |
+//! | `replaced` | The [answer](leaseflow_protocol::standby::Answer) to a promotion |
+//! | `pulse` | The latest [sign of life](leaseflow_protocol::standby::Pulse) |
 //! | `bases/TICK` | A [`Base`] |
 //! | `pages/TICK/NUMBER` | Some [`Pair`]s of that base |
 //! | `pages/TICK/scan-SHARD` | A [`Scan`] that has some way to go |
@@ -16,7 +17,7 @@
 //! | `code/DEPLOYMENT` | The bundle, or `None` if the store had dropped it first |
 //! | `tokens/REVISION` | The access tokens' hashes |
 //!
-//! Only `start`, `end`, `replaced` and scans ever change.
+//! Only `start`, `end`, `replaced`, `pulse` and scans ever change.
 
 use leaseflow_protocol::archive::Cut;
 use leaseflow_protocol::membership::DeploymentId;
@@ -43,6 +44,7 @@ pub enum Name {
     Cut(Tick),
     End,
     Replaced,
+    Pulse,
     Base(Tick),
     Page(Tick, u64),
     Scan(Tick, Shard),
@@ -63,6 +65,7 @@ impl Name {
             }
             Self::Cut(tick) => format!("cuts/{}/{tick}", tick.0 / PERIOD_TICKS),
             Self::Replaced => "replaced".to_owned(),
+            Self::Pulse => "pulse".to_owned(),
             Self::End => "end".to_owned(),
             Self::Base(tick) => format!("bases/{tick}"),
             Self::Page(tick, number) => format!("pages/{tick}/{number}"),

@@ -97,13 +97,18 @@ impl Archive {
         archive.check_owner().await.map(|()| archive)
     }
 
-    /// Changes nothing if there is such an object.
-    pub(crate) async fn put_first(&self, name: &'static str, bytes: Vec<u8>) -> Result<(), Error> {
+    /// Changes nothing if there is such an object. Says whether it made one.
+    pub(crate) async fn put_first(
+        &self,
+        name: &'static str,
+        bytes: Vec<u8>,
+    ) -> Result<bool, Error> {
         let store = self.store.clone();
         let put =
             async move { store.put_opts(&name.into(), bytes.into(), PutMode::Create.into()).await };
         match aside(put).await? {
-            Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
+            Ok(_) => Ok(true),
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
             Err(error) => Err(error.into()),
         }
     }

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use leaseflow_client::Credentials;
+use leaseflow_protocol::load::REPLACED;
 use serde::{Deserialize, Serialize};
 use tokio::process::Child;
 
@@ -195,8 +196,9 @@ impl Cluster {
         // Workers go first, so that they still have a store to hand their keys back to.
         let workers = self.stop(Role::Worker);
         let stores = self.stop(Role::Store);
-        // They are in memory outside its folder, and `up` starts every node, which needs none.
-        workers.and(stores).and_then(|()| self.nodes.iter().try_for_each(Node::forget_marker))
+        // Their markers stay. With none, the next start would look like one after a power cut,
+        // which makes a gap in the archive.
+        workers.and(stores)
     }
 
     /// Ties the nodes' lives to the value returned.
@@ -209,8 +211,30 @@ impl Cluster {
             node.signal(node.stop_signal())?;
             node.resume()?;
         }
-        let deadline = Instant::now() + STOP_TIMEOUT;
-        self.with_role(role).filter(|node| !node.wait_until_gone(deadline)).try_for_each(Node::kill)
+        let mut deadline = Instant::now() + STOP_TIMEOUT;
+        for node in self.with_role(role) {
+            while !node.wait_until_gone(deadline.min(Instant::now() + DEATH_TIMEOUT)) {
+                if role == Role::Worker && self.is_stopping(node) {
+                    deadline = Instant::now() + STOP_TIMEOUT;
+                } else if Instant::now() >= deadline {
+                    node.kill()?;
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A worker that says so ends by itself, once the archive has its backlog.
+    fn is_stopping(&self, worker: &Node) -> bool {
+        let ask = || -> Result<()> {
+            let http = self.credentials().http(&worker.url)?.timeout(PROBE_TIMEOUT).build()?;
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            runtime.block_on(probe(&http, worker))
+        };
+        // The caller's thread may be a runtime's.
+        let asked = std::thread::scope(|scope| scope.spawn(ask).join());
+        matches!(asked, Ok(Err(reason)) if reason.to_string() == "stopping")
     }
 
     async fn start_missing(&mut self, started: &mut Started, detached: bool) -> Result<()> {
@@ -273,7 +297,9 @@ async fn probe(http: &reqwest::Client, node: &Node) -> Result<()> {
         return postgres::probe(node).await;
     }
     let response = http.get(format!("{}/readyz", node.url)).send().await?;
-    ensure!(response.status().is_success(), response.text().await?.trim().to_owned());
+    let (status, reason) = (response.status(), response.text().await?.trim().to_owned());
+    // A primary that was replaced is never ready again, but its feed can be read.
+    ensure!(status.is_success() || reason == REPLACED, reason);
     Ok(())
 }
 

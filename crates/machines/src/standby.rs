@@ -1,6 +1,8 @@
 //! How far a [standby](leaseflow_protocol::standby) has got, and where it is to end (rule 22).
 
-use leaseflow_protocol::standby::{Following, LANES, Promotion, StandbyRequest};
+use leaseflow_protocol::FencingToken;
+use leaseflow_protocol::load::Load;
+use leaseflow_protocol::standby::{Followed, Following, LANES, Promotion, StandbyRequest};
 
 pub(crate) fn apply(standby: &mut Following, request: StandbyRequest, wall_ms: u64) {
     match request {
@@ -15,12 +17,36 @@ pub(crate) fn apply(standby: &mut Following, request: StandbyRequest, wall_ms: u
         }
         StandbyRequest::Trouble(message) => standby.trouble = Some((message, wall_ms)),
         StandbyRequest::Promote(_) => standby.promotion = standby.promotion.max(Promotion::Asked),
-        StandbyRequest::Conclude { parts, is_whole } if standby.promotion == Promotion::Asked => {
+        StandbyRequest::Conclude { parts, is_whole }
+            if standby.promotion == Promotion::Asked && !standby.is_past_base_of(parts) =>
+        {
             standby.released = standby.released.max(parts);
             standby.promotion = Promotion::Concluded { is_whole };
         }
         _ => {}
     }
+}
+
+/// Gives the load as it then is, unless the standby has moved on since it had so many `released`.
+pub(crate) fn cross(
+    standby: &mut Following,
+    load: &Load,
+    released: u64,
+    (source, token): (String, FencingToken),
+) -> Option<Load> {
+    let (left, next) = (Followed::of(load)?, Followed::named(&source)?);
+    if standby.released != released || standby.promotion > Promotion::Asked && !load.is_in_doubt() {
+        return None;
+    }
+    *standby = Following {
+        released: next.parts_through(next.good_from),
+        lanes: (0..LANES).map(|lane| (lane, next.first_part / LANES)).collect(),
+        promotion: standby.promotion.min(Promotion::Asked),
+        latest_ms: standby.latest_ms,
+        trouble: None,
+    };
+    let token = token.max(FencingToken(left.token_of(released, load.token).0 + 1));
+    Some(Load { revision: load.revision + 1, source, token, parts: 0, ..load.clone() })
 }
 
 #[cfg(test)]

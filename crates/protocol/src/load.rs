@@ -14,9 +14,13 @@ use crate::{FencingToken, Key, Value};
 
 /// How the name of a [standby](crate::standby)'s source begins.
 pub(crate) const STANDBY_SOURCE: &str = "standby ";
+/// The source of a primary that has seen a promotion. Its stage stays open, and so its tenures last,
+/// until they have uploaded everything.
+const YIELDING_SOURCE: &str = "yielding";
 const STANDBY: &str =
     "this cluster is a standby, and serves nothing until `leaseflow standby promote`";
-const REPLACED: &str = "this cluster's standby was promoted; send clients there";
+/// What a primary that has seen a promotion says to everything.
+pub const REPLACED: &str = "this cluster's standby was promoted; send clients there";
 const CLOSED: &str = "a restore into this cluster has not ended; if it has stopped, run it again, \
                           or keep just what it has loaded with `leaseflow restore --abandon`";
 
@@ -38,17 +42,38 @@ pub struct Load {
 }
 
 impl Load {
+    /// What [`Self::parts`] is while it is [in doubt](Self::is_in_doubt).
+    pub const PARTS_UNKNOWN: u64 = u64::MAX;
+
     /// Whether the workers do it by themselves.
     pub fn is_standby(&self) -> bool {
         self.source.starts_with(STANDBY_SOURCE)
     }
 
+    /// Whether the store may have gone back during it, so that it must begin again.
+    pub fn is_in_doubt(&self) -> bool {
+        self.stage == LoadStage::Loading && self.parts == Self::PARTS_UNKNOWN
+    }
+
+    /// Whether the cluster has seen its standby's promotion, and so never serves again.
+    #[inline]
+    pub fn is_replaced(&self) -> bool {
+        self.stage == LoadStage::Replaced || self.source == YIELDING_SOURCE
+    }
+
+    /// Makes it so, and ends no tenure.
+    pub fn yielding(self) -> Self {
+        Self { source: YIELDING_SOURCE.to_owned(), ..self }
+    }
+
     /// What a request or a backup is told while the cluster is closed.
     pub fn why_closed(&self) -> &'static str {
-        match self.stage {
-            LoadStage::Replaced => REPLACED,
-            _ if self.is_standby() => STANDBY,
-            _ => CLOSED,
+        if self.is_replaced() {
+            REPLACED
+        } else if self.is_standby() {
+            STANDBY
+        } else {
+            CLOSED
         }
     }
 }

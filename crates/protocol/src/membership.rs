@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::load::Load;
+use crate::problem::{Code, Problem};
 use crate::time::Archiving;
 use crate::version::{ClusterVersion, Program};
 use crate::{IdWindow, SnapshotEpoch, Tenure};
@@ -184,10 +185,29 @@ pub struct View {
 crate::self_describing!(View);
 
 impl View {
-    /// Whether nothing may run, because a restore has not ended.
+    /// Whether nothing may run, because a restore has not ended, or a standby was promoted.
     #[inline]
     pub fn is_closed(&self) -> bool {
-        self.load.as_ref().is_some_and(|load| load.stage.is_closed())
+        self.load.as_ref().is_some_and(|load| load.stage.is_closed() || load.is_replaced())
+    }
+
+    /// Whether the cluster has seen its standby's promotion, so that all it has may be stale.
+    pub fn is_replaced(&self) -> bool {
+        self.load.as_ref().is_some_and(|load| load.is_replaced())
+    }
+
+    /// Fails if so.
+    pub fn check_is_not_replaced(&self) -> Result<(), Problem> {
+        if self.is_replaced() {
+            Err(Problem::new(Code::Unavailable, self.why_closed()))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Whether it is a standby that has yet to open.
+    pub fn is_standby(&self) -> bool {
+        self.load.as_ref().is_some_and(|load| load.is_standby() && load.stage.is_closed())
     }
 
     /// What a request is told if so.

@@ -4,8 +4,12 @@
 //! among the workers, so the records are seldom at any one cut. But no part is loaded before the
 //! store has *released* it, a promotion ends the releases for good, and the cluster opens only when
 //! all that were released are loaded (rule 22).
+//!
+//! It *crosses* a gap by loading a later base over what it has. That base's parts are numbered from
+//! far above all earlier ones, so nothing that is said of those can be taken for one of these.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +22,8 @@ use crate::time::{Tick, Timeline};
 pub const LANES: u64 = 32;
 /// So many cuts share a fencing token. What they delete is dropped once they are all loaded.
 const CUTS_PER_TOKEN: u64 = 8;
+/// More than any base and its cuts have.
+const PARTS_PER_BASE: u64 = LANES << 32;
 
 /// What a standby follows. It is spelled out in the name of its load's source.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,12 +40,31 @@ pub struct Followed {
     pub pages: u64,
     /// and the first cut that it serves.
     pub good_from: Tick,
+    /// The number of its first page, which is zero until the standby has crossed a gap.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub first_part: u64,
+}
+
+/// What one part is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PartOf {
+    /// The base's page in this place.
+    Page(u64),
+    /// After a crossing: deleting every key that those pages lack.
+    Sweep,
+    /// A cut.
+    Cut(Tick),
 }
 
 impl Followed {
     /// `None` unless the load is a standby's, promoted or not.
     pub fn of(load: &Load) -> Option<Self> {
-        serde_json::from_str(load.source.strip_prefix(STANDBY_SOURCE)?).ok()
+        Self::named(&load.source)
+    }
+
+    /// The reverse of [`Self::source`].
+    pub fn named(source: &str) -> Option<Self> {
+        serde_json::from_str(source.strip_prefix(STANDBY_SOURCE)?).ok()
     }
 
     /// The name of the source.
@@ -47,19 +72,81 @@ impl Followed {
         STANDBY_SOURCE.to_owned() + &serde_json::to_string(self).expect("it is plain data")
     }
 
+    /// The same archive from a later base, which was scanned between two cuts.
+    pub fn next(&self, timeline: Timeline, scanned: Range<Tick>, pages: u64) -> Self {
+        let (after, good_from) = (scanned.start, scanned.end);
+        let first_part = self.first_part + PARTS_PER_BASE;
+        Self { timeline, after, pages, good_from, first_part, ..self.clone() }
+    }
+
+    /// Whether the standby has crossed to a later base.
+    pub fn is_left_by(&self, following: &Following) -> bool {
+        following.is_past_base_of(self.first_part)
+    }
+
+    fn first_cut_part(&self) -> u64 {
+        self.first_part + self.pages + u64::from(self.first_part > 0)
+    }
+
+    /// What the part with this number is.
+    pub fn part(&self, number: u64) -> PartOf {
+        match number - self.first_part {
+            place if place < self.pages => PartOf::Page(place),
+            _ if number < self.first_cut_part() => PartOf::Sweep,
+            _ => PartOf::Cut(self.cut_of(number + 1)),
+        }
+    }
+
+    /// How many parts must be loaded before this one is begun.
+    pub fn parts_before(&self, number: u64) -> u64 {
+        if self.part(number) == PartOf::Sweep { number } else { 0 }
+    }
+
     /// How many parts it takes to reach a cut.
     pub fn parts_through(&self, cut: Tick) -> u64 {
-        self.pages + cut.0.saturating_sub(self.after.0)
+        self.first_cut_part() + cut.0.saturating_sub(self.after.0)
     }
 
     /// The cut that so many parts reach.
     pub fn cut_of(&self, parts: u64) -> Tick {
-        Tick(self.after.0 + parts.saturating_sub(self.pages))
+        Tick(self.after.0 + parts.saturating_sub(self.first_cut_part()))
     }
 
-    /// That of a part's records, given the load's first.
+    /// That of a part's records, given that of the base's.
     pub fn token_of(&self, part: u64, first: FencingToken) -> FencingToken {
-        FencingToken(first.0 + part.saturating_sub(self.pages) / CUTS_PER_TOKEN)
+        FencingToken(first.0 + part.saturating_sub(self.first_cut_part()) / CUTS_PER_TOKEN)
+    }
+}
+
+/// What a primary keeps rewriting in its archive, to show that it lives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pulse {
+    /// The cut that will have all which it had committed by then.
+    pub tick: Tick,
+    /// Makes each differ from the last.
+    pub nonce: u64,
+}
+
+/// A primary's answer to a promotion. Cluster version 22 reads it as an `Option<Tick>`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// It is stopping.
+    Stopping,
+    /// It has stopped, and this cut has every commit.
+    Last(Tick),
+    /// It is still uploading. Version 22 cannot read this, so it waits where it would give up.
+    Uploading,
+}
+
+impl Answer {
+    /// Whether it is to be written over what the archive has.
+    pub fn replaces(self, stored: Option<Self>) -> bool {
+        match stored {
+            None => true,
+            Some(Self::Stopping) => self != Self::Stopping,
+            Some(Self::Uploading) => matches!(self, Self::Last(_)),
+            Some(Self::Last(_)) => false,
+        }
     }
 }
 
@@ -83,9 +170,18 @@ pub enum StandbyRequest {
         /// The primary has stopped, and those have all that it ever committed.
         is_whole: bool,
     },
+    /// Goes on from a later base, and releases its parts through the first cut that it serves.
+    Cross {
+        /// [`Following::released`], as the caller saw it. If it has changed, nothing does.
+        released: u64,
+        /// The [source](Followed::source) that names that base.
+        to: String,
+        /// The least that its token may be.
+        token: FencingToken,
+    },
 }
 
-/// It never goes back.
+/// It goes back only if the store has, so that all must be loaded again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Promotion {
     /// It follows.
@@ -116,6 +212,11 @@ pub struct Following {
 }
 
 impl Following {
+    /// Whether this part is of a base that the standby has left.
+    pub fn is_past_base_of(&self, part: u64) -> bool {
+        self.released / PARTS_PER_BASE > part / PARTS_PER_BASE
+    }
+
     /// The first part that a lane has yet to load.
     pub fn next_in(&self, lane: u64) -> u64 {
         lane + LANES * self.lanes.get(&lane).unwrap_or(&0)

@@ -61,6 +61,9 @@ impl ClusterVersion {
     pub const SALTS: Self = Self(23);
     /// A deployment may have the loops and exports that earlier interpreters get wrong.
     pub const MENDED_INTERPRETER: Self = Self(23);
+    /// A [standby](crate::standby) crosses gaps, and its ids' horizon is only its primary's. A load
+    /// begins again if the store may have gone back.
+    pub const HANDSHAKE: Self = Self(23);
     /// The last of these.
     pub const NEWEST: Self = Self(23);
 

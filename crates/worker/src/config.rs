@@ -59,6 +59,9 @@ pub struct Config {
     /// Workers turn away peers that give another.
     #[arg(skip)]
     pub cluster_id: String,
+    /// Whether its store is a copy for a drill, so that it must leave the archive alone.
+    #[arg(skip)]
+    pub is_drill: bool,
     /// How it connects. With TLS, every client also needs a token.
     #[arg(skip)]
     pub transport: Transport,

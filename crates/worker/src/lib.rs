@@ -20,7 +20,7 @@
 //! |---|---|
 //! | `worker` | Starting, starting afresh and stopping |
 //! | `http`, `succession` | The port for clients and operators, and recovering earlier incarnations |
-//! | `archive`, `loader` | Cuts, bases and the change feed, and restores |
+//! | `archive`, `last_cut`, `loader`, `standby` | Cuts, bases and the change feed, restores and promotions |
 //! | `driver`, `reads` | The engine's event loop, and reads that go past it to the store |
 //! | `admin` | Deployments, settings, upgrades and the overview |
 //! | `peers` | Connections between workers |
@@ -38,6 +38,7 @@ mod config;
 mod driver;
 mod http;
 mod inbox;
+mod last_cut;
 mod loader;
 mod peers;
 mod reads;

@@ -4,6 +4,7 @@
 //! compare-and-set, and only once what that stage asks for is done.
 
 use std::collections::BTreeMap;
+use std::mem;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -25,6 +26,8 @@ use crate::shell::{Shell, misfit};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const HAS_DATA: &str = "this cluster has data: keys, ids, events or timers; restore into a new one";
+const IN_DOUBT: &str =
+    "the store was restarted or restored, and may have lost some of this restore; run it again";
 /// So many lead to billions of messages. Tenures' numbers must not be used up.
 const TENURES_MAX: u32 = 1 << 20;
 
@@ -50,6 +53,7 @@ fn own(load: Load, source: &str) -> Result<Load, Problem> {
         _ if load.source != source => {
             Err(refusal("this cluster has data from another backup; restore into a new one"))
         }
+        _ if load.is_in_doubt() => Err(refusal(IN_DOUBT)),
         _ => Ok(load),
     }
 }
@@ -61,15 +65,19 @@ pub(crate) struct Loader<'a> {
 
 impl Loader<'_> {
     pub(crate) async fn take(&self, step: LoadStep) -> Result<Load, Problem> {
-        use LoadStage::{
-            Abandoned, Abandoning, Closing, Ended, Ending, Loading, Replaced, Unbegun,
-        };
+        use LoadStage::{Abandoned, Abandoning, Closing, Ended, Ending, Loading, Unbegun};
         loop {
             let load = current(self.shell).await?;
             match (&step, load.stage) {
+                _ if load.is_replaced() => return Err(refusal(load.why_closed())),
                 (LoadStep::Begin(source), Unbegun) => self.close(load, source).await?,
                 (LoadStep::Begin(source), Closing) => self.begin(load, source).await?,
-                (_, Replaced) => return Err(refusal(load.why_closed())),
+                (LoadStep::Begin(source), _)
+                    if load.is_in_doubt() && load.source == *source && !load.is_standby() =>
+                {
+                    let token = load.token.max(begin_at_every_shard(self.shell).await?);
+                    self.replace(Load { parts: 0, token, ..load }, 0).await?;
+                }
                 (LoadStep::Abandon | LoadStep::End { .. }, Loading) if load.is_standby() => {
                     return Err(refusal(load.why_closed()));
                 }
@@ -99,17 +107,6 @@ impl Loader<'_> {
                     return own(load, source);
                 }
             }
-        }
-    }
-
-    /// Returns once no tenure that could commit is left.
-    pub(crate) async fn close_for_good(&self) -> Result<(), Problem> {
-        loop {
-            let load = current(self.shell).await?;
-            if load.stage == LoadStage::Replaced {
-                return self.await_retirements().await;
-            }
-            self.replace(Load { stage: LoadStage::Replaced, ..load }, 0).await?;
         }
     }
 
@@ -158,16 +155,7 @@ impl Loader<'_> {
             };
         }
         write(self.shell, write_backs(self.shell.store.layout(), leftovers)).await?;
-        let begin_at = async |shard| match self
-            .shell
-            .ask_store(Request::Records(shard, RecordRequest::BeginLoad))
-            .await
-        {
-            Reply::Token(token) => Ok(token),
-            _ => Err(misfit()),
-        };
-        let tokens = all_or_first_error(self.shell.store.layout().shards().map(begin_at)).await?;
-        let token = tokens.into_iter().fold(FencingToken(1), FencingToken::max);
+        let token = begin_at_every_shard(self.shell).await?;
         self.replace(
             Load { stage: LoadStage::Loading, source: source.to_owned(), token, ..load },
             0,
@@ -200,20 +188,39 @@ impl Loader<'_> {
     }
 }
 
-pub(crate) async fn load_batch(shell: &Shell, batch: LoadBatch) -> Result<(), Problem> {
-    // A batch that is late changes nothing, so an old view will do for taking one.
-    let known = shell.standing.borrow().view.load.clone();
-    let load = match known.filter(|load| load.stage == LoadStage::Loading) {
-        Some(load) => *load,
-        None => current(shell).await?,
+/// Gives a token that every shard takes, and that is above every deletion's.
+pub(crate) async fn begin_at_every_shard(shell: &Shell) -> Result<FencingToken, Problem> {
+    let begin_at = async |shard| match shell
+        .ask_store(Request::Records(shard, RecordRequest::BeginLoad))
+        .await
+    {
+        Reply::Token(token) => Ok(token),
+        _ => Err(misfit()),
     };
-    let LoadBatch { source, version, writes } = batch;
-    let requests = prepare(shell, (load.token, version), writes.into_iter().map(checked)).await?;
-    if own(load, &source)?.stage == LoadStage::Loading {
-        write(shell, requests).await
-    } else {
-        Ok(())
+    let tokens = all_or_first_error(shell.store.layout().shards().map(begin_at)).await?;
+    Ok(tokens.into_iter().fold(FencingToken(1), FencingToken::max))
+}
+
+/// Each try first asks whether the load goes on, since it would still change an abandoned one's rows.
+pub(crate) async fn load_batch(shell: &Shell, batch: LoadBatch) -> Result<(), Problem> {
+    let (LoadBatch { source, version, writes }, Load { token, .. }) =
+        (batch, current(shell).await?);
+    let mut left = prepare(shell, (token, version), writes.into_iter().map(checked)).await?;
+    let send = async |request: Request| (shell.store.call(request.clone()).await, request);
+    while own(current(shell).await?, &source)?.stage == LoadStage::Loading {
+        for (reply, request) in join_all(mem::take(&mut left).into_iter().map(send)).await {
+            match reply {
+                Ok(Reply::Done) => {}
+                Ok(_) => return Err(misfit()),
+                Err(_) => left.push(request),
+            }
+        }
+        if left.is_empty() {
+            break;
+        }
+        sleep(POLL_INTERVAL).await;
     }
+    Ok(())
 }
 
 pub(crate) fn checked(write: (Key, Option<Value>)) -> Result<(Key, Option<Value>), Problem> {

@@ -89,6 +89,8 @@ impl Shell {
         let takes_tokens = self.keyring.as_ref().is_none_or(|it| it.good_tokens().is_some());
         if self.memory.is_closed() {
             Some("stopping")
+        } else if view.is_replaced() {
+            Some(view.why_closed())
         } else if ready && takes_tokens {
             None
         } else if tenure.is_some() && view.deployment > self.deployment.borrow().id {

@@ -18,6 +18,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use leaseflow_engine::Redo;
 use leaseflow_protocol::Tenure;
+use leaseflow_protocol::membership::View;
 use leaseflow_protocol::store::{
     Groups, Incarnation, JournalRequest, Layout, MetaRequest, PendingHealth, PendingRaise,
     PendingReply, RecordRequest, Reply, Request, Store, Traces, Unavailable,
@@ -28,7 +29,8 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::reads::records::settle;
-use crate::shell::{Shell, ask};
+use crate::shell::{Shell, ask, current_view};
+use crate::standby::yielding;
 
 /// Each worker picks so many at random, and then looks at what the others have left.
 const RECOVERIES_AT_ONCE_MAX: usize = 8;
@@ -53,6 +55,12 @@ impl Gate {
             tokio::select! {
                 () = succeed(self.store.as_ref(), incarnation) => {}
                 () = keep_warning() => {}
+            }
+            if !*self.is_open.borrow()
+                && !shell.config.is_drill
+                && let Ok(View { archive: Some(it), .. }) = current_view(self.store.as_ref()).await
+            {
+                yielding::look_before_serving(self.store.as_ref(), &it).await;
             }
             self.is_open.send_replace(true);
             // A worker that loses its tenure may have lost it to another incarnation's succession,

@@ -23,14 +23,14 @@ use crate::inbox::{Input, Report};
 use crate::reads::records;
 use crate::shell::Shell;
 use crate::sockets::outbox::Backlog;
-use crate::standby::duties;
+use crate::standby::{duties, yielding};
 use crate::stats::metrics::Metrics;
 use crate::succession::Gate;
 use crate::threads::nap::Nap;
 use crate::threads::offload::{Offload, Stage};
 use crate::threads::sandboxes::Sandboxes;
 use crate::threads::tasks::Tasks;
-use crate::{http, peers};
+use crate::{http, last_cut, peers};
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// Other workers may never stop sending work, as when they are all leaving too.
@@ -130,7 +130,8 @@ impl Worker {
     }
 
     /// Hands its hot keys to other workers, finishes the requests that it has, and ends
-    /// its own tenure, so that nobody waits for its lease. Takes a few seconds at most.
+    /// its own tenure, so that nobody waits for its lease. Takes a few seconds at most, unless the
+    /// archive is behind.
     pub async fn shutdown(self) {
         self.shutdown_within(DRAIN_TIMEOUT).await;
     }
@@ -147,6 +148,9 @@ impl Worker {
         if drained.is_err() {
             tracing::warn!("stopping with requests unanswered; their clients will retry");
         }
+        let left = deadline.saturating_duration_since(Instant::now());
+        last_cut::wait(&shell).await;
+        let deadline = Instant::now() + left;
         // An engine that outlived its tenure would begin another.
         shell.tell_engine(Input::Stop);
         shell.inputs.closed().await;
@@ -223,6 +227,7 @@ fn start_shell(
     shell.tasks.spawn(unconstrained(network::carry(shell.clone(), outgoing)));
     shell.tasks.spawn(keeper::keep(shell.clone()));
     shell.tasks.spawn(scans::share(shell.clone()));
+    shell.tasks.spawn(yielding::watch(shell.clone()));
     shell.tasks.spawn(duties::follow(shell.clone()));
     shell.tasks.spawn(deployments::follow(shell.clone()));
     shell.tasks.spawn(peers::serve(shell.clone(), peer_listener));

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use humantime::format_duration;
+use leaseflow_net::access::tokens::STANDBY_SUFFIX;
+use leaseflow_protocol::access::TokenSpec;
 use leaseflow_protocol::standby::{Stage, StandbyStatus};
 use tokio::time::{Instant, sleep};
 
@@ -65,7 +67,14 @@ async fn promote(remote: &Remote) -> Result<StandbyStatus> {
         }
     }
     // This time it waits until the workers serve.
-    Ok(client.promote().await.unwrap_or(status))
+    let status = client.promote().await.unwrap_or(status);
+    for TokenSpec { name, .. } in client.tokens().await.unwrap_or_default() {
+        if let Some(theirs) = name.strip_suffix(STANDBY_SUFFIX) {
+            let (theirs, own) = (printable(theirs), printable(&name));
+            eprintln!("the token {theirs} is now the primary's, and this cluster's own is {own}");
+        }
+    }
+    Ok(status)
 }
 
 fn show(status: &StandbyStatus) -> Result<()> {
@@ -88,9 +97,7 @@ fn show(status: &StandbyStatus) -> Result<()> {
     }
     let verdict = status.has_every_commit.map(|has_all| match has_all {
         true => "the primary stopped first, so none was lost",
-        false => {
-            "the primary did not answer, so any later ones are lost; keep clients away from it"
-        }
+        false => "the primary was silent, so any later ones are lost; keep clients away from it",
     });
     if let Some(news) = verdict.or(status.trouble.as_deref()) {
         writeln!(out, "{}", printable(news))?;

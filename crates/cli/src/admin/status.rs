@@ -11,18 +11,27 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::{FutureExt, select_ok};
 use leaseflow_client::{Code, Problem, Status};
-use leaseflow_protocol::membership::Profile;
+use leaseflow_protocol::archive;
+use leaseflow_protocol::load::REPLACED;
+use leaseflow_protocol::membership::{Profile, View};
 use leaseflow_protocol::overview::{HeldKey, Overview, StoreHealth, WorkerHealth};
+use leaseflow_protocol::standby::StandbyStatus;
 use leaseflow_protocol::traces::TraceStats;
 use leaseflow_protocol::version::Program;
 use leaseflow_store::NodeStatus;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use crate::output;
 use crate::remote::Remote;
+use crate::terminal::printable;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+/// The rest must be shown even if the store is down.
+const STORE_TIMEOUT: Duration = Duration::from_secs(3);
+/// That of the alert.
+const LAG_MS_MAX: u64 = 30_000;
 /// `--json` has more.
 const HOT_KEYS_MAX: usize = 10;
 
@@ -31,7 +40,8 @@ pub(crate) struct Args {
     /// Print one JSON object.
     #[arg(long)]
     json: bool,
-    /// Exit with 1, and say why, unless every group has all its replicas up and every worker is ready.
+    /// Exit with 1, and say why, unless every group has all its replicas up, every worker is ready,
+    /// and the archive or the standby is getting on.
     #[arg(long)]
     check: bool,
     #[command(flatten)]
@@ -54,6 +64,9 @@ struct Report {
     awaiting: Vec<String>,
     /// What `--check` fails for.
     problems: Vec<String>,
+    /// The one of those that is of no node.
+    #[serde(skip)]
+    notice: Option<String>,
 }
 
 /// What any node answers to `GET /v1/status`.
@@ -70,7 +83,11 @@ pub(crate) async fn run(Args { json, check, remote }: Args) -> Result<()> {
     let ((url, answer), _) =
         select_ok(remote.urls.iter().map(|url| ask(url).boxed_local())).await?;
     let report = match answer {
-        Answer::Worker(worker) => Report::of_cluster(worker, get(&remote, url, "overview").await?),
+        Answer::Worker(worker) => {
+            let (overview, stuck) =
+                tokio::join!(get(&remote, url, "overview"), stuck(&remote, url, &worker.view));
+            Report::of_cluster(worker, overview?, stuck)
+        }
         Answer::Store(status) => Report::of_store(url, status),
         Answer::Waiting(Problem { code: Code::Unavailable, message }) => {
             bail!("{url} is {message}")
@@ -105,6 +122,28 @@ fn problems(workers: &[WorkerHealth], stores: &[StoreHealth]) -> Vec<String> {
     workers.chain(stores).collect()
 }
 
+/// Why the cluster's archive is not getting on, or the cluster as a standby.
+async fn stuck(remote: &Remote, url: &str, view: &View) -> Option<String> {
+    let behind = |lag_ms: Option<u64>| {
+        lag_ms.filter(|ms| *ms > LAG_MS_MAX).map(|ms| format!("it is {} s behind", ms / 1000))
+    };
+    let what =
+        if view.is_standby() { "standby" } else { view.archive.as_ref().map(|_| "archive")? };
+    let ask = async {
+        anyhow::Ok(if view.is_standby() {
+            let StandbyStatus { trouble, lag_ms, .. } = get(remote, url, what).await?;
+            trouble.or(behind(lag_ms))
+        } else {
+            behind(get::<archive::Status>(remote, url, what).await?.lag_ms)
+        })
+    };
+    let why = match timeout(STORE_TIMEOUT, ask).await {
+        Ok(Ok(why)) => why?,
+        _ => "the store does not say how far it has got".to_owned(),
+    };
+    Some(format!("the {what} is not getting on: {}", printable(&why)))
+}
+
 async fn get<T: DeserializeOwned>(remote: &Remote, url: &str, what: &str) -> Result<T> {
     let http = remote.credentials.http(url)?.timeout(ANSWER_TIMEOUT.min(remote.timeout()));
     let response = http.build()?.get(format!("{}/v1/{what}", url.trim_end_matches('/'))).send();
@@ -120,6 +159,7 @@ impl Report {
     fn of_cluster(
         worker: Status,
         Overview { workers, traces, hot_keys, stores, .. }: Overview,
+        stuck: Option<String>,
     ) -> Self {
         // Each once, though both of its ends may report it.
         let links = workers.iter().flat_map(|worker| {
@@ -128,7 +168,8 @@ impl Report {
         });
         let awaited = stores.iter().filter(|store| store.is_awaited);
         let awaiting = awaited.map(|store| store.name.clone()).collect();
-        let problems = problems(&workers, &stores);
+        let notice = worker.view.is_replaced().then(|| REPLACED.to_owned()).or(stuck);
+        let problems = problems(&workers, &stores).into_iter().chain(notice.clone()).collect();
         Self {
             worker: Some(worker),
             traces,
@@ -137,6 +178,7 @@ impl Report {
             stores,
             awaiting,
             problems,
+            notice,
         }
     }
 
@@ -150,6 +192,7 @@ impl Report {
 
 impl Display for Report {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        self.notice.iter().try_for_each(|notice| writeln!(out, "Attention: {notice}.\n"))?;
         self.worker.iter().try_for_each(|worker| write_workers(out, worker))?;
         for [one, other] in &self.broken_links {
             writeln!(out, "The link between {one} and {other} is broken; work goes round it.\n")?;

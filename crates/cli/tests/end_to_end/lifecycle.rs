@@ -60,13 +60,15 @@ async fn up_returns_with_every_node_ready_and_described() {
 }
 
 #[tokio::test]
-async fn down_leaves_no_marker_folder() {
+async fn down_keeps_the_marker_folders_and_a_cluster_that_is_dropped_leaves_none() {
     let test = start_by_command().await;
     let words = manifest(&test).into_iter().flat_map(|node| node["command"].as_array().cloned());
     let words: Vec<_> = words.flatten().map(|word| word.as_str().unwrap().to_owned()).collect();
     let folders = || words.iter().filter_map(|word| word.find("/dev/shm/").map(|at| &word[at..]));
     assert_eq!(folders().filter(|folder| fs::exists(folder).unwrap()).count(), STORES);
     cluster_down(&test.place).succeeds();
+    assert_eq!(folders().filter(|folder| fs::exists(folder).unwrap()).count(), STORES);
+    drop(test);
     assert!(!folders().any(|folder| fs::exists(folder).unwrap()));
 }
 

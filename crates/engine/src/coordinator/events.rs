@@ -281,6 +281,8 @@ impl Coordinator {
         if self.cx.health.trials.is_out_of_touch {
             // It may have been fenced, and would then never hear of a change.
             self.end_watches("this worker cannot reach the store; try another");
+        } else if self.cx.view.is_replaced() {
+            self.end_watches(self.cx.view.why_closed());
         }
         let is_stalled = self.stall().is_some();
         self.cx.commit.journal.tick(now_ms, now_ms - self.ticked_ms, is_stalled);

@@ -8,7 +8,6 @@ use leaseflow_protocol::time::{Scanning, Tick};
 
 use super::Membership;
 use crate::archive::Now;
-use crate::standby;
 
 /// A store that has gone back may have records with times that its clock has yet to reach again.
 const SUCCESSION_SKIPS_MS: u64 = 3_600_000;
@@ -70,9 +69,7 @@ impl Membership {
             {
                 self.archive.restorable(after, from_ms, earliest_ms);
             }
-            ArchiveRequest::Standby(request) => {
-                standby::apply(&mut self.archive.standby, request, self.last_wall_ms)
-            }
+            ArchiveRequest::Standby(request) => self.follow(request),
             _ => {}
         }
         self.revision += u64::from(self.scanning() != scanning);

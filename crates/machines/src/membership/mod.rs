@@ -166,7 +166,9 @@ impl Membership {
         self.revision += u64::from(self.full_disks.expire(self.clock_ms));
         let has_seen = |revision| behind(&self.members, revision).next().is_none();
         let (_, is_open) = self.snapshots.latest();
+        let horizon_ms_max = self.horizon_ms_max();
         self.horizon.advance((wall_ms, self.clock_ms), has_seen, is_open, &mut self.revision);
+        self.horizon.window.horizon_ms = self.horizon.window.horizon_ms.min(horizon_ms_max);
         self.advance_archive();
     }
 

@@ -50,6 +50,7 @@ impl Membership {
         assert!(self.live().next().is_none(), "rule 16: no tenure begins during a succession");
         self.succession = Some(Succession { is_complete: true, ..done });
         self.members.clear();
+        self.doubt_load();
         self.succeed_in_archive();
         self.tenures_begun = done.earlier.0;
         // Records may have before-images for snapshots that have been forgotten here.

@@ -19,6 +19,8 @@ const TOKENS_MAX: usize = 1024;
 const NAME_BYTES_MAX: usize = 64;
 /// Lets scanners of source code and logs recognise a token.
 const PREFIX: &str = "leaseflow_";
+/// What [`make_way_for`] adds to a name.
+pub const STANDBY_SUFFIX: &str = "-standby";
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 /// Makes a token. Only its hash leaves this process, except in the result.
@@ -90,6 +92,21 @@ pub async fn add_restored(
         list = replace(store, list).await;
     }
     Ok(())
+}
+
+/// Renames those of a standby's own that have the names of its primary's, which are the ones in use.
+pub async fn make_way_for(store: &dyn Store, theirs: &TokenList) {
+    let is_in = |list: &TokenList, name: &str| list.tokens.iter().any(|(_, it)| it.name == name);
+    let is_in_the_way = |(hash, it): &(_, TokenSpec)| !theirs.has(hash) && is_in(theirs, &it.name);
+    let mut list = read(store).await;
+    while let Some(place) = list.tokens.iter().position(is_in_the_way) {
+        let mut name = list.tokens[place].1.name.clone();
+        while is_in(&list, &name) || is_in(theirs, &name) {
+            name += STANDBY_SUFFIX;
+        }
+        list.tokens[place].1.name = name;
+        list = replace(store, list).await;
+    }
 }
 
 /// Every token that is good.

@@ -14,6 +14,7 @@ use crate::membership::{
     Changes, Deployment, DeploymentId, Heartbeat, Note, Profile, Renewal, SnapshotStatus, View,
 };
 use crate::request::Problem;
+use crate::standby::StandbyRequest;
 use crate::version::ClusterVersion;
 use crate::{AfterImage, FencingToken, IdWindow, Key, PackedImages, Record, Space, Tenure, Value};
 
@@ -188,6 +189,9 @@ impl MetaRequest {
         match self {
             Self::ReportFull { .. } => ClusterVersion::FULL_DISKS,
             Self::AdvanceExpiry { .. } => ClusterVersion::EXPIRY,
+            Self::Archive(ArchiveRequest::Standby(StandbyRequest::Cross { .. })) => {
+                ClusterVersion::HANDSHAKE
+            }
             Self::Archive(_) | Self::ReplaceLoad { .. } => ClusterVersion::ARCHIVE,
             Self::Heartbeat(_) => ClusterVersion::HEARTBEATS,
             Self::BeginAmong(..) => ClusterVersion::ZONES,

@@ -142,6 +142,10 @@ pub(crate) async fn publish(
     replaces: Option<DeploymentId>,
     by: Option<TokenHash>,
 ) -> Result<Option<DeploymentId>, Problem> {
+    let view = shell.standing.borrow().view.clone();
+    if view.is_replaced() {
+        return Err(Problem::new(Code::BadRequest, view.why_closed()));
+    }
     let request =
         Request::Meta(MetaRequest::Deploy { code, nonce: rand::random(), note, replaces, by });
     let id = match shell.ask_store(request).await {

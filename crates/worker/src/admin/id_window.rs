@@ -2,7 +2,7 @@
 
 use leaseflow_protocol::IdWindow;
 use leaseflow_protocol::access::{TokenHash, wrong_or_revoked};
-use leaseflow_protocol::request::Problem;
+use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 
 use crate::admin::rollout;
@@ -16,7 +16,14 @@ pub(crate) async fn set(
     seen: Option<u64>,
     by: Option<TokenHash>,
 ) -> Result<IdWindow, Problem> {
-    let revision = shell.current_view().await?.revision.min(seen.unwrap_or(u64::MAX));
+    let view = shell.current_view().await?;
+    if view.is_standby() {
+        let message = "a standby has its primary's id window; set it there, or after the promotion";
+        return Err(Problem::new(Code::BadRequest, message));
+    } else if view.is_replaced() {
+        return Err(Problem::new(Code::BadRequest, view.why_closed()));
+    }
+    let revision = view.revision.min(seen.unwrap_or(u64::MAX));
     let request = Request::Meta(MetaRequest::SetIdWindow { window, revision, by });
     match shell.ask_store(request).await {
         Reply::View(view) => rollout::complete(shell).await.map(|()| view.id_window),

@@ -16,8 +16,8 @@ use leaseflow_protocol::time::{Archiving, Tick, Timeline};
 use leaseflow_protocol::totals::Totals;
 use tokio::time::sleep;
 
+use super::bases;
 use super::progress::{POLL_INTERVAL, insist, tell};
-use super::{bases, yielding};
 use crate::inbox::Standing;
 use crate::shell::Shell;
 
@@ -38,7 +38,6 @@ pub(crate) async fn keep(shell: Arc<Shell>) {
             () = async { drop(standing.wait_for(is_over).await) } => {}
             () = insist(shell, || write_cuts(shell, &archiving)) => {}
             () = insist(shell, || bases::keep(shell, &archiving)) => {}
-            () = insist(shell, || yielding::watch(shell, &archiving)) => {}
             () = watch(shell) => {}
         }
         *shell.uploads.status.lock() = None;

@@ -7,7 +7,6 @@
 //! | `scans` | Each worker's share of that scan |
 //! | `feed` | Reading the change feed for a client |
 //! | `setting` | Turning the archive on and off |
-//! | `yielding` | Stopping for good, once a standby is promoted |
 //! | `progress` | Asking the store how it stands |
 
 mod bases;
@@ -16,4 +15,3 @@ pub(crate) mod keeper;
 pub(crate) mod progress;
 pub(crate) mod scans;
 pub(crate) mod setting;
-mod yielding;

@@ -28,7 +28,7 @@ pub(super) async fn insist<Work: Future<Output = Result<Infallible, Error>>>(
     }
 }
 
-pub(super) fn unless_damaged<T>(found: Result<Option<T>, Error>) -> Result<Option<T>, Error> {
+pub(crate) fn unless_damaged<T>(found: Result<Option<T>, Error>) -> Result<Option<T>, Error> {
     if matches!(found, Err(Error::Damaged(_))) { Ok(None) } else { found }
 }
 

@@ -29,6 +29,7 @@ use crate::driver::network::Outgoing;
 use crate::driver::pacing::{Load, Pacing};
 use crate::inbox::{Input, Report, Standing};
 use crate::shell::Shell;
+use crate::standby::yielding;
 use crate::stats::tally::{Tally, WorkflowSlot};
 use crate::stats::timing::{SlowLog, Timing};
 use crate::threads::offload::Stage;
@@ -131,6 +132,7 @@ impl Driver {
     async fn drive(mut self: Box<Self>, stand_in: StandIn<Box<Self>>) {
         let shell = self.shell.clone();
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
+        let mut turned = Instant::now();
 
         loop {
             // Replies that were read just now reach the inbox by way of the network's task.
@@ -142,8 +144,13 @@ impl Driver {
                 () = &mut timer => {}
                 () = async {}, if has_inline_work => {}
             }
+            let before = mem::replace(&mut turned, Instant::now());
+            if turned - before > yielding::FROZEN_MIN {
+                Box::pin(yielding::look_on_waking(&shell)).await;
+                turned = Instant::now();
+            }
             let load = self.load();
-            self.pacing.begin_turn(Instant::now(), load);
+            self.pacing.begin_turn(turned, load);
             shell.offload.nap.set(self.pacing.nap());
             shell.offload.measure(Stage::Engine, || self.take_turn());
             if !shell.offload.is_on(Stage::Engine) {

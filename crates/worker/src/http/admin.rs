@@ -31,6 +31,7 @@ use crate::admin::overview::Survey;
 use crate::admin::{deployments, id_window, rollout, upgrade};
 use crate::clock::unix_ms;
 use crate::reads::{listing, records};
+use crate::standby::orders;
 
 /// The store keeps the notes of a thousand deployments in memory.
 const NOTE_BYTES_MAX: usize = 256;
@@ -187,6 +188,7 @@ pub(super) async fn revoke_token(mut call: Call) -> Reply<TokenSpecs> {
     if let Ok(_) | Err(Failure::Refused(Problem { code: Code::BadRequest, .. })) = left {
         let enforced = call.within(REVOCATION_IS_LATE, rollout::complete(&call.shell)).await;
         enforced.map_err(Failure::Unknown)?;
+        call.ask(orders::check_stays_revoked(&call.shell, &name)).await?;
     }
     left.map(Json)
 }

@@ -202,6 +202,7 @@ impl Snapshot {
     /// Fails unless all that has been read so far was of the snapshot. Gives the latest view.
     pub(crate) async fn confirm(&self) -> Result<View, Problem> {
         let view = self.unless_down(current_view(&*self.store)).await?;
+        view.check_is_not_replaced()?;
         if view.has_snapshot_ended(self.epoch) { Err(lost()) } else { Ok(view) }
     }
 

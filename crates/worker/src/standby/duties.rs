@@ -4,7 +4,6 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use leaseflow_archive::Archive;
 use leaseflow_protocol::archive::{ArchiveRequest, Status};
 use leaseflow_protocol::load::{Load, LoadStage};
 use leaseflow_protocol::request::Problem;
@@ -12,7 +11,7 @@ use leaseflow_protocol::standby::{Followed, LANES, StandbyRequest};
 use tokio::time::sleep;
 
 use super::source::Source;
-use super::{lanes, leading, orders};
+use super::{crossing, lanes, leading, orders};
 use crate::archive::progress::tell;
 use crate::inbox::Standing;
 use crate::loader::Loader;
@@ -43,7 +42,7 @@ pub(crate) async fn follow(shell: Arc<Shell>) {
         let Some(due) = due.ok().and_then(|now| duty(&now)) else { return };
         tokio::select! {
             () = async { drop(standing.wait_for(|now| duty(now).as_ref() != Some(&due)).await) } => {}
-            () = insist(shell, || perform(shell, &due)) => {}
+            _ = insist(shell, || perform(shell, &due)) => {}
             () = watch(shell), if due.lanes[0] == 0 => {}
         }
         *shell.uploads.status.lock() = None;
@@ -53,12 +52,14 @@ pub(crate) async fn follow(shell: Arc<Shell>) {
 async fn perform(shell: &Shell, duty: &Duty) -> Result<Infallible, Problem> {
     let (Duty { load, followed, lanes }, leads) = (duty, duty.lanes[0] == 0);
     if load.stage == LoadStage::Loading {
-        let archive = Archive::open_as(&followed.url, &followed.owner).await?;
-        let source = &Source { shell, archive, followed, token: load.token };
-        tokio::select! {
-            () = insist(shell, || lanes::load(source, lanes)) => {}
-            () = insist(shell, || leading::release(source)), if leads => {}
-            () = insist(shell, || leading::tidy(source)), if leads => {}
+        let source = &Source::open(shell, followed, load.token).await?;
+        if !load.is_in_doubt() {
+            tokio::select! {
+                () = lanes::load(source, lanes) => {}
+                () = leading::lead(source), if leads => {}
+            }
+        } else if leads {
+            crossing::begin_again(source, load).await?;
         }
     } else if leads {
         Loader { shell, by: None }.open(load.clone(), LoadStage::Ended).await?;
@@ -66,12 +67,16 @@ async fn perform(shell: &Shell, duty: &Duty) -> Result<Infallible, Problem> {
     std::future::pending().await
 }
 
-async fn insist<Work: Future<Output = Result<Infallible, Problem>>>(
+/// Repeats `work` until it succeeds, and tells each failure as the standby's trouble.
+pub(super) async fn insist<T, Work: Future<Output = Result<T, Problem>>>(
     shell: &Shell,
     work: impl Fn() -> Work,
-) {
+) -> T {
     loop {
-        let Err(Problem { message, .. }) = work().await;
+        let message = match work().await {
+            Ok(done) => return done,
+            Err(Problem { message, .. }) => message,
+        };
         tracing::warn!("the standby is falling behind: {message}");
         shell.uploads.failures.inc();
         tell(shell, ArchiveRequest::Standby(StandbyRequest::Trouble(message))).await;

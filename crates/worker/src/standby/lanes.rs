@@ -1,18 +1,18 @@
 //! Loading one worker's share of a standby's parts.
 
-use std::convert::Infallible;
-
-use futures::future::Either;
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use leaseflow_archive::{Base, Name, Part};
+use leaseflow_archive::Part;
 use leaseflow_engine::{Requeue, is_backed_up, is_outbox};
-use leaseflow_net::fan_out::all_or_first_error;
+use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Code, Problem};
-use leaseflow_protocol::standby::{LANES, StandbyRequest};
+use leaseflow_protocol::standby::{Following, LANES, PartOf, Promotion, StandbyRequest};
 use leaseflow_protocol::{Key, Space, Value};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::sleep;
 
+use super::crossing;
+use super::duties::insist;
 use super::source::{SET_ASIDE, Source};
 use crate::archive::progress::POLL_INTERVAL;
 use crate::loader::checked;
@@ -21,43 +21,53 @@ use crate::loader::checked;
 const PARTS_AT_ONCE: usize = 3;
 const BATCHES_AT_ONCE: usize = 8;
 
-pub(super) async fn load(source: &Source<'_>, lanes: &[u64]) -> Result<Infallible, Problem> {
-    let (following, followed, mut pages) = (source.following().await, source.followed, Vec::new());
-    // Later on, the archive may have dropped the base.
-    if following.loaded() < followed.pages {
-        let base = source.archive.get::<Base>(followed.timeline, Name::Base(followed.after));
-        pages = base.await?.pages;
-    }
-    let (released, turns) = (watch::Sender::new(0), Semaphore::new(PARTS_AT_ONCE));
-    let (pages, released, turns) = (&pages, &released, &turns);
-    let load_from = |mut part: u64| async move {
-        loop {
-            drop(released.subscribe().wait_for(|released| *released > part).await);
-            let _turn = turns.acquire().await;
-            load_part(source, part, pages.get(part as usize).copied()).await?;
+pub(super) fn check_has_room(view: &View) -> Result<(), Problem> {
+    let Some(node) = &view.full_node else { return Ok(()) };
+    let message = format!("the disk of this standby's {node} is nearly full; give it more room");
+    Err(Problem::new(Code::BadRequest, message))
+}
+
+/// Each lane gets past its own failures, so one that is stuck holds up no other.
+pub(super) async fn load(source: &Source<'_>, lanes: &[u64]) {
+    let following = source.following().await;
+    let latest = &watch::Sender::new(following.clone());
+    let turns = &Semaphore::new(PARTS_AT_ONCE);
+    let try_to_load = |part| async move {
+        let _turn = turns.acquire().await;
+        // Once the primary has stopped, the last few cuts may go into the disks' reserve.
+        if latest.borrow().promotion <= Promotion::Asked {
+            check_has_room(&source.shell.standing.borrow().view)?;
+        }
+        load_part(source, part).await
+    };
+    let load_from = |first: u64| async move {
+        for part in (first..).step_by(LANES as usize) {
+            let follows = source.followed.parts_before(part);
+            let is_due = |now: &Following| now.released > part && now.loaded() >= follows;
+            drop(latest.subscribe().wait_for(is_due).await);
+            insist(source.shell, || try_to_load(part)).await;
             source.tell(StandbyRequest::Loaded(part)).await;
-            part += LANES;
         }
     };
     let listen = async {
         loop {
-            released.send_replace(source.following().await.released);
             sleep(POLL_INTERVAL).await;
+            latest.send_replace(source.following().await);
         }
     };
-    let lanes = lanes.iter().map(|lane| Either::Left(load_from(following.next_in(*lane))));
-    let all = all_or_first_error(lanes.chain([Either::Right(listen)]));
-    all.await.map(|ended: Vec<Infallible>| ended[0])
+    tokio::join!(join_all(lanes.iter().map(|lane| load_from(following.next_in(*lane)))), listen);
 }
 
-async fn load_part(source: &Source<'_>, number: u64, page: Option<u64>) -> Result<(), Problem> {
-    let Source { archive, followed, .. } = source;
-    let Part { version, batches, queued } = match page {
-        Some(page) => archive.part_of_page(followed.timeline, followed.after, page).await?,
-        None => {
-            let tick = followed.cut_of(number + 1);
-            let cut = (tick, source.cut(tick).await?);
-            archive.part_of_cut(followed.timeline, followed.after, cut).await?
+async fn load_part(source: &Source<'_>, number: u64) -> Result<(), Problem> {
+    let (archive, timeline, after) =
+        (&source.archive, source.followed.timeline, source.followed.after);
+    let Part { version, batches, queued } = match source.followed.part(number) {
+        PartOf::Page(place) => {
+            archive.part_of_page(timeline, after, source.page(place).await?).await?
+        }
+        PartOf::Sweep => return crossing::sweep(source, number).await,
+        PartOf::Cut(tick) => {
+            archive.part_of_cut(timeline, after, (tick, source.cut(tick).await?)).await?
         }
     };
     let mut queues = Part::new(version, []);

@@ -1,123 +1,87 @@
-//! What a standby's oldest worker does for all: releasing parts, and stopping the primary.
+//! What a standby's oldest worker does for all: releasing parts, and tidying behind them.
 
 use std::convert::Infallible;
 use std::time::Duration;
 
-use futures::future::join_all;
 use leaseflow_archive::{Name, StoredCut};
+use leaseflow_protocol::IdWindow;
 use leaseflow_protocol::archive::ArchiveRequest;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::standby::{Following, Promotion, StandbyRequest};
-use leaseflow_protocol::store::{RecordRequest, Request};
+use leaseflow_protocol::store::{MetaRequest, Request};
 use leaseflow_protocol::time::Tick;
+use leaseflow_protocol::version::ClusterVersion;
 use tokio::time::{Instant, sleep};
 
-use super::opening::{open, set_id_window};
+use super::duties::insist;
 use super::source::Source;
-use crate::archive::progress::{POLL_INTERVAL, tell};
+use super::{crossing, opening, seat, takeover};
+use crate::archive::progress::POLL_INTERVAL;
 
 /// So many cuts are asked for by name. Beyond them a listing is cheaper.
 const PROBES_MAX: usize = 4;
-/// Between listings, which find a cut that is missing, or a later timeline.
+/// Between listings, which find a cut that is missing.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(2);
-/// A primary that writes no cut for so long is taken for dead.
-pub(super) const SILENCE_MAX: Duration = Duration::from_secs(4);
-/// The same, once it has said that it is stopping.
-const STOPPING_SILENCE_MAX: Duration = Duration::from_secs(20);
-pub(super) const STRANDED: &str = "the archive has a gap, which a standby cannot follow it across; \
-                                   make a new standby, or restore the archive into a new cluster";
+/// Each is a new view for every worker.
+const HORIZON_STEPS_PER_WINDOW: u64 = 8;
 
-struct Releaser<'a> {
-    source: &'a Source<'a>,
-    following: Following,
-    review_due: Instant,
-    /// When there last was a new cut.
-    heard: Instant,
+pub(super) async fn lead(source: &Source<'_>) {
+    let shell = source.shell;
+    // Long before any claim, so that a store which goes back still knows that claim for its own.
+    let name = ArchiveRequest::Name(format!("{:032x}", rand::random::<u128>()));
+    let name = source.ask(name).await.owner;
+    let promote = async {
+        until(source, |following| following.promotion > Promotion::Unasked).await;
+        insist(shell, || takeover::conclude(source, &name)).await;
+    };
+    tokio::select! {
+        () = promote => {}
+        _ = insist(shell, || release(source)) => {}
+        _ = insist(shell, || tidy(source)) => {}
+        _ = insist(shell, || crossing::watch(source)) => {}
+        _ = seat::keep(source), if !shell.config.is_drill => {}
+    }
+    let following = until(source, |following| following.loaded() >= following.released).await;
+    assert!(following.promotion > Promotion::Asked, "rule 22: no more parts are released");
+    insist(shell, || opening::open(source, following.released)).await;
 }
 
-pub(super) async fn release(source: &Source<'_>) -> Result<Infallible, Problem> {
-    let (following, now) = (source.following().await, Instant::now());
-    let mut releaser = Releaser { source, following, review_due: now, heard: now };
-    while releaser.following.promotion == Promotion::Unasked {
-        releaser.step().await?;
-    }
-    if releaser.following.promotion == Promotion::Asked {
-        releaser.conclude().await?;
-    }
+async fn until(source: &Source<'_>, condition: fn(&Following) -> bool) -> Following {
     loop {
-        let following = source.following().await;
-        assert!(following.promotion > Promotion::Asked, "rule 22: no more parts are released");
-        if following.loaded() >= following.released {
-            open(source, following.released).await?;
-            return std::future::pending().await;
+        match source.following().await {
+            following if condition(&following) => return following,
+            _ => sleep(POLL_INTERVAL).await,
         }
-        sleep(POLL_INTERVAL).await;
     }
 }
 
-impl Releaser<'_> {
-    async fn step(&mut self) -> Result<(), Problem> {
-        let source @ Source { archive, followed, .. } = self.source;
-        let (mut last, mut found) = (followed.cut_of(self.following.released), 0);
-        let probe = |tick: Tick| archive.find::<StoredCut>(followed.timeline, Name::Cut(tick));
+async fn release(source: &Source<'_>) -> Result<Infallible, Problem> {
+    let Source { archive, followed, .. } = source;
+    let (mut released, mut review_due) = (source.following().await.released, Instant::now());
+    let probe = |tick: Tick| archive.find::<StoredCut>(followed.timeline, Name::Cut(tick));
+    let gone = || format!("{} is not mounted, or has dropped what is followed", followed.url);
+    loop {
+        let (mut last, mut found) = (followed.cut_of(released), 0);
         while found < PROBES_MAX && probe(last.next()).await?.is_some() {
             (last, found) = (last.next(), found + 1);
         }
-        if found == PROBES_MAX || Instant::now() >= self.review_due {
-            if archive.timelines().await?.pop() > Some(followed.timeline) {
-                source.tell(StandbyRequest::Trouble(STRANDED.to_owned())).await;
+        if found == PROBES_MAX || Instant::now() >= review_due {
+            let listed = archive.last_cut(followed.timeline).await?;
+            let (listed, _) = listed.ok_or_else(|| Problem::new(Code::Unavailable, gone()))?;
+            (last, review_due) = (listed.max(followed.good_from), Instant::now() + REVIEW_INTERVAL);
+        }
+        match followed.parts_through(last) {
+            parts if parts > released => {
+                released = source.tell(StandbyRequest::Release(parts)).await.released;
             }
-            (last, self.review_due) = (self.listed().await?, Instant::now() + REVIEW_INTERVAL);
+            _ => sleep(POLL_INTERVAL).await,
         }
-        let parts = followed.parts_through(last);
-        self.following = if parts > self.following.released {
-            self.heard = Instant::now();
-            source.tell(StandbyRequest::Release(parts)).await
-        } else {
-            sleep(POLL_INTERVAL).await;
-            source.following().await
-        };
-        Ok(())
-    }
-
-    async fn listed(&self) -> Result<Tick, Problem> {
-        let Source { archive, followed, .. } = self.source;
-        let last = archive.last_cut(followed.timeline).await?;
-        let gone = || format!("{} is not mounted, or has dropped what is followed", followed.url);
-        Ok(last.ok_or_else(|| Problem::new(Code::Unavailable, gone()))?.0.max(followed.good_from))
-    }
-
-    async fn conclude(&mut self) -> Result<(), Problem> {
-        let source @ Source { shell, archive, followed, .. } = self.source;
-        // The primary is not stopped for a standby that is far behind, or stuck.
-        let due = self.following.released;
-        while self.following.loaded() < due {
-            self.step().await?;
-        }
-        let name = ArchiveRequest::Name(format!("{:032x}", rand::random::<u128>()));
-        archive.promote(&tell(shell, name).await.owner).await?;
-        self.heard = Instant::now();
-        while self.following.promotion == Promotion::Asked {
-            // Taken first, so that a pause of this worker's is never taken for the primary's.
-            let looked = Instant::now();
-            self.step().await?;
-            let answer = archive.find::<Option<Tick>>(followed.timeline, Name::Replaced).await?;
-            let silence_max = if answer.is_some() { STOPPING_SILENCE_MAX } else { SILENCE_MAX };
-            let (last, is_whole) = match answer.flatten() {
-                Some(last) => (last, true),
-                None if looked > self.heard + silence_max => (self.listed().await?, false),
-                None => continue,
-            };
-            let parts = followed.parts_through(last);
-            self.following = source.tell(StandbyRequest::Conclude { parts, is_whole }).await;
-        }
-        Ok(())
     }
 }
 
 /// Says how far every lane has got, and lets the store drop what the primary's has.
-pub(super) async fn tidy(source: &Source<'_>) -> Result<Infallible, Problem> {
-    let (Source { shell, followed, .. }, mut before) = (source, 0);
+async fn tidy(source: &Source<'_>) -> Result<Infallible, Problem> {
+    let (followed, mut before) = (source.followed, 0);
     loop {
         sleep(POLL_INTERVAL).await;
         let loaded = source.following().await.loaded();
@@ -126,13 +90,24 @@ pub(super) async fn tidy(source: &Source<'_>) -> Result<Infallible, Problem> {
         }
         let cut = source.cut(followed.cut_of(loaded)).await?;
         source.tell(StandbyRequest::Reached(cut.unix_ms)).await;
-        let token = source.token_of(loaded);
-        if token > source.token_of(std::mem::replace(&mut before, loaded)) {
-            let advance = |shard| Request::Records(shard, RecordRequest::AdvanceLoad(token));
-            join_all(shell.store.layout().shards().map(|it| shell.ask_store(advance(it)))).await;
+        if source.token_of(loaded) > source.token_of(std::mem::replace(&mut before, loaded)) {
+            source.advance(loaded).await?;
         }
-        if shell.standing.borrow().view.id_window.length_ms != cut.id_window.length_ms {
-            set_id_window(shell, cut.id_window).await?;
-        }
+        follow_id_window(source, cut.id_window).await?;
     }
+}
+
+async fn follow_id_window(source: &Source<'_>, mut window: IdWindow) -> Result<(), Problem> {
+    let view = source.shell.current_view().await?;
+    // Before this version, a store that has a length moves the horizon by its own clock.
+    window.length_ms.take_if(|_| view.version < ClusterVersion::HANDSHAKE);
+    let step_ms = window.length_ms.map_or(u64::MAX, |it| it / HORIZON_STEPS_PER_WINDOW);
+    let is_due = view.id_window.length_ms != window.length_ms
+        || window.horizon_ms.saturating_sub(view.id_window.horizon_ms) > step_ms;
+    // Asked after the view, so that this loses to whoever is opening the cluster.
+    if is_due && source.following().await.promotion <= Promotion::Asked {
+        let set = MetaRequest::SetIdWindow { window, revision: view.revision, by: None };
+        source.shell.ask_store(Request::Meta(set)).await;
+    }
+    Ok(())
 }

@@ -1,17 +1,26 @@
-//! A worker's part in a [standby](leaseflow_protocol::standby).
+//! A worker's part in a [standby](leaseflow_protocol::standby), and in its
+//! [promotion](leaseflow_promotion).
 //!
 //! | Module | Is |
 //! |---|---|
 //! | `orders` | What an operator asks: to follow, how it stands, and to promote it |
 //! | `duties` | Which of the rest this worker does |
 //! | `lanes` | Loading its share of the parts |
-//! | `leading` | What the oldest does for all: releasing parts, and stopping the primary |
+//! | `leading` | What the oldest does for all: releasing parts, and tidying behind them |
+//! | `crossing` | Getting past a gap or a lost object, by a later base |
+//! | `takeover` | Driving the standby's side of a promotion |
+//! | `seat` | Showing that this is the standby, and no copy of it |
 //! | `opening` | Making the queues and the settings, once every part is loaded |
 //! | `source` | What those have in common |
+//! | `yielding` | Driving the primary's side |
 
+mod crossing;
 pub(crate) mod duties;
 mod lanes;
 mod leading;
 mod opening;
 pub(crate) mod orders;
+mod seat;
 mod source;
+mod takeover;
+pub(crate) mod yielding;

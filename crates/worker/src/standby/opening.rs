@@ -3,21 +3,21 @@
 //! Any of it may be done twice, or after the cluster is open. Records then get the same writes with
 //! the same stamps, and each setting is a compare-and-set against a view of a closed cluster.
 
+use futures::future;
 use leaseflow_archive::Part;
 use leaseflow_engine::Requeue;
 use leaseflow_net::access::tokens;
-use leaseflow_net::fan_out::all_or_first_error;
 use leaseflow_protocol::load::{Load, LoadStage};
 use leaseflow_protocol::membership::Note;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::standby::StandbyRequest;
-use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request};
+use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 use leaseflow_protocol::{AfterImage, IdWindow, Key, Space, Value};
 use parking_lot::Mutex;
 
 use super::source::{SET_ASIDE, Source};
 use crate::loader::Loader;
-use crate::shell::{Shell, misfit};
+use crate::shell::Shell;
 
 const CHUNKS: &str = "c/";
 
@@ -30,7 +30,11 @@ pub(super) async fn open(source: &Source<'_>, parts: u64) -> Result<(), Problem>
     if let Some(code) = archive.code(followed.timeline, cut.deployment).await? {
         deploy(shell, code).await?;
     }
-    tokens::add_restored(&*shell.store, &archive.tokens().await?.tokens, None).await?;
+    let theirs = archive.tokens().await?;
+    if shell.current_view().await?.is_standby() {
+        tokens::make_way_for(&*shell.store, &theirs).await;
+    }
+    tokens::add_restored(&*shell.store, &theirs.tokens, None).await?;
     while let Some(load) = shell.current_view().await?.load
         && load.stage == LoadStage::Loading
     {
@@ -40,16 +44,19 @@ pub(super) async fn open(source: &Source<'_>, parts: u64) -> Result<(), Problem>
     Ok(())
 }
 
-pub(super) async fn set_id_window(shell: &Shell, window: IdWindow) -> Result<(), Problem> {
-    loop {
-        let view = shell.current_view().await?;
-        let IdWindow { length_ms, horizon_ms } = view.id_window;
-        if !view.is_closed() || length_ms == window.length_ms && horizon_ms >= window.horizon_ms {
-            return Ok(());
-        }
+/// It sets it at least once, so that no earlier setting that is still on its way can follow.
+async fn set_id_window(shell: &Shell, window: IdWindow) -> Result<(), Problem> {
+    let mut view = shell.current_view().await?;
+    while view.is_standby() {
         let set = MetaRequest::SetIdWindow { window, revision: view.revision, by: None };
         shell.ask_store(Request::Meta(set)).await;
+        view = shell.current_view().await?;
+        let IdWindow { length_ms, horizon_ms } = view.id_window;
+        if length_ms == window.length_ms && horizon_ms >= window.horizon_ms {
+            break;
+        }
     }
+    Ok(())
 }
 
 async fn deploy(shell: &Shell, code: Value) -> Result<(), Problem> {
@@ -62,7 +69,7 @@ async fn deploy(shell: &Shell, code: Value) -> Result<(), Problem> {
             replaces: Some(view.deployment),
             by: None,
         });
-        if !view.is_closed() || shell.ask_store(deploy).await != Reply::Done {
+        if !view.is_standby() || shell.ask_store(deploy).await != Reply::Done {
             return Ok(());
         }
     }
@@ -73,16 +80,16 @@ async fn deploy(shell: &Shell, code: Value) -> Result<(), Problem> {
 async fn requeue(source: &Source<'_>, parts: u64) -> Result<u32, Problem> {
     let damaged = || Problem::new(Code::BadRequest, "a queue is damaged");
     let (mut outboxes, mut deletions, mut requeue) = (Vec::new(), Vec::new(), Requeue::default());
-    scan(source.shell, SET_ASIDE, |key, value| {
+    scan(source, SET_ASIDE, |key, value| {
         outboxes.push((key.name()[SET_ASIDE.len()..].to_owned(), value));
         deletions.push((key, None));
     })
     .await?;
-    scan(source.shell, CHUNKS, |key, value| drop(requeue.chunk(key.name(), Some(&value)))).await?;
+    scan(source, CHUNKS, |key, value| drop(requeue.chunk(key.name(), Some(&value)))).await?;
     let chunks = requeue.outboxes(outboxes).ok_or_else(damaged)?;
     let (links, tenures) = requeue.finish();
     // One above the last cut's.
-    let version = (2 + parts - source.followed.pages) as u32;
+    let version = (2 + source.followed.cut_of(parts).0 - source.followed.after.0) as u32;
     for writes in [chunks, links, deletions] {
         let mut part = Part::new(version, []);
         writes.iter().for_each(|write| part.load(write));
@@ -94,28 +101,15 @@ async fn requeue(source: &Source<'_>, parts: u64) -> Result<u32, Problem> {
 }
 
 async fn scan(
-    shell: &Shell,
+    source: &Source<'_>,
     prefix: &str,
     take: impl FnMut(Key, Value) + Send,
 ) -> Result<(), Problem> {
-    let take = &Mutex::new(take);
-    let of_shard = |shard| async move {
-        let mut next = Some(None);
-        while let Some(cursor) = next {
-            let scan =
-                RecordRequest::Scan { space: Space::Queue, prefix: prefix.to_owned(), cursor };
-            let Reply::Page { images, cursor } =
-                shell.ask_store(Request::Records(shard, scan)).await
-            else {
-                return Err(misfit());
-            };
-            let pairs = images
-                .into_iter()
-                .filter_map(|AfterImage { key, record }| Some((key, record.value?)));
-            pairs.for_each(|(key, value)| take.lock()(key, value));
-            next = cursor.map(Some);
-        }
-        Ok(())
+    let take = Mutex::new(take);
+    let take_page = |images: Vec<AfterImage>| {
+        let pairs = images.into_iter().filter_map(|it| Some((it.key, it.record.value?)));
+        pairs.for_each(|(key, value)| take.lock()(key, value));
+        future::ok(())
     };
-    all_or_first_error(shell.store.layout().shards().map(of_shard)).await.map(drop)
+    source.scan((Space::Queue, prefix), take_page).await
 }

@@ -1,39 +1,44 @@
 //! What an operator asks of a standby. None of it waits for the work, which the workers do by themselves.
 
-use std::time::Duration;
-
 use leaseflow_archive::{Archive, Error, Moment};
+use leaseflow_protocol::IdWindow;
 use leaseflow_protocol::access::{TokenHash, wrong_or_revoked};
 use leaseflow_protocol::archive::{ArchiveRequest, Progress};
-use leaseflow_protocol::load::{LoadStage, LoadStep};
+use leaseflow_protocol::load::{Load, LoadStage, LoadStep};
+use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::standby::{Followed, Promotion, Stage, StandbyRequest, StandbyStatus};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
-use leaseflow_protocol::time::{TICK_MS, Timeline};
-use tokio::time::{Instant, sleep};
 
-use super::leading::{SILENCE_MAX, STRANDED};
+use super::crossing::{self, Beyond, NO_BASE_YET};
+use super::lanes::check_has_room;
+use super::source::Source;
+use super::{seat, takeover};
 use crate::archive::progress::current;
 use crate::loader::Loader;
 use crate::shell::Shell;
 
 /// One that lasts is told again sooner than this.
 const TROUBLE_SHOWN_MS: u64 = 15_000;
+const PRIMARYS_TOKEN: &str = "this standby now has no such token of its own, but a promotion may \
+                              bring the primary's; revoke it there, or here after the promotion";
+const OWN_WINDOW: &str = "this cluster was given an id window, so it would refuse ids that the \
+                          primary takes; make a new cluster the standby";
 
 fn refusal(message: impl ToString) -> Problem {
     Problem::new(Code::BadRequest, message.to_string())
 }
 
-async fn followed(shell: &Shell) -> Result<(LoadStage, Option<Followed>), Problem> {
+fn followed(view: &View) -> Option<(&Load, Followed)> {
     use LoadStage::{Ended, Ending, Loading};
-    let load = shell.current_view().await?.load.unwrap_or_default();
-    Ok((load.stage, Followed::of(&load).filter(|_| matches!(load.stage, Loading | Ending | Ended))))
+    let load = view.load.as_deref().filter(|it| matches!(it.stage, Loading | Ending | Ended))?;
+    Some((load, Followed::of(load)?))
 }
 
 pub(crate) async fn status(shell: &Shell) -> Result<StandbyStatus, Problem> {
-    let (load, followed) = followed(shell).await?;
-    let Some(followed) = followed else {
-        let stage = if load == LoadStage::Replaced { Stage::Replaced } else { Stage::None };
+    let view = shell.current_view().await?;
+    let Some((&Load { stage: load, .. }, followed)) = followed(&view) else {
+        let stage = if view.is_replaced() { Stage::Replaced } else { Stage::None };
         return Ok(StandbyStatus { stage, ..StandbyStatus::default() });
     };
     let Progress { standby, wall_ms, .. } = current(shell).await?;
@@ -43,16 +48,17 @@ pub(crate) async fn status(shell: &Shell) -> Result<StandbyStatus, Problem> {
         Promotion::Unasked if standby.latest_ms.is_some() => (Stage::Following, None),
         Promotion::Unasked => (Stage::Loading, None),
     };
+    let parts_left = standby.released.saturating_sub(standby.loaded());
     let age_ms = |then_ms| load.is_closed().then(|| wall_ms.saturating_sub(then_ms));
+    let full = check_has_room(&view).err().filter(|_| load.is_closed());
+    let told = standby.trouble.and_then(|(it, ms)| (age_ms(ms)? < TROUBLE_SHOWN_MS).then_some(it));
     Ok(StandbyStatus {
         stage,
         url: Some(followed.url),
         latest_ms: standby.latest_ms,
         lag_ms: standby.latest_ms.and_then(age_ms),
-        parts_left: standby.released.saturating_sub(standby.loaded()),
-        trouble: standby
-            .trouble
-            .and_then(|(it, told_ms)| (age_ms(told_ms)? < TROUBLE_SHOWN_MS).then_some(it)),
+        parts_left,
+        trouble: full.map(|it| it.message).or(told),
         has_every_commit,
     })
 }
@@ -62,22 +68,32 @@ pub(crate) async fn follow(
     url: &str,
     by: Option<TokenHash>,
 ) -> Result<StandbyStatus, Problem> {
-    let (url, (stage, followed)) = (url.trim_end_matches('/'), followed(shell).await?);
-    match followed.filter(|_| stage.is_closed()) {
-        Some(followed) if followed.url == url => {}
-        Some(Followed { url, .. }) => return Err(refusal(format!("this cluster follows {url}"))),
+    let (url, view) = (url.trim_end_matches('/'), shell.current_view().await?);
+    match followed(&view).filter(|_| view.is_closed()) {
+        Some((_, followed)) if followed.url == url => {}
+        Some((_, other)) => return Err(refusal(format!("this cluster follows {}", other.url))),
         None => {
-            let source = latest_of(url).await.map_err(refusal)?.source();
+            let source = latest_of(url, view.id_window).await.map_err(refusal)?.source();
             Loader { shell, by }.take(LoadStep::Begin(source)).await?;
         }
     }
     status(shell).await
 }
 
-async fn latest_of(url: &str) -> Result<Followed, Error> {
+async fn latest_of(url: &str, own: IdWindow) -> Result<Followed, Error> {
     let archive = Archive::open(url).await?;
-    archive.check_is_free_for("").await?;
-    let Moment { timeline, base, .. } = archive.moment(None).await?;
+    archive.is_claimed_by("").await?;
+    // One that may not write yet can still follow. Its promotion asks again.
+    if let Err(refusal @ Error::Refused(_)) = archive.check_creates_once().await {
+        return Err(refusal);
+    }
+    let Moment { timeline, base, cut, .. } = archive.moment(None).await?;
+    let theirs = cut.cut.id_window;
+    if own.horizon_ms > theirs.horizon_ms
+        && (own.length_ms != theirs.length_ms || !theirs.is_in_force())
+    {
+        return Err(Error::Refused(OWN_WINDOW.to_owned()));
+    }
     Ok(Followed {
         url: url.to_owned(),
         owner: archive.owner().to_owned(),
@@ -85,7 +101,19 @@ async fn latest_of(url: &str) -> Result<Followed, Error> {
         after: base.after,
         pages: base.pages.len() as u64,
         good_from: base.good_from,
+        first_part: 0,
     })
+}
+
+/// Fails if a promotion could bring a token of this name, which has just been revoked here.
+pub(crate) async fn check_stays_revoked(shell: &Shell, name: &str) -> Result<(), Problem> {
+    let view = shell.standing.borrow().view.clone();
+    let Some((_, followed)) = followed(&view).filter(|_| view.is_standby()) else { return Ok(()) };
+    let theirs = async { Archive::open_as(&followed.url, &followed.owner).await?.tokens().await };
+    if theirs.await.is_ok_and(|theirs| theirs.tokens.iter().all(|(_, it)| it.name != name)) {
+        return Ok(());
+    }
+    Err(refusal(PRIMARYS_TOKEN))
 }
 
 /// It cannot be taken back, so whatever is known to stand in its way refuses it.
@@ -93,14 +121,17 @@ pub(crate) async fn promote(
     shell: &Shell,
     by: Option<TokenHash>,
 ) -> Result<StandbyStatus, Problem> {
-    let (_, Some(followed)) = followed(shell).await? else {
+    let view = shell.current_view().await?;
+    let Some((load, followed)) = followed(&view) else {
         return Err(refusal("this cluster is no standby; check --url"));
     };
     let Progress { standby, owner, .. } = current(shell).await?;
     if standby.latest_ms.is_none() {
         return Err(refusal("it has no whole cut yet; see `leaseflow standby status`"));
     } else if standby.promotion == Promotion::Unasked {
-        check_can_end(&followed, &owner).await.map_err(refusal)?;
+        let source = Source::open(shell, &followed, load.token).await.map_err(refusal)?;
+        check_has_room(&view)?;
+        check_can_end(&source, &owner).await.map_err(|problem| refusal(problem.message))?;
         let promote = ArchiveRequest::Standby(StandbyRequest::Promote(by));
         if shell.ask_store(Request::Meta(MetaRequest::Archive(promote))).await == Reply::Revoked {
             return Err(wrong_or_revoked());
@@ -109,38 +140,19 @@ pub(crate) async fn promote(
     status(shell).await
 }
 
-async fn check_can_end(followed: &Followed, name: &str) -> Result<(), Error> {
-    let archive = Archive::open_as(&followed.url, &followed.owner).await?;
-    archive.check_is_free_for(name).await?;
-    let stranded = || Error::Refused(STRANDED.to_owned());
-    // A later timeline with no base has nothing that a restore could keep either. But a primary that
-    // still runs has all of it, and must not be stopped.
-    let mut later = archive.timelines().await?;
-    later.retain(|timeline| *timeline > followed.timeline);
-    for &timeline in &later {
-        if !archive.bases(timeline).await?.is_empty() {
-            return Err(stranded());
+async fn check_can_end(source: &Source<'_>, name: &str) -> Result<(), Problem> {
+    let Source { archive, followed, .. } = source;
+    archive.is_claimed_by(name).await?;
+    seat::take(source).await?;
+    archive.check_creates_once().await?;
+    match crossing::beyond(source).await? {
+        Beyond { base: Some(_), .. } => return crossing::check_may_cross(source).await,
+        // Only a primary that still runs has what is beyond a gap with no base.
+        Beyond { latest: Some(latest), .. } if takeover::lives_in(archive, latest).await? => {
+            return Err(refusal(NO_BASE_YET));
         }
+        _ => {}
     }
-    if let Some(&latest) = later.last()
-        && is_growing(&archive, latest).await?
-    {
-        return Err(stranded());
-    }
-    let (_, last) = archive.last_cut(followed.timeline).await?.ok_or_else(stranded)?;
-    archive.code(followed.timeline, last.cut.deployment).await?;
-    archive.tokens().await.map(drop)
-}
-
-/// Whether it gets a cut before its primary would be taken for dead.
-async fn is_growing(archive: &Archive, timeline: Timeline) -> Result<bool, Error> {
-    let last = async || archive.last_cut(timeline).await.map(|last| Some(last?.0));
-    let (before, deadline) = (last().await?, Instant::now() + SILENCE_MAX);
-    while Instant::now() < deadline {
-        sleep(Duration::from_millis(TICK_MS)).await;
-        if last().await? > before {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+    let last = archive.last_cut(followed.timeline).await?;
+    takeover::check_can_open(source, last.map_or(followed.good_from, |(tick, _)| tick)).await
 }

@@ -9,6 +9,7 @@ mod fixture;
 mod fuzz;
 mod going_back;
 mod http;
+mod promotion;
 mod queues;
 mod standby;
 mod watches;

@@ -29,7 +29,8 @@ pub(crate) async fn run(Args { mut config, store, node }: Args) -> Result<()> {
         () = &mut stop => return Ok(()),
     };
     let (name, zone) = (config.name.clone(), config.zone.clone());
-    let config = Config { cluster_id: opened.cluster().to_string(), ..config };
+    let config =
+        Config { cluster_id: opened.cluster().to_string(), is_drill: store.drill, ..config };
     let mut worker = Worker::start(config, opened.store(&zone)).await?;
     tracing::info!("{name} is listening at {}", worker.url());
     loop {

@@ -77,7 +77,7 @@ pub(super) struct Args {
     /// Use only PostgreSQL databases that are marked as copies for a drill, which other
     /// workers refuse.
     #[arg(long, conflicts_with = "stores")]
-    drill: bool,
+    pub(super) drill: bool,
     /// Go on with a PostgreSQL shard that was restored to other servers, and with the
     /// others as they are. The code is in the refusal, and works once.
     #[arg(long, value_name = "CODE", conflicts_with = "stores")]

@@ -2,6 +2,7 @@
 
 mod feed;
 mod restoring;
+mod servers;
 mod split_values;
 mod standby;
 

@@ -141,18 +141,51 @@ async fn one_standby_takes_the_place_of_a_primary_that_is_killed_whole_with_all_
 }
 
 #[tokio::test]
-async fn a_standby_that_a_gap_has_left_behind_says_so_and_is_not_promoted() {
+async fn a_standby_crosses_gaps_and_drops_what_was_deleted_within_them() {
     let place = Place::new().await;
-    let (old, new) = tokio::join!(Site::up(&place, "old", 1, 1), Site::up(&place, "new", 1, 1));
+    let (old, new) = tokio::join!(Site::up(&place, "old", 1, 1), Site::up(&place, "new", 2, 1));
     let url = url_in(&place);
+    deploy_layers(&old.api, &place).await;
     beside(&old.api, &["archive", "start", &url]).await.succeeds();
     new.client.follow(&url).await.unwrap();
-    old.client.stop_archive().await.unwrap();
-    beside(&old.api, &["archive", "start", &url]).await.succeeds();
-    new.until(|it| {
-        it.stage == Stage::Following && it.trouble.as_ref().is_some_and(|it| it.contains("gap"))
+    let mix = async |numbers: std::ops::Range<u32>| {
+        for n in numbers {
+            old.api
+                .run_as(&format!("mix-{n}"), "mix", &json!({ "n": n }).to_string())
+                .await
+                .result();
+        }
+    };
+    old.api.run("later", json!({"atMs": unix_ms() + 3000})).await.result();
+    for first in [0, 30] {
+        mix(first..first + 15).await;
+        new.catch_up().await;
+        old.client.stop_archive().await.unwrap();
+        mix(first + 15..first + 30).await;
+        eventually("the timer", async || old.api.get("fired").await).await;
+        beside(&old.api, &["archive", "start", &url]).await.succeeds();
+    }
+    let expected = Replica::exported(&old.api, &[]).await;
+    assert!(beside(&new.api, &["standby", "promote"]).await.succeeds().contains("none was lost"));
+    assert!(new.api.run_as("mix-50", "mix", r#"{"n":50}"#).await.replayed);
+    assert_eq!(Replica::exported(&new.api, &[]).await, expected);
+    eventually("the old primary to say so", async || {
+        let response = old.api.request(Method::GET, "/readyz").send().await.ok()?;
+        response.text().await.ok()?.find("standby was promoted")
     })
     .await;
-    beside(&new.api, &["standby", "promote"]).await.fails_saying("has a gap");
-    assert_eq!(old.client.get("served").await.unwrap(), None);
+    let report = beside(&old.api, &["status", "--json"]).await.succeeds();
+    let report: serde_json::Value = serde_json::from_str(&report).unwrap();
+    assert!(report["problems"].to_string().contains("standby was promoted"), "{report}");
+}
+
+#[tokio::test]
+async fn a_clean_down_and_up_makes_no_gap() {
+    let place = Place::new().await;
+    let site = Site::up(&place, "old", 2, 1).await;
+    beside(&site.api, &["archive", "start", &url_in(&place)]).await.succeeds();
+    site.cluster.down().unwrap();
+    Cluster::up(&site.cluster.spec).await.unwrap();
+    await_a_cut(&site.api).await;
+    assert_eq!(super::status(&site.api).await["gaps"], json!([]));
 }

@@ -1,0 +1,70 @@
+//! Scripts of a promotion and a crossing at once, which the simulation seldom comes across.
+
+use leaseflow_promotion::{Sight, Signs, Step, Takeover};
+use leaseflow_protocol::archive::ArchiveRequest;
+use leaseflow_protocol::load::{Load, LoadStage};
+use leaseflow_protocol::standby::StandbyRequest::{Conclude, Cross, Promote, Release};
+use leaseflow_protocol::standby::{Followed, Following, LANES, Promotion};
+use leaseflow_protocol::store::MetaRequest;
+use leaseflow_protocol::time::{Tick, Timeline};
+
+use crate::Site;
+
+fn followed() -> Followed {
+    let ((url, owner), timeline) = (Default::default(), Timeline(1));
+    Followed { url, owner, timeline, after: Tick(1), pages: 1, good_from: Tick(2), first_part: 0 }
+}
+
+#[test]
+fn what_is_said_of_a_base_changes_nothing_after_a_crossing() {
+    let (mut site, source) = (Site::default(), followed().source());
+    let load = Box::new(Load { revision: 1, stage: LoadStage::Loading, source, ..Load::default() });
+    site.ask(MetaRequest::ReplaceLoad { load, tenures: 0, by: None });
+    let next = followed().next(Timeline(2), Tick(50)..Tick(51), 1);
+    let cross = Cross { released: 5, to: next.source(), token: Default::default() };
+    let late = [Release(9), cross.clone(), Conclude { parts: 9, is_whole: true }];
+    for request in [Release(5), Promote(None), cross].into_iter().chain(late) {
+        site.tell(ArchiveRequest::Standby(request));
+    }
+    let Following { released, promotion, .. } = site.progress().standby;
+    assert_eq!((released, promotion), (next.parts_through(Tick(51)), Promotion::Asked));
+    assert_eq!(site.meta.view().load.unwrap().revision, 2);
+}
+
+#[test]
+fn a_standby_does_not_open_short_of_a_base_that_its_dead_primary_has_left() {
+    let sight = Sight {
+        followed: Signs { timeline: Timeline(1), ..Signs::default() },
+        later: Some(Signs { timeline: Timeline(2), ..Signs::default() }),
+        has_later_base: true,
+        may_cross: true,
+        is_claimed: true,
+        following: Following::default(),
+        wall_ms: 0,
+    };
+    let mut takeover = Takeover::default();
+    for second in 0..100 {
+        assert_eq!(takeover.poll(1000 * second, &followed(), &sight), Step::AwaitLoading);
+    }
+}
+
+#[test]
+fn a_standby_that_cannot_cross_does_not_stop_an_earlier_release_until_that_has_no_backlog() {
+    let mut takeover = Takeover::default();
+    let mut look = |wall_ms: u64, cut_ms: u64| {
+        let cut = Some((Tick::at(cut_ms), cut_ms));
+        let lanes = (0..LANES).map(|lane| (lane, 1000)).collect();
+        let sight = Sight {
+            followed: Signs { timeline: Timeline(1), cut, ..Signs::default() },
+            later: None,
+            has_later_base: false,
+            may_cross: false,
+            is_claimed: false,
+            following: Following { lanes, ..Following::default() },
+            wall_ms,
+        };
+        takeover.poll(wall_ms, &followed(), &sight)
+    };
+    assert!((30..300).all(|second| look(1000 * second, second / 15 * 5000) == Step::AwaitPrimary));
+    assert_eq!(look(300_000, 299_000), Step::Check(Tick::at(299_000)));
+}

@@ -1,0 +1,150 @@
+//! Clusters that are copied, started again, or go back during a load.
+
+use std::sync::atomic::AtomicBool;
+
+use leaseflow_protocol::Key;
+use leaseflow_protocol::load::{Load, LoadWrites};
+
+use super::*;
+use crate::queues::Failing;
+
+/// One incarnation of a store. If it `forgets`, it has since lost every write-back that it took.
+struct Incarnate {
+    store: Arc<TestStore>,
+    number: u128,
+    forgets: bool,
+}
+
+impl Store for Incarnate {
+    fn layout(&self) -> &Layout {
+        self.store.layout()
+    }
+
+    fn incarnation(&self) -> Option<Incarnation> {
+        Some(Incarnation(self.number))
+    }
+
+    fn call(&self, request: Request) -> PendingReply {
+        if self.forgets && matches!(request, Request::Records(_, RecordRequest::WriteBack(_))) {
+            return Box::pin(std::future::ready(Ok(Reply::Done)));
+        }
+        self.store.call(request)
+    }
+}
+
+async fn incarnate(store: &Arc<TestStore>, number: u128, forgets: bool) -> Node {
+    let store = Arc::new(Incarnate { store: store.clone(), number, forgets });
+    let node = Node::start(config("again"), store).await;
+    node.worker.ready().await;
+    node
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standby_whose_store_has_gone_back_loads_everything_again() {
+    let mut pair = Pair::start().await;
+    pair.new.node.worker.shutdown().await;
+    pair.new.node = incarnate(&pair.new.store, 1, true).await;
+    pair.old.node.add(&["a"]).await;
+    pair.catch_up().await;
+    pair.new.node.worker.shutdown().await;
+    pair.new.node = incarnate(&pair.new.store, 2, false).await;
+    pair.catch_up().await;
+    assert!(promote(&pair.new.node).await);
+    assert_eq!(pair.new.node.add(&["a"]).await, [2]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_whose_store_has_gone_back_does_not_end_until_it_has_begun_again() {
+    let (store, source) = (TestStore::new(), || "backup".to_owned());
+    let node = incarnate(&store, 1, false).await;
+    node.client.take_load_step(&LoadStep::Begin(source())).await.unwrap();
+    node.client.take_load_step(&LoadStep::Advance(source(), 5)).await.unwrap();
+    node.worker.shutdown().await;
+    let node = incarnate(&store, 2, false).await;
+    let end = LoadStep::End { source: source(), tenures: 0, tokens: Vec::new() };
+    for step in [&LoadStep::Advance(source(), 6), &end] {
+        let refusal = node.client.take_load_step(step).await.unwrap_err();
+        assert!(refusal.to_string().contains("run it again"), "{refusal}");
+    }
+    assert_eq!(node.client.take_load_step(&LoadStep::Begin(source())).await.unwrap().parts, 0);
+    assert_eq!(node.client.take_load_step(&end).await.unwrap().stage, LoadStage::Ended);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_of_a_standby_is_not_promoted_marked_or_not_and_the_standby_still_is() {
+    let pair = Pair::start().await;
+    let (store, url) = (TestStore::new(), format!("file://{}", pair.folder.path().display()));
+    let marked = leaseflow_worker::Config { is_drill: true, ..config("drill") };
+    let copies = [incarnate(&store, 1, false).await, join(&TestStore::new(), marked).await];
+    for copy in &copies {
+        copy.client.follow(&url).await.unwrap();
+        eventually(async || copy.client.standby().await.unwrap().stage == Stage::Following).await;
+        let refusal = copy.client.promote().await.unwrap_err();
+        assert!(refusal.to_string().contains("stop the live primary"), "{refusal}");
+    }
+    pair.old.node.add(&["a"]).await;
+    assert!(promote(&pair.new.node).await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_primary_that_is_started_after_a_promotion_begins_no_tenure_that_serves() {
+    let Pair { old, new, folder } = Pair::start().await;
+    old.node.worker.shutdown().await;
+    claim(folder.path(), &new.store).await;
+    let before = old.store.memory.lock().meta().view().tenures_begun;
+    let first_view = std::thread::spawn({
+        let store = old.store.clone();
+        let has_begun = move |view: &leaseflow_protocol::membership::View| {
+            view.live().any(|it| it.tenure.0 > before)
+        };
+        move || std::iter::repeat_with(|| store.memory.lock().meta().view()).find(has_begun)
+    });
+    let _node = incarnate(&old.store, 1, false).await;
+    assert!(first_view.join().unwrap().unwrap().is_replaced());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standby_that_goes_back_to_before_its_promotion_can_be_promoted_again() {
+    let pair = Pair::start().await;
+    let earlier = TestStore::new();
+    *earlier.memory.lock() = pair.new.store.memory.lock().clone();
+    pair.old.node.add(&["a"]).await;
+    promote(&pair.new.node).await;
+    pair.new.node.worker.shutdown().await;
+    let node = incarnate(&earlier, 1, false).await;
+    promote(&node).await;
+    assert_eq!(node.add(&["a"]).await, [2]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_worker_that_has_not_heard_that_a_restore_was_abandoned_loads_no_more_of_it() {
+    let (store, is_deaf, key) =
+        (TestStore::new(), Arc::new(AtomicBool::new(false)), Key::user("a"));
+    let deaf = is_deaf.clone();
+    let hears_no_view = move |request: &Request| {
+        use MetaRequest::{Begin, BeginAmong, Heartbeat, Renew};
+        deaf.load(SeqCst)
+            && matches!(
+                request,
+                Request::Meta(Renew(_) | Heartbeat(_) | Begin { .. } | BeginAmong(..))
+            )
+    };
+    let node = Node::start(config("late"), Arc::new(Failing(store.clone(), hears_no_view))).await;
+    let load = node.client.take_load_step(&LoadStep::Begin("backup".into())).await.unwrap();
+    let send = async |version: u32| {
+        let mut writes = LoadWrites::default();
+        writes.push(&key, &Some(version.to_string().as_bytes().into()));
+        node.client.load_batch(writes.encode("backup", version).into()).await
+    };
+    send(1).await.unwrap();
+    eventually(async || node.client.status().await.unwrap().view.load.as_deref() == Some(&load))
+        .await;
+    is_deaf.store(true, SeqCst);
+    let load = Box::new(Load { revision: load.revision + 1, stage: LoadStage::Abandoning, ..load });
+    store
+        .call(Request::Meta(MetaRequest::ReplaceLoad { load, tenures: 0, by: None }))
+        .await
+        .unwrap();
+    assert!(send(2).await.is_err());
+    assert_eq!(store.memory.lock().record(&key).unwrap().value.as_deref(), Some(&b"1"[..]));
+}

@@ -1,0 +1,123 @@
+//! Promotions and clean stops, with an archive that lags, has gaps or cannot be written.
+
+use leaseflow_protocol::standby::{Followed, StandbyRequest};
+
+use super::*;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_primary_with_a_backlog_stops_at_once_and_is_waited_for_until_it_has_uploaded_all() {
+    let pair = Pair::start().await;
+    let (blocked, Pair { old, new, folder }) = (pair.build_a_backlog().await, &pair);
+    new.node.client.promote().await.unwrap();
+    let_pass(&new.store, 6000).await;
+    assert!(!folder.path().join("promoted").exists(), "the standby could not have taken over");
+    claim(folder.path(), &new.store).await;
+    eventually(async || is_refused(&old.node, "/v1/keys/last").await).await;
+    let_pass(&old.store, 1000).await;
+    drop(blocked);
+    assert!(promote(&new.node).await);
+    assert_eq!(new.node.add(&["last"]).await, [2]);
+    assert_eq!(old.node.client.archive().await.unwrap().gaps, []);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_worker_that_is_stopped_with_a_backlog_leaves_nothing_out_of_the_archive() {
+    let pair = Pair::start().await;
+    let blocked = pair.build_a_backlog().await;
+    let Pair { old, new, folder: _folder } = pair;
+    let stopping = tokio::spawn(old.node.worker.shutdown());
+    let_pass(&old.store, 4000).await;
+    drop(blocked);
+    stopping.await.unwrap();
+    assert_eq!(progress(&old.store).await.status.gaps, []);
+    promote(&new.node).await;
+    assert_eq!(new.node.add(&["last"]).await, [2]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_primary_that_cannot_answer_a_promotion_stops_and_passes_nothing_off_as_current() {
+    let pair = Pair::start().await;
+    fs::create_dir_all(pair.timeline().await.join("replaced/in-the-way")).unwrap();
+    claim(pair.folder.path(), &pair.new.store).await;
+    eventually(async || is_refused(&pair.old.node, "/readyz").await).await;
+    for path in ["/v1/keys/a", "/v1/keys?prefix=", "/v1/export", "/v1/backup"] {
+        assert!(is_refused(&pair.old.node, path).await, "{path}");
+    }
+    let refusal = pair.old.node.client.roll_back(1, &Default::default()).await.unwrap_err();
+    assert!(refusal.to_string().contains("standby was promoted"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standby_is_not_moved_off_its_cut_by_a_base_that_is_damaged() {
+    let pair = Pair::start().await;
+    pair.old.node.add(&["a"]).await;
+    pair.catch_up().await;
+    pair.begin_a_gap().await;
+    pair.old.node.add(&["a"]).await;
+    let (timeline, Pair { old, new, folder: _folder }) = (pair.timeline().await, pair);
+    new.store.down.store(true, SeqCst);
+    old.store.scans_stuck.store(false, SeqCst);
+    eventually(async || old.node.client.archive().await.unwrap().has_base()).await;
+    old.node.worker.shutdown().await;
+    fs::remove_dir_all(timeline.join("pages")).unwrap();
+    new.store.down.store(false, SeqCst);
+    let trouble = async || new.node.client.standby().await.unwrap().trouble.unwrap_or_default();
+    eventually(async || trouble().await.contains("/pages/")).await;
+    fs::remove_dir_all(timeline.join("bases")).unwrap();
+    assert!(!promote(&new.node).await);
+    assert_eq!(new.node.add(&["a"]).await, [2]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standby_that_is_stuck_at_a_damaged_cut_leaves_the_primary_serving_until_it_is_mended() {
+    let pair = Pair::start().await;
+    let (timeline, Pair { old, new, folder }) = (pair.timeline().await, pair);
+    new.node.worker.shutdown().await;
+    let load = new.store.memory.lock().meta().view().load.unwrap();
+    let followed = Followed::of(&load).unwrap();
+    let next = followed.cut_of(progress(&new.store).await.standby.released).next();
+    eventually(async || progress(&old.store).await.written > Some(next)).await;
+    // Otherwise the primary might mend the archive with a new base.
+    old.store.scans_stuck.store(true, SeqCst);
+    let cut = timeline.join(format!("cuts/{}/{next}", next.0 / 1000));
+    let whole = fs::read(&cut).unwrap();
+    fs::write(&cut, vec![0; whole.len()]).unwrap();
+    let node = join(&new.store, config("new")).await;
+    tell(&new.store, ArchiveRequest::Standby(StandbyRequest::Promote(None))).await;
+    let_pass(&new.store, 3000).await;
+    assert!(!folder.path().join("promoted").exists());
+    old.node.add(&["a"]).await;
+    fs::write(&cut, whole).unwrap();
+    old.store.scans_stuck.store(false, SeqCst);
+    assert!(promote(&node).await);
+    assert_eq!(node.add(&["a"]).await, [2]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standbys_id_window_is_its_primarys_whatever_its_own_clock_and_operator_say() {
+    let pair = Pair::start().await;
+    let refusal = pair.new.node.client.set_id_window(Some(3_600_000), 1).await.unwrap_err();
+    assert!(refusal.to_string().contains("primary's id window"), "{refusal}");
+    pair.old.node.client.set_id_window(Some(1000), 1).await.unwrap();
+    pair.catch_up().await;
+    let Pair { old, new, folder: _folder } = pair;
+    let window = |store: &TestStore| store.memory.lock().meta().view().id_window;
+    eventually(async || new.store.memory.lock().meta().view().forget_ids_before_ms > 1).await;
+    old.node.worker.shutdown().await;
+    let_pass(&new.store, 4000).await;
+    assert_eq!(window(&new.store).length_ms, Some(1000));
+    assert!(window(&new.store).horizon_ms <= window(&old.store).horizon_ms);
+}
+
+/// To it, this looks just like an outage of the archive, through which it must serve.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue")]
+async fn a_primary_that_is_cut_off_from_its_archive_stops_once_its_standby_is_promoted() {
+    let (Pair { old, folder, .. }, (_, [new])) = (Pair::start().await, cluster().await);
+    let beyond = tempfile::tempdir().unwrap();
+    fs::rename(folder.path(), beyond.path()).unwrap();
+    new.client.follow(&format!("file://{}", beyond.path().display())).await.unwrap();
+    eventually(async || new.client.standby().await.unwrap().stage == Stage::Following).await;
+    assert!(!promote(&new).await);
+    assert!(old.node.run("add", "late", r#"["a"]"#).await.status != 200, "known issue: both serve");
+}

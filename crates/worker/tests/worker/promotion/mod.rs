@@ -1,0 +1,134 @@
+//! A primary and its standby, and the ways to harm them.
+
+mod incarnations;
+mod lagging;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use leaseflow_protocol::archive::{ArchiveRequest, Progress, Setting};
+use leaseflow_protocol::load::{LoadStage, LoadStep};
+use leaseflow_protocol::standby::Stage;
+use leaseflow_protocol::store::{
+    Incarnation, Layout, MetaRequest, PendingReply, RecordRequest, Reply, Request, Store,
+};
+use tempfile::TempDir;
+
+use crate::fixture::{Node, TestStore, cluster, config, eventually, join};
+
+struct Site {
+    store: Arc<TestStore>,
+    node: Node,
+}
+
+struct Pair {
+    old: Site,
+    new: Site,
+    folder: TempDir,
+}
+
+async fn tell(store: &TestStore, request: ArchiveRequest) -> Reply {
+    store.call(Request::Meta(MetaRequest::Archive(request))).await.unwrap()
+}
+
+async fn progress(store: &TestStore) -> Progress {
+    let Reply::Archive(progress) = tell(store, ArchiveRequest::Status).await else { panic!() };
+    *progress
+}
+
+/// By the store's own clock, which stands still while the machine does.
+async fn let_pass(store: &TestStore, ms: u64) {
+    let clock_ms = async || match store.call(Request::Meta(MetaRequest::Clock)).await {
+        Ok(Reply::Clock { uptime_ms, .. }) => uptime_ms,
+        other => panic!("{other:?}"),
+    };
+    let due_ms = clock_ms().await + ms;
+    eventually(async || clock_ms().await > due_ms).await;
+}
+
+/// Nothing can be written below a folder until this is dropped.
+struct Blocked(PathBuf);
+
+impl Blocked {
+    fn new(folder: PathBuf) -> Self {
+        fs::write(&folder, "").unwrap();
+        Self(folder)
+    }
+}
+
+impl Drop for Blocked {
+    fn drop(&mut self) {
+        fs::remove_file(&self.0).unwrap();
+    }
+}
+
+impl Pair {
+    async fn start() -> Self {
+        let ((store, [node]), folder) = (cluster().await, tempfile::tempdir().unwrap());
+        let (old, store) = (Site { store, node }, TestStore::new());
+        let new = Site { node: join(&store, config("new")).await, store };
+        let url = format!("file://{}", folder.path().display());
+        old.node
+            .client
+            .start_archive(&Setting { url: url.clone(), keep_ms: u64::MAX })
+            .await
+            .unwrap();
+        eventually(async || old.node.client.archive().await.unwrap().has_base()).await;
+        new.node.client.follow(&url).await.unwrap();
+        let pair = Self { old, new, folder };
+        pair.catch_up().await;
+        pair
+    }
+
+    async fn timeline(&self) -> PathBuf {
+        let timeline = progress(&self.old.store).await.archiving.unwrap().timeline;
+        self.folder.path().join(format!("timelines/{timeline}"))
+    }
+
+    async fn catch_up(&self) {
+        let due = Some(progress(&self.old.store).await.archiving.unwrap().tick_max());
+        let is_archived = |it: Progress| it.written > due && it.status.has_base();
+        eventually(async || is_archived(progress(&self.old.store).await)).await;
+        let due_ms = progress(&self.old.store).await.status.latest_ms;
+        eventually(async || progress(&self.new.store).await.standby.latest_ms >= due_ms).await;
+    }
+
+    /// The next base waits until scans are let go.
+    async fn begin_a_gap(&self) {
+        self.old.store.scans_stuck.store(true, SeqCst);
+        let timeline = progress(&self.old.store).await.archiving.unwrap().timeline;
+        tell(&self.old.store, ArchiveRequest::Break(timeline, "a test".into())).await;
+    }
+
+    /// Commits what cannot be uploaded, until it is only in the worker's memory.
+    async fn build_a_backlog(&self) -> Blocked {
+        let blocked = Blocked::new(self.timeline().await.join("log"));
+        let padding = format!("{:?}", "x".repeat(50_000));
+        for _ in 0..120 {
+            self.old.node.client.run("echo", &*padding).await.unwrap();
+        }
+        self.old.node.add(&["last"]).await;
+        let_pass(&self.old.store, 13_000).await;
+        blocked
+    }
+}
+
+/// Says whether it has every commit.
+async fn promote(node: &Node) -> bool {
+    eventually(async || node.client.promote().await.is_ok()).await;
+    eventually(async || node.client.standby().await.unwrap().stage == Stage::Promoted).await;
+    node.client.promote().await.unwrap().has_every_commit.unwrap()
+}
+
+async fn claim(folder: &Path, standby: &TestStore) {
+    let draft = folder.join("draft");
+    fs::write(&draft, progress(standby).await.owner).unwrap();
+    fs::rename(draft, folder.join("promoted")).unwrap();
+}
+
+async fn is_refused(node: &Node, path: &str) -> bool {
+    let response = node.get(path).await;
+    response.status == 503 && response.text.contains("standby was promoted")
+}
