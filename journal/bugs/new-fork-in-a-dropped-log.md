@@ -42,6 +42,7 @@ In `crates/store/src/simulation/running_copies.rs`. `a_lost_write_is_noticed_tho
 
 A note takes time to log. The fork is missed if no worker that saw those writes is running, the group has held an election or the follower has taken a later vote, and also either of these happened: the follower was absent when the copy was made, and was back for under a tenth of a second;
 or every other replica restarted within half a second of the copy's going on, and it had logged over 16 entries by then.
+[Backlogs](../proving-a-history.md) have since closed both gaps.
 
 ## Cost
 

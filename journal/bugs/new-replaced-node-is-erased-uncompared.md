@@ -36,6 +36,7 @@ Without the digests, so does `a_replaced_node_is_compared_though_both_histories_
 ## What is left
 
 The limits of [a snapshot's comparison](new-fork-in-a-dropped-log.md#what-is-left) hold here too, without the help of a leader's memory. So does its reach of 1,024 changes of leader.
+Both [have since been mended](r2-27-replaced-node-erases-the-only-copy.md).
 
 ## Cost
 

@@ -64,6 +64,8 @@ impl ClusterVersion {
     /// A [standby](crate::standby) crosses gaps, and its ids' horizon is only its primary's. A load
     /// begins again if the store may have gone back.
     pub const HANDSHAKE: Self = Self(23);
+    /// A table keeps the fingerprints of the entries that each member is not known to have.
+    pub const BACKLOGS: Self = Self(23);
     /// The last of these.
     pub const NEWEST: Self = Self(23);
 

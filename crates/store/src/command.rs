@@ -1,5 +1,6 @@
 //! What a group is sent and what it answers: the contract's requests, and the steps of a handover.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use leaseflow_machines::{Records, Resend, SoftReply};
@@ -28,6 +29,9 @@ pub(crate) enum Command {
     /// From a leader: this voter is back, or has fallen silent and may have no more than these
     /// entries. See `state_machine::attendance`. → [`Reply::Done`]
     Attendance(NodeIndex, Option<Digests>),
+    /// From a leader: these members have so much of its log. See `state_machine::backlogs`.
+    /// → [`Reply::Done`]
+    Confirm(BTreeMap<NodeIndex, LogId>),
 }
 
 impl Command {
@@ -46,6 +50,7 @@ impl Command {
             Self::Step(SplitStep::CreateChildAsOf(..)) => ClusterVersion::HEALING,
             Self::Step(_) | Self::Resend(_) => ClusterVersion::UNVERSIONED,
             Self::Attendance(..) => ClusterVersion::BASE,
+            Self::Confirm(_) => ClusterVersion::BACKLOGS,
         }
     }
 

@@ -29,6 +29,14 @@ impl Fingerprint {
         };
         Self { id: entry.log_id, digest }
     }
+
+    /// The first of `these` whose id `those` have for another entry.
+    pub(crate) fn clash<'a, 'b>(
+        these: &'a [Self],
+        those: impl IntoIterator<Item = &'b Self> + Copy,
+    ) -> Option<&'a Self> {
+        these.iter().find(|one| those.into_iter().any(|other| other.id == one.id && other != *one))
+    }
 }
 
 /// Many fingerprints in little room: each run of one leader's entries, by its first id.
@@ -52,13 +60,21 @@ impl Digests {
 
     /// Whether it has another entry under the same id.
     pub(crate) fn contradict(&self, entry: &Fingerprint) -> bool {
-        self.0.iter().filter(|(first, _)| first.leader_id == entry.id.leader_id).any(
-            |(first, run)| {
-                let place = entry.id.index.checked_sub(first.index);
-                place
-                    .and_then(|it| run.get(it as usize))
-                    .is_some_and(|it| *it != entry.digest as u32)
-            },
-        )
+        self.digest_of(entry.id).is_some_and(|digest| digest != entry.digest as u32)
+    }
+
+    pub(crate) fn contain(&self, entry: &Fingerprint) -> bool {
+        self.digest_of(entry.id) == Some(entry.digest as u32)
+    }
+
+    /// Whether it is of one leader's entries from just after `last`, with none left out for want of room.
+    pub(crate) fn follow(&self, last: LogId) -> bool {
+        let next = LogId { index: last.index + 1, ..last };
+        matches!(&self.0[..], [(first, run)] if *first == next && run.len() < Self::ENTRIES_MAX)
+    }
+
+    fn digest_of(&self, id: LogId) -> Option<u32> {
+        let mut runs = self.0.iter().filter(|(first, _)| first.leader_id == id.leader_id);
+        runs.find_map(|(first, run)| run.get(id.index.checked_sub(first.index)? as usize).copied())
     }
 }

@@ -13,7 +13,7 @@ use crate::command::Command;
 use crate::consensus::{Entry, Proposal};
 use crate::control::placement::PlacementMap;
 use crate::raft::log::index::Index;
-use crate::state_machine::{Applied, Attendance, History, State};
+use crate::state_machine::{Applied, Attendance, Backlogs, History, State};
 use crate::storage::{Header, Marks, Stop};
 
 /// A type that can gain fields is not written as it once was. But it must read the same.
@@ -47,6 +47,7 @@ fn what_a_store_node_stores_keeps_its_bytes() {
         "Applied" => sample.encoded::<Applied>(),
         "History" => sample.encoded::<History>(),
         "Attendance" => sample.encoded::<Attendance>(),
+        "Backlogs" => sample.encoded::<Backlogs>(),
         "Stop" => sample.encoded::<Stop>(),
         "Row" => sample.encoded::<(bool, Stamp, Record)>(),
         other => panic!("{other} is not a stored type"),

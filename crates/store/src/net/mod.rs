@@ -152,6 +152,10 @@ pub(crate) enum Service {
     Reclaim(NodeIndex),
     /// The caller sends a deposit of this node's that it has dropped. The replica sends `()`.
     Release(NodeIndex),
+    /// The replica sends its holdings. See `state_machine::backlogs`.
+    Holdings,
+    /// This node sends its holdings, and the replica its verdict on them.
+    Verdict(NodeIndex),
 }
 
 /// The last entry of each group that a worker knows to be committed. See `replica::witnesses`.

@@ -13,13 +13,13 @@ use crate::control::placement::PlacementMap;
 use crate::storage::Disk;
 
 /// Well over what a replica is kept for once it is known to be spare.
-const ERASURE_MS: u64 = 12_000;
+pub(super) const ERASURE_MS: u64 = 12_000;
 
-fn log_ends(world: &World, node: usize) -> Vec<Option<LogId>> {
+pub(super) fn log_ends(world: &World, node: usize) -> Vec<Option<LogId>> {
     world.shape.groups().map(|group| world.nodes[node].disk.header(group).unwrap().last).collect()
 }
 
-fn assert_fork_is_found_and_kept(world: &mut World, node: usize) {
+pub(super) fn assert_fork_is_found_and_kept(world: &mut World, node: usize) {
     let (before, ends) = (incarnation(world), log_ends(world, node));
     world.nodes[node].may_stop_a_replica.set(true);
     for _ in 0..2 {

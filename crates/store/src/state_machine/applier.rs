@@ -9,6 +9,7 @@ use leaseflow_protocol::store::Reply;
 use leaseflow_protocol::version::ClusterVersion;
 
 use super::attendance::Attendance;
+use super::backlogs::Backlogs;
 use super::cache::{Cache, CacheBudget};
 use super::history::History;
 use super::records::Rows;
@@ -33,6 +34,7 @@ pub(super) struct Applier {
     pub applied: Applied,
     pub history: History,
     pub attendance: Attendance,
+    pub backlogs: Backlogs,
     pub state: State,
     /// Set while this replica leads a record group in the epoch of `state`. Never saved.
     pub leader: Option<Leader>,
@@ -96,6 +98,7 @@ pub(super) struct Frozen {
     applied: Applied,
     history: History,
     attendance: Attendance,
+    backlogs: Backlogs,
     state: State,
     changes: Arc<Changes>,
 }
@@ -109,7 +112,7 @@ impl Applier {
         buffer_bytes_max: usize,
         budget: Arc<CacheBudget>,
     ) -> io::Result<Self> {
-        let Saved { applied, history, attendance, state } = Saved::read(table.clone())?;
+        let Saved { applied, history, attendance, backlogs, state } = Saved::read(table.clone())?;
         let state = if state.is_empty() {
             State::first(shape, group)
         } else {
@@ -130,6 +133,7 @@ impl Applier {
             applied,
             history,
             attendance,
+            backlogs,
             state,
             leader: None,
             group,
@@ -206,6 +210,10 @@ impl Applier {
             self.attendance.record(id, *node, missed.as_ref());
             return Effect::Answer(Ok(Outcome::Reply(Reply::Done)));
         }
+        if let Command::Confirm(matched) = command {
+            self.backlogs.confirm(matched);
+            return Effect::Answer(Ok(Outcome::Reply(Reply::Done)));
+        }
         let setting = Setting { shape: self.shape, group: self.group, wall_ms, is_prepared };
         let grants = self.leader.as_mut().map(|leader| &mut leader.grants);
         self.state.apply(&mut Grants::watch(grants, &mut self.cache), command, setting)
@@ -228,6 +236,7 @@ impl Applier {
             applied: self.applied.clone(),
             history: self.history.clone(),
             attendance: self.attendance.clone(),
+            backlogs: self.backlogs.clone(),
             state: self.state.clone(),
             changes: self.cache.buffer.freeze()?,
         })
@@ -242,6 +251,7 @@ impl Frozen {
             &self.applied,
             &self.history,
             &self.attendance,
+            &self.backlogs,
             &self.state,
         )?;
         let saved = saved.iter().map(|(key, row)| (&**key, Change::Put(row)));

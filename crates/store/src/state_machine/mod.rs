@@ -7,6 +7,7 @@
 
 mod applier;
 mod attendance;
+mod backlogs;
 mod buffer;
 mod cache;
 mod history;
@@ -40,6 +41,9 @@ use tokio::sync::Mutex;
 
 use self::applier::Applier;
 pub(crate) use self::attendance::Attendance;
+#[cfg(test)]
+pub(crate) use self::backlogs::BACKLOG_MAX;
+pub(crate) use self::backlogs::{Backlogs, Holdings, Verdict};
 pub(crate) use self::cache::CacheBudget;
 pub(crate) use self::history::History;
 use self::lock::Spinning;
@@ -49,8 +53,9 @@ pub(crate) use self::state::State;
 use self::state::{Effect, Query};
 use crate::codec::{MESSAGE_BYTES_MAX, encode};
 use crate::command::{Answer, Command, listing_of};
-use crate::consensus::{Entry, LogId, Proposal, Types, epoch_of};
+use crate::consensus::{Entry, LogId, Proposal, Types, epoch_of, version_of};
 use crate::control::splits::key_range::KeyRange;
+use crate::fingerprint::Fingerprint;
 use crate::shape::{Group, NodeIndex, Shape};
 use crate::storage::{Cursor, Table};
 use crate::threads::{background, blocking, until_unshared};
@@ -171,6 +176,15 @@ impl StateMachine {
         self.applier.lock().attendance.absence_of(node).map(|(id, _)| id)
     }
 
+    /// With the last entry that they reflect.
+    pub(crate) async fn backlogs(&self) -> (Backlogs, Applied) {
+        self.between_entries(|it| (it.backlogs.clone(), it.applied.clone())).await
+    }
+
+    pub(crate) fn with_backlogs<T>(&self, look: impl FnOnce(&Backlogs) -> T) -> T {
+        look(&self.applier.lock().backlogs)
+    }
+
     pub(crate) fn history(&self) -> History {
         self.applier.lock().history.clone()
     }
@@ -184,6 +198,7 @@ impl StateMachine {
 
     /// Gives an answer for each command, if anyone waits for them.
     async fn apply_entry(&self, entry: Entry, is_awaited: bool) -> io::Result<Vec<Answer>> {
+        let (fingerprint, named) = (Fingerprint::of(&entry), version_of([&entry]));
         let turn = self.entry_turn.lock().await;
         self.applier.lock().enter(epoch_of(entry.log_id.leader_id));
         let mut answers = Vec::new();
@@ -223,6 +238,8 @@ impl StateMachine {
             let before = applier.applied.last_log_id.replace(entry.log_id);
             assert!(before < Some(entry.log_id), "entries are applied once, and in order");
             applier.history.record(before, entry.log_id);
+            let Applier { backlogs, applied, .. } = &mut *applier;
+            backlogs.record(fingerprint, named, &applied.last_membership);
             applier.cache.buffer.fresh_bytes() >= self.buffer_bytes_max()
         };
         drop(turn);

@@ -8,6 +8,7 @@ use leaseflow_protocol::compat::stamped;
 use openraft::type_config::alias;
 
 use super::attendance::Attendance;
+use super::backlogs::Backlogs;
 use super::history::History;
 use super::state::State;
 use crate::codec::{decode, encode};
@@ -19,6 +20,7 @@ use crate::storage::{Cursor, Disk, Table};
 const APPLIED_KEY: &[u8] = &[0];
 const HISTORY_KEY: &[u8] = &[0, 0];
 const ATTENDANCE_KEY: &[u8] = &[0, 1];
+const BACKLOGS_KEY: &[u8] = &[0, 2];
 const STATE_PREFIX: u8 = 1;
 /// The state is cut up, so that no row is too large for a message.
 const PART_BYTES: usize = 256 << 10;
@@ -30,6 +32,7 @@ pub(crate) struct Saved {
     pub applied: Applied,
     pub history: History,
     pub attendance: Attendance,
+    pub backlogs: Backlogs,
     /// Empty if it was never saved.
     pub state: Vec<u8>,
 }
@@ -40,12 +43,14 @@ impl Saved {
         let applied = table.get(APPLIED_KEY)?.map(|bytes| decode(&bytes)).transpose()?;
         let history = table.get(HISTORY_KEY)?.map(|bytes| decode(&bytes)).transpose()?;
         let attendance = table.get(ATTENDANCE_KEY)?.map(|bytes| decode(&bytes)).transpose()?;
+        let backlogs = table.get(BACKLOGS_KEY)?.map(|bytes| decode(&bytes)).transpose()?;
         let parts = (0..).map_while(|part| table.get(&part_key(part)).transpose());
         let state = parts.collect::<io::Result<Vec<_>>>()?.concat();
         Ok(Self {
             applied: applied.unwrap_or_default(),
             history: history.unwrap_or_default(),
             attendance: attendance.unwrap_or_default(),
+            backlogs: backlogs.unwrap_or_default(),
             state,
         })
     }
@@ -63,6 +68,7 @@ pub(super) fn rows(
     applied: &Applied,
     history: &History,
     attendance: &Attendance,
+    backlogs: &Backlogs,
     state: &State,
 ) -> io::Result<Vec<(Vec<u8>, Vec<u8>)>> {
     let mut rows = vec![
@@ -70,6 +76,7 @@ pub(super) fn rows(
         (HISTORY_KEY.to_vec(), encode(history)),
         (ATTENDANCE_KEY.to_vec(), encode(attendance)),
     ];
+    rows.extend(backlogs.have_begun().then(|| (BACKLOGS_KEY.to_vec(), encode(backlogs))));
     let state = stamped(state.version, state);
     let Parts(parts) = postcard::to_io(&state, Parts::default()).map_err(io::Error::other)?;
     let mut parts = parts.into_iter();

@@ -10,7 +10,7 @@ use crate::consensus::LogId;
 use crate::fingerprint::{Digests, Fingerprint};
 
 /// More than a leader logs without a quorum.
-const SHOWN_MAX: usize = 16;
+pub(crate) const SHOWN_MAX: usize = 16;
 
 impl Log {
     /// For a log that has just been opened.
@@ -43,6 +43,25 @@ impl Log {
     pub(crate) fn committed_fingerprint(&self) -> Option<Fingerprint> {
         let state = self.state.lock();
         state.fingerprints.0.iter().rfind(|it| Some(it.id) == state.header.committed).copied()
+    }
+
+    /// Of some of its entries at the same indexes as `theirs`, which are in order. The last that has
+    /// the same id is among them, though long entries leave room for few in a page.
+    pub(crate) async fn fingerprints_beside(
+        &self,
+        theirs: &[Fingerprint],
+    ) -> io::Result<Vec<Fingerprint>> {
+        let Some((first, last)) = theirs.first().zip(theirs.last()) else { return Ok(Vec::new()) };
+        let mut own = self.fingerprints(first.id.index, last.id.index).await?;
+        for Fingerprint { id, .. } in theirs.iter().rev() {
+            if own.iter().all(|own| own.id.index != id.index) {
+                own.extend(self.fingerprints(id.index, id.index).await?);
+            }
+            if own.iter().any(|own| own.id == *id) {
+                break;
+            }
+        }
+        Ok(own)
     }
 
     /// Of some of the entries from `first` to `last`, if it has any.

@@ -16,7 +16,7 @@ use super::validator::{Validator, check_term};
 use crate::consensus::Vote;
 use crate::net::{Connection, within};
 use crate::raft::Raft;
-use crate::state_machine::{Contents, Saved, Snapshot, StateMachine};
+use crate::state_machine::{Contents, Saved, Snapshot};
 use crate::storage::table::changes::Change;
 use crate::storage::{Cursor, Table};
 use crate::threads::blocking;
@@ -76,7 +76,7 @@ pub(crate) async fn receive(
     mut connection: Connection,
     staged: Arc<dyn Table>,
     raft: &Raft,
-    (peers, machine): (&Peers, &StateMachine),
+    peers: &Peers,
     validator: Validator,
 ) -> io::Result<()> {
     let vote: Vote = within(SILENCE_MAX, connection.receive()).await?;
@@ -99,7 +99,7 @@ pub(crate) async fn receive(
         .await?;
     }
     let table = staged.clone();
-    let Saved { applied: meta, history, attendance, state } =
+    let Saved { applied: meta, history, attendance, backlogs, state } =
         blocking(move || table.flush().and_then(|()| Saved::read(table))).await?;
     validator
         .directory
@@ -107,7 +107,8 @@ pub(crate) async fn receive(
     let position = meta.last_log_id;
     validator.check(vote, position)?;
     history.ids().try_for_each(|id| validator.check(vote, Some(id)))?;
-    peers.compare_attendance(machine, &attendance, position).await?;
+    peers.compare_attendance(&attendance, position).await?;
+    peers.heed(backlogs.judge(peers.me, &peers.holdings().await?, position), position)?;
     let snapshot = Snapshot { meta, snapshot: Contents::Incoming(staged) };
     let response = raft.install_full_snapshot(vote, snapshot).await.map_err(io::Error::other)?;
     // openraft answers once the table is in place. The log and the marker must show it too.

@@ -18,7 +18,7 @@ use super::Replica;
 use crate::client::Client;
 use crate::codec::encode;
 use crate::command::Command;
-use crate::consensus::{Proposal, epoch_of};
+use crate::consensus::{LogId, Proposal, epoch_of};
 use crate::raft::Raft;
 use crate::shape::Group;
 
@@ -100,10 +100,21 @@ impl Replica {
         directive: Option<Directive>,
         command: Option<Command>,
     ) -> bool {
+        self.commit_own(raft, directive, command).await.is_some()
+    }
+
+    /// Gives the entry's id, unless it may not have been committed.
+    pub(crate) async fn commit_own(
+        &self,
+        raft: &Raft,
+        directive: Option<Directive>,
+        command: Option<Command>,
+    ) -> Option<LogId> {
         let commands = command.iter().map(|command| encode(command).into()).collect();
         let proposal =
             Proposal { wall_ms: self.context.entry_time_ms(self.group), directive, commands };
-        raft.client_write(proposal.pack(self.group.tier(), self.context.version())).await.is_ok()
+        let packed = proposal.pack(self.group.tier(), self.context.version());
+        Some(raft.client_write(packed).await.ok()?.log_id)
     }
 
     /// Has the membership service give up on the tenures that do not resend, so that they are

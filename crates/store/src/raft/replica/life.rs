@@ -70,6 +70,7 @@ impl Replica {
                 self.peers.hold_second_rounds(raft).boxed(),
                 self.peers.survey_ahead().boxed(),
                 self.call_the_roll(raft).boxed(),
+                self.shorten_backlogs(raft).boxed(),
                 self.yield_to_wider_reach(raft).boxed(),
                 self.log.save_commits_when_idle().boxed(),
             ]);
@@ -117,6 +118,11 @@ impl Replica {
             (Service::Release(node), _) => self.serve_release(caller, node).await,
             (Service::Excerpt, _) => excerpt::serve(caller, &self.log).await,
             (Service::Extent, _) => self.serve_extent(caller).await,
+            (Service::Verdict(node), _) => self.peers.serve_verdict(caller, node).await,
+            (Service::Holdings, _) => {
+                let holdings = caller.while_open(self.peers.holdings()).await?;
+                caller.send(&holdings).await
+            }
             (_, None) => Err(io::Error::other("this replica is waiting to start")),
             (Service::Requests(seen), Some(raft)) => self.serve_requests(caller, seen, raft).await,
             (Service::StepAside, Some(raft)) => self.serve_step_aside(caller, raft).await,
@@ -163,8 +169,7 @@ impl Replica {
         let _alone = self.receiving_snapshot.try_lock().map_err(io::Error::other)?;
         let (disk, group) = (self.context.disk.clone(), self.group);
         let staged = blocking(move || disk.stage_table(group)).await?;
-        snapshot::receive(caller, staged, raft, (&self.peers, &self.machine), self.validator(raft))
-            .await?;
+        snapshot::receive(caller, staged, raft, &self.peers, self.validator(raft)).await?;
         self.context.metrics.snapshots_installed.inc();
         Ok(())
     }

@@ -119,6 +119,7 @@ impl Replica {
                 log_check: Arc::default(),
                 metrics: Arc::default(),
                 log: log.clone(),
+                machine: machine.clone(),
                 log_retained_bytes: context.log_retained_bytes,
                 obsolete_end: Arc::default(),
                 parts_replicated: Arc::default(),

@@ -11,14 +11,13 @@ use super::Stake;
 use crate::command::Command;
 use crate::consensus::{Entry, LogId};
 use crate::raft::peer::Peers;
-use crate::state_machine::{Attendance, StateMachine};
+use crate::state_machine::Attendance;
 use crate::storage::Header;
 
 impl Peers {
     /// For a snapshot as of `position`, whose ids fit this replica's log.
     pub(crate) async fn compare_attendance(
         &self,
-        machine: &StateMachine,
         theirs: &Attendance,
         position: Option<LogId>,
     ) -> io::Result<()> {
@@ -31,7 +30,7 @@ impl Peers {
         };
         if self.log.last_fingerprints().iter().any(|own| missed.contradict(own))
             || in_its_place.into_iter().any(is_another)
-            || self.has_committed_otherwise(machine, absence, position).await?
+            || self.has_committed_otherwise(absence, position).await?
         {
             let reason = format!("{} has other entries than this node near {absence}", self.group);
             return Err(self.fork.found(reason, Stake::Writes));
@@ -42,17 +41,39 @@ impl Peers {
     /// Whether its commits end between `absence` and `position`, and do not leave it absent since then.
     async fn has_committed_otherwise(
         &self,
-        machine: &StateMachine,
         absence: LogId,
         position: Option<LogId>,
     ) -> io::Result<bool> {
-        let (mut own, applied) = machine.attendance().await;
-        let Header { last, committed, .. } = self.log.header();
-        let end = committed.filter(|_| committed <= last).max(applied);
-        if !(Some(absence)..=position).contains(&end) {
+        let (mut own, applied) = self.machine.attendance().await;
+        if !(Some(absence)..=position).contains(&self.last_commit(applied)) {
             return Ok(false);
         }
-        // Since a start, it has applied only what its table had.
+        let end = self.replay_commits(applied, |entry| replay(entry, &mut own)).await?;
+        Ok(end <= position && own.absence_of(self.me).is_none_or(|(since, _)| since != absence))
+    }
+
+    /// Whether its note shows that the group has `committed`, the last that this replica did.
+    pub(super) fn is_cleared_by(&self, theirs: &Attendance, committed: Option<LogId>) -> bool {
+        let Some((absence, missed)) = theirs.absence_of(self.me) else { return false };
+        // A leader remembers its own entries, so those of its note begin after what it had matched.
+        let was_matched = |id: LogId| id.leader_id == absence.leader_id && missed.follow(id);
+        (self.log.last_fingerprints().iter())
+            .any(|own| Some(own.id) >= committed && (missed.contain(own) || was_matched(own.id)))
+    }
+
+    fn last_commit(&self, applied: Option<LogId>) -> Option<LogId> {
+        let Header { last, committed, .. } = self.log.header();
+        committed.filter(|_| committed <= last).max(applied)
+    }
+
+    /// Visits the committed entries after `applied`, and says where they end. Since a start, it may
+    /// have applied only what its table had.
+    pub(super) async fn replay_commits(
+        &self,
+        applied: Option<LogId>,
+        mut visit: impl FnMut(Entry),
+    ) -> io::Result<Option<LogId>> {
+        let end = self.last_commit(applied);
         let mut unapplied = applied.next_index()..end.next_index();
         while !unapplied.is_empty() {
             let page = self.log.page(unapplied.clone()).await?;
@@ -60,18 +81,24 @@ impl Peers {
                 return Err(io::Error::other("this log changed while it was read"));
             }
             unapplied.start += page.len() as u64;
-            page.into_iter().for_each(|entry| replay(entry, &mut own));
+            page.into_iter().for_each(&mut visit);
         }
-        Ok(own.absence_of(self.me).is_none_or(|(since, _)| since != absence))
+        Ok(end)
     }
 }
 
-fn replay(Entry { log_id, payload }: Entry, attendance: &mut Attendance) {
-    let EntryPayload::Normal(packed) = payload else { return };
-    let (version, proposal) = (packed.version, packed.unpack());
-    for command in proposal.iter().flat_map(|proposal| &proposal.commands) {
-        if let Some(Command::Attendance(node, missed)) = Command::decode(command, version) {
-            attendance.record(log_id, node, missed.as_ref());
+fn replay(entry: Entry, attendance: &mut Attendance) {
+    let id = entry.log_id;
+    for command in commands_in(entry) {
+        if let Command::Attendance(node, missed) = command {
+            attendance.record(id, node, missed.as_ref());
         }
     }
+}
+
+pub(super) fn commands_in(entry: Entry) -> Vec<Command> {
+    let EntryPayload::Normal(packed) = entry.payload else { return Vec::new() };
+    let (version, proposal) = (packed.version, packed.unpack());
+    let commands = proposal.iter().flat_map(|proposal| &proposal.commands);
+    commands.filter_map(|command| Command::decode(command, version)).collect()
 }

@@ -20,14 +20,14 @@ impl Peers {
         follower: NodeIndex,
         theirs: &[Fingerprint],
     ) -> io::Result<()> {
-        let (Some(first), Some(last)) = (theirs.first(), theirs.last()) else { return Ok(()) };
+        let Some(last) = theirs.last() else { return Ok(()) };
         let metrics = self.metrics.get().ok_or(io::ErrorKind::NotConnected)?;
         let matched = || *metrics.borrow_watched().replication.as_ref()?.get(&follower)?;
         if Some(last.id) <= matched() {
             return Ok(());
         }
-        let own = self.log.fingerprints(first.id.index, last.id.index).await?;
-        let clash = theirs.iter().find(|it| own.iter().any(|own| own.id == it.id && own != *it));
+        let own = self.log.fingerprints_beside(theirs).await?;
+        let clash = Fingerprint::clash(theirs, &own);
         // A log loses entries only after it has taken a later vote.
         let header = self.log.header();
         let is_own = |id: LogId| {
@@ -36,9 +36,14 @@ impl Peers {
         };
         let forgotten = Some(last).filter(|last| is_own(last.id) && Some(last.id) > header.last);
         let is_dropped = Some(last.id) <= header.purged;
+        // Raft would go on from there with no snapshot, though there may be no entry to compare.
+        let seam = header.purged.filter(|purged| {
+            theirs.iter().any(|it| it.id == *purged) && !theirs.iter().any(|it| own.contains(it))
+        });
         let wrong = match clash.or(forgotten) {
             Some(wrong) => wrong,
             None if is_dropped && is_own(last.id) && self.never_sent(follower, last).await? => last,
+            None if seam.is_some() && self.differs_before(follower, seam).await? => last,
             None => return Ok(()),
         };
 

@@ -2,11 +2,14 @@
 //!
 //! If its node was down for the move, it may have the only copy of writes that the others have lost.
 //! So it asks a member for all that a leader's messages would have shown it, and is kept until then.
+//! That no fork shows is not enough. It is erased only on proof that the group has its last commit.
 
 use std::io;
+use std::time::Duration;
 
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 
 use super::Stake;
 use crate::consensus::LogId;
@@ -15,7 +18,11 @@ use crate::net::{Connection, Purpose, Service};
 use crate::raft::peer::validator::fit_one_log;
 use crate::raft::replica::Replica;
 use crate::rollback::startup::Startup;
+use crate::shape::NodeIndex;
 use crate::state_machine::{Attendance, History};
+
+/// After a comparison that proved nothing. Each may read much of the log.
+const UNPROVEN_PAUSE: Duration = Duration::from_secs(60);
 
 /// Which log a replica has applied, without its entries.
 #[derive(Serialize, Deserialize)]
@@ -59,13 +66,18 @@ impl Replica {
             if let Ok(theirs) = directory.converse::<Summary>(node, purpose, &asked).await
                 && theirs.applied >= membership.since
             {
-                return self.compare_summary(&own, &theirs).await.unwrap_or(false);
+                return self.compare_summary(node, &own, &theirs).await.unwrap_or(false);
             }
         }
         false
     }
 
-    async fn compare_summary(&self, own: &[Fingerprint], theirs: &Summary) -> io::Result<bool> {
+    async fn compare_summary(
+        &self,
+        node: NodeIndex,
+        own: &[Fingerprint],
+        theirs: &Summary,
+    ) -> io::Result<bool> {
         let (group, (_, applied)) = (self.group, self.machine.attendance().await);
         let committed = applied.max(self.log.header().committed);
         if let Some((committed, latest)) = committed.zip(theirs.applied)
@@ -73,14 +85,30 @@ impl Replica {
         {
             return Err(self.fork().found_overruled(group, committed, latest.leader_id));
         }
-        let clashes = |own: &&Fingerprint| {
-            theirs.fingerprints.iter().any(|other| other.id == own.id && other != *own)
-        };
-        if let Some(Fingerprint { id, .. }) = own.iter().find(clashes) {
+        if let Some(Fingerprint { id, .. }) = Fingerprint::clash(own, &theirs.fingerprints) {
             let reason = format!("{group} has other entries than this node at {id}");
             return Err(self.fork().found(reason, Stake::Writes));
         }
-        self.peers.compare_attendance(&self.machine, &theirs.attendance, theirs.applied).await?;
-        Ok(committed.next_index() <= theirs.applied.next_index())
+        self.peers.compare_attendance(&theirs.attendance, theirs.applied).await?;
+        let verdict = self.peers.verdict_of(node, &self.peers.holdings().await?).await?;
+        let is_shared =
+            |own: &Fingerprint| Some(own.id) >= committed && theirs.fingerprints.contains(own);
+        let is_proven = self.peers.heed(verdict, theirs.applied)?
+            || committed.is_none()
+            || own.iter().any(is_shared)
+            || self.peers.is_cleared_by(&theirs.attendance, committed)
+            || self.has_seen_its_move().await?;
+        if committed.next_index() > theirs.applied.next_index() {
+            return Ok(false);
+        }
+        if !is_proven {
+            tracing::warn!(
+                %group,
+                "this replica has moved away, but nothing shows that the group has all its writes, \
+                 so it is kept; see the runbook"
+            );
+            sleep(UNPROVEN_PAUSE).await;
+        }
+        Ok(is_proven)
     }
 }

@@ -16,6 +16,7 @@
 mod absence;
 mod compare;
 mod departure;
+mod holdings;
 pub(crate) mod quarantine;
 mod roll_call;
 pub(crate) mod sent;

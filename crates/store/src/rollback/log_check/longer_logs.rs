@@ -25,6 +25,7 @@ use crate::rollback::excerpt::{Delivery, Excerpt};
 use crate::rollback::log_check::Extent;
 use crate::rollback::startup::{ABANDONMENT_TERMS, Startup};
 use crate::shape::NodeIndex;
+use crate::state_machine::{Holdings, Verdict};
 use crate::storage::Header;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -117,6 +118,10 @@ impl Replica {
     }
 
     async fn copy_log_of(&self, node: NodeIndex, raft: &Raft) -> io::Result<()> {
+        let own = Holdings { last: self.log.last_fingerprints(), ..Holdings::default() };
+        if let Verdict::Lacks(id) = self.peers.verdict_of(node, &own).await? {
+            return Err(io::Error::other(format!("it has another entry at {id}")));
+        }
         let (mut raised, mut delivery) = (None, Delivery::Whole);
         loop {
             let own = self.log.header();

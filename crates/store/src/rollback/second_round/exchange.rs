@@ -76,6 +76,9 @@ impl Peers {
         let record = |node: NodeIndex, entry: LogId| {
             let mut saved = saved.lock();
             saved.insert(node, entry);
+            let mut saved = saved.clone();
+            self.machine
+                .with_backlogs(|all| saved.retain(|node, last| all.covers(*node, last.index)));
             let has_quorum = |entry: &LogId| {
                 let savers = saved.iter().filter(|(_, last)| *last >= entry);
                 membership.is_quorum(&savers.map(|(node, _)| *node).collect::<Nodes>())

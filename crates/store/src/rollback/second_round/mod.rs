@@ -45,6 +45,11 @@ impl SecondRound {
         while self.saved.next(&mut saved).await < entry {}
     }
 
+    /// Has the voters save a later entry of that kind too.
+    pub(crate) fn extend_to(&self, entry: LogId) {
+        self.wanted.raise(entry);
+    }
+
     /// The voters are kept in touch with until this is dropped.
     fn waiter(&self) -> Arc<()> {
         self.waiting.clone()
