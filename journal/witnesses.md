@@ -60,7 +60,7 @@ A replica that has been out of touch for 250 ms, and holds a witnessed entry of 
 | Taking the witnessed leader's own vote | That counts as hearing from a leader, so the witness would be forgotten. It may also name this very node. |
 | A vote for nobody in the witnessed term | After every ordinary partition, the old leader would depose the new one. It takes the term before, unless it is in that term already. |
 
-A node that has just started waits a second for workers before it votes, but not before it follows. So an old leader that no worker has reached can still get there first.
+A node that had just started waited a second for workers before it voted, but not before it followed. That [has since been mended](bugs/r2-27-put-back-node-follows-a-deposed-leader.md).
 
 ## What is left
 

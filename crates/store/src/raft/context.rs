@@ -61,6 +61,8 @@ pub(crate) struct OwnBoot {
     pub has_asked_founders: SetOnce<()>,
     /// Whether its disk is old, by its own marker or a later boot that a peer knows of. Set once one has answered.
     pub is_marker_stale: SetOnce<bool>,
+    /// When a peer first answered. Until then, workers may have been unable to reach it too.
+    pub connected_at: OnceLock<Instant>,
     /// As its peers are told it.
     pub announced: OnceLock<Boot>,
     /// Set if a peer that was not heard at first turns out to know of a later boot.

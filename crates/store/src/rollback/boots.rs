@@ -95,6 +95,9 @@ impl BootCheck {
             let asking = peers.iter().map(async |&node| {
                 loop {
                     let answer = self.context.swap_placements(node).await.ok();
+                    if answer.is_some() {
+                        self.context.boot.connected_at.get_or_init(Instant::now);
+                    }
                     let was_answered = is_answered.fetch_or(answer.is_some(), Ordering::Relaxed);
                     let is_wanted = !was_answered && identity.shape.replicas > 1;
                     if answer.is_some() || !is_wanted || began.elapsed() >= DIAL_TIMEOUT {

@@ -7,7 +7,8 @@
 //! - Nobody is elected without that entry while a voter that may have it is silent: see
 //!   [`log_check`](crate::rollback::log_check).
 //! - A deposed leader needs no election. So a replica that is out of touch gives up every leader from
-//!   before that entry's, as Raft does when a peer shows it a later term.
+//!   before that entry's, as Raft does when a peer shows it a later term. So does one that a leader
+//!   connects to. If it has just started, and a voter is silent, workers are first given time to connect.
 //! - A leader that lacks it never serves that worker. If the entry is of its own term, it has been put
 //!   back with its memory, and stops.
 //! - If it can commit without the entry, that is lost, and workers start afresh.
@@ -20,7 +21,7 @@ use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::fingerprint::Fingerprint;
 use crate::raft::peer::validator::fit_one_log;
@@ -82,6 +83,14 @@ impl Replica {
                 }
             }
         }
+    }
+
+    /// Call it as a leader connects. It fails while this replica may have forgotten deposing that one.
+    pub(crate) async fn prepare_to_follow(&self, raft: &Raft) -> io::Result<()> {
+        if self.standing.follows_from.get().is_some_and(|from| Instant::now() < *from) {
+            return Err(io::Error::other("workers have not had time to show what they have seen"));
+        }
+        self.renounce_deposed_leaders(raft).await
     }
 
     /// It stops short of the witnessed term if it can, so as not to depose that term's leader too.

@@ -18,7 +18,7 @@ use super::scripts::{append, call, isolate, settled};
 use super::world::World;
 use crate::consensus::{Entry, Leadership, LogId};
 use crate::fingerprint::Fingerprint;
-use crate::storage::{Disk, Marks};
+use crate::storage::{Disk, Header, Marks};
 
 /// A worker that reads from every kind of group, and changes nothing.
 pub(super) fn add_reader(world: &mut World, pause_ms: u64) {
@@ -116,8 +116,8 @@ fn nobody_is_elected_without_an_entry_that_a_worker_has_witnessed() {
 }
 
 /// Node 0 is cut off, and goes on leading. Nodes 1 and 2 elect another, and take a worker's write.
-/// Then both stop, and node 1 is put back as it was before the election. Only `told` hears the worker.
-fn forget_an_election(told: usize) -> World {
+/// Then both stop, and node 1 is put back as it was before the election. Gives the worker's machine.
+fn put_back_to_before_an_election() -> (World, usize) {
     let mut world = settled();
     world.run_for(1000);
     let image = image_of(&world, 1);
@@ -129,6 +129,12 @@ fn forget_an_election(told: usize) -> World {
     world.kill(&[1, 2]);
     put_back(&world, 1, image);
     world.heal();
+    (world, worker)
+}
+
+/// Node 0 is still cut off, and only `told` hears the worker.
+fn forget_an_election(told: usize) -> World {
+    let (mut world, worker) = put_back_to_before_an_election();
     isolate(&mut world, 0);
     world.cut(worker, 1 - told);
     world.start(1);
@@ -148,6 +154,34 @@ fn a_deposed_leader_commits_nothing_over_an_entry_that_a_worker_has_witnessed() 
         world.run_until("became ready", World::is_ready);
         assert_eq!((has_the_write(&mut world), incarnation(&world)), (Some(true), before));
     }
+}
+
+/// No worker ever reaches that leader. Node 1 may be cut off from everybody at first.
+#[test]
+fn a_node_that_has_just_been_put_back_hears_workers_before_it_follows_a_deposed_leader() {
+    for (alone_ms, worker_late_ms) in [(0, 0), (0, 300), (3000, 300)] {
+        let (mut world, worker) = put_back_to_before_an_election();
+        let last = header_of(&world, 1).last;
+        world.cut(worker, 0);
+        world.end_process(2);
+        let name = world.names[worker].clone();
+        world.sim.hold("store-1", "store-0");
+        world.sim.hold("store-1", name.as_str());
+        world.start(1);
+        world.run_for(alone_ms);
+        world.sim.release("store-1", "store-0");
+        let other = Request::Journal(Tenure(7), JournalRequest::Read { after: Sequence(0) });
+        world.add_client(async move |client| while client.call(other.clone()).await.is_err() {});
+        world.run_for(worker_late_ms);
+        world.sim.release("store-1", name.as_str());
+        world.run_for(5000);
+        assert_eq!(header_of(&world, 1).last, last, "it followed the deposed leader");
+        assert_eq!(has_the_write(&mut world), None);
+    }
+}
+
+fn header_of(world: &World, node: usize) -> Header {
+    world.nodes[node].disk.header(JOURNALS).unwrap()
 }
 
 #[test]

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use openraft::raft::VoteRequest;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Replica;
 use crate::consensus::{Types, Vote, epoch_of};
@@ -42,7 +42,7 @@ impl Replica {
             sleep(RETURN_CHECK_INTERVAL).await;
         }
         let led_before = self.log.header().vote.map(|vote| epoch_of(vote.leader_id));
-        self.peers.log_check.record_start();
+        self.peers.log_check.record_start(Instant::now());
         let raft = self.start().await?;
         let has_peers = self.context.identity.shape.replicas > 1;
         let living = async {
@@ -132,6 +132,7 @@ impl Replica {
             (Service::Contradict, Some(_)) => self.serve_contradiction(caller).await,
             (Service::SaveCommits, Some(_)) => self.peers.serve_second_rounds(caller).await,
             (Service::Append, Some(raft)) => {
+                self.prepare_to_follow(raft).await?;
                 caller.send(&self.log.last_fingerprints()).await?;
                 let served =
                     append::serve(caller, raft, self.validator(raft), self.crossings()).await;
@@ -166,6 +167,7 @@ impl Replica {
     }
 
     async fn receive_snapshot(&self, caller: Connection, raft: &Raft) -> io::Result<()> {
+        self.prepare_to_follow(raft).await?;
         let _alone = self.receiving_snapshot.try_lock().map_err(io::Error::other)?;
         let (disk, group) = (self.context.disk.clone(), self.group);
         let staged = blocking(move || disk.stage_table(group)).await?;

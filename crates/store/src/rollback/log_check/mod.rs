@@ -32,7 +32,7 @@ const SILENCE_MAX: Duration = Duration::from_secs(5);
 /// For entries that are slow to copy, and not known to be committed. Most likely they never were.
 const WAIT_MAX: Duration = Duration::from_secs(15);
 /// For workers to connect to a node that has just started, if some voter is silent.
-const WITNESS_WAIT: Duration = Duration::from_secs(1);
+pub(super) const WITNESS_WAIT: Duration = Duration::from_secs(1);
 
 /// What one replica has been shown since it last had a leader.
 #[derive(Default)]
@@ -99,8 +99,9 @@ impl State {
 }
 
 impl LogCheck {
-    pub(crate) fn record_start(&self) {
-        self.state.lock().started_at = Some(Instant::now());
+    pub(crate) fn record_start(&self, at: Instant) {
+        let mut state = self.state.lock();
+        state.started_at = state.started_at.max(Some(at));
     }
 
     pub(crate) fn record_leader(&self) {

@@ -1,8 +1,10 @@
 //! How far one replica has got with its startup check.
 
+use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::{Obstacle, Startup};
 use crate::consensus::HardState;
@@ -20,6 +22,8 @@ pub(crate) struct Standing {
     pub(super) given_up_before: Nodes,
     /// Whether it has begun an incarnation, since it started or an operator last abandoned a node.
     pub(super) has_drawn: AtomicBool,
+    /// Set if it trusts its disk though some voter is silent. See [`witnesses`](crate::rollback::witnesses).
+    pub follows_from: OnceLock<Instant>,
 }
 
 impl Standing {
@@ -37,6 +41,7 @@ impl Standing {
             abandoned: Mutex::default(),
             given_up_before,
             has_drawn: false.into(),
+            follows_from: OnceLock::new(),
         }
     }
 }

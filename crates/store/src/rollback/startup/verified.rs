@@ -6,6 +6,7 @@
 use std::io;
 
 use crate::raft::replica::Replica;
+use crate::rollback::log_check::WITNESS_WAIT;
 use crate::rollback::startup::{self, Obstacle, Startup};
 
 impl Replica {
@@ -42,6 +43,12 @@ impl Replica {
         self.log.trust().await?;
         if highest.leadership > own.leadership() {
             self.log.raise_vote(highest.leadership).await?;
+        }
+        if let Some(&connected_at) = self.context.boot.connected_at.get() {
+            self.peers.log_check.record_start(connected_at);
+            if startup::witnesses(&reports).iter().any(|node| !reports.contains_key(node)) {
+                self.standing.follows_from.get_or_init(|| connected_at + WITNESS_WAIT);
+            }
         }
         self.log.name_deposit(None)?;
         self.set_startup(Startup::Voting);
