@@ -35,7 +35,13 @@ impl Context {
 
     /// Makes every worker start afresh, as the news reaches the nodes that it uses.
     pub(crate) async fn begin_incarnation(&self) -> io::Result<()> {
-        let known = PlacementMap::clone(&self.directory.placement());
+        self.begin_incarnation_with(PlacementMap::default()).await
+    }
+
+    /// Whoever hears of `news` then hears of the incarnation too.
+    pub(crate) async fn begin_incarnation_with(&self, news: PlacementMap) -> io::Result<()> {
+        let mut known = PlacementMap::clone(&self.directory.placement());
+        known.merge(news);
         self.learn(PlacementMap { incarnation: self.draw(), ..known }).await
     }
 

@@ -69,7 +69,11 @@ impl Peers {
         Ok(verdict == Verdict::HasAll)
     }
 
-    pub(crate) async fn serve_verdict(&self, mut caller: Connection, node: NodeIndex) -> io::Result<()> {
+    pub(crate) async fn serve_verdict(
+        &self,
+        mut caller: Connection,
+        node: NodeIndex,
+    ) -> io::Result<()> {
         let theirs: Holdings = caller.receive().await?;
         let judging = async {
             let own = self.log.fingerprints_beside(&theirs.last).await?;
@@ -84,7 +88,11 @@ impl Peers {
     }
 
     /// For a leader. Whether `follower` has other entries than it had, up to the last that it has `purged`.
-    pub(super) async fn differs_before(&self, follower: NodeIndex, purged: Option<LogId>) -> io::Result<bool> {
+    pub(super) async fn differs_before(
+        &self,
+        follower: NodeIndex,
+        purged: Option<LogId>,
+    ) -> io::Result<bool> {
         if !self.has_backlogs() {
             return Ok(false);
         }
@@ -109,7 +117,8 @@ impl Replica {
             }
             let note = Some(Command::Confirm(matched.clone()));
             let Some(note) = self.commit_own(raft, None, note).await else { continue };
-            let had_room = |all: &Backlogs| matched.keys().all(|node| all.covers(*node, note.index - 1));
+            let had_room =
+                |all: &Backlogs| matched.keys().all(|node| all.covers(*node, note.index - 1));
             if !self.machine.with_backlogs(had_room) {
                 // An answer may be waiting for a voter whose backlog was full.
                 self.peers.second_round.extend_to(note);
