@@ -67,9 +67,20 @@ That look and those two calls were not one step. So each is now a compare-and-se
 With 60 workers and MinIO on one machine the worst lag was 0.94 s, and with a zone killed or silent at 5,000 settles a second it was 1.3 and 1.7 s.
 
 A test failed by chance, by removing "the middle cut" of 7 to 13, which by name is 13. The check had a hole there too: nothing named the last cut. `archive stop` now does.
-Naming it after every cut would have been two more writes a second, to one object, which some stores limit to one.
+Naming it after every cut seemed too much, since some stores allow an object one write a second. [A head in two objects](archive-audits.md) now does.
 
 A gap at each of PostgreSQL's failovers stays. Workers cannot tell one from a restore, and an archive that went on across a restore would have commits that the cluster lacks.
+
+## Split values' totals, at 300 workers
+
+[On many machines](whole-target.md) the archive fell behind for good. A cut needs its segments' *portions*, which were an object beside each segment that had any, so the oldest worker asked for 600 objects a second.
+
+Reading several cuts ahead makes no fewer requests. Naming in the cut the tenures that have portions saves under half, since most have. So **portions now go to the store, in the report that names their segment**,
+and the oldest worker's requests no longer grow with the cluster. They are about 100 bytes each. The store keeps 4 MiB of them, and beyond that notes only which segments have some, which are then read. Any over 16 KiB are still an object.
+A cut and its portions come in one reply, which the previous release cannot ask for. Asked for apart, a slow writer could take "already written" for "has none".
+
+One run of 40 s had 300 workers on one busy machine, 360 payments a second among them all, and MinIO behind a proxy that adds 30 ms. The lag's median was 1.8 s, its worst 4.3 s, and its last 0.9 s.
+The server saw 368 writes a second, and only 20 reads, with the audits' among them. It has not been run again on many machines.
 
 ## Measurements
 

@@ -19,6 +19,21 @@ pub enum Error {
     Unavailable(String),
 }
 
+impl Error {
+    /// Whether an object is missing or damaged.
+    pub fn is_loss(&self) -> bool {
+        matches!(self, Self::Missing(_) | Self::Damaged(_))
+    }
+}
+
+/// `None` for an object that is missing or damaged.
+pub fn unless_lost<T>(read: Result<T, Error>) -> Result<Option<T>, Error> {
+    match read {
+        Err(error) if error.is_loss() => Ok(None),
+        read => read.map(Some),
+    }
+}
+
 impl From<object_store::Error> for Error {
     fn from(error: object_store::Error) -> Self {
         Self::Unavailable(error.to_string())

@@ -1,6 +1,7 @@
 //! What an archive stores. It outlives any release that wrote it.
 
 use leaseflow_contract::golden::{self, Sample};
+use leaseflow_protocol::archive::claim::Head;
 use leaseflow_protocol::feed::Transaction;
 use leaseflow_protocol::standby::{Answer, Pulse};
 use leaseflow_protocol::totals::{Portions, Totals};
@@ -26,6 +27,7 @@ fn what_an_archive_stores_keeps_its_bytes() {
         "Totals" => sample.encoded::<Totals>(),
         "Portions" => sample.encoded::<Portions>(),
         "Base" => sample.encoded::<Base>(),
+        "Head" => sample.encoded::<Head>(),
         "Scan" => sample.encoded::<Scan>(),
         "Answers" => sample.encoded::<Vec<Answer>>(),
         "Pulse" => sample.encoded::<Pulse>(),

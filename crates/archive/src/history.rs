@@ -1,4 +1,4 @@
-//! What an archive can restore, and dropping what is too old.
+//! What an archive can restore.
 
 use futures::{Stream, StreamExt, stream};
 use leaseflow_protocol::Value;
@@ -6,8 +6,8 @@ use leaseflow_protocol::access::TokenList;
 use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::time::{TICK_MS, Tick, Timeline, calendar_time};
 
-use crate::error::Error;
-use crate::layout::{Base, Name, PERIOD_TICKS, Start, StoredCut, within};
+use crate::error::{Error, unless_lost};
+use crate::layout::{Base, Name, StoredCut, within};
 use crate::objects::Archive;
 
 const CUTS_AT_ONCE: usize = 32;
@@ -32,16 +32,43 @@ pub(crate) fn time(unix_ms: u64) -> humantime::Rfc3339Timestamp {
 impl Archive {
     /// The timeline's last cut, if it has any.
     pub async fn last_cut(&self, timeline: Timeline) -> Result<Option<(Tick, StoredCut)>, Error> {
-        let mut last = self.find(timeline, Name::End).await?;
+        let Some(tick) = self.last_tick(timeline).await? else { return Ok(None) };
+        Ok(Some((tick, self.get(timeline, Name::Cut(tick)).await?)))
+    }
+
+    async fn last_tick(&self, timeline: Timeline) -> Result<Option<Tick>, Error> {
+        let end = unless_lost(self.get(timeline, Name::End).await)?;
         for period in self.numbers_in(within(timeline, "cuts")).await?.into_iter().rev() {
-            let ticks = self.numbers_in(within(timeline, &format!("cuts/{period}"))).await?;
-            if let Some(&tick) = ticks.last() {
-                last = last.max(Some(Tick(tick)));
-                break;
+            if let Some(tick) = self.ticks_in(timeline, period).await?.pop() {
+                return Ok(end.max(Some(tick)));
             }
         }
-        let Some(tick) = last else { return Ok(None) };
-        Ok(Some((tick, self.get(timeline, Name::Cut(tick)).await?)))
+        Ok(end)
+    }
+
+    /// The last that can be read.
+    pub(crate) async fn last_whole_cut(
+        &self,
+        timeline: Timeline,
+    ) -> Result<Option<(Tick, StoredCut)>, Error> {
+        for period in self.numbers_in(within(timeline, "cuts")).await?.into_iter().rev() {
+            for tick in self.ticks_in(timeline, period).await?.into_iter().rev() {
+                if let Some(cut) = unless_lost(self.get(timeline, Name::Cut(tick)).await)? {
+                    return Ok(Some((tick, cut)));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Those of a period's cuts, in order.
+    pub(crate) async fn ticks_in(
+        &self,
+        timeline: Timeline,
+        period: u64,
+    ) -> Result<Vec<Tick>, Error> {
+        let numbers = self.numbers_in(within(timeline, &format!("cuts/{period}"))).await?;
+        Ok(numbers.into_iter().map(Tick).collect())
     }
 
     /// The cuts from `first` through `last`, in order.
@@ -64,35 +91,45 @@ impl Archive {
         Ok(self.numbers_in(within(timeline, "bases")).await?.into_iter().map(Tick).collect())
     }
 
-    /// The last cut at or before a time, or else the latest. A time in a gap is refused.
+    /// The last cut at or before a time, or else the latest. A time that is in a gap, or after the
+    /// last cut, is refused. Only damage to what that cut needs is in its way.
     pub async fn moment(&self, to_ms: Option<u64>) -> Result<Moment, Error> {
-        let (limit_ms, mut next_ms) = (to_ms.unwrap_or(u64::MAX), None);
+        let head = if to_ms.is_some() { self.head().await? } else { self.sure_head().await? };
+        let (limit_ms, mut next_ms, mut has_later) = (to_ms.unwrap_or(u64::MAX), None, false);
+        let mut lost_base = None;
         for timeline in self.timelines().await?.into_iter().rev() {
-            let last = self.last_cut(timeline).await?;
+            let named = head.as_ref().filter(|it| it.timeline == timeline).and_then(|it| it.last);
+            let last = self.last_tick(timeline).await?.max(named);
+            has_later |= head.as_ref().is_some_and(|head| head.timeline > timeline);
             for after in self.bases(timeline).await?.into_iter().rev() {
-                let base: Base = self.get(timeline, Name::Base(after)).await?;
+                let base: Base = match self.get(timeline, Name::Base(after)).await {
+                    Err(error) if error.is_loss() => {
+                        lost_base = Some(error);
+                        continue;
+                    }
+                    read => read?,
+                };
                 if base.good_from_ms > limit_ms {
-                    next_ms = Some(base.good_from_ms);
+                    (next_ms, lost_base) = (Some(base.good_from_ms), None);
                     continue;
                 }
-                let last = last.map_or(base.good_from, |(tick, _)| tick);
+                let last = last.unwrap_or_default().max(base.good_from);
                 let moment = self.last_by(timeline, base, last, limit_ms).await?;
                 let cut_ms = moment.cut.cut.unix_ms;
-                if next_ms.is_some() && moment.tick == last && limit_ms >= cut_ms + TICK_MS {
-                    return Err(Error::Refused(format!(
-                        "the archive has a gap after {0}, and no base for that time; for the last \
-                         cut before the gap, pass --to {0}",
-                        time(cut_ms)
-                    )));
+                if moment.tick < last
+                    || limit_ms < cut_ms + TICK_MS
+                    || to_ms.is_none() && !has_later
+                {
+                    return Ok(moment);
                 }
-                return Ok(moment);
+                return Err(lost_base.filter(|_| has_later).unwrap_or(beyond(cut_ms, has_later)));
             }
-            next_ms = next_ms.or(last.map(|(_, last)| last.cut.unix_ms));
+            has_later |= last.is_some() || next_ms.is_some() || lost_base.is_some();
         }
-        Err(Error::Refused(match next_ms.filter(|next_ms| *next_ms > limit_ms) {
+        Err(lost_base.unwrap_or(Error::Refused(match next_ms {
             Some(next_ms) => format!("the archive can restore nothing before {}", time(next_ms)),
             None => "the archive has no base, so nothing can be restored from it".to_owned(),
-        }))
+        })))
     }
 
     /// The code that a cut names, if it names any.
@@ -107,9 +144,20 @@ impl Archive {
 
     /// The very latest, so that no revoked one comes back.
     pub async fn tokens(&self) -> Result<TokenList, Error> {
+        let named = self.head().await?.filter(|head| head.last.is_some()).map(|head| head.timeline);
         for timeline in self.timelines().await?.into_iter().rev() {
-            if let Some((_, last)) = self.last_cut(timeline).await? {
-                return self.get(timeline, Name::Tokens(last.tokens_revision)).await;
+            if let Some(named) = named.filter(|named| *named > timeline) {
+                return Err(Error::Refused(format!(
+                    "{0}/{1} is missing, with the latest tokens; put it back from a copy, or delete \
+                     {0}/head-* to take earlier ones, which may have been revoked",
+                    self.url,
+                    within(named, "")
+                )));
+            }
+            let of_cut = self.last_whole_cut(timeline).await?.map(|(_, it)| it.tokens_revision);
+            let listed = self.numbers_in(within(timeline, "tokens")).await?.pop();
+            if let Some(revision) = of_cut.max(listed) {
+                return self.get(timeline, Name::Tokens(revision)).await;
             }
         }
         Err(Error::Refused("the archive has no cut".to_owned()))
@@ -122,74 +170,33 @@ impl Archive {
         last: Tick,
         limit_ms: u64,
     ) -> Result<Moment, Error> {
-        let (mut tick, mut beyond) = (base.good_from, last.next());
+        let (mut tick, mut beyond, mut loss) = (base.good_from, last.next(), None);
         while tick.next() < beyond {
             let middle = Tick(tick.0.midpoint(beyond.0));
-            let StoredCut { cut, .. } = self.get(timeline, Name::Cut(middle)).await?;
-            *(if cut.unix_ms <= limit_ms { &mut tick } else { &mut beyond }) = middle;
+            match self.get(timeline, Name::Cut(middle)).await {
+                Ok(StoredCut { cut, .. }) if cut.unix_ms <= limit_ms => tick = middle,
+                Ok(_) => (beyond, loss) = (middle, None),
+                // Every later cut needs it, so only an earlier one can be restored.
+                Err(error) if error.is_loss() => (beyond, loss) = (middle, Some(error)),
+                Err(error) => return Err(error),
+            }
         }
-        Ok(Moment { timeline, base, tick, cut: self.get(timeline, Name::Cut(tick)).await? })
+        let cut: StoredCut = self.get(timeline, Name::Cut(tick)).await?;
+        match loss.filter(|_| limit_ms >= cut.cut.unix_ms + TICK_MS) {
+            Some(loss) => Err(loss),
+            None => Ok(Moment { timeline, base, tick, cut }),
+        }
     }
+}
 
-    /// Drops all that no restore to the `keep_ms` before a cut would need, and gives the earliest
-    /// time that is left. A base is old only by both clocks, so a wrong one destroys nothing.
-    pub async fn prune(
-        &self,
-        (tick, unix_ms): (Tick, u64),
-        keep_ms: u64,
-    ) -> Result<Option<u64>, Error> {
-        let (timelines, mut oldest) = (self.timelines().await?, None);
-        'search: for &timeline in &timelines {
-            for after in self.bases(timeline).await? {
-                let base: Base = match self.get(timeline, Name::Base(after)).await {
-                    // It restores nothing, so it is no reason to keep anything, or to drop it.
-                    Err(Error::Damaged(_)) => continue,
-                    read => read?,
-                };
-                let steady_ms = tick.end_ms().saturating_sub(base.good_from.end_ms());
-                if oldest.is_some()
-                    && steady_ms.min(unix_ms.saturating_sub(base.good_from_ms)) < keep_ms
-                {
-                    break 'search;
-                }
-                oldest = Some((timeline, base));
-            }
-        }
-        let Some((timeline, base)) = oldest else { return Ok(None) };
-        for earlier in timelines.into_iter().filter(|earlier| *earlier < timeline) {
-            self.delete(earlier, Name::End).await?;
-            self.drop_before(earlier, Tick(u64::MAX)).await?;
-            self.delete_in(within(earlier, ""), |_| true).await?;
-        }
-        self.drop_before(timeline, base.after).await?;
-        Ok(Some(base.good_from_ms))
-    }
-
-    /// What names an object goes before that object does.
-    async fn drop_before(&self, timeline: Timeline, first: Tick) -> Result<(), Error> {
-        let is_old = move |name: &str| {
-            name.split('-')
-                .next()
-                .and_then(|tick| tick.parse().ok())
-                .is_some_and(|tick| Tick(tick) < first)
-        };
-        self.delete_in(within(timeline, "bases"), is_old).await?;
-        let start: Option<Start> = self.find(timeline, Name::Start).await?;
-        if let Some(start) = start.filter(|start| start.first < first) {
-            self.put(timeline, Name::Start, [Start { first, ..start }]).await?;
-        }
-        for after in self.numbers_in(within(timeline, "pages")).await? {
-            if after < first.0 {
-                self.delete_in(within(timeline, &format!("pages/{after}")), |_| true).await?;
-            }
-        }
-        for kind in ["cuts", "log"] {
-            for period in self.numbers_in(within(timeline, kind)).await? {
-                if period <= first.0 / PERIOD_TICKS {
-                    self.delete_in(within(timeline, &format!("{kind}/{period}")), is_old).await?;
-                }
-            }
-        }
-        Ok(())
-    }
+fn beyond(last_ms: u64, is_gap: bool) -> Error {
+    let last = time(last_ms);
+    Error::Refused(if is_gap {
+        format!(
+            "the archive has a gap after {last}, and no base for that time; for the last cut before \
+             the gap, pass --to {last}"
+        )
+    } else {
+        format!("the archive has nothing after {last}; for its last cut, pass --to {last}")
+    })
 }

@@ -31,6 +31,10 @@ use serde::{Deserialize, Serialize};
 /// Ticks are grouped, so that no folder or listing is long.
 pub(crate) const PERIOD_TICKS: u64 = 1000;
 
+pub(crate) const TIMELINES: &str = "timelines";
+/// Has an object for each timeline that a copy of the owner wrote, by its name.
+pub(crate) const DISOWNED: &str = "disowned";
+
 /// A key of any space, and its value as it is stored.
 pub type Pair = (Key, Value);
 
@@ -79,7 +83,7 @@ impl Name {
 }
 
 pub(crate) fn within(timeline: Timeline, name: &str) -> Path {
-    format!("timelines/{timeline}/{name}").into()
+    format!("{TIMELINES}/{timeline}/{name}").into()
 }
 
 /// Where what is kept of a timeline begins.

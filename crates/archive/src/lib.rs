@@ -6,11 +6,16 @@
 //! | Module | Is |
 //! |---|---|
 //! | [`feed`] | A cut's transactions as JSON lines, and the cursors between them |
-//! | `history` | What can be restored, and dropping what is too old |
+//! | `history` | Which cut and base a restore takes |
+//! | `survey` | Which times can be restored, and looking for what they lack |
+//! | `pruning` | Dropping what is too old |
+//! | `identity` | `archive.json`, which says whose it is |
+//! | `head` | Who writes it, and where it ends |
 //! | `totals` | What the feed needs at each cut, to add up values that are split |
 //! | `layout` | Each kind of object, and its name |
 //! | `objects` | Putting and getting them, on threads of the archive's own |
 //! | `location` | Which folder or bucket a URL stands for |
+//! | `place` | Moving bytes to and from that, however slow the link |
 //! | `packing` | An object's bytes |
 //! | `parts` | A page or a cut, as the batches of a load |
 //! | `promotion` | The objects by which a standby takes its primary's place |
@@ -19,18 +24,25 @@ mod error;
 pub mod feed;
 #[cfg(test)]
 mod golden;
+mod head;
 mod history;
+mod identity;
 mod layout;
 mod location;
 mod objects;
 mod packing;
 mod parts;
+mod place;
 mod promotion;
+mod pruning;
+mod survey;
 mod totals;
 
-pub use self::error::Error;
+pub use self::error::{Error, unless_lost};
 pub use self::history::Moment;
+pub use self::identity::Identity;
 pub use self::layout::{Base, Name, Pair, Scan, Start, StoredCut};
 pub use self::location::is_archive_url;
 pub use self::objects::Archive;
 pub use self::parts::Part;
+pub use self::survey::{Depth, Flaw, Stretch, Survey};

@@ -1,7 +1,5 @@
 //! Which folder or bucket a URL stands for.
 
-use std::fs::DirBuilder;
-use std::os::unix::fs::DirBuilderExt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,10 +7,11 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, RetryConfig};
+use object_store::{ClientConfigKey, RetryConfig};
 use url::Url;
 
 use crate::error::Error;
+use crate::place::Place;
 
 /// Callers try again themselves, and say that they are failing.
 const RETRIES_MAX: usize = 3;
@@ -23,12 +22,8 @@ pub fn is_archive_url(name: &str) -> bool {
     name.contains("://")
 }
 
-pub(crate) fn is_folder(url: &str) -> bool {
-    Url::parse(url).is_ok_and(|url| url.scheme() == "file")
-}
-
 /// It touches the disk, so it may block.
-pub(crate) fn connect(text: &str, creates: bool) -> Result<Arc<dyn ObjectStore>, Error> {
+pub(crate) fn connect(text: &str) -> Result<Place, Error> {
     // It is not repeated, in case it has a password.
     let malformed = || {
         let forms = "file:///a/shared/folder or s3://bucket/prefix";
@@ -41,32 +36,35 @@ pub(crate) fn connect(text: &str, creates: bool) -> Result<Arc<dyn ObjectStore>,
     match (url.scheme(), url.host_str()) {
         ("file", None) => {
             let folder = url.to_file_path().map_err(|()| malformed())?;
-            if creates {
-                let made = DirBuilder::new().recursive(true).mode(0o700).create(&folder);
-                made.map_err(|error| Error::Refused(format!("cannot make {text}: {error}")))?;
-            }
-            let store = LocalFileSystem::new_with_prefix(folder)?;
-            Ok(Arc::new(store.with_fsync(true).with_automatic_cleanup(true)))
+            // The library's own prefix would follow links now, and never again.
+            let store = LocalFileSystem::new().with_fsync(true).with_automatic_cleanup(true);
+            let path = Path::from_absolute_path(&folder).map_err(|_| malformed())?;
+            Ok(Place { folder: Some(folder), ..Place::of(Arc::new(PrefixStore::new(store, path))) })
         }
         ("s3", Some(bucket)) => {
             let prefix = Path::from_url_path(url.path()).map_err(|_| malformed())?;
-            Ok(Arc::new(PrefixStore::new(s3(bucket)?.build()?, prefix)))
+            let builder = s3(AmazonS3Builder::from_env(), bucket)?;
+            let timeout = AmazonS3ConfigKey::Client(ClientConfigKey::Timeout);
+            let untimed = builder.clone().with_config(timeout, "1day").build()?;
+            let untimed = Arc::new(PrefixStore::new(untimed, prefix.clone()));
+            Ok(Place { untimed, ..Place::of(Arc::new(PrefixStore::new(builder.build()?, prefix))) })
         }
         _ => Err(malformed()),
     }
 }
 
-fn s3(bucket: &str) -> Result<AmazonS3Builder, Error> {
-    let builder = AmazonS3Builder::from_env();
-    let credentials = [
-        AmazonS3ConfigKey::AccessKeyId,
-        AmazonS3ConfigKey::MetadataEndpoint,
-        AmazonS3ConfigKey::WebIdentityTokenFile,
-        AmazonS3ConfigKey::ContainerCredentialsFullUri,
-        AmazonS3ConfigKey::ContainerCredentialsRelativeUri,
+fn s3(builder: AmazonS3Builder, bucket: &str) -> Result<AmazonS3Builder, Error> {
+    use AmazonS3ConfigKey as Key;
+    let credentials: [&[Key]; 5] = [
+        &[Key::AccessKeyId, Key::SecretAccessKey],
+        &[Key::MetadataEndpoint],
+        &[Key::WebIdentityTokenFile, Key::RoleArn],
+        &[Key::ContainerCredentialsFullUri, Key::ContainerAuthorizationTokenFile],
+        &[Key::ContainerCredentialsRelativeUri],
     ];
-    // With none, the library would ask an address that nobody has named.
-    if credentials.iter().all(|key| builder.get_config_value(key).is_none()) {
+    let is_set = |key: &Key| builder.get_config_value(key).is_some();
+    // With none that is whole, the library would ask an address that nobody has named.
+    if !credentials.iter().any(|keys| keys.iter().all(is_set)) {
         return Err(Error::Refused(
             "there are no credentials for S3; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY for \
              every worker and for `restore`, or AWS_METADATA_ENDPOINT to use the machine's role"
@@ -82,4 +80,24 @@ fn s3(bucket: &str) -> Result<AmazonS3Builder, Error> {
         ..RetryConfig::default()
     };
     Ok(builder.with_bucket_name(bucket).with_retry(retry))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn half_of_a_pair_of_credentials_is_refused() {
+        use AmazonS3ConfigKey as Key;
+        let is_taken = |keys: &[Key]| {
+            let set = |builder: AmazonS3Builder, key: &Key| builder.with_config(*key, "set");
+            s3(keys.iter().fold(AmazonS3Builder::new(), set), "bucket").is_ok()
+        };
+        for pair in [
+            [Key::WebIdentityTokenFile, Key::RoleArn],
+            [Key::ContainerCredentialsFullUri, Key::ContainerAuthorizationTokenFile],
+        ] {
+            assert_eq!([&pair[..1], &pair[1..], &pair].map(is_taken), [false, false, true]);
+        }
+    }
 }

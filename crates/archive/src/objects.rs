@@ -6,26 +6,27 @@
 use std::num::NonZero;
 use std::sync::{Arc, LazyLock, OnceLock};
 use std::thread::available_parallelism;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future};
 use leaseflow_protocol::time::Timeline;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use tokio::runtime::{self, Runtime};
 use tokio::sync::Semaphore;
+use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::error::Error;
-use crate::layout::Name;
+use crate::layout::{DISOWNED, Name, TIMELINES};
+use crate::place::Place;
 use crate::{location, packing};
 
-const IDENTITY: &str = "archive.json";
-/// Rises with any change to what an object holds.
-const FORMAT: u32 = 1;
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const NETWORK_THREADS: usize = 2;
 const BLOCKING_THREADS_MAX: usize = 64;
 
@@ -33,18 +34,14 @@ const BLOCKING_THREADS_MAX: usize = 64;
 static READERS: LazyLock<Semaphore> =
     LazyLock::new(|| Semaphore::new(available_parallelism().map_or(1, NonZero::get).div_ceil(2)));
 
-#[derive(Debug, Serialize, Deserialize)]
-struct Identity {
-    format: u32,
-    owner: String,
-}
-
 /// An open archive. It is cheap to clone.
 #[derive(Clone, Debug)]
 pub struct Archive {
     pub(crate) store: Arc<dyn ObjectStore>,
     pub(crate) url: Arc<str>,
-    owner: Arc<str>,
+    pub(crate) place: Arc<Place>,
+    pub(crate) owner: Arc<str>,
+    patience: Duration,
 }
 
 fn threads() -> Result<&'static Runtime, Error> {
@@ -72,29 +69,40 @@ pub(crate) async fn compute<T: Send + 'static>(
 }
 
 impl Archive {
-    /// Opens one that exists, whoever owns it.
-    pub async fn open(url: &str) -> Result<Self, Error> {
-        let archive = Self::connect(url, false).await?;
-        Ok(Self { owner: archive.read_owner().await?.into(), ..archive })
+    /// Reaches the place that `owner`'s archive should be in, and reads nothing there.
+    pub async fn connect(url: &str, owner: &str) -> Result<Self, Error> {
+        let copy = url.to_owned();
+        Ok(Self::at(compute(move || location::connect(&copy)).await??, url, owner))
     }
 
-    /// The same, but it must be `owner`'s.
-    pub async fn open_as(url: &str, owner: &str) -> Result<Self, Error> {
-        let archive = Self { owner: owner.into(), ..Self::connect(url, false).await? };
-        archive.check_owner().await.map(|()| archive)
+    pub(crate) fn at(place: Place, url: &str, owner: &str) -> Self {
+        let (store, url) = (place.store.clone(), url.trim_end_matches('/').into());
+        Self { store, place: Arc::new(place), url, owner: owner.into(), patience: Duration::ZERO }
     }
 
-    /// The same, but if there is none, it makes one.
-    pub async fn create(url: &str, owner: &str) -> Result<Self, Error> {
-        let archive = Self { owner: owner.into(), ..Self::connect(url, true).await? };
-        if archive.bytes(IDENTITY.into()).await?.is_none() && archive.timelines().await?.is_empty()
-        {
-            let identity = Identity { format: FORMAT, owner: owner.to_owned() };
-            archive
-                .put_first(IDENTITY, serde_json::to_vec(&identity).expect("it is plain data"))
-                .await?;
+    /// The same archive, whose reads are tried again for this long while it is unavailable.
+    pub fn with_patience(self, patience: Duration) -> Self {
+        Self { patience, ..self }
+    }
+
+    async fn patiently<T: Send + 'static, Read>(
+        &self,
+        read: impl Fn(Arc<Place>) -> Read,
+    ) -> Result<T, Error>
+    where
+        Read: Future<Output = Result<T, Error>> + Send + 'static,
+    {
+        let mut failed = None;
+        loop {
+            match aside(read(self.place.clone())).await? {
+                Err(Error::Unavailable(_))
+                    if failed.get_or_insert_with(Instant::now).elapsed() < self.patience =>
+                {
+                    sleep(RETRY_PAUSE).await;
+                }
+                read => return read,
+            }
         }
-        archive.check_owner().await.map(|()| archive)
     }
 
     /// Changes nothing if there is such an object. Says whether it made one.
@@ -113,53 +121,12 @@ impl Archive {
         }
     }
 
-    async fn connect(url: &str, creates: bool) -> Result<Self, Error> {
-        let (copy, url) = (url.to_owned(), url.trim_end_matches('/').into());
-        let store = compute(move || location::connect(&copy, creates)).await??;
-        Ok(Self { store, url, owner: "".into() })
-    }
-
-    /// Names the cluster that writes it.
-    pub fn owner(&self) -> &str {
-        &self.owner
-    }
-
-    async fn read_owner(&self) -> Result<String, Error> {
-        let url = &self.url;
-        let json = self.bytes(IDENTITY.into()).await?.ok_or_else(|| {
-            Error::Refused(format!(
-                "{url} has no {IDENTITY}, so it is no archive; check that it is mounted here"
-            ))
-        })?;
-        match serde_json::from_slice(&json) {
-            Ok(Identity { format: FORMAT, owner }) => Ok(owner),
-            Ok(_) => Err(Error::Refused(format!(
-                "{url} is in another format; use the version of Leaseflow that made it"
-            ))),
-            Err(_) => Err(Error::Damaged(format!("{url}/{IDENTITY}"))),
-        }
-    }
-
-    pub(crate) async fn check_owner(&self) -> Result<(), Error> {
-        if self.read_owner().await? == *self.owner {
-            return Ok(());
-        }
-        Err(Error::Refused(format!(
-            "{} is another cluster's archive; give each cluster its own",
-            self.url
-        )))
-    }
-
     fn seed(&self, path: &Path) -> u64 {
         xxh3_64(format!("{}/{path}", self.owner).as_bytes())
     }
 
     pub(crate) async fn bytes(&self, path: Path) -> Result<Option<Bytes>, Error> {
-        let store = self.store.clone();
-        match aside(async move { store.get(&path).await?.bytes().await }).await? {
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            found => Ok(Some(found?)),
-        }
+        self.patiently(|place| place.get(path.clone())).await
     }
 
     /// Writes an object durably, whole or not at all. `items` is walked on another thread.
@@ -169,15 +136,27 @@ impl Archive {
         name: Name,
         items: impl IntoIterator<Item = T> + Send + 'static,
     ) -> Result<(), Error> {
-        let (store, path) = (self.store.clone(), name.path(timeline));
+        self.put_at(name.path(timeline), items).await
+    }
+
+    pub(crate) async fn put_at<T: Serialize>(
+        &self,
+        path: Path,
+        items: impl IntoIterator<Item = T> + Send + 'static,
+    ) -> Result<(), Error> {
+        let seed = self.seed(&path);
+        let object = compute(move || packing::pack(items, seed)).await?;
         // A folder that is no longer mounted would be made again, on this machine's own disk.
-        let (seed, is_folder) = (self.seed(&path), location::is_folder(&self.url));
-        if is_folder {
+        if self.is_folder() {
             self.check_owner().await?;
         }
-        let object = compute(move || packing::pack(items, seed)).await?;
-        aside(async move { store.put(&path, object.into()).await }).await??;
-        if is_folder { self.check_owner().await } else { Ok(()) }
+        aside(self.place.clone().put(path, object)).await??;
+        if self.is_folder() { self.check_owner().await } else { Ok(()) }
+    }
+
+    /// Whether it is in a folder, which looks empty while it is not mounted.
+    pub fn is_folder(&self) -> bool {
+        self.place.folder.is_some()
     }
 
     /// Gives each item of an object to `take`, on another thread.
@@ -191,21 +170,19 @@ impl Archive {
         let read = move |blocks: &[u8]| {
             packing::unpack(blocks, |item| take(&mut state, item)).map(|()| state)
         };
-        self.read(timeline, name, read).await
+        self.read(name.path(timeline), read).await
     }
 
     /// Fails unless the object is there, and whole.
     pub async fn check(&self, timeline: Timeline, name: Name) -> Result<(), Error> {
-        self.read(timeline, name, |_| Some(())).await
+        self.read(name.path(timeline), |_| Some(())).await
     }
 
     async fn read<T: Send + 'static>(
         &self,
-        timeline: Timeline,
-        name: Name,
+        path: Path,
         read: impl FnOnce(&[u8]) -> Option<T> + Send + 'static,
     ) -> Result<T, Error> {
-        let path = name.path(timeline);
         let (seed, url) = (self.seed(&path), format!("{}/{path}", self.url));
         let Some(object) = self.bytes(path).await? else { return Err(Error::Missing(url)) };
         // A caller may stop polling for a while, and must not keep its turn meanwhile.
@@ -222,11 +199,18 @@ impl Archive {
         timeline: Timeline,
         name: Name,
     ) -> Result<T, Error> {
+        self.get_at(name.path(timeline)).await
+    }
+
+    pub(crate) async fn get_at<T: DeserializeOwned + Send + 'static>(
+        &self,
+        path: Path,
+    ) -> Result<T, Error> {
         let only = |blocks: &[u8]| {
             let mut last = None;
             packing::unpack(blocks, |item| last = Some(item)).and(last)
         };
-        self.read(timeline, name, only).await
+        self.read(path, only).await
     }
 
     /// The same, for one that need not be there.
@@ -241,19 +225,26 @@ impl Archive {
         }
     }
 
-    /// Every timeline that has any object, oldest first.
+    /// Every timeline that has any object, oldest first, but for those that a copy wrote.
     pub async fn timelines(&self) -> Result<Vec<Timeline>, Error> {
-        Ok(self.numbers_in("timelines".into()).await?.into_iter().map(Timeline).collect())
+        let [all, disowned] = [TIMELINES, DISOWNED].map(|folder| self.numbers_in(folder.into()));
+        let (all, disowned) = future::try_join(all, disowned).await?;
+        Ok(all.into_iter().filter(|it| !disowned.contains(it)).map(Timeline).collect())
+    }
+
+    /// Has every reader pass over a timeline that a copy of the owner wrote.
+    pub async fn disown(&self, timeline: Timeline) -> Result<(), Error> {
+        self.put_at(format!("{DISOWNED}/{timeline}").into(), [timeline]).await
+    }
+
+    pub(crate) async fn names_in(&self, folder: Path) -> Result<Vec<String>, Error> {
+        self.patiently(|place| place.list(folder.clone())).await
     }
 
     /// The names in a folder that are numbers, in order.
     pub(crate) async fn numbers_in(&self, folder: Path) -> Result<Vec<u64>, Error> {
-        let store = self.store.clone();
-        let listed = aside(async move { store.list_with_delimiter(Some(&folder)).await }).await??;
-        let paths =
-            listed.objects.iter().map(|object| &object.location).chain(&listed.common_prefixes);
-        let mut numbers: Vec<u64> =
-            paths.filter_map(|path| path.filename()?.parse().ok()).collect();
+        let names = self.names_in(folder).await?;
+        let mut numbers: Vec<u64> = names.iter().filter_map(|name| name.parse().ok()).collect();
         numbers.sort_unstable();
         Ok(numbers)
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use leaseflow_protocol::archive::{Setting, Status};
+use leaseflow_protocol::archive::{Order, Seen, Status};
 use leaseflow_protocol::feed::{CURSOR_HEADER, FeedQuery};
 use leaseflow_protocol::standby::{Follow, StandbyStatus};
 use reqwest::Method;
@@ -24,14 +24,16 @@ impl Client {
     }
 
     /// Turns the archive on, or changes how long it keeps things. It does not wait for a base.
-    pub async fn start_archive(&self, setting: &Setting) -> Result<Status, Error> {
-        let body = serde_json::to_vec(setting).expect("a setting is plain data");
+    pub async fn start_archive(&self, order: impl Into<Order>) -> Result<Status, Error> {
+        let order = Order { revision: self.archive().await?.revision, ..order.into() };
+        let body = serde_json::to_vec(&order).expect("it is plain data");
         self.call(Method::PUT, "/v1/archive", body).await
     }
 
     /// Turns it off. What it has stays there.
     pub async fn stop_archive(&self) -> Result<Status, Error> {
-        self.call(Method::DELETE, "/v1/archive", "").await
+        let seen = query_of(Seen { revision: self.archive().await?.revision });
+        self.call(Method::DELETE, &format!("/v1/archive?{seen}"), "").await
     }
 
     /// Whether the cluster is a standby, and how far behind.

@@ -15,7 +15,7 @@ use leaseflow_protocol::{Key, Record, Tenure};
 
 use crate::action::{Action, Call, OwnPurpose, Purpose};
 use crate::admission::Quotas;
-use crate::archive::{Salvage, Upload, UploadId};
+use crate::archive::{Salvage, Upload, UploadId, UploadOutcome};
 use crate::config::{Config, TICK_MS};
 use crate::coordinator::Coordinator;
 use crate::execute::Executed;
@@ -344,11 +344,11 @@ impl Engine {
     }
 
     /// An upload is over. One that has not surely succeeded will be given out again.
-    pub fn handle_uploaded(&mut self, now_ms: u64, id: UploadId, succeeded: bool) {
+    pub fn handle_uploaded(&mut self, now_ms: u64, id: UploadId, outcome: &UploadOutcome) {
         if let Some(current) = self.current_at(now_ms) {
-            current.recorder().handle_uploaded(id, succeeded, now_ms);
+            current.recorder().handle_uploaded(id, outcome, now_ms);
         }
-        self.salvage.handle_uploaded(id, succeeded, now_ms);
+        self.salvage.handle_uploaded(id, outcome, now_ms);
     }
 
     /// When to call [`Engine::poll_actions`] again, if nothing happens before.

@@ -65,7 +65,7 @@ mod watches;
 
 pub use action::{Action, Call};
 pub use admission::Quotas;
-pub use archive::{Upload, UploadId};
+pub use archive::{Upload, UploadId, UploadOutcome};
 pub use calls::CallId;
 pub use command::Command;
 pub use commit::Scan;

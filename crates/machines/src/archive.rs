@@ -5,19 +5,28 @@
 //! - A timeline's first cut is after every transaction that was not timed for it.
 //! - Whatever may have lost a transaction ends the timeline, and is remembered as a gap.
 
+mod span;
+
 use std::collections::{BTreeMap, BTreeSet};
 
-use leaseflow_protocol::Tenure;
-use leaseflow_protocol::archive::{Cut, Gap, Progress, Report, Scanned, Setting, Status, Uploaded};
+use leaseflow_protocol::archive::claim::Lineage;
+use leaseflow_protocol::archive::{
+    Cut, Gap, Progress, Report, ReportedPortions, Scanned, Setting, Status, Uploaded,
+};
+use leaseflow_protocol::self_describing::is_default;
 use leaseflow_protocol::standby::Following;
 use leaseflow_protocol::store::Shard;
 use leaseflow_protocol::time::{Archiving, Scanning, TICK_MS, Tick, Timeline};
+use leaseflow_protocol::{Tenure, Value};
 use serde::{Deserialize, Serialize};
+
+use self::span::Span;
 
 /// Cuts that may wait to be written: twenty minutes' worth.
 const PENDING_MAX: usize = 2400;
 const CUTS_PER_REPLY_MAX: usize = 32;
-const GAPS_MAX: usize = 64;
+/// Beyond this, whoever writes a cut finds the portions in the segments themselves.
+const PORTIONS_BYTES_MAX: usize = 4 << 20;
 /// A tenure that is so many ticks behind is said to be waited for.
 const LAGGING_TICKS: u64 = 6;
 
@@ -41,16 +50,8 @@ pub(crate) struct Archive {
     /// What is known of the latest archive, even once it is off.
     span: Span,
     pub standby: Following,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Span {
-    url: String,
-    earliest_ms: Option<u64>,
-    latest_ms: Option<u64>,
-    /// By the logical clock: when the latest cut was, or else when the archive was started.
-    covered_ms: u64,
-    gaps: Vec<Gap>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub lineage: Lineage,
 }
 
 /// One timeline.
@@ -63,6 +64,10 @@ struct Running {
     /// The first tick that has yet to end.
     open: Tick,
     pending: BTreeMap<Tick, Cut>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    portions: ReportedPortions,
+    #[serde(default, skip_serializing_if = "is_default")]
+    portions_bytes: usize,
     /// The last cut in the archive, and its time.
     written: Option<(Tick, u64)>,
     /// The cut that its latest base is after.
@@ -109,7 +114,10 @@ impl Archive {
     ) {
         self.settings += 1;
         let Some(Setting { url, keep_ms }) = setting else {
-            self.note_gap("the archive was stopped");
+            if self.span.trouble.is_some() {
+                self.span = Span::default();
+            }
+            self.span.note_gap("the archive was stopped");
             self.running = None;
             return;
         };
@@ -131,21 +139,36 @@ impl Archive {
     /// Says whether there was one.
     pub(crate) fn break_timeline(&mut self, reason: &str, members: Vec<Tenure>, now: Now) -> bool {
         let Some(Running { keep_ms, .. }) = self.running else { return false };
-        self.note_gap(reason);
+        self.span.note_gap(reason);
         self.begin_timeline(keep_ms, members, now);
         true
     }
 
-    fn note_gap(&mut self, reason: &str) {
-        let Span { latest_ms: Some(from_ms), gaps, .. } = &mut self.span else { return };
-        if gaps.last().is_none_or(|gap| gap.to_ms.is_some()) {
-            gaps.push(Gap { from_ms: *from_ms, to_ms: None, reason: reason.to_owned() });
-        }
-        if gaps.len() > GAPS_MAX {
-            gaps[1].from_ms = gaps[0].from_ms;
-            gaps[1].reason = "several gaps, with times between them that can be restored".into();
-            gaps.remove(0);
-        }
+    /// Says whether the timeline must end, since its latest base is of no more use.
+    pub(crate) fn lose(&mut self, gap: Gap) -> bool {
+        let has_base = self.running.as_ref().is_some_and(|running| running.base.is_some());
+        let ends = gap.to_ms.is_none() && has_base;
+        self.span.lose(gap);
+        ends
+    }
+
+    /// The next timeline will be later than this one.
+    pub(crate) fn pass(&mut self, timeline: Timeline) {
+        self.timeline = self.timeline.max(timeline);
+    }
+
+    pub(crate) fn set_trouble(&mut self, trouble: Option<String>) {
+        self.span.trouble = trouble;
+    }
+
+    pub(crate) fn yield_to_rival(&mut self) {
+        let trouble = format!(
+            "it was turned off, since another copy of this cluster writes {}; if this is the live \
+             one, stop the other and run `leaseflow archive start`, and if not, `leaseflow archive stop`",
+            self.span.url
+        );
+        self.settings += 1;
+        (self.running, self.span) = (None, Span { trouble: Some(trouble), ..Span::default() });
     }
 
     /// A new tenure starts from a view whose clock is at least this far on.
@@ -198,12 +221,23 @@ impl Archive {
     }
 
     /// Gives how the tenure then stands, unless it owes nothing more.
-    pub(crate) fn report(&mut self, report: &Report, now: Now) -> Option<Uploaded> {
+    pub(crate) fn report(
+        &mut self,
+        report: &Report,
+        mut portions: BTreeMap<Tick, Value>,
+        now: Now,
+    ) -> Option<Uploaded> {
         let running = self.running.as_mut().filter(|_| self.timeline == report.timeline)?;
         let known = running.owing.get_mut(&report.tenure)?;
         for &(tick, is_late) in &report.segments {
             if Some(tick) > known.closed && running.first.is_some_and(|first| tick > first) {
                 running.pending.entry(tick).or_default().tenures.insert(report.tenure);
+                if let Some(bytes) = portions.remove(&tick) {
+                    let fits = running.portions_bytes + bytes.len() <= PORTIONS_BYTES_MAX;
+                    running.portions_bytes += if fits { bytes.len() } else { 0 };
+                    let of_cut = running.portions.entry(tick).or_default();
+                    of_cut.insert(report.tenure, fits.then_some(bytes));
+                }
                 if is_late {
                     running.pending.range_mut(tick..).for_each(|(_, it)| it.unix_ms = now.wall_ms);
                 }
@@ -223,6 +257,8 @@ impl Archive {
     pub(crate) fn written(&mut self, through: Tick) {
         let Some(running) = &mut self.running else { return };
         while let Some(entry) = running.pending.first_entry().filter(|it| *it.key() <= through) {
+            let portions = running.portions.remove(entry.key()).unwrap_or_default();
+            running.portions_bytes -= portions.values().flatten().map(|it| it.len()).sum::<usize>();
             running.written = Some((*entry.key(), entry.remove().unix_ms));
         }
         if let Some((tick, unix_ms)) = running.written.filter(|_| running.base.is_some()) {
@@ -250,10 +286,7 @@ impl Archive {
         let Some(running) = &mut self.running else { return };
         running.base = running.base.max(Some(after));
         running.scan.take_if(|scan| scan.0 <= after);
-        let Span { gaps, .. } = &mut self.span;
-        gaps.iter_mut().for_each(|gap| gap.to_ms = gap.to_ms.or(Some(from_ms)));
-        gaps.retain(|gap| gap.to_ms > Some(earliest_ms));
-        self.span.earliest_ms = Some(earliest_ms);
+        self.span.restorable(from_ms, earliest_ms);
         self.written(Tick::default());
     }
 
@@ -264,27 +297,34 @@ impl Archive {
         owing.filter(move |(_, it)| it.closed < Some(due)).map(|(tenure, _)| *tenure)
     }
 
-    pub(crate) fn progress(&self, waiting_for: Vec<String>, now: Now) -> Progress {
+    pub(crate) fn progress(&self, waiting_for: Vec<String>, has_cuts: bool, now: Now) -> Progress {
         let (running, span) = (self.running.as_ref(), &self.span);
         let shards = running.and_then(|running| Some(running.scan.as_ref()?.1.values()));
+        let (resolved, portions) =
+            running.filter(|_| has_cuts).map(Running::resolved).unwrap_or_default();
+        let (earliest_ms, latest_ms) = span.offered();
         Progress {
             status: Status {
                 url: running.map(|_| span.url.clone()),
                 keep_ms: running.map(|running| running.keep_ms),
-                earliest_ms: span.earliest_ms,
-                latest_ms: span.latest_ms,
+                earliest_ms,
+                latest_ms,
                 lag_ms: running.map(|_| now.uptime_ms.saturating_sub(span.covered_ms)),
                 scanned_keys: shards.clone().map(|shards| shards.map(|it| it.keys).sum()),
                 gaps: span.gaps.clone(),
                 waiting_for,
+                trouble: span.trouble.clone(),
+                revision: None,
             },
             settings: self.settings,
             owner: self.owner.clone(),
             archiving: self.archiving(now),
             written: running.and_then(|running| running.written).map(|(tick, _)| tick),
-            resolved: running.map(Running::resolved).unwrap_or_default(),
+            resolved,
+            portions,
             standby: self.standby.clone(),
             wall_ms: now.wall_ms,
+            lineage: self.lineage.clone(),
             scanned_shards: shards.into_iter().flatten().filter(|it| it.is_whole).count(),
         }
     }
@@ -295,9 +335,11 @@ impl Running {
         self.scan.as_ref().map(|&(after, _)| Scanning { after, is_urgent: self.base.is_none() })
     }
 
-    fn resolved(&self) -> Vec<(Tick, Cut)> {
+    fn resolved(&self) -> (Vec<(Tick, Cut)>, ReportedPortions) {
         let is_closed = |tick: Tick| self.owing.values().all(|it| it.closed >= Some(tick));
         let resolved = self.pending.range(..self.open).take_while(|(tick, _)| is_closed(**tick));
-        resolved.take(CUTS_PER_REPLY_MAX).map(|(tick, cut)| (*tick, cut.clone())).collect()
+        let portions = |tick: Tick| (tick, self.portions.get(&tick).cloned().unwrap_or_default());
+        let resolved = resolved.take(CUTS_PER_REPLY_MAX);
+        resolved.map(|(&tick, cut)| ((tick, cut.clone()), portions(tick))).unzip()
     }
 }

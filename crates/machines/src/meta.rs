@@ -212,7 +212,10 @@ impl Meta {
         match request {
             MetaRequest::View => Some(Reply::View(self.view())),
             MetaRequest::Archive(ArchiveRequest::Status) => {
-                Some(self.membership.archive_progress())
+                Some(self.membership.archive_progress(false))
+            }
+            MetaRequest::Archive(ArchiveRequest::Resolved) => {
+                Some(self.membership.archive_progress(true))
             }
             MetaRequest::Code(id) => Some(self.code(*id)),
             MetaRequest::Deployments => Some(self.deployments()),

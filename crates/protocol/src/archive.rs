@@ -5,16 +5,21 @@
 //! which names its segments. Whatever breaks the run of cuts leaves a [`Gap`], and begins a new
 //! [`Timeline`].
 
-use std::collections::BTreeSet;
+pub mod claim;
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use self::claim::Lineage;
 use crate::access::TokenHash;
 use crate::membership::DeploymentId;
+use crate::self_describing::is_default;
 use crate::standby::{Following, StandbyRequest};
 use crate::store::Shard;
 use crate::time::{Archiving, Tick, Timeline};
-use crate::{IdWindow, Tenure};
+use crate::version::ClusterVersion;
+use crate::{IdWindow, Tenure, Value};
 
 /// A request about the archive. One that names a timeline changes nothing in any other.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,7 +75,40 @@ pub enum ArchiveRequest {
     },
     /// About another cluster's, which this one follows.
     Standby(StandbyRequest),
+    /// As [`Self::Report`], with the encoded [portions](crate::totals::Portions) of some segments.
+    ReportWithPortions(Report, BTreeMap<Tick, Value>),
+    /// As [`Self::Status`], with the cuts that are to be written next.
+    Resolved,
+    /// Begins the [term](claim::Term) of this keeper, if its tenure is the oldest.
+    Keep(Tenure, u64),
+    /// Says that some times cannot be restored. If they have no end, the timeline ends.
+    Lost(Timeline, Gap),
+    /// Ends the timeline for one that is later than a rival's, and whose clock is well past its reading.
+    Overtake(Timeline, (Timeline, u64)),
+    /// Turns it off, since a rival writes it.
+    Yield(Timeline),
+    /// Says why the archive is not at its URL, or that it is again.
+    Absent(Timeline, Option<String>),
 }
+
+impl ArchiveRequest {
+    /// The first cluster version that has this request.
+    pub fn version(&self) -> ClusterVersion {
+        match self {
+            Self::ReportWithPortions(..) | Self::Resolved => ClusterVersion::REPORTED_PORTIONS,
+            Self::Keep(..)
+            | Self::Lost(..)
+            | Self::Overtake(..)
+            | Self::Yield(_)
+            | Self::Absent(..) => ClusterVersion::AUDITS,
+            _ => ClusterVersion::ARCHIVE,
+        }
+    }
+}
+
+/// What was reported of some segments' portions: their bytes, or `None` if the store had no room for
+/// those. Any other segment has its portions in an object beside it, if it has any.
+pub type ReportedPortions = BTreeMap<Tick, BTreeMap<Tenure, Option<Value>>>;
 
 /// How far the scan of one shard has got. Further is greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -89,6 +127,34 @@ pub struct Setting {
     pub url: String,
     /// How far back a restore can go.
     pub keep_ms: u64,
+}
+
+/// What `PUT /v1/archive` takes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct Order {
+    /// As in [`Setting`].
+    pub url: String,
+    /// The same. With none, an archive keeps what it did, and a new one 30 days.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub keep_ms: Option<u64>,
+    /// As in [`Seen`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub revision: Option<u64>,
+}
+
+/// What `DELETE /v1/archive` takes as its query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seen {
+    /// The [`Status::revision`] that its sender saw, so that a call which is late undoes no later one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub revision: Option<u64>,
+}
+
+impl From<&Setting> for Order {
+    fn from(Setting { url, keep_ms }: &Setting) -> Self {
+        Self { url: url.clone(), keep_ms: Some(*keep_ms), revision: None }
+    }
 }
 
 /// How far one tenure's uploads have got. All of it only rises, so reports may come in any order.
@@ -160,12 +226,29 @@ pub struct Status {
     pub gaps: Vec<Gap>,
     /// The workers whose uploads the next cut has been waiting for.
     pub waiting_for: Vec<String>,
+    /// Why it vouches for no time at all: the archive is not at its URL, or another cluster writes it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub trouble: Option<String>,
+    /// How often it has been started or stopped. A worker fills it in.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub revision: Option<u64>,
 }
 
 impl Status {
     /// Whether the latest cuts can be restored.
     pub fn has_base(&self) -> bool {
         self.latest_ms.is_some() && self.gaps.iter().all(|gap| gap.to_ms.is_some())
+    }
+
+    /// Whether it says that any of these times can be restored.
+    pub fn offers_any_of(&self, times: &Gap) -> bool {
+        let Some((earliest_ms, latest_ms)) = self.earliest_ms.zip(self.latest_ms) else {
+            return false;
+        };
+        let first_ms = earliest_ms.max(times.from_ms + 1);
+        let last_ms = times.to_ms.map_or(latest_ms, |to_ms| latest_ms.min(to_ms.saturating_sub(1)));
+        let covers = |gap: &Gap| gap.from_ms < first_ms && gap.to_ms.is_none_or(|it| it > last_ms);
+        first_ms <= last_ms && !self.gaps.iter().any(covers)
     }
 }
 
@@ -183,14 +266,21 @@ pub struct Progress {
     pub archiving: Option<Archiving>,
     /// The timeline's last cut that is in the archive.
     pub written: Option<Tick>,
-    /// The next few after that, if they are resolved.
+    /// The next few after that, if they are resolved. Once there is [`ArchiveRequest::Resolved`], only
+    /// that gives them, so no earlier release can write a cut without its portions.
     pub resolved: Vec<(Tick, Cut)>,
+    /// Of those cuts' segments.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub portions: ReportedPortions,
     /// How many shards the base that is being made has all of.
     pub scanned_shards: usize,
     /// How far this cluster has followed another's.
     pub standby: Following,
     /// The store's wall clock.
     pub wall_ms: u64,
+    /// Who has kept the archive.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub lineage: Lineage,
 }
 
 crate::self_describing!(Progress);

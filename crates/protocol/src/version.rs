@@ -43,6 +43,10 @@ impl ClusterVersion {
     pub const FULL_DISKS: Self = Self(22);
     /// Commits can be [timed](crate::time), [archived](crate::archive) and [loaded](crate::load).
     pub const ARCHIVE: Self = Self(22);
+    /// A segment's portions are reported to the store with it.
+    pub const REPORTED_PORTIONS: Self = Self(23);
+    /// An archive has a [head](crate::archive::claim), and what it is found to lack becomes a gap.
+    pub const AUDITS: Self = Self(23);
     /// A deployment may have queries, and workers send those on with no id.
     pub const QUERIES: Self = Self(22);
     /// A query may be watched. Workers send such runs on, and share cold keys for them.

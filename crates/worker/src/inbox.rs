@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use leaseflow_engine::{Call, Envelope, Executed, Gauges, Stats, Submission, UploadId};
+use leaseflow_engine::{
+    Call, Envelope, Executed, Gauges, Stats, Submission, UploadId, UploadOutcome,
+};
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::admin::HotKey;
 use leaseflow_protocol::membership::{DeploymentId, View};
@@ -32,7 +34,7 @@ pub(crate) enum Input {
     Executed(usize, Executed),
     Deployed(DeploymentId),
     /// Whether it succeeded. The engine gives out only a few uploads at a time.
-    Uploaded(UploadId, bool),
+    Uploaded(UploadId, UploadOutcome),
     Report(oneshot::Sender<Report>),
     Leave,
     Stop,

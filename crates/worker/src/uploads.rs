@@ -1,20 +1,35 @@
 //! This worker's connection to the archive, and putting the engine's segments there.
+//!
+//! A timeline is opened only once the archive's [head](leaseflow_protocol::archive::claim) is this
+//! cluster's, and a drill opens only an archive of its own. So a copy writes nothing to the live one.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use leaseflow_archive::{Archive, Error};
-use leaseflow_engine::{Upload, UploadId};
-use leaseflow_protocol::archive::Status;
-use leaseflow_protocol::time::Archiving;
+use leaseflow_archive::{Archive, Error, Identity};
+use leaseflow_engine::{Upload, UploadId, UploadOutcome};
+use leaseflow_protocol::archive::{ArchiveRequest, Status};
+use leaseflow_protocol::store::{MetaRequest, Reply, Request, Store};
+use leaseflow_protocol::time::{Archiving, Timeline};
+use leaseflow_protocol::version::ClusterVersion;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
+use tokio::time::sleep;
+
+use crate::archive::progress::POLL_INTERVAL;
+use crate::shell::ask;
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
+/// The keeper takes a moment to write a new timeline's first head, which is no failure.
+const HEAD_WAIT_MAX: Duration = Duration::from_secs(2);
 
-#[derive(Default)]
 pub(crate) struct Uploads {
-    /// The last that was opened, by its URL.
-    opened: Mutex<Option<(String, Archive)>>,
+    store: Arc<dyn Store>,
+    is_drill: bool,
+    /// The last that was reached, by its URL.
+    reached: Mutex<Option<(String, Archive)>>,
+    /// The last that was opened.
+    opened: Mutex<Option<Timeline>>,
     warned: Mutex<Option<Instant>>,
     pub(crate) failures: Counter,
     /// The whole archive's, if this is the worker that keeps it.
@@ -22,36 +37,82 @@ pub(crate) struct Uploads {
 }
 
 impl Uploads {
-    pub(crate) async fn open(
+    pub(crate) fn new(store: Arc<dyn Store>, is_drill: bool) -> Self {
+        let (reached, opened, warned, failures, status) = Default::default();
+        Self { store, is_drill, reached, opened, warned, failures, status }
+    }
+
+    /// With no check that it is there, or that this cluster may write it.
+    pub(crate) async fn reach(
         &self,
         Archiving { url, owner, .. }: &Archiving,
     ) -> Result<Archive, Error> {
-        if let Some((_, archive)) = self.opened.lock().as_ref().filter(|(opened, _)| opened == url)
-        {
+        if let Some((_, archive)) = self.reached.lock().as_ref().filter(|it| it.0 == *url) {
             return Ok(archive.clone());
         }
-        let archive = Archive::open_as(url, owner).await?;
-        *self.opened.lock() = Some((url.clone(), archive.clone()));
+        let archive = Archive::connect(url, owner).await?;
+        *self.reached.lock() = Some((url.clone(), archive.clone()));
         Ok(archive)
     }
 
-    /// Says whether it succeeded.
-    pub(crate) async fn put(&self, upload: Upload) -> bool {
+    pub(crate) async fn open(&self, archiving: &Archiving) -> Result<Archive, Error> {
+        let (archive, began) = (self.reach(archiving).await?, Instant::now());
+        while *self.opened.lock() != Some(archiving.timeline) {
+            self.check_may_write(&archive.identity().await?)?;
+            if self.is_claimed(&archive, archiving.timeline).await? {
+                *self.opened.lock() = Some(archiving.timeline);
+            } else if began.elapsed() < HEAD_WAIT_MAX {
+                sleep(POLL_INTERVAL).await;
+            } else {
+                let why = "this cluster has yet to see that no copy of it writes there";
+                return Err(Error::Unavailable(why.to_owned()));
+            }
+        }
+        Ok(archive)
+    }
+
+    pub(crate) fn check_may_write(&self, identity: &Identity) -> Result<(), Error> {
+        if self.is_drill && !identity.is_drill {
+            return Err(Error::Refused(
+                "a drill leaves the live cluster's archive alone; for one of its own, run \
+                 `leaseflow archive stop`, and start one in a new place"
+                    .to_owned(),
+            ));
+        }
+        Ok(())
+    }
+
+    async fn is_claimed(&self, archive: &Archive, timeline: Timeline) -> Result<bool, Error> {
+        let Some(head) = archive.head().await? else { return Ok(true) };
+        let status = Request::Meta(MetaRequest::Archive(ArchiveRequest::Status));
+        let Reply::Archive(now) = ask(self.store.as_ref(), status).await else { return Ok(false) };
+        let clock_ms = now.archiving.map_or(0, |it| it.clock_ms);
+        // With no lineage, the keeper may be of a release that knows nothing of heads.
+        Ok(now.lineage.is_empty()
+            || head.timeline >= timeline && now.lineage.has_written(&head, clock_ms))
+    }
+
+    pub(crate) async fn put(&self, upload: Upload, version: ClusterVersion) -> UploadOutcome {
         let UploadId { timeline, tick, tenure } = upload.id;
         let put = async {
             let archive = self.open(&upload.archive).await?;
             let transactions = upload.into_transactions();
-            archive.put_segment(timeline, (tick, tenure), transactions).await
+            archive.put_segment(timeline, (tick, tenure), transactions, version).await
         };
-        put.await.inspect_err(|error| self.note_failure(error)).is_ok()
+        let stored = put.await.inspect_err(|error| self.note_failure(error));
+        stored.map_or(UploadOutcome::Failed, |portions| UploadOutcome::Stored { portions })
     }
 
     pub(crate) fn note_failure(&self, error: &Error) {
+        self.warn("commits go on, but are not being archived", error);
+    }
+
+    pub(crate) fn warn(&self, effect: &str, error: &Error) {
         self.failures.inc();
         let mut warned = self.warned.lock();
         if warned.is_none_or(|warned| warned.elapsed() >= WARNING_INTERVAL) {
             *warned = Some(Instant::now());
-            tracing::warn!("commits go on, but are not being archived: {error}");
+            tracing::warn!("{effect}: {error}");
         }
     }
 }

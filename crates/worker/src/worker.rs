@@ -30,6 +30,7 @@ use crate::threads::nap::Nap;
 use crate::threads::offload::{Offload, Stage};
 use crate::threads::sandboxes::Sandboxes;
 use crate::threads::tasks::Tasks;
+use crate::uploads::Uploads;
 use crate::{http, last_cut, peers};
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -202,7 +203,7 @@ fn start_shell(
         sandboxes: Arc::new(Sandboxes::new(config.intake_threads() + 1, config.executors, &queues)),
         queues,
         queued: Default::default(),
-        uploads: Default::default(),
+        uploads: Uploads::new(gate.clone(), config.is_drill),
         queue_news: Default::default(),
         keyring: config.transport.is_secured().then(Arc::default),
         config,

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use leaseflow_engine::{Split, UploadId};
-use leaseflow_protocol::archive::Cut;
+use leaseflow_protocol::archive::{Cut, ReportedPortions};
 use leaseflow_protocol::collection::is_collection;
 use leaseflow_protocol::feed::{Edit, Meaning, Transaction};
 use leaseflow_protocol::time::{Tick, Timeline};
@@ -45,6 +45,11 @@ pub(crate) struct Replay {
     pub(crate) written: BTreeSet<(Key, Tick)>,
 }
 
+/// Stands for a segment's portions, which the engine and the store only pass on. Some have an object.
+pub(crate) fn reported_portions(id: UploadId) -> Option<Value> {
+    (!id.tick.0.is_multiple_of(5)).then(|| format!("{id:?}").as_str().into())
+}
+
 impl Archive {
     pub(crate) fn put(&mut self, id: UploadId, transactions: Vec<Transaction>) -> Checked {
         let first = self.segments.entry(id).or_insert_with(|| transactions.clone());
@@ -56,7 +61,18 @@ impl Archive {
     }
 
     /// Call it for every cut, as it is written.
-    pub(crate) fn add_up(&mut self, timeline: Timeline, tick: Tick, cut: &Cut) {
+    pub(crate) fn add_up(
+        &mut self,
+        timeline: Timeline,
+        tick: Tick,
+        cut: &Cut,
+        reported: &ReportedPortions,
+    ) -> Checked {
+        for &tenure in &cut.tenures {
+            let (id, kept) = (UploadId { timeline, tick, tenure }, reported[&tick].get(&tenure));
+            let is_own = kept.cloned() == reported_portions(id).map(Some);
+            require!(is_own, Cut, "the store gives {kept:?} for the portions of {id:?}");
+        }
         let portions = |&tenure| {
             let (mut portions, id) = (Portions::default(), UploadId { timeline, tick, tenure });
             self.segments.get(&id).into_iter().flatten().for_each(|it| portions.note(it));
@@ -65,6 +81,7 @@ impl Archive {
         let mut totals = self.totals.get(&(timeline, tick.previous())).cloned().unwrap_or_default();
         totals.advance(tick, &Vec::from_iter(cut.tenures.iter().map(portions)));
         self.totals.insert((timeline, tick), totals);
+        Ok(())
     }
 
     /// Gives how many transactions it had, and how many puts to split values.

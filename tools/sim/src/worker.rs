@@ -1,6 +1,6 @@
 //! One worker: its machine, its settings, and the process that runs on it.
 
-use leaseflow_engine::{Config, Engine, Envelope, Executed, UploadId};
+use leaseflow_engine::{Config, Engine, Envelope, Executed, UploadId, UploadOutcome};
 use leaseflow_machines::LeaderEpoch;
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::membership::Profile;
@@ -21,7 +21,7 @@ pub(crate) enum Input {
     Store(u64, Result<Response, Unavailable>),
     LeaderEpoch(Shard, LeaderEpoch),
     Executed(Executed),
-    Uploaded(UploadId, bool),
+    Uploaded(UploadId, UploadOutcome),
 }
 
 pub(crate) struct Worker {

@@ -1,4 +1,6 @@
+use std::fs;
 use std::future::poll_fn;
+use std::os::unix::fs::symlink;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -11,7 +13,7 @@ use super::*;
 /// As a stream of cuts is left, while its reader waits for a segment.
 #[tokio::test]
 async fn reads_that_are_left_half_way_hold_up_no_other() {
-    let archive = Archive { store: Arc::new(InMemory::new()), url: "".into(), owner: "".into() };
+    let archive = Archive::at(Place::of(Arc::new(InMemory::new())), "", "");
     archive.put(Timeline(1), Name::End, [7_u8]).await.unwrap();
     let read = || archive.get::<u8>(Timeline(1), Name::End).boxed();
     let reads = async {
@@ -29,4 +31,24 @@ async fn reads_that_are_left_half_way_hold_up_no_other() {
         read().await
     };
     assert_eq!(timeout(Duration::from_secs(30), reads).await, Ok(Ok(7)));
+}
+
+#[tokio::test]
+async fn a_listing_is_whole_or_fails_and_a_patient_reader_waits_for_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive =
+        Archive::create(&format!("file://{}", folder.path().display()), "a").await.unwrap();
+    // Every `stat` of a link to itself fails.
+    let timelines = folder.path().join(TIMELINES);
+    symlink(&timelines, &timelines).unwrap();
+    assert!(matches!(archive.timelines().await, Err(Error::Unavailable(_))));
+
+    let patient = archive.with_patience(Duration::from_secs(600));
+    let mut listing = patient.timelines().boxed();
+    assert!(timeout(2 * RETRY_PAUSE, &mut listing).await.is_err());
+    let [whole, link] = ["whole", "link"].map(|name| folder.path().join(name));
+    fs::create_dir_all(whole.join("1")).unwrap();
+    symlink("2", whole.join("2")).unwrap();
+    symlink(whole, &link).and_then(|()| fs::rename(link, timelines)).unwrap();
+    assert_eq!(listing.await, Ok(vec![Timeline(1), Timeline(2)]));
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use humantime::{format_duration, parse_duration};
 use indicatif::{ProgressBar, ProgressStyle};
-use leaseflow_protocol::archive::{Gap, Setting, Status};
+use leaseflow_protocol::archive::{Gap, Order, Status};
 use tokio::time::{Instant, sleep};
 
 use crate::output;
@@ -23,9 +23,10 @@ pub(crate) enum Command {
     Start {
         /// file:///a/folder that every worker shares, or s3://bucket/prefix.
         archive: String,
-        /// How far back a restore and the feed can go. Start it again to change that.
-        #[arg(long, value_name = "DURATION", default_value = "30d", value_parser = parse_duration)]
-        keep: Duration,
+        /// How far back a restore and the feed can go. Start it again to change that [default: what
+        /// that archive kept, or 30d for a new one]
+        #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+        keep: Option<Duration>,
         #[command(flatten)]
         remote: Remote,
     },
@@ -44,7 +45,8 @@ pub(crate) enum Command {
 pub(crate) async fn run(command: Command) -> Result<()> {
     let status = match command {
         Command::Start { archive, keep, remote } => {
-            start(Setting { url: archive, keep_ms: keep.as_millis().try_into()? }, &remote).await?
+            let keep_ms = keep.map(|keep| keep.as_millis().try_into()).transpose()?;
+            start(Order { url: archive, keep_ms, revision: None }, &remote).await?
         }
         Command::Status { json: true, remote } => {
             let status = serde_json::to_string(&remote.connect().await?.archive().await?)?;
@@ -56,13 +58,14 @@ pub(crate) async fn run(command: Command) -> Result<()> {
     show(&status)
 }
 
-async fn start(setting: Setting, remote: &Remote) -> Result<Status> {
+async fn start(order: Order, remote: &Remote) -> Result<Status> {
     let client = remote.connect().await?;
-    let mut status = client.start_archive(&setting).await?;
+    let mut status = client.start_archive(order).await?;
     let style = ProgressStyle::with_template("{spinner} the base has {human_pos} keys, {elapsed}")?;
     let (progress, mut moved) = (ProgressBar::no_length().with_style(style), Instant::now());
     while !status.has_base() {
-        ensure!(status.url.is_some(), "the archive was stopped meanwhile");
+        let why = printable(status.trouble.as_deref().unwrap_or("it was stopped meanwhile"));
+        ensure!(status.url.is_some(), "the archive is off: {why}");
         ensure!(moved.elapsed() < remote.timeout(), "{UNFINISHED}, and the workers' logs");
         sleep(POLL_INTERVAL).await;
         status = client.archive().await.context(UNFINISHED)?;
@@ -85,10 +88,14 @@ fn show(status: &Status) -> Result<()> {
         }
         None => writeln!(out, "the archive is off")?,
     }
+    if let Some(trouble) = &status.trouble {
+        writeln!(out, "it vouches for no time: {}", printable(trouble))?;
+    }
     if let Some((earliest_ms, latest_ms)) = status.earliest_ms.zip(status.latest_ms) {
+        let can = if status.url.is_some() { "it can" } else { "when it was stopped, it could" };
         writeln!(
             out,
-            "it can restore from {} to {}",
+            "{can} restore from {} to {}",
             exact_time(earliest_ms),
             exact_time(latest_ms)
         )?;

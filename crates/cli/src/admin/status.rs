@@ -127,18 +127,19 @@ async fn stuck(remote: &Remote, url: &str, view: &View) -> Option<String> {
     let behind = |lag_ms: Option<u64>| {
         lag_ms.filter(|ms| *ms > LAG_MS_MAX).map(|ms| format!("it is {} s behind", ms / 1000))
     };
-    let what =
-        if view.is_standby() { "standby" } else { view.archive.as_ref().map(|_| "archive")? };
+    let what = if view.is_standby() { "standby" } else { "archive" };
     let ask = async {
         anyhow::Ok(if view.is_standby() {
             let StandbyStatus { trouble, lag_ms, .. } = get(remote, url, what).await?;
             trouble.or(behind(lag_ms))
         } else {
-            behind(get::<archive::Status>(remote, url, what).await?.lag_ms)
+            let archive::Status { trouble, lag_ms, .. } = get(remote, url, what).await?;
+            trouble.or(behind(lag_ms))
         })
     };
     let why = match timeout(STORE_TIMEOUT, ask).await {
         Ok(Ok(why)) => why?,
+        _ if !view.is_standby() && view.archive.is_none() => return None,
         _ => "the store does not say how far it has got".to_owned(),
     };
     Some(format!("the {what} is not getting on: {}", printable(&why)))

@@ -90,7 +90,7 @@ async fn a_worker_that_met_the_first_founder_does_not_warn_that_a_new_store_went
 }
 
 /// PostgreSQL does not run as root, so its folder must be where anyone can reach it.
-async fn on_postgres() -> (TempDir, TestCluster, String) {
+pub(crate) async fn on_postgres() -> (TempDir, TestCluster, String) {
     let place = Place::new().await;
     let dir = TempDir::new().unwrap();
     let spec = Spec::new(BINARY, dir.path(), WORKERS, 0, place.base_port).on_postgres(Some(1));
@@ -99,7 +99,7 @@ async fn on_postgres() -> (TempDir, TestCluster, String) {
     (dir, test, url)
 }
 
-fn run(program: &str, arguments: &[&str]) {
+pub(crate) fn run(program: &str, arguments: &[&str]) {
     let output = Command::new(find_program(program).unwrap()).args(arguments).output().unwrap();
     assert!(output.status.success(), "{output:?}");
 }
@@ -176,8 +176,8 @@ async fn nobody_is_told_what_a_shard_has_lost_once_anybody_is_told_what_it_has_l
 }
 
 /// One that is given its own URLs.
-struct ExtraWorker {
-    api: Api,
+pub(crate) struct ExtraWorker {
+    pub(crate) api: Api,
     process: Child,
     log: NamedTempFile,
     _ports: Ports,
@@ -194,11 +194,11 @@ impl ExtraWorker {
         Self { api: Api::new(format!("http://{listen}")), process, log, _ports: ports }
     }
 
-    async fn start(shards: &[&str]) -> Self {
+    pub(crate) async fn start(shards: &[&str]) -> Self {
         Self::start_with(shards, &[]).await
     }
 
-    async fn start_with(shards: &[&str], flags: &[&str]) -> Self {
+    pub(crate) async fn start_with(shards: &[&str], flags: &[&str]) -> Self {
         let worker = Self::spawn(shards, flags);
         eventually("the worker to be ready", async || {
             worker.api.request(Method::GET, "/readyz").send().await.ok()?.error_for_status().ok()

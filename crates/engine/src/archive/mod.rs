@@ -19,5 +19,5 @@ mod transcript;
 
 pub(crate) use self::recorder::{Recorder, Timing};
 pub(crate) use self::salvage::{Salvage, SalvageCall};
-pub use self::shipment::{Upload, UploadId};
+pub use self::shipment::{Upload, UploadId, UploadOutcome};
 pub(crate) use self::transcript::{Transcript, Written};

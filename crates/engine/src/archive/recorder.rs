@@ -16,7 +16,7 @@ use leaseflow_protocol::store::{Reply, Sequence};
 use leaseflow_protocol::time::{Archiving, Tick, Timeline};
 use leaseflow_protocol::{Record, SnapshotEpoch, Tenure, Value, Version};
 
-use super::shipment::{Shipment, Upload, UploadId};
+use super::shipment::{Shipment, Upload, UploadId, UploadOutcome};
 use super::transcript::{Mark, Transcript};
 
 /// Entries are exposed when they are this many ticks old, or are this share of their bound.
@@ -228,7 +228,7 @@ impl Recorder {
             on.report_ms = now_ms + REPORT_INTERVAL_MS;
         } else if closed > on.reported || now_ms >= on.report_ms {
             (on.reported, on.report_ms) = (closed, now_ms + REPORT_INTERVAL_MS);
-            return Some((timeline, ArchiveRequest::Report(on.shipment.report(tick, exposed))));
+            return Some((timeline, on.shipment.report(tick, exposed)));
         }
         None
     }
@@ -248,7 +248,7 @@ impl Recorder {
         self.on.as_mut()?.shipment.poll_upload(now_ms)
     }
 
-    pub(crate) fn handle_uploaded(&mut self, id: UploadId, succeeded: bool, now_ms: u64) {
-        self.on.iter_mut().for_each(|on| on.shipment.handle_uploaded(id, succeeded, now_ms));
+    pub(crate) fn handle_uploaded(&mut self, id: UploadId, outcome: &UploadOutcome, now_ms: u64) {
+        self.on.iter_mut().for_each(|on| on.shipment.handle_uploaded(id, outcome, now_ms));
     }
 }

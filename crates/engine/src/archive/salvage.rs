@@ -19,7 +19,7 @@ use leaseflow_protocol::store::{
 };
 use leaseflow_protocol::time::Tick;
 
-use super::shipment::{Shipment, Upload, UploadId};
+use super::shipment::{Shipment, Upload, UploadId, UploadOutcome};
 use super::transcript::Mark;
 use crate::entry::Entry;
 
@@ -110,8 +110,8 @@ impl Salvage {
         self.shipments().find_map(|shipment| shipment.poll_upload(now_ms))
     }
 
-    pub(crate) fn handle_uploaded(&mut self, id: UploadId, succeeded: bool, now_ms: u64) {
-        self.shipments().for_each(|shipment| shipment.handle_uploaded(id, succeeded, now_ms));
+    pub(crate) fn handle_uploaded(&mut self, id: UploadId, outcome: &UploadOutcome, now_ms: u64) {
+        self.shipments().for_each(|shipment| shipment.handle_uploaded(id, outcome, now_ms));
     }
 }
 
@@ -122,7 +122,7 @@ impl Tail {
             Stage::Reading => Request::Journal(tenure, JournalRequest::Read { after: self.read }),
             Stage::Reporting => {
                 let shipment = self.shipment.as_ref().filter(|it| it.closed() == it.complete)?;
-                of_archive(ArchiveRequest::Report(shipment.report(Tick::default(), None)))
+                of_archive(shipment.report(Tick::default(), None))
             }
             Stage::Trimming => {
                 Request::Journal(tenure, JournalRequest::Trim { through: self.read })

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use leaseflow_protocol::archive::{Report, Uploaded};
+use leaseflow_protocol::archive::{ArchiveRequest, Report, Uploaded};
 use leaseflow_protocol::feed::Transaction;
 use leaseflow_protocol::store::Sequence;
 use leaseflow_protocol::time::{Archiving, Tick, Timeline};
@@ -16,6 +16,7 @@ use crate::entry::Entry;
 
 const UPLOADS_AT_ONCE_MAX: usize = 8;
 const RETRY_PAUSE_MS: u64 = 250;
+const SEGMENTS_PER_REPORT_MAX: usize = 32;
 
 /// Names a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,6 +37,19 @@ pub struct Upload {
     /// Where to.
     pub archive: Archiving,
     entries: Vec<Value>,
+}
+
+/// How an upload ended.
+#[derive(Clone, Debug)]
+pub enum UploadOutcome {
+    /// It has not surely succeeded, and will be given out again.
+    Failed,
+    /// The segment is in the archive.
+    Stored {
+        /// Its [portions](leaseflow_protocol::totals::Portions), to be reported with it, unless they
+        /// are in the archive too.
+        portions: Option<Value>,
+    },
 }
 
 impl Upload {
@@ -67,6 +81,7 @@ struct Segment {
     last: Sequence,
     entries: Vec<Value>,
     is_late: bool,
+    portions: Option<Value>,
     state: State,
 }
 
@@ -95,6 +110,7 @@ impl Shipment {
             last: Sequence::default(),
             entries: Vec::new(),
             is_late,
+            portions: None,
             state: State::Waiting { until_ms: 0 },
         });
         segment.is_late |= is_late;
@@ -128,11 +144,11 @@ impl Shipment {
         Some(Upload { id, archive: self.archive.clone(), entries: segment.entries.clone() })
     }
 
-    pub(super) fn handle_uploaded(&mut self, id: UploadId, succeeded: bool, now_ms: u64) {
+    pub(super) fn handle_uploaded(&mut self, id: UploadId, outcome: &UploadOutcome, now_ms: u64) {
         let is_own = (id.timeline, id.tenure) == (self.archive.timeline, self.tenure);
         let Some(segment) = self.segments.get_mut(&id.tick).filter(|_| is_own) else { return };
-        if succeeded {
-            segment.state = State::Uploaded;
+        if let UploadOutcome::Stored { portions } = outcome {
+            (segment.state, segment.portions) = (State::Uploaded, portions.clone());
             self.bytes -= segment.entries.drain(..).map(|entry| entry.len()).sum::<usize>();
         } else if segment.state == State::Uploading {
             segment.state = State::Waiting { until_ms: now_ms + RETRY_PAUSE_MS };
@@ -145,15 +161,23 @@ impl Shipment {
         self.complete.min(Some(missing.map_or(Tick(u64::MAX), |(tick, _)| tick.previous())))
     }
 
-    pub(super) fn report(&self, tick: Tick, exposed: Option<Tick>) -> Report {
-        let closed = self.closed();
+    pub(super) fn report(&self, tick: Tick, exposed: Option<Tick>) -> ArchiveRequest {
+        let left_out = self.segments.keys().nth(SEGMENTS_PER_REPORT_MAX);
+        let closed = self.closed().min(Some(left_out.map_or(Tick(u64::MAX), |it| it.previous())));
         let segments = self.segments.iter().take_while(|(tick, _)| Some(**tick) <= closed);
-        Report {
+        let report = Report {
             timeline: self.archive.timeline,
             tenure: self.tenure,
             tick,
             uploaded: Uploaded { closed, exposed },
-            segments: segments.map(|(tick, segment)| (*tick, segment.is_late)).collect(),
+            segments: segments.clone().map(|(tick, segment)| (*tick, segment.is_late)).collect(),
+        };
+        let portions: BTreeMap<_, _> = segments
+            .filter_map(|(tick, segment)| Some((*tick, segment.portions.clone()?)))
+            .collect();
+        match portions.is_empty() {
+            true => ArchiveRequest::Report(report),
+            false => ArchiveRequest::ReportWithPortions(report, portions),
         }
     }
 

@@ -1,10 +1,13 @@
 //! The membership service's part in the [archive](crate::archive): it knows who may be committing.
 
-use leaseflow_protocol::Tenure;
+use std::collections::BTreeMap;
+
 use leaseflow_protocol::archive::{ArchiveRequest, Cut, Report};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::Reply;
 use leaseflow_protocol::time::{Scanning, Tick};
+use leaseflow_protocol::version::ClusterVersion;
+use leaseflow_protocol::{Tenure, Value};
 
 use super::Membership;
 use crate::archive::Now;
@@ -25,7 +28,11 @@ impl Membership {
     pub(crate) fn archive(&mut self, request: ArchiveRequest) -> Reply {
         let scanning = self.scanning();
         match request {
-            ArchiveRequest::Report(report) => return self.hear_report(&report),
+            ArchiveRequest::Report(report) => return self.hear_report(&report, BTreeMap::new()),
+            ArchiveRequest::ReportWithPortions(report, portions) => {
+                return self.hear_report(&report, portions);
+            }
+            ArchiveRequest::Resolved => return self.archive_progress(true),
             ArchiveRequest::Break(timeline, reason) => {
                 if self.archive.is_in(timeline) {
                     self.break_timeline(&reason);
@@ -70,32 +77,73 @@ impl Membership {
                 self.archive.restorable(after, from_ms, earliest_ms);
             }
             ArchiveRequest::Standby(request) => self.follow(request),
-            _ => {}
+            request => self.hear_keeper(request),
         }
         self.revision += u64::from(self.scanning() != scanning);
-        self.archive_progress()
+        self.archive_progress(false)
+    }
+
+    fn hear_keeper(&mut self, request: ArchiveRequest) {
+        match request {
+            ArchiveRequest::Keep(tenure, keeper) if self.oldest() == Some(tenure) => {
+                let clock_ms = self.archive.clock_ms(self.now());
+                self.archive.lineage.begin(keeper, clock_ms);
+            }
+            ArchiveRequest::Lost(timeline, gap) if self.archive.is_in(timeline) => {
+                let reason = gap.reason.clone();
+                if self.archive.lose(gap) {
+                    self.break_timeline(&reason);
+                }
+            }
+            ArchiveRequest::Overtake(timeline, (rivals, rivals_ms))
+                if self.archive.is_in(timeline) =>
+            {
+                let clock_ms = self.archive.clock_ms(self.now());
+                if rivals_ms > clock_ms {
+                    self.archive.skip((rivals_ms - clock_ms).saturating_add(SUCCESSION_SKIPS_MS));
+                }
+                self.archive.pass(rivals);
+                self.break_timeline("another copy of this cluster wrote the archive");
+            }
+            ArchiveRequest::Yield(timeline) if self.archive.is_in(timeline) => {
+                self.archive.yield_to_rival();
+                self.revision += 1;
+            }
+            ArchiveRequest::Absent(timeline, why) if self.archive.is_in(timeline) => {
+                self.archive.set_trouble(why);
+            }
+            _ => {}
+        }
+    }
+
+    fn oldest(&self) -> Option<Tenure> {
+        self.live().next().map(|state| state.member.tenure)
     }
 
     fn scanning(&self) -> Option<Scanning> {
         self.archive.archiving(self.now())?.scanning
     }
 
-    pub(crate) fn archive_progress(&self) -> Reply {
+    pub(crate) fn archive_progress(&self, wants_cuts: bool) -> Reply {
+        let has_cuts = wants_cuts || self.version < ClusterVersion::REPORTED_PORTIONS;
         let name_of = |tenure: Tenure| match self.members.get(&tenure) {
             Some(state) => state.member.profile.name.clone(),
             None => format!("{tenure}, which has ended"),
         };
         let waiting_for = self.archive.lagging(self.now()).map(name_of).collect();
-        Reply::Archive(Box::new(self.archive.progress(waiting_for, self.now())))
+        Reply::Archive(Box::new(self.archive.progress(waiting_for, has_cuts, self.now())))
     }
 
-    fn hear_report(&mut self, report: &Report) -> Reply {
+    fn hear_report(&mut self, report: &Report, portions: BTreeMap<Tick, Value>) -> Reply {
         let clock_ms = self.archive.clock_ms(self.now());
-        if self.archive.is_in(report.timeline) && report.tick > Tick::at(clock_ms).next() {
-            self.archive.skip(report.tick.end_ms() - clock_ms);
+        // Whoever uploads a dead tenure's tail knows nothing of its clock but that.
+        let uploaded = report.segments.last().filter(|_| self.version >= ClusterVersion::AUDITS);
+        let tick = uploaded.map_or(report.tick, |(tick, _)| report.tick.max(*tick));
+        if self.archive.is_in(report.timeline) && tick > Tick::at(clock_ms).next() {
+            self.archive.skip(tick.end_ms() - clock_ms);
             self.break_timeline(WENT_BACK);
         }
-        let uploaded = self.archive.report(report, self.now());
+        let uploaded = self.archive.report(report, portions, self.now());
         uploaded.map_or(Reply::Done, |uploaded| Reply::Archived { clock_ms, uploaded })
     }
 
@@ -121,6 +169,8 @@ impl Membership {
 
     pub(super) fn succeed_in_archive(&mut self) {
         if self.archive.settings > 0 {
+            let clock_ms = self.archive.clock_ms(self.now());
+            self.archive.lineage.end(clock_ms);
             self.archive.skip(SUCCESSION_SKIPS_MS);
             self.break_timeline(WENT_BACK);
         }

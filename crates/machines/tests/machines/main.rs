@@ -1,5 +1,7 @@
 //! One short script for each rule of the store contract.
 
+mod archive;
+mod copies;
 mod inheritance;
 mod journals;
 mod meta;

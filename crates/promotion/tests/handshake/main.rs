@@ -108,7 +108,7 @@ impl Site {
     }
 
     fn progress(&mut self) -> Progress {
-        match self.ask(MetaRequest::Archive(ArchiveRequest::Status)) {
+        match self.ask(MetaRequest::Archive(ArchiveRequest::Resolved)) {
             Reply::Archive(progress) => *progress,
             other => panic!("{other:?}"),
         }

@@ -192,7 +192,8 @@ impl MetaRequest {
             Self::Archive(ArchiveRequest::Standby(StandbyRequest::Cross { .. })) => {
                 ClusterVersion::HANDSHAKE
             }
-            Self::Archive(_) | Self::ReplaceLoad { .. } => ClusterVersion::ARCHIVE,
+            Self::Archive(request) => request.version(),
+            Self::ReplaceLoad { .. } => ClusterVersion::ARCHIVE,
             Self::Heartbeat(_) => ClusterVersion::HEARTBEATS,
             Self::BeginAmong(..) => ClusterVersion::ZONES,
             Self::NoteQueuesChecked => ClusterVersion::SALTS,

@@ -4,12 +4,15 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use leaseflow_archive::{Archive, Base, Error, Name, Scan, StoredCut};
-use leaseflow_protocol::archive::{ArchiveRequest, Progress};
+use leaseflow_archive::{Archive, Base, Depth, Error, Name, Scan, StoredCut, Stretch, Survey};
+use leaseflow_protocol::archive::{ArchiveRequest, Progress, Status};
 use leaseflow_protocol::time::{Archiving, Scanning, Tick, Timeline};
+use leaseflow_protocol::version::ClusterVersion;
 use tokio::time::sleep;
 
-use super::progress::{POLL_INTERVAL, cut_after, tell, unless_damaged};
+use super::audits::{holes, report};
+use super::mending::renew;
+use super::progress::{POLL_INTERVAL, cut_after, end_timeline, speaks, tell, unless_damaged};
 use crate::reads::records::write_back_every_journal;
 use crate::shell::Shell;
 
@@ -43,17 +46,39 @@ pub(super) async fn keep(shell: &Shell, archiving: &Archiving) -> Result<Infalli
             continue;
         };
         if reviewed.is_none_or(|reviewed| age_ms(reviewed) >= interval_ms / REVIEWS_PER_BASE) {
-            let (after, from_ms) = (base.after, base.good_from_ms);
-            let earliest_ms = status.earliest_ms.unwrap_or(from_ms);
-            tell(shell, ArchiveRequest::Restorable { timeline, after, from_ms, earliest_ms }).await;
-            let StoredCut { cut, .. } = archive.get(timeline, Name::Cut(written)).await?;
-            let earliest_ms =
-                archive.prune((written, cut.unix_ms), keep_ms).await?.unwrap_or(from_ms);
-            tell(shell, ArchiveRequest::Restorable { timeline, after, from_ms, earliest_ms }).await;
+            review(shell, &archive, timeline, base, (written, keep_ms)).await?;
             reviewed = Some(written);
         }
         sleep(REVIEW_PAUSE).await;
     }
+}
+
+/// Tells the store what can be restored, and only then drops the rest.
+async fn review(
+    shell: &Shell,
+    archive: &Archive,
+    timeline: Timeline,
+    &Base { after, good_from_ms: from_ms, .. }: &Base,
+    (written, keep_ms): (Tick, u64),
+) -> Result<(), Error> {
+    let stretches = archive.stretches(Timeline(0)).await?;
+    let StoredCut { cut, .. } = archive.get(timeline, Name::Cut(written)).await?;
+    let kept = &stretches[Stretch::first_kept(&stretches, (written, cut.unix_ms), keep_ms)..];
+    let oldest = kept.first().ok_or_else(ended)?;
+    let earliest_ms = oldest.base.good_from_ms;
+    // The archive may have timelines from before what the store knows of it.
+    let known = tell(shell, ArchiveRequest::Status).await.status;
+    let next = Status { earliest_ms: Some(earliest_ms), latest_ms: Some(from_ms), ..known };
+    if speaks(shell, ClusterVersion::AUDITS) {
+        for hole in holes(kept, earliest_ms).into_iter().filter(|hole| next.offers_any_of(hole)) {
+            report(shell, timeline, hole).await;
+        }
+    }
+    tell(shell, ArchiveRequest::Restorable { timeline, after, from_ms, earliest_ms }).await;
+    if let Err(error) = archive.prune(oldest.timeline, &oldest.base).await {
+        shell.uploads.warn("the archive keeps what is too old", &error);
+    }
+    Ok(())
 }
 
 fn ended() -> Error {
@@ -73,6 +98,16 @@ async fn make(shell: &Shell, archive: &Archive, timeline: Timeline) -> Result<Ba
     let pages = pages.into_iter().map(|(_, number)| *number).collect();
     let keys = scans.iter().map(|scan| scan.keys).sum();
     let base = Base { after, good_from, good_from_ms: cut.unix_ms, pages, keys };
+    renew(shell, archive, timeline).await?;
+    let stretch = Stretch { timeline, base: base.clone(), last: good_from, last_ms: cut.unix_ms };
+    for flaw in Survey::new(archive.clone(), Depth::Names).look(&stretch, true).await? {
+        archive.identity().await?;
+        if let Some(loss) = archive.loss_of(timeline, flaw.name).await? {
+            archive.identity().await?;
+            end_timeline(shell, timeline, loss.to_string()).await;
+            return Err(loss);
+        }
+    }
     archive.put(timeline, Name::Base(after), [base.clone()]).await.map(|()| base)
 }
 

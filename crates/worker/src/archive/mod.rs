@@ -2,16 +2,24 @@
 //!
 //! | Module | Is |
 //! |---|---|
-//! | `keeper` | What the oldest worker does for all: writing cuts, and having bases made |
+//! | `keeper` | What the oldest worker does for all, which is the next five |
+//! | `holding` | Seeing that the archive is there, and that no copy of the cluster writes it |
+//! | `cuts` | Writing cuts |
+//! | `audits` | Checking that it can restore what its status says |
+//! | `mending` | Writing again what the store still has |
 //! | `bases` | Having a base scanned, and dropping what is too old |
 //! | `scans` | Each worker's share of that scan |
 //! | `feed` | Reading the change feed for a client |
 //! | `setting` | Turning the archive on and off |
 //! | `progress` | Asking the store how it stands |
 
+mod audits;
 mod bases;
+mod cuts;
 pub(crate) mod feed;
+mod holding;
 pub(crate) mod keeper;
+mod mending;
 pub(crate) mod progress;
 pub(crate) mod scans;
 pub(crate) mod setting;

@@ -7,7 +7,7 @@ use leaseflow_archive::Error;
 use leaseflow_protocol::archive::{ArchiveRequest, Progress};
 use leaseflow_protocol::request::Problem;
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
-use leaseflow_protocol::time::{Archiving, Tick};
+use leaseflow_protocol::time::{Archiving, Tick, Timeline};
 use leaseflow_protocol::version::ClusterVersion;
 use tokio::time::sleep;
 
@@ -46,6 +46,15 @@ pub(crate) async fn tell(shell: &Shell, request: ArchiveRequest) -> Progress {
         }
         sleep(POLL_INTERVAL).await;
     }
+}
+
+pub(super) fn speaks(shell: &Shell, version: ClusterVersion) -> bool {
+    shell.standing.borrow().view.version >= version
+}
+
+pub(super) async fn end_timeline(shell: &Shell, timeline: Timeline, reason: String) {
+    let request = ArchiveRequest::Break(timeline, reason);
+    shell.ask_store(Request::Meta(MetaRequest::Archive(request))).await;
 }
 
 /// Waits for the cut that has all which had run when `then` was made, unless its timeline ends first.

@@ -2,63 +2,139 @@
 
 use std::time::Duration;
 
-use leaseflow_archive::{Archive, Name};
+use leaseflow_archive::{Archive, Error, Identity, Name};
 use leaseflow_protocol::access::{TokenHash, wrong_or_revoked};
-use leaseflow_protocol::archive::{ArchiveRequest, Progress, Setting, Status};
+use leaseflow_protocol::archive::{ArchiveRequest, Order, Progress, Seen, Setting, Status};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 use leaseflow_protocol::time::{Archiving, Timeline};
-use tokio::time::timeout;
+use leaseflow_protocol::version::ClusterVersion;
+use tokio::time::{sleep, timeout};
 
-use super::progress::{current, cut_after, tell};
+use super::audits::Audit;
+use super::progress::{POLL_INTERVAL, current, cut_after, speaks, tell};
 use crate::shell::{Shell, misfit};
 
+const KEEP_MS_DEFAULT: u64 = 30 * 24 * 3_600_000;
 const KEEP_MS_MIN: u64 = 1000;
 /// An archive that is out of reach must still be possible to stop.
-const LAST_CUT_TIMEOUT: Duration = Duration::from_secs(4);
+const CUT_TIMEOUT: Duration = Duration::from_secs(4);
 const END_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) async fn status(shell: &Shell) -> Result<Status, Problem> {
+    let Progress { mut status, settings, archiving, .. } = current(shell).await?;
+    // The live cluster's stays on in a drill's store, in case that copy is made live.
+    if let Some(archiving) = archiving.filter(|_| shell.config.is_drill) {
+        let identity = async { shell.uploads.reach(&archiving).await?.identity().await };
+        if identity.await.is_ok_and(|identity| !identity.is_drill) {
+            status = Status::default();
+        }
+    }
+    Ok(Status { revision: Some(settings), ..status })
+}
 
 pub(crate) async fn start(
     shell: &Shell,
-    mut setting: Setting,
+    Order { mut url, keep_ms, revision }: Order,
     by: Option<TokenHash>,
 ) -> Result<Status, Problem> {
     let refused = |message: String| Err(Problem::new(Code::BadRequest, message));
-    if setting.keep_ms < KEEP_MS_MIN {
+    if keep_ms.is_some_and(|keep_ms| keep_ms < KEEP_MS_MIN) {
         return refused(format!("an archive keeps at least {KEEP_MS_MIN} ms"));
     }
-    setting.url.truncate(setting.url.trim_end_matches('/').len());
+    url.truncate(url.trim_end_matches('/').len());
     let Progress { status, settings, .. } = current(shell).await?;
-    if let Some(url) = status.url.filter(|url| *url != setting.url) {
+    if let Some(url) = status.url.as_ref().filter(|present| **present != url) {
         return refused(format!(
             "this cluster is archived to {url}; run `leaseflow archive stop` first"
         ));
     }
-    let name = format!("{:032x}", rand::random::<u128>());
-    let Progress { owner, .. } = tell(shell, ArchiveRequest::Name(name)).await;
-    let timelines = async { Archive::create(&setting.url, &owner).await?.timelines().await };
-    match timelines.await {
-        Ok(mut timelines) => {
-            set(shell, Some(setting), timelines.pop().unwrap_or_default(), settings, by).await
-        }
-        Err(error) => refused(error.to_string()),
+    let Progress { owner, wall_ms, .. } = tell(shell, ArchiveRequest::Name(new_name(shell))).await;
+    let found = async {
+        let archive = Archive::connect(&url, &owner).await?;
+        let identity = open(shell, &archive, status.url.is_some()).await?;
+        let keep_ms = match keep_ms.or(status.keep_ms).or(identity.keep_ms) {
+            Some(keep_ms) => keep_ms,
+            None => KEEP_MS_DEFAULT.max(age_ms(&archive, wall_ms).await?),
+        };
+        Ok::<_, Error>((keep_ms, archive.timelines().await?.pop().unwrap_or_default()))
+    };
+    let (keep_ms, after) = match found.await {
+        Ok(found) => found,
+        Err(error) => return refused(error.to_string()),
+    };
+    let seen = revision.unwrap_or(settings);
+    let status = set(shell, Some(Setting { url, keep_ms }), after, seen, by).await?;
+    timeout(CUT_TIMEOUT, first_cut(shell)).await.ok();
+    Ok(status)
+}
+
+/// PostgreSQL's cluster id is drawn at random, and is in every dump. So a cluster that is put back to
+/// before it was named can take its archive up again. Our own store can be made anew under its old id.
+fn new_name(shell: &Shell) -> String {
+    let is_postgres = shell.store.has_durable_claims();
+    match &shell.config.cluster_id {
+        id if is_postgres && !id.is_empty() && speaks(shell, ClusterVersion::AUDITS) => id.clone(),
+        _ => format!("{:032x}", rand::random::<u128>()),
     }
 }
 
-/// It first waits a little for a cut that has all which has been acknowledged.
-pub(crate) async fn stop(shell: &Shell, by: Option<TokenHash>) -> Result<Status, Problem> {
-    let Progress { status, settings, archiving, .. } = current(shell).await?;
-    let Some(archiving) = archiving else { return Ok(status) };
-    timeout(LAST_CUT_TIMEOUT, cut_after(shell, &archiving)).await.ok();
-    timeout(END_TIMEOUT, mark_end(shell, &archiving)).await.ok();
-    set(shell, None, archiving.timeline, settings, by).await
+/// The feed has every commit after it.
+async fn first_cut(shell: &Shell) {
+    while let Progress { archiving: Some(_), written: None, .. } =
+        tell(shell, ArchiveRequest::Status).await
+    {
+        sleep(POLL_INTERVAL).await;
+    }
 }
 
-/// Nothing else names the last cut, so its loss would pass for an earlier end.
+/// One that `is_on` is never made again, since its folder may only be unmounted.
+async fn open(shell: &Shell, archive: &Archive, is_on: bool) -> Result<Identity, Error> {
+    let identity = if is_on {
+        archive.identity().await.map_err(|error| {
+            Error::Refused(format!("{error}; to begin anew, run `leaseflow archive stop` first"))
+        })?
+    } else {
+        archive
+            .create_as(Identity { is_drill: shell.config.is_drill, ..Identity::default() })
+            .await?
+    };
+    shell.uploads.check_may_write(&identity)?;
+    archive.shut_others_out().await.map(|()| identity)
+}
+
+/// That of its oldest base. An archive that does not say how long it keeps things must lose none.
+async fn age_ms(archive: &Archive, wall_ms: u64) -> Result<u64, Error> {
+    let stretches = archive.stretches(Timeline(0)).await?;
+    Ok(stretches.first().map_or(0, |oldest| wall_ms.saturating_sub(oldest.base.good_from_ms)))
+}
+
+/// It first waits a little for a cut that has all which has been acknowledged.
+pub(crate) async fn stop(
+    shell: &Shell,
+    Seen { revision }: Seen,
+    by: Option<TokenHash>,
+) -> Result<Status, Problem> {
+    let Progress { status, settings, archiving, .. } = current(shell).await?;
+    let seen = revision.unwrap_or(settings);
+    if let Some(archiving) = archiving.as_ref().filter(|_| seen == settings) {
+        timeout(CUT_TIMEOUT, cut_after(shell, archiving)).await.ok();
+        timeout(END_TIMEOUT, mark_end(shell, archiving)).await.ok();
+    } else if archiving.is_none() && status.trouble.is_none() {
+        return Ok(status);
+    }
+    set(shell, None, Timeline::default(), seen, by).await
+}
+
+/// Names the last cut, and checks what its status will go on saying.
 async fn mark_end(shell: &Shell, then: &Archiving) -> Option<()> {
-    let Progress { archiving, written, .. } = tell(shell, ArchiveRequest::Status).await;
+    let Progress { archiving, written, status, .. } = tell(shell, ArchiveRequest::Status).await;
     let now = archiving.filter(|now| now.timeline == then.timeline)?;
-    shell.uploads.open(&now).await.ok()?.put(now.timeline, Name::End, [written?]).await.ok()
+    let archive = shell.uploads.open(&now).await.ok()?;
+    archive.put(now.timeline, Name::End, [written?]).await.ok()?;
+    let identity = Identity { keep_ms: status.keep_ms, ..archive.identity().await.ok()? };
+    archive.change_identity(identity).await.ok()?;
+    Audit::hurry(shell, &archive, now.timeline).await.ok()
 }
 
 async fn set(

@@ -297,7 +297,7 @@ impl Driver {
                 engine.handle_deployed(deployment);
             }
             Input::Report(reply) => drop(reply.send(self.report())),
-            Input::Uploaded(id, succeeded) => engine.handle_uploaded(now_ms, id, succeeded),
+            Input::Uploaded(id, outcome) => engine.handle_uploaded(now_ms, id, &outcome),
             Input::Leave => engine.handle_leaving(now_ms),
             Input::Stop => self.is_stopped = true,
         }
@@ -356,7 +356,8 @@ impl Driver {
         while let Some(upload) = self.engine.poll_upload() {
             let (shell, id) = (self.shell.clone(), upload.id);
             self.shell.tasks.spawn(async move {
-                shell.tell_engine(Input::Uploaded(id, shell.uploads.put(upload).await));
+                let version = shell.standing.borrow().view.version;
+                shell.tell_engine(Input::Uploaded(id, shell.uploads.put(upload, version).await));
             });
         }
         if shell.queues.observe(&mut self.engine) {

@@ -14,7 +14,7 @@ use super::call::Call;
 use super::export::{check_can_stream, silence_max, streamed, while_allowed};
 use super::spelling::Failure;
 use crate::archive::feed::Reader;
-use crate::archive::{progress, setting};
+use crate::archive::setting;
 
 const SETTING_BYTES_MAX: usize = 4 << 10;
 const LATE: &str =
@@ -24,7 +24,7 @@ const EXPIRED: &str = "what follows that cursor is no longer kept, or it is anot
 
 pub(super) async fn status(call: Call) -> Result<Json<Status>, Failure> {
     let _permit = call.acquire(&call.shell.limits.reports).await?;
-    Ok(Json(call.ask(progress::current(&call.shell)).await?.status))
+    Ok(Json(call.ask(setting::status(&call.shell)).await?))
 }
 
 pub(super) async fn start(call: Call, body: Body) -> Result<Json<Status>, Failure> {
@@ -33,7 +33,8 @@ pub(super) async fn start(call: Call, body: Body) -> Result<Json<Status>, Failur
 }
 
 pub(super) async fn stop(call: Call) -> Result<Json<Status>, Failure> {
-    call.change(LATE, setting::stop(&call.shell, call.caller.token())).await.map(Json)
+    let seen = call.query()?;
+    call.change(LATE, setting::stop(&call.shell, seen, call.caller.token())).await.map(Json)
 }
 
 pub(super) async fn changes(call: Call) -> Result<Response, Failure> {

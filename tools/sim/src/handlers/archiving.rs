@@ -1,13 +1,13 @@
 //! Uploads that are slow, fail or land long after they seemed to, and the writing of cuts.
 
-use leaseflow_engine::Upload;
+use leaseflow_engine::{Upload, UploadOutcome};
 use leaseflow_protocol::archive::{ArchiveRequest, Progress, Report, Setting, Uploaded};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 use leaseflow_protocol::time::{Tick, Timeline};
 use leaseflow_protocol::{Space, Tenure};
 
 use crate::agenda::MS;
-use crate::archive::{Archive, Replay};
+use crate::archive::{Archive, Replay, reported_portions};
 use crate::violation::{Checked, require};
 use crate::worker::Input;
 use crate::world::{Event, World};
@@ -47,7 +47,10 @@ impl World {
         }
         let fails = now_us < archive.down_until_us || is_faulty && self.dice.chance(0.1);
         let took_us = self.dice.magnitude(MS..=if is_faulty { 3000 } else { 50 } * MS);
-        let answer = Event::Input(worker, Input::Uploaded(upload.id, !fails));
+        let portions = reported_portions(upload.id);
+        let outcome =
+            if fails { UploadOutcome::Failed } else { UploadOutcome::Stored { portions } };
+        let answer = Event::Input(worker, Input::Uploaded(upload.id, outcome));
         if !fails {
             self.agenda.after(took_us, Event::Upload(Box::new(upload)));
         } else if self.dice.chance(0.2) {
@@ -92,7 +95,8 @@ impl World {
 
     pub(super) fn write_cuts(&mut self) -> Checked {
         self.agenda.after(CUT_INTERVAL_US, Event::WriteCuts);
-        let Progress { archiving, resolved, .. } = self.ask_of_archive(ArchiveRequest::Status)?;
+        let Progress { archiving, resolved, portions, .. } =
+            self.ask_of_archive(ArchiveRequest::Resolved)?;
         let Some(archiving) = archiving else {
             let setting = Some(Setting { url: String::new(), keep_ms: u64::MAX });
             let start = ArchiveRequest::Set { setting, after: Timeline(0), seen: 0, by: None };
@@ -100,7 +104,7 @@ impl World {
         };
         let timeline = archiving.timeline;
         for (tick, cut) in resolved {
-            self.archive.as_mut().expect("it is on").add_up(timeline, tick, &cut);
+            self.archive.as_mut().expect("it is on").add_up(timeline, tick, &cut, &portions)?;
             if self.replay().is_some_and(|replay| replay.timeline == timeline) {
                 let [count, portions] =
                     self.archive.as_mut().expect("it is on").replay(tick, &cut, &self.history)?;

@@ -152,7 +152,7 @@ impl World {
                     }
                 }
                 Input::LeaderEpoch(shard, epoch) => process.store.handle_epoch(shard, epoch),
-                Input::Uploaded(id, succeeded) => engine.handle_uploaded(now_ms, id, succeeded),
+                Input::Uploaded(id, outcome) => engine.handle_uploaded(now_ms, id, &outcome),
                 Input::Executed(executed) => engine.handle_executed(now_ms, executed),
             }
         }

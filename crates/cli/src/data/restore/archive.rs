@@ -2,24 +2,34 @@
 
 use std::num::NonZero;
 use std::thread::available_parallelism;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::{Stream, StreamExt, TryStreamExt, future, stream};
-use leaseflow_archive::{Archive, Moment, Name, Part, StoredCut};
+use leaseflow_archive::{Archive, Error, Moment, Name, Part, StoredCut};
+use leaseflow_client::unix_ms;
+use leaseflow_protocol::time::TICK_MS;
+use tokio::time::sleep;
 
 use super::loading::{Source, Target};
 use super::settings::Settings;
 use crate::terminal::{exact_time, progress_bar};
 
+const LAG_MS_MAX: u64 = 5000;
 const OBJECTS_AT_ONCE: usize = 32;
 /// And one for each core. Each may be half a second of a whole cluster's commits.
 const CUTS_AT_ONCE_MAX: usize = 8;
 
 /// With no `target`, it only checks.
-pub(super) async fn restore(url: &str, to_ms: Option<u64>, target: Option<Target>) -> Result<()> {
+pub(super) async fn restore(
+    url: &str,
+    to_ms: Option<u64>,
+    patience: Duration,
+    target: Option<Target>,
+) -> Result<()> {
     const UNFIT: &str = "the archive cannot be restored, and nothing was changed";
-    let archive = Archive::open(url).await.context(UNFIT)?;
-    let mut moment = archive.moment(to_ms).await.context(UNFIT)?;
+    let archive = Archive::open_with_patience(url, patience).await.context(UNFIT)?;
+    let mut moment = await_moment(&archive, to_ms).await.context(UNFIT)?;
     // The archive may have grown since an earlier run began, and have a later base.
     let asked = format!("archive {} to {} at", archive.owner(), to_ms.unwrap_or(u64::MAX));
     if let Some(target) = &target
@@ -52,6 +62,17 @@ pub(super) async fn restore(url: &str, to_ms: Option<u64>, target: Option<Target
     target
         .restore(Source { name, contents, part_count, parts: parts(&archive, &moment), settings })
         .await
+}
+
+/// A time that is about now may have yet to reach the archive.
+async fn await_moment(archive: &Archive, to_ms: Option<u64>) -> Result<Moment, Error> {
+    loop {
+        let is_about_now = to_ms.is_some_and(|to_ms| to_ms.abs_diff(unix_ms()) < LAG_MS_MAX);
+        match archive.moment(to_ms).await {
+            Err(Error::Refused(_)) if is_about_now => sleep(Duration::from_millis(TICK_MS)).await,
+            moment => return moment,
+        }
+    }
 }
 
 async fn settings_of(archive: &Archive, moment: &Moment) -> Result<Settings> {

@@ -50,9 +50,10 @@ fn parse_time(text: &str) -> Result<u64, &'static str> {
 pub(crate) async fn run(Args { file, to, check, parallel, remote, .. }: Args) -> Result<()> {
     let Some(path) = file else { return abandon(&remote).await };
     let parallel = parallel.unwrap_or((8 * remote.urls.len()).clamp(32, 256) as u16);
+    let patience = remote.timeout();
     let target = (!check).then_some(loading::Target { remote, parallel });
     match path.to_str().filter(|name| is_archive_url(name)) {
-        Some(url) => archive::restore(url, to, target).await,
+        Some(url) => archive::restore(url, to, patience, target).await,
         None => {
             ensure!(!path.is_dir(), "that is a folder; name an archive as file:///its/whole/path");
             ensure!(to.is_none(), "a backup is of one moment; --to is for an archive");

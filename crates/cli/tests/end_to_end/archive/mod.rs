@@ -1,6 +1,10 @@
 //! The archive, the change feed, and going back in time.
 
+mod audits;
+mod copies;
+mod ends;
 mod feed;
+mod lab;
 mod restoring;
 mod servers;
 mod split_values;

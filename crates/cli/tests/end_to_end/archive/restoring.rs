@@ -21,7 +21,7 @@ use super::{Replica, await_a_cut, deploy_layers, url_in};
 use crate::backup::{audit, beside, payment, small_cluster};
 use crate::harness::{Api, BINARY, Finished, Place, TestCluster, eventually};
 
-fn rfc_3339(unix_ms: u64) -> String {
+pub(super) fn rfc_3339(unix_ms: u64) -> String {
     humantime::format_rfc3339_millis(calendar_time(unix_ms)).to_string()
 }
 

@@ -1,0 +1,58 @@
+//! The archive's [`Head`], which says who writes it and where it ends.
+//!
+//! It is written twice a second, and some servers allow an object only one write a second. So it goes
+//! to `head-0` and `head-1` in turn.
+
+use futures::future::join;
+use leaseflow_protocol::archive::claim::Head;
+use object_store::path::Path;
+
+use crate::error::{Error, unless_lost};
+use crate::history::time;
+use crate::layout::Name;
+use crate::objects::Archive;
+
+fn path(count: u64) -> Path {
+    format!("head-{}", count % 2).into()
+}
+
+impl Archive {
+    /// Those that can be read, the later one last.
+    async fn heads(&self) -> Result<Vec<Head>, Error> {
+        let (even, odd) = join(self.get_at::<Head>(path(0)), self.get_at(path(1))).await;
+        let mut heads = Vec::from_iter(unless_lost(even)?.into_iter().chain(unless_lost(odd)?));
+        heads.sort_by_key(|head| head.count);
+        Ok(heads)
+    }
+
+    /// The latest that can be read.
+    pub async fn head(&self) -> Result<Option<Head>, Error> {
+        Ok(self.heads().await?.pop())
+    }
+
+    /// The same, but it fails if a later one may have been lost, and the last cuts with it.
+    pub(crate) async fn sure_head(&self) -> Result<Option<Head>, Error> {
+        let (has_head, mut heads) = (self.identity().await?.has_head, self.heads().await?);
+        if has_head && heads.len() < 2 {
+            for timeline in self.timelines().await?.into_iter().rev() {
+                let Some((_, last)) = self.last_whole_cut(timeline).await? else { continue };
+                let was_stopped = unless_lost(self.check(timeline, Name::End).await)?.is_some();
+                if was_stopped && !heads.is_empty() {
+                    break;
+                }
+                return Err(Error::Refused(format!(
+                    "{}/head-0 or head-1 is missing or damaged, so later cuts may be too; for the \
+                     last that it has, pass --to {}",
+                    self.url,
+                    time(last.cut.unix_ms)
+                )));
+            }
+        }
+        Ok(heads.pop())
+    }
+
+    /// Writes it over the one before the last.
+    pub async fn put_head(&self, head: Head) -> Result<(), Error> {
+        self.put_at(path(head.count), [head]).await
+    }
+}

@@ -1,0 +1,129 @@
+//! Moving bytes to and from a folder or a bucket.
+//!
+//! No object is too large for a slow link, and a request that hangs is given up. A listing is whole,
+//! or fails.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+use std::{fs, io};
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use tokio::time::timeout;
+
+use crate::error::Error;
+use crate::objects::compute;
+
+const SILENCE_MAX: Duration = Duration::from_secs(30);
+/// An upload is first given time for this rate, which eight have that share a little over 1 Mbit/s.
+const FIRST_BYTES_PER_SECOND: u64 = 16_000;
+const FIRST_SECONDS_MAX: u64 = 120;
+/// No upload is waited for as if the link were slower than this.
+const BYTES_PER_SECOND_MIN: u64 = 1000;
+
+#[derive(Debug)]
+pub(crate) struct Place {
+    /// It gives each request half a minute.
+    pub(crate) store: Arc<dyn ObjectStore>,
+    /// The same with no such limit, for objects of any size.
+    pub(crate) untimed: Arc<dyn ObjectStore>,
+    pub(crate) folder: Option<PathBuf>,
+    /// An upload's progress cannot be seen, so its time is doubled whenever that runs out.
+    pub(crate) upload_seconds: AtomicU64,
+}
+
+async fn within<T>(
+    limit: Duration,
+    path: &Path,
+    work: impl Future<Output = T>,
+) -> Result<T, Error> {
+    let late = |_| Error::Unavailable(format!("{path} got no answer in {} s", limit.as_secs()));
+    timeout(limit, work).await.map_err(late)
+}
+
+impl Place {
+    pub(crate) fn of(store: Arc<dyn ObjectStore>) -> Self {
+        let upload_seconds = SILENCE_MAX.as_secs().into();
+        Self { untimed: store.clone(), store, folder: None, upload_seconds }
+    }
+
+    pub(crate) async fn get(self: Arc<Self>, path: Path) -> Result<Option<Bytes>, Error> {
+        let found = match within(SILENCE_MAX, &path, self.untimed.get(&path)).await? {
+            Err(object_store::Error::NotFound { .. }) => return Ok(None),
+            found => found?,
+        };
+        if self.folder.is_some() {
+            return Ok(Some(found.bytes().await?));
+        }
+        let (mut chunks, mut bytes) = (found.into_stream(), Vec::new());
+        while let Some(chunk) = within(SILENCE_MAX, &path, chunks.try_next()).await?? {
+            bytes.extend_from_slice(&chunk);
+        }
+        Ok(Some(bytes.into()))
+    }
+
+    pub(crate) async fn put(self: Arc<Self>, path: Path, bytes: Vec<u8>) -> Result<(), Error> {
+        let seconds_at = |rate| SILENCE_MAX.as_secs() + bytes.len() as u64 / rate;
+        let first = seconds_at(FIRST_BYTES_PER_SECOND).min(FIRST_SECONDS_MAX);
+        let seconds =
+            self.upload_seconds.load(Relaxed).clamp(first, seconds_at(BYTES_PER_SECOND_MIN));
+        let put = self.untimed.put(&path, bytes.into());
+        let answer = within(Duration::from_secs(seconds), &path, put).await;
+        if answer.is_err() {
+            self.upload_seconds.fetch_max(2 * seconds, Relaxed);
+        }
+        Ok(answer?.map(drop)?)
+    }
+
+    /// The names of what is directly in a folder.
+    pub(crate) async fn list(self: Arc<Self>, folder: Path) -> Result<Vec<String>, Error> {
+        let Some(root) = &self.folder else {
+            let listed = self.store.list_with_delimiter(Some(&folder)).await?;
+            let paths = listed.objects.iter().map(|it| &it.location).chain(&listed.common_prefixes);
+            return Ok(paths.filter_map(|path| Some(path.filename()?.to_owned())).collect());
+        };
+        // The library leaves out any entry that it fails to `stat`.
+        let folder = root.join(folder.as_ref());
+        compute(move || {
+            let name =
+                |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().display().to_string());
+            let names = match fs::read_dir(&folder) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+                entries => entries.and_then(|entries| entries.map(name).collect()),
+            };
+            names.map_err(|error| Error::Unavailable(format!("{}: {error}", folder.display())))
+        })
+        .await?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::chunked::ChunkedStore;
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_object_that_takes_minutes_gets_through_and_a_small_one_that_hangs_is_given_up() {
+        let slow = ThrottleConfig {
+            wait_put_per_call: Duration::from_secs(200),
+            wait_get_per_byte: Duration::from_micros(200),
+            ..ThrottleConfig::default()
+        };
+        let store = ThrottledStore::new(ChunkedStore::new(Arc::new(InMemory::new()), 1000), slow);
+        let place = Arc::new(Place::of(Arc::new(store)));
+        let put = async |bytes| place.clone().put("a".into(), vec![7; bytes]).await.is_ok();
+        for succeeds in [false, false, true, true] {
+            assert_eq!(put(1 << 20).await, succeeds);
+        }
+        assert!(!put(100).await);
+        assert_eq!(place.get("a".into()).await, Ok(Some(vec![7; 1 << 20].into())));
+    }
+}

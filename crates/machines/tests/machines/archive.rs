@@ -1,0 +1,127 @@
+//! What the membership service keeps for cuts that are yet to be written.
+
+use std::collections::BTreeMap;
+
+use leaseflow_machines::Meta;
+use leaseflow_protocol::archive::{ArchiveRequest, Progress, Report, Setting, Uploaded};
+use leaseflow_protocol::membership::Profile;
+use leaseflow_protocol::store::{MetaRequest, Reply};
+use leaseflow_protocol::time::{Archiving, Tick, Timeline};
+use leaseflow_protocol::version::{ClusterVersion, Program};
+use leaseflow_protocol::{Tenure, Value};
+
+const PORTIONS_BYTES: usize = 4 << 10;
+
+struct Cluster {
+    meta: Meta,
+    wall_ms: u64,
+}
+
+/// Half of the tenures have none.
+fn portions_of(tenure: Tenure) -> Value {
+    vec![tenure.0 as u8; PORTIONS_BYTES * (tenure.0 as usize % 2)].into()
+}
+
+impl Cluster {
+    fn new(version: ClusterVersion) -> Self {
+        let mut cluster = Self { meta: Meta::before_any_entry(), wall_ms: 0 };
+        cluster.meta.enter(version);
+        for number in 0..300 {
+            let [name, url, peer_address] = [number; 3].map(|it| it.to_string());
+            let (lease_timeout_ms, program) = (600_000, Program::default());
+            let profile = Profile { name, url, peer_address, lease_timeout_ms, program };
+            cluster.meta.apply(MetaRequest::Begin { profile, nonce: 0 }, 0);
+        }
+        let setting = Some(Setting { url: "url".into(), keep_ms: u64::MAX });
+        cluster.ask(ArchiveRequest::Set { setting, after: Timeline(0), seen: 0, by: None });
+        cluster
+    }
+
+    fn ask(&mut self, request: ArchiveRequest) -> Progress {
+        match self.meta.apply(MetaRequest::Archive(request), self.wall_ms) {
+            Reply::Archive(progress) => *progress,
+            _ => Progress::default(),
+        }
+    }
+
+    /// Every tenure reports a segment for each tick, several times.
+    fn run_for(&mut self, length_ms: u64) {
+        for _ in 0..length_ms / 100 {
+            self.wall_ms += 100;
+            let Archiving { timeline, clock_ms, .. } =
+                self.ask(ArchiveRequest::Status).archiving.unwrap();
+            let tick = Tick::at(clock_ms).previous();
+            for tenure in self.meta.view().live().map(|member| member.tenure) {
+                let uploaded = Uploaded { closed: Some(tick), exposed: None };
+                let report =
+                    Report { timeline, tenure, tick, uploaded, segments: vec![(tick, false)] };
+                self.ask(match self.meta.version() {
+                    ClusterVersion::ARCHIVE => ArchiveRequest::Report(report),
+                    _ => ArchiveRequest::ReportWithPortions(
+                        report,
+                        [(tick, portions_of(tenure))].into(),
+                    ),
+                });
+            }
+        }
+    }
+}
+
+#[test]
+fn cuts_that_wait_keep_only_so_many_portions_and_name_the_segments_that_have_the_rest() {
+    let mut cluster = Cluster::new(ClusterVersion::REPORTED_PORTIONS);
+    // The second backlog finds all the room that the first did.
+    for _ in 0..2 {
+        cluster.run_for(20_000);
+        let (mut kept_bytes, mut dropped) = (0, 0);
+        while let Progress { resolved, portions, archiving, .. } =
+            cluster.ask(ArchiveRequest::Resolved)
+            && let Some((tick, cut)) = resolved.first()
+        {
+            assert!(portions[tick].keys().eq(&cut.tenures));
+            for (&tenure, kept) in &portions[tick] {
+                let own = portions_of(tenure);
+                assert!(kept.as_ref().map_or(!own.is_empty(), |kept| *kept == own));
+                kept_bytes += kept.as_ref().map_or(0, |it| it.len());
+                dropped += usize::from(kept.is_none());
+            }
+            cluster.ask(ArchiveRequest::Written(archiving.unwrap().timeline, *tick));
+        }
+        assert!(kept_bytes == 4 << 20 && dropped > 0, "{kept_bytes} bytes, and {dropped} dropped");
+    }
+}
+
+#[test]
+fn the_previous_release_is_given_cuts_to_write_only_while_their_portions_are_objects() {
+    for version in [ClusterVersion::ARCHIVE, ClusterVersion::REPORTED_PORTIONS] {
+        let mut cluster = Cluster::new(version);
+        cluster.run_for(5000);
+        let Progress { resolved, portions, .. } = cluster.ask(ArchiveRequest::Status);
+        assert_eq!(resolved.is_empty(), version > ClusterVersion::ARCHIVE);
+        assert!(portions.values().all(BTreeMap::is_empty));
+    }
+}
+
+#[test]
+fn a_dead_tenures_segment_that_is_ahead_of_the_clock_ends_the_timeline() {
+    let mut cluster = Cluster::new(ClusterVersion::AUDITS);
+    cluster.run_for(2000);
+    let now = |cluster: &mut Cluster| cluster.ask(ArchiveRequest::Status).archiving.unwrap();
+    let (Archiving { timeline, .. }, ahead) = (now(&mut cluster), Tick(100_000));
+    let tenure = cluster.meta.view().live().next().unwrap().tenure;
+    let uploaded = Uploaded { closed: Some(Tick(u64::MAX)), exposed: None };
+    let segments = vec![(ahead, false)];
+    cluster.ask(ArchiveRequest::Report(Report {
+        timeline,
+        tenure,
+        tick: Tick(0),
+        uploaded,
+        segments,
+    }));
+    let next = now(&mut cluster);
+    assert!(next.timeline > timeline && next.clock_ms >= ahead.end_ms());
+
+    // A restored store learns from the archive how far its clock had got.
+    cluster.ask(ArchiveRequest::Overtake(next.timeline, (timeline, 3 * next.clock_ms)));
+    assert!(now(&mut cluster).clock_ms > 3 * next.clock_ms);
+}
