@@ -14,6 +14,8 @@ misses, as for any write.
 
 ## Which clock
 
+This is the first design. [Two bounds](store-time.md#two-bounds) have since replaced the store's one time, and a deadline behind the horizon is now [sheltered](bugs/r2-30-a-clock-that-was-ahead.md).
+
 A deadline has passed when `tx.now` and the store's clock both say so. A worker reads the store's each second, and so knows it
 between two bounds. If the deadline is between them, or there has been no reading for 10 s, the run is `unavailable`. Making it wait in the engine
 would have needed a new kind of waiting, for a case that arises only when the meta group is down.

@@ -138,8 +138,9 @@ impl Meta {
             }
             MetaRequest::Archive(request) => self.membership.archive(request),
             MetaRequest::Clock => {
-                Reply::Clock { unix_ms: wall_ms, uptime_ms: self.membership.clock_ms() }
+                Reply::Clock { unix_ms: wall_ms, uptime_ms: self.membership.lease_clock_ms() }
             }
+            MetaRequest::Clocks(given) => Reply::Clocks(self.membership.exchange_clocks(given)),
             MetaRequest::Succession => Reply::Succession(self.membership.succession()),
             MetaRequest::BeginSuccession { incarnation, traces } => {
                 self.membership.begin_succession(incarnation, &traces);

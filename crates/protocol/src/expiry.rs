@@ -3,8 +3,8 @@
 //! Such a value is [its tag](Tag::Expiring), the deadline in eight bytes, and then its JSON. So
 //! records, handoffs and backups know nothing of it.
 //!
-//! A deadline has passed only when two clocks say so, the request's and the store's. No one wrong
-//! clock can therefore destroy a key.
+//! The time is an interval, as in Spanner. A life ends by its [`Earliest`] bound, and begins at its
+//! [`Latest`]. Between the two, nobody knows whether a deadline has passed.
 
 use serde::{Deserialize, Serialize};
 
@@ -27,9 +27,39 @@ pub fn with_deadline(json: Value, deadline_ms: Option<u64>) -> Value {
     [&[Tag::Expiring as u8], &encode_date(deadline_ms)[..], &json].concat().into()
 }
 
+/// The same, in a cluster whose [expiry horizon](crate::membership::View::expired_before_ms) is
+/// `horizon_ms`. Clocks that were ahead may have left that beyond the deadline, and it never falls.
+/// The value is then *sheltered*: it is wrapped once more, with a date that the store keeps it until.
+pub fn sheltered(json: Value, deadline_ms: u64, horizon_ms: u64) -> Value {
+    let stored = with_deadline(json, Some(deadline_ms));
+    with_deadline(stored, (deadline_ms < horizon_ms).then_some(horizon_ms))
+}
+
+/// Any value that another cluster stored, as one with this horizon must store it.
+pub fn resheltered(space: Space, stored: Value, horizon_ms: u64) -> Value {
+    match split_deadline(&stored).filter(|_| space == Space::User) {
+        Some((at_ms, json)) if kept_until_ms(&stored) != Some(at_ms.max(horizon_ms)) => {
+            sheltered(json.into(), at_ms, horizon_ms)
+        }
+        _ => stored,
+    }
+}
+
 /// The deadline and the JSON, if a user's stored value has a deadline.
 #[inline]
 pub fn split_deadline(stored: &[u8]) -> Option<(u64, &[u8])> {
+    let outer = split_first_date(stored)?;
+    Some(split_first_date(outer.1).unwrap_or(outer))
+}
+
+/// When the store may drop a user's stored value: its deadline, unless it is [`sheltered`].
+#[inline]
+pub fn kept_until_ms(stored: &[u8]) -> Option<u64> {
+    Some(split_first_date(stored)?.0)
+}
+
+#[inline]
+fn split_first_date(stored: &[u8]) -> Option<(u64, &[u8])> {
     split_date(Tag::Expiring.strip(stored)?)
 }
 
@@ -50,65 +80,94 @@ pub fn is_unexpired(stored: &[u8], now_ms: u64) -> bool {
     split_deadline(stored).is_none_or(|(deadline_ms, _)| deadline_ms > now_ms)
 }
 
-/// What a worker knows of the store's wall clock at one moment. The default knows nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct StoreTime {
-    /// It shows at least this.
-    pub earliest_ms: u64,
-    /// And at most this.
-    pub latest_ms: u64,
+/// A lower bound on the time, in Unix milliseconds. No one clock that is ahead raises it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Earliest(u64);
+
+impl Earliest {
+    /// The last deadline that has passed, for one whose own clock shows `own_ms`.
+    pub fn passed_ms(self, own_ms: u64) -> u64 {
+        own_ms.clamp(self.0, self.0.saturating_add(CLOCK_TOLERANCE_MS))
+    }
 }
 
-impl Default for StoreTime {
-    fn default() -> Self {
-        Self { earliest_ms: 0, latest_ms: u64::MAX }
+/// An upper bound on the time. No one clock that is behind lowers it, and nor does a pause.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Latest(u64);
+
+impl Latest {
+    /// The end of a life that begins now.
+    pub fn after_ms(self, life_ms: u64) -> u64 {
+        self.0.saturating_add(life_ms).min(DEADLINE_MS_MAX)
     }
+}
+
+/// What a worker knows of the store's time at one moment. The default knows nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StoreTime {
+    /// It is at least this.
+    pub earliest: Earliest,
+    /// And at most this, if that is known.
+    pub latest: Option<Latest>,
 }
 
 impl StoreTime {
+    /// From its two bounds.
+    pub fn between(earliest_ms: u64, latest_ms: u64) -> Self {
+        Self { earliest: Earliest(earliest_ms), latest: Some(Latest(latest_ms)) }
+    }
+
     /// Known exactly.
     pub fn at(unix_ms: u64) -> Self {
-        Self { earliest_ms: unix_ms, latest_ms: unix_ms }
+        Self::between(unix_ms, unix_ms)
     }
 
-    /// The last deadline that has surely passed for a request made at `now_ms`.
-    pub fn passed_ms(self, now_ms: u64) -> u64 {
-        now_ms.min(self.earliest_ms + CLOCK_TOLERANCE_MS)
+    /// When a request was taken, by a clock that showed `now_ms` and had this `lag`. While the
+    /// clocks agree, that is `now_ms`.
+    pub fn when_taken(self, now_ms: u64, lag: ClockLag) -> Option<Latest> {
+        let lag = match lag {
+            ClockLag::UNKNOWN => ClockLag::between(now_ms, self.latest?.0),
+            known => known,
+        };
+        let taken_ms = lag.corrected_ms(now_ms);
+        let is_ahead = |latest: &Latest| taken_ms.saturating_sub(latest.0) > CLOCK_TOLERANCE_MS;
+        Some(self.latest.filter(is_ahead).unwrap_or(Latest(taken_ms)))
     }
 
-    /// Whether the deadline has passed for a request made at `now_ms`. `None` if that takes a
-    /// better reading of the store's clock.
-    pub fn has_passed(self, deadline_ms: u64, now_ms: u64) -> Option<bool> {
-        if deadline_ms <= self.passed_ms(now_ms) {
+    /// Whether the deadline has passed for such a request. `None` if the clocks leave that open.
+    pub fn has_passed(self, deadline_ms: u64, now_ms: u64, lag: ClockLag) -> Option<bool> {
+        let is_after = |bound: Option<Latest>| bound.is_some_and(|it| deadline_ms > it.0);
+        let taken = self.when_taken(now_ms, lag);
+        if is_after(taken) {
+            return Some(false);
+        }
+        if deadline_ms <= self.earliest.passed_ms(taken.map_or(now_ms, |it| it.0)) {
             return Some(true);
         }
-        (deadline_ms > now_ms.min(self.latest_ms)).then_some(false)
+        is_after(self.latest).then_some(false)
     }
 }
 
-/// How far behind the store's clock a worker's was, when it took a request. Only that worker can
-/// tell: to another, a slow clock looks like a request that has waited.
+/// How far a worker's clock was behind the [`Latest`] time, when it took a request. Only that worker
+/// can tell: to another, a slow clock looks like a request that has waited.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClockLag(u64);
 
 impl ClockLag {
     /// The clocks agreed, or the worker's was ahead.
     pub const NONE: Self = Self(0);
-    /// The worker had yet to read the store's.
+    /// The worker had yet to read the store's in its tenure.
     pub const UNKNOWN: Self = Self(u64::MAX);
 
-    /// Of a clock that shows `own_ms` when the store's shows at least `store_ms`.
-    pub fn between(own_ms: u64, store_ms: u64) -> Self {
-        let lag_ms = store_ms.saturating_sub(own_ms);
+    /// Of a clock that shows `own_ms` when the time is at most `latest_ms`.
+    pub fn between(own_ms: u64, latest_ms: u64) -> Self {
+        let lag_ms = latest_ms.saturating_sub(own_ms);
         if lag_ms > CLOCK_TOLERANCE_MS { Self(lag_ms) } else { Self::NONE }
     }
 
-    /// What a `ttlMs` counts from, in a request made at `now_ms`. In doubt, a key lives longer.
-    pub fn start_ms(self, now_ms: u64, store: StoreTime) -> u64 {
-        match self {
-            Self::UNKNOWN => now_ms + Self::between(now_ms, store.earliest_ms).0,
-            Self(lag_ms) => now_ms.saturating_add(lag_ms),
-        }
+    /// A reading of that clock, plus whatever it is known to lag.
+    pub fn corrected_ms(self, own_ms: u64) -> u64 {
+        if self == Self::UNKNOWN { own_ms } else { own_ms.saturating_add(self.0) }
     }
 }
 
@@ -125,11 +184,27 @@ mod tests {
     }
 
     #[test]
+    fn nor_does_that_of_a_sheltered_value() {
+        let stored = sheltered("{}".into(), 2, 3);
+        assert_eq!(&stored[..], b"\x01\0\0\0\0\0\0\0\x03\x01\0\0\0\0\0\0\0\x02{}");
+        assert_eq!(split_deadline(&stored), Some((2, &b"{}"[..])));
+        assert_eq!(kept_until_ms(&stored), Some(3));
+        assert_eq!(sheltered("{}".into(), 3, 3), with_deadline("{}".into(), Some(3)));
+    }
+
+    #[test]
     fn a_deadline_passes_only_by_both_clocks() {
-        let store = StoreTime { earliest_ms: 1000, latest_ms: 2000 };
-        assert_eq!(store.has_passed(1100, 1100), Some(true));
-        assert_eq!(store.has_passed(900, 899), Some(false));
-        assert_eq!(store.has_passed(2001, 9000), Some(false));
-        assert_eq!(store.has_passed(1101, 9000), None);
+        let store = StoreTime::between(1000, 2000);
+        assert_eq!(store.has_passed(1100, 1100, ClockLag::NONE), Some(true));
+        assert_eq!(store.has_passed(900, 899, ClockLag::NONE), Some(false));
+        assert_eq!(store.has_passed(2001, 9000, ClockLag::NONE), Some(false));
+        assert_eq!(store.has_passed(1101, 9000, ClockLag::NONE), None);
+    }
+
+    #[test]
+    fn with_no_upper_bound_no_life_begins_and_no_key_is_shown() {
+        let store = StoreTime::default();
+        assert_eq!(store.when_taken(1000, ClockLag::UNKNOWN), None);
+        assert_eq!(store.has_passed(9000, 1000, ClockLag::UNKNOWN), None);
     }
 }

@@ -70,6 +70,9 @@ impl ClusterVersion {
     pub const HANDSHAKE: Self = Self(23);
     /// A table keeps the fingerprints of the entries that each member is not known to have.
     pub const BACKLOGS: Self = Self(23);
+    /// Workers' clocks bound the store's time, a value may be [sheltered](crate::expiry::sheltered),
+    /// and the clock of events' leases does not go back with the store.
+    pub const TIME_BOUNDS: Self = Self(23);
     /// The last of these.
     pub const NEWEST: Self = Self(23);
 

@@ -66,6 +66,11 @@ pub trait Transaction {
         self.get(key).map(|_| None)
     }
 
+    /// What a delay counts from: `now_ms`, which is `tx.now`, unless the clock that gave it is behind.
+    fn start_ms(&mut self, now_ms: u64) -> Result<u64, Stop> {
+        Ok(now_ms)
+    }
+
     /// Adds to a counter. An implementation may be cleverer than this, but no different.
     fn add(&mut self, key: &str, amount: u64) -> Result<Result<(), NotACounter>, Stop> {
         let Ok(count) = count_of(self.get(key)?.as_deref()) else { return Ok(Err(NotACounter)) };

@@ -14,6 +14,7 @@ const ID_REUSED: &CStr =
 /// Gives the timer's id, or the rule that it breaks.
 ///
 /// The prelude has checked the options, and joined them as "TIME ID WORKFLOW". ID may be empty.
+/// TIME has a plus sign if it was counted from `tx.now`.
 pub(crate) fn schedule(
     transaction: &mut dyn Transaction,
     options: &str,
@@ -21,6 +22,7 @@ pub(crate) fn schedule(
     now_unix_ms: u64,
 ) -> Result<Result<String, &'static CStr>, Stop> {
     let is_near = |at_ms: &u64| *at_ms <= now_unix_ms.saturating_add(TIMER_DELAY_MS_MAX);
+    let is_delay = options.starts_with('+');
     let mut options = options.splitn(3, ' ');
     let at_ms = options.next().and_then(|at_ms| at_ms.parse().ok()).filter(is_near);
     let id = options.next().filter(|id| !id.is_empty());
@@ -32,6 +34,8 @@ pub(crate) fn schedule(
     if is_own && !transaction.is_timer()? {
         return Ok(Err(c"a timer with this run's own id would never run; give it another id"));
     }
+    let start_ms = if is_delay { transaction.start_ms(now_unix_ms)? } else { now_unix_ms };
+    let at_ms = at_ms.saturating_add(start_ms).saturating_sub(now_unix_ms);
     Ok(match transaction.schedule(Schedule { workflow, arguments, at_ms, id })? {
         Scheduled::New(id) | Scheduled::Repeat(id) => Ok(id),
         Scheduled::IdReused => Err(ID_REUSED),

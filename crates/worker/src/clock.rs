@@ -8,10 +8,9 @@ use rustix::time::{ClockId, clock_gettime};
 
 const CPU_TIME_PRECISION: Duration = Duration::from_micros(500);
 
-/// The monotonic clock, as a number.
+/// The monotonic clock that runs on while the machine sleeps, as a number.
 pub(crate) fn steady_ms() -> u64 {
-    let time: Duration =
-        clock_gettime(ClockId::Monotonic).try_into().expect("it is never negative");
+    let time: Duration = clock_gettime(ClockId::Boottime).try_into().expect("it is never negative");
     time.as_millis() as u64
 }
 

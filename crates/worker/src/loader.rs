@@ -12,6 +12,7 @@ use leaseflow_engine::{check_loaded, is_backed_up, messages_in};
 use leaseflow_net::access::tokens;
 use leaseflow_net::fan_out::all_or_first_error;
 use leaseflow_protocol::access::{TokenHash, wrong_or_revoked};
+use leaseflow_protocol::expiry::resheltered;
 use leaseflow_protocol::load::{Load, LoadBatch, LoadStage, LoadStep};
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Code, Problem};
@@ -234,9 +235,13 @@ pub(crate) async fn prepare(
     writes: impl Iterator<Item = Result<(Key, Option<Value>), Problem>> + Send + 'static,
 ) -> Result<Vec<Request>, Problem> {
     let (version, store) = (Version(version.into()), shell.store.clone());
-    let image = move |(key, value)| AfterImage {
-        key,
-        record: Record { value, token, version, ..Record::default() },
+    let horizon_ms = {
+        let view = &shell.standing.borrow().view;
+        if view.version >= ClusterVersion::TIME_BOUNDS { view.expired_before_ms } else { 0 }
+    };
+    let image = move |(key, value): (Key, Option<Value>)| {
+        let value = value.map(|value| resheltered(key.space(), value, horizon_ms));
+        AfterImage { key, record: Record { value, token, version, ..Record::default() } }
     };
     off_the_runtime(move || {
         let images: Vec<_> = writes.map(|write| write.map(image)).collect::<Result<_, _>>()?;

@@ -2,6 +2,7 @@
 
 use leaseflow_judge::Number;
 use leaseflow_judge::expiry::{Sighting, TOLERANCE_MS};
+use leaseflow_protocol::expiry::StoreTime;
 use leaseflow_protocol::request::{Operation, Outcome};
 use leaseflow_protocol::workflow::{Deadline, Invocation, Stop, Transaction};
 use leaseflow_protocol::{Id, Value};
@@ -17,8 +18,17 @@ const LOOK: &str = "look";
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Clocks {
     pub(crate) store_ms: u64,
-    /// The latest time that has truly come, or on which a run's clock and the store's have agreed.
+    /// Of the worker that runs it.
+    pub(crate) worker_ms: u64,
+    /// The latest time that has truly come, or on which a worker's clock and the store's have agreed.
     pub(crate) passed_ms: u64,
+}
+
+impl Clocks {
+    /// How a worker really finds these is simulated in `clocks`.
+    pub(crate) fn bounds(self) -> StoreTime {
+        StoreTime::between(self.store_ms.min(self.worker_ms), self.store_ms)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -67,7 +77,8 @@ impl Look {
         clocks: &mut Clocks,
         keys: &mut dyn Transaction,
     ) -> Result<Outcome, Stop> {
-        clocks.passed_ms = clocks.passed_ms.max(now_ms.min(clocks.store_ms + TOLERANCE_MS));
+        clocks.passed_ms =
+            clocks.passed_ms.max(clocks.worker_ms.min(clocks.store_ms) + TOLERANCE_MS);
         let ([key, twin], now_ms) = (self.names(), now_ms.min(clocks.store_ms));
         let found = keys.get(&key)?.map(parse);
         let sighting = (keys.get(&twin)?.map(parse)).map(|(life, deadline_ms)| Sighting {

@@ -14,6 +14,7 @@
 //! | `clients`, `workload`, `workflows`, `counting`, `shelves` | Who asks for what |
 //! | `backups`, `id_window` | What operators do meanwhile |
 //! | `expiry`, `deadlines` | Keys that expire, with their own workflow and checks |
+//! | `clocks` | How workers bound the time, while a clock is wrong or machines are paused |
 //! | `archive` | Uploads, and a reader that judges each cut |
 //! | `queues` | Events and timers, with their own clients and checks |
 //! | `history`, `check` | What clients saw, read to `leaseflow_judge` |
@@ -27,6 +28,7 @@ mod archive;
 mod backups;
 mod check;
 mod clients;
+mod clocks;
 mod counting;
 mod deadlines;
 mod dice;
@@ -64,6 +66,7 @@ pub use violation::{Property, Violation};
 pub fn simulate(seed: u64) -> Result<Tally, Violation> {
     let mut tally = judge_twice(seed, world::World::new)?;
     if seed % 8 == 5 {
+        judge(|| clocks::Cluster::new(seed).run().map(|()| Tally::default()))?;
         let mut second = judge(|| world::World::new(seed).run_with_expiry())?;
         second.0.retain(|name, _| *name == "claims_of_expired_keys");
         tally.merge(&second);

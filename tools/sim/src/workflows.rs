@@ -231,7 +231,7 @@ impl Runner for History {
     }
 
     fn store_time(&self) -> StoreTime {
-        StoreTime::at(self.clocks.store_ms)
+        self.clocks.bounds()
     }
 
     fn is_query(&self, workflow: &str) -> bool {

@@ -139,6 +139,10 @@ impl workflow::Transaction for Api<'_, '_> {
         Ok(self.expiry.read(self.keys, key)?.and_then(|(_, deadline_ms)| deadline_ms))
     }
 
+    fn start_ms(&mut self, _: u64) -> Result<u64, Stop> {
+        self.expiry.delay_start_ms(self.keys)
+    }
+
     fn sorted(&mut self, name: &str, call: SortedCall) -> Result<Option<Value>, Stop> {
         if matches!(call, SortedCall::Put(_) | SortedCall::Delete(_)) {
             self.check_writable()?;

@@ -88,6 +88,10 @@ impl Transaction for Recorder<'_> {
         self.transaction.expires_at(key)
     }
 
+    fn start_ms(&mut self, now_ms: u64) -> Result<u64, Stop> {
+        self.transaction.start_ms(now_ms)
+    }
+
     fn sorted(&mut self, name: &str, call: SortedCall) -> Result<Option<Value>, Stop> {
         let result = self.transaction.sorted(name, call.clone())?;
         let (key, value) = match call {

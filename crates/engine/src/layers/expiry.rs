@@ -7,9 +7,7 @@
 //!
 //! The store drops the keys that nobody touches: see `relay/reclaiming.rs`.
 
-use leaseflow_protocol::expiry::{
-    ClockLag, DEADLINE_MS_MAX, StoreTime, split_deadline, with_deadline,
-};
+use leaseflow_protocol::expiry::{ClockLag, sheltered, split_deadline};
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::version::ClusterVersion;
@@ -18,6 +16,9 @@ use leaseflow_protocol::{Space, Value};
 
 use super::counters::{Counters, read_whole, replace};
 use crate::transaction::Transaction;
+
+/// A clock that is further ahead sets no timer, which would be as late.
+const TIMER_LEAD_MS_MAX: u64 = 60_000;
 
 /// The time, for one run.
 #[derive(Clone, Copy)]
@@ -42,16 +43,12 @@ impl Expiry<'_> {
             return Ok(Some((stored, None)));
         };
         let is_guess = keys.peek(Space::User, key).is_none();
-        match keys.store_time.has_passed(deadline_ms, self.now_ms) {
+        match keys.store_time.has_passed(deadline_ms, self.now_ms, self.lag) {
             Some(true) if !is_guess => {
                 keys.delete_regardless(Space::User, key);
                 Ok(None)
             }
-            None if !is_guess => {
-                let reason =
-                    "a key may have expired, but the store's clock cannot be read; try again";
-                Err(keys.refuse(Problem::new(Code::Unavailable, reason)))
-            }
+            None if !is_guess => Err(time_unknown(keys, "a key may have expired")),
             _ => Ok(Some((json.into(), Some(deadline_ms)))),
         }
     }
@@ -75,15 +72,29 @@ impl Expiry<'_> {
     ) -> Result<(), Stop> {
         let allowed = self.view.version.require(ClusterVersion::EXPIRY, "a key with a deadline");
         allowed.map_err(|problem| keys.refuse(problem))?;
-        let deadline_ms = self.deadline_ms(deadline, keys.store_time);
-        let has_passed = deadline_ms <= keys.store_time.passed_ms(self.now_ms);
-        if !has_passed && deadline_ms < self.view.expired_before_ms {
-            let reason = "a deadline is still ahead by one worker's clock, and long past by the \
-                          store's; check the clocks, and try again";
-            return Err(keys.refuse(Problem::new(Code::Unavailable, reason)));
-        }
-        replace(keys, key, (!has_passed).then(|| with_deadline(json, Some(deadline_ms))));
+        let deadline_ms = match deadline {
+            Deadline::At { unix_ms } => unix_ms,
+            Deadline::After { ttl_ms } => self.after_ms(keys, ttl_ms)?,
+        };
+        let stored = match keys.store_time.has_passed(deadline_ms, self.now_ms, self.lag) {
+            Some(true) => None,
+            _ => Some(self.stored(keys, json, deadline_ms)?),
+        };
+        replace(keys, key, stored);
         Ok(())
+    }
+
+    fn stored(
+        self,
+        keys: &mut Transaction<'_>,
+        json: Value,
+        deadline_ms: u64,
+    ) -> Result<Value, Stop> {
+        let horizon_ms = self.view.expired_before_ms;
+        if deadline_ms < horizon_ms && self.view.version < ClusterVersion::TIME_BOUNDS {
+            return Err(time_unknown(keys, "a deadline may be long past"));
+        }
+        Ok(sheltered(json, deadline_ms, horizon_ms))
     }
 
     /// As [`Counters::count`]. A counter with a deadline keeps it, and is never split.
@@ -94,24 +105,38 @@ impl Expiry<'_> {
         key: &str,
         change: i128,
     ) -> Result<Result<i128, NotACounter>, Stop> {
-        if let Some((json, deadline_ms)) = self.read_if_expiring(keys, key)? {
+        if let Some((json, Some(deadline_ms))) = self.read_if_expiring(keys, key)? {
             let Ok(count) = count_of(Some(&json)) else { return Ok(Err(NotACounter)) };
             let change = change.max(-count.max(0));
             if change != 0 {
-                let json = (count + change).to_string().into();
-                keys.write(Space::User, key, Some(with_deadline(json, deadline_ms)));
+                let stored = self.stored(keys, (count + change).to_string().into(), deadline_ms)?;
+                keys.write(Space::User, key, Some(stored));
             }
             return Ok(Ok(change));
         }
         counters.count(keys, key, change)
     }
 
-    /// A clock that is behind must not cut a key's life short.
-    fn deadline_ms(self, deadline: Deadline, store: StoreTime) -> u64 {
-        let from_ms = self.lag.start_ms(self.now_ms, store);
-        match deadline {
-            Deadline::At { unix_ms } => unix_ms,
-            Deadline::After { ttl_ms } => from_ms.saturating_add(ttl_ms).min(DEADLINE_MS_MAX),
+    /// What a timer's delay counts from. Its workflow may rely on that being no earlier than `tx.now`.
+    pub(crate) fn delay_start_ms(self, keys: &mut Transaction<'_>) -> Result<u64, Stop> {
+        if self.now_ms > self.after_ms(keys, TIMER_LEAD_MS_MAX)? {
+            return Err(time_unknown(keys, "afterMs counts from now"));
         }
+        Ok(self.after_ms(keys, 0)?.max(self.now_ms))
     }
+
+    /// The end of a life that begins with this request.
+    fn after_ms(self, keys: &mut Transaction<'_>, life_ms: u64) -> Result<u64, Stop> {
+        let start = keys.store_time.when_taken(self.now_ms, self.lag);
+        let unknown = || time_unknown(keys, "ttlMs and afterMs count from now");
+        Ok(start.ok_or_else(unknown)?.after_ms(life_ms))
+    }
+}
+
+fn time_unknown(keys: &mut Transaction<'_>, need: &str) -> Stop {
+    let reason = format!(
+        "{need}, but the cluster's clocks disagree or cannot be read; try again, and check the \
+         clocks if this lasts"
+    );
+    keys.refuse(Problem::new(Code::Unavailable, reason))
 }

@@ -17,6 +17,10 @@ use crate::stats::Counter;
 
 /// One may wait for a page in a lost group, and give up before that is known. These outlast that.
 const TAKE_TRIES_MAX: usize = 3;
+/// A delivery's lease may be short of what was asked for by a tenth, within these limits.
+const LEASE_SLACK_MS: [u64; 2] = [10, 100];
+/// After so many that were too slow, the events are left to come again.
+const RENEWALS_MAX: usize = 4;
 
 /// What a consumer asks for.
 #[derive(Clone, Copy, Debug)]
@@ -50,6 +54,7 @@ impl Queues {
         receive: Receive,
     ) -> Result<(Vec<Event>, bool), Problem> {
         let (messages, _, next) = self.lease(host, topic, receive).await?;
+        let messages = self.with_whole_lease(host, topic, messages, receive.lease_ms).await?;
         self.state().stats.add(Counter::EventsDelivered, messages.len());
         let event = |(name, Message { number, due_ms, body, .. })| Event {
             id: event_id(name, number),
@@ -57,6 +62,38 @@ impl Queues {
             lease_end_ms: due_ms,
         };
         Ok((messages.into_iter().map(event).collect(), matches!(next, Some(Due::Ready(_)))))
+    }
+
+    /// A lease is dated before the steps that take it, which may wait long for their keys. So it is
+    /// renewed if much of it has gone. Gives the messages that no other consumer has taken meanwhile.
+    async fn with_whole_lease(
+        &self,
+        host: &impl Host,
+        topic: &str,
+        mut leased: Vec<(Name, Message)>,
+        wanted_ms: u64,
+    ) -> Result<Vec<(Name, Message)>, Problem> {
+        let slack_ms = (wanted_ms / 10).clamp(LEASE_SLACK_MS[0], LEASE_SLACK_MS[1]);
+        let (mut renewals, mut renewed_ms) = (0..RENEWALS_MAX, None);
+        while let Some(from_ms) = leased.first().map(|(_, message)| message.due_ms) {
+            let now = self.clock.now(host).await?;
+            let now_ms = now.uptime_ms;
+            if from_ms + slack_ms >= now_ms + wanted_ms {
+                break;
+            }
+            if renewals.next().is_none() {
+                return Ok(Vec::new());
+            }
+            // This renewal may be as slow as the last.
+            let last_took_ms = renewed_ms.replace(now_ms).map_or(0, |it| now_ms.saturating_sub(it));
+            let lease_ms = wanted_ms + now.lag_ms + 2 * last_took_ms;
+            let messages = by_chunk(leased.iter().map(|(name, it)| (*name, it.number)).collect());
+            let renew =
+                QueueStep::Renew { queue: topic.into(), messages, from_ms, now_ms, lease_ms };
+            // Their pointers come due early, and whoever takes those puts them right.
+            Opened { messages: leased, .. } = step(host, renew, now.unix_ms).await?;
+        }
+        Ok(leased)
     }
 
     /// Removes events for good. After an error, any of them may have been removed.

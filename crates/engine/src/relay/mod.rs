@@ -8,7 +8,7 @@
 //! | Module | Is |
 //! |---|---|
 //! | `host` | How they ask for a step, and wait |
-//! | `clock` | When a timer is due, and when a lease is over |
+//! | `clock`, `witness`, `timekeeping` | When a key expires, a timer is due, and a lease is over |
 //! | `batch_size` | How many timers a worker takes at once |
 //! | `state` | What one worker's loops share |
 //! | `delivery` | From outboxes to indexes |
@@ -24,7 +24,9 @@ mod delivery;
 mod host;
 mod reclaiming;
 mod state;
+mod timekeeping;
 mod timers;
+mod witness;
 
 pub use self::consumer::{Event, Receive};
 pub use self::host::Host;

@@ -1,45 +1,25 @@
-//! What [expiry](crate::layers::expiry) needs besides runs: the store's time, and the removal of
-//! keys that nobody touches.
+//! Removing the [expired](crate::layers::expiry) keys that nobody touches.
 
-use leaseflow_protocol::expiry::{ClockLag, StoreTime};
+use leaseflow_protocol::archive::ArchiveRequest;
+use leaseflow_protocol::expiry::is_unexpired;
+use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
+use leaseflow_protocol::request::Operation;
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Shard};
 use leaseflow_protocol::version::ClusterVersion;
+use leaseflow_protocol::{AfterImage, Space};
 
 use super::host::{Host, sleep};
 use super::state::Queues;
 
-const CLOCK_PAUSE_MS: u64 = 100;
 /// Each pass is a new view for every worker.
 const PASS_PAUSE_MS: u64 = 30_000;
 /// A store that goes by pages is left most of its time for other work.
 const PAGE_PAUSE_MS: u64 = 10;
+/// The same where each page is sent here, with its values.
+const SCAN_PAUSE_MS: u64 = 100;
+const READS_AT_ONCE_MAX: usize = 128;
 
 impl Queues {
-    /// The store's time, when this worker's clocks show these.
-    pub fn store_time(&self, unix_ms: u64, steady_ms: u64) -> StoreTime {
-        self.clock.store_time(unix_ms, steady_ms)
-    }
-
-    /// How far this worker is behind the store, when its clocks show these.
-    pub fn clock_lag(&self, unix_ms: u64, steady_ms: u64) -> ClockLag {
-        self.clock.lag(unix_ms, steady_ms)
-    }
-
-    /// The last deadline that has surely passed, if the cluster's version has deadlines.
-    pub fn expired_through_ms(&self, host: &impl Host) -> Option<u64> {
-        let (version, own_ms) = (self.state().view.version, host.unix_ms());
-        let passed_ms = self.store_time(own_ms, host.steady_ms()).passed_ms(own_ms);
-        (version >= ClusterVersion::EXPIRY).then_some(passed_ms)
-    }
-
-    /// Keeps [`Self::store_time`] exact, for ever.
-    pub async fn keep_time(&self, host: &impl Host) {
-        loop {
-            drop(self.clock.now(host).await);
-            sleep(host, CLOCK_PAUSE_MS).await;
-        }
-    }
-
     /// While this worker is the sweeper, has the store drop expired keys. It runs for ever.
     pub async fn reclaim(&self, host: &impl Host) {
         loop {
@@ -55,11 +35,47 @@ impl Queues {
     }
 
     pub(crate) async fn reclaim_once(&self, host: &impl Host) {
-        let advance = MetaRequest::AdvanceExpiry { now_ms: host.unix_ms() };
+        let Some(now_ms) = self.reclaimable_through_ms(host).await else { return };
+        let advance = MetaRequest::AdvanceExpiry { now_ms };
         let Some(Reply::View(view)) = host.call_store(Request::Meta(advance)).await else { return };
         for shard in self.layout.shards() {
             forget(host, shard, view.expired_before_ms).await;
+            if view.expired_before_ms > now_ms && !view.is_closed() {
+                expire_sheltered(host, shard, now_ms).await;
+            }
         }
+    }
+
+    /// A standby goes by its primary's time too, since it may be on one machine. A restore drops
+    /// nothing until it has ended.
+    async fn reclaimable_through_ms(&self, host: &impl Host) -> Option<u64> {
+        let passed_ms = self.clock.read(host).await.ok()?.passed_ms();
+        if !self.state().view.is_closed() {
+            return Some(passed_ms);
+        }
+        let status = Request::Meta(MetaRequest::Archive(ArchiveRequest::Status));
+        let Reply::Archive(progress) = host.call_store(status).await? else { return None };
+        Some(passed_ms.min(progress.standby.latest_ms?))
+    }
+}
+
+/// The store keeps [sheltered](leaseflow_protocol::expiry::sheltered) keys for as long as the
+/// horizon is ahead. So they are read, which deletes those that have expired.
+async fn expire_sheltered(host: &impl Host, shard: Shard, now_ms: u64) {
+    let has_expired =
+        |it: &AfterImage| it.record.value.as_ref().is_some_and(|it| !is_unexpired(it, now_ms));
+    let read = |it: &AfterImage| Operation::Get { key: it.key.name().to_owned() }.into();
+    let mut next = Some(None);
+    while let Some(cursor) = next {
+        let scan = RecordRequest::Scan { space: Space::User, prefix: String::new(), cursor };
+        let reply = host.call_store(Request::Records(shard, scan)).await;
+        let Some(Reply::Page { mut images, cursor }) = reply else { return };
+        images.retain(has_expired);
+        for expired in images.chunks(READS_AT_ONCE_MAX) {
+            host.perform(expired.iter().map(read).collect(), now_ms, TIMEOUT_MS_DEFAULT).await;
+        }
+        next = cursor.map(Some);
+        sleep(host, SCAN_PAUSE_MS).await;
     }
 }
 

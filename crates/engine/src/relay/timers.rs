@@ -151,7 +151,10 @@ impl Queues {
                 Command::Timer(timer.workflow.clone(), timer.arguments.clone(), id)
             };
             let runs = timers.iter().map(run).collect();
-            let answers = host.perform(runs, now_ms, timeout_ms).await;
+            // Leasing them may have taken long, and what they write counts from `tx.now`.
+            let (own_ms, steady_ms) = (host.unix_ms(), host.steady_ms());
+            let sent_ms = now_ms.max(self.store_time(own_ms, steady_ms).earliest.passed_ms(own_ms));
+            let answers = host.perform(runs, sent_ms, timeout_ms).await;
             for ((place, timer), answer) in mem::take(&mut timers).into_iter().zip(answers) {
                 if let Answer::Decided { outcome, .. } | Answer::IdReused { original: outcome } =
                     &answer

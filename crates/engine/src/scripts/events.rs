@@ -60,6 +60,21 @@ fn a_lease_lasts_its_time_whichever_clock_is_wrong() {
 }
 
 #[test]
+fn a_lease_counts_from_its_delivery_however_long_that_took() {
+    for step_key_ms in [300, 900] {
+        let world = RefCell::new(World::new());
+        let [slow, other, _] = workers(&world);
+        other.emit(&["1"]);
+        slow.step_key_ms.set(step_key_ms);
+        assert_eq!(slow.receive(1).len(), 1);
+        other.pass(LEASE_MS - 150);
+        assert!(other.receive(1).is_empty(), "shared, after steps of {step_key_ms} ms");
+        other.pass(5 * LEASE_MS);
+        assert_eq!(other.receive(1).len(), 1);
+    }
+}
+
+#[test]
 fn an_event_that_is_never_acknowledged_does_not_keep_the_head_of_the_line() {
     let world = RefCell::new(World::new());
     let [a, ..] = workers(&world);

@@ -1,5 +1,7 @@
 //! A key goes once, when two clocks say so, and stays gone.
 
+use std::cell::RefCell;
+
 use leaseflow_machines::{MemoryStore, Meta};
 use leaseflow_protocol::Key;
 use leaseflow_protocol::expiry::{ClockLag, StoreTime};
@@ -7,10 +9,12 @@ use leaseflow_protocol::request::{Answer, Code, Operation, Outcome};
 use leaseflow_protocol::store::{MetaRequest, Request};
 use leaseflow_protocol::version::ClusterVersion;
 
+use super::host::{finish, workers};
 use super::packet::{Body, Kind};
 use super::workflows::TTL_MS;
 use super::world::World;
 use super::{A, B, C, FAILOVER_MS};
+use crate::Host;
 use crate::peers::Message;
 
 const START_MS: u64 = 1 << 40;
@@ -24,7 +28,7 @@ fn on_x(workflow: &str) -> Operation {
 impl World {
     /// Runs it on `x`, with that `tx.now`. Gives its first result, or `None` if it aborted.
     fn at(&mut self, worker: usize, workflow: &str, now_ms: u64) -> Result<Option<u64>, Code> {
-        self.lag = ClockLag::between(now_ms, self.store_time.earliest_ms);
+        self.lag = ClockLag::between(now_ms, self.store_time.latest.map_or(0, |it| it.after_ms(0)));
         let ticket = self.submit_at(worker, on_x(workflow), now_ms, 10_000);
         self.wait(100);
         match self.answer(ticket) {
@@ -60,7 +64,11 @@ fn a_key_that_an_aborted_run_saw_gone_stays_gone_for_a_slower_clock_and_after_a_
 fn no_one_clock_that_is_ahead_expires_a_key() {
     let mut world = with_an_expiring_key();
     assert_eq!(world.at(B, "read", START_MS + DAY_MS), Ok(Some(1)));
-    world.store_time = StoreTime::at(START_MS + DAY_MS);
+    world.store_time = StoreTime::between(START_MS, START_MS + DAY_MS);
+    for now_ms in [START_MS, START_MS + DAY_MS] {
+        assert_eq!(world.at(B, "read", now_ms), Err(Code::Unavailable));
+    }
+    world.store_time = StoreTime::at(START_MS);
     assert_eq!(world.at(B, "read", START_MS), Ok(Some(1)));
 }
 
@@ -68,12 +76,97 @@ fn no_one_clock_that_is_ahead_expires_a_key() {
 fn a_clock_that_is_behind_does_not_shorten_a_keys_life() {
     let mut world = with_an_expiring_key();
     assert_eq!(world.at(A, "lend", START_MS - DAY_MS), Ok(Some(DEADLINE_MS)));
+}
 
+#[test]
+fn nor_does_it_show_a_key_late_and_one_that_is_ahead_lengthens_no_life() {
+    let mut world = with_an_expiring_key();
+    assert_eq!(world.at(A, "lend", START_MS + DAY_MS), Ok(Some(DEADLINE_MS)));
+    world.store_time = StoreTime::at(DEADLINE_MS);
+    assert_eq!(world.at(A, "read", START_MS), Ok(Some(0)));
+}
+
+#[test]
+fn a_timers_delay_begins_neither_early_nor_before_tx_now_nor_far_ahead() {
+    let mut world = with_an_expiring_key();
+    assert_eq!(world.at(A, "start", START_MS - DAY_MS), Ok(Some(START_MS)));
+    assert_eq!(world.at(A, "start", START_MS + 5000), Ok(Some(START_MS + 5000)));
+    assert_eq!(world.at(A, "start", START_MS + DAY_MS), Err(Code::Unavailable));
+}
+
+#[test]
+fn no_life_begins_while_the_time_is_unknown() {
+    let mut world = World::new();
+    world.lag = ClockLag::UNKNOWN;
+    let ticket = world.submit_at(A, on_x("lend"), START_MS, 10_000);
+    world.wait(100);
+    assert!(
+        matches!(world.answer(ticket), Some(Answer::Refused(it)) if it.code == Code::Unavailable)
+    );
+}
+
+#[test]
+fn a_clock_that_is_set_back_lags_before_the_next_reading() {
+    let world = RefCell::new(World::new());
+    let [worker, ..] = workers(&world);
+    worker.observe();
+    worker.clock_error_ms.set(START_MS as i64);
+    world.borrow_mut().store_clock_error_ms = START_MS as i64;
+    let lag_at = |own_ms| worker.queues.clock_lag(own_ms, worker.steady_ms());
+    assert_eq!(lag_at(worker.unix_ms()), ClockLag::UNKNOWN);
+    worker.reply_delay_ms.set(500);
+    finish(worker.queues.run_due_timers(&worker)).unwrap();
+    let now_ms = worker.unix_ms();
+    assert_eq!(lag_at(now_ms - 100), ClockLag::NONE);
+    let lag = lag_at(now_ms - 20_000);
+    assert_eq!(lag.corrected_ms(now_ms - 20_000), now_ms);
+}
+
+#[test]
+fn exports_and_listings_go_by_a_new_reading_of_the_time() {
+    let world = RefCell::new(World::new());
+    let [worker, ..] = workers(&world);
+    for _ in 0..2 {
+        worker.pass(15_000);
+        assert_eq!(finish(worker.queues.expired_through_ms(&worker)), Some(worker.unix_ms()));
+    }
+}
+
+/// All its clocks were far ahead, and have been put right.
+fn with_its_horizon_ahead(version: ClusterVersion) -> World {
+    let mut meta = Meta::before_any_entry();
+    meta.enter(version);
+    let mut world = World::on(MemoryStore::with_meta(World::new().layout().clone(), meta), |_| {});
     world.store_clock_error_ms = START_MS as i64;
     world.ask(Request::Meta(MetaRequest::AdvanceExpiry { now_ms: START_MS }));
+    world.store_clock_error_ms = 0;
     world.wait(1000);
-    world.store_time = StoreTime::default();
-    assert_eq!(world.at(A, "lend", START_MS - DAY_MS), Err(Code::Unavailable));
+    world.store_time = StoreTime::at(0);
+    world
+}
+
+#[test]
+fn a_key_behind_the_horizon_lasts_until_its_deadline_and_then_gives_its_room_back() {
+    let world = RefCell::new(with_its_horizon_ahead(ClusterVersion::TIME_BOUNDS));
+    assert_eq!(world.borrow_mut().at(A, "lend", 0), Ok(Some(TTL_MS)));
+    world.borrow_mut().at(A, "count", 0).unwrap();
+    let [_, sweeper, _] = workers(&world);
+    let is_kept_after = |wait_ms| {
+        sweeper.pass(wait_ms);
+        sweeper.observe();
+        world.borrow_mut().store_time = StoreTime::at(sweeper.unix_ms());
+        finish(sweeper.queues.reclaim_once(&sweeper));
+        sweeper.pass(5000);
+        world.borrow_mut().record(Key::user("x")).value.is_some()
+    };
+    assert!(is_kept_after(TTL_MS / 2));
+    assert!(!is_kept_after(TTL_MS / 2));
+}
+
+#[test]
+fn such_a_key_is_refused_before_its_cluster_version() {
+    let mut world = with_its_horizon_ahead(ClusterVersion::EXPIRY);
+    assert_eq!(world.at(A, "lend", 0), Err(Code::Unavailable));
 }
 
 #[test]

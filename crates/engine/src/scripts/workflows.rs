@@ -78,6 +78,7 @@ impl Runner for Workflows {
             "file_undeclared" | "page_undeclared" | "page_query" | "book_undeclared" => {
                 sorted(transaction, invocation.workflow, &keys)
             }
+            "start" => transaction.start_ms(0).map(|start_ms| vec![start_ms]),
             "lend" => lend(transaction, &keys[0]).map(Vec::from_iter),
             "add_and_abort" => return add_and_abort(transaction, &keys[0]),
             "boast" => Ok(vec![u64::MAX; VALUE_BYTES_CEILING / 21]),

@@ -147,9 +147,14 @@ impl Subscription {
         Submission { timeout_ms: TIMEOUT_MS_DEFAULT, ..submission }
     }
 
-    pub(super) fn unix_ms(&self, now_ms: u64) -> u64 {
+    fn unix_ms(&self, now_ms: u64) -> u64 {
         let (submission, came_ms) = &self.submission;
         submission.priority.unix_ms + (now_ms - came_ms)
+    }
+
+    /// The same, plus whatever that clock is behind. Deadlines go by this.
+    pub(super) fn latest_ms(&self, now_ms: u64) -> u64 {
+        self.submission().lag.corrected_ms(self.unix_ms(now_ms))
     }
 
     pub(super) fn end_run(&mut self, answer: Answer, now_ms: u64) {

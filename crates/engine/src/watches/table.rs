@@ -150,7 +150,7 @@ impl Watches {
     ) {
         self.wake_readers(leases);
         self.unwatch(id, leases);
-        let (unix_ms, mut stale_ms) = (self.subscriptions[id].unix_ms(now_ms), u64::MAX);
+        let (unix_ms, mut stale_ms) = (self.subscriptions[id].latest_ms(now_ms), u64::MAX);
         let mut keys = Vec::new();
         for cell @ Cell { key, value, .. } in cells {
             if !leases.watch(cell) {

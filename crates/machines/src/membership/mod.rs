@@ -10,6 +10,7 @@
 //! - The revision rises whenever the view changes.
 
 mod archiving;
+mod clocks;
 mod failure_detector;
 mod loading;
 mod succession;
@@ -28,6 +29,7 @@ use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{IdWindow, SnapshotEpoch, Tenure};
 use serde::{Deserialize, Serialize};
 
+use self::clocks::{LeaseClock, Testimony};
 use crate::archive::Archive;
 use crate::expiry::ExpiryHorizon;
 use crate::full_disks::FullDisks;
@@ -64,6 +66,8 @@ pub(crate) struct Membership {
     #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
     expiry: ExpiryHorizon,
     #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
+    lease_clock: LeaseClock,
+    #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
     full_disks: FullDisks,
     #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
     salt: u32,
@@ -96,6 +100,8 @@ struct MemberState {
     accusers: usize,
     /// Since when it has had some, and no withdrawal has left them a minority of its probers.
     accused_ms: u64,
+    #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
+    testimony: Option<Testimony>,
 }
 
 impl MemberState {
@@ -112,10 +118,6 @@ fn behind(members: &BTreeMap<Tenure, MemberState>, revision: u64) -> impl Iterat
 impl Membership {
     pub(crate) fn revision(&self) -> u64 {
         self.revision
-    }
-
-    pub(crate) fn clock_ms(&self) -> u64 {
-        self.clock_ms
     }
 
     pub(crate) fn changes_since(&self, revision: u64, tokens_revision: u64) -> Changes {
@@ -161,6 +163,9 @@ impl Membership {
 
     pub(crate) fn advance_clock(&mut self, wall_ms: u64) {
         self.clock_ms += wall_ms.saturating_sub(self.last_wall_ms).min(CLOCK_STEP_MS_MAX);
+        if self.version >= ClusterVersion::TIME_BOUNDS {
+            self.lease_clock.follow([self.last_wall_ms, wall_ms], self.clock_ms);
+        }
         self.last_wall_ms = wall_ms;
         self.change_snapshots(Snapshots::expire);
         self.revision += u64::from(self.full_disks.expire(self.clock_ms));
@@ -266,6 +271,7 @@ impl Membership {
             silent: vec![],
             accusers: 0,
             accused_ms: 0,
+            testimony: None,
         };
         self.members.insert(tenure, state);
         self.archive.begin(tenure, self.now());

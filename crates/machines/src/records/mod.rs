@@ -24,7 +24,7 @@ pub(crate) mod resend_queue;
 
 use std::collections::BTreeSet;
 
-use leaseflow_protocol::expiry::deadline_of;
+use leaseflow_protocol::expiry::{deadline_of, kept_until_ms};
 use leaseflow_protocol::id::split_date;
 use leaseflow_protocol::store::{RecordRequest, Traces};
 use leaseflow_protocol::time::FIRST_TIME;
@@ -324,8 +324,9 @@ impl Records {
     fn is_forgotten(&self, key: &Key, record: &Record) -> bool {
         let (space, value) = (key.space(), record.value.as_deref());
         let date = value.filter(|_| space == Space::Id).and_then(split_date);
+        let kept_ms = value.filter(|_| space == Space::User).and_then(kept_until_ms);
         let is_past = date.is_some_and(|(date_ms, _)| date_ms < self.ids_forgotten_before_ms)
-            || deadline_of(space, value).is_some_and(|it| it < self.expired_before_ms);
+            || kept_ms.is_some_and(|it| it < self.expired_before_ms);
         is_past
             && record.sharers().iter().all(|sharer| self.is_retired(*sharer))
             && record.holder.is_none_or(|holder| self.is_retired(holder))

@@ -1,6 +1,7 @@
 //! One short script for each rule of the store contract.
 
 mod archive;
+mod clocks;
 mod copies;
 mod inheritance;
 mod journals;

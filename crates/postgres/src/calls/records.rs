@@ -111,11 +111,11 @@ async fn list(
     now_ms: u64,
 ) -> Result<Reply, Error> {
     let (first, last, sql) = if reverse {
-        let sql = "select key, substr(value, 1, 9) from leaseflow.records \
+        let sql = "select key, substr(value, 1, 18) from leaseflow.records \
                    where key between $1 and $2 order by key desc limit $3";
         (Key::user(&listing.prefix), listing.last(), sql)
     } else {
-        let sql = "select key, substr(value, 1, 9) from leaseflow.records \
+        let sql = "select key, substr(value, 1, 18) from leaseflow.records \
                    where key between $1 and $2 order by key limit $3";
         (listing.first(), Key::user(&Listing::end_of(&listing.prefix)), sql)
     };

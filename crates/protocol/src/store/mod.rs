@@ -14,6 +14,7 @@
 //! taken back, and what it says of other tenures may be out of date.
 
 mod bounded;
+mod clocks;
 mod groups;
 mod incarnation;
 mod numbering;
@@ -24,6 +25,7 @@ use std::pin::Pin;
 use serde::{Deserialize, Serialize};
 
 pub use self::bounded::bounded;
+pub use self::clocks::Clocks;
 pub use self::groups::{Groups, RecordGroup};
 pub use self::incarnation::{Incarnation, Succession, Traces};
 pub use self::numbering::Numbers;

@@ -161,6 +161,8 @@ pub enum MetaRequest {
     NoteQueuesChecked,
     /// Clears [another](crate::membership::View::has_quoted_ids). → [`Reply::Done`]
     NoteNoQuotedIds,
+    /// Gives a tenure's own time, in Unix milliseconds, and asks for the others. → [`Reply::Clocks`]
+    Clocks(Option<(Tenure, u64)>),
 }
 
 impl Request {
@@ -195,6 +197,7 @@ impl MetaRequest {
             Self::Archive(request) => request.version(),
             Self::ReplaceLoad { .. } => ClusterVersion::ARCHIVE,
             Self::Heartbeat(_) => ClusterVersion::HEARTBEATS,
+            Self::Clocks(_) => ClusterVersion::TIME_BOUNDS,
             Self::BeginAmong(..) => ClusterVersion::ZONES,
             Self::NoteQueuesChecked => ClusterVersion::SALTS,
             Self::NoteNoQuotedIds => ClusterVersion::QUOTED_IDS,
@@ -504,6 +507,8 @@ pub enum Reply {
     },
     /// One above that of any record with no value.
     Token(FencingToken),
+    /// The store's clocks, and the workers'.
+    Clocks(super::Clocks),
 }
 
 impl Reply {

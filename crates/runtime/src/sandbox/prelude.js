@@ -83,7 +83,8 @@ function schedule(name, args, options) {
     if (fault) throw new TypeError(`cannot schedule ${name}: ${fault}`);
   }
   const time = Math.max(0, Math.ceil(atMs ?? host.now() + afterMs));
-  return host.schedule(`${time} ${id ?? ""} ${name}`, args ?? null);
+  const sign = atMs === undefined ? "+" : "";
+  return host.schedule(`${sign}${time} ${id ?? ""} ${name}`, args ?? null);
 }
 
 const { put: putPlain, putExpiring } = host;

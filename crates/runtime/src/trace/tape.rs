@@ -26,6 +26,7 @@ pub(crate) enum Request {
     Emit(String, Value),
     Schedule(String, Value, u64, Option<String>),
     IsTimer,
+    Start,
 }
 
 #[derive(Clone, Debug)]
@@ -36,6 +37,7 @@ pub(crate) enum Reply {
     Counted(Result<u64, NotACounter>),
     Scheduled(Scheduled),
     IsTimer(bool),
+    Start(u64),
 }
 
 pub(crate) type Call = (Request, Result<Reply, Stop>);
@@ -185,6 +187,11 @@ impl Transaction for Tape<'_> {
     fn expires_at(&mut self, key: &str) -> Result<Option<u64>, Stop> {
         let make = |it: &mut dyn Transaction| it.expires_at(key).map(Reply::Deadline);
         reply!(self.call(|| Request::ExpiresAt(key.into()), make), Reply::Deadline)
+    }
+
+    fn start_ms(&mut self, now_ms: u64) -> Result<u64, Stop> {
+        let call = self.call(|| Request::Start, |it| it.start_ms(now_ms).map(Reply::Start));
+        reply!(call, Reply::Start)
     }
 
     fn add(&mut self, key: &str, amount: u64) -> Result<Result<(), NotACounter>, Stop> {

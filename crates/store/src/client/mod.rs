@@ -21,7 +21,7 @@ use futures::future::{self, BoxFuture, join_all};
 use leaseflow_net::tls::Transport;
 use leaseflow_protocol::store::{
     Groups, Incarnation, JournalRequest, Layout, MetaRequest, PendingHealth, PendingRaise,
-    PendingReply, RecordRequest, Request, Shard, Store, Unavailable,
+    PendingReply, RecordRequest, Reply, Request, Shard, Store, Unavailable,
 };
 use leaseflow_protocol::version::ClusterVersion;
 use tokio_util::task::AbortOnDropHandle;
@@ -192,6 +192,16 @@ impl Store for Client {
         let request = match (request, &self.zone) {
             (Request::Meta(MetaRequest::Begin { profile, nonce }), Some(zone)) => {
                 return zone.clone().begin(self.clone(), profile, nonce).boxed();
+            }
+            (request @ Request::Meta(MetaRequest::Clocks(_)), _) => {
+                let detector = self.directory.detector.clone();
+                let with_nodes = move |mut reply| {
+                    if let Ok(Reply::Clocks(clocks)) = &mut reply {
+                        clocks.nodes_ms = detector.median_clock_ms();
+                    }
+                    reply
+                };
+                return self.router.send(request, 0).map(with_nodes).boxed();
             }
             (Request::Meta(request), _) => {
                 Request::Meta(request.shortened(self.directory.placement().version()))

@@ -23,6 +23,7 @@ pub(crate) struct Intake<'a> {
     shell: &'a Shell,
     sandbox: MutexGuard<'a, Loaded>,
     now_unix_ms: u64,
+    steady_ms: u64,
     lag: ClockLag,
     submissions: Vec<(Arc<Submission>, Responder)>,
 }
@@ -30,16 +31,19 @@ pub(crate) struct Intake<'a> {
 impl<'a> Intake<'a> {
     pub(crate) fn new(shell: &'a Shell) -> Self {
         // In this order, a pause between the two is not taken for a lag.
-        let (steady_ms, now_unix_ms) = (steady_ms(), unix_ms());
-        let lag = shell.queues.clock_lag(now_unix_ms, steady_ms);
-        let sandbox = shell.sandboxes.any_shared();
-        Self { shell, sandbox, now_unix_ms, lag, submissions: Vec::new() }
+        let steady_ms = steady_ms();
+        Self::dated(shell, unix_ms(), steady_ms)
     }
 
+    /// For requests whose `tx.now` is not this worker's clock, and may be well behind it.
     pub(crate) fn at(shell: &'a Shell, now_unix_ms: u64) -> Self {
-        let mut intake = Self::new(shell);
-        intake.now_unix_ms = now_unix_ms;
-        intake
+        Self::dated(shell, now_unix_ms, steady_ms())
+    }
+
+    fn dated(shell: &'a Shell, now_unix_ms: u64, steady_ms: u64) -> Self {
+        let lag = shell.queues.clock_lag(now_unix_ms, steady_ms);
+        let sandbox = shell.sandboxes.any_shared();
+        Self { shell, sandbox, now_unix_ms, steady_ms, lag, submissions: Vec::new() }
     }
 
     pub(crate) fn submit(&mut self, command: Command, responder: Responder) {
@@ -65,6 +69,13 @@ impl<'a> Intake<'a> {
 impl Drop for Intake<'_> {
     fn drop(&mut self) {
         if !self.submissions.is_empty() {
+            // A tenure may have ended meanwhile, and with it a reading that missed a pause.
+            let lag = self.shell.queues.clock_lag(self.now_unix_ms, self.steady_ms);
+            if lag != self.lag {
+                for (submission, _) in &mut self.submissions {
+                    *submission = Submission::clone(submission).lagging(lag).into();
+                }
+            }
             self.shell.tell_engine(Input::Submissions(mem::take(&mut self.submissions)));
         }
     }

@@ -14,7 +14,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use leaseflow_engine::{Call, Envelope, Submission};
 use leaseflow_protocol::membership::View;
-use leaseflow_protocol::store::Request;
+use leaseflow_protocol::store::{MetaRequest, PendingReply, Reply, Request};
 use tokio::sync::mpsc;
 
 use crate::inbox::Input;
@@ -57,7 +57,7 @@ pub(crate) async fn carry(shell: Arc<Shell>, mut outgoing: mpsc::UnboundedReceiv
         };
         let Some(Outgoing { calls, envelopes, view: changed, spent }) = next else { return };
         for (call, request) in calls {
-            replies.push(shell.store.call(request).map(|reply| (call, reply)));
+            replies.push(call_store(&shell, request).map(|reply| (call, reply)));
         }
         if let Some(changed) = changed {
             view = changed;
@@ -66,4 +66,19 @@ pub(crate) async fn carry(shell: Arc<Shell>, mut outgoing: mpsc::UnboundedReceiv
         envelopes.into_iter().for_each(|envelope| peers.send(envelope, &view));
         Submission::prefetch_all(spent.iter().map(Arc::as_ref));
     }
+}
+
+/// The engine hears of a new tenure only once the time has been asked for it.
+fn call_store(shell: &Arc<Shell>, request: Request) -> PendingReply {
+    if !matches!(request, Request::Meta(MetaRequest::Begin { .. } | MetaRequest::BeginAmong(..))) {
+        return shell.store.call(request);
+    }
+    let (reply, shell) = (shell.store.call(request), shell.clone());
+    Box::pin(async move {
+        let reply = reply.await?;
+        if let Reply::Begun(tenure, view) = &reply {
+            shell.queues.prepare_tenure(&shell.host(), *tenure, view.version).await;
+        }
+        Ok(reply)
+    })
 }

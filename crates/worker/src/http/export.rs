@@ -56,7 +56,8 @@ struct ExportQuery {
 pub(super) async fn export(call: Call) -> Result<Response, Failure> {
     let ExportQuery { prefix, cursor, share, snapshot: name } = call.query()?;
     // Before the snapshot, since a deadline may be put off just after it.
-    let now_ms = call.shell.queues.expired_through_ms(&call.shell.host()).unwrap_or(0);
+    let now = async { Ok(call.shell.queues.expired_through_ms(&call.shell.host()).await) };
+    let now_ms = call.ask(now).await?.unwrap_or(0);
     match (share, cursor, &name) {
         (Some(share), false, _) => return export_share(call, share, name, prefix, now_ms).await,
         (None, _, None) => {}

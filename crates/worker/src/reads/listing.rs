@@ -45,7 +45,7 @@ pub(crate) async fn page(shell: &Shell, query: KeyQuery) -> Result<KeyPage, Prob
     let is_first = start.is_none();
     let start = start.or_else(|| reverse.then(|| Listing::end_of(&prefix))).unwrap_or_default();
     let listing = Listing { prefix, start, limit: limit.unwrap_or(KEYS_DEFAULT) };
-    let now_ms = shell.queues.expired_through_ms(&shell.host());
+    let now_ms = shell.queues.expired_through_ms(&shell.host()).await;
     // Records never go back, so a later page needs no write-back unless a deadline in it is new.
     if !is_first {
         // One that is ahead was by clocks that have since been put back.

@@ -223,7 +223,9 @@ async fn timers_go_on_if_the_worker_that_set_them_dies_while_a_shard_is_lost() {
     let is_lost = move |it: &Request| matches!(it, Request::Records(shard, _) if *shard == lost);
     let survivor = start(Arc::new(Failing(store.clone(), is_lost))).await;
     // With no clock it runs no timer itself.
-    let fails = move |it: &Request| is_lost(it) || matches!(it, Request::Meta(MetaRequest::Clock));
+    let fails = move |it: &Request| {
+        is_lost(it) || matches!(it, Request::Meta(MetaRequest::Clock | MetaRequest::Clocks(_)))
+    };
     let victim = Node::start(config("victim"), Arc::new(Failing(store.clone(), fails))).await;
     victim.worker.ready().await;
     let set = async || victim.call(Method::POST, "/v1/workflows/alarm", &[], "0").await.status;

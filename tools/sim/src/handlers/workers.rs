@@ -198,6 +198,7 @@ impl World {
                 // A part shares nothing, so all that matters is when its result comes back.
                 let (true_ms, clocks) = (self.unix_ms(), &mut self.history.clocks);
                 clocks.store_ms = true_ms.saturating_add_signed(self.store_clock_error_ms);
+                clocks.worker_ms = true_ms.saturating_add_signed(worker.wall_clock_error_ms);
                 clocks.passed_ms = clocks.passed_ms.max(true_ms);
                 let first_run = self.history.runs.len();
                 let executed = Input::Executed(part.execute(&mut self.history));

@@ -23,6 +23,7 @@ use self::host::{Mailbox, Tasks};
 use self::log::{Flood, Log, SharedLog};
 use self::workflows::{LETTER, POST, Post, Posted, TOPICS, json, parse, place_of, post_id};
 use crate::agenda::MS;
+use crate::clocks::CALM_MS;
 use crate::dice::Dice;
 use crate::network::Node;
 use crate::violation::Checked;
@@ -52,8 +53,12 @@ impl World {
 
         // What was scheduled or leased by a fast clock is due only when the others catch up.
         let lead_ms = log.borrow().lead_ms;
+        let errors_ms = self.workers.iter().map(|worker| worker.wall_clock_error_ms);
+        let leap_ms = lead_ms.abs_diff(errors_ms.fold(0, i64::min));
         self.store_clock_error_ms = lead_ms;
         self.workers.iter_mut().for_each(|worker| worker.wall_clock_error_ms = lead_ms);
+        // To the workers, this is one clock that has leapt, and they doubt it for a while.
+        self.run_for(leap_ms.min(CALM_MS) * MS)?;
         (log.borrow_mut().presence, log.borrow_mut().diligence) = (1.0, 1.0);
         self.run_for(u64::from(TIMEOUT_MS) * MS)?;
         self.await_empty_queues()?;

@@ -6,6 +6,9 @@
 //! - What a peer's clock is taken to read is no more than it does, as in Cristian's algorithm.
 //! - With less than a majority heard, the time is the earliest of those that are.
 //! - It does not jitter with the network, since the logical clock gains every step forward.
+//!
+//! So it is only a lower bound, and falls behind in a pause. Each client finds an upper bound for
+//! itself, from its own probes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -32,6 +35,8 @@ struct Reading {
     since_epoch: Duration,
     /// When, by the steady clock.
     steady: Duration,
+    /// What the node last said, when it was asked, and when its answer came.
+    answer: (u64, Instant, Instant),
 }
 
 impl Reading {
@@ -55,7 +60,24 @@ impl Clocks {
         // A slow answer does not spoil a better reading that agrees with it.
         let known = self.readings.get(&node).map(|reading| reading.at(self.steady));
         let since_epoch = known.filter(|known| (least..=most).contains(known)).unwrap_or(least);
-        self.readings.insert(node, Reading { since_epoch, steady: self.steady });
+        let answer = (unix_ms, sent, now);
+        self.readings.insert(node, Reading { since_epoch, steady: self.steady, answer });
+    }
+
+    fn recent(&self) -> impl Iterator<Item = &Reading> {
+        let latest = self.readings.values().map(|it| it.steady).max().unwrap_or_default();
+        self.readings.values().filter(move |it| latest - it.steady < READING_LIFETIME)
+    }
+
+    /// The least and the most that the upper median of the nodes' clocks shows, if several are heard.
+    pub(super) fn median_ms(&self, now: Instant) -> Option<[u64; 2]> {
+        let bounds = |&Reading { answer: (unix_ms, sent, came), .. }: &Reading| {
+            let counted_from = |then: Instant| unix_ms + (now - then).as_millis() as u64;
+            (counted_from(came), counted_from(sent))
+        };
+        let (least, most): (Vec<_>, Vec<_>) = self.recent().map(bounds).unzip();
+        let middle = least.len() / 2;
+        (middle > 0).then(|| [least, most].map(|mut all| *all.select_nth_unstable(middle).1))
     }
 
     /// For one of `nodes` nodes, whose own clock reads `own_ms`. Until it has heard another, the time
@@ -65,12 +87,11 @@ impl Clocks {
             return own_ms;
         }
         self.step(now);
-        let Some(latest) = self.readings.values().map(|reading| reading.steady).max() else {
+        if self.readings.is_empty() {
             return self.steady.as_millis() as u64;
-        };
-        let recent = self.readings.values().filter(|it| latest - it.steady < READING_LIFETIME);
+        }
         let mut times_ms: Vec<_> =
-            recent.map(|it| it.at(self.steady).as_millis() as u64).chain([own_ms]).collect();
+            self.recent().map(|it| it.at(self.steady).as_millis() as u64).chain([own_ms]).collect();
         times_ms.sort_unstable();
         times_ms[times_ms.len().saturating_sub(nodes / 2 + 1)]
     }
@@ -106,6 +127,18 @@ mod tests {
         clocks.record(1, RIGHT_MS, now, now);
         let later = now + Duration::from_secs(3600);
         assert!(clocks.time_ms(AHEAD_MS, 3, later) < RIGHT_MS + 200);
+    }
+
+    #[test]
+    fn neither_a_slow_clock_nor_a_pause_lowers_a_clients_upper_bound() {
+        let (mut clocks, sent) = (Clocks::default(), Instant::now());
+        let woken = sent + Duration::from_secs(5);
+        clocks.record(0, 5, sent, woken);
+        assert_eq!(clocks.median_ms(woken), None);
+        clocks.record(1, RIGHT_MS, sent, woken);
+        assert_eq!(clocks.median_ms(woken), Some([RIGHT_MS, RIGHT_MS + 5000]));
+        clocks.record(2, AHEAD_MS, sent, woken);
+        assert_eq!(clocks.median_ms(woken), Some([RIGHT_MS, RIGHT_MS + 5000]));
     }
 
     #[test]

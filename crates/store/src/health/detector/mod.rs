@@ -218,6 +218,11 @@ impl Detector {
         self.lock().clocks.time_ms(own_ms, nodes, Instant::now())
     }
 
+    /// Bounds on the clock of the median node, if this process hears several.
+    pub(crate) fn median_clock_ms(&self) -> Option<[u64; 2]> {
+        self.lock().clocks.median_ms(Instant::now())
+    }
+
     /// Whether this process's own probes of `node` are often late.
     pub(crate) fn suspects(&self, node: NodeIndex) -> bool {
         self.lock().links.get(&node).is_some_and(|link| link.is_suspect)

@@ -4,7 +4,7 @@
 //! expire by different horizons are in different *lanes*, so that a whole file expires at once.
 
 use leaseflow_machines::Records;
-use leaseflow_protocol::expiry::split_deadline;
+use leaseflow_protocol::expiry::kept_until_ms;
 use leaseflow_protocol::id::split_date;
 use leaseflow_protocol::{Extras, FencingToken, Space, Stamp, Tenure};
 use serde::{Deserialize, Serialize};
@@ -39,7 +39,7 @@ impl Lane {
 pub(super) fn deadline_ms_of(row_key: &[u8], row: &[u8]) -> u64 {
     let value = || postcard::from_bytes::<(bool, Stamp, Option<&[u8]>)>(row).ok()?.2;
     let value = row_key.starts_with(&[Space::User as u8]).then(value).flatten();
-    value.and_then(split_deadline).map_or(u64::MAX, |(deadline_ms, _)| deadline_ms)
+    value.and_then(kept_until_ms).unwrap_or(u64::MAX)
 }
 
 /// What a generation notes of a free row.
@@ -62,7 +62,7 @@ impl Free {
         let value = value.filter(|_| holder.is_none() && extras == Extras::default())?;
         let (lane, date_ms) = if space == Space::Id as u8 {
             (Lane::Ids, split_date(value)?.0)
-        } else if let Some((deadline_ms, _)) = split_deadline(value) {
+        } else if let Some(deadline_ms) = kept_until_ms(value) {
             (Lane::Expiring, deadline_ms)
         } else {
             (Lane::Lasting, u64::MAX)

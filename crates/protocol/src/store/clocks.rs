@@ -1,0 +1,18 @@
+//! What the store tells a worker of the time.
+
+use serde::{Deserialize, Serialize};
+
+/// The clocks from which a worker works out [the store's time](crate::expiry::StoreTime).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Clocks {
+    /// The store's own wall clock. With several nodes, most of theirs had reached this, but they
+    /// may have been far past it, as after a pause.
+    pub unix_ms: u64,
+    /// The logical clock that events' leases go by.
+    pub uptime_ms: u64,
+    /// The lower and the upper median of the workers' clocks, if any has lately given its own.
+    pub workers_ms: Option<[u64; 2]>,
+    /// The least and the most that the median store node's clock shows, if the client hears several
+    /// nodes. The client fills this in.
+    pub nodes_ms: Option<[u64; 2]>,
+}

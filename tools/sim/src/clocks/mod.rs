@@ -1,0 +1,237 @@
+//! A simulation of its own, of how workers bound the time. It knows the true time, and judges by that.
+//!
+//! The workers' clocks and the membership service are the real ones. The store has one clock or
+//! three, which may be on the workers' machines. One fault strikes at a time: a machine's clock is
+//! wrong, or it is paused with its clocks, or any machines are paused while theirs run on.
+
+mod machine;
+
+use leaseflow_engine::Host;
+use leaseflow_machines::Meta;
+use leaseflow_protocol::store::{Reply, Request};
+use tracing::debug;
+
+use self::machine::{Machine, Worker};
+use crate::dice::Dice;
+use crate::violation::{Checked, require};
+
+const START_MS: u64 = 1 << 40;
+const STEP_MS: u64 = 10;
+/// What the documents allow: twice the tolerance of clocks that agree.
+const ERROR_MS_MAX: u64 = 200;
+/// Longer than a leap is doubted for.
+pub(crate) const CALM_MS: u64 = 33_000;
+/// By then every worker has read the clocks, and heard what the others made of them.
+const SETTLING_MS: u64 = 2500;
+/// The meta group's leader counts its peers' clocks on too little in a pause, until its next probes.
+const PROBE_INTERVAL_MS: u64 = 100;
+
+pub(crate) struct Cluster {
+    dice: Dice,
+    true_ms: u64,
+    /// The first have a worker each.
+    machines: Vec<Machine>,
+    workers: Vec<Worker>,
+    /// The machines with a store node.
+    nodes: Vec<usize>,
+    meta: Meta,
+    /// When the store was last out, and for how long.
+    outage_ms: [u64; 2],
+    /// For how long a tenure that has outlasted a standstill of its clocks may not know of that.
+    pub(crate) unnoticed_ms: u64,
+}
+
+impl Cluster {
+    pub(crate) fn new(seed: u64) -> Self {
+        let mut dice = Dice::new(seed);
+        let (workers, nodes) = (dice.pick(&[1, 2, 2, 3, 4]), dice.pick(&[1, 3]));
+        let first = dice.pick(&[0, 0, workers]);
+        Self {
+            dice,
+            true_ms: START_MS,
+            machines: vec![Machine::default(); workers.max(first + nodes)],
+            workers: (0..workers).map(Worker::new).collect(),
+            nodes: (first..first + nodes).collect(),
+            meta: Meta::default(),
+            outage_ms: [0; 2],
+            unnoticed_ms: SETTLING_MS,
+        }
+    }
+
+    pub(crate) fn run(mut self) -> Checked {
+        if self.machines.len() > 1 && self.dice.chance(0.5) {
+            self.set_a_clock();
+        }
+        // Until the others have joined, the first worker may have the only clock.
+        (0..SETTLING_MS / STEP_MS).for_each(|_| self.step());
+        for _ in 0..3 {
+            // With no other clock to go by, a leap that lasts is believed.
+            self.run_for(if self.machines.len() > 1 { CALM_MS } else { 20_000 })?;
+            self.machines.iter_mut().for_each(|machine| machine.wall_error_ms = 0);
+            self.run_for(CALM_MS)?;
+            (0..self.workers.len()).try_for_each(|index| self.check_certainty(index))?;
+            self.strike()?;
+        }
+        Ok(())
+    }
+
+    /// Gives whose.
+    fn set_a_clock(&mut self) -> usize {
+        let signs: &[i64] = if self.machines.len() > 1 { &[-1, 1] } else { &[1] };
+        let error_ms = self.dice.magnitude(300..=100_000_000) as i64 * self.dice.pick(signs);
+        let victim = self.dice.below(self.machines.len());
+        debug!("{} machine {victim} is off by {error_ms} ms", self.true_ms);
+        self.machines[victim].wall_error_ms = error_ms;
+        victim
+    }
+
+    fn strike(&mut self) -> Checked {
+        if self.dice.chance(0.4) {
+            let victim = self.set_a_clock();
+            self.run_for(SETTLING_MS)?;
+            // Any other clock is outvoted.
+            let mut sure = (0..self.workers.len()).filter(|_| self.nodes != [victim]);
+            return sure.try_for_each(|index| self.check_certainty(index));
+        }
+        let is_frozen = self.machines.len() > 1 && self.dice.chance(0.5);
+        let share = if is_frozen { 0.0 } else { self.dice.pick(&[0.5, 1.0]) };
+        let pause_ms = self.dice.magnitude(300..=20_000);
+        let victim = self.dice.below(self.machines.len());
+        for (index, machine) in self.machines.iter_mut().enumerate() {
+            if index == victim || self.dice.chance(share) {
+                (machine.paused_until_ms, machine.is_frozen) = (self.true_ms + pause_ms, is_frozen);
+                debug!("{} machine {index} is {machine:?}", self.true_ms);
+            }
+        }
+        self.run_for(pause_ms + SETTLING_MS)
+    }
+
+    fn run_for(&mut self, duration_ms: u64) -> Checked {
+        for _ in 0..duration_ms / STEP_MS {
+            self.step();
+            (0..self.workers.len()).try_for_each(|index| self.check_bounds(index))?;
+        }
+        Ok(())
+    }
+
+    fn is_running(&self, machine: usize) -> bool {
+        self.true_ms >= self.machines[machine].paused_until_ms
+    }
+
+    /// Those of the store's nodes that are running, in order, if they are most.
+    fn node_clocks_ms(&self) -> Option<Vec<u64>> {
+        let error_ms = |node: &usize| self.machines[*node].wall_error_ms;
+        let running = self.nodes.iter().filter(|node| self.is_running(**node));
+        let mut all: Vec<_> =
+            running.map(|node| self.true_ms.saturating_add_signed(error_ms(node))).collect();
+        all.sort_unstable();
+        (2 * all.len() > self.nodes.len()).then_some(all)
+    }
+
+    fn step(&mut self) {
+        self.true_ms += STEP_MS;
+        for machine in &mut self.machines {
+            if machine.is_frozen && self.true_ms < machine.paused_until_ms {
+                machine.lost_ms += STEP_MS;
+                machine.wall_error_ms -= STEP_MS as i64;
+            }
+        }
+        let nodes_ms = self.node_clocks_ms();
+        let [out_ms, length_ms] = self.outage_ms;
+        let missed_ms = if self.true_ms <= out_ms + PROBE_INTERVAL_MS { length_ms } else { 0 };
+        if nodes_ms.is_none() {
+            self.outage_ms = [self.true_ms, missed_ms + STEP_MS];
+        }
+        for index in 0..self.workers.len() {
+            if self.is_running(index) {
+                nodes_ms.iter().for_each(|nodes_ms| self.serve(index, nodes_ms, missed_ms));
+                self.workers[index].poll(self.machines[index], self.true_ms);
+            }
+        }
+    }
+
+    fn serve(&mut self, index: usize, nodes_ms: &[u64], missed_ms: u64) {
+        let (worker, are_several) = (&mut self.workers[index], nodes_ms.len() > 1);
+        let store_ms = nodes_ms[(nodes_ms.len() - 1) / 2] - if are_several { missed_ms } else { 0 };
+        worker.keep_tenure(&mut self.meta, store_ms, self.true_ms);
+        let is_late = !self.true_ms.is_multiple_of(3) && self.dice.chance(0.3);
+        if !is_late && let Some(Request::Meta(request)) = worker.process.call.take() {
+            let mut reply = self.meta.apply(request, store_ms);
+            if let Reply::Clocks(clocks) = &mut reply {
+                clocks.nodes_ms = are_several.then_some([nodes_ms[nodes_ms.len() / 2]; 2]);
+            }
+            worker.process.reply.replace(Some(reply));
+        }
+    }
+
+    /// For a request that a worker takes now: how far from the true time a life would begin, and
+    /// whether two deadlines have passed, of which one just has, and one is about to.
+    fn opinion(&self, index: usize) -> (Option<i64>, [Option<bool>; 2]) {
+        let process = &self.workers[index].process;
+        let (now_ms, steady_ms) = (process.unix_ms(), process.steady_ms());
+        let time = process.queues.store_time(now_ms, steady_ms);
+        let lag = process.queues.clock_lag(now_ms, steady_ms);
+        let start = time.when_taken(now_ms, lag);
+        let deadlines_ms = [self.true_ms - ERROR_MS_MAX, self.true_ms + ERROR_MS_MAX + 1];
+        (
+            start.map(|start| start.after_ms(0) as i64 - self.true_ms as i64),
+            deadlines_ms.map(|deadline_ms| time.has_passed(deadline_ms, now_ms, lag)),
+        )
+    }
+
+    fn check_bounds(&self, index: usize) -> Checked {
+        let (machine, worker) = (self.machines[index], &self.workers[index]);
+        let fault = match self.opinion(index) {
+            (Some(error_ms), _) if error_ms < -(ERROR_MS_MAX as i64) => "cuts a life short",
+            (_, [Some(false), _]) => "shows a key late",
+            (_, [_, Some(true)]) => "ends a life early",
+            _ => return Ok(()),
+        };
+        let can_commit =
+            self.is_running(index) && self.node_clocks_ms().is_some() && worker.is_live(&self.meta);
+        let is_excused = machine.is_frozen
+            && worker.begun_ms < machine.paused_until_ms
+            && self.true_ms < machine.paused_until_ms + self.unnoticed_ms;
+        let (true_ms, machines, nodes) = (self.true_ms, &self.machines, &self.nodes);
+        require!(
+            is_excused || !can_commit,
+            Invariant,
+            "at {true_ms} worker {index} {fault}, with the store on {nodes:?} of {machines:?}"
+        );
+        Ok(())
+    }
+
+    fn check_certainty(&self, index: usize) -> Checked {
+        let opinion @ (error_ms, verdicts) = self.opinion(index);
+        let is_right = error_ms.is_some_and(|it| it.unsigned_abs() <= ERROR_MS_MAX)
+            && verdicts == [Some(true), Some(false)];
+        let (machines, nodes) = (&self.machines, &self.nodes);
+        require!(
+            is_right,
+            Progress,
+            "worker {index} has {opinion:?}, on {nodes:?} of {machines:?}"
+        );
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_one_clock_and_no_pause_ends_a_life_early_or_shows_a_key_late() {
+        for seed in 0..300 {
+            Cluster::new(seed).run().unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_tenure_that_outlasts_a_standstill_of_its_clocks_knows_of_that_at_once() {
+        for seed in 0..300 {
+            let cluster = Cluster { unnoticed_ms: 0, ..Cluster::new(seed) };
+            cluster.run().unwrap_or_else(|broken| panic!("known issue: {broken}"));
+        }
+    }
+}
