@@ -10,4 +10,4 @@
 
 **Cost.** Two reads of the view for each batch.
 
-**Test.** `a_worker_that_has_not_heard_that_a_restore_was_abandoned_loads_no_more_of_it`.
+**Test.** `a_worker_that_has_not_heard_that_a_restore_was_abandoned_loads_no_more_of_it`. Expected to fail: `a_write_that_reaches_the_store_after_a_restore_is_abandoned_changes_nothing`.

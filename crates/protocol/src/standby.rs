@@ -20,6 +20,9 @@ use crate::time::{Tick, Timeline};
 
 /// So many workers at most load parts.
 pub const LANES: u64 = 32;
+/// The one trouble of a promotion that later cuts may end.
+pub const AWAITED: &str = "the promotion waits for the primary, which has commits to upload; see its \
+                       `archive status`, or to go on without those, kill its workers";
 /// So many cuts share a fencing token. What they delete is dropped once they are all loaded.
 const CUTS_PER_TOKEN: u64 = 8;
 /// More than any base and its cuts have.

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail};
 use humantime::format_duration;
 use leaseflow_net::access::tokens::STANDBY_SUFFIX;
 use leaseflow_protocol::access::TokenSpec;
-use leaseflow_protocol::standby::{Stage, StandbyStatus};
+use leaseflow_protocol::standby::{AWAITED, Stage, StandbyStatus};
 use tokio::time::{Instant, sleep};
 
 use crate::output;
@@ -62,7 +62,11 @@ async fn promote(remote: &Remote) -> Result<StandbyStatus> {
         }
         sleep(POLL_INTERVAL).await;
         let before = std::mem::replace(&mut status, client.standby().await.context(UNFINISHED)?);
-        if status.latest_ms > before.latest_ms {
+        // One that has lost to another standby still loads cuts.
+        let is_stuck = status.trouble.as_ref().is_some_and(|trouble| trouble != AWAITED);
+        if !is_stuck
+            && (status.latest_ms > before.latest_ms || status.parts_left < before.parts_left)
+        {
             moved = Instant::now();
         }
     }

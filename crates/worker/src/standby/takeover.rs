@@ -6,7 +6,7 @@ use leaseflow_archive::{Archive, Error, Name};
 use leaseflow_promotion::{SILENCE_MS_MAX, Sight, Signs, Silence, Step, Takeover};
 use leaseflow_protocol::archive::{ArchiveRequest, Progress};
 use leaseflow_protocol::request::Problem;
-use leaseflow_protocol::standby::{Promotion, StandbyRequest};
+use leaseflow_protocol::standby::{AWAITED, Promotion, StandbyRequest};
 use leaseflow_protocol::time::{Tick, Timeline};
 use tokio::time::{Instant, sleep};
 
@@ -19,8 +19,6 @@ use crate::reads::records::write_back_every_journal;
 
 /// A wait for the primary is told as a trouble each time that it has lasted so long.
 const WAIT_TOLD_AFTER: Duration = Duration::from_secs(10);
-const AWAITED: &str = "the promotion waits for the primary, which has commits to upload; see its \
-                       `archive status`, or to go on without those, kill its workers";
 
 /// Returns once the store has the last release.
 pub(super) async fn conclude(source: &Source<'_>, name: &str) -> Result<(), Problem> {

@@ -180,6 +180,23 @@ async fn a_standby_crosses_gaps_and_drops_what_was_deleted_within_them() {
 }
 
 #[tokio::test]
+async fn the_command_ends_at_a_standby_that_has_lost_to_another() {
+    let place = Place::new().await;
+    let (old, new) = tokio::join!(Site::up(&place, "old", 1, 1), Site::up(&place, "new", 1, 1));
+    beside(&old.api, &["archive", "start", &url_in(&place)]).await.succeeds();
+    new.client.follow(&url_in(&place)).await.unwrap();
+    new.catch_up().await;
+    // So that its own claim waits, until the rival's is there.
+    let worker = old.cluster.node("worker-0").unwrap();
+    worker.pause().unwrap();
+    new.client.promote().await.unwrap();
+    place.write("archive/promoted", "a rival");
+    worker.resume().unwrap();
+    let promote = beside(&new.api, &["standby", "promote", "--timeout-ms=10000"]);
+    tokio::time::timeout(PATIENCE, promote).await.unwrap().fails_saying("has not ended");
+}
+
+#[tokio::test]
 async fn a_clean_down_and_up_makes_no_gap() {
     let place = Place::new().await;
     let site = Site::up(&place, "old", 2, 1).await;

@@ -2,8 +2,8 @@
 
 use std::sync::atomic::AtomicBool;
 
-use leaseflow_protocol::Key;
 use leaseflow_protocol::load::{Load, LoadWrites};
+use leaseflow_protocol::{AfterImage, Key};
 
 use super::*;
 use crate::queues::Failing;
@@ -147,4 +147,21 @@ async fn a_worker_that_has_not_heard_that_a_restore_was_abandoned_loads_no_more_
         .unwrap();
     assert!(send(2).await.is_err());
     assert_eq!(store.memory.lock().record(&key).unwrap().value.as_deref(), Some(&b"1"[..]));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue")]
+async fn a_write_that_reaches_the_store_after_a_restore_is_abandoned_changes_nothing() {
+    let (store, key, mut writes) = (TestStore::new(), Key::user("a"), LoadWrites::default());
+    let node = join(&store, config("new")).await;
+    node.client.take_load_step(&LoadStep::Begin("backup".into())).await.unwrap();
+    writes.push(&key, &Some("1".into()));
+    node.client.load_batch(writes.encode("backup", 1).into()).await.unwrap();
+    let mut record = store.memory.lock().record(&key).unwrap().clone();
+    node.client.take_load_step(&LoadStep::Abandon).await.unwrap();
+    (record.version.0, record.value) = (2, Some("2".into()));
+    let shard = store.layout().shard_of(&key);
+    let late = RecordRequest::WriteBack(vec![AfterImage { key, record }].into());
+    store.call(Request::Records(shard, late)).await.unwrap();
+    assert!(node.value("a").await == Some("1".into()), "known issue: it has changed a key");
 }
