@@ -91,14 +91,21 @@ unsafe extern "C" fn dispatch(
     function: c_int,
 ) -> sys::JSValue {
     let context = Context(context);
-    let [first, second] = array::from_fn(|index| {
+    let [first, second, third] = array::from_fn(|index| {
         // SAFETY: QuickJS passes `count` values.
         let given = (index < count as usize).then(|| unsafe { values.add(index).read_volatile() });
         context.borrow(given.unwrap_or(sys::JS_UNDEFINED))
     });
     // SAFETY: this returns before the guest does.
     let call = unsafe { Call::attached(context) };
-    let result = FUNCTIONS[function as usize].1(call, context, [&first, &second]);
+    let (name, function) = FUNCTIONS[function as usize];
+    // An array is what `forEach` adds.
+    let has_options = count > 2 && third.kind() != Kind::Undefined && !third.is_array();
+    let result = if has_options && [c"add", c"take", c"emit", c"expire"].contains(&name) {
+        Err(context.throw_type_error(c"tx.add, take, emit and expire have no options"))
+    } else {
+        function(call, context, [&first, &second])
+    };
     result.map_or(sys::JS_EXCEPTION, Handle::into_raw)
 }
 

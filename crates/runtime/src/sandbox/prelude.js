@@ -56,6 +56,7 @@ host.listWorkflows = (module) => {
 };
 
 const ID = /^[!-~]{1,256}$/;
+const isTimerOption = (name) => name === "afterMs" || name === "atMs" || name === "id";
 
 function schedule(name, args, options) {
   const { afterMs, atMs, id } = options ?? {};
@@ -66,6 +67,9 @@ function schedule(name, args, options) {
   if (queries.has(target)) throw new TypeError(`cannot schedule ${name}: a query has no effects`);
   if ((afterMs === undefined) === (atMs === undefined) || !Number.isFinite(afterMs ?? atMs)) {
     throw new TypeError("tx.schedule needs either afterMs or atMs, as a number of milliseconds");
+  }
+  if (!Object.keys(options).every(isTimerOption)) {
+    throw new TypeError("the options of tx.schedule are afterMs or atMs, and id");
   }
   if (id !== undefined && !(typeof id === "string" && ID.test(id))) {
     throw new TypeError("a timer's id must be 1 to 256 visible ASCII characters");
@@ -97,6 +101,7 @@ function put(key, value, options) {
     typeof options !== "object" ||
     options === null ||
     options instanceof Date ||
+    options instanceof Map ||
     !Object.keys(options).every(isKnown) ||
     (ttlMs !== undefined && expiresAtMs !== undefined)
   ) {

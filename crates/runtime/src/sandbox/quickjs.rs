@@ -248,8 +248,23 @@ impl Handle {
         &self,
         mut visit: impl FnMut(&Atom, &Handle) -> Result<(), Thrown>,
     ) -> Result<(), Thrown> {
+        let which = sys::JS_GPN_STRING_MASK | sys::JS_GPN_ENUM_ONLY;
+        self.for_each_name(which, |name| visit(name, &self.get(name)?))
+    }
+
+    pub(super) fn prototype(&self) -> Result<Option<Handle>, Thrown> {
+        let prototype = self.context.adopt(quickjs!(JS_GetPrototype(self.context.0, self.raw)))?;
+        Ok(Some(prototype).filter(|it| it.kind() == Kind::Object))
+    }
+
+    /// Visits those of its own names `which` the `JS_GPN` flags choose.
+    pub(super) fn for_each_name(
+        &self,
+        which: u32,
+        mut visit: impl FnMut(&Atom) -> Result<(), Thrown>,
+    ) -> Result<(), Thrown> {
         let (context, mut names, mut count) = (self.context, ptr::null_mut(), 0);
-        let which = (sys::JS_GPN_STRING_MASK | sys::JS_GPN_ENUM_ONLY) as c_int;
+        let which = which as c_int;
         check(quickjs!(JS_GetOwnPropertyNames(
             context.0, &mut names, &mut count, self.raw, which
         )))?;
@@ -257,7 +272,7 @@ impl Handle {
             // SAFETY: there are `count` names. The read may fault, so it must stay where it is.
             let raw = unsafe { (&raw const (*names.add(index)).atom).read_volatile() };
             let name = ManuallyDrop::new(Atom { context, raw });
-            visit(&name, &self.get(&name)?)
+            visit(&name)
         });
         quickjs!(JS_FreePropertyEnum(context.0, names, count));
         visited

@@ -17,6 +17,10 @@ fn what_json_cannot_carry_is_an_error_as_a_value_and_as_a_result() {
         ("[undefined]", "cannot carry undefined"),
         ("[1, , 3]", "cannot carry undefined"),
         ("new Map()", "a Map"),
+        ("new (class Money { #cents = 5; get cents() { return this.#cents } })()", "a Money"),
+        ("[new (class Money { unit = 'EUR'; #cents = 5 })()]", "a Money"),
+        ("new (class Money extends class { get cents() { return 5 } } {})()", "a Money"),
+        ("Object.create({ cents: 5 })", "cannot carry"),
         ("{ a: new Set([1]) }", "a Set"),
         ("new Date(0)", "toISOString"),
         ("/a/", "a RegExp"),
@@ -40,6 +44,21 @@ fn what_json_cannot_carry_is_an_error_as_a_value_and_as_a_result() {
 }
 
 #[test]
+fn an_option_that_tx_would_ignore_is_an_error() {
+    for call in [
+        "add('k', 1, { ttlMs: 5 })",
+        "take('k', 1, { min: 0 })",
+        "emit('mail', 1, { afterMs: 5 })",
+        "expire('k', 5, 'NX')",
+        "put('k', 1, new Map([['ttlMs', 5]]))",
+        "schedule('main', {}, { afterMs: 5, idempotencyKey: 'once' })",
+    ] {
+        let ending = run_body(&format!("tx.{call}"));
+        assert!(aborted_saying(&ending, "exception", "options"), "{call}: {ending:?}");
+    }
+}
+
+#[test]
 fn the_rest_is_written_as_javascript_would() {
     for (value, json) in [
         ("undefined", "null"),
@@ -50,6 +69,8 @@ fn the_rest_is_written_as_javascript_would() {
         ("{ b: 1, 2: 1, a: 1, 1: 1 }", r#"{"1":1,"2":1,"b":1,"a":1}"#),
         ("((shared) => [shared, shared])({})", "[{},{}]"),
         ("new (class { cents = 5; pay() {} })()", r#"{"cents":5}"#),
+        ("new (class { cents = 5; #pay() {} })()", r#"{"cents":5}"#),
+        ("new (class {})()", "{}"),
         ("new (class { toJSON() { return '$5' } })()", r#""$5""#),
         ("Object.assign(Object.create(null), { toJSON: 1 })", r#"{"toJSON":1}"#),
         (r#"JSON.parse('{"__proto__":1}')"#, r#"{"__proto__":1}"#),

@@ -8,6 +8,7 @@ use std::{iter, str};
 
 use leaseflow_protocol::number::{EXACT_INTEGER_MAX, is_inexact_integer};
 
+use super::hidden::hides_state;
 use crate::isolate::halt;
 use crate::limits::Limit;
 use crate::plain::plain_prefix;
@@ -140,6 +141,9 @@ impl Writer<'_, '_> {
         let to_json = object.get(&self.program.to_json)?;
         if to_json.is_function() {
             return self.value(&to_json.call(object, [])?, Some(&nesting));
+        }
+        if hides_state(object)? {
+            return self.reject(object, false);
         }
         self.object(&nesting)
     }

@@ -81,6 +81,9 @@ impl Recorder<'_, '_> {
             Some(Kind::Array(_)) => {
                 (self.items(object)?.into_iter().map(|item| (None, item)).collect(), ["[", "]"])
             }
+            Some(Kind::Plain) if writer == Writer::Sandbox && self.may_hide_state(object)? => {
+                return decline("an instance that may hide its state from JSON");
+            }
             Some(Kind::Plain) => {
                 let defined =
                     self.entries(object)?.into_iter().filter(|it| it[1] != Term::Undefined);

@@ -183,6 +183,14 @@ impl Recorder<'_, '_> {
         Ok(())
     }
 
+    /// True of every object that the sandbox's `hides_state` is.
+    pub(super) fn may_hide_state(&self, object: Term) -> Followed<bool> {
+        let Object { prototype, properties, .. } = self.object(object)?;
+        let is_shown = |it: &Property| it.is_enumerable && !matches!(it.name, Name::Symbol(_));
+        Ok(![Term::Null, self.root(Root::Object)].contains(prototype)
+            && (!self.is_new(object) || properties.is_empty() || !properties.iter().all(is_shown)))
+    }
+
     fn is_new(&self, term: Term) -> bool {
         matches!(term, Term::Object(object) if object >= self.image.objects.len())
     }

@@ -131,3 +131,17 @@ fn loops_that_make_closures_are_traced_with_a_variable_for_each_turn() {
         );
     }
 }
+
+#[test]
+fn an_instance_that_hides_its_state_is_refused_by_traces_too() {
+    let classes = "class Money { unit = 'EUR'; #cents = 5 } class View { get cents() { return 5 } }
+        const kept = new Money();";
+    for value in ["new Money()", "new View()", "kept"] {
+        let body = main_with(&format!("tx.put('k', {value})"));
+        let mut pair = Pair::of(&format!("{classes} {body}"));
+        for _ in 0..3 {
+            let ending = pair.compare(invocation("main", "1")).unwrap();
+            assert!(aborted_saying(&ending, "exception", "cannot carry"), "{value}: {ending:?}");
+        }
+    }
+}
