@@ -97,7 +97,8 @@ impl Cluster {
             ensure!(last < u16::MAX - 1, "there are no ports after {last}; pass a new --dir");
             let stores = self.with_role(Role::Store).map(|store| store.peer_address.port());
             let stores: Vec<_> = stores.chain((role == Role::Store).then_some(last + 2)).collect();
-            let node = self.spec.plan_node(role, index, [last + 1, last + 2], &stores)?;
+            let mut node = self.spec.plan_node(role, index, [last + 1, last + 2], &stores)?;
+            node.awaits_replicas = role == Role::Store;
             ensure!(!node.is_postgres(), "PostgreSQL cannot grow; pass a new --dir");
             wait_for_ports(&node).await?;
             if self.spec.secured {
@@ -105,6 +106,12 @@ impl Cluster {
             }
             self.nodes.insert(if role == Role::Worker { index } else { self.nodes.len() }, node);
         }
+        self.save()
+    }
+
+    /// Notes that no node [awaits replicas](Node::awaits_replicas) any more.
+    pub fn note_rearranged(&mut self) -> Result<()> {
+        self.nodes.iter_mut().for_each(|node| node.awaits_replicas = false);
         self.save()
     }
 

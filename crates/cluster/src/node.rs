@@ -60,6 +60,9 @@ pub struct Node {
     /// The number of its zone, if the cluster has zones.
     #[serde(default)]
     pub zone: Option<usize>,
+    /// Whether it is a store node that was added to its cluster, and has yet to be given its share.
+    #[serde(default)]
+    pub awaits_replicas: bool,
     /// As of the last `up`. [`Node::pid`] finds the present one.
     pub(crate) pid: u32,
     /// Serves `/healthz`, `/readyz` and `/metrics`, and on a worker the whole API.

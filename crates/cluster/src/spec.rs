@@ -172,6 +172,7 @@ impl Spec {
             role,
             store_kind: self.store_kind,
             zone: self.zone_of(index),
+            awaits_replicas: false,
             pid: 0,
             url: format!("{scheme}://{http_address}"),
             dir: self.dir.join(&name),

@@ -84,16 +84,18 @@ async fn up(args: UpArgs) -> Result<()> {
         .on_postgres(args.postgres)
     };
     let stop = stop_requested()?;
-    let cluster = tokio::select! {
+    let mut cluster = tokio::select! {
         cluster = Cluster::up(&spec) => cluster?,
         () = stop => bail!("interrupted; the nodes that this command started are stopped"),
     };
     let stores = cluster.with_role(Role::Store).map(|node| node.peer_address.to_string());
     let tls_dir = cluster.spec.secured.then(|| cluster.operator_dir());
     let access = Access { stores: stores.collect(), tls_dir };
-    let joined: Vec<_> = (cluster.spec.stores as u16..access.stores.len() as u16).collect();
+    let joined = (0..).zip(cluster.with_role(Role::Store)).filter(|(_, node)| node.awaits_replicas);
+    let joined = Vec::from_iter(joined.map(|(index, _)| index));
     if args.stores.is_some() && !joined.is_empty() {
         stores::rearrange(&access, &joined, &[]).await?;
+        cluster.note_rearranged()?;
     }
     for node in cluster.nodes() {
         writeln!(io::stdout(), "{:<12} {}", node.name, node.url)?;
