@@ -77,9 +77,13 @@ async fn keys_expire(postgres_shards: Option<u8>) {
     let line = format!(r#"{{"key":"n","value":7,"expiresAtMs":{later}}}"#);
     assert!(exported.lines().count() == 2 && exported.contains(&line), "{exported}");
 
-    let lines =
-        line.replace(r#""n""#, r#""copy""#) + "\n" + r#"{"key":"plain","value":3,"expiresAtMs":1}"#;
-    api.command_with_input(&["import", "-"], &lines).succeeds();
+    let lines = line.replace(r#""n""#, r#""copy""#)
+        + "\n"
+        + r#"{"key":"plain","value":3,"expiresAtMs":1e12}"#;
+    api.command_with_input(&["import", "-"], &lines.replace("1e12", "2e9")).fails_saying("line 2");
+    let imported = api.command_with_input(&["import", "-"], &lines);
+    assert!(imported.stderr.contains("1 more had deadlines that have passed"), "{imported:?}");
+    imported.succeeds();
     let found = calls(other, json!([["get", "copy"], ["expiresAt", "copy"], ["get", "plain"]]));
     assert_eq!(found.await, json!([7, later, null]));
 

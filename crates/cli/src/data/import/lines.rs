@@ -39,6 +39,8 @@ const OTHER_FORMATS: [(&[u8], &str); 7] = [
 const READ_BUFFER_BYTES: usize = 512 << 10;
 /// Fewer are not worth waking a thread for.
 const TASK_LINES_MIN: usize = 64;
+/// In 2001. No export has an earlier deadline, so that is in seconds, or is a length of time.
+const DEADLINE_MS_MIN: u64 = 1_000_000_000_000;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 #[derive(Deserialize)]
@@ -146,8 +148,9 @@ fn parse(line: &[u8], value_bytes_max: usize) -> Result<(String, Value), String>
     }
     let deadline_ms = match deadline_ms.map(whole_ms) {
         Some(_) if is_entry => return Err("an entry of a collection cannot expire".to_owned()),
-        Some(None) => {
-            return Err("expiresAtMs must be Unix milliseconds, from 0 to 8.64e15".to_owned());
+        Some(None | Some(..DEADLINE_MS_MIN)) => {
+            let rule = "expiresAtMs must be Unix milliseconds, from 1e12 to 8.64e15";
+            return Err(format!("{rule}; multiply Unix seconds by 1000"));
         }
         deadline_ms => deadline_ms.flatten(),
     };
@@ -233,6 +236,8 @@ mod tests {
             (pair("a", &(text(1020) + r#","sortKey":[1]"#)), "an entry is too large"),
             (pair("a", r#"12345678901234567890,"sortKey":[1]"#), "12345678901234567890"),
             (pair("a", r#"1,"expiresAtMs":-1"#), "expiresAtMs must be"),
+            (pair("a", r#"1,"expiresAtMs":0"#), "expiresAtMs must be"),
+            (pair("a", r#"1,"expiresAtMs":1900000000"#), "multiply Unix seconds"),
             (pair("a", r#"1,"expiresAtMs":1,"sortKey":[1]"#), "cannot expire"),
             (pair("a", "1") + "x", "trailing characters"),
             (pair("a", "1e999"), "out of range"),

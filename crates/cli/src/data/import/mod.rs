@@ -17,10 +17,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
-use leaseflow_client::{Client, Operation, Value, new_id};
+use leaseflow_client::{Client, Operation, Value, new_id, unix_ms};
 use leaseflow_net::fan_out::all_or_first_error;
 use leaseflow_net::text;
 use leaseflow_protocol::Key;
+use leaseflow_protocol::expiry::is_unexpired;
 use leaseflow_protocol::limits::{
     IMPORT_BYTES_MAX, IMPORT_KEYS_MAX, VALUE_BYTES_CEILING, VALUE_BYTES_MAX,
 };
@@ -75,9 +76,12 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     // Not joined: after a failure it may be waiting on a terminal for ever.
     let parsers = rayon::ThreadPoolBuilder::new().num_threads(PARSERS).build()?;
     parsers.spawn(move || _ = dealt_sender.send(deal(lines, partitions)));
-    let imported = Cell::new(0);
-    let report = |keys: u64| {
-        imported.update(|imported| imported + keys);
+    let (imported, expired) = (Cell::new(0), Cell::new(0));
+    let report = |batch: &Batch| {
+        let now_ms = unix_ms();
+        let live = batch.iter().filter(|(_, value)| is_unexpired(value, now_ms)).count();
+        imported.update(|imported| imported + live as u64);
+        expired.update(|expired| expired + batch.len() - live);
         progress.set_message(HumanCount(imported.get()).to_string());
     };
     let (window, interrupted) = (Window::new(args.remote.timeout()), stop_requested()?);
@@ -94,6 +98,9 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     ensure!(is_same_cluster, "{INCOMPLETE}: another cluster now answers there");
     dealt.await??;
     eprintln!("imported {} keys in {:.1?}", imported.get(), progress.elapsed());
+    if let expired @ 1.. = expired.get() {
+        eprintln!("{expired} more had deadlines that have passed, so those keys now have no value");
+    }
     Ok(())
 }
 
@@ -131,7 +138,7 @@ async fn send(
     client: Client,
     mut queue: mpsc::Receiver<Batch>,
     window: &Window,
-    report: impl Fn(u64),
+    report: impl Fn(&Batch),
 ) -> Result<()> {
     while let Some(pairs) = queue.recv().await {
         let mut id = None;
@@ -140,7 +147,7 @@ async fn send(
             client.load(Operation::Import { id, pairs: pairs.clone() }).await
         };
         window.send(&pairs, attempt).await?;
-        report(pairs.len() as u64);
+        report(&pairs);
     }
     Ok(())
 }
