@@ -369,7 +369,9 @@ paths:
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200":
-          description: The schema is that of each line. A failure breaks the stream off.
+          description: >
+            The schema is that of each line. A failure breaks the stream off. With
+            `Accept: application/jsonl; end=marked`, one more line, `{"end":true}`, ends a whole one.
           content: { application/jsonl: { schema: { $ref: "#/components/schemas/Pair" } } }
         default: { $ref: "#/components/responses/NoOutcome" }
 
@@ -382,7 +384,9 @@ paths:
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200":
-          description: The schema is that of each line. A failure breaks the stream off.
+          description: >
+            The schema is that of each line. A failure breaks the stream off. With
+            `Accept: application/jsonl; end=marked`, one more line, `{"end":true}`, ends a whole one.
           content:
             application/jsonl:
               schema:
@@ -529,7 +533,9 @@ paths:
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200":
-          description: The schema is that of each line. A failure breaks the stream off.
+          description: >
+            The schema is that of each line. A failure breaks the stream off. With
+            `Accept: application/jsonl; end=marked`, one more line, `{"end":true}`, ends a whole one.
           content: { application/jsonl: { schema: { $ref: "#/components/schemas/FeedLine" } } }
         default: { $ref: "#/components/responses/NoOutcome" }
 
@@ -911,7 +917,7 @@ components:
       in: header
       description: >
         The path and query as they were sent, from `/v1` on. Any call may have it, and is then
-        refused if a proxy has changed them.
+        refused if a proxy has changed them. A parameter `target="..."` in `Accept` does the same.
       schema: { type: string }
     IdempotencyKey:
       name: Idempotency-Key

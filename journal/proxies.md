@@ -16,7 +16,7 @@ committed base64 id said that it never ran, and revoking `x/../app` revoked `app
 
 The twins under `/v1/by-name` are rewritten to their originals before the guard sees them, so there is one set of handlers and scopes.
 Capitals count as something to tidy. `Leaseflow-Target` catches the rest: an added slash, or a listing whose query was dropped, as
-`proxy_pass http://workers/$1` does. A proxy that both drops that header and changes a plain name is not noticed.
+`proxy_pass http://workers/$1` does. For a proxy that drops that header, [`Accept` has a copy](bugs/r2-37-proxy-changes-a-name.md).
 
 Three places also decoded a malformed name to U+FFFD, which is another name: a listing's query, an export's, and `URLSearchParams` in the TypeScript SDK.
 

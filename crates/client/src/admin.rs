@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use leaseflow_net::lines::JSON_LINES;
 use leaseflow_protocol::access::{NewToken, TokenSpec, TokenSpecs};
 use leaseflow_protocol::admin::{
     HEARTBEAT_HEADER, REPLACES_HEADER, SEEN_REVISION_HEADER, SNAPSHOT_HEADER,
@@ -37,7 +38,6 @@ use crate::{
 
 const HEARTBEATS_PER_TIMEOUT: u32 = 4;
 const JOIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
-const JSON_LINES: &str = "application/jsonl";
 
 impl Client {
     /// Deploys an encoded bundle, and returns once every live worker serves it.
@@ -305,17 +305,19 @@ impl Client {
         self.lines_of(response, what)
     }
 
-    /// Nothing marks their end, so only its type tells a proxy's page from all that there is.
+    /// Its type tells them from a proxy's page, and says whether this worker marks their end.
     pub(crate) fn lines_of(
         &self,
         response: Response,
         what: &'static str,
     ) -> Result<Download, Error> {
         let kind = response.headers().get(CONTENT_TYPE);
-        if !kind.is_some_and(|kind| kind.as_bytes().starts_with(JSON_LINES.as_bytes())) {
+        let Some(parameters) = kind.and_then(|it| it.to_str().ok()?.strip_prefix(JSON_LINES))
+        else {
             return Err(unreadable(format!("it is not {JSON_LINES}, so no worker gave it")));
-        }
-        Ok(body::without_blank_lines(body::chunks(response, self.timeout, what)))
+        };
+        let is_marked = parameters.contains("end=marked");
+        Ok(body::lines(body::chunks(response, self.timeout, what), is_marked, what))
     }
 
     async fn download(&self, what: &'static str, query: &str) -> Result<Download, Error> {
@@ -370,8 +372,8 @@ impl Client {
         path: &str,
         body: impl Into<Bytes>,
     ) -> Result<Response, Error> {
-        let (body, is_read, deadline) =
-            (body.into(), method.is_safe(), Instant::now() + self.timeout);
+        let (body, may_repeat, deadline) =
+            (body.into(), may_be_repeated(&method, path), Instant::now() + self.timeout);
         let ask = |endpoint: &'a Endpoint| {
             let mut request = endpoint.request(method.clone(), path).body(body.clone());
             if let Some((header, seen)) = condition {
@@ -381,10 +383,10 @@ impl Client {
         };
         let may_go_on = |error: &Error| match error {
             Error::Refused(problem) => is_passing(problem.code),
-            Error::Unknown(_) => is_read,
+            Error::Unknown(_) => may_repeat,
             error => matches!(error, Error::Address(_)),
         };
-        self.at_any_worker(deadline, is_read, ask, may_go_on).await
+        self.at_any_worker(deadline, may_repeat, ask, may_go_on).await
     }
 
     async fn attempt(
@@ -415,6 +417,15 @@ impl Client {
             Failure::Unknown(problem) => Error::Unknown(problem),
         })
     }
+}
+
+/// A read and a dry run have no effects, and a second acknowledgement has none.
+fn may_be_repeated(method: &Method, target: &str) -> bool {
+    let path = target.split_once('?').map_or(target, |(path, _)| path);
+    let call = path.trim_start_matches("/v1/").trim_start_matches("by-name/");
+    method.is_safe()
+        || call.starts_with("dry-runs")
+        || call.starts_with("topics/") && call.ends_with("/ack")
 }
 
 /// The path and query of a call about `name`, which is in the path only if no proxy would tidy it.

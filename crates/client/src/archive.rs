@@ -61,7 +61,7 @@ impl Client {
     /// The change feed, in chunks of whole JSON lines. If it breaks off, it resumes at any worker,
     /// and misses and repeats nothing. It fails once that has been in vain for the client's timeout.
     pub fn changes(&self, query: FeedQuery) -> Download {
-        let feed = Feed { client: self.clone(), query, chunks: None, rest: Vec::new() };
+        let feed = Feed { client: self.clone(), query, chunks: None };
         stream::try_unfold(feed, async |mut feed| Ok(feed.next().await?.map(|lines| (lines, feed))))
             .boxed()
     }
@@ -71,8 +71,6 @@ struct Feed {
     client: Client,
     query: FeedQuery,
     chunks: Option<Download>,
-    /// The start of a line.
-    rest: Vec<u8>,
 }
 
 impl Feed {
@@ -87,7 +85,7 @@ impl Feed {
                     if Instant::now()
                         < *deadline.get_or_insert(Instant::now() + self.client.timeout) =>
                 {
-                    (self.chunks, self.rest) = (None, Vec::new());
+                    self.chunks = None;
                     sleep(RESUME_PAUSE).await;
                 }
                 read => return read,
@@ -108,18 +106,12 @@ impl Feed {
                 unopened.insert(self.client.lines_of(response, "feed")?)
             }
         };
-        while let Some(chunk) = chunks.try_next().await? {
-            let end =
-                chunk.iter().rposition(|byte| *byte == b'\n').map(|end| self.rest.len() + end);
-            self.rest.extend_from_slice(&chunk);
-            let Some(end) = end else { continue };
-            let rest = self.rest.split_off(end + 1);
-            let lines = std::mem::replace(&mut self.rest, rest);
-            let last = lines[..end].rsplit(|byte| *byte == b'\n').next().unwrap_or_default();
+        while let Some(lines) = chunks.try_next().await? {
+            let Some(last) = lines.rsplit(|byte| *byte == b'\n').nth(1) else { continue };
             self.query.after =
                 Some(serde_json::from_slice::<Line>(last).map_err(unreadable)?.cursor);
-            return Ok(Some(lines.into()));
+            return Ok(Some(lines));
         }
-        Ok(None)
+        if self.query.follow { Err(unreadable("the feed has ended")) } else { Ok(None) }
     }
 }

@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::maybe_done;
+use leaseflow_net::lines::MARKED_JSON_LINES;
 use leaseflow_protocol::admin::TARGET_HEADER;
 use leaseflow_protocol::batch;
 use reqwest::header::HeaderValue;
@@ -15,6 +16,8 @@ use tokio::time::sleep;
 use crate::{Code, Credentials, Error, Problem};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A path up to this long is in `Accept` too, for a proxy that drops the headers that it does not know.
+const REPEATED_PATH_BYTES_MAX: usize = 4096;
 
 #[derive(Clone)]
 pub(crate) struct Endpoint {
@@ -82,7 +85,12 @@ impl Endpoint {
 
     /// `path` must already be percent-encoded.
     pub(crate) fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        self.http.request(method, format!("{}{path}", self.url())).header(TARGET_HEADER, path)
+        let request = self.http.request(method, format!("{}{path}", self.url()));
+        let accept = match path.len() {
+            ..=REPEATED_PATH_BYTES_MAX => format!("*/*; target=\"{path}\", {MARKED_JSON_LINES}"),
+            _ => format!("*/*, {MARKED_JSON_LINES}"),
+        };
+        request.header(TARGET_HEADER, path).header(reqwest::header::ACCEPT, accept)
     }
 
     /// Finds a way to make calls, or says why there is none.

@@ -6,6 +6,7 @@
 
 pub mod access;
 pub mod fan_out;
+pub mod lines;
 pub mod names;
 pub mod text;
 pub mod tls;

@@ -72,6 +72,7 @@ impl From<&str> for Id {
 
 /// How long ids are kept. The default is for ever.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct IdWindow {
     /// How far the horizon trails the store's clock. With `None` it stands still.
     pub length_ms: Option<u64>,

@@ -2,6 +2,7 @@
 
 use std::process::{Child, Command};
 
+use futures::TryStreamExt;
 use leaseflow_client::{Client, Outcome};
 use leaseflow_harness::Ports;
 use reqwest::Method;
@@ -34,7 +35,8 @@ const NAMES: [&str; 20] = [
 ];
 
 /// It passes no `Upgrade`. Under `/tidy` it also decodes paths, merges slashes and resolves dots,
-/// under `/slash` it adds a slash, and under `/bare` it drops the query.
+/// under `/slash` it adds a slash, and under `/bare` it drops the query. Under `/unchunked`
+/// it ends an answer by closing the connection.
 struct Nginx {
     process: Child,
     ports: Ports,
@@ -56,6 +58,9 @@ impl Nginx {
                 listen 127.0.0.1:{port};
                 location /tidy/ {{ proxy_pass http://workers/; }}
                 location /slash/ {{ rewrite ^/slash(/v1/keys/.*) $1/ break; proxy_pass http://workers/; }}
+                location /unchunked/ {{
+                  proxy_pass http://workers/; chunked_transfer_encoding off; proxy_buffering off;
+                }}
                 location ~ ^/bare/(.*) {{ proxy_pass http://workers/$1; }}
               }}
             }}"
@@ -163,4 +168,21 @@ async fn no_answer_may_be_cached() {
             assert_eq!(response.headers()["cache-control"], "no-store", "{path}");
         }
     }
+}
+
+#[tokio::test]
+async fn an_export_that_was_cut_fails_behind_a_proxy_that_has_no_chunks() {
+    const KEYS: usize = 600;
+    let test = TestCluster::start().await;
+    let nginx = Nginx::before(&test).await;
+    let line = |key| format!("{}\n", json!({"key": format!("{key}"), "value": "v".repeat(60_000)}));
+    let lines = String::from_iter((0..KEYS).map(line));
+    test.worker(0).command_with_input(&["import", "-"], &lines).succeeds();
+    let client = Client::connect([nginx.at("unchunked").url]).await.unwrap();
+    let export = eventually("an export", async || client.export("").await.ok()).await;
+    for node in test.cluster.nodes() {
+        node.kill().unwrap();
+    }
+    let read = export.map_ok(Vec::from).try_concat().await.map(|read| read.len());
+    assert!(read.is_err() || read == Ok(lines.len()), "{read:?}");
 }

@@ -9,18 +9,20 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use leaseflow_archive::feed::{Cursor, Filter, gap_line};
-use leaseflow_archive::{Archive, Name, Start, StoredCut};
+use leaseflow_archive::{Archive, Error, Name, Start, StoredCut};
 use leaseflow_protocol::SnapshotEpoch;
 use leaseflow_protocol::archive::{ArchiveRequest, Progress};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::time::{Archiving, Tick, Timeline};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::progress::{POLL_INTERVAL, current, tell};
 use crate::shell::Shell;
 
 /// A reader that does not follow gives up if there is no new cut for this long.
 const STALL_MAX: Duration = Duration::from_secs(30);
+/// The feed then breaks off, so that its reader can go on at a worker that reaches the store.
+const STORE_SILENCE_MAX: Duration = Duration::from_secs(10);
 
 pub(crate) struct Reader {
     shell: Arc<Shell>,
@@ -31,7 +33,7 @@ pub(crate) struct Reader {
     /// It ends with the first cut from this one on.
     end: Option<(Timeline, Tick)>,
     is_over: bool,
-    cuts: BoxStream<'static, Result<(Vec<u8>, Cursor), leaseflow_archive::Error>>,
+    cuts: BoxStream<'static, Result<(Vec<u8>, Cursor), Error>>,
 }
 
 fn if_on(archiving: Option<Archiving>) -> Result<Archiving, Problem> {
@@ -96,13 +98,21 @@ impl Reader {
     pub(crate) async fn at_hand(&mut self) -> Result<Option<Vec<u8>>, Problem> {
         let (timeline, tick) = (self.cursor.timeline, self.cursor.tick());
         loop {
-            if let Some((lines, cursor)) = self.cuts.next().await.transpose()? {
+            let cut = match self.cuts.next().await.transpose() {
+                Err(hole @ (Error::Missing(_) | Error::Damaged(_))) => {
+                    return self.cross_hole(hole).await.map(Some);
+                }
+                cut => cut?,
+            };
+            if let Some((lines, cursor)) = cut {
                 self.is_over = self.end.is_some_and(|end| (timeline, tick) >= end);
                 self.cursor = cursor;
                 return Ok(Some(lines));
             }
-            let Progress { archiving, written, .. } =
-                tell(&self.shell, ArchiveRequest::Status).await;
+            let progress = timeout(STORE_SILENCE_MAX, tell(&self.shell, ArchiveRequest::Status));
+            let late =
+                |_| Problem::new(Code::Timeout, "the store did not answer; check its status");
+            let Progress { archiving, written, .. } = progress.await.map_err(late)?;
             let now = if_on(archiving.filter(|now| now.url == self.url))?;
             let ending = if now.timeline == timeline {
                 None
@@ -124,10 +134,19 @@ impl Reader {
         }
     }
 
+    /// A hole ends its timeline once the keeper finds it. From then on it is a gap like any other.
+    async fn cross_hole(&mut self, hole: Error) -> Result<Vec<u8>, Problem> {
+        let before = Name::Cut(Tick(self.cursor.tick().0.saturating_sub(1)));
+        let before: Option<StoredCut> =
+            self.archive.find(self.cursor.timeline, before).await.unwrap_or_default();
+        let gap = self.cross_gap(before.map_or(0, |before| before.cut.unix_ms)).await?;
+        gap.ok_or_else(|| hole.into())
+    }
+
     async fn cross_gap(&mut self, from_ms: u64) -> Result<Option<Vec<u8>>, Problem> {
         let next = timeline_after(&self.archive, self.cursor.timeline).await?;
         Ok(next.map(|(timeline, Start { first, reason }, to_ms)| {
-            self.cursor = Cursor::after(timeline, first);
+            (self.cursor, self.cuts) = (Cursor::after(timeline, first), stream::empty().boxed());
             gap_line(self.cursor, (from_ms, to_ms), &reason)
         }))
     }

@@ -55,7 +55,8 @@ pub(super) async fn deploy(call: Call, body: Body) -> Reply<Deployed> {
 
 /// Deploys old code under a new number, so that the numbers that workers follow only rise.
 /// It may remove workflows, since undoing a deploy that added one must not be held up.
-pub(super) async fn roll_back(call: Call) -> Reply<Deployed> {
+pub(super) async fn roll_back(call: Call, body: Body) -> Reply<Deployed> {
+    call.nothing(body).await?;
     let (number, options) = (call.subject("/rollback")?.parse(), call.query::<DeployOptions>()?);
     let number = number.map_err(|_| malformed("a deployment is named by its number"))?;
     let reason = if options.message.is_empty() { "" } else { ": " };
@@ -161,7 +162,8 @@ pub(super) async fn upgrade(call: Call) -> Reply<Upgrade> {
     Ok(Json(call.ask(upgrade::status(&call.shell)).await?))
 }
 
-pub(super) async fn finalize_upgrade(call: Call) -> Reply<Upgrade> {
+pub(super) async fn finalize_upgrade(call: Call, body: Body) -> Reply<Upgrade> {
+    call.nothing(body).await?;
     let late = "the upgrade is not finalized yet; see `leaseflow upgrade status`, and run it again";
     call.change(late, upgrade::finalize(&call.shell, call.caller.token())).await.map(Json)
 }

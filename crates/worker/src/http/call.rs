@@ -12,7 +12,7 @@ use axum::http::{HeaderMap, Uri, Version};
 use futures::StreamExt;
 use leaseflow_net::access::{Caller, GuardWait};
 use leaseflow_protocol::Id;
-use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
+use leaseflow_protocol::limits::{ARGUMENTS_BYTES_MAX, TIMEOUT_MS_DEFAULT};
 use leaseflow_protocol::request::{Code, Problem};
 use percent_encoding::percent_decode_str;
 use serde::de::DeserializeOwned;
@@ -86,6 +86,13 @@ impl Call {
             (Some(Ok(text)), None) => Ok(Some(text)),
             _ => Err(malformed(format!("the {name} header must be sent once, in visible ASCII"))),
         }
+    }
+
+    /// Whether `Accept` names just this type, with its parameters.
+    pub(super) fn accepts(&self, media_type: &str) -> bool {
+        let lists = self.headers.get_all("accept").into_iter().flat_map(|list| list.to_str());
+        let mut named = lists.flat_map(|list| list.split(','));
+        named.any(|it| it.split(';').map(str::trim).eq(media_type.split("; ")))
     }
 
     pub(super) fn milliseconds(&self, header: &'static str) -> Result<Option<u64>, Problem> {
@@ -165,6 +172,14 @@ impl Call {
         let (body, _reservation) = self.read(body, bytes_max).await?;
         let parsed = serde_json::from_slice(if body.is_empty() { b"{}" } else { &body });
         parsed.map_err(|error| malformed(format!("the body is refused: {error}")))
+    }
+
+    /// Refuses a body that says anything, since the call would not heed it.
+    pub(super) async fn nothing(&self, body: Body) -> Result<(), Problem> {
+        #[derive(serde::Deserialize)]
+        #[serde(deny_unknown_fields)]
+        struct Empty {}
+        self.json::<Option<Empty>>(body, ARGUMENTS_BYTES_MAX).await.map(drop)
     }
 
     /// Bounds work that does not pass through the engine, and has no effects, by the call's

@@ -3,12 +3,9 @@
 //! All are streamed, so a failure can only break the response off. None ends
 //! cleanly unless the snapshot held throughout, and a revocation of its token ends it.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Body;
-use axum::http::{Version, header};
 use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, future, stream};
 use leaseflow_engine::{Waiting, entries_in, is_backed_up, is_outbox, messages_in};
@@ -29,6 +26,7 @@ use tokio::time::{sleep, timeout};
 
 use super::call::{Call, malformed};
 use super::spelling::{self, Failure};
+use super::streams::{check_can_stream, streamed, streamed_lines};
 use crate::archive::feed;
 use crate::clock::unix_ms;
 use crate::reads::records;
@@ -177,7 +175,7 @@ fn json_lines(
     let (served, heartbeat) = (snapshot.clone(), (b'\n', silence_max(call)?));
     let end = stream::once(async move { snapshot.confirm().await.map(|_| Vec::new()) });
     let pages = while_allowed(call.caller.clone(), pages.chain(end));
-    Ok(streamed("application/jsonl", served.serve(pages, heartbeat)))
+    Ok(streamed_lines(call, served.serve(pages, heartbeat)))
 }
 
 pub(super) async fn backup(call: Call) -> Result<Response, Failure> {
@@ -230,15 +228,6 @@ fn backed_up(
     keys.chain(pages).chain(ids).chain(queues).chain(end)
 }
 
-pub(super) fn check_can_stream(call: &Call) -> Result<(), Problem> {
-    // It has no chunks, so a stream that breaks off would end just as a whole one does.
-    if call.version < Version::HTTP_11 {
-        let advice = "use HTTP/1.1, as with `proxy_http_version 1.1` in nginx";
-        return Err(malformed(format!("HTTP/1.0 cannot show that a stream is whole; {advice}")));
-    }
-    Ok(())
-}
-
 async fn snapshot(call: &Call) -> Result<Arc<Snapshot>, Problem> {
     snapshot_for(call, Reader::alone()).await
 }
@@ -285,17 +274,6 @@ async fn vouched<T>(
 pub(super) fn silence_max(call: &Call) -> Result<Duration, Problem> {
     let asked_ms = call.milliseconds(HEARTBEAT_HEADER)?;
     Ok(asked_ms.map_or(Duration::MAX, |it| Duration::from_millis(it.max(HEARTBEAT_MS_MIN))))
-}
-
-pub(super) fn streamed(
-    content_type: &'static str,
-    chunks: impl Stream<Item = Result<Vec<u8>, Problem>> + Send + 'static,
-) -> Response {
-    let chunks = chunks.map_err(|problem| {
-        tracing::warn!("an export, a backup or a feed broke off: {}", problem.message);
-        io::Error::other(problem.message)
-    });
-    ([(header::CONTENT_TYPE, content_type)], Body::from_stream(chunks)).into_response()
 }
 
 /// Cuts a page into batches that can each be restored in one transaction.

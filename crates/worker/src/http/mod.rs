@@ -17,6 +17,7 @@ mod operations;
 mod prometheus;
 mod restore;
 mod spelling;
+mod streams;
 mod target;
 mod topics;
 

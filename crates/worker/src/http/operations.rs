@@ -144,7 +144,8 @@ pub(super) async fn outcome(call: Call) -> Result<Response, Failure> {
     ask(&call, &name, Operation::Outcome { id: call.id(name.clone())? }).await
 }
 
-pub(super) async fn cancel(call: Call) -> Result<Response, Failure> {
+pub(super) async fn cancel(call: Call, body: Body) -> Result<Response, Failure> {
+    call.nothing(body).await?;
     let name = call.subject("/cancel")?;
     ask(&call, &name, Operation::Cancel { id: call.id(name.clone())? }).await
 }

@@ -47,7 +47,8 @@ pub(super) async fn follow(call: Call, body: Body) -> Result<Json<StandbyStatus>
     call.change(LATE, orders::follow(&call.shell, &url, call.caller.token())).await.map(Json)
 }
 
-pub(super) async fn promote(call: Call) -> Result<Json<StandbyStatus>, Failure> {
+pub(super) async fn promote(call: Call, body: Body) -> Result<Json<StandbyStatus>, Failure> {
+    call.nothing(body).await?;
     let promoting = async {
         let status = orders::promote(&call.shell, call.caller.token()).await?;
         if status.stage == Stage::Promoted {

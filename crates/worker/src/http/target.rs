@@ -5,11 +5,15 @@
 //! that takes it there. A twin becomes its original before anything looks at it, the guard included.
 //!
 //! A client may also say in a header what it asked for. That can only get a request refused. If it
-//! chose the route, it would get round whatever a proxy allows by path.
+//! chose the route, it would get round whatever a proxy allows by path. For a proxy that passes only
+//! the headers that it knows, a client may say the same in `Accept`.
+//!
+//! A parameter that a call would not heed is refused, unless the header shows that a proxy added it.
 
 use std::collections::HashSet;
 
-use axum::http::{Method, Request, Uri};
+use axum::http::header::ACCEPT;
+use axum::http::{HeaderMap, Method, Request, Uri};
 use leaseflow_protocol::admin::TARGET_HEADER;
 use leaseflow_protocol::request::{Code, Problem};
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, percent_encode};
@@ -32,18 +36,54 @@ const BY_NAME: [&str; 11] = [
 ];
 
 pub(super) fn resolve<B>(request: &mut Request<B>) -> Result<(), Problem> {
-    if let Some(sent) = request.headers().get(TARGET_HEADER) {
-        check_is_unchanged(&String::from_utf8_lossy(sent.as_bytes()), request.uri())?;
+    let (path, query) = (request.uri().path(), request.uri().query().unwrap_or_default());
+    let sent = request.headers().get(TARGET_HEADER);
+    let sent = sent.map(|sent| String::from_utf8_lossy(sent.as_bytes()));
+    let sent = sent.or_else(|| target_in_accept(request.headers()).map(Into::into));
+    let mut own_query = query;
+    if let Some(sent) = &sent {
+        check_is_unchanged(sent, request.uri())?;
+        own_query = sent.split_once('?').unwrap_or_default().1;
     }
-    let twin = request.uri().path().strip_prefix("/v1/by-name/");
-    if let Some(twin) = twin.filter(|twin| BY_NAME.contains(twin)) {
+    let Some(call) = path.strip_prefix("/v1/") else { return Ok(()) };
+    let Some(twin) = call.strip_prefix("by-name/") else {
+        return known_parameters(request.method(), call)
+            .map_or(Ok(()), |known| check_parameters(own_query, known));
+    };
+    if BY_NAME.contains(&twin) {
         // Its original would be a lookup of the id NAME/cancel.
         if twin == "outcomes/cancel" && request.method() != Method::POST {
             return Err(malformed("a cancel must be a POST; check that no proxy redirects it"));
         }
-        *request.uri_mut() = original(twin, request.uri().query().unwrap_or_default())?;
+        check_parameters(own_query, &["name"])?;
+        *request.uri_mut() = original(twin, query)?;
     }
     Ok(())
+}
+
+fn target_in_accept(headers: &HeaderMap) -> Option<&str> {
+    let (_, rest) = headers.get(ACCEPT)?.to_str().ok()?.split_once("target=\"")?;
+    Some(rest.split_once('"')?.0)
+}
+
+/// `None` if the call's handler checks them.
+fn known_parameters(method: &Method, call: &str) -> Option<&'static [&'static str]> {
+    match call {
+        "keys" | "export" | "changes" => None,
+        _ if call.starts_with("deployments") && method == Method::POST => None,
+        "archive" if method == Method::DELETE => Some(&["revision"]),
+        "status" => Some(&["current"]),
+        _ => Some(&[]),
+    }
+}
+
+fn check_parameters(query: &str, known: &[&str]) -> Result<(), Problem> {
+    let mut given = parameters(query).map(|(name, _)| String::from_utf8_lossy(&name).into_owned());
+    let Some(unknown) = given.find(|name| !known.contains(&name.as_str())) else { return Ok(()) };
+    Err(malformed(format!(
+        "this call has no parameter `{unknown:.64}`; arguments go in the body, an id in the \
+         Idempotency-Key header, and a dry run to /v1/dry-runs/NAME"
+    )))
 }
 
 /// A proxy may escape other characters, and add parameters of its own.
@@ -96,6 +136,30 @@ mod tests {
         assert_eq!(resolved(None, "/v1/by-name/keys?name=").unwrap(), "/v1/keys/");
         for query in ["", "?key=a", "?name=a&name=b"] {
             assert_eq!(resolved(None, &format!("/v1/by-name/keys{query}")), Err(Code::BadRequest));
+        }
+    }
+
+    #[test]
+    fn a_parameter_that_would_be_ignored_is_refused_unless_a_proxy_added_it() {
+        for target in [
+            "/v1/workflows/pay?dry_run=true",
+            "/v1/by-name/workflows?name=pay&id=order-17",
+            "/v1/topics/mail/receive?max=1",
+            "/v1/dead-letters?workflow=pay",
+            "/v1/standby/promote?dry_run",
+        ] {
+            assert_eq!(resolved(None, target), Err(Code::BadRequest), "{target}");
+            assert_eq!(resolved(Some(target), target), Err(Code::BadRequest), "{target}");
+        }
+        assert!(resolved(Some("/v1/workflows/pay"), "/v1/workflows/pay?via=1").is_ok());
+        assert!(resolved(None, "/readyz?probe=1").is_ok());
+    }
+
+    #[test]
+    fn a_changed_name_is_refused_even_if_the_header_was_dropped() {
+        for (path, is_same) in [("/v1/keys/ann", true), ("/v1/keys/bo", false)] {
+            let request = Request::get(path).header(ACCEPT, r#"*/*; target="/v1/keys/ann", a/b"#);
+            assert_eq!(resolve(&mut request.body(()).unwrap()).is_ok(), is_same);
         }
     }
 

@@ -5,6 +5,7 @@ mod batch;
 mod cluster;
 mod deadlines;
 mod fast_path;
+mod feed;
 mod fixture;
 mod fuzz;
 mod going_back;
