@@ -39,7 +39,7 @@ pub(crate) struct Filter {
     workflow: Option<String>,
     /// Only those of this deployment.
     #[arg(long, value_name = "NUMBER")]
-    deployment: Option<u64>,
+    pub deployment: Option<u64>,
     /// Only that of the request with this id.
     #[arg(long)]
     id: Option<String>,

@@ -45,13 +45,25 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     while let Some(chunk) = chunks.try_next().await? {
         file.write_all(&chunk).context("cannot write a temporary file")?;
     }
-    let letters = || {
+    let matching = || {
         (&file).rewind()?;
         let parse = |line: io::Result<String>| Ok(serde_json::from_str::<DeadLetter>(&line?)?);
         let is_wanted =
             |it: &Result<DeadLetter>| it.as_ref().map_or(true, |it| args.filter.admits(&it.value));
         anyhow::Ok(BufReader::new(&file).lines().map(parse).filter(is_wanted))
     };
+    let since_ms = numbered_since_ms(&client, args.filter.deployment).await?;
+    let is_earlier =
+        |it: &Result<DeadLetter>| it.as_ref().is_ok_and(|it| it.value.unix_ms < since_ms);
+    if since_ms > 0
+        && let earlier @ 1.. = matching()?.filter(is_earlier).count()
+    {
+        eprintln!(
+            "{earlier} letters are left out, since they are of the deployment that had this number \
+             before a restore or a promotion; to reach them, leave out --deployment"
+        );
+    }
+    let letters = || matching().map(|letters| letters.filter(|it| !is_earlier(it)));
     if !args.redo && !args.discard {
         let mut output = crate::output::stdout()?.lock();
         return letters()?
@@ -87,6 +99,20 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     tidy(&client, left).await?;
     ensure!(kept == 0, "{kept} could not be run, and are still listed");
     Ok(())
+}
+
+/// A cluster that was loaded from another numbers its deployments afresh, and has the other's
+/// letters too. Those from before this time cannot be of its own deployment of that `number`.
+async fn numbered_since_ms(client: &Client, number: Option<u64>) -> Result<u64> {
+    let Some(number) = number else { return Ok(0) };
+    if client.view().await?.load.is_none() {
+        return Ok(0);
+    }
+    let deployments = client.deployments().await?.deployments;
+    let time_of =
+        |number| deployments.iter().find(|it| it.id.0 == number).map(|it| it.deployed_unix_ms);
+    // That of the one before leaves room for a worker's clock to be behind the store's.
+    Ok(time_of(number).map_or(0, |own_ms| time_of(number - 1).unwrap_or(own_ms)))
 }
 
 /// Only receiving clears acknowledged events out of a long topic's index, and so out of its

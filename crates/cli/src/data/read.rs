@@ -10,7 +10,7 @@ use leaseflow_client::KeyQuery;
 use leaseflow_protocol::collection::is_collection;
 use leaseflow_protocol::limits::LISTING_KEYS_MAX;
 
-use crate::output;
+use crate::output::{self, Destination};
 use crate::remote::Remote;
 use crate::terminal::printable;
 
@@ -102,6 +102,14 @@ pub(crate) struct ExportArgs {
 pub(crate) async fn export(args: ExportArgs) -> Result<()> {
     const INCOMPLETE: &str = "the export is incomplete";
     let mut out = output::stdout()?;
+    if let Some(path) = &args.cursor_file {
+        // An earlier export's cursor must not vouch for this one.
+        let forget = || match Destination::of(path)? {
+            Destination::File(file) if file.exists() => fs::write(file, ""),
+            _ => Ok(()),
+        };
+        forget().with_context(|| format!("cannot write {}", path.display()))?;
+    }
     let (client, prefix) = (args.remote.connect().await?, args.prefix.unwrap_or_default());
     let (mut chunks, cursor) = match args.cursor_file {
         Some(_) => client.export_with_cursor(&prefix).await?,

@@ -1,14 +1,17 @@
 //! `leaseflow run`: one workflow, at most once.
 //!
-//! It always runs under an id, so that an unknown outcome can be asked for again.
+//! It always runs under an id, so that an unknown outcome can be asked for again. One that it makes
+//! up is printed before anything is sent, since the command may be killed at any moment.
 
+use std::fmt::Display;
 use std::io::{self, Write};
 use std::process::ExitCode;
 
 use anyhow::{Result, bail};
-use leaseflow_client::{Error, Id, Outcome, new_id};
+use leaseflow_client::{Code, Error, Id, Outcome, Problem, new_id};
 use serde::de::IgnoredAny;
 
+use crate::process::stop_requested;
 use crate::remote::Remote;
 use crate::terminal::printable;
 
@@ -48,6 +51,7 @@ fn json(text: &str) -> Result<String, String> {
 }
 
 pub(crate) async fn run(args: Args) -> Result<ExitCode> {
+    let is_id_made_up = args.id.is_none();
     let id = args.id.map_or_else(new_id, |name| Id { name, first_sent_ms: args.first_sent });
     let client = args.remote.connect().await?;
     if args.dry_run {
@@ -56,31 +60,51 @@ pub(crate) async fn run(args: Args) -> Result<ExitCode> {
         let commits = serde_json::from_str::<DryRun>(&effects)?.would == "commit";
         return Ok(if commits { ExitCode::SUCCESS } else { ExitCode::from(EXIT_ABORTED) });
     }
-    let outcome = match client.run_with_id(&args.name, args.arguments, id.clone()).await {
+    let time = id.first_sent_ms.map(|unix_ms| format!(" --first-sent {unix_ms}"));
+    let flags = format!("--id {}{}", id.name, time.unwrap_or_default());
+    let interrupted = stop_requested()?;
+    if is_id_made_up {
+        say(format_args!("running with {flags}"));
+    }
+    let answer = tokio::select! {
+        answer = client.run_with_id(&args.name, args.arguments, id) => answer,
+        () = interrupted => Err(Error::Unknown(Problem::new(Code::Timeout, "it was interrupted"))),
+    };
+    let outcome = match answer {
         Ok(outcome) => outcome,
         Err(Error::Unknown(problem)) => {
-            eprintln!("error: {}", problem.message);
-            let time = id.first_sent_ms.map(|unix_ms| format!(" --first-sent {unix_ms}"));
-            let flags = format!("--id {}{}", id.name, time.unwrap_or_default());
-            eprintln!("It may have taken effect, or may yet. To find out, repeat with {flags}");
+            say(format_args!("error: {}", problem.message));
+            say(format_args!(
+                "It may have taken effect, or may yet. To find out, repeat with {flags}"
+            ));
             return Ok(ExitCode::from(EXIT_UNKNOWN));
         }
         Err(ref error @ Error::IdReused { ref original }) => {
-            bail!("id_reused: {error}. The first outcome was {}", to_json(original)?)
+            bail!("id_reused: {error}. The first outcome was {}", to_json(original))
         }
         Err(error) => return Err(error.into()),
     };
-    writeln!(io::stdout(), "{}", to_json(&outcome)?)?;
-    Ok(match outcome {
-        Outcome::Committed { .. } => ExitCode::SUCCESS,
-        Outcome::Aborted { code, message } => {
+    let printed = writeln!(io::stdout(), "{}", to_json(&outcome));
+    Ok(match (outcome, printed) {
+        (Outcome::Committed { .. }, Ok(())) => ExitCode::SUCCESS,
+        (Outcome::Committed { .. }, Err(error)) => {
+            say(format_args!("error: cannot print the outcome: {error}"));
+            say(format_args!("It has committed. For its result, repeat with {flags}"));
+            ExitCode::from(EXIT_UNKNOWN)
+        }
+        (Outcome::Aborted { code, message }, _) => {
             let reason = printable(&format!("{code}: {message}"));
-            eprintln!("error: {} aborted with no effects: {reason}", args.name);
+            say(format_args!("error: {} aborted with no effects: {reason}", args.name));
             ExitCode::from(EXIT_ABORTED)
         }
     })
 }
 
-fn to_json(outcome: &Outcome) -> Result<String> {
-    Ok(String::from_utf8(outcome.to_json())?)
+/// Standard error may be on a full disk too, and the exit code must still be true.
+fn say(line: impl Display) {
+    _ = writeln!(io::stderr(), "{line}");
+}
+
+fn to_json(outcome: &Outcome) -> String {
+    String::from_utf8_lossy(&outcome.to_json()).into_owned()
 }

@@ -1,8 +1,15 @@
 //! What the client commands print, and how they exit.
 
+use std::fs::File;
+use std::process::Command;
+
+use leaseflow_cluster::{Cluster, Role, Spec};
+use reqwest::Method;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Api, Place, TestCluster, WORKFLOWS, eventually, leaseflow};
+use crate::harness::{Api, BINARY, Finished, Place, TestCluster, WORKFLOWS, eventually, leaseflow};
+use crate::proxy::{Proxy, Way};
 
 fn parse(text: &str) -> Value {
     serde_json::from_str(text).unwrap()
@@ -165,4 +172,73 @@ async fn init_overwrites_nothing() {
     leaseflow(&place.path(""), &["init"]).fails_saying("workflows.ts exists");
     assert_eq!(std::fs::read_to_string(mine).unwrap(), "mine");
     assert!(!place.path("package.json").exists());
+}
+
+#[tokio::test]
+async fn a_run_that_cannot_tell_its_outcome_names_an_id_that_replays() {
+    let test = TestCluster::start().await;
+    let (api, run) = (test.worker(0), ["run", "increment", r#"{"keys": ["paid"]}"#]);
+    let repeat = |ended: Finished| {
+        let named = ended.stderr.lines().next_back().and_then(|it| it.split_once("with "));
+        let arguments = Vec::from_iter(run.into_iter().chain(named.unwrap().1.split(' ')));
+        (ended.code, parse(&api.command(&arguments).succeeds())["result"][0].as_u64().unwrap())
+    };
+    api.put("paid", json!(7000)).await;
+    for (signal, code, count) in [(Signal::TERM, Some(4), 7001), (Signal::KILL, None, 7002)] {
+        let proxy = Proxy::holding(api, Way::Down, &format!("[{count}]")).await;
+        let running = proxy.api.spawn(&test.place.path(""), &run);
+        proxy.wait_until_holding().await;
+        assert_eq!(repeat(running.end_by(signal).await), (code, count));
+    }
+    let mut command = Command::new(BINARY);
+    command.args(run).args(["--url", &api.url]).stdout(File::create("/dev/full").unwrap());
+    assert_eq!(repeat(command.output().unwrap().into()), (Some(4), 7003));
+}
+
+#[tokio::test]
+async fn a_call_with_a_parameter_or_a_body_that_it_would_ignore_has_no_effects() {
+    let test = TestCluster::start().await;
+    let (api, arguments) = (test.worker(0), r#"{"keys": ["paid"]}"#);
+    for path in [
+        "/v1/workflows/increment?dry_run=true",
+        "/v1/outcomes/once/cancel",
+        "/v1/deployments/1/rollback",
+        "/v1/upgrade/finalize",
+    ] {
+        let request = api.request(Method::POST, path).body(arguments);
+        api.settle(request).await.message(400, "refused", "bad_request");
+    }
+    let window =
+        api.request(Method::PUT, "/v1/id-window").body(r#"{"lengthMs":86400000,"horizon_ms":0}"#);
+    api.settle(window).await.message(400, "refused", "bad_request");
+    assert_eq!(api.run_as("once", "increment", arguments).await.result(), &json!([1]));
+}
+
+#[tokio::test]
+async fn a_dry_run_leaves_a_worker_that_does_not_answer() {
+    let test = TestCluster::start().await;
+    let proxy = Proxy::holding(test.worker(0), Way::Up, "dry-runs").await;
+    let client = leaseflow_client::Client::connect([&proxy.api.url, &test.worker(1).url]);
+    let client = client.await.unwrap();
+    for first in 0..2 {
+        let effects = client.shifted(first).dry_run("increment", r#"{"keys":[]}"#.into()).await;
+        assert_eq!(parse(&effects.unwrap())["would"], "commit");
+    }
+}
+
+#[tokio::test]
+async fn cluster_up_gives_replicas_to_a_new_store_node_and_not_to_a_removed_one() {
+    let place = Place::with_ports(Spec::port_count(1, 2)).await;
+    let spec = Spec::new(BINARY, place.path("cluster"), 1, 1, place.base_port);
+    let cluster = Cluster::up(&spec).await.unwrap().down_on_drop();
+    let store = cluster.with_role(Role::Store).next().unwrap().peer_address.to_string();
+    let moves_replicas = || {
+        let up = leaseflow(&place.path(""), &["cluster", "up", "--dir=cluster", "--stores=2"]);
+        assert_eq!(up.code, Some(0), "{up:?}");
+        up.stderr.contains("to node 1")
+    };
+    assert!(moves_replicas());
+    leaseflow(&place.path(""), &["stores", "remove", "1", "--stores", &store]).succeeds();
+    assert!(!moves_replicas());
+    leaseflow(&place.path(""), &["cluster", "down", "--dir=cluster"]).succeeds();
 }

@@ -413,3 +413,28 @@ async fn code_that_is_deployed_while_the_backups_is_on_its_way_stays() {
     let listed = new.run(&["deployments"]).await.succeeds();
     assert!(listed.lines().nth(1).unwrap().ends_with("mended"), "{listed}");
 }
+
+#[tokio::test]
+async fn each_does_not_take_a_closed_clusters_keys_for_all_that_there_are() {
+    let place = Place::new().await;
+    let (_source, target) = (Small::backed_up(&place).await, Small::new(&place).await);
+    target.abandon_restore("monday", "wallet").await;
+    let each = ["each", "wallet", "--run=remove", "--timeout-ms=2000", "--url", &target.api.url];
+    let ended = crate::harness::leaseflow(&place.path(""), &each);
+    assert_eq!(ended.code, Some(1), "{ended:?}");
+}
+
+#[tokio::test]
+async fn a_deployments_dead_letters_are_not_those_of_its_namesake_before_a_restore() {
+    let place = Place::new().await;
+    let (source, target) = (Small::backed_up(&place).await, Small::new(&place).await);
+    source.deploy().await;
+    source.api.run_as("earlier", "review", "null").await.message(409, "aborted", "exception");
+    source.run(&["backup", "tuesday"]).await.succeeds();
+    target.run(&["restore", "tuesday"]).await.succeeds();
+    target.deploy().await;
+    target.api.run_as("later", "review", "null").await.message(409, "aborted", "exception");
+    let listed = target.run(&["dead-letters", "--deployment=2"]).await.succeeds();
+    assert!(listed.contains("later") && !listed.contains("earlier"), "{listed}");
+    assert_eq!(target.run(&["dead-letters"]).await.succeeds().lines().count(), 2);
+}

@@ -73,6 +73,8 @@ fn job_id(text: &str) -> Result<String> {
 
 pub(crate) async fn run(args: Args) -> Result<ExitCode> {
     let client = args.remote.connect().await?;
+    // A cluster that is being loaded lists only what it has so far. A read waits until it is open.
+    client.get(&new_id().name).await.context("no key was run")?;
     let command = [&args.prefix, &args.run, &args.args];
     let path = checkpoint::path_of(&args.dir, &command, args.id.as_deref())?;
     let cluster = Cluster::of(&client, &args.remote.urls, &checkpoint::read(&path)?).await?;
