@@ -7,52 +7,120 @@ import (
 	"encoding"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"reflect"
 	"unicode/utf8"
 )
 
-// encodeArguments refuses text that is not UTF-8. encoding/json would put U+FFFD for each stray
-// byte, so two accounts' names could arrive as one.
+var errBrokenText = errors.New("the arguments have a string that is not UTF-8; convert it, or send it as []byte")
+
+// encodeArguments refuses what encoding/json would change. That puts U+FFFD for each stray byte, so
+// two accounts' names could arrive as one, and it makes {} of a struct whose fields are unexported.
 func encodeArguments(args any) ([]byte, error) {
 	encoded, err := json.Marshal(args)
-	if err == nil && bytes.Contains(encoded, []byte(`\ufffd`)) && hasBrokenText(reflect.ValueOf(args)) {
-		return nil, errors.New("the arguments have a string that is not UTF-8; convert it, or send it as []byte")
+	if err == nil && (bytes.Contains(encoded, []byte(`\ufffd`)) || bytes.Contains(encoded, []byte("{}"))) {
+		err = findLoss(reflect.ValueOf(args))
 	}
 	return encoded, err
 }
 
-// hasBrokenText looks only where encoding/json has, which found no cycle there.
-func hasBrokenText(value reflect.Value) bool {
-	if !value.IsValid() || encodesItself(value) || value.CanAddr() && encodesItself(value.Addr()) {
-		return false
+// findLoss looks only where encoding/json has, which found no cycle there.
+func findLoss(value reflect.Value) (loss error) {
+	if !value.IsValid() || value.Kind() == reflect.Pointer && value.IsNil() {
+		return nil
+	} else if value.Kind() == reflect.Interface {
+		return findLoss(value.Elem())
 	}
-	found := false
+	switch encoder := encoderOf(value).(type) {
+	case json.Marshaler:
+		return nil
+	case encoding.TextMarshaler:
+		text, _ := encoder.MarshalText()
+		return checkText(string(text))
+	}
 	switch value.Kind() {
 	case reflect.String:
-		return !utf8.ValidString(value.String())
-	case reflect.Pointer, reflect.Interface:
-		return hasBrokenText(value.Elem())
+		return checkText(value.String())
+	case reflect.Pointer:
+		return findLoss(value.Elem())
 	case reflect.Slice, reflect.Array:
-		for index := 0; !found && index < value.Len(); index++ {
-			found = hasBrokenText(value.Index(index))
+		for index := 0; loss == nil && index < value.Len(); index++ {
+			loss = findLoss(value.Index(index))
 		}
 	case reflect.Map:
-		for members := value.MapRange(); !found && members.Next(); {
-			found = hasBrokenText(members.Key()) || hasBrokenText(members.Value())
-		}
-	case reflect.Struct:
-		// These include the fields of embedded structs, each once.
-		for _, field := range reflect.VisibleFields(value.Type()) {
-			if field.IsExported() && !field.Anonymous && field.Tag.Get("json") != "-" {
-				member, err := value.FieldByIndexErr(field.Index)
-				found = found || err == nil && hasBrokenText(member)
+		for members := value.MapRange(); loss == nil && members.Next(); {
+			if members.Key().Kind() == reflect.String {
+				loss = checkText(members.Key().String())
+			} else {
+				loss = findLoss(members.Key())
+			}
+			if loss == nil {
+				loss = findLoss(members.Value())
 			}
 		}
+	case reflect.Struct:
+		return findLossInFields(value)
 	}
-	return found
+	return loss
 }
 
-func encodesItself(value reflect.Value) bool {
-	return value.Type().Implements(reflect.TypeOf((*json.Marshaler)(nil)).Elem()) ||
-		value.Type().Implements(reflect.TypeOf((*encoding.TextMarshaler)(nil)).Elem())
+func findLossInFields(value reflect.Value) error {
+	hasExported, hasUnexported := false, false
+	// These include the fields of embedded structs, each once.
+	for _, field := range reflect.VisibleFields(value.Type()) {
+		if isFlattened(field) || !isPromoted(value.Type(), field.Index) {
+			continue
+		} else if field.Tag.Get("json") == "-" || field.Name == "_" {
+			continue
+		} else if !field.IsExported() && !embedsStruct(field) {
+			hasUnexported = true
+			continue
+		}
+		hasExported = true
+		// It is invalid if an embedded pointer is nil.
+		member, _ := value.FieldByIndexErr(field.Index)
+		if loss := findLoss(member); loss != nil {
+			return loss
+		}
+	}
+	if hasUnexported && !hasExported {
+		return fmt.Errorf("JSON would make {} of a %v; export its fields, or give it MarshalJSON", value.Type())
+	}
+	return nil
+}
+
+// isPromoted reports whether JSON has the field at index among the members of outer itself.
+func isPromoted(outer reflect.Type, index []int) bool {
+	last := len(index) - 1
+	return last == 0 || isFlattened(outer.FieldByIndex(index[:last])) && isPromoted(outer, index[:last])
+}
+
+func isFlattened(field reflect.StructField) bool {
+	tag := field.Tag.Get("json")
+	return embedsStruct(field) && (tag == "" || tag[0] == ',')
+}
+
+func embedsStruct(field reflect.StructField) bool {
+	kind := field.Type
+	if kind.Kind() == reflect.Pointer {
+		kind = kind.Elem()
+	}
+	return field.Anonymous && kind.Kind() == reflect.Struct
+}
+
+// encoderOf gives that whose methods encoding/json looks at.
+func encoderOf(value reflect.Value) any {
+	if !value.CanInterface() {
+		return nil
+	} else if value.CanAddr() && value.Kind() != reflect.Pointer {
+		return value.Addr().Interface()
+	}
+	return value.Interface()
+}
+
+func checkText(text string) error {
+	if !utf8.ValidString(text) {
+		return errBrokenText
+	}
+	return nil
 }

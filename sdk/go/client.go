@@ -59,6 +59,9 @@ type Client struct {
 	transport *http.Transport
 	life      context.Context
 	end       context.CancelFunc
+	// needed is the patience that receiving, and opening the feed, have lately needed. A loop that
+	// began each call afresh would hang up on a slow cluster for ever.
+	needed [verbGreet]atomic.Int64
 }
 
 // New makes a client. It connects when it is first used.
@@ -70,11 +73,12 @@ func New(config Config) (*Client, error) {
 	if !isVisibleASCII(config.Token) {
 		return nil, errors.New("leaseflow: a token is made of visible ASCII characters, with no line break")
 	}
-	trust, err := trusting(or(config.CAFile, os.Getenv("LEASEFLOW_CA")))
+	caFile := or(config.CAFile, os.Getenv("LEASEFLOW_CA"))
+	trust, err := trusting(caFile)
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{timeout: or(config.Timeout, timeoutDefault), transport: newTransport(trust)}
+	c := &Client{timeout: or(config.Timeout, timeoutDefault), transport: newTransport(caFile, trust)}
 	c.life, c.end = context.WithCancel(context.Background())
 	for _, address := range config.URLs {
 		w, err := newWorker(c.life, strings.TrimSpace(address), c.transport, config)

@@ -33,25 +33,31 @@ type ReceiveOptions struct {
 // each one for which it gives nil. It goes on until ctx ends, a call is refused for good, or
 // handle gives an error, and gives that error. The event in hand is then offered again.
 func (c *Client) Consume(ctx context.Context, topic string, options ReceiveOptions, handle func(context.Context, Event) error) error {
+	// These have been handled, and no worker has confirmed that yet.
+	var done []string
+	defer func() {
+		if len(done) > 0 {
+			// If this is lost, they are only offered again.
+			_ = c.ackBeforeLeaving(ctx, topic, done)
+		}
+	}()
 	for ctx.Err() == nil {
-		events, err := c.Receive(ctx, topic, options)
-		var done []string
-		var failure error
+		var events []Event
+		var err error
+		if len(done) == 0 {
+			events, err = c.Receive(ctx, topic, options)
+		} else if err = c.Ack(ctx, topic, done...); err == nil {
+			done = nil
+		}
 		for _, event := range events {
 			if ctx.Err() != nil {
 				break
-			} else if failure = handle(ctx, event); failure != nil {
-				break
+			} else if failure := handle(ctx, event); failure != nil {
+				return failure
 			}
 			done = append(done, event.ID)
 		}
-		if len(done) > 0 {
-			// If this is lost, they are only offered again.
-			err = c.ackBeforeLeaving(ctx, topic, done)
-		}
-		if failure != nil {
-			return failure
-		} else if err != nil && ctx.Err() == nil && !willPass(err) {
+		if err != nil && ctx.Err() == nil && !willPass(err) {
 			return err
 		} else if err != nil {
 			sleep(ctx, receiveWait)

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -20,6 +21,8 @@ const (
 	// A worker sends an empty line each heartbeat, and is left if it is silent for a few of those.
 	heartbeat      = time.Second
 	feedSilenceMax = 4 * time.Second
+	// marked asks for a last line, since a proxy may hide that a stream broke off. An older worker gives none.
+	marked = "end=marked"
 )
 
 // Feed says which of the change feed to read.
@@ -110,8 +113,9 @@ func (f Feed) query() string {
 
 // stream is a feed whose head has come. Whoever is given one must read it.
 type stream struct {
-	body   io.ReadCloser
-	hangUp context.CancelFunc
+	body        io.ReadCloser
+	hangUp      context.CancelFunc
+	isEndMarked bool
 }
 
 func (w *worker) openFeed(ctx context.Context, query string, timeout time.Duration) (a answer) {
@@ -119,12 +123,13 @@ func (w *worker) openFeed(ctx context.Context, query string, timeout time.Durati
 	timer := time.AfterFunc(timeout, hangUp)
 	defer timer.Stop()
 	header := http.Header{
+		"Accept":                 {"application/jsonl; " + marked + ", */*"},
 		"Leaseflow-Timeout-Ms":   {strconv.FormatUint(toldMs(timeout), 10)},
 		"Leaseflow-Heartbeat-Ms": {strconv.FormatInt(heartbeat.Milliseconds(), 10)},
 	}
 	response, err := w.roundTrip(ctx, "GET", "/v1/changes?"+query, header, nil)
-	if err == nil && response.StatusCode == http.StatusOK && response.Header.Get("Content-Type") == "application/jsonl" {
-		return answer{stream: &stream{response.Body, hangUp}}
+	if err == nil && response.StatusCode == http.StatusOK && strings.HasPrefix(response.Header.Get("Content-Type"), "application/jsonl") {
+		return answer{stream: &stream{response.Body, hangUp, strings.Contains(response.Header.Get("Content-Type"), marked)}}
 	}
 	defer hangUp()
 	if err == nil {
@@ -138,7 +143,7 @@ func (w *worker) openFeed(ctx context.Context, query string, timeout time.Durati
 	return a
 }
 
-// read gives nil if the stream ends at a cut, or take wants no more.
+// read gives nil if the stream is whole, or take wants no more.
 func (s *stream) read(life context.Context, take func(Line) bool) error {
 	defer s.body.Close()
 	defer s.hangUp()
@@ -152,8 +157,9 @@ func (s *stream) read(life context.Context, take func(Line) bool) error {
 		var line struct {
 			Line
 			Gap *GapError
+			End bool
 		}
-		if errors.Is(err, io.EOF) && len(text) == 0 && isAtCut {
+		if errors.Is(err, io.EOF) && len(text) == 0 && isAtCut && !s.isEndMarked {
 			return nil
 		} else if err == nil {
 			err = life.Err()
@@ -165,6 +171,8 @@ func (s *stream) read(life context.Context, take func(Line) bool) error {
 		}
 		if err != nil {
 			return &UnknownError{Code: "unavailable", Message: "the feed broke off: " + err.Error()}
+		} else if line.End {
+			return nil
 		} else if line.Gap != nil {
 			line.Gap.Cursor = line.Cursor
 			return line.Gap

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"leaseflow"
@@ -18,17 +19,22 @@ func scriptedFeed(w http.ResponseWriter, r *http.Request) {
 	const gap = `{"cursor":"g","gap":{"reason":"it was stopped"}}` + "\n"
 	after := r.URL.Query().Get("after")
 	text, isKept := map[string]string{
-		"first": fmt.Sprintf(commit+"\n"+cut, "a", "b"),
-		"b":     fmt.Sprintf(commit+commit[:30], "c", "d"),
-		"c":     fmt.Sprintf(commit, "d"),
-		"d":     fmt.Sprintf(cut, "e"),
-		"e":     fmt.Sprintf(commit+gap+cut, "f", "h"),
+		"first":   fmt.Sprintf(commit+"\n"+cut, "a", "b"),
+		"b":       fmt.Sprintf(commit+commit[:30], "c", "d"),
+		"c":       fmt.Sprintf(commit, "d"),
+		"d":       fmt.Sprintf(cut, "e"),
+		"e":       fmt.Sprintf(commit+gap+cut, "f", "h"),
+		"marked":  fmt.Sprintf(cut, "marked+"),
+		"marked+": fmt.Sprintf(cut, "z") + `{"end":true}` + "\n",
 	}[after]
 	if !isKept {
 		http.Error(w, `{"status":"refused","code":"cursor_expired"}`, http.StatusGone)
 		return
 	}
 	w.Header().Set("Content-Type", "application/jsonl")
+	if strings.HasPrefix(after, "marked") && strings.Contains(r.Header.Get("Accept"), "end=marked") {
+		w.Header().Set("Content-Type", "application/jsonl; end=marked")
+	}
 	fmt.Fprint(w, text)
 	if w.(http.Flusher).Flush(); after == "first" {
 		panic(http.ErrAbortHandler)
@@ -59,4 +65,10 @@ func TestAGapAndAnExpiredCursorAreErrors(t *testing.T) {
 	equal(t, as[*leaseflow.GapError](t, err), &leaseflow.GapError{Reason: "it was stopped", Cursor: "g"})
 	_, err = readScripted(t, leaseflow.Feed{After: "old", Follow: true})
 	equal(t, refusal(t, err), "cursor_expired")
+}
+
+func TestAFeedWhoseEndIsMarkedGoesOnUntilThatMark(t *testing.T) {
+	cursors, err := readScripted(t, leaseflow.Feed{After: "marked"})
+	ok(t, err)
+	equal(t, cursors, "marked+z")
 }

@@ -18,10 +18,13 @@ import (
 
 func TestAProxyThatRewritesPaths(t *testing.T) {
 	c := startCluster(t)
-	behind := func(t *testing.T, rewrite func(*url.URL)) *leaseflow.Client {
+	behind := func(t *testing.T, rewrite func(*url.URL), dropped ...string) *leaseflow.Client {
 		worker, err := url.Parse(c.urls[0])
 		ok(t, err)
 		server := httptest.NewServer(&httputil.ReverseProxy{Director: func(r *http.Request) {
+			for _, name := range dropped {
+				r.Header.Del(name)
+			}
 			r.Header.Del("Upgrade")
 			r.URL.Scheme, r.URL.Host, r.URL.RawPath = worker.Scheme, worker.Host, ""
 			rewrite(r.URL)
@@ -52,6 +55,14 @@ func TestAProxyThatRewritesPaths(t *testing.T) {
 		equal(t, []bool{outcome == nil, err == nil}, []bool{true, true})
 		equal(t, refusal(t, client.Run(ctx, "x/../put", nil, nil)), "unknown_workflow")
 		equal(t, refusal(t, client.Ack(ctx, "x/../news")), "bad_request")
+	})
+
+	t.Run("a changed name is refused even without the header", func(t *testing.T) {
+		client := behind(t, func(u *url.URL) { u.Path = strings.Replace(u.Path, "ann", "bo", 1) }, "Leaseflow-Target")
+		_, err := client.Cancel(ctx, leaseflow.ID{Name: "ann"})
+		equal(t, refusal(t, err), "bad_request")
+		outcome, err := client.Outcome(ctx, leaseflow.ID{Name: "bo"})
+		equal(t, []bool{outcome == nil, err == nil}, []bool{true, true})
 	})
 
 	t.Run("a call that was changed is refused", func(t *testing.T) {

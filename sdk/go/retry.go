@@ -126,6 +126,9 @@ func (c *Client) settle(ctx context.Context, r *request) (answer, error) {
 	patience, pause, overloads, isInDoubt := patienceFirst, pauseFirst, 0, false
 	if r.verb == verbWatch {
 		patience = watchWait
+	} else if needed := time.Duration(c.needed[r.verb].Load()); needed > patience {
+		// Some time is kept for another worker.
+		patience = lesser(needed, time.Until(deadline)/4*3)
 	}
 	fail := func(code, message string, cause error) (answer, error) {
 		if !isInDoubt {
@@ -152,6 +155,7 @@ func (c *Client) settle(ctx context.Context, r *request) (answer, error) {
 		w := c.workers[index]
 		// With no token the last answer stands, for another pause.
 		isSent := overloads == 0 || c.budget.take()
+		sent := time.Now()
 		if isSent {
 			a = w.attempt(ctx, r, patience, deadline)
 		}
@@ -160,6 +164,10 @@ func (c *Client) settle(ctx context.Context, r *request) (answer, error) {
 		}
 		if a.Status != "refused" && a.Status != "unknown" {
 			c.budget.recordOutcome(overloads > 0)
+			// Finding no events is quick, and says nothing of how long it takes to lease some.
+			if a.stream != nil || len(a.Events) > 0 {
+				c.needed[r.verb].Store(int64(2 * time.Since(sent)))
+			}
 			return a, nil
 		}
 		// This refusal speaks for every copy, since the id belongs to another request.
@@ -208,6 +216,9 @@ func (c *Client) settle(ctx context.Context, r *request) (answer, error) {
 		pause *= 2
 		if a.Code == "timeout" {
 			patience = lesser(2*patience, time.Hour)
+			if r.verb == verbReceive || r.verb == verbChanges {
+				c.needed[r.verb].Store(int64(patience))
+			}
 		}
 	}
 }

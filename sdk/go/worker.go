@@ -38,6 +38,8 @@ const (
 	bodyBytesMax = 8 << 20
 	// pathBytesMax allows for sending it twice. A worker answers a head of over 64 KiB with a bare 4xx.
 	pathBytesMax = 30000
+	// A path up to this long is in Accept too, for a proxy that drops unknown headers.
+	repeatedPathBytesMax = 4096
 )
 
 var errNotAWorker = errors.New("it is not a Leaseflow worker")
@@ -66,11 +68,15 @@ type greeting struct {
 }
 
 // newTransport speaks only HTTP/1.1, since it has a dialer of its own. HTTP/2 has no upgrades.
-func newTransport(trust *tls.Config) *http.Transport {
+func newTransport(caFile string, atStart *tls.Config) *http.Transport {
+	dialer := &net.Dialer{Timeout: timeoutDefault}
 	return &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: timeoutDefault}).DialContext,
-		TLSClientConfig:     trust,
-		TLSHandshakeTimeout: timeoutDefault,
+		DialContext: dialer.DialContext,
+		DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			// The cluster's authority may have been replaced since this client was made.
+			trust, _ := trusting(caFile)
+			return (&tls.Dialer{NetDialer: dialer, Config: or(trust, atStart)}).DialContext(ctx, network, address)
+		},
 		IdleConnTimeout:     idleTimeout,
 		MaxIdleConnsPerHost: 256,
 	}
@@ -276,6 +282,9 @@ func (w *worker) roundTrip(ctx context.Context, method, path string, header http
 	sending.GetBody = nil
 	sending.Header = header
 	header.Set("Leaseflow-Target", path)
+	if len(path) <= repeatedPathBytesMax {
+		header.Set("Accept", or(header.Get("Accept"), "*/*")+`; target="`+path+`"`)
+	}
 	if w.token != "" {
 		header.Set("Authorization", "Bearer "+w.token)
 	}

@@ -4,13 +4,13 @@ import asyncio
 import json
 import os
 import re
-import ssl
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Coroutine, Iterable
 from dataclasses import dataclass
 from typing import Any, TypeVar
 from urllib.parse import urlencode
 
+from ._acks import Acks, Passed
 from ._answers import (
     AbortedError,
     AddressError,
@@ -23,7 +23,8 @@ from ._answers import (
 from ._feed import Feed
 from ._frames import Body, Operation
 from ._http import Request, target
-from ._worker import Address, Worker
+from ._json import to_json
+from ._worker import Address, Trust, Worker
 from ._workers import PASSING_CODES, Workers
 
 URL_DEFAULT = "http://127.0.0.1:7400"
@@ -42,8 +43,6 @@ TRACEPARENT = re.compile("[!-~]{1,256}")
 T = TypeVar("T")
 Urls = str | Iterable[str] | None
 File = str | os.PathLike[str] | None
-
-_to_json = json.JSONEncoder(allow_nan=False, ensure_ascii=False, separators=(",", ":")).encode
 
 
 @dataclass
@@ -86,11 +85,12 @@ class AsyncClient:
         tls = None
         if any(address.scheme == "https" for address in addresses):
             ca_file = ca_file or os.environ.get("LEASEFLOW_CA") or None
-            tls = ssl.create_default_context(cafile=ca_file)
+            tls = Trust(ca_file)
         self._settings = [(address, token, tls, batching) for address in addresses]
         self._workers: Workers
         self._loop: asyncio.AbstractEventLoop | None = None
         self._timeout_s = timeout_s
+        self._acks = Acks(self.ack)
 
     async def run(
         self,
@@ -112,7 +112,7 @@ class AsyncClient:
             raise RefusedError("bad_request", "an id must be made of visible ASCII characters")
         first_sent_ms = first_sent_ms or time.time_ns() // 1_000_000
         traceparent = traceparent if traceparent and TRACEPARENT.fullmatch(traceparent) else None
-        run = Operation("run", name, id, first_sent_ms, _to_json(args), traceparent)
+        run = Operation("run", name, id, first_sent_ms, to_json(args), traceparent)
         body = await self._settle(run, timeout_s)
         if body["status"] == "aborted":
             raise AbortedError(body["code"], body["message"], id)
@@ -211,16 +211,14 @@ class AsyncClient:
         One is acknowledged only if the loop goes on to the next, so after `break` or an
         exception it is offered again.
         """
-        while True:
-            done: list[str] = []
-            try:
-                for event in await outlast(self.receive(topic, max=max, lease_s=lease_s)) or []:
+        passed = Passed(topic)
+        try:
+            while True:
+                for event in await outlast(self._next_events(passed, max, lease_s)) or []:
                     yield event
-                    done.append(event.id)
-            finally:
-                # If this is lost, they are only offered again.
-                if done:
-                    await outlast(self.ack(topic, done))
+                    passed.ids.add(event.id)
+        finally:
+            await outlast(self._acks.send_last(passed))
 
     async def receive(
         self,
@@ -241,6 +239,7 @@ class AsyncClient:
 
     async def close(self) -> None:
         """Closes the connections. Another call would open them again."""
+        await self._acks.send_all()
         for worker in self._own_workers().all:
             worker.close()
 
@@ -255,6 +254,12 @@ class AsyncClient:
         return Feed(
             self._settle, given, follow, self._timeout_s if timeout_s is None else timeout_s
         )
+
+    async def _next_events(self, passed: Passed, max: int, lease_s: float) -> list[Event]:
+        await self._acks.send(passed)
+        events = await self.receive(passed.topic, max=max, lease_s=lease_s)
+        await self._acks.keep(passed)
+        return events
 
     async def _next_result(self, watch: Operation) -> tuple[Any, Operation]:
         """Waits for one that `watch` has not seen. Also gives the watch that has."""
@@ -275,7 +280,7 @@ class AsyncClient:
         """Takes the next keys, or keys and values, off the front of `listing`."""
         prefix = _checked("a prefix", listing.prefix)
         query = {"prefix": prefix, "limit": min(listing.limit or PAGE_KEYS, PAGE_KEYS)}
-        query |= {} if listing.start is None else {"start": listing.start}
+        query |= {} if listing.start is None else {"start": _checked("start", listing.start)}
         query |= {"reverse": "true"} if listing.reverse else {}
         query |= {"values": "true"} if listing.values else {}
         request = Request("GET", f"/v1/keys?{urlencode(query)}", {}, reads="keys")
@@ -312,7 +317,7 @@ async def outlast(call: Coroutine[Any, Any, T]) -> T | None:
 
 
 def watch_of(name: str, args: Any) -> Operation:
-    return Operation("watch", name, args=_to_json(args))
+    return Operation("watch", name, args=to_json(args))
 
 
 def listed_ids(ids: Iterable[str]) -> list[str]:

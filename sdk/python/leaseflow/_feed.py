@@ -9,7 +9,8 @@ from urllib.parse import urlencode
 
 from ._answers import GapError, LeaseflowError, RefusedError, UnknownError
 from ._frames import Body
-from ._http import Link, Request
+from ._http import MARKED, Link, Request
+from ._json import from_json
 from ._workers import PASSING_CODES
 
 RESUME_PAUSE_S = 0.2
@@ -30,7 +31,7 @@ class Feed:
         self._query = query | {"follow": "true" if follow else "false"}
         self._link: Link | None = None
         self._rest = bytearray()
-        self._is_at_cut = False
+        self._may_end = False
         # It is raised once the lines before it have been given.
         self._gap: GapError | None = None
 
@@ -54,29 +55,34 @@ class Feed:
     async def close(self) -> None:
         if self._link:
             self._link.close()
-        self._link, self._rest, self._is_at_cut = None, bytearray(), False
+        self._link, self._rest, self._may_end = None, bytearray(), False
 
     async def _read(self) -> list[Body] | None:
         if not self._link:
             path, headers = urlencode(self._query), {"leaseflow-heartbeat-ms": str(HEARTBEAT_MS)}
+            headers["accept"] = f"application/jsonl; {MARKED}, */*"
             request = Request("GET", f"/v1/changes?{path}", headers, reads="changes")
             link: Link = (await self._settle(request, self._timeout_s))["changes"]
             self._link = link
         chunk = await self._link.next_chunk(SILENCE_S_MAX)
         if chunk is None:
-            if self._follow or self._rest or not self._is_at_cut:
-                raise ConnectionError("it did not end at a cut")
+            if self._follow or self._rest or not self._may_end:
+                raise ConnectionError("it was cut short")
             return None
         self._rest += chunk
         if b"\n" not in chunk:
             return []
         *texts, self._rest = self._rest.split(b"\n")
-        lines: list[Body] = [json.loads(text) for text in texts if text]
+        lines: list[Body] = [from_json(text.decode()) for text in texts if text]
         for index, line in enumerate(lines):
             if "gap" in line:
                 self._gap = _gap_error(line["cursor"], line["gap"])
                 return lines[:index]
-            self._query["after"], self._is_at_cut = line["cursor"], "resolved" in line
+            if "end" in line:
+                self._may_end = True
+                return lines[:index]
+            self._query["after"] = line["cursor"]
+            self._may_end = "resolved" in line and not self._link.is_end_marked
         return lines
 
 

@@ -4,9 +4,10 @@ A return is decoded into the body that HTTP would have given, so nothing above k
 which way a call went. There is no I/O here.
 """
 
-import json
 from collections.abc import Iterator
 from typing import Any, NamedTuple
+
+from ._json import from_json
 
 Body = dict[str, Any]
 
@@ -135,7 +136,7 @@ class Decoder:
         if variant == 1:
             return {}
         if variant == 2:
-            return {"value": json.loads(self._text())} if self._integer() else {}
+            return {"value": from_json(self._text())} if self._integer() else {}
         if variant == 3:
             refusal = {"status": "refused", "code": "id_reused", "message": ID_REUSED}
             return {**refusal, "original": self._outcome()}
@@ -145,7 +146,7 @@ class Decoder:
     def _outcome(self) -> Body:
         status = ("committed", "aborted")[self._integer()]
         if status == "committed":
-            return {"status": status, "result": json.loads(self._text())}
+            return {"status": status, "result": from_json(self._text())}
         return {"status": status, "code": self._text(), "message": self._text()}
 
     def _integer(self) -> int:

@@ -5,7 +5,6 @@ comes in the same turn of the event loop as the result.
 """
 
 import asyncio
-import json
 import re
 import socket
 import ssl
@@ -18,6 +17,7 @@ from urllib.parse import quote
 import h11
 
 from ._frames import UPGRADE, Body, Operation
+from ._json import from_json
 
 # More than any answer needs.
 BODY_BYTES_MAX = 8 << 20
@@ -27,6 +27,8 @@ IDLE_TIMEOUT_S = 60
 ABSENT_ENDINGS = {"value": " has no value", "outcome": " has no outcome yet"}
 # A name in which no proxy finds anything to tidy.
 PLAIN_NAME = re.compile("[a-z0-9_-]+([.:][a-z0-9_-]+)*")
+# Asks for a last line, since a proxy may hide that a stream broke off. An older worker gives none.
+MARKED = "end=marked"
 
 
 class Request(NamedTuple):
@@ -69,6 +71,7 @@ class Link(asyncio.Protocol):
         self.idle_since = 0.0
         # It then belongs to the feed's reader.
         self.is_feed = False
+        self.is_end_marked = False
         self._http = h11.Connection(h11.CLIENT)
         self._arrived = asyncio.Event()
         self._is_late = False
@@ -145,9 +148,10 @@ class Link(asyncio.Protocol):
                 break
             if isinstance(event, h11.Response):
                 status = event.status_code
-                has_lines = (b"content-type", b"application/jsonl") in event.headers
+                kind = dict(event.headers).get(b"content-type", b"")
+                has_lines = kind.startswith(b"application/jsonl")
                 if request.reads == "changes" and status == 200 and has_lines:
-                    self.is_feed = True
+                    self.is_feed, self.is_end_marked = True, MARKED.encode() in kind
                     return {"changes": self}
             elif isinstance(event, h11.Data):
                 received += event.data
@@ -213,7 +217,7 @@ def _close_unwanted(connecting: "asyncio.Task[tuple[asyncio.Transport, Link]]") 
 
 def _parse(reads: str | None, status: int, text: bytearray) -> Body:
     try:
-        body = json.loads(text)
+        body = from_json(text.decode())
     except (ValueError, RecursionError):
         body = None
     if isinstance(body, dict) and _is_from_worker(reads, status, body):

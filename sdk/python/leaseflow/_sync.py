@@ -6,6 +6,7 @@ That is how the calls of many threads come to travel together.
 from collections.abc import Generator, Iterable, Iterator
 from typing import Any
 
+from ._acks import Passed
 from ._answers import Event, Outcome
 from ._async import (
     EVENTS_MAX_DEFAULT,
@@ -158,17 +159,16 @@ class Client:
         One is acknowledged only if the loop goes on to the next, so after `break` or an
         exception it is offered again.
         """
-        while True:
-            done: list[str] = []
-            try:
-                receiving = outlast(self._client.receive(topic, max=max, lease_s=lease_s))
+        passed = Passed(topic)
+        try:
+            while True:
+                receiving = outlast(self._client._next_events(passed, max, lease_s))
                 for event in own_thread().wait(receiving) or []:
                     yield event
-                    done.append(event.id)
-            finally:
-                # If this is lost, they are only offered again.
-                if done and own_thread().can_wait():
-                    own_thread().wait(outlast(self._client.ack(topic, done)))
+                    passed.ids.add(event.id)
+        finally:
+            if own_thread().can_wait():
+                own_thread().wait(outlast(self._client._acks.send_last(passed)))
 
     def receive(
         self,

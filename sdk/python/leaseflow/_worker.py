@@ -9,6 +9,7 @@ chosen before any of it is sent, so an attempt is never more than one copy.
 
 import asyncio
 import math
+import os
 import ssl
 from time import monotonic
 from typing import NamedTuple
@@ -26,6 +27,8 @@ WORKER_SHARE = 0.9
 IDLE_LINKS_MAX = 256
 # It is sent twice, and a worker answers a head of over 64 KiB with a bare 4xx.
 PATH_BYTES_MAX = 30_000
+# A path up to this long is in `Accept` too, for a proxy that drops unknown headers.
+REPEATED_PATH_BYTES_MAX = 4096
 
 
 class Address(NamedTuple):
@@ -49,9 +52,20 @@ class Address(NamedTuple):
         return Address(parts.scheme, authority, parts.hostname, port, parts.path.rstrip("/"))
 
 
+class Trust:
+    """The authorities in a file, or the system's."""
+
+    def __init__(self, file: str | os.PathLike[str] | None) -> None:
+        self._file = file
+        self.read()
+
+    def read(self) -> None:
+        self.context = ssl.create_default_context(cafile=self._file)
+
+
 class Worker:
     def __init__(
-        self, address: Address, token: str | None, tls: ssl.SSLContext | None, batching: bool
+        self, address: Address, token: str | None, tls: Trust | None, batching: bool
     ) -> None:
         self.url = f"{address.scheme}://{address.authority}{address.root}"
         self.has_answered = False
@@ -171,12 +185,20 @@ class Worker:
             if monotonic() - link.idle_since < IDLE_TIMEOUT_S and not link.transport.is_closing():
                 return link
             link.close()
-        address = self._address
-        return await Link.open(address.host, address.port, self._tls, deadline - monotonic())
+        address, context = self._address, self._tls.context if self._tls else None
+        try:
+            return await Link.open(address.host, address.port, context, deadline - monotonic())
+        except ssl.SSLCertVerificationError:
+            # The cluster's authority may have been replaced since this client was made.
+            if self._tls:
+                self._tls.read()
+            raise
 
     async def _send(self, link: Link, request: Request, deadline: float, latest: float = 0) -> Body:
         timeout_s = deadline - monotonic()
         told = {"leaseflow-timeout-ms": str(_told_ms(timeout_s)), "leaseflow-target": request.path}
+        if len(request.path) <= REPEATED_PATH_BYTES_MAX:
+            told["accept"] = request.headers.get("accept", "*/*") + f'; target="{request.path}"'
         path, headers = self._address.root + request.path, self._headers | request.headers | told
         return await link.exchange(request._replace(path=path, headers=headers), timeout_s, latest)
 

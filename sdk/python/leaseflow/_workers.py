@@ -18,6 +18,8 @@ from ._worker import IDLE_LINKS_MAX, Worker
 
 # How long the first worker gets. It doubles, so that slow work still finishes.
 PATIENCE_FIRST_S = 1.0
+# Of a call's time, the most that its first worker gets.
+FIRST_SHARE_MAX = 0.75
 PAUSE_FIRST_S = 0.005
 PAUSE_MAX_S = 0.5
 # Overload outlasts a fault, and each retry adds to it.
@@ -50,6 +52,9 @@ class Workers:
         self._requests = Gate(lambda: IDLE_LINKS_MAX)
         # These wait at the worker for events or a change, and so would keep each other out.
         self._receives = Gate(lambda: math.inf)
+        # The patience that these have lately needed. A loop that began each call afresh would
+        # hang up on a slow cluster for ever.
+        self._needed_s: dict[str | None, float] = {"events": 0, "changes": 0}
 
     async def settle(self, request: Operation | Request, timeout_s: float) -> Body:
         """Gives the body of an answer that is neither refused nor unknown."""
@@ -57,6 +62,9 @@ class Workers:
         patience_s, pause_s, is_in_doubt = PATIENCE_FIRST_S, PAUSE_FIRST_S, False
         if _is_watch(request):
             patience_s = timeout_s
+        reads = request.reads if isinstance(request, Request) else None
+        if reads in self._needed_s:
+            patience_s = max(patience_s, min(self._needed_s[reads], timeout_s * FIRST_SHARE_MAX))
         failures: dict[Worker, str] = {}
         overloads = 0
         routed = self._routes.choose(request) if isinstance(request, Operation) else None
@@ -73,6 +81,7 @@ class Workers:
             index = (first + overloads // OVERLOAD_TRIES) % len(self.all)
             worker = self.all[index]
             if is_sent:
+                sent = time.monotonic()
                 try:
                     body = await worker.attempt(request, patience_s, deadline)
                 except Exception as error:
@@ -85,6 +94,9 @@ class Workers:
                 self._routes.learn(body["advice"])
             if body.get("status") not in ("refused", "unknown"):
                 self._add_tokens(TOKENS_PER_OUTCOME + (overloads > 0))
+                # Finding no events is quick, and says nothing of how long it takes to lease some.
+                if reads in self._needed_s and body.get(reads or ""):
+                    self._needed_s[reads] = 2 * (time.monotonic() - sent)
                 return body
             status, code, message = body["status"], body["code"], body["message"]
             # This refusal speaks for every copy, since the id belongs to another request.
@@ -119,6 +131,8 @@ class Workers:
             pause_s *= 2
             if code == "timeout":
                 patience_s *= 2
+                if reads in self._needed_s:
+                    self._needed_s[reads] = patience_s
 
     def _gate_for(self, request: Operation | Request) -> Gate:
         if isinstance(request, Operation):

@@ -18,6 +18,8 @@ SCRIPT = {
     "c": (COMMIT % "d", False),
     "d": (CUT % "e", False),
     "e": (COMMIT % "f" + GAP + CUT % "h", False),
+    "marked": (CUT % "marked-again", False),
+    "marked-again": (CUT % "z" + '{"end":true}\n', False),
     "stuck": ("\n", True),
 }
 
@@ -28,7 +30,9 @@ class Scripted(BaseHTTPRequestHandler):
         refusal = '{"status":"refused","code":"cursor_expired","message":""}'
         text, breaks_off = SCRIPT.get(after, (refusal, False))
         head = f"HTTP/1.1 {200 if after in SCRIPT else 410} -\r\nconnection: close\r\n"
-        head += "content-type: application/jsonl\r\ntransfer-encoding: chunked\r\n\r\n"
+        is_marked = "marked" in str(after) and "end=marked" in self.headers.get("accept", "")
+        kind = "application/jsonl" + "; end=marked" * is_marked
+        head += f"content-type: {kind}\r\ntransfer-encoding: chunked\r\n\r\n"
         end = "" if breaks_off else "0\r\n\r\n"
         self.wfile.write(f"{head}{len(text.encode()):x}\r\n{text}\r\n{end}".encode())
 
@@ -57,3 +61,7 @@ def test_a_gap_an_expired_cursor_and_a_feed_that_never_gets_on_are_errors(reader
         next(reader.changes(after="old", follow=True))
     with pytest.raises(UnknownError):
         next(reader.changes(after="stuck", timeout_s=0.1))
+
+
+def test_a_feed_whose_end_is_marked_goes_on_until_that_mark(reader):
+    assert [line["cursor"] for line in reader.changes(after="marked")] == ["marked-again", "z"]

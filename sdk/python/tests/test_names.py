@@ -19,12 +19,12 @@ NAMES = ["a/b", "a//b", "c/../a/b", "a%2Fb", "a/b/", "a/b;c", "A/B", "a+b", ".."
 def behind(connect, cluster):
     servers = []
 
-    def behind(rewrite):
+    def behind(rewrite, dropped_header=""):
         class Handler(BaseHTTPRequestHandler):
             def do_GET(self):
                 body = self.rfile.read(int(self.headers["content-length"]))
                 path, mark, query = self.path.partition("?")
-                del self.headers["upgrade"]
+                del self.headers["upgrade"], self.headers[dropped_header]
                 with closing(HTTPConnection(cluster.urls[0].removeprefix("http://"))) as onward:
                     onward.request(self.command, rewrite(path, mark + query), body, self.headers)
                     answer = onward.getresponse()
@@ -69,3 +69,10 @@ def test_a_call_that_a_proxy_has_changed_is_refused(behind):
         client.get("ann")
     with pytest.raises(RefusedError, match="a proxy has changed"):
         list(client.keys("ann"))
+
+
+def test_a_changed_name_is_refused_behind_a_proxy_that_drops_the_target_too(behind):
+    client = behind(lambda path, query: (path + query).replace("ann", "bo"), "leaseflow-target")
+    with pytest.raises(RefusedError, match="a proxy has changed"):
+        client.cancel("ann")
+    assert client.outcome("bo") is None

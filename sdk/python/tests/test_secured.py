@@ -1,7 +1,11 @@
 """The clients against a real cluster with TLS and tokens."""
 
+import shutil
+import subprocess
+from contextlib import suppress
+
 import pytest
-from conftest import Cluster
+from conftest import PROGRAM, Cluster
 
 from leaseflow import AddressError, RefusedError
 
@@ -41,3 +45,13 @@ def test_a_missing_or_wrong_token_is_refused(connect, cluster, token):
 def test_an_untrusted_cluster_fails_at_once(connect, cluster):
     with pytest.raises(AddressError, match="certificate"):
         connect(cluster.urls).get("a")
+
+
+def test_a_client_comes_to_trust_an_authority_that_is_put_in_its_file(connect, cluster, tmp_path):
+    subprocess.run([PROGRAM, "certs", "issue", "other=localhost", "--dir", tmp_path / "other"], check=True)
+    client = connect(cluster.urls, ca_file=tmp_path / "other/ca.pem")
+    assert refusal(lambda: client.get("a")).code == "bad_address"
+    shutil.copy(cluster.dir / "certs/ca.pem", tmp_path / "other")
+    with suppress(RefusedError):
+        client.get("a")
+    assert refusal(lambda: client.get("a")).code == "unauthenticated"

@@ -1,21 +1,19 @@
-// What is sent as JSON, and what the answers mean. The client and the testbed share it.
+// What a call may be given, and what the answers mean. The client and the testbed share it.
 
 "use strict";
 
-const { randomUUID } = require("node:crypto");
-const { inspect, types } = require("node:util");
+const { inspect } = require("node:util");
 
-/** JSON sees nothing of what these hold. */
-const OPAQUE_KINDS = [
-  types.isMap,
-  types.isSet,
-  types.isPromise,
-  types.isRegExp,
-  types.isAnyArrayBuffer,
-  isBareBuiltIn,
-];
-/** JSON sees all that these hold, even if they have no members. */
-const PLAIN_TAGS = ["Object", "Array", "String", "Boolean"].map((kind) => `[object ${kind}]`);
+const RUN_OPTIONS = ["id", "firstSentMs", "timeoutMs", "traceparent"];
+/** The options that would otherwise be taken for something else. A worker checks the rest. */
+const OPTION_TYPES = {
+  timeoutMs: "number",
+  firstSentMs: "number",
+  limit: "number",
+  reverse: "boolean",
+  follow: "boolean",
+  batching: "boolean",
+};
 
 class LeaseflowError extends Error {
   /** @param {string} code @param {string} message @param {object} [details] */
@@ -69,11 +67,31 @@ function checkId(id) {
   throw new RefusedError("bad_request", "an id must be made of visible ASCII characters");
 }
 
-/** An id in their place would be left out, and a retry would run again. @param {unknown} options */
-function checkOptions(options) {
-  if (typeof options === "object" && options !== null) return;
-  const message = `options must be an object, such as { id }, and not ${inspect(options)}`;
-  throw new RefusedError("bad_request", message);
+/**
+ * An id under another name, or in the options' place, would be left out, and a retry would run again.
+ * @param {unknown} options @param {string[]} known
+ */
+function checkOptions(options, known) {
+  const fault = faultInOptions(options, known);
+  if (fault) throw new RefusedError("bad_request", fault);
+}
+
+/** @param {any} options @param {string[]} known */
+function faultInOptions(options, known) {
+  // An error that has an id, or a copy of one, may stand for that id.
+  const isError = known.includes("id") && options?.id && /Error$/.test(options.name);
+  if (!isError && Object.prototype.toString.call(options) !== "[object Object]") {
+    return `options must be an object, such as { ${known[0]} }, and not ${inspect(options)}`;
+  }
+  for (const name in options) {
+    const value = options[name];
+    const type = OPTION_TYPES[/** @type {keyof typeof OPTION_TYPES} */ (name)];
+    if (!known.includes(name)) {
+      if (!isError) return `there is no option "${name}" here, but only ${known.join(", ")}`;
+    } else if (type && value !== undefined && (typeof value !== type || Number.isNaN(value))) {
+      return `${name} must be a ${type}, and not ${inspect(value)}`;
+    }
+  }
 }
 
 /** @param {string} what @param {unknown} number */
@@ -82,66 +100,8 @@ function checkNumber(what, number) {
   throw new RefusedError("bad_request", `${what} must be a number, and not ${inspect(number)}`);
 }
 
-/**
- * `JSON.stringify`, but what it would silently turn into something else is an error.
- * @param {unknown} value
- */
-function toJson(value) {
-  const text = JSON.stringify(value ?? null, checkMember);
-  if (text === undefined) throw new TypeError(`JSON cannot carry ${inspect(value)}`);
-  return text;
-}
-
-/** @this {any} what holds it @param {string} name @param {unknown} member after its `toJSON` */
-function checkMember(name, member) {
-  if (typeof member === "object" && types.isNumberObject(member)) member = Number(member);
-  if (isLost(this, name, member)) {
-    const shown = inspect(this[name], { depth: -1 });
-    throw new TypeError(`JSON cannot carry ${shown}${name && `, at "${name}"`}`);
-  }
-  if (typeof member === "number" && Math.abs(member) > 2 ** 53 && Math.abs(member) < 1e21) {
-    throw new TypeError(`${member} is beyond 2^53, and may have been rounded; use a string`);
-  }
-  return member;
-}
-
-/** Whether it would become `null` or `{}`. @param {any} holder @param {string} name @param {unknown} member */
-function isLost(holder, name, member) {
-  if (typeof member === "number") return !Number.isFinite(member);
-  if (member === null) return types.isDate(holder[name]);
-  if (typeof member === "object") return OPAQUE_KINDS.some((isOfKind) => isOfKind(member));
-  // An object only leaves such a member out.
-  return Array.isArray(holder) && ["undefined", "function", "symbol"].includes(typeof member);
-}
-
-/** Such as an iterator, an error or `URLSearchParams`. @param {object} object */
-function isBareBuiltIn(object) {
-  if (types.isTypedArray(object)) return false;
-  const tag = Object.prototype.toString.call(object);
-  return !PLAIN_TAGS.includes(tag) && Object.keys(object).length === 0;
-}
-
-/**
- * `JSON.parse`, but an integer beyond 2^53 becomes a bigint, and is not rounded.
- * @param {string} text
- */
-function fromJson(text) {
-  if (!/\d{16}/.test(text)) return JSON.parse(text);
-  // Node 20 shows a reviver no source text, so each such integer passes as a marked string.
-  const mark = randomUUID();
-  const marked = text.replace(/"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g, (token) =>
-    /^-?\d+$/.test(token) && BigInt(token.replace("-", "")) > 2n ** 53n
-      ? `"${mark}${token}"`
-      : token,
-  );
-  return JSON.parse(marked, (_, member) =>
-    typeof member === "string" && member.startsWith(mark)
-      ? BigInt(member.slice(mark.length))
-      : member,
-  );
-}
-
 module.exports = {
+  RUN_OPTIONS,
   LeaseflowError,
   AbortedError,
   RefusedError,
@@ -154,6 +114,5 @@ module.exports = {
   checkId,
   checkNumber,
   checkOptions,
-  toJson,
-  fromJson,
+  faultInOptions,
 };

@@ -6,12 +6,12 @@
 
 const { randomUUID } = require("node:crypto");
 const { once, setMaxListeners } = require("node:events");
-const { readFileSync } = require("node:fs");
 const { setTimeout: sleep } = require("node:timers/promises");
 const { AbortedError, AddressError, GapError, LeaseflowError } = require("./answers.js");
-const { RefusedError, UnknownError, resultOf, toJson } = require("./answers.js");
-const { checkId, checkName, checkNumber, checkOptions } = require("./answers.js");
+const { RefusedError, UnknownError, resultOf } = require("./answers.js");
+const { RUN_OPTIONS, checkId, checkName, checkOptions, faultInOptions } = require("./answers.js");
 const { readFeed } = require("./feed.js");
+const { toJson } = require("./json.js");
 const { Worker, target } = require("./worker.js");
 const { PASSING_CODES, Workers } = require("./workers.js");
 
@@ -26,6 +26,7 @@ const RECEIVE_WAIT_MS = 500;
 const PARTING_ACK_MS = 750;
 /** How long each request of a watch waits, and so how long a frozen worker goes unnoticed. */
 const WATCH_WAIT_MS = 10_000;
+const RECEIVE_OPTIONS = ["max", "leaseMs", "timeoutMs"];
 
 /** @typedef {import("../client.js").CallOptions} CallOptions */
 /** @typedef {import("../client.js").IdOptions} IdOptions */
@@ -40,6 +41,8 @@ class Client {
     if (typeof options !== "object" || Array.isArray(options) || options instanceof URL) {
       throw new TypeError("a client takes options, such as { urls }");
     }
+    const fault = faultInOptions(options, ["urls", "token", "caFile", "timeoutMs", "batching"]);
+    if (fault) throw new TypeError(fault);
     const {
       urls = process.env.LEASEFLOW_URL || URL_DEFAULT,
       token = process.env.LEASEFLOW_TOKEN,
@@ -49,25 +52,27 @@ class Client {
     } = options;
     const list = typeof urls === "string" ? urls.split(",") : urls;
     if (list.length === 0) throw new AddressError("bad_address", "no worker's URL was given");
-    const ca = caFile ? readFileSync(caFile) : undefined;
-    this.#workers = new Workers(list.map((url) => new Worker(url.trim(), { token, ca, batching })));
+    this.#workers = new Workers(
+      list.map((url) => new Worker(url.trim(), { token, caFile, batching })),
+    );
     this.#timeoutMs = timeoutMs;
   }
 
   /** @param {string} name @param {unknown} args @param {import("../client.js").RunOptions} options */
   async run(name, args, options = {}) {
-    checkOptions(options);
+    checkOptions(options, RUN_OPTIONS);
     const { id = randomUUID(), firstSentMs = Date.now(), timeoutMs = this.#timeoutMs } = options;
     checkName("a workflow's name", name);
     checkId(id);
-    checkNumber("firstSentMs", firstSentMs);
     const traceparent = options.traceparent?.match(TRACEPARENT)?.[0];
     const run = { verb: "run", subject: name, args: toJson(args), id, firstSentMs, traceparent };
     return resultOf(await this.#workers.settle(run, timeoutMs), id);
   }
 
   /** @param {string} name @param {unknown} args @param {import("../client.js").WatchOptions} options */
-  async *watch(name, args, { signal } = {}) {
+  async *watch(name, args, options = {}) {
+    checkOptions(options, ["signal"]);
+    const { signal } = options;
     checkName("a query's name", name);
     const watch = { verb: "watch", subject: name, args: toJson(args), seen: "" };
     const poll = (/** @type {AbortSignal} */ stop) => {
@@ -86,7 +91,9 @@ class Client {
   }
 
   /** @param {string} key @param {CallOptions} options */
-  async get(key, { timeoutMs = this.#timeoutMs } = {}) {
+  async get(key, options = {}) {
+    checkOptions(options, ["timeoutMs"]);
+    const { timeoutMs = this.#timeoutMs } = options;
     checkName("a key", key);
     return (await this.#workers.settle({ verb: "get", subject: key }, timeoutMs)).value;
   }
@@ -104,10 +111,11 @@ class Client {
   }
 
   /** @param {Record<string, string>} listing @param {ListOptions} options */
-  async *#pages(listing, { start, reverse, limit = Infinity, timeoutMs = this.#timeoutMs }) {
+  async *#pages(listing, options) {
+    checkOptions(options, ["start", "reverse", "limit", "timeoutMs"]);
+    let { start, reverse, limit = Infinity, timeoutMs = this.#timeoutMs } = options;
     checkName("a prefix", listing.prefix);
     if (start !== undefined) checkName("start", start);
-    checkNumber("limit", limit);
     while (start !== null && limit > 0) {
       // `URLSearchParams` would take half of a surrogate pair for U+FFFD, and so for another name.
       const query = Object.entries({ ...listing, limit: Math.min(limit, PAGE_KEYS), start })
@@ -134,35 +142,40 @@ class Client {
 
   /** @param {import("../client.js").ChangesOptions} options */
   async *changes(options = {}) {
-    checkOptions(options);
+    checkOptions(options, ["after", "prefix", "share", "follow", "signal", "timeoutMs"]);
     yield* readFeed(this.#workers, options.timeoutMs ?? this.#timeoutMs, options);
   }
 
   /** @param {string} topic @param {import("../client.js").EventsOptions} options */
-  async *events(topic, { signal, ...options } = {}) {
-    while (!signal?.aborted) {
-      /** @type {string[]} */
-      const done = [];
-      try {
+  async *events(topic, options = {}) {
+    checkOptions(options, [...RECEIVE_OPTIONS, "signal"]);
+    const { signal, timeoutMs } = options;
+    /** Those that the loop has gone past, until a worker has confirmed that. @type {string[]} */
+    let ids = [];
+    const ack = (/** @type {AbortSignal} */ stop) =>
+      this.#callTopic(topic, "ack", { ids }, timeoutMs, stop);
+    try {
+      while (!signal?.aborted) {
+        if (ids.length > 0) {
+          if (await outlast(signal, 0, ack)) ids = [];
+          continue;
+        }
         const events = await outlast(signal, 0, (stop) => this.#receive(topic, options, stop));
         for (const event of events ?? []) {
           if (signal?.aborted) break;
           yield event;
-          done.push(event.id);
-        }
-      } finally {
-        // If this is lost, they are only offered again.
-        if (done.length > 0) {
-          await outlast(signal, PARTING_ACK_MS, (stop) =>
-            this.#callTopic(topic, "ack", { ids: done }, options.timeoutMs, stop),
-          );
+          ids.push(event.id);
         }
       }
+    } finally {
+      // If this is lost, they are only offered again.
+      if (ids.length > 0) await outlast(signal, PARTING_ACK_MS, ack);
     }
   }
 
   /** @param {string} topic @param {import("../client.js").ReceiveOptions} options */
   async receive(topic, options = {}) {
+    checkOptions(options, RECEIVE_OPTIONS);
     return this.#receive(topic, options);
   }
 
@@ -173,8 +186,9 @@ class Client {
   }
 
   /** @param {string} topic @param {readonly string[]} ids @param {CallOptions} options */
-  async ack(topic, ids, { timeoutMs } = {}) {
-    await this.#callTopic(topic, "ack", { ids }, timeoutMs);
+  async ack(topic, ids, options = {}) {
+    checkOptions(options, ["timeoutMs"]);
+    await this.#callTopic(topic, "ack", { ids }, options.timeoutMs);
   }
 
   /** @param {string} topic @param {string} verb @param {object} body @param {AbortSignal} [signal] */
@@ -188,9 +202,14 @@ class Client {
   }
 
   /** @param {string} verb @param {string} id @param {IdOptions} options */
-  #callId(verb, id, { firstSentMs = 0, timeoutMs = this.#timeoutMs } = {}) {
+  #callId(verb, id, options = {}) {
+    // They may be the run's own.
+    checkOptions(options, RUN_OPTIONS);
+    const { firstSentMs = 0, timeoutMs = this.#timeoutMs } = options;
     checkName("an id", id);
-    checkNumber("firstSentMs", firstSentMs);
+    if ("id" in options && (options.id ?? id) !== id) {
+      throw new RefusedError("bad_request", `the options are those of another id than ${id}`);
+    }
     const operation = { verb, subject: id, id, firstSentMs: firstSentMs || undefined };
     return this.#workers.settle(operation, timeoutMs);
   }

@@ -3,13 +3,16 @@
 "use strict";
 
 const { setTimeout: sleep } = require("node:timers/promises");
-const { GapError, RefusedError, UnknownError, checkName, fromJson } = require("./answers.js");
+const { GapError, RefusedError, UnknownError, checkName } = require("./answers.js");
+const { fromJson } = require("./json.js");
 const { PASSING_CODES } = require("./workers.js");
 
 const RESUME_PAUSE_MS = 200;
 /** A worker sends an empty line this often, and is left if it is silent for a few times as long. */
 const HEARTBEAT_MS = 1000;
 const SILENCE_MS_MAX = 4000;
+/** Asks for a last line, since a proxy may hide that a stream broke off. An older worker gives none. */
+const MARKED = "end=marked";
 
 /**
  * @param {import("./workers.js").Workers} workers @param {number} timeoutMs
@@ -50,7 +53,10 @@ function requestFor(options) {
     checkName(name, value);
     return `${name}=${encodeURIComponent(value)}`;
   });
-  const headers = { "leaseflow-heartbeat-ms": String(HEARTBEAT_MS) };
+  const headers = {
+    accept: `application/jsonl; ${MARKED}, */*`,
+    "leaseflow-heartbeat-ms": String(HEARTBEAT_MS),
+  };
   return { method: "GET", path: `/v1/changes?${query.join("&")}`, headers, reads: "changes" };
 }
 
@@ -83,10 +89,11 @@ async function* linesOf(response, signal) {
       rest = texts.pop();
       const lines = texts.filter(Boolean).map(fromJson);
       last = lines.at(-1) ?? last;
-      yield lines;
+      yield lines.filter((/** @type {any} */ line) => !line.end);
       timer = setTimeout(hangUp, SILENCE_MS_MAX);
     }
-    if (rest || !last?.resolved) throw new Error("it did not end at a cut");
+    const isMarked = response.headers["content-type"]?.includes(MARKED);
+    if (rest || !(isMarked ? last?.end : last?.resolved)) throw new Error("it was cut short");
   } finally {
     clearTimeout(timer);
     signal?.removeEventListener("abort", hangUp);

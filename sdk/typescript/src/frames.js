@@ -5,7 +5,7 @@
 
 "use strict";
 
-const { fromJson } = require("./answers.js");
+const { fromJson } = require("./json.js");
 
 const UPGRADE = "leaseflow-batch/4";
 const LENGTH_BYTES = 4;

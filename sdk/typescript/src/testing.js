@@ -8,7 +8,15 @@
 const { spawn } = require("node:child_process");
 const { createInterface } = require("node:readline");
 const { fileURLToPath } = require("node:url");
-const { checkId, checkName, checkOptions, fromJson, resultOf, toJson } = require("./answers.js");
+const {
+  RUN_OPTIONS,
+  checkId,
+  checkName,
+  checkNumber,
+  checkOptions,
+  resultOf,
+} = require("./answers.js");
+const { fromJson, toJson } = require("./json.js");
 
 class Testbed {
   now = Date.now();
@@ -41,13 +49,16 @@ class Testbed {
 
   /** @param {Record<string, unknown>} values */
   async put(values) {
+    if (Object.prototype.toString.call(values) !== "[object Object]") {
+      throw new TypeError("put takes an object of keys and their values");
+    }
     const pairs = Object.entries(values).map(([key, value]) => [key, toJson(value)]);
     resultOf(await this.#change({ put: { values: Object.fromEntries(pairs) } }));
   }
 
   /** @param {string} workflow @param {unknown} args @param {{ id?: string }} options */
   async run(workflow, args, options = {}) {
-    checkOptions(options);
+    checkOptions(options, RUN_OPTIONS);
     const { id = `testbed-${++this.#idsMade}` } = options;
     checkName("a workflow's name", workflow);
     checkId(id);
@@ -56,7 +67,9 @@ class Testbed {
   }
 
   /** @param {string} workflow @param {unknown} args @param {{ signal?: AbortSignal }} options */
-  async *watch(workflow, args, { signal } = {}) {
+  async *watch(workflow, args, options = {}) {
+    checkOptions(options, ["signal"]);
+    const { signal } = options;
     checkName("a query's name", workflow);
     const call = { workflow, arguments: toJson(args) };
     const first = await this.#ask({ watch: { ...call, now: Math.floor(this.now) } });
@@ -114,6 +127,7 @@ class Testbed {
 
   /** @param {number} ms */
   async advance(ms) {
+    checkNumber("the time to advance by", ms);
     const from = Math.floor(this.now);
     this.now += ms;
     await this.#change({ advance: { from, to: Math.floor(this.now) } });

@@ -8,11 +8,13 @@
 
 "use strict";
 
+const { readFileSync } = require("node:fs");
 const http = require("node:http");
 const https = require("node:https");
-const { AddressError, fromJson, silence } = require("./answers.js");
+const { AddressError, silence } = require("./answers.js");
 const { Connection } = require("./connection.js");
 const { UPGRADE, fitsFrame } = require("./frames.js");
+const { fromJson } = require("./json.js");
 
 /** Shorter than a worker keeps an idle connection, so that it never closes one under us. */
 const IDLE_TIMEOUT_MS = 60_000;
@@ -31,6 +33,8 @@ const BODY_BYTES_MAX = 8 << 20;
 const PATH_BYTES_MAX = 30_000;
 /** A name in which no proxy finds anything to tidy. */
 const PLAIN_NAME = /^[a-z0-9_-]+([.:][a-z0-9_-]+)*$/;
+/** A path up to this long is in `Accept` too, for a proxy that drops unknown headers. */
+const REPEATED_PATH_BYTES_MAX = 4096;
 const NOT_A_WORKER = "it is not a Leaseflow worker";
 
 /**
@@ -46,6 +50,7 @@ class Worker {
   #url;
   #transport;
   #agent;
+  #caFile;
   #headers;
   /** @type {Promise<Reply> | undefined} */
   #greeting;
@@ -56,8 +61,8 @@ class Worker {
   /** Set while the last upgrade has failed: when to try another. */
   #retryAt;
 
-  /** @param {string} url @param {{ token?: string, ca?: Buffer, batching: boolean }} options */
-  constructor(url, { token, ca, batching }) {
+  /** @param {string} url @param {{ token?: string, caFile?: string, batching: boolean }} options */
+  constructor(url, { token, caFile, batching }) {
     if (!/^https?:\/\//.test(url) || !URL.canParse(url)) {
       const message = `"${url}" is not a worker's URL, such as http://127.0.0.1:7400`;
       throw new AddressError("bad_address", message);
@@ -66,6 +71,8 @@ class Worker {
     this.url = this.#url.href.replace(/\/$/, "");
     this.#retryAt = batching ? undefined : Infinity;
     this.#transport = this.#url.protocol === "https:" ? https : http;
+    this.#caFile = caFile;
+    const ca = caFile ? readFileSync(caFile) : undefined;
     this.#agent = new this.#transport.Agent({ keepAlive: true, timeout: IDLE_TIMEOUT_MS, ca });
     // Only a secured worker takes a token, so one sent in the clear could only be stolen.
     this.#headers = token && this.#transport === https ? { authorization: `Bearer ${token}` } : {};
@@ -192,6 +199,7 @@ class Worker {
       return { body: await read(response, request.reads, renew) };
     } catch (error) {
       const { code, message } = /** @type {NodeJS.ErrnoException} */ (error);
+      if (/CERT|VERIFY/.test(`${code}`)) this.#readAuthoritiesAgain();
       const reason = signal.aborted ? undefined : message.trim() || `${code}`;
       return silence(code === "ECONNREFUSED" ? "refused" : "unknown", this.url, reason);
     } finally {
@@ -200,12 +208,24 @@ class Worker {
     }
   }
 
+  /** The cluster's may have been replaced since this client was made. */
+  #readAuthoritiesAgain() {
+    if (!this.#caFile || !(this.#agent instanceof https.Agent)) return;
+    try {
+      this.#agent.options.ca = readFileSync(this.#caFile);
+    } catch {
+      // It is being replaced just now, and the next attempt reads it.
+    }
+  }
+
   /** @param {Request} request @param {boolean} isShared @param {AbortSignal} [signal] */
   #open({ method, path, headers }, isShared, signal) {
+    const repeated = path.length <= REPEATED_PATH_BYTES_MAX ? `; target="${path}"` : "";
+    const accept = (headers?.accept ?? "*/*") + repeated;
     const request = this.#transport.request(this.#url, {
       method,
       path: this.#url.pathname.replace(/\/$/, "") + path,
-      headers: { ...this.#headers, ...headers, "leaseflow-target": path },
+      headers: { ...this.#headers, ...headers, accept, "leaseflow-target": path },
       agent: this.#agent,
       signal,
     });
@@ -266,7 +286,7 @@ function toHttp({ verb, subject, args, id, firstSentMs, traceparent, seen, signa
  * @param {() => void} onChunk
  */
 async function read(response, reads, onChunk) {
-  const isFeed = response.headers["content-type"] === "application/jsonl";
+  const isFeed = response.headers["content-type"]?.startsWith("application/jsonl");
   if (reads === "changes" && response.statusCode === 200 && isFeed) return { changes: response };
   const chunks = [];
   let bytes = 0;

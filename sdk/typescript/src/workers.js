@@ -11,6 +11,8 @@ const { Routes } = require("./routes.js");
 
 /** How long the first worker gets. It doubles, so that slow work still finishes. */
 const PATIENCE_FIRST_MS = 1000;
+/** Of a call's time, the most that its first worker gets. */
+const FIRST_SHARE_MAX = 0.75;
 const PAUSE_FIRST_MS = 5;
 const PAUSE_MAX_MS = 500;
 /** Overload outlasts a fault, and each retry adds to it. */
@@ -38,6 +40,15 @@ class Workers {
   #routes;
   #tokens = TOKENS_AT_REST;
   #driftedMs = performance.now();
+  /**
+   * The patience that these have lately needed. A loop that began each call afresh would hang up on
+   * a slow cluster for ever.
+   * @type {Map<string | undefined, number>}
+   */
+  #neededMs = new Map([
+    ["events", 0],
+    ["changes", 0],
+  ]);
 
   /** @param {Worker[]} all */
   constructor(all) {
@@ -54,6 +65,10 @@ class Workers {
     const deadline = performance.now() + timeoutMs;
     let [pauseMs, isInDoubt] = [PAUSE_FIRST_MS, false];
     let overloads = 0;
+    const reads = "reads" in request ? request.reads : undefined;
+    const neededMs = this.#neededMs.get(reads);
+    if (neededMs)
+      patienceMs = Math.max(patienceMs, Math.min(neededMs, timeoutMs * FIRST_SHARE_MAX));
     const signal = "signal" in request ? request.signal : undefined;
     let routed = "verb" in request ? this.#routes.choose(request) : undefined;
     /** @type {Map<Worker, string> | undefined} */
@@ -66,10 +81,14 @@ class Workers {
       // With no token the last answer stands, for another pause.
       const isSent = overloads === 0 || this.#addTokens(-1);
       if (isSent) {
+        const sentMs = reads ? performance.now() : 0;
         const answer = await worker.attempt(request, patienceMs, deadline);
         signal?.throwIfAborted();
         if (answer.advice) this.#routes.learn(answer.advice);
         body = answer.body;
+        // Finding no events is quick, and says nothing of how long it takes to lease some.
+        if (body.changes || body.events?.length)
+          this.#neededMs.set(reads, 2 * (performance.now() - sentMs));
       }
       if (body.status !== "refused" && body.status !== "unknown") {
         this.#addTokens(TOKENS_PER_OUTCOME + Number(overloads > 0));
@@ -104,6 +123,7 @@ class Workers {
       await sleep(jitteredMs, undefined, { signal });
       pauseMs *= 2;
       if (code === "timeout") patienceMs *= 2;
+      if (code === "timeout" && neededMs !== undefined) this.#neededMs.set(reads, patienceMs);
     }
   }
 

@@ -1,8 +1,11 @@
 // What untyped code may pass by mistake is refused, and never taken for something else.
 
 import assert from "node:assert/strict";
+import { writeFile } from "node:fs/promises";
+import { join } from "node:path";
 import test, { after } from "node:test";
-import { Client } from "leaseflow/client";
+import { runInNewContext } from "node:vm";
+import { Client, UnknownError } from "leaseflow/client";
 import { Testbed } from "leaseflow/testing";
 import { PATIENCE_MS, WORKFLOWS, startDev } from "./cluster.js";
 
@@ -93,4 +96,74 @@ test("arguments that JSON would turn into something else are an error", async ()
   Object.assign(value, { bytes: [new Uint8Array(1), new Uint8Array(0)] });
   await client.run("put", { key: "kept", value });
   assert.deepEqual(await client.get("kept"), JSON.parse(JSON.stringify(value)));
+});
+
+test("an option that a call does not know, or of another type, is refused", async () => {
+  const [client, bed] = [connect(), new Testbed(WORKFLOWS)];
+  /** @type {any[]} */
+  const mistakes = [{ idempotencyKey: "a" }, ["a"], new Map([["id", "a"]]), { timeoutMs: "5000" }];
+  for (const options of [...mistakes, { timeoutMs: null }, AbortSignal.abort()]) {
+    const calls = [client, bed].flatMap((runner) => [
+      runner.run("increment", { keys: ["unpaid"] }, options),
+      runner.watch("observe", {}, options).next(),
+    ]);
+    calls.push(client.get("a", options), client.outcome("a", options), client.cancel("a", options));
+    calls.push(client.receive("a", options), client.ack("a", [], options));
+    const loops = [client.keys("", options), client.changes(options), client.events("a", options)];
+    calls.push(...loops.map((loop) => loop.next()));
+    await Promise.all(
+      calls.map((call) => assert.rejects(call, { ...refused, message: /option|timeoutMs/ })),
+    );
+  }
+  assert.equal(await client.get("unpaid"), undefined);
+  assert.throws(() => connect({ url: dev.url }), TypeError);
+});
+
+test("an error, or a copy of one, stands for its id", async () => {
+  const [client, identity] = [connect(), { id: "in-doubt", firstSentMs: Date.now() }];
+  const error = Reflect.construct(UnknownError, ["timeout", "it is late", identity]);
+  for (const options of [error, { ...error, timeoutMs: PATIENCE_MS }, identity]) {
+    assert.deepEqual(await client.run("increment", { keys: ["doubted"] }, options), [1]);
+    assert.equal((await client.cancel(error.id, options)).status, "committed");
+    await assert.rejects(client.cancel("another", options), refused);
+  }
+});
+
+test("an instance whose state JSON would leave out is an error", async () => {
+  class Money {
+    #cents = 250;
+    get cents() {
+      return this.#cents;
+    }
+  }
+  class Euros extends Money {
+    currency = "EUR";
+  }
+  class Open {
+    cents = 250;
+    #isOwed() {}
+    check() {
+      this.#isOwed();
+    }
+  }
+  for (const runner of [connect(), new Testbed(WORKFLOWS)]) {
+    for (const value of [new Money(), [new Euros()], Object.create({ cents: 250 })]) {
+      await assert.rejects(runner.run("put", { key: "wallet", value }), TypeError);
+    }
+    await runner.run("put", { key: "wallet", value: [new Open(), runInNewContext("({})")] });
+    assert.deepEqual(await runner.get("wallet"), [{ cents: 250 }, {}]);
+  }
+});
+
+test("a large counter is read exactly, however it was spelled", async () => {
+  const spellings = ["12345678901234567891.00", "-1.2345678901234567891E19", "1e16", "6.02e+23"];
+  const file = join(dev.dir, "counters.jsonl");
+  await writeFile(
+    file,
+    spellings.map((it, index) => `{"key":"large:${index}","value":${it}}\n`),
+  );
+  await dev.operate("import", file);
+  const client = connect();
+  const read = await Promise.all(spellings.map((_, index) => client.get(`large:${index}`)));
+  assert.deepEqual(read, [12345678901234567891n, -12345678901234567891n, 10n ** 16n, 6.02e23]);
 });

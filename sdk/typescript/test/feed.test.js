@@ -17,6 +17,8 @@ const SCRIPT = {
   c: [commit("d"), false],
   d: [cut("e"), false],
   e: [`${commit("f")}{"cursor":"g","gap":{"reason":"it was stopped"}}\n${cut("h")}`, false],
+  marked: [cut("marked again"), false],
+  "marked again": [`${cut("z")}{"end":true}\n`, false],
   stuck: ["\n", true],
 };
 
@@ -28,7 +30,10 @@ async function scripted(t) {
     if (!text) {
       return response.writeHead(410).end('{"status":"refused","code":"cursor_expired"}');
     }
-    response.writeHead(200, { "content-type": "application/jsonl" });
+    const isMarked = after?.startsWith("marked") && request.headers.accept?.includes("end=marked");
+    response.writeHead(200, {
+      "content-type": `application/jsonl${isMarked ? "; end=marked" : ""}`,
+    });
     response.write(text, () => (breaksOff ? response.socket?.end() : response.end()));
   }).listen(0, "127.0.0.1");
   await once(server, "listening");
@@ -54,4 +59,11 @@ test("a gap, an expired cursor and a feed that never gets on are errors", async 
   await assert.rejects(stuck.next(), { name: "UnknownError" });
   const ended = client.changes({ after: "stuck", follow: true, signal: AbortSignal.timeout(50) });
   assert.ok((await ended.next()).done);
+});
+
+test("a feed whose end is marked goes on until that mark", async (t) => {
+  const cursors = [];
+  for await (const line of (await scripted(t)).changes({ after: "marked" }))
+    cursors.push(line.cursor);
+  assert.deepEqual(cursors, ["marked again", "z"]);
 });

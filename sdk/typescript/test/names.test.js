@@ -14,11 +14,12 @@ const cluster = await startCluster();
 after(cluster.stop);
 
 /** @param {import("node:test").TestContext} t @param {(path: string, query: string) => string} rewrite */
-async function behind(t, rewrite) {
+async function behind(t, rewrite, droppedHeader = "") {
   const server = http.createServer((request, response) => {
     const { pathname, search } =
       request.url?.match(/^(?<pathname>[^?]*)(?<search>.*)/)?.groups ?? {};
     const { upgrade, connection, ...headers } = request.headers;
+    delete headers[droppedHeader];
     const options = { method: request.method, path: rewrite(pathname, search), headers };
     const onward = http.request(cluster.urls[0], options, (answer) => {
       answer.pipe(response.writeHead(answer.statusCode ?? 502, answer.headers));
@@ -63,4 +64,17 @@ test("a call that a proxy has changed is refused", async (t) => {
 test("half of a surrogate pair does not pass for U+FFFD", async () => {
   const client = new Client({ urls: cluster.urls, timeoutMs: PATIENCE_MS });
   await assert.rejects(client.keys("\ud83d").next(), URIError);
+});
+
+test("a changed name is refused behind a proxy that drops Leaseflow-Target too", async (t) => {
+  const client = await behind(
+    t,
+    (path, query) => (path + query).replaceAll("ann", "bo"),
+    "leaseflow-target",
+  );
+  const refusal = { code: "bad_request", message: /a proxy has changed/ };
+  await assert.rejects(client.get("ann"), refusal);
+  await assert.rejects(client.cancel("ann"), refusal);
+  await assert.rejects(client.ack("ann", []), refusal);
+  assert.equal(await client.outcome("bo"), undefined);
 });

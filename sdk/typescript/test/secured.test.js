@@ -1,8 +1,10 @@
 // The client against a real cluster with TLS and tokens.
 
 import assert from "node:assert/strict";
+import { copyFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import test, { after } from "node:test";
+import { rootCertificates } from "node:tls";
 import { AddressError, Client } from "leaseflow/client";
 import { PATIENCE_MS, startCluster } from "./cluster.js";
 
@@ -41,4 +43,16 @@ test("revoking a token reaches a connection that is open", { timeout: PATIENCE_M
     for (;;) await client.get("absent");
   };
   await assert.rejects(reading, refused("unauthenticated"));
+});
+
+test("a client comes to trust an authority that is put in its file", async () => {
+  const own = join(cluster.dir, "own.pem");
+  await writeFile(own, rootCertificates[0]);
+  const client = connect({ caFile: own });
+  await assert.rejects(client.get("a"), AddressError);
+  await copyFile(caFile, own);
+  await assert.rejects(
+    client.get("a").catch(() => client.get("a")),
+    refused("unauthenticated"),
+  );
 });

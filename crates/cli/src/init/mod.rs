@@ -42,6 +42,7 @@ const FILES: &[(&str, &str)] = &[
     sdk_file!("src/connection.js"),
     sdk_file!("src/feed.js"),
     sdk_file!("src/frames.js"),
+    sdk_file!("src/json.js"),
     sdk_file!("src/routes.js"),
     sdk_file!("src/testing.js"),
     sdk_file!("src/worker.js"),

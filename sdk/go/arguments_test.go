@@ -1,0 +1,40 @@
+package leaseflow
+
+import (
+	"errors"
+	"math/big"
+	"testing"
+	"time"
+)
+
+type (
+	Account string
+	spelled struct{ text string }
+	money   struct{ cents int }
+	owned   struct{ Owner string }
+)
+
+func (s spelled) MarshalText() ([]byte, error) { return []byte(s.text), nil }
+
+func TestArgumentsThatJSONWouldChangeAreAnError(t *testing.T) {
+	type tagged struct {
+		owned `json:"inner"`
+		Owner string
+	}
+	for _, args := range []any{
+		struct{ Account }{"Ren\xe9"}, spelled{"Ren\xe9"}, map[spelled]int{{"Ren\xe9"}: 1},
+		tagged{owned: owned{"Ren\xe9"}}, money{250}, struct{ money }{}, errors.New("lost"), *big.NewInt(250),
+	} {
+		if encoded, err := encodeArguments(args); err == nil {
+			t.Errorf("%#v became %s", args, encoded)
+		}
+	}
+	type optional struct {
+		owned `json:"-"`
+		Note  string `json:",omitempty"`
+	}
+	kept := []any{struct{}{}, optional{owned: owned{"\xe9"}}, time.Now(), big.NewInt(250), (*spelled)(nil), spelled{"\ufffd"}}
+	if _, err := encodeArguments(kept); err != nil {
+		t.Error(err)
+	}
+}

@@ -1,0 +1,80 @@
+"""An event loop at a scripted worker, which is slow or turns acknowledgements away."""
+
+import asyncio
+import json
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from leaseflow import AsyncClient
+
+LATE = {"status": "refused", "code": "timeout", "message": ""}
+EVENTS = [{"id": "first", "value": 1}, {"id": "second", "value": 2}]
+
+
+class Scripted(BaseHTTPRequestHandler):
+    def do_GET(self, body=LATE):
+        self.send_response_only(503 if body is LATE else 200)
+        self.end_headers()
+        self.wfile.write(json.dumps(body).encode())
+
+    def do_POST(self):
+        worker, sent = self.server, json.loads(self.rfile.read(int(self.headers["content-length"])))
+        if "ids" not in sent:
+            # Events that were given up on are hidden from the next try.
+            events = [] if worker.are_hidden else EVENTS
+            worker.are_hidden = int(self.headers["leaseflow-timeout-ms"]) < worker.needs_ms
+            self.do_GET(LATE if worker.are_hidden else {"events": events})
+        elif worker.refusals:
+            worker.refusals -= 1
+            self.do_GET()
+        else:
+            worker.acknowledged.update(sent["ids"])
+            self.do_GET({"status": "committed"})
+
+
+@pytest.fixture
+def worker():
+    with ThreadingHTTPServer(("127.0.0.1", 0), Scripted) as server:
+        server.url = f"http://127.0.0.1:{server.server_port}"
+        server.acknowledged, server.refusals, server.needs_ms, server.are_hidden = (
+            set(),
+            0,
+            0,
+            False,
+        )
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        yield server
+        server.shutdown()
+
+
+@pytest.mark.parametrize("is_closed", [True, False])
+def test_a_loop_that_breaks_as_its_program_ends_acknowledges_what_it_passed(worker, is_closed):
+    async def main():
+        client = AsyncClient(worker.url)
+        async for event in client.events("mail"):
+            if event.id == "second":
+                break
+        if is_closed:
+            await client.close()
+
+    asyncio.run(main())
+    assert worker.acknowledged == {"first"}
+
+
+def test_a_loop_receives_no_more_until_its_acknowledgement_is_through(connect, worker):
+    # The pauses between so many outlast the timeout.
+    worker.refusals, client = 10, connect(worker.url, timeout_s=0.3)
+    client.receive("mail", timeout_s=60)
+    events = client.events("mail")
+    for _ in range(3):
+        next(events)
+    assert worker.acknowledged == {"first", "second"}
+    events.close()
+
+
+def test_a_receive_begins_with_the_patience_that_the_one_before_it_needed(connect, worker):
+    worker.needs_ms, client = 1500, connect(worker.url)
+    client.receive("mail")
+    assert len(client.receive("mail")) == len(EVENTS)

@@ -1,0 +1,56 @@
+// An event loop at a scripted worker, which is slow or turns acknowledgements away.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import test from "node:test";
+import { Client } from "leaseflow/client";
+
+const LATE = { status: "refused", code: "timeout", message: "" };
+const EVENTS = { events: [{ id: "first", value: 1 }] };
+
+/**
+ * @param {import("node:test").TestContext} t
+ * @param {(verb: string, toldMs: number) => object} answer
+ */
+async function scripted(t, answer) {
+  const server = createServer(({ url, headers }, response) => {
+    const verb = url?.match(/receive|ack/)?.[0];
+    const body = verb ? answer(verb, Number(headers["leaseflow-timeout-ms"])) : LATE;
+    response.writeHead(body === LATE ? 503 : 200).end(JSON.stringify(body));
+  }).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  t.after(() => server.close().closeAllConnections());
+  return new Client({
+    urls: `http://127.0.0.1:${/** @type {any} */ (server.address()).port}`,
+    timeoutMs: 60_000,
+  });
+}
+
+test("a loop receives no more until its acknowledgement is through", async (t) => {
+  let [isAcknowledged, refusals] = [false, 0];
+  const client = await scripted(t, (verb) => {
+    if (verb === "receive") return EVENTS;
+    // The pauses between so many outlast the timeout.
+    isAcknowledged = ++refusals > 10;
+    return isAcknowledged ? { status: "committed" } : LATE;
+  });
+  await client.receive("mail");
+  const events = client.events("mail", { timeoutMs: 300 });
+  await events.next();
+  await events.next();
+  assert.ok(isAcknowledged);
+});
+
+test("a receive begins with the patience that the one before it needed", async (t) => {
+  // Events that were given up on are hidden from the next try.
+  let areHidden = false;
+  const client = await scripted(t, (_, toldMs) => {
+    const wereHidden = areHidden;
+    areHidden = toldMs < 1500;
+    if (areHidden) return LATE;
+    return wereHidden ? { events: [] } : EVENTS;
+  });
+  await client.receive("mail");
+  assert.deepEqual(await client.receive("mail"), EVENTS.events);
+});
