@@ -5,7 +5,7 @@ use std::mem;
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use leaseflow_archive::Part;
@@ -28,6 +28,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 pub(super) struct Target {
     pub(super) remote: Remote,
     pub(super) parallel: u16,
+    pub(super) keep_closed: bool,
 }
 
 /// What is restored.
@@ -93,6 +94,7 @@ impl Target {
         let begin = LoadStep::Begin(source.name);
         let load = self.insist(async || clients[0].take_load_step(&begin).await).await?;
         if load.stage == LoadStage::Ended {
+            ensure!(!self.keep_closed, "this cluster is open already; restore into a new one");
             eprintln!("this backup has been restored here already; nothing was changed");
             return Ok(());
         }
@@ -105,7 +107,9 @@ impl Target {
         progress.finish_and_clear();
         restored.context("the restore is incomplete; run it again to go on")?;
         eprintln!("restored {}, in {:.1?}", source.contents, progress.elapsed());
-        if !names.is_empty() {
+        if loading.target.keep_closed {
+            eprintln!("the cluster stays closed; to open it, run this without --keep-closed");
+        } else if !names.is_empty() {
             eprintln!("these tokens are good here too: {}", names.join(", "));
         }
         Ok(())
@@ -142,6 +146,9 @@ impl Loading {
         let (last, tenures) = queues.finish()?;
         self.send(stream::iter([Ok(last)]), 0, &loaded).await?;
         progress.finish_and_clear();
+        if self.target.keep_closed {
+            return Ok(());
+        }
         let client = &self.clients[0];
         settings.set_id_window(client).await?;
         settings.deploy(client, self.load.deployment).await?;

@@ -32,6 +32,10 @@ pub(crate) struct Args {
     /// Give up for good on a restore that has not ended, and keep just what it has loaded.
     #[arg(long, conflicts_with_all = ["file", "check", "to"])]
     abandon: bool,
+    /// Stop short of opening the cluster, so that no timer runs, and an export shows just what was
+    /// restored. Run it again without this to open it.
+    #[arg(long, conflicts_with_all = ["check", "abandon"])]
+    keep_closed: bool,
     /// How many batches to have in flight at most [default: 32, or 8 for each URL, up to 256]
     #[arg(long, value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=256))]
@@ -47,11 +51,12 @@ fn parse_time(text: &str) -> Result<u64, &'static str> {
         .ok_or("a time is in RFC 3339, with its zone, such as 2027-01-08T10:29:53Z")
 }
 
-pub(crate) async fn run(Args { file, to, check, parallel, remote, .. }: Args) -> Result<()> {
+pub(crate) async fn run(args: Args) -> Result<()> {
+    let Args { file, to, check, keep_closed, parallel, remote, .. } = args;
     let Some(path) = file else { return abandon(&remote).await };
     let parallel = parallel.unwrap_or((8 * remote.urls.len()).clamp(32, 256) as u16);
     let patience = remote.timeout();
-    let target = (!check).then_some(loading::Target { remote, parallel });
+    let target = (!check).then_some(loading::Target { remote, parallel, keep_closed });
     match path.to_str().filter(|name| is_archive_url(name)) {
         Some(url) => archive::restore(url, to, patience, target).await,
         None => {
