@@ -3,6 +3,7 @@
 const TIMEOUT_MS = 10_000;
 /** The worker gets the time to say what held it up. */
 const PATIENCE_MS = 12_000;
+const FOREIGN_CHARACTERS_MAX = 200;
 const TOKEN_ITEM = "leaseflow-token";
 
 const find = (selector) => document.querySelector(selector);
@@ -10,16 +11,22 @@ const find = (selector) => document.querySelector(selector);
 /** Set while the dialog is open, so that calls which are refused together ask once. */
 let asking;
 
+/** @typedef {{ status: number, text: string, body: any, headers: Headers }} Answer */
+
 /**
- * Gives `{ status, text, body, headers }`, and never throws. With no answer, the
- * status is 0 and the body is that of an `unknown`, as the request may have arrived.
+ * Never throws. With no answer from the worker itself, the status is 0 and the body is that
+ * of an `unknown`, as the request may have arrived.
+ * @param {string} method @param {string} path
+ * @param {{ body?: string, headers?: object, expected?: string }} options `expected` is a member
+ *   that the body of a 200 has, unless that is an outcome
+ * @returns {Promise<Answer>}
  */
-export async function call(method, path, { body, headers } = {}) {
+export async function call(method, path, { body, headers, expected } = {}) {
   const told = { "leaseflow-timeout-ms": TIMEOUT_MS, "leaseflow-target": `/${path}` };
   for (;;) {
     const token = sessionStorage.getItem(TOKEN_ITEM);
     const credentials = token ? { authorization: `Bearer ${token}` } : {};
-    const answer = await attempt(path, {
+    const answer = await attempt(path, expected, {
       method,
       body,
       headers: { ...told, ...credentials, ...headers },
@@ -31,18 +38,47 @@ export async function call(method, path, { body, headers } = {}) {
   }
 }
 
-async function attempt(path, options) {
+async function attempt(path, expected, options) {
   try {
     const signal = AbortSignal.timeout(PATIENCE_MS);
     const response = await fetch(path, { ...options, cache: "no-store", signal });
-    const text = await response.text();
-    return { status: response.status, text, body: JSON.parse(text), headers: response.headers };
+    const [{ status, headers }, text] = [response, await response.text()];
+    const answer = { status, text, body: parse(text), headers };
+    if (isWorkers(answer, expected)) return answer;
+    const said = text.slice(0, FOREIGN_CHARACTERS_MAX);
+    return unknown(`something other than a serving worker answered with ${status}: ${said}`);
   } catch {
-    const message = `the worker at ${location.host} does not answer`;
-    const body = { status: "unknown", code: "unavailable", message };
-    return { status: 0, text: JSON.stringify(body), body, headers: new Headers() };
+    return unknown(`the worker at ${location.host} does not answer`);
   }
 }
+
+/** @param {string} text @returns {object} */
+function parse(text) {
+  try {
+    return Object(JSON.parse(text));
+  } catch {
+    return {};
+  }
+}
+
+/** A gateway may answer with any status, and any JSON. @param {Answer} answer @param {string} [expected] */
+function isWorkers({ status, body }, expected) {
+  if (status === 200) return expected ? expected in body : body.status === "committed";
+  if (typeof body.code !== "string" || typeof body.message !== "string") return false;
+  if (body.status === "aborted") return status === 409;
+  if (body.status === "refused") return (status >= 400 && status < 500) || status === 503;
+  if (body.status === "unknown") return true;
+  return status === 404 && / has no (value|outcome yet)$/.test(body.message);
+}
+
+/** @param {string} message @returns {Answer} */
+function unknown(message) {
+  const body = { status: "unknown", code: "unavailable", message };
+  return { status: 0, text: JSON.stringify(body), body, headers: new Headers() };
+}
+
+/** @param {Answer} answer */
+export const isDecided = ({ body }) => body.status === "committed" || body.status === "aborted";
 
 async function askForToken(complaint) {
   const [dialog, input] = [find("dialog"), find("#token")];

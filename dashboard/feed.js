@@ -7,8 +7,6 @@ const INTERVAL_MS = 1000;
 const PAUSE_MS_MIN = 250;
 const HISTORY_MS = 300_000;
 const MOVES_MAX = 50;
-/** How long a worker that has left the cluster is still listed. */
-const DEPARTURE_MS = 120_000;
 
 export const feed = {
   /** The last answer to `GET /v1/overview`, once there has been one. */
@@ -19,8 +17,8 @@ export const feed = {
   history: [],
   /** `{ unixMs, key, from, to, reason }`, newest first. */
   moves: [],
-  /** `{ unixMs, name, url }` of workers that were in the cluster, and are not now. */
-  departed: [],
+  /** When the page first saw the current deployment. */
+  deployedUnixMs: undefined,
 };
 
 /** Calls `onChange` after each try, for ever. */
@@ -28,7 +26,7 @@ export async function follow(onChange) {
   for (;;) {
     const started = performance.now();
     if (!document.hidden) {
-      const { status, body } = await call("GET", "v1/overview");
+      const { status, body } = await call("GET", "v1/overview", { expected: "gathered_by" });
       feed.problem = status === 200 ? undefined : body.message;
       if (status === 200) take(body);
       onChange();
@@ -40,6 +38,7 @@ export async function follow(onChange) {
 
 function take(overview) {
   const [earlier, unixMs] = [feed.overview ?? overview, overview.gathered_unix_ms];
+  if (overview.deployment !== feed.overview?.deployment) feed.deployedUnixMs = unixMs;
   feed.overview = overview;
   feed.history = feed.history
     .filter((point) => point.unixMs < unixMs && point.unixMs >= unixMs - HISTORY_MS)
@@ -50,12 +49,6 @@ function take(overview) {
     .map(({ key, holder, reason }) => ({ unixMs, key, from: holders.get(key), to: holder, reason }))
     .filter(({ from, to }) => from !== undefined && from !== to);
   feed.moves = [...moves, ...feed.moves].slice(0, MOVES_MAX);
-
-  const names = new Set(overview.workers.map(({ name }) => name));
-  const known = earlier.workers.map(({ name, url }) => ({ unixMs, name, url }));
-  feed.departed = [...feed.departed, ...known].filter(
-    (worker) => !names.has(worker.name) && unixMs - worker.unixMs < DEPARTURE_MS,
-  );
 }
 
 /** The sum of the named rates. Those that are zero are not sent. */

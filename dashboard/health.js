@@ -22,12 +22,29 @@ const HEALING_TONES = {
   stuck: "bad",
 };
 
-export function workerState({ verdict, vitals }, deployment) {
+/** A worker that takes longer to load a deployment is in trouble. */
+const ROLLOUT_MS_MAX = 10_000;
+const LOADING = "loading the current deployment";
+
+export function workerState({ verdict, vitals }, deployment, isRollingOut) {
   if (verdict) return ["bad", `${VERDICTS[verdict] ?? verdict}, being recovered`];
   if (!vitals) return ["bad", "does not answer"];
-  if (vitals.reason_not_ready) return ["warn", vitals.reason_not_ready];
-  if (vitals.serving < deployment) return ["warn", `still on deployment ${vitals.serving}`];
-  return ["good", "ready"];
+  const { reason_not_ready: reason, serving } = vitals;
+  if (reason && reason !== LOADING) return ["warn", reason];
+  if (!reason && serving >= deployment) return ["good", "ready"];
+  return isRollingOut ? ["plain", LOADING] : ["warn", `still on deployment ${serving}`];
+}
+
+/** Every worker with its `state`, and those that have gone. @param {typeof import("./feed.js").feed} feed */
+export function judgedWorkers({ overview, deployedUnixMs }) {
+  const { workers, departed = [], deployment, gathered_unix_ms: nowMs } = overview;
+  const isRollingOut = nowMs - deployedUnixMs < ROLLOUT_MS_MAX;
+  return [
+    ...workers.map((it) => ({ ...it, state: workerState(it, deployment, isRollingOut) })),
+    ...departed
+      .filter((name) => workers.every((worker) => worker.name !== name))
+      .map((name) => ({ name, state: ["warn", "gone within the last hour"] })),
+  ];
 }
 
 export function storeState({ state, is_ready, is_awaited }) {
@@ -36,21 +53,34 @@ export function storeState({ state, is_ready, is_awaited }) {
   return [is_ready ? "good" : state ? "warn" : "bad", words];
 }
 
-export function clusterState({ overview, problem }) {
+export function clusterState(feed) {
+  const { overview, problem } = feed;
   if (problem) return ["bad", "Not live"];
   if (!overview) return ["plain", "Connecting"];
-  const { workers, stores, deployment } = overview;
-  const states = [...workers.map((it) => workerState(it, deployment)), ...stores.map(storeState)];
-  const troubled = states.filter(([tone]) => tone !== "good").length;
+  const { workers, stores } = overview;
+  const judged = judgedWorkers(feed);
+  const tones = [...judged.map((it) => it.state), ...stores.map(storeState)].map(([tone]) => tone);
+  const gone = judged.length - workers.length;
+  const troubled = tones.filter((tone) => tone === "warn" || tone === "bad").length - gone;
+  if (isNothingServed(overview)) return ["bad", "Nothing is served"];
   if (stores.some((store) => store.is_awaited)) return ["bad", "The store is waiting"];
+  if (lacksMajority(stores)) return ["bad", "The store has no majority"];
   const activity = healingOf(stores)?.activity;
   if (activity === "stuck") return ["bad", "The store cannot heal"];
   if (activity === "healing") return ["warn", "The store is healing"];
   if (troubled > 0) return ["warn", `${plural(troubled, "node")} not ready`];
+  if (gone > 0) return ["warn", `${plural(gone, "worker")} gone`];
   const links = brokenLinks(workers).length;
   if (links > 0) return ["warn", `${plural(links, "link")} broken`];
-  return ["good", "All nodes ready"];
+  return tones.includes("plain") ? ["plain", "Deploying"] : ["good", "All nodes ready"];
 }
+
+/** A worker that is loading a deployment only makes requests wait. */
+const isNothingServed = ({ workers }) =>
+  workers.some(({ vitals }) => vitals) &&
+  workers.every(({ vitals }) => !vitals || (vitals.reason_not_ready ?? LOADING) !== LOADING);
+
+const lacksMajority = (stores) => stores.some((store) => store.lacks_majority);
 
 function healingOf(stores) {
   return stores.find((store) => store.healing)?.healing;
@@ -73,6 +103,11 @@ export function notices({ overview, problem }) {
   const healing = healingOf(stores);
   const healingTone = HEALING_TONES[healing?.activity];
   return [
+    isNothingServed({ workers }) && ["bad", "Nothing is served: no worker that answers is ready."],
+    lacksMajority(stores) && [
+      "bad",
+      "A group of the store has no majority, so what needs it is not served. Bring its nodes back.",
+    ],
     awaited.length > 0 && ["bad", `The store is waiting for ${awaited.join(" and ")}.`],
     ...[...advice].map((words) => ["warn", `The store says: ${words}.`]),
     healingTone && [healingTone, `Healing: ${healing.note}.`],

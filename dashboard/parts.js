@@ -1,11 +1,7 @@
 // The parts that pages are made of. parts.css styles them.
 
 import { element } from "./dom.js";
-
-const JSON_TOKENS = /"(?:[^"\\]|\\.)*"(?:\s*:)?|\[\s*\]|\{\s*\}|[[\]{},]|[^\s[\]{},"]+/g;
-/** Beyond these, laying a value out would stall the page. */
-const JSON_CHARACTERS_MAX = 100_000;
-const JSON_INDENTS_MAX = 32;
+import { code, json, visible } from "./text.js";
 
 const OUTCOMES = {
   committed: ["good", "Its writes are on a majority of the store."],
@@ -18,14 +14,14 @@ export const badge = (tone, text) => element(`span.badge.${tone}`, text);
 export const notice = (tone, text) => element(`p.notice.${tone}`, text);
 export const empty = (text) => element("p.empty", text);
 export const hint = (...text) => element("span.hint", text);
-export const name = (text) => element("span.name", text);
+export const name = (text) => element("span.name", visible(text));
 export const field = (label, control) => element("label", label, control);
 export const padded = (...children) => element("div.padded.stack", children);
 
 export const link = (page, parameters, ...children) =>
   element("a", { href: `#/${page}?${new URLSearchParams(parameters)}` }, children);
 
-export const keyLink = (key) => link("keys", { key }, element("code", key));
+export const keyLink = (key) => link("keys", { key }, code(key));
 
 export const card = (title, aside, ...body) =>
   element(
@@ -64,7 +60,7 @@ export function table(rows, columns, ifEmpty) {
   return element("div.scroll", element("table", element("thead", element("tr", head)), body));
 }
 
-/** Its button is disabled while `submit` runs, so that nothing is sent twice. */
+/** Its button is disabled while `submit` runs. */
 export function form(layout, action, submit, ...fields) {
   const button = element("button.primary", action);
   const onsubmit = async (event) => {
@@ -73,21 +69,6 @@ export function form(layout, action, submit, ...fields) {
     await submit().finally(() => (button.disabled = false));
   };
   return element(`form.padded.${layout}`, { onsubmit }, fields, element("div", button));
-}
-
-/** Lays JSON text out without parsing it, which would round large numbers. */
-export function json(text) {
-  if (text.length > JSON_CHARACTERS_MAX) return element("pre", text);
-  let depth = 0;
-  const line = (change) => `\n${"  ".repeat(Math.min((depth += change), JSON_INDENTS_MAX))}`;
-  const pieces = text.match(JSON_TOKENS).map((token) => {
-    if (token === "{" || token === "[") return token + line(1);
-    if (token === "}" || token === "]") return line(-1) + token;
-    if (token === ",") return token + line(0);
-    if (token.endsWith(":")) return element("span.plain", `${token} `);
-    return element(token.startsWith('"') ? "span.accent" : "span.blue", token);
-  });
-  return element("pre", pieces);
 }
 
 /** One of the API's four answers. */

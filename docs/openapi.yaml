@@ -1096,6 +1096,7 @@ components:
       properties:
         holder: { type: [string, "null"] }
         token: { type: integer }
+        expiresAtMs: { type: integer, description: "The deadline of its value, if that has one." }
     Deployed:
       type: object
       required: [deployment, workflows]
@@ -1295,6 +1296,7 @@ components:
         deployment: { type: integer }
         traffic: { $ref: "#/components/schemas/Traffic" }
         workers: { type: array, items: { $ref: "#/components/schemas/WorkerHealth" } }
+        departed: { type: array, items: { type: string }, description: Workers that went within the hour and are not back. }
         stores: { type: array, items: { $ref: "#/components/schemas/StoreHealth" } }
         hot_keys: { type: array, items: { $ref: "#/components/schemas/HotKey" } }
         workflows: { type: array, items: { $ref: "#/components/schemas/WorkflowCounts" } }
@@ -1356,6 +1358,7 @@ components:
         is_ready: { type: boolean }
         state: { type: [string, "null"], description: For people. Null if it did not answer. }
         is_awaited: { type: boolean }
+        lacks_majority: { type: boolean, description: Whether it is in a group of which no majority is running and answers. }
         is_sound: { type: boolean, description: Whether it is ready but for any groups that it is still copying. }
         healing:
           type: [object, "null"]

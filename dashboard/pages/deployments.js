@@ -15,17 +15,18 @@ export function open() {
 }
 
 async function list(page, ...news) {
-  const { status, body } = await call("GET", "v1/deployments");
+  const { status, body } = await call("GET", "v1/deployments", { expected: "deployments" });
   const history =
     status === 200 ? deploymentTable(page, body.deployments) : padded(notice("bad", body.message));
-  page.replaceChildren(...news, card("History", hint("Newest first"), history));
+  const caption = hint(`Newest first, as of ${new Date().toLocaleTimeString()}`);
+  page.replaceChildren(...news, card("History", caption, history));
 }
 
 function deploymentTable(page, deployments) {
   const action = ({ id, has_code }) => {
     if (id === deployments[0].id) return badge("good", "current");
     if (!has_code) return hint("its code is no longer kept");
-    return element("button", { onclick: () => rollBack(page, id) }, "Roll back");
+    return element("button", { onclick: () => rollBack(page, id, deployments[0].id) }, "Roll back");
   };
   return table(
     deployments,
@@ -41,10 +42,14 @@ function deploymentTable(page, deployments) {
   );
 }
 
-async function rollBack(page, id) {
+/** It is refused unless `current`, which the page showed as such, still is. */
+async function rollBack(page, id, current) {
   if (!confirm(`Make every worker serve the code of deployment ${id}?`)) return;
   page.replaceChildren(notice("plain", `Rolling back to deployment ${id}…`));
-  const { status, body } = await call("POST", `v1/deployments/${id}/rollback?author=dashboard`);
+  const { status, body } = await call("POST", `v1/deployments/${id}/rollback?author=dashboard`, {
+    headers: { "leaseflow-replaces": current },
+    expected: "deployment",
+  });
   const done = `Every worker serves the code of deployment ${id}, as deployment ${body.deployment}.`;
   await list(
     page,

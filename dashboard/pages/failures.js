@@ -1,7 +1,7 @@
 // The exceptions and passed limits that workers have lately logged.
 
 import { element } from "../dom.js";
-import { ago, count } from "../format.js";
+import { ago, count, plural } from "../format.js";
 import { badge, card, column, hint, link, name, numeric, table } from "../parts.js";
 
 export const title = "Failures";
@@ -10,7 +10,7 @@ export const icon = "M12 3l10 18H2zM12 10v5M12 18v.01";
 
 const DEAD_LETTERS = "leaseflow.dead-letters";
 
-export function draw({ overview: { failures, backlog, gathered_unix_ms } }) {
+export function draw({ overview: { failures, backlog, gathered_unix_ms, is_data_withheld } }) {
   const waiting = backlog?.topics[DEAD_LETTERS];
   const advice = waiting
     ? [`Dead letters: about ${count(waiting)}. See `, element("code", "leaseflow dead-letters")]
@@ -23,7 +23,21 @@ export function draw({ overview: { failures, backlog, gathered_unix_ms } }) {
     column("Message and stack", (failure) => element("code", details(failure))),
     numeric("When", ({ unix_ms }) => ago(gathered_unix_ms - unix_ms)),
   ];
-  return card("Latest failures", hint(advice), table(failures, columns, "No failure to show."));
+  const ifEmpty = whyEmpty(backlog, is_data_withheld);
+  return card("Latest failures", hint(advice), table(failures, columns, ifEmpty));
+}
+
+/**
+ * A worker forgets its failures when it stops, while their dead letters stay.
+ * @param {{ topics: Record<string, number> } | null} backlog @param {boolean} isWithheld
+ */
+function whyEmpty(backlog, isWithheld) {
+  const waiting = backlog?.topics[DEAD_LETTERS];
+  const reason = isWithheld
+    ? "Failures are hidden from this token."
+    : "No running worker has logged a failure.";
+  if (waiting) return `${reason} Still to be dealt with: about ${plural(waiting, "dead letter")}.`;
+  return backlog ? reason : `${reason} Dead letters could not be counted.`;
 }
 
 const details = ({ message, stack, traceparent }) =>

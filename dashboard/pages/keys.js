@@ -3,25 +3,13 @@
 
 import { call, target } from "../api.js";
 import { element } from "../dom.js";
-import {
-  badge,
-  card,
-  column,
-  empty,
-  field,
-  form,
-  hint,
-  json,
-  notice,
-  padded,
-  table,
-} from "../parts.js";
+import { badge, card, column, empty, field, form, hint, notice, padded, table } from "../parts.js";
+import { code, json, membersOf } from "../text.js";
 
 export const title = "Keys";
 export const purpose = "A listing is not a snapshot. Reading a key is strictly serializable.";
 export const icon = "M15 4a5 5 0 1 1-3.5 8.5L4 20v-4l6.3-5.3A5 5 0 0 1 15 4zM16 8h.01";
 
-const VALUE_MEMBER = ',"value":';
 const ENTRIES_SHOWN = 20;
 
 export function open(parameters) {
@@ -37,8 +25,8 @@ export function open(parameters) {
   const choose = (key) => read(within(details), key);
   const search = () =>
     list(within(listing).appendChild(element("ul.names")), prefix.value, "", choose);
-  search();
-  if (chosen !== null) choose(chosen);
+  const listed = search();
+  if (chosen !== null) read(within(details), chosen, listed);
   return element(
     "div.columns.top",
     card("Names", false, form("row", "List", search, field("Prefix", prefix)), listing),
@@ -47,7 +35,8 @@ export function open(parameters) {
 }
 
 async function list(names, prefix, start, choose) {
-  const { status, body } = await call("GET", `v1/keys?${new URLSearchParams({ prefix, start })}`);
+  const path = `v1/keys?${new URLSearchParams({ prefix, start })}`;
+  const { status, body } = await call("GET", path, { expected: "keys" });
   const add = (child) => names.appendChild(element("li", child));
   if (status !== 200) return add(padded(notice("bad", body.message)));
   for (const key of body.keys) {
@@ -56,7 +45,7 @@ async function list(names, prefix, start, choose) {
       currentTarget.setAttribute("aria-current", "true");
       choose(key);
     };
-    add(element("button", { onclick }, key === "" ? hint("the empty key") : element("code", key)));
+    add(element("button", { onclick }, key === "" ? hint("the empty key") : code(key)));
   }
   if (body.next !== null) {
     const onclick = () => (more.remove(), list(names, prefix, body.next, choose));
@@ -66,39 +55,54 @@ async function list(names, prefix, start, choose) {
   }
 }
 
-async function read(details, key) {
-  const heading = element("code", key);
+async function read(details, key, listed) {
   details.append(empty("Reading…"));
-  const lease = await call("GET", target("leases", key));
-  const { status, body, text } = await call("GET", target("keys", key));
-  const value = () => json(text.slice(text.indexOf(VALUE_MEMBER) + VALUE_MEMBER.length, -1));
+  // The lease of a key that was only just made is known once a listing has had it written back.
+  await listed;
+  const lease = await call("GET", target("leases", key), { expected: "holder" });
+  const { status, body, text } = await call("GET", target("keys", key), { expected: "value" });
+  const value = () => json(membersOf(text).get("value"));
   const problem = () => notice(status === 404 ? "plain" : "bad", body.message);
   // Of the keys that a listing gives, only a collection is refused so.
   const entries = status === 400 && (await range(element("div.stack"), key));
   details.replaceChildren(
     padded(
-      heading,
+      code(key),
       entries || (status === 200 ? value() : problem()),
-      lease.status === 200 && holder(lease.body),
+      lease.status === 200
+        ? [status === 200 && deadline(lease.body), holder(lease.body)]
+        : notice("warn", `Its holder and any deadline are not known: ${lease.body.message}`),
     ),
   );
 }
 
 /** Adds the next entries of a sorted collection to `pages`. Each page is one transaction. */
 async function range(pages, key, after) {
-  const options = { body: JSON.stringify({ after, limit: ENTRIES_SHOWN }) };
-  const { status, body } = await call("POST", target("ranges", key), options);
-  const shown = (part) => (entry) => element("code", JSON.stringify(entry[part]));
+  const options = `{"limit":${ENTRIES_SHOWN}${after ? `,"after":${after}` : ""}}`;
+  const request = { body: options, expected: "entries" };
+  const { status, body, text } = await call("POST", target("ranges", key), request);
+  const page = membersOf(text);
+  const entries = () => [...membersOf(page.get("entries")).values()].map(membersOf);
+  const shown = (part) => (entry) => code(entry.get(part));
   const columns = [column("Sort key", shown("key")), column("Value", shown("value"))];
   pages.append(
-    status === 200 ? table(body.entries, columns, "No more entries.") : notice("bad", body.message),
+    status === 200 ? table(entries(), columns, "No more entries.") : notice("bad", body.message),
   );
   if (body.next) {
-    const onclick = () => (more.remove(), range(pages, key, body.next));
+    const onclick = () => (more.remove(), range(pages, key, page.get("next")));
     const more = pages.appendChild(element("button", { onclick }, "Show more entries"));
   }
   return pages;
 }
+
+/** @param {{ expiresAtMs?: number }} lease */
+const deadline = ({ expiresAtMs }) =>
+  expiresAtMs !== undefined &&
+  element(
+    "p.wrap",
+    badge("warn", `expires ${new Date(expiresAtMs).toLocaleString()}`),
+    hint(`Its deadline is ${new Date(expiresAtMs).toISOString()}`),
+  );
 
 const holder = ({ holder, token }) =>
   element(

@@ -1,19 +1,15 @@
 // Every worker and store node, those in trouble first.
 
-import { ago, bytes, count, decimal, milliseconds } from "../format.js";
-import { storeState, workerState } from "../health.js";
+import { bytes, count, decimal, milliseconds } from "../format.js";
+import { judgedWorkers, storeState } from "../health.js";
 import { badge, bar, card, column, hint, name, numeric, table } from "../parts.js";
 
 export const title = "Nodes";
 export const purpose = "Workers hold leases and run workflows. Store nodes keep the data.";
 export const icon = "M4 4h16v6H4zM4 14h16v6H4zM8 7h.01M8 17h.01";
 
-export function draw({ overview, departed }) {
-  const { deployment, gathered_unix_ms: nowMs } = overview;
-  const workers = [
-    ...departed.map((it) => ({ ...it, state: ["plain", `left ${ago(nowMs - it.unixMs)}`] })),
-    ...overview.workers.map((it) => ({ ...it, state: workerState(it, deployment) })),
-  ];
+export function draw(feed) {
+  const [{ overview }, workers] = [feed, judgedWorkers(feed)];
   workers.sort((one, other) => (one.state[0] === "good") - (other.state[0] === "good"));
   return [
     card(

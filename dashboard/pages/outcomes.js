@@ -1,6 +1,6 @@
 // Looking up what became of an id.
 
-import { call, target } from "../api.js";
+import { call, isDecided, target } from "../api.js";
 import { element } from "../dom.js";
 import { card, field, form, notice, outcome, padded } from "../parts.js";
 
@@ -24,11 +24,9 @@ export function open(parameters) {
 }
 
 function describe(answer) {
-  if (answer.status === 200 || answer.status === 409) return outcome(answer);
+  if (isDecided(answer)) return outcome(answer);
   const undecided =
     "No outcome is kept for this id. A request that is still under way may yet commit.";
-  // A gateway's 404 says nothing about the id.
-  const message = String(answer.body.message ?? answer.text);
-  const isUndecided = answer.status === 404 && message.endsWith(" has no outcome yet");
-  return padded(isUndecided ? notice("plain", undecided) : notice("bad", message));
+  const { status, message } = answer.body;
+  return padded(status === undefined ? notice("plain", undecided) : notice("bad", message));
 }

@@ -4,7 +4,7 @@ import { chart } from "../chart.js";
 import { element } from "../dom.js";
 import { rate } from "../feed.js";
 import { count, milliseconds, percent, plural } from "../format.js";
-import { storeState, workerState } from "../health.js";
+import { judgedWorkers, storeState } from "../health.js";
 import { card, figure, hint, link, padded } from "../parts.js";
 import { hotKeyTable } from "./leases.js";
 import { workflowTable } from "./workflows.js";
@@ -19,7 +19,8 @@ const NAMED_NODES_MAX = 24;
 
 const undecided = (traffic) => rate(traffic, "refused", "unknown");
 
-export function draw({ overview, history }) {
+export function draw(feed) {
+  const { overview, history } = feed;
   const more = (page, text) => link(page, {}, hint(`${text} →`));
   const busiest = overview.workflows.toSorted((one, other) => other.committed - one.committed);
   return [
@@ -46,7 +47,7 @@ export function draw({ overview, history }) {
       ),
       element(
         "div.stack",
-        card("Nodes", more("nodes", census(overview)), nodeMap(overview)),
+        card("Nodes", more("nodes", census(overview)), nodeMap(feed)),
         card(
           "Workflows",
           more("workflows", "Aborts and errors"),
@@ -81,10 +82,10 @@ const census = ({ workers, stores }) =>
   plural(workers.length, "worker") +
   (stores.length > 0 ? `, ${plural(stores.length, "store node")}` : "");
 
-function nodeMap({ workers, stores, deployment }) {
+function nodeMap(feed) {
   const group = (nodes, judge) => {
     const mark = (node) => {
-      const [tone, words] = judge(node, deployment);
+      const [tone, words] = judge(node);
       const title = `${node.name}: ${words}`;
       return nodes.length > NAMED_NODES_MAX
         ? element(`span.square.${tone}`, { title })
@@ -92,5 +93,8 @@ function nodeMap({ workers, stores, deployment }) {
     };
     return nodes.length > 0 && element("div.wrap", nodes.map(mark));
   };
-  return padded(group(workers, workerState), group(stores, storeState));
+  return padded(
+    group(judgedWorkers(feed), (worker) => worker.state),
+    group(feed.overview.stores, storeState),
+  );
 }

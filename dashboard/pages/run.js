@@ -1,84 +1,168 @@
-// Running a workflow by hand. Every run has an id, and one whose outcome is unknown
-// leaves it in the form, so that pressing the button again cannot run it twice.
+// Running a workflow by hand. Every run has an id, and the same request keeps its id until the
+// user asks for a new one. So no double click, reload or retry can run it twice.
 
-import { call, target } from "../api.js";
+import { call, isDecided, target } from "../api.js";
 import { element } from "../dom.js";
 import { milliseconds } from "../format.js";
 import { badge, card, empty, field, form, hint, link, notice, outcome, padded } from "../parts.js";
+import { code } from "../text.js";
+import { forget, remember, unsettledRuns } from "../unsettled.js";
 import { ID_PATTERN } from "./outcomes.js";
+
+/** @typedef {import("../unsettled.js").Run} Run */
 
 export const title = "Run";
 export const purpose = "Runs a workflow for real, on this cluster's keys.";
 export const icon = "M7 4l13 8-13 8z";
 
+/** @param {URLSearchParams} parameters */
 export function open(parameters) {
-  const controls = {
-    workflow: element("select", { required: "" }),
-    args: element("textarea", { rows: 10, required: "", spellcheck: false }, "{}"),
-    id: element("input", {
-      pattern: ID_PATTERN,
-      spellcheck: false,
-      placeholder: "A new one for each run",
-    }),
-  };
-  const result = element("div", empty("Nothing has been run."));
-  offerWorkflows(controls.workflow, parameters.get("workflow"), result);
+  const page = new RunPage();
+  page.prepare(parameters.get("workflow"));
   const fields = [
-    field("Workflow", controls.workflow),
-    field("Arguments, as JSON", controls.args),
-    field("Id", controls.id),
+    field("Workflow", page.workflow),
+    field("Arguments, as JSON", page.args),
+    field("Id", page.id),
+    page.windowHint,
   ];
+  const request = form("stack", "Run", () => page.run(), fields);
+  const answers = element("div.stack", page.unsettled, card("Answer", false, page.result));
   return element(
-    "div.columns.top",
-    card(
-      "Request",
-      false,
-      form("stack", "Run", () => run(controls, result), fields),
-    ),
-    card("Answer", false, result),
+    "div.stack",
+    page.problems,
+    element("div.columns.top", card("Request", false, request), answers),
   );
 }
 
-/** The workflows that store no id, and so have no outcome to link to. */
-let queries = [];
-
-async function offerWorkflows(select, chosen, result) {
-  const { status, body } = await call("GET", "v1/status");
-  if (status !== 200) return result.replaceChildren(padded(notice("bad", body.message)));
-  const label = (name) => (body.queries.includes(name) ? `${name} (query)` : name);
-  queries = body.queries;
-  select.append(
-    ...body.workflows.map((name) => new Option(label(name), name, false, name === chosen)),
+class RunPage {
+  workflow = element("select", { required: "" });
+  args = element("textarea", { rows: 10, required: "", spellcheck: false }, "{}");
+  id = element("input", {
+    pattern: ID_PATTERN,
+    spellcheck: false,
+    placeholder: "A new one for each new request",
+  });
+  windowHint = element(
+    "p.hint",
+    { hidden: "" },
+    "An id that you type counts as first sent now. One that the id window has forgotten runs again.",
   );
-}
+  problems = element("div.stack");
+  unsettled = element("div.stack");
+  result = element("div", empty("Nothing has been run."));
+  /** The workflows that store no id, and so have no outcome to link to. @type {string[]} */
+  queries = [];
+  /** @type {Run | undefined} */
+  last;
 
-/** The last id that this page made. Only for that does it know when it was first sent. */
-let made;
-
-async function run({ workflow, args, id }, result) {
-  if (!id.value) {
-    made = { id: newId(), firstSentMs: Date.now() };
-    id.value = made.id;
+  /** @param {string | null} chosen the workflow that the address names */
+  async prepare(chosen) {
+    const earlier = unsettledRuns().find((run) => run.workflow === (chosen ?? run.workflow));
+    this.listUnsettled();
+    if (earlier) this.fillIn(earlier);
+    const { status, body } = await call("GET", "v1/status", { expected: "queries" });
+    if (status !== 200) return this.problems.append(notice("bad", body.message));
+    this.queries = body.queries;
+    this.windowHint.hidden = !body.view.id_window.horizon_ms;
+    const label = (name) => (body.queries.includes(name) ? `${name} (query)` : name);
+    this.workflow.append(...body.workflows.map((name) => new Option(label(name), name)));
+    const wanted = this.last?.workflow ?? chosen;
+    if (wanted !== null) this.choose(wanted);
   }
-  const [sentId, isOurs] = [id.value, id.value === made?.id];
-  const headers = { "content-type": "application/json", "idempotency-key": sentId };
-  if (isOurs) headers["leaseflow-first-sent"] = made.firstSentMs;
 
-  result.replaceChildren(empty("Running…"));
-  const started = performance.now();
-  const path = target("workflows", workflow.value);
-  const answer = await call("POST", path, { body: args.value, headers });
-  const took = `${milliseconds(performance.now() - started)} ms`;
-  // A refusal says nothing of an earlier try under the same id, which may have committed.
-  if (isOurs && (answer.status === 200 || answer.status === 409)) id.value = "";
-  result.replaceChildren(
-    outcome(answer, answer.headers.has("idempotent-replayed") && badge("blue", "replayed")),
-    padded(
-      queries.includes(workflow.value)
-        ? hint(`${took}. A query stores nothing.`)
-        : hint(`${took}, under the id `, link("outcomes", { id: sentId }, element("code", sentId))),
-    ),
-  );
+  /** Chooses none if there is no such workflow. @param {string} name */
+  choose(name) {
+    this.workflow.value = name;
+    this.problems.replaceChildren();
+    if (this.workflow.selectedIndex >= 0) return;
+    this.problems.append(notice("bad", ["No workflow called ", code(name), " is deployed."]));
+  }
+
+  /** @param {Run} run */
+  fillIn(run) {
+    [this.last, this.args.value, this.id.value] = [run, run.args, run.id];
+    if (this.workflow.length > 0) this.choose(run.workflow);
+  }
+
+  listUnsettled() {
+    const describe = (run) => {
+      const drop = () => {
+        if (confirm("Forget its id? If it committed, another run repeats it.")) forget(run);
+        this.listUnsettled();
+      };
+      const sent = ` at ${new Date(run.firstSentMs).toLocaleString()} may have committed, as `;
+      return element(
+        "p.notice.warn.wrap",
+        element("span", "The run of ", code(run.workflow), sent, outcomeLink(run)),
+        element("button", { onclick: () => this.fillIn(run) }, "Fill in"),
+        element("button", { onclick: drop }, "Forget"),
+      );
+    };
+    this.unsettled.replaceChildren(...unsettledRuns().map(describe));
+  }
+
+  /** What the form asks for. With no id, it takes that of the same request. @returns {Run} */
+  read() {
+    const [workflow, args, id] = [this.workflow.value, this.args.value, this.id.value];
+    const isSame = (run) => (id ? run.id === id : run.workflow === workflow && run.args === args);
+    const known = [this.last ?? [], unsettledRuns()].flat().find(isSame);
+    const fresh = { id: id || newId(), firstSentMs: Date.now(), isTyped: id !== "" };
+    return { ...(known ?? fresh), workflow, args };
+  }
+
+  async run() {
+    const run = this.read();
+    const isFirstTry = unsettledRuns().every(({ id }) => id !== run.id);
+    try {
+      remember(run);
+    } catch (error) {
+      const problem = `Nothing was sent, since the browser cannot keep its id: ${error.message}`;
+      return this.result.replaceChildren(padded(notice("bad", problem)));
+    }
+    [this.last, this.id.value] = [run, run.id];
+    this.result.replaceChildren(empty("Running…"));
+    const started = performance.now();
+    const answer = await send(run);
+    // Whoever has left the page has not seen this answer.
+    if (!this.result.isConnected) return;
+    // A refusal says nothing of an earlier try under the same id, which may have committed.
+    if (isDecided(answer) || (isFirstTry && answer.body.status === "refused")) forget(run);
+    if (isDecided(answer) && !run.isTyped && this.id.value === run.id) this.id.value = "";
+    this.listUnsettled();
+    this.show(run, answer, `${milliseconds(performance.now() - started)} ms`);
+  }
+
+  /** @param {Run} run @param {import("../api.js").Answer} answer @param {string} took */
+  show(run, answer, took) {
+    const renew = () => {
+      [this.last, this.id.value] = [undefined, ""];
+      again.replaceChildren(hint("The next run is a new one."));
+    };
+    const again = element(
+      "p.wrap",
+      hint("Running the same request again only replays it. To repeat it:"),
+      element("button", { onclick: renew }, "Use a new id"),
+    );
+    this.result.replaceChildren(
+      outcome(answer, answer.headers.has("idempotent-replayed") && badge("blue", "replayed")),
+      isDecided(answer) && this.queries.includes(run.workflow)
+        ? padded(hint(`${took}. A query stores nothing.`))
+        : padded(hint(`${took}, under the id `, outcomeLink(run)), isDecided(answer) && again),
+    );
+  }
+}
+
+/** @param {Run} run */
+const outcomeLink = ({ id }) => link("outcomes", { id }, code(id));
+
+/** @param {Run} run */
+function send({ workflow, args, id, firstSentMs }) {
+  const headers = {
+    "content-type": "application/json",
+    "idempotency-key": id,
+    "leaseflow-first-sent": firstSentMs,
+  };
+  return call("POST", target("workflows", workflow), { body: args, headers });
 }
 
 /** `crypto.randomUUID` is missing from pages that are served over plain HTTP. */

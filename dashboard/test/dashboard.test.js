@@ -2,63 +2,18 @@
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
-import { existsSync, rmSync } from "node:fs";
-import { join } from "node:path";
-import test, { after } from "node:test";
+import { rmSync } from "node:fs";
+import test from "node:test";
 import axe from "axe-core";
-import { chromium } from "playwright-core";
 import {
   PATIENCE_MS,
   WORKFLOWS,
   leaseflow,
   startCluster,
 } from "../../sdk/typescript/test/cluster.js";
+import { browser, cluster, go, home, others, pageTest, press, run, see, seeRow } from "./page.js";
 
 const MARKUP = `<img src=x onerror=alert(1)>"/?#%`;
-
-const executablePath = ["chromium", "chromium-browser", "google-chrome"]
-  .flatMap((name) => process.env.PATH.split(":").map((folder) => join(folder, name)))
-  .find(existsSync);
-assert.ok(executablePath, "Chromium is not installed; run scripts/setup sdks");
-// Its sandbox refuses to start under root.
-const browser = await chromium.launch({ executablePath, chromiumSandbox: process.getuid() !== 0 });
-after(() => browser.close());
-const cluster = await startCluster();
-after(cluster.stop);
-const [home, ...others] = cluster.urls;
-
-/** Any exception, breach of the policy or request to another host fails the test. */
-function pageTest(name, path, body) {
-  test(name, async (context) => {
-    const page = await browser.newPage();
-    context.after(() => page.close());
-    page.setDefaultTimeout(PATIENCE_MS);
-    const faults = [];
-    page.on("pageerror", (error) => faults.push(error.stack));
-    page.on("request", (sent) => sent.url().startsWith(`${home}/`) || faults.push(sent.url()));
-    page.on("console", (line) => /Security Policy/.test(line.text()) && faults.push(line.text()));
-    await page.goto(`${home}/#/${path}`);
-    await body(page).finally(() => assert.deepEqual(faults, []));
-    assert.equal(await page.locator("main img").count(), 0);
-  });
-}
-
-const see = (page, card, hasText) =>
-  page.getByRole("region", { name: card, exact: true }).filter({ hasText }).waitFor();
-const seeRow = (page, ...texts) =>
-  texts
-    .reduce((rows, hasText) => rows.filter({ hasText }), page.getByRole("row"))
-    .first()
-    .waitFor();
-const go = (page, name) => page.getByRole("navigation").getByText(name).click();
-const press = (page, name) => page.getByRole("button", { name, exact: true }).click();
-
-async function run(url, workflow, args) {
-  const headers = { "leaseflow-timeout-ms": String(PATIENCE_MS) };
-  const request = { method: "POST", body: JSON.stringify(args), headers };
-  const { status } = await (await fetch(`${url}/v1/workflows/${workflow}`, request)).json();
-  assert.match(status, /committed|aborted/);
-}
 
 pageTest(
   "it adds up what enters at other workers, by workflow and code",
@@ -133,6 +88,7 @@ pageTest(
     await see(page, "Answer", "It may have committed");
     await press(page, "Run");
     await see(page, "Answer", /replayed.*\[\s+1\s+\]/s);
+    await press(page, "Use a new id");
     await press(page, "Run");
     await see(page, "Answer", /\[\s+2\s+\]/);
 
@@ -257,7 +213,7 @@ test("the browser itself refuses to parse a string as markup", async () => {
 pageTest("it shows a worker that has died, and whom the store waits for", "nodes", async (page) => {
   await page.getByText("All nodes ready").waitFor();
   process.kill(cluster.workers[2].pid, "SIGKILL");
-  await seeRow(page, "worker-2", "left");
+  await seeRow(page, "worker-2", "gone within the last hour");
 
   // As after a power cut, from which store-2 does not return.
   cluster.stores.forEach(({ pid }) => process.kill(pid, "SIGKILL"));

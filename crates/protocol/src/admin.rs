@@ -100,6 +100,9 @@ pub struct Lease {
     pub holder: Option<String>,
     /// Rises each time the holder changes.
     pub token: FencingToken,
+    /// The deadline of its value, if that has one.
+    #[serde(default, rename = "expiresAtMs", skip_serializing_if = "Option::is_none")]
+    pub deadline_ms: Option<u64>,
 }
 
 /// The answer to `GET /v1/status`: one worker, and the cluster as it last saw it.

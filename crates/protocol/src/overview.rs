@@ -30,6 +30,9 @@ pub struct Overview {
     pub traffic: Traffic,
     /// Every member of the cluster.
     pub workers: Vec<WorkerHealth>,
+    /// As in that worker's [status](crate::admin::Status::departed).
+    #[serde(default)]
+    pub departed: Vec<String>,
     /// Empty if the store is not Leaseflow's own.
     pub stores: Vec<StoreHealth>,
     /// The hottest keys, hottest first.
@@ -143,6 +146,9 @@ pub struct StoreHealth {
     /// Whether it is ready but for any groups that it is still copying.
     #[serde(default)]
     pub is_sound: bool,
+    /// Whether it is in a group of which no majority is running and answers.
+    #[serde(default)]
+    pub lacks_majority: bool,
     /// What the store is doing by itself. Only the node that decides that has it.
     #[serde(default)]
     pub healing: Option<Healing>,

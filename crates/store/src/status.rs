@@ -289,10 +289,18 @@ pub fn health(
 ) -> Vec<StoreHealth> {
     let awaited: BTreeSet<_> = statuses.values().flatten().flat_map(NodeStatus::awaiting).collect();
     let links = link_advice(statuses.values().flatten());
+    let is_running = |node: &&NodeIndex| {
+        statuses.get(node).is_some_and(|it| it.as_ref().is_ok_and(|it| it.fault.is_none()))
+    };
+    let lacks_majority = |GroupStatus { replicas, leader, .. }: &GroupStatus| {
+        leader.is_none()
+            && !replicas.is_empty()
+            && 2 * replicas.iter().filter(is_running).count() <= replicas.len()
+    };
     let describe = |(&index, status): (&NodeIndex, &Result<NodeStatus, Unavailable>)| {
         let status = status.as_ref().ok();
         let groups = status.iter().flat_map(|status| &status.groups);
-        let advice = groups.filter_map(|group| group.advice.clone()).unique();
+        let advice = groups.clone().filter_map(|group| group.advice.clone()).unique();
         let advice = advice.chain(status.filter(|it| it.is_short_of_room()).map(|it| {
             format!("the disk of {} is nearly full; grow it, or add store nodes", it.name)
         }));
@@ -303,6 +311,7 @@ pub fn health(
             state: status.map(NodeStatus::describe),
             program: status.map(|status| status.program.clone()),
             is_sound: status.is_some_and(NodeStatus::is_sound),
+            lacks_majority: groups.clone().any(lacks_majority),
             healing: status.and_then(|status| status.healing.clone()),
             is_awaited: awaited.contains(&index),
             advice: advice.chain(links.get(&index).cloned()).collect(),

@@ -31,6 +31,8 @@ const FILES: &[(&str, &str)] = files![
     "health.js",
     "main.js",
     "parts.js",
+    "text.js",
+    "unsettled.js",
     "pages/deployments.js",
     "pages/failures.js",
     "pages/keys.js",

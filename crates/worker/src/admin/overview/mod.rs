@@ -53,6 +53,7 @@ pub(crate) async fn gather(shell: &Shell, survey: &Mutex<Survey>) -> Arc<Overvie
         gathered_unix_ms: unix_ms(),
         deployment: standing.view.deployment,
         version: standing.view.version,
+        departed: standing.departed(),
         stores,
         ..merge::merge(workers)
     });
