@@ -1156,6 +1156,7 @@ components:
         id_date_ms: { type: integer }
         forget_ids_before_ms: { type: integer }
         tokens_revision: { type: integer }
+        salt: { type: integer, description: Differs in each incarnation of the store. }
         version: { type: integer, description: The cluster's version. }
         version_floor: { type: integer, description: A worker that lacks this version cannot join. }
         archive: { type: object, description: "Where workers upload their commits, while the archive is on." }
