@@ -1183,6 +1183,8 @@ components:
               toMs: { type: [integer, "null"] }
               reason: { type: string }
         waitingFor: { type: array, items: { type: string } }
+        trouble: { type: string, description: Why no time can be restored. }
+        revision: { type: integer, description: How often it has been started or stopped. }
     Standby:
       type: object
       required: [stage, url, latestMs, lagMs, partsLeft, trouble, hasEveryCommit]
