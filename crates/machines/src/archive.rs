@@ -282,11 +282,14 @@ impl Archive {
         }
     }
 
-    pub(crate) fn restorable(&mut self, after: Tick, from_ms: u64, earliest_ms: u64) {
+    pub(crate) fn restorable(&mut self, after: Tick, from_ms: u64, earliest_ms: u64, now: Now) {
         let Some(running) = &mut self.running else { return };
         running.base = running.base.max(Some(after));
         running.scan.take_if(|scan| scan.0 <= after);
-        self.span.restorable(from_ms, earliest_ms);
+        // Once there are audits, a gap may have taken the first of the times that should be kept.
+        let kept_ms = now.wall_ms.saturating_sub(running.keep_ms);
+        let old_ms = if self.lineage.is_empty() { earliest_ms } else { earliest_ms.min(kept_ms) };
+        self.span.restorable(from_ms, earliest_ms, old_ms);
         self.written(Tick::default());
     }
 

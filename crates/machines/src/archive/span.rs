@@ -65,10 +65,10 @@ impl Span {
         }
     }
 
-    /// There is a base that restores all from `from_ms` on.
-    pub(super) fn restorable(&mut self, from_ms: u64, earliest_ms: u64) {
+    /// There is a base that restores all from `from_ms` on. Gaps that ended by `old_ms` are forgotten.
+    pub(super) fn restorable(&mut self, from_ms: u64, earliest_ms: u64, old_ms: u64) {
         self.gaps.iter_mut().for_each(|gap| gap.to_ms = gap.to_ms.or(Some(from_ms)));
-        self.gaps.retain(|gap| gap.to_ms > Some(earliest_ms));
+        self.gaps.retain(|gap| gap.to_ms > Some(old_ms));
         self.earliest_ms = Some(earliest_ms);
     }
 }

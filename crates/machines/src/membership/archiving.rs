@@ -74,7 +74,7 @@ impl Membership {
             ArchiveRequest::Restorable { timeline, after, from_ms, earliest_ms }
                 if self.archive.is_in(timeline) =>
             {
-                self.archive.restorable(after, from_ms, earliest_ms);
+                self.archive.restorable(after, from_ms, earliest_ms, self.now());
             }
             ArchiveRequest::Standby(request) => self.follow(request),
             request => self.hear_keeper(request),

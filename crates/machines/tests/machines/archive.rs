@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use leaseflow_machines::Meta;
-use leaseflow_protocol::archive::{ArchiveRequest, Progress, Report, Setting, Uploaded};
+use leaseflow_protocol::archive::{ArchiveRequest, Gap, Progress, Report, Setting, Uploaded};
 use leaseflow_protocol::membership::Profile;
 use leaseflow_protocol::store::{MetaRequest, Reply};
 use leaseflow_protocol::time::{Archiving, Tick, Timeline};
@@ -124,4 +124,20 @@ fn a_dead_tenures_segment_that_is_ahead_of_the_clock_ends_the_timeline() {
     // A restored store learns from the archive how far its clock had got.
     cluster.ask(ArchiveRequest::Overtake(next.timeline, (timeline, 3 * next.clock_ms)));
     assert!(now(&mut cluster).clock_ms > 3 * next.clock_ms);
+}
+
+#[test]
+fn the_loss_of_all_that_was_kept_is_still_shown_once_there_is_a_new_base() {
+    let mut cluster = Cluster::new(ClusterVersion::AUDITS);
+    let oldest = cluster.meta.view().live().next().unwrap().tenure;
+    let base = |progress: Progress, from_ms| {
+        let timeline = progress.archiving.unwrap().timeline;
+        ArchiveRequest::Restorable { timeline, after: Tick(1), from_ms, earliest_ms: from_ms }
+    };
+    let kept = cluster.ask(ArchiveRequest::Keep(oldest, 1));
+    let timeline = cluster.ask(base(kept, 1000)).archiving.unwrap().timeline;
+    let gap = Gap { from_ms: 999, to_ms: None, reason: "it was emptied".into() };
+    let lost = cluster.ask(ArchiveRequest::Lost(timeline, gap.clone()));
+    assert_eq!(lost.status.earliest_ms, None);
+    assert_eq!(cluster.ask(base(lost, 5000)).status.gaps, [Gap { to_ms: Some(5000), ..gap }]);
 }
