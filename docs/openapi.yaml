@@ -460,19 +460,22 @@ paths:
           application/json:
             schema:
               type: object
-              required: [url, keepMs]
+              required: [url]
               properties:
                 url: { type: string, description: "`file:///a/shared/folder` or `s3://bucket/prefix`." }
-                keepMs: { type: integer, minimum: 1000 }
+                keepMs: { type: integer, minimum: 1000, description: "With none, an archive keeps what it did, and a new one 30 days." }
+                revision: { type: integer, description: "If the archive's is another by now, nothing changes." }
       responses:
         "200":
-          description: It is on. It can be restored once it has `latestMs`.
+          description: It is on, and has waited up to 4 s for the cut after which the feed begins. It can be restored once it has `latestMs`.
           content: { application/json: { schema: { $ref: "#/components/schemas/Archive" } } }
         default: { $ref: "#/components/responses/NoOutcome" }
     delete:
       operationId: stopArchive
       x-scope: admin
       summary: Turn the archive off
+      parameters:
+        - { name: revision, in: query, description: "If the archive's is another by now, nothing changes.", schema: { type: integer } }
       responses:
         "200":
           description: It is off.
@@ -1183,7 +1186,7 @@ components:
               toMs: { type: [integer, "null"] }
               reason: { type: string }
         waitingFor: { type: array, items: { type: string } }
-        trouble: { type: string, description: Why no time can be restored. }
+        trouble: { type: string, description: "Why it offers no time: the archive is not at its URL, or another copy of the cluster writes it." }
         revision: { type: integer, description: How often it has been started or stopped. }
     Standby:
       type: object
