@@ -36,7 +36,8 @@ impl Archive {
         Ok(Some((tick, self.get(timeline, Name::Cut(tick)).await?)))
     }
 
-    async fn last_tick(&self, timeline: Timeline) -> Result<Option<Tick>, Error> {
+    /// The same, whether or not that cut can be read.
+    pub async fn last_tick(&self, timeline: Timeline) -> Result<Option<Tick>, Error> {
         let end = unless_lost(self.get(timeline, Name::End).await)?;
         for period in self.numbers_in(within(timeline, "cuts")).await?.into_iter().rev() {
             if let Some(tick) = self.ticks_in(timeline, period).await?.pop() {

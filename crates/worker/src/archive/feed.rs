@@ -17,6 +17,7 @@ use leaseflow_protocol::time::{Archiving, Tick, Timeline};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::progress::{POLL_INTERVAL, current, tell};
+use crate::clock::unix_ms;
 use crate::shell::Shell;
 
 /// A reader that does not follow gives up if there is no new cut for this long.
@@ -100,7 +101,8 @@ impl Reader {
         loop {
             let cut = match self.cuts.next().await.transpose() {
                 Err(hole @ (Error::Missing(_) | Error::Damaged(_))) => {
-                    return self.cross_hole(hole).await.map(Some);
+                    // It ends its timeline once the keeper finds it, and is then a gap like any other.
+                    return Ok(Some(self.cross_gap().await?.ok_or(hole)?));
                 }
                 cut => cut?,
             };
@@ -114,36 +116,18 @@ impl Reader {
                 |_| Problem::new(Code::Timeout, "the store did not answer; check its status");
             let Progress { archiving, written, .. } = progress.await.map_err(late)?;
             let now = if_on(archiving.filter(|now| now.url == self.url))?;
-            let ending = if now.timeline == timeline {
-                None
-            } else {
-                Some(self.archive.last_cut(timeline).await?)
+            let has_ended = now.timeline != timeline;
+            let last = if has_ended { self.archive.last_tick(timeline).await? } else { written };
+            let Some(last) = last.filter(|last| *last >= tick) else {
+                return if has_ended { self.cross_gap().await } else { Ok(None) };
             };
-            let last =
-                ending.as_ref().map_or(written, |ending| ending.as_ref().map(|(last, _)| *last));
-            match (last.filter(|last| *last >= tick), ending) {
-                (Some(last), _) => {
-                    self.cuts =
-                        self.archive.feed(self.cursor, last, self.filter.clone()).fuse().boxed()
-                }
-                (None, Some(ending)) => {
-                    return self.cross_gap(ending.map_or(0, |(_, it)| it.cut.unix_ms)).await;
-                }
-                (None, None) => return Ok(None),
-            }
+            self.cuts = self.archive.feed(self.cursor, last, self.filter.clone()).fuse().boxed();
         }
     }
 
-    /// A hole ends its timeline once the keeper finds it. From then on it is a gap like any other.
-    async fn cross_hole(&mut self, hole: Error) -> Result<Vec<u8>, Problem> {
-        let before = Name::Cut(Tick(self.cursor.tick().0.saturating_sub(1)));
-        let before: Option<StoredCut> =
-            self.archive.find(self.cursor.timeline, before).await.unwrap_or_default();
-        let gap = self.cross_gap(before.map_or(0, |before| before.cut.unix_ms)).await?;
-        gap.ok_or_else(|| hole.into())
-    }
-
-    async fn cross_gap(&mut self, from_ms: u64) -> Result<Option<Vec<u8>>, Problem> {
+    async fn cross_gap(&mut self) -> Result<Option<Vec<u8>>, Problem> {
+        let before = Tick(self.cursor.tick().0.saturating_sub(1));
+        let from_ms = time_of(&self.archive, self.cursor.timeline, before).await?.unwrap_or(0);
         let next = timeline_after(&self.archive, self.cursor.timeline).await?;
         Ok(next.map(|(timeline, Start { first, reason }, to_ms)| {
             (self.cursor, self.cuts) = (Cursor::after(timeline, first), stream::empty().boxed());
@@ -158,16 +142,25 @@ async fn timeline_after(
     last: Timeline,
 ) -> Result<Option<(Timeline, Start, u64)>, Problem> {
     for timeline in archive.timelines().await? {
-        if timeline > last && archive.last_cut(timeline).await?.is_some() {
+        if timeline > last && archive.last_tick(timeline).await?.is_some() {
             let start: Start = archive.get(timeline, Name::Start).await?;
             // It is being dropped.
             if start.first < Tick(u64::MAX) {
-                let StoredCut { cut, .. } = archive.get(timeline, Name::Cut(start.first)).await?;
-                return Ok(Some((timeline, start, cut.unix_ms)));
+                let first_ms = time_of(archive, timeline, start.first).await?;
+                return Ok(Some((timeline, start, first_ms.unwrap_or_else(unix_ms))));
             }
         }
     }
     Ok(None)
+}
+
+/// `None` if that cut is lost. The gap is then only given as wider than it is.
+async fn time_of(archive: &Archive, timeline: Timeline, tick: Tick) -> Result<Option<u64>, Error> {
+    match archive.get(timeline, Name::Cut(tick)).await {
+        Ok(StoredCut { cut, .. }) => Ok(Some(cut.unix_ms)),
+        Err(Error::Missing(_) | Error::Damaged(_)) => Ok(None),
+        Err(error) => Err(error),
+    }
 }
 
 /// Where the feed stands. Call it before an export's snapshot is opened.

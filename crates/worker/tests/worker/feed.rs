@@ -74,6 +74,10 @@ async fn a_hole_in_a_timeline_that_has_ended_is_a_gap() {
     eventually(async || cuts().len() > 4).await;
     node.client.stop_archive().await.unwrap();
     start_archive(&node, &folder).await;
-    fs::write(&cuts()[2], "damaged").unwrap();
-    eventually(async || whole_feed(&node).await.is_some_and(|it| it.contains(r#""gap":"#))).await;
+    let cuts = cuts();
+    for hole in [cuts.len() - 1, 2, 0] {
+        fs::write(&cuts[hole], "damaged").unwrap();
+        eventually(async || whole_feed(&node).await.is_some_and(|it| it.contains(r#""gap":"#)))
+            .await;
+    }
 }
