@@ -81,13 +81,13 @@ function faultInOptions(options, known) {
   // An error that has an id, or a copy of one, may stand for that id.
   const isError = known.includes("id") && options?.id && /Error$/.test(options.name);
   if (!isError && Object.prototype.toString.call(options) !== "[object Object]") {
-    return `options must be an object, such as { ${known[0]} }, and not ${inspect(options)}`;
+    return `options must be an object, and not ${inspect(options)}`;
   }
   for (const name in options) {
     const value = options[name];
     const type = OPTION_TYPES[/** @type {keyof typeof OPTION_TYPES} */ (name)];
     if (!known.includes(name)) {
-      if (!isError) return `there is no option "${name}" here, but only ${known.join(", ")}`;
+      if (!isError) return `there is no option "${name}" among { ${known.join(", ")} }`;
     } else if (type && value !== undefined && (typeof value !== type || Number.isNaN(value))) {
       return `${name} must be a ${type}, and not ${inspect(value)}`;
     }

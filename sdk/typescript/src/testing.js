@@ -99,16 +99,17 @@ class Testbed {
     return body.status ? resultOf(body) : body.value && fromJson(body.value);
   }
 
-  async *keys(prefix = "") {
-    for await (const [key] of this.#read(prefix)) yield key;
+  async *keys(prefix = "", options = {}) {
+    for await (const [key] of this.#read(prefix, options)) yield key;
   }
 
-  async *entries(prefix = "") {
-    for await (const [key, value] of this.#read(prefix)) yield [key, fromJson(value)];
+  async *entries(prefix = "", options = {}) {
+    for await (const [key, value] of this.#read(prefix, options)) yield [key, fromJson(value)];
   }
 
-  /** Only a collection refuses to be read. @param {string} prefix */
-  async *#read(prefix) {
+  /** Only a collection refuses to be read. @param {string} prefix @param {object} options */
+  async *#read(prefix, options) {
+    checkOptions(options, []);
     checkName("a prefix", prefix);
     for (const key of (await this.#ask({ list: { prefix } })).keys) {
       const { status, value } = await this.#ask({ get: { key, now: Math.floor(this.now) } });
