@@ -1,6 +1,5 @@
 //! One HTTP call as its handler sees it: what was sent, none of which can be trusted, and by whom.
 
-use std::convert::Infallible;
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +20,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::hangup::Socket;
 use super::spelling::Failure;
+use super::target::Unheeded;
 use crate::clients::limits::Reservation;
 use crate::shell::Shell;
 
@@ -42,13 +42,13 @@ pub(super) struct Call {
 }
 
 impl FromRequestParts<Arc<Shell>> for Call {
-    type Rejection = Infallible;
+    type Rejection = Failure;
 
-    async fn from_request_parts(head: &mut Parts, shell: &Arc<Shell>) -> Result<Self, Infallible> {
-        let caller = Caller::from_request_parts(head, shell).await?;
+    async fn from_request_parts(head: &mut Parts, shell: &Arc<Shell>) -> Result<Self, Failure> {
+        let Ok(caller) = Caller::from_request_parts(head, shell).await;
         let socket = *head.extensions.get().expect("its connection has added it");
         let wait = head.extensions.get().copied().unwrap_or_default();
-        Ok(Self::new(head, shell.clone(), socket, (caller, wait)))
+        Self::new(head, shell.clone(), socket, (caller, wait))
     }
 }
 
@@ -58,10 +58,13 @@ impl Call {
         shell: Arc<Shell>,
         socket: Socket,
         (caller, GuardWait(token_wait)): (Caller, GuardWait),
-    ) -> Self {
+    ) -> Result<Self, Failure> {
+        if let Some(Unheeded(problem)) = head.extensions.remove() {
+            return Err(Failure::Refused(problem));
+        }
         let (uri, headers) = (mem::take(&mut head.uri), mem::take(&mut head.headers));
         let (received, version) = (Instant::now() - token_wait, head.version);
-        Self { shell, caller, socket, version, uri, headers, received, token_wait }
+        Ok(Self { shell, caller, socket, version, uri, headers, received, token_wait })
     }
 
     /// What is between `/v1/COLLECTION/` and `suffix` in the path.

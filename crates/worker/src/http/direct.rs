@@ -37,5 +37,8 @@ pub(super) async fn run(
             Err(failure) => return Ok(failure.into_response()),
         };
     }
-    Ok(operations::run(Call::new(&mut head, shell, socket, checked), body).await.into_response())
+    Ok(match Call::new(&mut head, shell, socket, checked) {
+        Ok(call) => operations::run(call, body).await.into_response(),
+        Err(failure) => failure.into_response(),
+    })
 }

@@ -35,6 +35,10 @@ const BY_NAME: [&str; 11] = [
     "tokens",
 ];
 
+/// The refusal of a parameter, which waits until the guard has had its say.
+#[derive(Clone)]
+pub(super) struct Unheeded(pub Problem);
+
 pub(super) fn resolve<B>(request: &mut Request<B>) -> Result<(), Problem> {
     let (path, query) = (request.uri().path(), request.uri().query().unwrap_or_default());
     let sent = request.headers().get(TARGET_HEADER);
@@ -46,17 +50,18 @@ pub(super) fn resolve<B>(request: &mut Request<B>) -> Result<(), Problem> {
         own_query = sent.split_once('?').unwrap_or_default().1;
     }
     let Some(call) = path.strip_prefix("/v1/") else { return Ok(()) };
-    let Some(twin) = call.strip_prefix("by-name/") else {
-        return known_parameters(request.method(), call)
-            .map_or(Ok(()), |known| check_parameters(own_query, known));
-    };
-    if BY_NAME.contains(&twin) {
+    let twin = call.strip_prefix("by-name/").filter(|twin| BY_NAME.contains(twin));
+    let known = known_parameters(request.method(), call);
+    let unheeded = known.and_then(|known| check_parameters(own_query, known).err());
+    if let Some(twin) = twin {
         // Its original would be a lookup of the id NAME/cancel.
         if twin == "outcomes/cancel" && request.method() != Method::POST {
             return Err(malformed("a cancel must be a POST; check that no proxy redirects it"));
         }
-        check_parameters(own_query, &["name"])?;
         *request.uri_mut() = original(twin, query)?;
+    }
+    if let Some(problem) = unheeded {
+        request.extensions_mut().insert(Unheeded(problem));
     }
     Ok(())
 }
@@ -72,6 +77,7 @@ fn known_parameters(method: &Method, call: &str) -> Option<&'static [&'static st
         "keys" | "export" | "changes" => None,
         _ if call.starts_with("deployments") && method == Method::POST => None,
         "archive" if method == Method::DELETE => Some(&["revision"]),
+        _ if call.starts_with("by-name/") => Some(&["name"]),
         "status" => Some(&["current"]),
         _ => Some(&[]),
     }
@@ -126,7 +132,9 @@ mod tests {
         if let Some(sent) = sent {
             request.headers_mut().insert(TARGET_HEADER, sent.parse().unwrap());
         }
-        resolve(&mut request).map(|()| request.uri().to_string()).map_err(|problem| problem.code)
+        resolve(&mut request).map_err(|problem| problem.code)?;
+        let unheeded = request.extensions().get::<Unheeded>();
+        unheeded.map_or(Ok(request.uri().to_string()), |it| Err(it.0.code))
     }
 
     #[test]
