@@ -4,7 +4,7 @@
 
 An independent check of the clients passed `{ idempotencyKey }` to the TypeScript client twice, and paid twice. `leaseflow run` committed and exited with 1 when its output was on a full disk, and printed no id at Ctrl-C. By reading, `?dry_run=true` on a run committed.
 
-Going through every other call found more: the body of a cancel, a rollback or a promotion, a misspelled length of the id window, unknown options of `tx.schedule`, and any options of `tx.add`, `take`, `emit` and `expire`.
+Going through every other call found more: the body of a rollback or a promotion, a misspelled length of the id window, unknown options of `tx.schedule`, and any options of `tx.add`, `take`, `emit` and `expire`.
 
 ## Cause
 
@@ -12,7 +12,7 @@ Each read the names that it knew, and never looked at the rest. `run` named its 
 
 ## Fix
 
-All of these are refused before any effect. A parameter that `Leaseflow-Target` shows to be a proxy's is still ignored, and an error still stands for its id in a call's options.
+All of these are refused before any effect. A parameter that `Leaseflow-Target` shows to be a proxy's is still ignored, and an error still stands for its id in a call's options. A cancel may still have any body, since clients send the run's own, and nothing in it could change what is cancelled.
 
 `run` prints an id that it has made up before it sends anything, since no handler covers SIGKILL. It exits with 4 at a signal, or if it cannot print a commit. That costs a line on standard error.
 

@@ -201,7 +201,6 @@ async fn a_call_with_a_parameter_or_a_body_that_it_would_ignore_has_no_effects()
     let (api, arguments) = (test.worker(0), r#"{"keys": ["paid"]}"#);
     for path in [
         "/v1/workflows/increment?dry_run=true",
-        "/v1/outcomes/once/cancel",
         "/v1/deployments/1/rollback",
         "/v1/upgrade/finalize",
     ] {

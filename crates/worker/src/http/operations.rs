@@ -144,8 +144,7 @@ pub(super) async fn outcome(call: Call) -> Result<Response, Failure> {
     ask(&call, &name, Operation::Outcome { id: call.id(name.clone())? }).await
 }
 
-pub(super) async fn cancel(call: Call, body: Body) -> Result<Response, Failure> {
-    call.nothing(body).await?;
+pub(super) async fn cancel(call: Call) -> Result<Response, Failure> {
     let name = call.subject("/cancel")?;
     ask(&call, &name, Operation::Cancel { id: call.id(name.clone())? }).await
 }
