@@ -136,9 +136,10 @@ zod, lodash, Valibot, decimal.js, dayjs and uuid have none. Faults that show onl
 | Settings | Since | So |
 |---|---|---|
 | `useDefineForClassFields`, `verbatimModuleSyntax`, `allowJs`, and what `target` and `module` imply of them | oxc can do the same | Obeyed. Where its moved fields would differ, the class is refused. |
-| `preserveValueImports`, `importsNotUsedAsValues`, a `target` that says ES5 | `tsc` has dropped the first two, and the last changes loops, spreads and subclasses | Refused. A target that is ES5 only by default gets that target's fields and modules, and nothing is lowered. |
-| A `module` that is not ES | It is too common to refuse, and changes when a file loads and the order of its names | Code that could see either is refused. |
+| `preserveValueImports`, `importsNotUsedAsValues` | They only keep a file loaded | Obeyed, unless the `tsc` that is installed has dropped them |
+| A `target` of ES5 | Its loops and spreads differ where `tsc` reports an error, or split a surrogate pair, and its subclasses of built-ins are broken | That target's fields and modules, and nothing is lowered |
+| A `module` that is not ES | It changes the order of a namespace's names, and when a file loads | A namespace that is used whole is a stand-in in `tsc`'s order. Both orders of loading are worked out, and a change that would pass a read or another change is refused. |
 | `experimentalDecorators`, `emitDecoratorMetadata`, `jsx` | Nothing here compiles those | Any decorator is refused. oxc had dropped a parameter's in silence. |
-| No `isolatedModules` | `tsc` then inlines a `const enum` across files, and drops its import | A file with effects that only such imports load is refused. |
+| No `isolatedModules` | `tsc` then inlines a `const enum` across files, and drops its import | The import gets a stand-in with only the enum. If its values use other names, the orders of loading are compared. |
 | `esModuleInterop` | It matters only to CommonJS output, and the manual says how those imports go | Not read |
 | `alwaysStrict`, `importHelpers`, `noEmitHelpers`, `downlevelIteration`, `preserveConstEnums`, `removeComments`, `rewriteRelativeImportExtensions` | They change nothing that a module of ES2015 or later computes | Not read |

@@ -23,19 +23,19 @@ An independent check of about 110 packages found two more that are harmless, `im
 
 ## Counters
 
-`@sapphire/snowflake` repeats within a millisecond, and lodash's `uniqueId` always does, so records replaced each other. We had held that a counter cannot be told from a cache. It can, by what it does: carried over to a second run with the same inputs, a cache changes nothing, and a counter changes the names that are written.
+`@sapphire/snowflake` repeats within a millisecond, and lodash's `uniqueId` always does, so records replaced each other.
 
 | Option | Verdict |
 |---|---|
-| Know Snowflake's shape in the syntax, and fail the deploy | Built, and not kept. It goes by words such as `time` in the source, and misses `uniqueId` and `++last`. |
 | Fail a run that changes a number of its module | Every cache with a size does. |
 | Carry counters over | Each thread would count by itself, and a rerun would touch other keys. |
-| Fail a run as soon as it writes under a counted name | `order:7:line:${++line}` is sound, and the manual allows it. |
-| **Fail only if a counted name is taken, and was not read** | Chosen. Exactly that would lose a record. |
+| Rehearse some runs twice with no rollback between, and fail one that replaces, unread, a name that changed | Built, and removed: see below. |
+| Refuse a function that steps a counter and compares the time with the last | A daily limit does just that. |
+| **Fail the deploy for two shapes that say what their author meant** | Chosen. One is a function that packs the time and its own lasting counter into a BigInt. The other is a key of only `uniqueId` and fixed text. |
 
-An interpreted run's calls are written down. Some runs are then *rehearsed*: made twice on the same answers, with no rollback between. Those are runs that write a name of a new position, length or first byte, runs that a trace may be learned from, and one in 256. A name that also changes with the seed is random, as nanoid's are, and is let be. Any other that changes puts the workflow on guard in that sandbox: the run is made again, and from then on reads before it writes, and is not traced.
+**Why rehearsals went.** They compared calls by position, so a memoized read, which the second turn skips, looked like a counter, and 49 sound payments in 50 were aborted. Comparing by name would have mended that, but not the rest. `rank:${++place}` and `order:7:line:${++line}`, written again on purpose, make the very calls that `receipt:${++last}` does by mistake, and the manual promises that each run starts afresh. So no check of a run can be free of false alarms, and each one aborts a payment of a stored deployment and uses up its id. Writing the calls down also cost a short interpreted run a fifth more time.
 
-Writing the calls down costs about a fifth for a run that only makes nine calls: 6.7 to 8.0 µs before, and 8.4 to 8.9 after, in three alternate runs on a busy machine. Traced runs pay nothing. An id that is only returned is not seen, since `return ++calls` is the manual's own promise. Nor is one that names a property inside a value. A rehearsal does show that value changing, but so does `{ line: ++line }`, and the key has been read, so nothing tells a slip from a wish. A program that numbers an order's lines with such a counter, and writes the order again without reading it, now fails and is told to read first.
+A false alarm at deploy costs one line of `allowAtLoad`, and stored deployments never meet it. One is known: a package of Snowflake ids that is used only to take ids apart. A plain counter, and a Snowflake that multiplies or joins strings, still repeat in silence.
 
 ## `crypto`
 

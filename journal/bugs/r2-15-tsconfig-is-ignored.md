@@ -6,7 +6,7 @@
 
 **Cause.** Every file was transformed with oxc's defaults.
 
-**Fix.** Each file gets the settings of its own `tsconfig.json`, with what they imply. What cannot be obeyed fails the deploy. If a base is missing, the file is compiled both ways, and fails unless they agree. [The same answers as Node](../same-as-node.md#tsconfigjson) lists every setting.
+**Fix.** Each file gets the settings of the project that `tsc` would compile it in, with what they imply. What cannot be obeyed fails the deploy. If a base is missing, the file is compiled both ways, and fails unless they agree. [The same answers as Node](../same-as-node.md#tsconfigjson) lists every setting.
 
 **Cost.** Some projects that deployed now fail, with the line and a remedy. A stored deployment is already compiled, so it changes only when it is deployed again.
 

@@ -6,8 +6,8 @@
 
 **Cause.** Every run starts from the state that the module had at load, so the counter gives each the same numbers.
 
-**Fix.** A run that would replace something unread under such a name ends with an exception. [What packages expect](../what-packages-expect.md#counters) has how a counter is told from a cache, and what is not seen.
+**Fix.** A deploy fails for a generator of Snowflake's shape, and for a key that is only a `uniqueId`. A plain counter is still open. [What packages expect](../what-packages-expect.md#counters) has the attempt to catch it as it runs, and why none can be right.
 
-**Cost.** About a fifth more time for an interpreted run that does little but call `tx`, and a rehearsal now and then. A workflow that has such a counter is not traced.
+**Cost.** A harmless use of either shape needs `allowAtLoad`.
 
-**Tests.** Those of `tests/runtime/repeats.rs`, and `an_id_from_a_counter_in_a_variable_replaces_nothing`.
+**Tests.** Those of `tests/runtime/repeats.rs`. `an_id_from_a_plain_counter_replaces_nothing` is expected to fail.

@@ -62,6 +62,14 @@ pub enum DecodeError {
     TooLarge,
 }
 
+/// The name of the package that a `file:line` is in, or else the file's.
+pub(crate) fn owner_of(place: &str) -> &str {
+    let file = place.rsplit_once(':').map_or(place, |(file, _)| file);
+    let Some((_, path)) = file.rsplit_once(PACKAGES) else { return file };
+    let end = path.match_indices('/').nth(path.starts_with('@').into());
+    end.map_or(path, |(end, _)| &path[..end])
+}
+
 impl Bundle {
     /// The files that this was compiled from. A decoded bundle has none.
     pub fn sources(&self) -> &[PathBuf] {

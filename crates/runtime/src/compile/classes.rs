@@ -1,10 +1,13 @@
-//! Refusing the classes to which oxc would give another meaning than `tsc` does.
+//! Mending or refusing the classes to which oxc would give another meaning than `tsc` does.
 
+use oxc::allocator::{Allocator, TakeIn, Vec as ArenaVec};
 use oxc::ast::ast::{
-    Class, ClassElement, Decorator, FormalParameter, Function, IdentifierReference, Program,
-    ThisExpression,
+    CallExpression, Class, ClassElement, Decorator, Expression, FormalParameter, Function,
+    IdentifierReference, MethodDefinition, Program, PropertyDefinition, Statement,
+    StaticMemberExpression, ThisExpression,
 };
-use oxc::ast_visit::{Visit, walk};
+use oxc::ast::builder::AstBuilder;
+use oxc::ast_visit::{Visit, VisitMut, walk, walk_mut};
 use oxc::diagnostics::{Diagnostics, OxcDiagnostic};
 use oxc::semantic::{ScopeFlags, ScopeId, Scoping};
 use oxc::span::{GetSpan, Span};
@@ -16,6 +19,65 @@ pub(super) fn check(program: &Program<'_>, scoping: &Scoping, fields: Fields) ->
     let mut checker = Checker { scoping, fields, flaws: Diagnostics::default() };
     checker.visit_program(program);
     checker.flaws
+}
+
+/// Has oxc work out a field's `[name]` once, with the class. It would do so in the constructor.
+pub(super) fn fix_keys<'a>(allocator: &'a Allocator, program: &mut Program<'a>) {
+    KeyFixer(AstBuilder::new(allocator)).visit_program(program);
+}
+
+struct KeyFixer<'a>(AstBuilder<'a>);
+
+impl<'a> VisitMut<'a> for KeyFixer<'a> {
+    fn visit_property_definition(&mut self, field: &mut PropertyDefinition<'a>) {
+        walk_mut::walk_property_definition(self, field);
+        if let Some(key) = field.key.as_expression_mut().filter(|it| it.is_identifier_reference())
+            && field.value.is_some()
+            && !field.r#static
+        {
+            *key = Expression::new_sequence_expression(key.span(), [key.take_in(&self.0)], &self.0);
+        }
+    }
+}
+
+/// oxc sets fields first of all if `super()` is in a `try`, or in parentheses.
+pub(super) fn assign_after_super(program: &mut Program<'_>) {
+    AssignmentMover.visit_program(program);
+}
+
+struct AssignmentMover;
+
+impl<'a> VisitMut<'a> for AssignmentMover {
+    fn visit_method_definition(&mut self, method: &mut MethodDefinition<'a>) {
+        walk_mut::walk_method_definition(self, method);
+        let Some(body) = method.value.body.as_mut() else { return };
+        let made = body.statements.iter().take_while(
+            |it| matches!(it, Statement::ExpressionStatement(it) if it.span.is_unspanned()),
+        );
+        let count = made.count();
+        if body.statements[count..].iter().any(calls_super) {
+            let assignments = body.statements.drain(..count).collect();
+            put_after_super(&mut body.statements, assignments);
+        }
+    }
+}
+
+fn calls_super(statement: &Statement<'_>) -> bool {
+    match statement {
+        Statement::ExpressionStatement(it) => {
+            it.expression.without_parentheses().is_super_call_expression()
+        }
+        Statement::TryStatement(it) => it.block.body.iter().any(calls_super),
+        _ => false,
+    }
+}
+
+fn put_after_super<'a>(block: &mut ArenaVec<'a, Statement<'a>>, assignments: Vec<Statement<'a>>) {
+    let at = block.iter().position(calls_super).expect("the block calls it");
+    match &mut block[at] {
+        Statement::TryStatement(it) => put_after_super(&mut it.block.body, assignments),
+        _ => drop(block.splice(at + 1..at + 1, assignments)),
+    }
 }
 
 struct Checker<'a> {
@@ -38,11 +100,12 @@ impl Checker<'_> {
         let oxc_moves_them = self.fields == Fields::Assigned
             && fields.clone().any(|it| it.value.is_some() && !it.key.is_private_identifier());
         let has_properties = constructor.params.items.iter().any(FormalParameter::has_modifier);
-        let mut early = EarlyThis(None);
+        let mut early = EarlyThis::default();
         if !oxc_moves_them && fields.clone().next().is_some() {
             early.visit_formal_parameters(&constructor.params);
         }
-        for value in fields.filter_map(|it| it.value.as_ref()) {
+        for field in fields {
+            let Some(value) = &field.value else { continue };
             if oxc_moves_them {
                 let (scoping, constructor) = (self.scoping, constructor.scope_id());
                 let mut hidden = Hidden { scoping, constructor, value: value.span(), found: None };
@@ -52,11 +115,12 @@ impl Checker<'_> {
                 self.refuse(hidden.found, message);
             } else if has_properties && !value.is_function() {
                 early.visit_expression(value);
+                early.settled.extend(field.key.static_name().map(String::from));
             }
         }
         let message = "by tsconfig.json, fields are set after the constructor's parameters, and \
                        this may depend on that; move it into the constructor's body";
-        self.refuse(early.0, message);
+        self.refuse(early.found, message);
     }
 }
 
@@ -84,11 +148,33 @@ impl<'a> Visit<'a> for Checker<'_> {
 }
 
 /// Finds a use of the object that is being made.
-struct EarlyThis(Option<Span>);
+#[derive(Default)]
+struct EarlyThis {
+    found: Option<Span>,
+    /// The earlier fields, which are the same whenever the parameters are set.
+    settled: Vec<String>,
+}
 
 impl<'a> Visit<'a> for EarlyThis {
     fn visit_this_expression(&mut self, this: &ThisExpression) {
-        self.0.get_or_insert(this.span);
+        self.found.get_or_insert(this.span);
+    }
+
+    fn visit_static_member_expression(&mut self, member: &StaticMemberExpression<'a>) {
+        let is_settled = self.settled.iter().any(|it| member.property.name == it.as_str());
+        if !(is_settled && matches!(member.object, Expression::ThisExpression(_))) {
+            self.visit_expression(&member.object);
+        }
+    }
+
+    fn visit_call_expression(&mut self, call: &CallExpression<'a>) {
+        // A method is given its object, but to bind one runs nothing.
+        if call.callee_name() != Some("bind") || call.arguments.len() != 1 {
+            self.visit_expression(
+                call.callee.get_member_expr().map_or(&call.callee, |it| it.object()),
+            );
+            self.visit_arguments(&call.arguments);
+        }
     }
 
     fn visit_function(&mut self, _: &Function<'a>, _: ScopeFlags) {}

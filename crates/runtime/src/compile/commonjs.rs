@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::Value as Json;
 
-use super::unit::{Format, Unit};
+use super::unit::{Format, Unit, Units, by_name};
 use super::usage::EVERY_NAME;
 use crate::bundle::{BUILT_IN_MODULE, COMMONJS_BODY, Module, PACKAGES};
 
@@ -34,11 +34,9 @@ const MIRROR: &str = "function __mirror(object, all, names, read) {
   return object;
 }";
 
-type Units<'a> = BTreeMap<&'a str, &'a Unit>;
-
 /// The modules in the same order, and then the facades.
 pub(super) fn link(units: &[Unit]) -> Vec<Module> {
-    let by_name: Units<'_> = units.iter().map(|unit| (unit.module.name.as_str(), unit)).collect();
+    let by_name = by_name(units);
     let mut facades = Vec::new();
     let copied = copied_names(units, &by_name);
     let link_one = |unit: &Unit| {

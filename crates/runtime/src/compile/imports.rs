@@ -1,17 +1,14 @@
-//! Where a `tsconfig.json` gives imports another meaning than oxc does.
+//! Keeping the imports that a `tsconfig.json` keeps, and finding what each is used for.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use oxc::allocator::{Allocator, CloneIn};
 use oxc::ast::ast::{
-    BindingPattern, ComputedMemberExpression, ExportAllDeclaration, IdentifierReference,
-    ImportNamespaceSpecifier, Program, Statement, StaticMemberExpression, VariableDeclarator,
+    Expression, IdentifierReference, ImportDeclarationSpecifier, Program, Statement,
+    StaticMemberExpression,
 };
-use oxc::ast_visit::{Visit, walk};
-use oxc::diagnostics::{Diagnostics, OxcDiagnostic};
+use oxc::ast_visit::Visit;
 use oxc::semantic::{Scoping, SymbolId};
-use oxc::span::Span;
-
-use crate::bundle::BUILT_IN_MODULE;
 
 /// With `verbatimModuleSyntax`, `export { type A } from "a"` still loads its file. oxc removes
 /// that, and keeps an export with no names at all.
@@ -23,89 +20,95 @@ pub(super) fn keep_reexports(program: &mut Program<'_>) {
     }
 }
 
-/// Refuses what would go otherwise as CommonJS: there a file is loaded where its import stands,
-/// and its names are in the order of its text. For a program that has been transformed.
-pub(super) fn check_as_commonjs(program: &Program<'_>, scoping: &Scoping) -> Diagnostics {
-    let mut checker =
-        Checker { scoping, namespaces: HashSet::new(), flaws: Diagnostics::default() };
-    let mut has_run_code = false;
-    for statement in &program.body {
-        let source = match statement {
-            Statement::ImportDeclaration(it) => &it.source,
-            Statement::ExportFromDeclaration(it) => &it.source,
-            Statement::ExportAllDeclaration(it) => &it.source,
-            other => {
-                has_run_code |= super::effects::may_have_effects(other);
-                continue;
-            }
-        };
-        if source.value != BUILT_IN_MODULE {
-            if has_run_code {
-                checker.refuse(source.span, "the code above runs before this import; move it up");
-            }
-            checker.visit_statement(statement);
+/// Puts an import with no names, which oxc keeps, before each but an `import type`.
+pub(super) fn keep_loads<'a>(allocator: &'a Allocator, program: &mut Program<'a>) {
+    for at in (0..program.body.len()).rev() {
+        if let Statement::ImportDeclaration(import) = &program.body[at]
+            && import.import_kind.is_value()
+        {
+            let mut bare = import.clone_in(allocator);
+            bare.specifiers = None;
+            program.body.insert(at, Statement::ImportDeclaration(bare));
         }
     }
-    checker.visit_program(program);
-    checker.flaws
 }
 
-const UNSORTED: &str = "the names in this namespace are in another order; use them one by one";
+/// What a file needs of the files that it imports.
+#[derive(Default)]
+pub(super) struct Needs {
+    /// By its specifier's offset, the names of each import that is for nothing but names.
+    pub names: BTreeMap<u32, BTreeSet<String>>,
+    /// The specifiers whose namespace is used as a whole.
+    pub wholes: BTreeSet<String>,
+}
 
-struct Checker<'a> {
+impl Needs {
+    /// For a program that has been transformed.
+    pub(super) fn of(program: &Program<'_>, scoping: &Scoping) -> Self {
+        let mut finder = Finder { scoping, namespaces: HashMap::new(), needs: Self::default() };
+        for statement in &program.body {
+            match statement {
+                Statement::ImportDeclaration(import) => {
+                    let (specifier, at) = (import.source.value.as_str(), import.source.span.start);
+                    for imported in import.specifiers.iter().flatten() {
+                        let names = finder.needs.names.entry(at).or_default();
+                        match imported_name(imported) {
+                            Some(name) => names.extend([name]),
+                            None => (finder.namespaces)
+                                .extend([(imported.local().symbol_id(), (specifier, at))]),
+                        }
+                    }
+                }
+                Statement::ExportFromDeclaration(export) => {
+                    let names = export.specifiers.iter().map(|it| it.local.name().to_string());
+                    finder.needs.names.insert(export.source.span.start, names.collect());
+                }
+                Statement::ExportAllDeclaration(all) if all.exported.is_some() => {
+                    finder.needs.wholes.insert(all.source.value.to_string());
+                }
+                _ => {}
+            }
+        }
+        finder.visit_program(program);
+        finder.needs
+    }
+}
+
+/// `None` for a namespace.
+pub(super) fn imported_name(specifier: &ImportDeclarationSpecifier<'_>) -> Option<String> {
+    match specifier {
+        ImportDeclarationSpecifier::ImportSpecifier(it) => Some(it.imported.name().to_string()),
+        ImportDeclarationSpecifier::ImportDefaultSpecifier(_) => Some("default".to_owned()),
+        ImportDeclarationSpecifier::ImportNamespaceSpecifier(_) => None,
+    }
+}
+
+struct Finder<'a> {
     scoping: &'a Scoping,
-    namespaces: HashSet<SymbolId>,
-    flaws: Diagnostics,
+    namespaces: HashMap<SymbolId, (&'a str, u32)>,
+    needs: Needs,
 }
 
-impl Checker<'_> {
-    fn refuse(&mut self, span: Span, what: &str) {
-        let message = format!(
-            "by tsconfig.json this file is CommonJS, where {what}, or set \"module\" to \"preserve\""
-        );
-        self.flaws.push(OxcDiagnostic::error(message).with_label(span));
+impl<'a> Finder<'a> {
+    fn namespace(&self, name: &IdentifierReference<'_>) -> Option<(&'a str, u32)> {
+        self.namespaces.get(&self.scoping.get_reference(name.reference_id()).symbol_id()?).copied()
     }
 }
 
-impl<'a> Visit<'a> for Checker<'_> {
-    fn visit_import_namespace_specifier(&mut self, all: &ImportNamespaceSpecifier<'a>) {
-        self.namespaces.insert(all.local.symbol_id());
-    }
-
-    fn visit_export_all_declaration(&mut self, all: &ExportAllDeclaration<'a>) {
-        if all.exported.is_some() {
-            self.refuse(all.span, UNSORTED);
-        }
-    }
-
-    fn visit_identifier_reference(&mut self, used: &IdentifierReference<'a>) {
-        let symbol = self.scoping.get_reference(used.reference_id()).symbol_id();
-        if symbol.is_some_and(|it| self.namespaces.contains(&it)) {
-            self.refuse(used.span, UNSORTED);
+impl<'a> Visit<'a> for Finder<'_> {
+    fn visit_identifier_reference(&mut self, name: &IdentifierReference<'a>) {
+        if let Some((specifier, at)) = self.namespace(name) {
+            self.needs.names.remove(&at);
+            self.needs.wholes.insert(specifier.to_owned());
         }
     }
 
     fn visit_static_member_expression(&mut self, member: &StaticMemberExpression<'a>) {
-        if !member.object.is_identifier_reference() {
-            self.visit_expression(&member.object);
-        }
-    }
-
-    fn visit_computed_member_expression(&mut self, member: &ComputedMemberExpression<'a>) {
-        if !member.object.is_identifier_reference() {
-            self.visit_expression(&member.object);
-        }
-        self.visit_expression(&member.expression);
-    }
-
-    fn visit_variable_declarator(&mut self, variable: &VariableDeclarator<'a>) {
-        match (&variable.id, &variable.init) {
-            (BindingPattern::ObjectPattern(names), Some(value))
-                if names.rest.is_none() && value.is_identifier_reference() =>
-            {
-                self.visit_object_pattern(names);
-            }
-            _ => walk::walk_variable_declarator(self, variable),
+        let Expression::Identifier(name) = &member.object else {
+            return self.visit_expression(&member.object);
+        };
+        if let Some(names) = self.namespace(name).and_then(|it| self.needs.names.get_mut(&it.1)) {
+            names.insert(member.property.name.to_string());
         }
     }
 }

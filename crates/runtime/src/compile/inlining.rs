@@ -1,76 +1,139 @@
-//! Refusing to load a file that `tsc` would leave out.
+//! Not loading a file that is imported only for its `const enum`s.
 //!
-//! Without `isolatedModules`, `tsc` copies the values of a `const enum` to where they are used, and
-//! drops an import that has nothing else. Files are compiled one at a time here, so the import
-//! stays. That matters only if it alone loads a file that does something.
+//! Without `isolatedModules`, `tsc` copies their values to where they are used, and drops the
+//! import. Here such an import is pointed at a stand-in, which has only copies of the enums.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use oxc::ast::ast::{Declaration, ImportDeclarationSpecifier, Program, Statement};
+use oxc::ast::ast::{Declaration, IdentifierReference, Program, Statement, TSEnumDeclaration};
+use oxc::ast_visit::Visit;
 
-use super::effects::may_have_effects;
-use super::unit::Unit;
+use super::effects::Names;
+use super::imports::imported_name;
+use super::order::Place;
+use super::unit::{StandIn, Unit, Units, by_name};
 
-/// What one file has to do with that.
-#[derive(Default)]
-pub(super) struct Inlining {
-    const_enums: BTreeSet<String>,
-    has_effects: bool,
-    /// The specifiers that `tsc` drops if all that they are asked for are `const enum`s.
-    droppable: BTreeSet<String>,
+#[derive(Clone)]
+enum Export {
+    /// With TypeScript for a copy of it, unless its members use other names than each other's.
+    ConstEnum(Option<String>),
+    /// A specifier, and the name there.
+    PassedOn(String, String),
 }
 
-impl Inlining {
+/// Those of a file's exports that may be `const enum`s.
+#[derive(Default)]
+pub(super) struct Enums(BTreeMap<String, Export>);
+
+impl Enums {
     /// For a program that has not been transformed.
     pub(super) fn of(program: &Program<'_>) -> Self {
-        let const_enums = program.body.iter().filter_map(|statement| {
-            let declaration = match statement {
-                Statement::ExportDeclaration(export) => &export.declaration,
-                other => other.as_declaration()?,
-            };
-            let Declaration::TSEnumDeclaration(it) = declaration else { return None };
-            it.r#const.then(|| it.id.name.to_string())
-        });
-        let has_effects = program.body.iter().any(may_have_effects);
-        Self { const_enums: const_enums.collect(), has_effects, droppable: BTreeSet::new() }
+        let (mut locals, mut exports) = (BTreeMap::new(), BTreeMap::new());
+        let mut renamed = Vec::new();
+        for statement in &program.body {
+            let mut declaration = statement.as_declaration();
+            match statement {
+                Statement::ImportDeclaration(import) => {
+                    locals.extend(import.specifiers.iter().flatten().filter_map(|it| {
+                        let from = Export::PassedOn(import.source.value.into(), imported_name(it)?);
+                        Some((it.local().name.to_string(), from))
+                    }));
+                }
+                Statement::ExportFromDeclaration(export) => {
+                    exports.extend(export.specifiers.iter().map(|it| {
+                        let name = it.local.name().to_string();
+                        let from = Export::PassedOn(export.source.value.into(), name);
+                        (it.exported.name().to_string(), from)
+                    }));
+                }
+                Statement::ExportNamedDeclaration(export) => {
+                    let pairs = export.specifiers.iter().map(|it| [&it.local, &it.exported]);
+                    renamed.extend(pairs.map(|pair| pair.map(|it| it.name().to_string())));
+                }
+                Statement::ExportDeclaration(export) => {
+                    declaration = Some(&export.declaration);
+                    let name = export.declaration.id().map(|it| it.name.to_string());
+                    renamed.extend(name.map(|it| [it.clone(), it]));
+                }
+                _ => {}
+            }
+            if let Some(Declaration::TSEnumDeclaration(it)) = declaration
+                && it.r#const
+            {
+                // One that is declared in several parts is not copied.
+                (locals.entry(it.id.name.to_string()))
+                    .and_modify(|earlier| *earlier = Export::ConstEnum(None))
+                    .or_insert_with(|| Export::ConstEnum(copy(it, program.source_text)));
+            }
+        }
+        let known = |[local, name]: [String; 2]| Some((name, locals.get(&local)?.clone()));
+        exports.extend(renamed.into_iter().filter_map(known));
+        Self(exports)
     }
 
-    /// For the same program once it has been, if `tsc` would inline in it.
-    pub(super) fn note_imports(&mut self, program: &Program<'_>) {
-        let is_named = |it| matches!(it, &ImportDeclarationSpecifier::ImportSpecifier(_));
-        let mut kept = BTreeSet::new();
-        for statement in &program.body {
-            match statement {
-                Statement::ImportDeclaration(it) => match &it.specifiers {
-                    Some(all) if all.iter().all(is_named) => {
-                        self.droppable.insert(it.source.value.to_string())
-                    }
-                    _ => kept.insert(it.source.value.as_str()),
-                },
-                Statement::ExportFromDeclaration(it) => {
-                    self.droppable.insert(it.source.value.to_string())
-                }
-                Statement::ExportAllDeclaration(it) => kept.insert(it.source.value.as_str()),
-                _ => continue,
-            };
-        }
-        self.droppable.retain(|it| !kept.contains(it.as_str()));
+    /// Whether it exports what another file has under this name.
+    pub(super) fn passes_on(&self, name: &str) -> bool {
+        self.0.values().any(|it| matches!(it, Export::PassedOn(_, theirs) if theirs == name))
     }
 }
 
-/// The place among `units` of one that has effects, and that `tsc`'s output would never load.
-pub(super) fn left_out(units: &[Unit]) -> Option<usize> {
-    let by_name: BTreeMap<_, _> = units.iter().map(|unit| (&unit.module.name, unit)).collect();
-    let const_enums: BTreeSet<_> = units.iter().flat_map(|it| &it.inlining.const_enums).collect();
-    let (mut loaded, mut left) = (BTreeSet::from([&units[0].module.name]), vec![&units[0]]);
-    while let Some(unit) = left.pop() {
-        for (specifier, name) in &unit.module.imports {
-            let is_dropped = unit.inlining.droppable.contains(specifier)
-                && unit.usage.wanted[specifier].iter().all(|it| const_enums.contains(it));
-            if !is_dropped && loaded.insert(name) {
-                left.push(by_name[name]);
-            }
+fn copy(declaration: &TSEnumDeclaration<'_>, text: &str) -> Option<String> {
+    let (name, body, mut is_closed) = (declaration.id.name, &declaration.body, true);
+    let note = |used: &IdentifierReference<'_>| {
+        let mut own = body.members.iter().map(|it| it.id.static_name().as_str());
+        is_closed &= used.name == name || own.any(|it| used.name == it);
+    };
+    Names(note).visit_ts_enum_body(body);
+    let body = body.span.source_text(text);
+    is_closed.then(|| format!("(() => {{ enum {name} {body} return {name} }})()"))
+}
+
+/// If `name` of what `specifier` means in `unit` is a `const enum`, its copy.
+fn find<'a>(
+    units: &Units<'a>,
+    unit: &'a Unit,
+    specifier: &'a String,
+    name: &'a String,
+) -> Option<Option<&'a String>> {
+    let (mut seen, mut left) = (BTreeSet::new(), vec![(unit, specifier, name)]);
+    while let Some((importer, specifier, name)) = left.pop() {
+        let file = importer.module.imports.get(specifier).filter(|it| seen.insert((*it, name)));
+        let Some(unit) = file.map(|it| units[it.as_str()]) else { continue };
+        match unit.loading.enums.0.get(name) {
+            Some(Export::ConstEnum(copy)) => return Some(copy.as_ref()),
+            Some(Export::PassedOn(specifier, name)) => left.push((unit, specifier, name)),
+            None if unit.loading.exports.has_own(name) => return None,
+            None => left.extend(unit.loading.exports.stars().map(|it| (unit, it, name))),
         }
     }
-    units.iter().position(|it| it.inlining.has_effects && !loaded.contains(&it.module.name))
+    None
+}
+
+/// The imports that `tsc` drops, and stand-ins for those that can have one.
+pub(super) fn inline(units: &[Unit]) -> (BTreeSet<Place>, Vec<StandIn>) {
+    let (all, mut dropped, mut stand_ins) = (by_name(units), BTreeSet::new(), Vec::new());
+    for (importer, unit) in units.iter().enumerate() {
+        let (mut copies, mut kept) = (BTreeMap::<_, BTreeMap<_, _>>::new(), BTreeSet::new());
+        for (specifier, at) in &unit.usage.specifiers {
+            let found = |name| Some((name, find(&all, unit, specifier, name)?));
+            let names = unit.loading.droppable.get(at).filter(|it| !it.is_empty());
+            match names.and_then(|it| it.iter().map(found).collect::<Option<Vec<_>>>()) {
+                Some(enums) => {
+                    dropped.insert((importer, *at));
+                    copies.entry(specifier).or_default().extend(enums);
+                }
+                None => kept.extend([specifier]),
+            }
+        }
+        for (specifier, enums) in copies.into_iter().filter(|it| !kept.contains(it.0)) {
+            let lines = enums.into_iter().enumerate().map(|(number, (name, copy))| {
+                let name = serde_json::Value::from(name.as_str());
+                Some(format!("const _{number} = {}; export {{ _{number} as {name} }};", copy?))
+            });
+            let text: Option<String> = lines.collect();
+            let specifier = specifier.clone();
+            stand_ins.extend(text.map(|text| StandIn { importer, specifier, text }));
+        }
+    }
+    (dropped, stand_ins)
 }

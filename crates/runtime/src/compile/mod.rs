@@ -9,8 +9,11 @@ mod commonjs;
 mod constants;
 mod effects;
 mod flaw;
+mod ids;
 mod imports;
 mod inlining;
+mod namespaces;
+mod order;
 mod resolve;
 mod settings;
 mod transpile;
@@ -31,11 +34,15 @@ pub use self::flaw::CompileError;
 use self::flaw::Flaw;
 use self::resolve::Resolver;
 use self::settings::Settings;
-use self::unit::{Format, Unit};
+use self::transpile::Imported;
+use self::unit::{Format, StandIn, Unit};
 use crate::bundle::{BUILT_IN_MODULE, Bundle, Module, PACKAGES};
 use crate::panics::catching;
 
 const ARGUMENTS_PER_CALL_MAX: usize = 1000;
+const MISPLACED: &str = "this runs as its file loads, and by tsconfig.json tsc's output would run it \
+    at another time, or never. Move imports above other code, and make a const enum a plain \
+    one. Or set \"module\" to \"preserve\", and \"isolatedModules\"";
 
 /// Compiles a TypeScript or JavaScript module with the files and packages that it imports.
 pub fn compile(entry: &Path) -> Result<Bundle, CompileError> {
@@ -48,16 +55,40 @@ pub fn compile(entry: &Path) -> Result<Bundle, CompileError> {
         units.push(unit.map_err(|flaw| flaw.in_file(&file, &files_read()))?);
     }
     sources.extend(resolver.tsconfigs());
-    if let Some(place) = inlining::left_out(&units) {
-        let message = "runs code as it loads, but tsc would leave it out, since it is imported only \
-                       for a const enum; set \"isolatedModules\" in tsconfig.json";
-        return Err(Flaw { line: None, message: message.into() }.in_file(&sources[place], &sources));
+    let (dropped, enums) = inlining::inline(&units);
+    for stand_in in enums.into_iter().chain(namespaces::stand_ins(&units)) {
+        let added = catching_panics(|| add_stand_in(&stand_in, &mut units));
+        added.map_err(|flaw| flaw.in_file(&sources[stand_in.importer], &sources))?;
+    }
+    let misplaced = order::misplaced(&units, &dropped).map(|place| (place, MISPLACED.to_owned()));
+    if let Some(((number, offset), message)) = misplaced.or_else(|| ids::repeating(&units)) {
+        let line = read(&sources[number]).ok().map(|text| transpile::line_at(&text, offset));
+        return Err(Flaw { line, message }.in_file(&sources[number], &sources));
     }
     let bundle = Bundle { modules: commonjs::link(&units), sources };
     if bundle.encode().len() > DEPLOYMENT_BYTES_MAX {
         return Err(Flaw::too_large().in_file(entry, &bundle.sources));
     }
     Ok(bundle)
+}
+
+fn add_stand_in(stand_in: &StandIn, units: &mut Vec<Unit>) -> Result<(), Flaw> {
+    let imported = Imported { format: &|_| None, is_package: &|_| true };
+    let transpile::Output { code, format, usage, .. } = transpile::transpile(
+        "stand-in.ts".as_ref(),
+        &stand_in.text,
+        Settings::default(),
+        imported,
+    )?;
+    let number = units.len();
+    let imports = &mut units[stand_in.importer].module.imports;
+    let file = imports[&stand_in.specifier].clone();
+    let name = format!("{file}?stand-in{number}");
+    imports.insert(stand_in.specifier.clone(), name.clone());
+    let imports = usage.wanted.keys().map(|it| (it.clone(), file.clone())).collect();
+    let module = Module { name, code, imports, origins: Vec::new() };
+    units.push(Unit { module, format, usage, loading: <_>::default(), ids: <_>::default() });
+    Ok(())
 }
 
 /// A file can meet a bug in oxc. That breaks no invariant here, as nothing outlasts a compilation.
@@ -88,22 +119,29 @@ fn compile_file(
 ) -> Result<Unit, Flaw> {
     let text = &read(file)?;
     // Whatever is wrong with the other file is reported when its turn comes.
-    let is_commonjs = |specifier: &str| {
-        let other = resolver.resolve(file, specifier, Format::Module).ok();
-        let format = other.and_then(|it| transpile::format_of(&it, &read(&it).ok()?).ok());
-        specifier != BUILT_IN_MODULE && format == Some(Format::CommonJs)
+    let other = |specifier: &str| {
+        resolver
+            .resolve(file, specifier, Format::Module)
+            .ok()
+            .filter(|_| specifier != BUILT_IN_MODULE)
     };
-    let transpile = |settings| transpile::transpile(file, text, settings, &is_commonjs);
+    let imported = Imported {
+        format: &|it| other(it).and_then(|it| transpile::format_of(&it, &read(&it).ok()?).ok()),
+        is_package: &|it| other(it).is_none_or(|it| is_in_package(&it)),
+    };
+    let transpile = |settings| transpile::transpile(file, text, settings, imported);
     let unclear = |why| Flaw { line: None, message: format!("cannot tell what it means: {why}") };
-    let (settings, missing_base) = resolver.settings(file).map_err(unclear)?;
+    let (settings, doubt) = resolver.settings(file).map_err(unclear)?;
     let output = transpile(settings)?;
-    if let Some(why) = missing_base {
-        let agrees = |other| transpile(other).is_ok_and(|it| it.does_the_same_as(&output));
-        if !(agrees(Settings::default()) && agrees(Settings::OPPOSITE)) {
-            return Err(unclear(why));
-        }
+    let agrees = |other| transpile(other).is_ok_and(|it| it.does_the_same_as(&output));
+    if let Some(doubt) = doubt.filter(|it| !it.extremes.into_iter().all(agrees)) {
+        return Err(unclear(doubt.why));
     }
-    let transpile::Output { mut code, origins, format, usage, inlining } = output;
+    let transpile::Output { mut code, origins, format, usage, mut loading, ids } = output;
+    // What a package does as it loads is taken to be its own affair.
+    if is_in_package(file) {
+        loading.effects = <_>::default();
+    }
 
     let mut imports = BTreeMap::new();
     for (specifier, offset) in &usage.specifiers {
@@ -121,6 +159,7 @@ fn compile_file(
         };
         imports.insert(specifier.clone(), name(&imported, &sources[0]));
         if !sources.contains(&imported) {
+            resolver.adopt(file, plain, &imported).map_err(flaw)?;
             sources.push(imported);
         }
     }
@@ -132,7 +171,11 @@ fn compile_file(
         }
     }
     let module = Module { name, code, imports, origins };
-    Ok(Unit { module, format, usage, inlining })
+    Ok(Unit { module, format, usage, loading, ids })
+}
+
+fn is_in_package(file: &Path) -> bool {
+    file.to_string_lossy().contains(PACKAGES)
 }
 
 /// The path from the entry's folder, so that a bundle is the same wherever it is compiled.

@@ -1,22 +1,35 @@
 //! Finding the file that an import means, as a bundler would, and as its `tsconfig.json` says.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use oxc_resolver::{Resolution, ResolveError, ResolveOptions, TsConfig, TsconfigDiscovery};
+use oxc_resolver::{
+    Resolution, ResolveError, ResolveOptions, TsConfig, TsconfigDiscovery, TsconfigOptions,
+    TsconfigReferences,
+};
 
+use super::is_in_package;
 use super::settings::{Settings, Surroundings};
 use super::unit::Format;
-use crate::bundle::PACKAGES;
+
+/// Why a file's settings are not certain, and how far apart they could be.
+pub(super) struct Doubt {
+    pub why: String,
+    pub extremes: [Settings; 2],
+}
 
 /// A package may give `import` and `require` different files.
 pub(super) struct Resolver {
     imports: oxc_resolver::Resolver,
     requires: oxc_resolver::Resolver,
     tsconfigs: RefCell<BTreeSet<PathBuf>>,
+    /// The project that compiles each file, where that comes from its importer.
+    adopted: RefCell<BTreeMap<PathBuf, Arc<TsConfig>>>,
+    /// For each project, what finds a file's among it and those that it references.
+    projects: RefCell<BTreeMap<PathBuf, oxc_resolver::Resolver>>,
 }
 
 impl Resolver {
@@ -39,7 +52,8 @@ impl Resolver {
         };
         let imports = oxc_resolver::Resolver::new(options("import", &["module", "main"]));
         let requires = imports.clone_with_options(options("require", &["main"]));
-        Self { imports, requires, tsconfigs: RefCell::default() }
+        let (tsconfigs, adopted, projects) = Default::default();
+        Self { imports, requires, tsconfigs, adopted, projects }
     }
 
     /// Those that it has read, or tried to.
@@ -53,10 +67,7 @@ impl Resolver {
         // The search passes over a file that is unreadable, or is not UTF-8.
         let nearest = nearest_tsconfig(file).map(|file| self.imports.resolve_tsconfig(file));
         match nearest.transpose().and_then(|_| self.imports.find_tsconfig(file)) {
-            Ok(found) => Ok(found.inspect(|tsconfig| {
-                read.insert(tsconfig.path().to_owned());
-                read.extend(tsconfig.extended_paths().iter().cloned());
-            })),
+            Ok(found) => Ok(found.inspect(|tsconfig| read.extend(files_of(tsconfig)))),
             Err(ResolveError::TsconfigLoadFailed { path, source }) => {
                 read.insert(path.clone());
                 Err(explain_tsconfig(&path, &source))
@@ -75,9 +86,49 @@ impl Resolver {
         }
     }
 
-    /// How `tsc` would compile a file, and why that is not certain, if it is not.
-    pub(super) fn settings(&self, file: &Path) -> Result<(Settings, Option<String>), String> {
-        let Some(tsconfig) = self.tsconfig(file)? else { return Ok(Default::default()) };
+    /// The project that `tsc` compiles a file in. One that lists no files compiles none.
+    fn project(&self, file: &Path) -> Result<Option<Arc<TsConfig>>, String> {
+        if let Some(project) = self.adopted.borrow().get(file) {
+            return Ok(Some(project.clone()));
+        }
+        let is_empty = |it: &TsConfig| {
+            let lists = || it.files.iter().chain(&it.include);
+            lists().next().is_some() && lists().all(Vec::is_empty)
+        };
+        Ok(self.tsconfig(file)?.filter(|it| !is_empty(it)))
+    }
+
+    /// A project compiles all that it imports, but for packages and the projects that it references.
+    pub(super) fn adopt(
+        &self,
+        importer: &Path,
+        specifier: &str,
+        file: &Path,
+    ) -> Result<(), String> {
+        let is_linked_package = !is_path(specifier)
+            && !specifier.starts_with('#')
+            && (self.imports.resolve(importer.parent().unwrap_or(importer), specifier))
+                .is_ok_and(|it| it.path() == file);
+        let Some(project) = self.project(importer)?.filter(|_| !is_linked_package) else {
+            return Ok(());
+        };
+        let mut projects = self.projects.borrow_mut();
+        let finder = projects.entry(project.path().to_owned()).or_insert_with_key(|path| {
+            let options =
+                TsconfigOptions { config_file: path.clone(), references: TsconfigReferences::Auto };
+            let tsconfig = Some(TsconfigDiscovery::Manual(options));
+            oxc_resolver::Resolver::new(ResolveOptions { tsconfig, ..ResolveOptions::default() })
+        });
+        if let Some(owner) = finder.find_tsconfig(file).map_err(|it| it.to_string())? {
+            self.tsconfigs.borrow_mut().extend(files_of(&owner));
+            self.adopted.borrow_mut().insert(file.to_owned(), owner);
+        }
+        Ok(())
+    }
+
+    /// How `tsc` would compile a file.
+    pub(super) fn settings(&self, file: &Path) -> Result<(Settings, Option<Doubt>), String> {
+        let Some(tsconfig) = self.project(file)? else { return Ok(Default::default()) };
         let (options, extension) =
             (&tsconfig.compiler_options, file.extension().unwrap_or_default());
         if extension != "ts"
@@ -86,18 +137,19 @@ impl Resolver {
         {
             return Ok(Default::default());
         }
-        let typescript = manifest_field(file, "node_modules/typescript/package.json", "version");
-        let major = typescript.and_then(|it| it.split('.').next()?.parse::<u32>().ok());
+        let version =
+            manifest_field(tsconfig.path(), "node_modules/typescript/package.json", "version");
+        let mut numbers = version.iter().flat_map(|it| it.split('.')).flat_map(str::parse);
         let around = Surroundings {
-            has_old_defaults: major.is_none_or(|major| major < 6),
+            typescript: numbers.next().zip(numbers.next()),
             is_in_module_package: manifest_field(file, "package.json", "type").as_deref()
                 == Some("module"),
-            isolates_modules: isolates_modules(&tsconfig),
+            isolates_modules: is_on(&tsconfig, "isolatedModules"),
+            preserves_enums: is_on(&tsconfig, "preserveConstEnums"),
             has_module_extension: extension == "mts" || extension == "mjs",
         };
-        let settings = Settings::of(options, &around)
-            .map_err(|why| format!("{}: {why}", tsconfig.path().display()))?;
-        Ok((settings, missing_base(&tsconfig)))
+        let doubt = |why| Doubt { why, extremes: Settings::extremes(options, &around) };
+        Ok((Settings::of(options, &around), missing_base(&tsconfig).map(doubt)))
     }
 
     /// The file's real path, or what is wrong and what to do.
@@ -137,7 +189,7 @@ fn nearest(file: &Path, name: &str) -> Option<PathBuf> {
 
 /// A package's own is for building it, and no longer applies.
 fn nearest_tsconfig(importer: &Path) -> Option<PathBuf> {
-    nearest(importer, "tsconfig.json").filter(|_| !importer.to_string_lossy().contains(PACKAGES))
+    nearest(importer, "tsconfig.json").filter(|_| !is_in_package(importer))
 }
 
 fn manifest_field(file: &Path, manifest: &str, field: &str) -> Option<String> {
@@ -145,12 +197,17 @@ fn manifest_field(file: &Path, manifest: &str, field: &str) -> Option<String> {
     serde_json::from_slice::<serde_json::Value>(&text).ok()?[field].as_str().map(String::from)
 }
 
-fn isolates_modules(tsconfig: &TsConfig) -> bool {
+fn files_of(tsconfig: &TsConfig) -> impl Iterator<Item = PathBuf> {
+    tsconfig.extended_paths().iter().cloned().chain([tsconfig.path().to_owned()])
+}
+
+/// For an option that the resolver does not read.
+fn is_on(tsconfig: &TsConfig, option: &str) -> bool {
     let setting = |file: &Path| {
         let mut text = super::read(file).ok()?;
         json_strip_comments::strip(&mut text).ok()?;
         let json: serde_json::Value = serde_json::from_str(&text).ok()?;
-        json["compilerOptions"]["isolatedModules"].as_bool()
+        json["compilerOptions"][option].as_bool()
     };
     let is_inherited = || tsconfig.extended_paths().iter().any(|it| setting(it) == Some(true));
     setting(tsconfig.path()).unwrap_or_else(is_inherited)

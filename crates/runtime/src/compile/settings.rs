@@ -23,49 +23,56 @@ pub(super) struct Settings {
     pub fields: Fields,
     /// Only an import that says `type` is removed.
     pub keeps_imports: bool,
+    /// Any other still loads its file, though its names are removed.
+    pub keeps_loads: bool,
     /// `tsc` would make calls of `require`, or the like, of the imports.
     pub emits_commonjs: bool,
     /// `tsc` would copy the values of another file's `const enum`, and drop their import.
     pub inlines_enums: bool,
+    /// But not if the file exports it again.
+    pub preserves_enums: bool,
 }
 
 /// What decides the settings, besides the options that the resolver reads.
 pub(super) struct Surroundings {
-    /// Before TypeScript 6, the target was ES5 unless one was given.
-    pub has_old_defaults: bool,
+    /// The major and minor version of the TypeScript that is installed.
+    pub typescript: Option<(u32, u32)>,
     /// Its `package.json` has `"type": "module"`.
     pub is_in_module_package: bool,
     pub has_module_extension: bool,
     pub isolates_modules: bool,
+    pub preserves_enums: bool,
 }
 
 impl Settings {
-    /// Code that comes out the same by these as by the default needs no settings to be known.
-    pub(super) const OPPOSITE: Self = Self {
-        fields: Fields::Assigned,
-        keeps_imports: true,
-        emits_commonjs: true,
-        inlines_enums: true,
-    };
+    /// The furthest apart that a base could make them. Code that comes out the same by both needs
+    /// none to be known.
+    pub(super) fn extremes(options: &CompilerOptions, around: &Surroundings) -> [Self; 2] {
+        [("esnext", "preserve", false), ("es2015", "commonjs", true)].map(
+            |(target, module, is_old)| {
+                let mut options = options.clone();
+                options.target.get_or_insert(target.to_owned());
+                options.module.get_or_insert(module.to_owned());
+                options.use_define_for_class_fields.get_or_insert(!is_old);
+                options.verbatim_module_syntax.get_or_insert(is_old);
+                Self::of(&options, around)
+            },
+        )
+    }
 
-    pub(super) fn of(options: &CompilerOptions, around: &Surroundings) -> Result<Self, String> {
+    pub(super) fn of(options: &CompilerOptions, around: &Surroundings) -> Self {
         let word = |option: &Option<String>| option.as_deref().map(str::to_ascii_lowercase);
-        if options.preserve_value_imports == Some(true)
-            || word(&options.imports_not_used_as_values).is_some_and(|it| it != "remove")
-        {
-            return Err("preserveValueImports and importsNotUsedAsValues are not supported; \
-                        use verbatimModuleSyntax"
-                .to_owned());
-        }
+        let is_before = |version| around.typescript < Some(version);
+        let keeps_loads = is_before((5, 5))
+            && (options.preserve_value_imports == Some(true)
+                || word(&options.imports_not_used_as_values).is_some_and(|it| it != "remove"));
         let (target, module) = (word(&options.target), word(&options.module));
         let year = match (target.as_deref(), module.as_deref()) {
             (Some("es6"), _) => 2015,
             (Some("esnext"), _) => u32::MAX,
-            (Some(target), _) => (target.strip_prefix("es").and_then(|year| year.parse().ok()))
-                .filter(|year| *year >= 2015)
-                .ok_or(format!("the target {target} is not supported; use es2015 or later"))?,
+            (Some(target), _) => target.trim_start_matches("es").parse().unwrap_or(u32::MAX),
             (None, Some(module)) if module.starts_with("node") => 2022,
-            (None, _) if around.has_old_defaults => 2009,
+            (None, _) if is_before((6, 0)) => 2009,
             (None, _) => u32::MAX,
         };
         let fields = match (options.use_define_for_class_fields, year >= 2022) {
@@ -80,8 +87,9 @@ impl Settings {
             None => year < 2015,
         };
         let keeps_imports = options.verbatim_module_syntax == Some(true);
-        let inlines_enums = !keeps_imports && !around.isolates_modules;
-        Ok(Self { fields, keeps_imports, emits_commonjs, inlines_enums })
+        let inlines_enums = !keeps_imports && !keeps_loads && !around.isolates_modules;
+        let preserves_enums = around.preserves_enums;
+        Self { fields, keeps_imports, keeps_loads, emits_commonjs, inlines_enums, preserves_enums }
     }
 
     pub(super) fn transform_options(self) -> TransformOptions {

@@ -5,6 +5,7 @@ use std::path::Path;
 
 use corosensei::on_stack;
 use oxc::allocator::Allocator;
+use oxc::ast::ast::Program;
 use oxc::codegen::{Codegen, CodegenOptions, CommentOptions};
 use oxc::diagnostics::Diagnostics;
 use oxc::parser::{ParseOptions, Parser, ParserReturn};
@@ -15,10 +16,14 @@ use oxc::transformer_plugins::{ReplaceGlobalDefines, ReplaceGlobalDefinesConfig}
 
 use super::adapt::adapt;
 use super::constants::Uses;
+use super::effects::Effects;
 use super::flaw::Flaw;
-use super::inlining::Inlining;
+use super::ids::Ids;
+use super::imports::Needs;
+use super::inlining::Enums;
+use super::namespaces::Exports;
 use super::settings::{Fields, Settings};
-use super::unit::Format;
+use super::unit::{Format, Loading};
 use super::usage::Usage;
 use super::{classes, imports, typescript};
 use crate::bundle::{BUILT_IN_MODULE, Origin};
@@ -42,7 +47,15 @@ pub(super) struct Output {
     pub origins: Vec<Origin>,
     pub format: Format,
     pub usage: Usage,
-    pub inlining: Inlining,
+    pub loading: Loading,
+    pub ids: Ids,
+}
+
+/// What each specifier in a file means.
+#[derive(Clone, Copy)]
+pub(super) struct Imported<'a> {
+    pub format: &'a dyn Fn(&str) -> Option<Format>,
+    pub is_package: &'a dyn Fn(&str) -> bool,
 }
 
 impl Output {
@@ -55,15 +68,14 @@ impl Output {
     }
 }
 
-/// `is_commonjs` says that of a specifier in the file.
 pub(super) fn transpile(
     file: &Path,
     text: &str,
     settings: Settings,
-    is_commonjs: &dyn Fn(&str) -> bool,
+    imported: Imported<'_>,
 ) -> Result<Output, Flaw> {
     let Some(language) = language_of(file)? else { return json_module(text) };
-    on_stack(&stack_for(text)?, || script_module(file, text, language, settings, is_commonjs))
+    on_stack(&stack_for(text)?, || script_module(file, text, language, settings, imported))
 }
 
 pub(super) fn format_of(file: &Path, text: &str) -> Result<Format, Flaw> {
@@ -114,7 +126,8 @@ fn json_module(text: &str) -> Result<Output, Flaw> {
         origins: Vec::new(),
         format: Format::Json,
         usage: Usage::default(),
-        inlining: Inlining::default(),
+        loading: Loading::default(),
+        ids: Ids::default(),
     })
 }
 
@@ -123,7 +136,7 @@ fn script_module(
     text: &str,
     language: SourceType,
     settings: Settings,
-    is_commonjs: &dyn Fn(&str) -> bool,
+    imported: Imported<'_>,
 ) -> Result<Output, Flaw> {
     let allocator = Allocator::default();
     let (parsed, format) = parse(&allocator, text, language);
@@ -141,7 +154,14 @@ fn script_module(
 
     check(text, &classes::check(&program, &scoping, settings.fields))?;
 
-    let mut inlining = Inlining::of(&program);
+    let (enums, effects) =
+        (Enums::of(&program), Effects::of(&program, &scoping, imported.is_package));
+    if settings.fields == Fields::Assigned {
+        classes::fix_keys(&allocator, &mut program);
+    }
+    if settings.keeps_loads {
+        imports::keep_loads(&allocator, &mut program);
+    }
     let mut options = settings.transform_options();
     if settings.keeps_imports {
         imports::keep_reexports(&mut program);
@@ -158,25 +178,40 @@ fn script_module(
     let transformed = transformer.build_with_scoping(scoping, &mut program);
     check(text, &transformed.diagnostics)?;
     constants.respell(&allocator, &mut program);
+    classes::assign_after_super(&mut program);
     // The transformer leaves identifiers that its own scoping does not know.
     let scoping = SemanticBuilder::new().build(&program).semantic.into_scoping();
-    if settings.emits_commonjs {
-        check(text, &imports::check_as_commonjs(&program, &scoping))?;
-    }
-    if settings.inlines_enums && language.is_typescript() {
-        inlining.note_imports(&program);
-    }
+    let (exports, ids) = (Exports::of(&program, &scoping), Ids::of(&program, &scoping));
+    let Needs { names: mut droppable, wholes } = Needs::of(&program, &scoping);
+    droppable.retain(|_, names| {
+        let is_preserved = settings.preserves_enums && names.iter().any(|it| enums.passes_on(it));
+        settings.inlines_enums && language.is_typescript() && !is_preserved
+    });
+    let loading =
+        Loading { is_in_place: settings.emits_commonjs, droppable, enums, exports, effects };
     let defines = ReplaceGlobalDefinesConfig::new(&DEFINES).expect("they are well formed");
     let _ = ReplaceGlobalDefines::new(&allocator, defines).build(scoping, &mut program);
     typescript::mend_enums(&allocator, &mut program);
-    let adapted = adapt(&allocator, &mut program, is_commonjs);
+    let is_commonjs = |specifier: &str| match (imported.format)(specifier) {
+        Some(Format::Module) if settings.emits_commonjs => {
+            wholes.contains(specifier) && !(imported.is_package)(specifier)
+        }
+        format => format == Some(Format::CommonJs),
+    };
+    let adapted = adapt(&allocator, &mut program, &is_commonjs);
 
+    let (code, origins) = print(file, &program);
+    let usage = Usage::of(&program, format == Format::CommonJs);
+    Ok(Output { code: adapted.finish(code), origins, format, usage, loading, ids })
+}
+
+fn print(file: &Path, program: &Program<'_>) -> (String, Vec<Origin>) {
     let options = CodegenOptions {
         source_map_path: Some(file.to_owned()),
         comments: CommentOptions::disabled(),
         ..Default::default()
     };
-    let generated = Codegen::new().with_options(options).build(&program);
+    let generated = Codegen::new().with_options(options).build(program);
     let mut origins: Vec<Origin> = (generated.map.iter())
         .flat_map(|map| map.get_tokens())
         .map(|token| Origin {
@@ -186,8 +221,7 @@ fn script_module(
         })
         .collect();
     origins.dedup_by_key(|origin| (origin.line, origin.source_line));
-    let usage = Usage::of(&program, format == Format::CommonJs);
-    Ok(Output { code: adapted.finish(generated.code), origins, format, usage, inlining })
+    (generated.code, origins)
 }
 
 /// oxc warns where it goes on with code that means something else, so a warning is an error too.

@@ -1,6 +1,11 @@
 //! What compiling one file gives to linking.
 
-use super::inlining::Inlining;
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::effects::Effects;
+use super::ids::Ids;
+use super::inlining::Enums;
+use super::namespaces::Exports;
 use super::usage::Usage;
 use crate::bundle::Module;
 
@@ -16,5 +21,33 @@ pub(super) struct Unit {
     pub module: Module,
     pub format: Format,
     pub usage: Usage,
-    pub inlining: Inlining,
+    pub loading: Loading,
+    pub ids: Ids,
+}
+
+/// How `tsc`'s output would load a file, and what the file does then.
+#[derive(Default)]
+pub(super) struct Loading {
+    /// It would be CommonJS, so each import would load its file where it stands.
+    pub is_in_place: bool,
+    /// By its specifier's offset, each import that is dropped if these names are all `const enum`s.
+    pub droppable: BTreeMap<u32, BTreeSet<String>>,
+    pub enums: Enums,
+    pub exports: Exports,
+    pub effects: Effects,
+}
+
+/// A module that one importer gets in place of a file.
+pub(super) struct StandIn {
+    /// Its place among the units.
+    pub importer: usize,
+    pub specifier: String,
+    /// TypeScript, in which `'file'` is the specifier of the file.
+    pub text: String,
+}
+
+pub(super) type Units<'a> = BTreeMap<&'a str, &'a Unit>;
+
+pub(super) fn by_name(units: &[Unit]) -> Units<'_> {
+    units.iter().map(|unit| (unit.module.name.as_str(), unit)).collect()
 }

@@ -12,7 +12,7 @@ use std::{array, str};
 use rquickjs_sys as sys;
 
 use super::quickjs::{Context, quickjs};
-use crate::bundle::{Bundle, COMMONJS_BODY, PACKAGES};
+use crate::bundle::{Bundle, COMMONJS_BODY, owner_of};
 use crate::limits::{Limit, Limits};
 
 /// Calls whose innermost frames are in the same files are taken for repeats of each other.
@@ -153,12 +153,4 @@ fn blame(bundle: &Bundle, stack: &str, impurity: Impurity) -> Option<(String, St
     };
     let within = if innermost == place { String::new() } else { format!(" (at {innermost})") };
     Some((owner_of(place).to_owned(), format!("{place} {what} as it loads{within}")))
-}
-
-/// The name of the package that a `file:line` is in, or else the file's.
-fn owner_of(place: &str) -> &str {
-    let file = place.rsplit_once(':').map_or(place, |(file, _)| file);
-    let Some((_, path)) = file.rsplit_once(PACKAGES) else { return file };
-    let end = path.match_indices('/').nth(path.starts_with('@').into());
-    end.map_or(path, |(end, _)| &path[..end])
 }

@@ -28,7 +28,7 @@ mod registers;
 mod replay;
 mod sample;
 mod scalars;
-pub(crate) mod tape;
+mod tape;
 mod tracer;
 mod traces;
 mod tree;

@@ -11,11 +11,9 @@ use super::registers::ARENA_BYTES;
 
 /// No trace makes more calls, or carries more text, so a longer run is not written down.
 const CALLS_MAX: usize = 2_000;
-/// Enough to read and write all that any workflow's keys can hold.
-const WATCHED_BYTES_MAX: usize = 32 << 20;
 
 #[derive(Clone, Debug, PartialEq)]
-pub(crate) enum Request {
+pub(super) enum Request {
     Get(String),
     Set(String, Option<Value>),
     SetExpiring(String, Value, Deadline),
@@ -30,7 +28,7 @@ pub(crate) enum Request {
 }
 
 #[derive(Clone, Debug)]
-pub(crate) enum Reply {
+pub(super) enum Reply {
     Value(Option<Value>),
     Done,
     Deadline(Option<u64>),
@@ -40,14 +38,10 @@ pub(crate) enum Reply {
     Start(u64),
 }
 
-pub(crate) type Call = (Request, Result<Reply, Stop>);
-
-/// Hears of each call before it is answered, with its position, and the real transaction if any.
-pub(crate) type Watcher<'a> =
-    &'a mut dyn FnMut(usize, &Request, Option<&mut dyn Transaction>) -> Result<(), Stop>;
+pub(super) type Call = (Request, Result<Reply, Stop>);
 
 /// A transaction that first answers from the calls that it is given, and has no effects meanwhile.
-pub(crate) struct Tape<'a> {
+pub(super) struct Tape<'a> {
     calls: Vec<Call>,
     /// How many of them have been made.
     position: usize,
@@ -56,11 +50,10 @@ pub(crate) struct Tape<'a> {
     differs: bool,
     /// Every call so far is among `calls`.
     is_whole: bool,
-    watcher: Option<Watcher<'a>>,
 }
 
 /// What answers once the calls have run out.
-pub(crate) enum Beyond<'a> {
+pub(super) enum Beyond<'a> {
     /// The calls are written down, if `is_kept`.
     Live { transaction: &'a mut dyn Transaction, is_kept: bool },
     /// The run was over by then.
@@ -68,21 +61,8 @@ pub(crate) enum Beyond<'a> {
 }
 
 impl<'a> Tape<'a> {
-    pub(crate) fn new(calls: Vec<Call>, beyond: Beyond<'a>) -> Self {
-        Self {
-            calls,
-            position: 0,
-            value_bytes: 0,
-            beyond,
-            differs: false,
-            is_whole: true,
-            watcher: None,
-        }
-    }
-
-    /// Makes it keep larger runs, and answer each call by its position whatever is asked.
-    pub(crate) fn watched_by(self, watcher: Watcher<'a>) -> Self {
-        Self { watcher: Some(watcher), ..self }
+    pub(super) fn new(calls: Vec<Call>, beyond: Beyond<'a>) -> Self {
+        Self { calls, position: 0, value_bytes: 0, beyond, differs: false, is_whole: true }
     }
 
     /// Whether it was asked only what it expected.
@@ -96,7 +76,7 @@ impl<'a> Tape<'a> {
     }
 
     /// Those that were written down, and whether they are all.
-    pub(crate) fn into_calls(self) -> (Vec<Call>, bool) {
+    pub(super) fn into_calls(self) -> (Vec<Call>, bool) {
         (self.calls, self.is_whole)
     }
 
@@ -119,27 +99,17 @@ impl<'a> Tape<'a> {
         make: impl FnOnce(&mut dyn Transaction) -> Result<Reply, Stop>,
     ) -> Result<Reply, Stop> {
         if let Some((expected, reply)) = self.calls.get(self.position) {
-            match &mut self.watcher {
-                Some(watcher) => watcher(self.position, &request(), None)?,
-                None => self.differs |= *expected != request(),
-            }
             self.position += 1;
+            self.differs |= *expected != request();
             return if self.differs { Err(Stop) } else { reply.clone() };
         }
         let is_kept = matches!(self.beyond, Beyond::Live { is_kept: true, .. })
             && self.is_whole
             && self.position < CALLS_MAX
-            && self.value_bytes
-                <= if self.watcher.is_some() { WATCHED_BYTES_MAX } else { ARENA_BYTES };
-        let request = is_kept.then(request);
-        let heard = match (&mut self.watcher, &request, &mut self.beyond) {
-            (Some(watcher), Some(request), Beyond::Live { transaction, .. }) => {
-                watcher(self.position, request, Some(*transaction))
-            }
-            _ => Ok(()),
-        };
-        let reply = heard.and(self.live()).and_then(make);
-        if let Some(request) = request {
+            && self.value_bytes <= ARENA_BYTES;
+        let reply = make(self.live()?);
+        if is_kept {
+            let request = request();
             if let (Request::Set(_, Some(value)) | Request::Emit(_, value), _)
             | (Request::Schedule(_, value, ..) | Request::SetExpiring(_, value, _), _)
             | (_, Ok(Reply::Value(Some(value)))) = (&request, &reply)

@@ -67,15 +67,14 @@ impl Tracer {
         Self { learner, samples, runs_per_check, counts, caches, replay: Replay::new() }
     }
 
-    /// Makes a run of the workflow of this number, as a trace or else with `interpret`, which is
-    /// told whether a trace may be learned from it.
+    /// Makes a run of the workflow of this number, as a trace or else with `interpret`.
     #[inline]
     pub(crate) fn run(
         &mut self,
         workflow: usize,
         invocation: Invocation<'_>,
         transaction: &mut dyn Transaction,
-        interpret: impl FnOnce(&mut dyn Transaction, bool) -> Ending,
+        interpret: impl FnOnce(&mut dyn Transaction) -> Ending,
     ) -> Ending {
         let (cached, learned) = (&mut self.caches[workflow], &self.learner.workflows[workflow]);
         if cached.version != learned.version.load(Relaxed) {
@@ -111,7 +110,7 @@ impl Tracer {
             self.samples.is_none() || cached.runs_since_sample >= learned.runs_per_sample();
         let is_kept = (is_check || is_due || transaction.may_need_proof()) && !cached.is_off;
         let mut tape = Tape::new(made, Beyond::Live { transaction, is_kept });
-        let ending = interpret(&mut tape, is_due && is_kept);
+        let ending = interpret(&mut tape);
         // Time may run out anywhere, so that says nothing about the trace.
         let is_cut_short = ran_out_of_time(&ending, limits);
         if !(tape.agrees() || is_cut_short && tape.agrees_so_far()) {

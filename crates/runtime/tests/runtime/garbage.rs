@@ -37,3 +37,17 @@ fn garbage_passes_no_limit_of_a_load() {
     let top_level = churn(limits.load_memory_bytes, 48 << 20, 50_000);
     Sandbox::load(&bundle(&format!("{{ {top_level} }} {}", main_with(""))), limits).unwrap();
 }
+
+/// It collects 4,000 times. That takes over a minute if each walks the table, and else 0.1 s.
+#[test]
+fn collecting_takes_no_longer_beside_a_large_table() {
+    let limits =
+        Limits { memory_bytes: 1 << 20, cpu_ms: 5_000, load_cpu_ms: 60_000, ..Limits::default() };
+    let table = "const table = Array.from({ length: 200_000 }, (_, id) => ({ id }));";
+    let body = format!(
+        "{{ const held = [7]; held.push(held); table[0].held = held }} {} return table[0].held[1][0]",
+        churn(500 << 20, 0, 50_000)
+    );
+    let bundle = bundle(&format!("{table} {}", main_with(&body)));
+    assert_eq!(run(&mut Sandbox::load(&bundle, limits).unwrap(), "main"), committed("7"));
+}

@@ -26,6 +26,13 @@ impl Project {
         fs::write(path, text).unwrap();
     }
 
+    /// As a workspace of npm does.
+    pub(crate) fn link_package(&self, name: &str, folder: &str) {
+        let packages = self.0.path().join("node_modules");
+        fs::create_dir_all(&packages).unwrap();
+        std::os::unix::fs::symlink(self.0.path().join(folder), packages.join(name)).unwrap();
+    }
+
     /// What a file exports as `result`, or why it cannot be deployed.
     pub(crate) fn in_sandbox(&self, file: &str) -> Result<Json, String> {
         let main = main_with("return result");

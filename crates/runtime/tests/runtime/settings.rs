@@ -68,6 +68,7 @@ fn fields_and_imports_are_compiled_as_the_tsconfig_says() {
         (tsconfig(r#""module": "nodenext""#), "module"),
         (tsconfig(r#""module": "node16""#), "commonjs"),
         (tsconfig(r#""strict": true"#), "commonjs"),
+        (tsconfig(r#""target": "es5""#), "commonjs"),
         (extending(r#""strict": true"#), "module"),
         (extending(r#""target": "es2023", "verbatimModuleSyntax": null"#), "module"),
     ] {
@@ -109,9 +110,6 @@ fn what_cannot_be_obeyed_fails_to_compile() {
     let decorated = tsconfig(r#""target": "es2020", "experimentalDecorators": true"#);
     let unknown = r#"{"extends": "not-installed"}"#.to_owned();
     for (tsconfig, source, advice) in [
-        (&tsconfig(r#""target": "es5""#), "", "use es2015"),
-        (&tsconfig(r#""importsNotUsedAsValues": "preserve""#), "", "use verbatimModuleSyntax"),
-        (&tsconfig(r#""preserveValueImports": true"#), "", "use verbatimModuleSyntax"),
         (&"{ oops".to_owned(), "", "tsconfig.json"),
         (&unknown, HAS_FIELD, "not-installed"),
         (&unknown, "import { Fee } from './fees'; let fee: Fee", "not-installed"),
@@ -122,11 +120,14 @@ fn what_cannot_be_obeyed_fails_to_compile() {
         (&defined, "class A { a = 1; constructor(n = this.a) {} }", "constructor's body"),
         (&decorated, "class A { @Object a?: number }", "main.ts:1: decorators"),
         (&decorated, "class A { pay(@Object cents: number) {} }", "main.ts:1: decorators"),
-        (&commonjs, "globalThis.rate = 1; import './fees'", "move it up"),
-        (&commonjs, "import * as fees from './fees'; Object.values(fees)", "another order"),
-        (&commonjs, "export * as fees from './fees'", "another order"),
+        (
+            &commonjs,
+            "globalThis.rate = 1; import './fees'",
+            "main.ts:1: this runs as its file loads",
+        ),
     ] {
-        let files = [("own/main.ts", source), ("own/fees.ts", "export class Fee {}")];
+        let fees = "export class Fee { static rate = globalThis.rate }";
+        let files = [("own/main.ts", source), ("own/fees.ts", fees)];
         let project = project(&files);
         project.write("own/tsconfig.json", tsconfig);
         let error = project.in_sandbox("own/main.ts").unwrap_err();
@@ -150,26 +151,162 @@ fn what_comes_out_the_same_is_not_refused() {
 }
 
 #[test]
-fn a_file_that_tsc_would_leave_out_for_a_const_enum_is_not_run_in_silence() {
-    let main = "import { loaded } from './loaded.js'; import { Kind } from './kinds.js';
-        export const result = [loaded, Kind.Card]";
-    let kinds = "import { loaded } from './loaded.js'; export const enum Kind { Card = 3 }";
-    for (options, more_main, more_kinds, is_refused) in [
-        ("", "", "loaded.push('kinds')", true),
-        (r#", /* on */ "isolatedModules": true"#, "", "loaded.push('kinds')", false),
-        ("", "import './kinds.js'", "loaded.push('kinds')", false),
-        ("", "", "", false),
+fn a_project_compiles_what_it_imports_but_for_its_references_and_packages() {
+    let (old, new) = (tsconfig(r#""target": "es2020""#), tsconfig(r#""target": "es2022""#));
+    let with = |tsconfig: &str, more| tsconfig.replacen('{', &format!("{{{more},"), 1);
+    let solution = r#"{"files": [], "references": [{"path": "./app.json"}]}"#.to_owned();
+    let includes = with(&new, r#""include": ["app"]"#);
+    let references = with(&new, r#""references": [{"path": "../lib"}]"#);
+    for (tsconfigs, specifier, has_field) in [
+        (&[("tsconfig.json", &solution), ("app.json", &includes)][..], "../lib/it", true),
+        (&[("tsconfig.json", &solution)], "../lib/it", true),
+        (&[("app/tsconfig.json", &old)], "../lib/it", false),
+        (&[("app/tsconfig.json", &new), ("lib/tsconfig.json", &old)], "../lib/it", true),
+        (&[("app/tsconfig.json", &references), ("lib/tsconfig.json", &old)], "../lib/it", false),
+        (&[("app/tsconfig.json", &new), ("lib/tsconfig.json", &old)], "linked/it", false),
     ] {
-        let project = project(&[FILES[1], ("package.json", r#"{"type": "module"}"#)]);
-        project.write("tsconfig.json", &tsconfig(&format!(r#""target": "es2022"{options}"#)));
-        project.write("main.ts", &format!("{main}; {more_main}"));
-        project.write("kinds.ts", &format!("{kinds}; {more_kinds}"));
-        let ours = project.in_sandbox("main.ts");
-        if is_refused {
-            assert!(ours.unwrap_err().contains("kinds.ts: runs code as it loads"));
-        } else {
-            project.build();
-            assert_eq!(ours, Ok(project.in_node(["built/main.js".to_owned()]).remove(0)));
-        }
+        let main = format!("export {{ result }} from '{specifier}'");
+        let project = project(&[("app/main.ts", &main), ("lib/it.ts", HAS_FIELD)]);
+        project.link_package("linked", "lib");
+        tsconfigs.iter().for_each(|(name, text)| project.write(name, text));
+        assert_eq!(project.in_sandbox("app/main.ts"), Ok(json!(has_field)), "{tsconfigs:?}");
+    }
+}
+
+#[test]
+fn the_forerunners_of_verbatim_module_syntax_keep_imports_while_typescript_has_them() {
+    let main = "import { loaded } from './loaded'; import { Plain } from './plain';
+        import type { Whole } from './whole'; export const result = loaded";
+    for option in [r#""importsNotUsedAsValues": "preserve""#, r#""preserveValueImports": true"#] {
+        let project = project(&FILES);
+        project.write("main.ts", main);
+        project.write("tsconfig.json", &tsconfig(option));
+        assert_eq!(project.in_sandbox("main.ts"), Ok(json!(["plain"])));
+        project.write("node_modules/typescript/package.json", r#"{"version": "5.5.2"}"#);
+        assert_eq!(project.in_sandbox("main.ts"), Ok(json!([])));
+    }
+}
+
+#[test]
+fn a_missing_base_is_no_matter_if_the_settings_are_given() {
+    let options = r#""target": "es2022", "useDefineForClassFields": false"#;
+    let tsconfig = format!(r#"{{"extends": "absent", "compilerOptions": {{{options}}}}}"#);
+    let project = project(&[("own/main.ts", HAS_FIELD), ("own/tsconfig.json", &tsconfig)]);
+    assert_eq!(project.in_sandbox("own/main.ts"), Ok(json!(false)));
+}
+
+/// Each of `mains` gives what `tsc` and Node do, beside `files` and `loaded.ts`.
+fn assert_as_tsc(options: &str, files: &[(&str, &str)], mains: &[&str]) {
+    let project = project(&[files, &FILES[1..3]].concat());
+    let kind = if options.contains("commonjs") { "commonjs" } else { "module" };
+    project.write("package.json", &json!({ "type": kind }).to_string());
+    project.write("tsconfig.json", &tsconfig(options));
+    for (at, main) in mains.iter().enumerate() {
+        project
+            .write(&format!("{at}.ts"), &format!("import {{ loaded }} from './loaded.js'; {main}"));
+    }
+    project.build();
+    for (at, main) in mains.iter().enumerate() {
+        let nodes = project.in_node([format!("built/{at}.js")]).remove(0);
+        assert_eq!(project.in_sandbox(&format!("{at}.ts")), Ok(nodes), "{main} with {options}");
+    }
+}
+
+#[test]
+fn fields_that_move_into_the_constructor_keep_their_meaning() {
+    let mains = [
+        "const currency = 'usd'; class A { [currency] = 500; constructor(currency: string) {} }
+        export const result = new A('jpy')",
+        "class A extends Object { x = 1; constructor(public y = 2) { try { super(); loaded.push(`${this.x}`) } finally {} } }
+        export const result = [new A, loaded]",
+        "class A extends Object { x = 1; constructor() { (super()) } } export const result = new A",
+        "class A { x = 1; z = this.x + 1; f = this.g.bind(this); constructor(public y = 2) {} g() {} }
+        export const result = new A().z",
+    ];
+    for define in [true, false] {
+        assert_as_tsc(
+            &format!(r#""target": "es2020", "useDefineForClassFields": {define}"#),
+            &[],
+            &mains,
+        );
+    }
+}
+
+const COMMONJS: &str = r#""target": "es2020", "module": "commonjs""#;
+
+#[test]
+fn what_tsc_makes_commonjs_of_has_its_names_in_that_order_and_may_have_late_imports() {
+    let rates = "export function round() {} export * from './more'; export const usd = 1, eur = 2;
+        export default 3; export class Coin {} function cut() {} export { cut }; export enum Side {}";
+    let more = "export const yen = 4, chf = 5";
+    let helper = "export const twice = (n: number) => 2 * n";
+    let user = "import { twice } from './twice'; export const four = twice(2)";
+    let package = "exports.make = () => 1";
+    assert_as_tsc(
+        COMMONJS,
+        &[
+            ("rates.ts", rates),
+            ("more.ts", more),
+            ("twice.ts", helper),
+            ("user.ts", user),
+            ("node_modules/z/index.js", package),
+        ],
+        &[
+            "import * as all from './rates'; export const result = [Object.keys(all), 'usd' in all]",
+            "import { twice } from './twice'; export const result = twice(1); export * from './user'",
+            "export * as result from './more'",
+            "import * as z from 'z'; export { z }; export const result = z.make()",
+            "const cache = new Map(); cache.set(1, 2); enum Kind {} class A { static n = 1 }
+            export const result = cache.size; export * from './plain'",
+            "loaded.push('main'); export * from './rates'; export const result = loaded",
+            "import './plain'; loaded.push('main'); export * from './plain'; export const result = loaded",
+        ],
+    );
+}
+
+#[test]
+fn an_order_of_loading_that_would_differ_and_be_seen_fails_to_compile() {
+    let kinds = "import { loaded } from './loaded'; loaded.push('kinds');
+        const first = 3; export const enum Kind { Card = first }";
+    for code in [
+        "loaded.push('main'); import './plain'",
+        "const before = loaded.length; import './plain'",
+        "const note = () => loaded.push('main'), count = note(); import './plain'",
+        "['main'].forEach((it) => loaded.push(it)); import './plain'",
+        "Object.assign(loaded, ['main']); import './plain'",
+        "import { Kind } from './kinds'; export const card = () => Kind.Card",
+    ] {
+        let main = format!("import {{ loaded }} from './loaded'; {code}");
+        let project = project(&[FILES[1], FILES[2], ("main.ts", &main), ("kinds.ts", kinds)]);
+        project.write("tsconfig.json", &tsconfig(COMMONJS));
+        let error = project.in_sandbox("main.ts").unwrap_err();
+        assert!(error.contains("at another time, or never"), "{code}: {error}");
+    }
+}
+
+#[test]
+fn an_import_that_is_only_for_const_enums_loads_what_tsc_would() {
+    let kinds = "import { loaded } from './loaded.js'; loaded.push('kinds');
+        export const enum Kind { Card = 3, Cash = Card * 2 } export const other = 1";
+    let index = "import { loaded } from './loaded.js'; loaded.push('index');
+        export { Kind as Sort } from './kinds.js'; export const own = 1";
+    let files =
+        [("kinds.ts", kinds), ("index.ts", index), ("all.ts", "export * from './index.js'")];
+    for more in ["", r#", /* on */ "isolatedModules": true"#, r#", "preserveConstEnums": true"#] {
+        let mains = [
+            "import { Kind } from './kinds.js'; export const result = [loaded, Kind.Cash]",
+            "import { Kind, other } from './kinds.js'; export const result = [loaded, Kind.Card, other]",
+            "import * as all from './kinds.js'; export const result = [loaded, all.Kind.Card]",
+            "import { Sort } from './all.js'; export const result = [loaded, Sort.Card]",
+            "import { Sort, own } from './all.js'; export const result = [loaded, Sort.Card, own]",
+            "import { Kind } from './kinds.js'; import './kinds.js'; export const result = [loaded, Kind.Card]",
+            "import { Kind } from './kinds.js'; import './plain.js'; import '././kinds.js';
+            export const result = [loaded, Kind.Card]",
+        ];
+        assert_as_tsc(
+            &format!(r#""target": "es2022", "module": "nodenext"{more}"#),
+            &files,
+            &mains,
+        );
     }
 }

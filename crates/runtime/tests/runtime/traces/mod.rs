@@ -8,5 +8,3 @@ mod learning;
 mod ordinary_code;
 mod pair;
 mod table;
-
-pub(crate) use self::pair::UNCHECKED;

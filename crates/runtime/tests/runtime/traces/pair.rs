@@ -15,7 +15,7 @@ use leaseflow_runtime::{Bundle, Limits, Sandbox, Traces, Tracing};
 use crate::support::{NOT_HELD, bundle, invocation};
 
 /// No check hides a wrong trace.
-pub(crate) const UNCHECKED: Tracing =
+pub(super) const UNCHECKED: Tracing =
     Tracing { runs_per_check: u64::MAX, learns_in_background: false };
 /// To read this key throws.
 pub(super) const MISUSED: &str = "misused";

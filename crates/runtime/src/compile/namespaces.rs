@@ -1,0 +1,118 @@
+//! Giving a namespace the order that it has where `tsc` makes CommonJS.
+//!
+//! A true namespace is sorted. So one that is used as a whole is asked of a stand-in, as that of a
+//! CommonJS file is of its facade.
+
+use std::collections::BTreeSet;
+
+use oxc::ast::ast::{Declaration, ExportDefaultDeclarationKind, Program, Statement};
+use oxc::semantic::Scoping;
+
+use super::commonjs::{NAMESPACE, NAMESPACE_SUFFIX};
+use super::unit::{Format, StandIn, Unit, Units, by_name};
+
+enum Export {
+    Name(String),
+    /// The specifier of an `export *`.
+    Star(String),
+}
+
+/// A file's exports, in the order in which `tsc`'s CommonJS first sets them.
+#[derive(Default)]
+pub(super) struct Exports(Vec<Export>);
+
+impl Exports {
+    /// For a program that has been transformed.
+    pub(super) fn of(program: &Program<'_>, scoping: &Scoping) -> Self {
+        let (mut variables, mut functions, mut rest) = (Vec::new(), Vec::new(), Vec::new());
+        let named = |name: &str| Export::Name(name.to_owned());
+        for statement in &program.body {
+            match statement {
+                Statement::ExportDeclaration(export) => match &export.declaration {
+                    Declaration::VariableDeclaration(all) => {
+                        let all = all.declarations.iter();
+                        let ids = all.flat_map(|it| it.id.get_binding_identifiers());
+                        variables.extend(ids.map(|it| named(&it.name)));
+                    }
+                    Declaration::FunctionDeclaration(it) => {
+                        functions.extend(it.id.as_ref().map(|it| named(&it.name)));
+                    }
+                    other => variables.extend(other.id().map(|it| named(&it.name))),
+                },
+                Statement::ExportNamedDeclaration(export) => {
+                    for it in &export.specifiers {
+                        let symbol = scoping.get_root_binding(it.local.name().as_str().into());
+                        match symbol.is_some_and(|it| scoping.symbol_flags(it).is_function()) {
+                            true => functions.push(named(&it.exported.name())),
+                            false => variables.push(named(&it.exported.name())),
+                        }
+                    }
+                }
+                Statement::ExportFromDeclaration(export) => {
+                    variables.extend(export.specifiers.iter().map(|it| named(&it.exported.name())));
+                }
+                Statement::ExportAllDeclaration(all) => match &all.exported {
+                    Some(exported) => variables.push(named(&exported.name())),
+                    None => rest.push(Export::Star(all.source.value.to_string())),
+                },
+                Statement::ExportDefaultDeclaration(export) => match export.declaration {
+                    ExportDefaultDeclarationKind::FunctionDeclaration(_) => {
+                        functions.push(named("default"));
+                    }
+                    _ => rest.push(named("default")),
+                },
+                _ => {}
+            }
+        }
+        Self([variables, functions, rest].into_iter().flatten().collect())
+    }
+
+    pub(super) fn has_own(&self, name: &str) -> bool {
+        self.0.iter().any(|it| matches!(it, Export::Name(own) if own == name))
+    }
+
+    pub(super) fn stars(&self) -> impl Iterator<Item = &String> {
+        self.0.iter().filter_map(|it| if let Export::Star(from) = it { Some(from) } else { None })
+    }
+}
+
+fn names_in_order<'a>(units: &Units<'a>, unit: &'a Unit) -> Vec<&'a str> {
+    let exports_of = |unit: &'a Unit| {
+        let exports = unit.loading.exports.0.iter().filter(|_| unit.loading.is_in_place);
+        exports.rev().map(move |it| (unit, it))
+    };
+    let (mut names, mut seen) = (Vec::new(), BTreeSet::new());
+    let mut left: Vec<_> = exports_of(unit).collect();
+    while let Some((unit, export)) = left.pop() {
+        match export {
+            Export::Name(name) => names.push(name.as_str()),
+            Export::Star(specifier) => {
+                let file = unit.module.imports.get(specifier).filter(|it| seen.insert(*it));
+                left.extend(file.into_iter().flat_map(|it| exports_of(units[it.as_str()])));
+            }
+        }
+    }
+    names
+}
+
+pub(super) fn stand_ins(units: &[Unit]) -> Vec<StandIn> {
+    let (all, mut stand_ins) = (by_name(units), Vec::new());
+    for (importer, unit) in units.iter().enumerate() {
+        for (specifier, file) in &unit.module.imports {
+            let imported = all[file.as_str()];
+            if specifier.ends_with(NAMESPACE_SUFFIX) && imported.format == Format::Module {
+                let order = serde_json::Value::from(names_in_order(&all, imported));
+                let text = format!(
+                    "import * as all from 'file';
+export const {NAMESPACE} = {{}};
+const left = new Set(Object.getOwnPropertyNames(all));
+for (const name of [...{order}, ...left]) if (left.delete(name)) {{
+  Object.defineProperty({NAMESPACE}, name, {{ get: () => all[name], enumerable: true }});
+}}"
+                );
+                stand_ins.push(StandIn { importer, specifier: specifier.clone(), text });
+            }
+        }
+    }
+    stand_ins
+}
