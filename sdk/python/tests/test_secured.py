@@ -48,7 +48,9 @@ def test_an_untrusted_cluster_fails_at_once(connect, cluster):
 
 
 def test_a_client_comes_to_trust_an_authority_that_is_put_in_its_file(connect, cluster, tmp_path):
-    subprocess.run([PROGRAM, "certs", "issue", "other=localhost", "--dir", tmp_path / "other"], check=True)
+    subprocess.run(
+        [PROGRAM, "certs", "issue", "other=localhost", "--dir", tmp_path / "other"], check=True
+    )
     client = connect(cluster.urls, ca_file=tmp_path / "other/ca.pem")
     assert refusal(lambda: client.get("a")).code == "bad_address"
     shutil.copy(cluster.dir / "certs/ca.pem", tmp_path / "other")
