@@ -101,7 +101,9 @@ async fn an_archive_that_is_away_offers_no_time_and_is_not_made_again_by_startin
     fs::rename(&here, &away).unwrap();
     eventually("trouble", async || status(&lab.api).await.get("trouble").cloned()).await;
     assert!(!lab.offers(paid_ms).await);
-    lab.api.command(&["status", "--check"]).fails_saying("check that it is mounted");
+    let check = async || Some(lab.api.command(&["status", "--check"]));
+    let answered = async || check().await.filter(|it| !it.stderr.contains("does not say"));
+    eventually("the store to answer", answered).await.fails_saying("check that it is mounted");
     lab.archive(&["start", &lab.url]).await.fails_saying("check that it is mounted");
     lab.api.put("meanwhile", json!(1)).await;
     assert!(!here.join("archive.json").exists());

@@ -69,7 +69,7 @@ impl Lab {
     }
 
     pub(super) async fn archive(&self, arguments: &[&str]) -> Finished {
-        beside(&self.api, &[&["archive"], arguments].concat()).await
+        beside(&self.api, &[&["archive"], arguments, &["--timeout-ms=300000"]].concat()).await
     }
 
     pub(super) async fn restart(&self) {
