@@ -31,4 +31,9 @@ A placeholder does not lead to its message, and the ids are too many to scan. So
 ## What is left
 
 - An outbox that went back is sorted again. An event of it that is acknowledged in the moments before that comes once more.
-- A collection whose inner page `09bb36ff` already put out of order is not mended. Export it with that release, and import it under another key.
+- A timer whose placeholder is lost, and which is overdue by more than the id window, looks just like one that has run and been forgotten. It is dropped with a warning, since at most once comes first.
+- If a placeholder is lost and its timer is set again for later, the first message still runs it at the first time.
+
+## What an independent check of this found
+
+Both were in what `09bb36ff` had stored. Its placeholders do not say when they were posted, so a lost timer of its could not be set again: the sweeper now completes those that have a message, and any other is known to be lost. And an inner page that it had put out of order stayed so: such children are now passed over as the page is read, at one comparison for each.

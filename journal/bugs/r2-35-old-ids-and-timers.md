@@ -15,7 +15,7 @@ An upgrade to version 23 and any load set two flags in the view, and the sweeper
 - While ids may have quotes, a run claims both spellings together. Version 20 counts as that too, since only `cab0d3a5`'s clusters are ever at it. The flag is cleared if a scan finds none. Copying them all instead would take a resumable sweep, and a waiting timer cannot be copied. The second key costs about a quarter more CPU: 646 to 660 µs a commit against 504 to 562, at 8,000 a second on a busy machine.
 - The sweeper reads each waiting timer's message, and completes its placeholder. Until then a timer under such an id is refused, with no effects. Throwing instead would have aborted true repeats for good.
 
-A cluster that an earlier release took to version 21 or 22 is covered once it is finalized.
+At first a cluster at version 21 or 22 was covered only once it was finalized, and a second check paid twice there. Now each of its workers scans for itself as it starts, so a roll costs more only if there are such ids.
 
 ## Test
 

@@ -134,10 +134,16 @@ impl Submission {
         Self { bearer, ..self }
     }
 
-    /// Saves a run with a bare id from missing the name that has quotes.
+    /// Has a run with a bare id look under the name with quotes too.
     pub(crate) fn declare_quoted_id(&mut self) {
         let twin = self.command.id().filter(|id| unquoted(id) == *id).map(quoted);
         self.keys.extend(twin.filter(|twin| is_id(twin)).map(|twin| Key::id(&twin)));
+    }
+
+    /// Whether it is a run that gathers its id both with quotes and without.
+    pub(crate) fn declares_both_ids(&self) -> bool {
+        self.command.call().is_some()
+            && self.keys.iter().filter(|it| it.space() == Space::Id).count() > 1
     }
 
     /// Asks to be told where its time goes.

@@ -133,6 +133,11 @@ pub fn posted(value: &[u8]) -> Option<Posted> {
     decode_placeholder(value).map(|(_, posted): (Fingerprint, _)| posted)
 }
 
+/// Whether it is a placeholder of an earlier release, which says less.
+pub fn is_incomplete(value: &[u8]) -> bool {
+    is_placeholder(value) && posted(value).is_none()
+}
+
 /// Whether an id's value is a [`placeholder`], and so no outcome.
 pub fn is_placeholder(value: &[u8]) -> bool {
     value == PLACEHOLDER || waiting_timer(value).is_some()

@@ -218,7 +218,7 @@ impl View {
     /// Whether a new id must also be looked for under its name with quotes.
     #[inline]
     pub fn may_have_quoted_ids(&self) -> bool {
-        self.has_quoted_ids || self.version == ClusterVersion::BASE
+        self.has_quoted_ids || self.version < ClusterVersion::QUOTED_IDS
     }
 
     /// Whether some member may still run the code of an earlier deployment.

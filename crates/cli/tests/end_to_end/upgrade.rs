@@ -36,11 +36,11 @@ fn files_in(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 }
 
 impl Upgrading {
-    async fn start(postgres_shards: Option<u8>, dir: &Path) -> Self {
+    async fn start(postgres_shards: Option<u8>, dir: &Path, old: u32) -> Self {
         let place = Place::new().await;
         let mut spec = Spec::new(BINARY, dir.join("cluster"), 2, 3, place.base_port)
             .on_postgres(postgres_shards);
-        spec.worker_flags = vec![format!("--newest-version={OLD}")];
+        spec.worker_flags = vec![format!("--newest-version={old}")];
         if postgres_shards.is_none() {
             spec.store_flags.clone_from(&spec.worker_flags);
         }
@@ -139,7 +139,7 @@ impl Upgrading {
 #[tokio::test]
 async fn an_upgrade_rolls_can_be_undone_and_once_finalized_shuts_the_previous_release_out() {
     let scratch = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    let mut upgrading = Upgrading::start(None, scratch.path()).await;
+    let mut upgrading = Upgrading::start(None, scratch.path(), OLD).await;
     upgrading.roll_undo_and_finalize().await;
 
     let store = upgrading.test.cluster.node("store-0").unwrap().clone();
@@ -163,12 +163,28 @@ async fn an_upgrade_rolls_on_postgres_too() {
     // PostgreSQL may run as another user, who must be able to reach its folder.
     let scratch = tempfile::tempdir().unwrap();
     fs::set_permissions(&scratch, std::os::unix::fs::PermissionsExt::from_mode(0o755)).unwrap();
-    let mut upgrading = Upgrading::start(Some(1), scratch.path()).await;
+    let mut upgrading = Upgrading::start(Some(1), scratch.path(), OLD).await;
     upgrading.roll_undo_and_finalize().await;
 
     let worker = upgrading.test.cluster.node("worker-1").unwrap();
     worker.stop().unwrap();
     leaseflow(scratch.path(), &run_by(worker, OLD).command[1..]).fails_saying("a later release");
+}
+
+#[tokio::test]
+async fn an_upgrade_by_one_version_rolls_and_can_be_undone() {
+    let scratch = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let mut upgrading = Upgrading::start(None, scratch.path(), NEW - 1).await;
+    for (newest, finalizes) in [(NEW, false), (NEW - 1, false), (NEW, true), (NEW, false)] {
+        for node in upgrading.nodes() {
+            upgrading.swap(&node, newest).await;
+        }
+        if finalizes {
+            assert_eq!(upgrading.status()["version"], NEW - 1);
+            upgrading.api.command(&["upgrade", "finalize"]).succeeds();
+        }
+    }
+    assert_eq!(upgrading.status()["version"], NEW);
 }
 
 #[tokio::test]

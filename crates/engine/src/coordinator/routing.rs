@@ -48,7 +48,10 @@ impl Coordinator {
         if submission.command.is_watch() {
             return self.add_watch(ticket, submission);
         }
-        if self.cx.view.may_have_quoted_ids() && submission.command.call().is_some() {
+        if self.cx.view.may_have_quoted_ids()
+            && !self.has_seen_no_quoted_ids
+            && submission.command.call().is_some()
+        {
             Arc::make_mut(&mut submission).declare_quoted_id();
         }
         let timeout_ms = submission.timeout_ms;

@@ -40,7 +40,7 @@ impl<'a, 'b> Api<'a, 'b> {
             keys,
             counters,
             additions: counters.additions(),
-            posting: Posting::new(sender).salted(expiry.view.salt),
+            posting: Posting::new(sender).in_view(expiry.view),
             collections: Collections::new(expiry.view),
             expiry,
             keys_max: WORKFLOW_KEYS_MAX,

@@ -8,9 +8,12 @@
 //! say which timer waits, and ids with quotes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use leaseflow_protocol::id::{PLACEHOLDER, Posted, placeholder};
+use leaseflow_protocol::id::{Posted, is_incomplete, placeholder};
+use leaseflow_protocol::membership::View;
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Shard};
+use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{Fingerprint, Key, Space, Value};
 
 use super::host::{Host, sleep, step};
@@ -47,12 +50,30 @@ impl Queues {
 
     fn is_check_due(&self) -> bool {
         let state = self.state();
-        state.view.has_unchecked_queues && state.departures().is_some()
+        let View { version, has_unchecked_queues, .. } = *state.view;
+        if version >= ClusterVersion::QUOTED_IDS {
+            return has_unchecked_queues && state.departures().is_some();
+        }
+        // At the first version, such ids may still be only in a journal.
+        version > ClusterVersion::BASE
+            && state.tenure.is_some()
+            && !state.view.is_closed()
+            && state.quoted_ids.is_none_or(|(_, load)| load != state.load_revision())
     }
 
     /// `None` if it is not, or no longer, this worker's to do.
     pub(crate) async fn check_if_due(&self, host: &impl Host) -> Option<()> {
-        self.look_for_quoted_ids(host).await?;
+        let load = self.state().load_revision();
+        let view = Arc::clone(&self.state().view);
+        if view.version < ClusterVersion::QUOTED_IDS {
+            let found = self.has_quoted_ids(host).await?;
+            self.state().quoted_ids = Some((found, load));
+            return Some(());
+        }
+        if view.has_quoted_ids && !self.has_quoted_ids(host).await? {
+            let none = Request::Meta(MetaRequest::NoteNoQuotedIds);
+            self.insist(host, || host.call_store(none.clone())).await?;
+        }
         self.sweep_every_outbox(host).await?;
         self.link_every_chunk(host).await?;
         let done = Request::Meta(MetaRequest::NoteQueuesChecked);
@@ -60,18 +81,14 @@ impl Queues {
     }
 
     /// Until it is known that there are none, each run claims a second key for its id.
-    async fn look_for_quoted_ids(&self, host: &impl Host) -> Option<()> {
-        if !self.state().view.has_quoted_ids {
-            return Some(());
-        }
+    async fn has_quoted_ids(&self, host: &impl Host) -> Option<bool> {
         let mut scan = Scan { space: Space::Id, ..self.scan("\"") };
         while !scan.left.is_empty() {
             if !self.next_page(host, &mut scan).await?.is_empty() {
-                return Some(());
+                return Some(true);
             }
         }
-        let none = Request::Meta(MetaRequest::NoteNoQuotedIds);
-        self.insist(host, || host.call_store(none.clone())).await.map(drop)
+        Some(false)
     }
 
     async fn sweep_every_outbox(&self, host: &impl Host) -> Option<()> {
@@ -125,7 +142,7 @@ impl Queues {
         Some(())
     }
 
-    /// Completes those of the timers' placeholders that are bare. Only their leases move.
+    /// Completes those of the timers' placeholders that earlier releases stored. Only their leases move.
     async fn identify(&self, host: &impl Host, timers: Vec<Timer>) -> Option<()> {
         let mut by_shard = BTreeMap::<Shard, Vec<Timer>>::new();
         for timer in timers {
@@ -138,7 +155,7 @@ impl Queues {
                 let Reply::Records(records) = self.insist(host, call).await? else { return None };
                 let bare =
                     Vec::from_iter(timers.iter().zip(records).filter_map(|(timer, record)| {
-                        record.value.filter(|value| **value == PLACEHOLDER)?;
+                        record.value.filter(|value| is_incomplete(value))?;
                         let fingerprint = Fingerprint::of(&timer.workflow, &timer.arguments).ok();
                         let posted = Posted { salt: 0, at_ms: timer.at_ms };
                         Some((timer.id.clone(), placeholder(fingerprint, posted)))

@@ -103,6 +103,23 @@ fn runs_stop_looking_for_quotes_only_if_no_id_has_them() {
 }
 
 #[test]
+fn before_the_view_can_say_each_worker_looks_for_quotes_itself() {
+    let claims_of_a_run = |planted: &str| {
+        let [world, _] = worlds_with_quoted_ids();
+        world.borrow_mut().finalize(ClusterVersion::ARCHIVE);
+        let all @ [a, b, _] = &workers(&world);
+        a.plant_commit(planted, "[7]");
+        a.pass(200);
+        check_queues(all);
+        b.observe();
+        let before = world.borrow().count(Counter::Claims);
+        assert_eq!(b.commit("add", &["x"], Some("paid")), [7]);
+        world.borrow().count(Counter::Claims) - before
+    };
+    assert_eq!(claims_of_a_run(r#""paid""#), claims_of_a_run("paid") + 1);
+}
+
+#[test]
 fn a_timer_under_the_id_of_one_with_no_fingerprint_is_never_dropped_in_silence() {
     let [world, _] = worlds_with_quoted_ids();
     let all @ [a, ..] = &workers(&world);

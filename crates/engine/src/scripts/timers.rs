@@ -2,8 +2,9 @@
 
 use std::cell::RefCell;
 
-use leaseflow_protocol::Key;
+use leaseflow_protocol::id::{Posted, placeholder};
 use leaseflow_protocol::request::{Answer, Operation, Problem};
+use leaseflow_protocol::{Fingerprint, Key};
 
 use super::A;
 use super::going_back::check_queues;
@@ -135,6 +136,20 @@ fn a_timer_whose_placeholder_has_no_fingerprint_runs_and_may_be_repeated() {
     a.pass(100);
     a.run_due_timers();
     assert_eq!(a.commit("read", &["x", "reused"], None), [1, 0]);
+}
+
+#[test]
+fn a_lost_timer_whose_placeholder_has_only_a_fingerprint_can_be_set_again() {
+    let world = RefCell::new(World::new());
+    let [a, ..] = workers(&world);
+    let fingerprint = Fingerprint::of("add", br#"["x"]"#).ok();
+    let whole = placeholder(fingerprint, Posted { salt: 0, at_ms: 0 });
+    let pairs = vec![("lost".to_owned(), whole[..whole.len() - 2].into())];
+    a.ask(Operation::Restore { id: a.id("plant"), pairs });
+    (0..2).for_each(|_| drop(a.schedule(0, "lost")));
+    a.pass(100);
+    a.run_due_timers();
+    assert_eq!((a.count(), a.queues.stats().get(Counter::TimersQueued)), (1, 1));
 }
 
 /// Timers had no placeholders then, and a marker only if their workflow named them.

@@ -5,6 +5,7 @@ mod fuzzing;
 mod garbage;
 mod generated;
 mod globals;
+mod guard;
 mod isolation;
 mod language;
 mod limits;

@@ -78,6 +78,10 @@ impl Page {
         let mut items = Vec::with_capacity(self.0.len() / 24 + 1);
         items.extend(items_of(&self.0));
         let count = items.len();
+        if self.height() > 0 {
+            // An earlier release could split a page before its start. The last such piece has what counts.
+            items.dedup_by(|next, last| (next.0 <= last.0).then(|| last.1 = next.1).is_some());
+        }
         items.truncate(items.partition_point(|(key, _)| *key < end));
         items.drain(..self.place_of(&items, start));
         let fits = count > 0 && items.len() == count;
@@ -143,7 +147,7 @@ pub(crate) fn is_sound_page(page: &[u8]) -> bool {
     // A root rises only when it has two children.
     u32::from(height) < u64::BITS
         && !items.is_empty()
-        && items.is_sorted_by(|one, next| one.0 < next.0)
+        && (height > 0 || items.is_sorted_by(|one, next| one.0 < next.0))
         && items.iter().all(is_sound)
         && *Page::new(height, &items).0 == *page
 }

@@ -334,6 +334,30 @@ fn a_put_or_a_delete_that_changes_nothing_still_writes_its_leaf() {
 }
 
 #[test]
+fn a_parent_that_an_earlier_release_put_out_of_order_keeps_every_entry_within_its_bounds() {
+    let keys = Vec::from_iter((0..60).map(|number| sort_key([number])));
+    // The fourth leaf was from 40 on, had lower entries, and was split among them.
+    let leaves = [[0, 1], [20, 21], [30, 31], [2, 3], [4, 5], [6, 40], [50, 51]];
+    let (mut store, mut children) = (Store::default(), Vec::new());
+    for (id, leaf) in (0..).zip(leaves) {
+        let page = Page::new(0, &leaf.map(|it| (keys[it].encoded(), &b"0"[..])));
+        store.0.insert(Key::new(Space::Page, &page_name("c", id)), page.0);
+        children.push((if id == 3 { 40 } else { leaf[0] }, Child::with_items(id, 2).encode()));
+    }
+    let root = Vec::from_iter(children.iter().map(|(start, it)| (keys[*start].encoded(), &it[..])));
+    store.0.insert(Key::user("c"), Page::new(1, &root).0);
+    assert!(store.0.values().all(|page| is_sound_page(page)));
+    let numbers = |store: &Store| Vec::from_iter(store.exported("c").into_iter().map(|it| it.0));
+    assert_eq!(numbers(&store), [0, 1, 20, 21, 30, 31, 40, 50, 51]);
+    for number in 0..60 {
+        store.run(FOUR, true, &[("c", put([number], 1))]);
+        let get = [("c", SortedCall::Get(sort_key([number])))];
+        assert_eq!(store.run(FOUR, true, &get).0, [Some(json!(1))]);
+    }
+    assert_eq!(numbers(&store), Vec::from_iter(0..60));
+}
+
+#[test]
 fn a_new_page_never_takes_the_name_of_one_in_use() {
     let puts = Vec::from_iter((0..5).map(|number| ("c", put([number], 0))));
     let (mut first, mut second) = (Store::default(), Store::default());

@@ -6,6 +6,7 @@ use std::sync::Once;
 
 use leaseflow_protocol::id::{
     PLACEHOLDER, Posted, encode_date, is_pinned, pinned, placeholder, posted, split_date,
+    waiting_timer,
 };
 use leaseflow_protocol::limits::{
     KEY_BYTES_MAX, VALUE_BYTES_MAX, WORKFLOW_MESSAGE_BYTES_MAX, WORKFLOW_MESSAGES_MAX,
@@ -57,7 +58,8 @@ impl Sender<'_> {
 /// The events and timers that a run has made so far.
 pub(crate) struct Posting<'a> {
     pub sender: Sender<'a>,
-    salt: u32,
+    /// Unless it sets no timers.
+    view: Option<&'a View>,
     /// Encoded [`Post`]s.
     events: Vec<u8>,
     timers: Vec<(Timer, Option<Fingerprint>)>,
@@ -67,12 +69,12 @@ pub(crate) struct Posting<'a> {
 
 impl<'a> Posting<'a> {
     pub(crate) fn new(sender: Sender<'a>) -> Self {
-        Self { sender, salt: 0, events: Vec::new(), timers: Vec::new(), count: 0, bytes: 0 }
+        Self { sender, view: None, events: Vec::new(), timers: Vec::new(), count: 0, bytes: 0 }
     }
 
     /// For a run that may set timers.
-    pub(crate) fn salted(self, salt: u32) -> Self {
-        Self { salt, ..self }
+    pub(crate) fn in_view(self, view: &'a View) -> Self {
+        Self { view: Some(view), ..self }
     }
 
     fn admit(&mut self, transaction: &mut Transaction<'_>, body: &Value) -> Result<(), Stop> {
@@ -110,11 +112,21 @@ impl<'a> Posting<'a> {
     }
 
     /// When the timer that waits under `id` is due, if the store may have lost its message.
-    fn time_if_in_doubt(&self, transaction: &Transaction<'_>, id: &str) -> Option<u64> {
-        let Posted { salt, at_ms } = posted(&transaction.peek(Space::Id, id)??)?;
+    fn time_if_in_doubt(
+        &self,
+        transaction: &Transaction<'_>,
+        id: &str,
+        asked_ms: u64,
+    ) -> Option<u64> {
+        // An earlier release could run both messages.
+        let view = self.view.filter(|view| view.version >= ClusterVersion::SALTS)?;
         let has_spare = self.timers.iter().any(|(timer, _)| timer.id == id);
-        // With no salt, some worker may be of a release that would run both.
-        (self.salt != 0 && salt != self.salt && !has_spare).then_some(at_ms)
+        let stored = transaction.peek(Space::Id, id)?.filter(|_| !has_spare)?;
+        match posted(&stored) {
+            Some(Posted { salt, at_ms }) => (salt != view.salt).then_some(at_ms),
+            // The check of the queues would have completed it, if it had a message.
+            None => waiting_timer(&stored).filter(|_| !view.has_unchecked_queues).map(|_| asked_ms),
+        }
     }
 
     /// For a run that commits: adds its messages to its writes. Says whether there was room.
@@ -123,7 +135,8 @@ impl<'a> Posting<'a> {
         transaction: &mut Transaction<'_>,
         tenure: Tenure,
     ) -> Result<bool, Stop> {
-        let Self { sender, salt, events: mut posts, timers, .. } = self;
+        let Self { sender, view, events: mut posts, timers, .. } = self;
+        let salt = view.map_or(0, |view| view.salt);
         for (timer, fingerprint) in timers {
             // All are touched before any stops the run, so that one miss finds them all.
             let Ok(_) = transaction.read(Space::Id, &timer.id) else { continue };
@@ -173,7 +186,7 @@ impl<'a> Posting<'a> {
                               it needs another";
                 WARNING.call_once(|| tracing::warn!(id, workflow, "{advice}"));
             }
-            if let Some(at_ms) = self.time_if_in_doubt(transaction, id) {
+            if let Some(at_ms) = self.time_if_in_doubt(transaction, id, at_ms) {
                 let (id, workflow) = (id.to_owned(), workflow.to_owned());
                 let spare = Timer { id, guard: Guard::Placeholder, at_ms, workflow, arguments };
                 self.timers.push((spare, fingerprint));

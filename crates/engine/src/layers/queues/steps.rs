@@ -3,7 +3,7 @@
 //! Those on an index carry only pointers. That key is hot, so they go to its home. Those on
 //! chunks run where they are asked for, so a message goes straight from producer to consumer.
 
-use leaseflow_protocol::id::PLACEHOLDER;
+use leaseflow_protocol::id::is_incomplete;
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::store::RecordGroup;
 use leaseflow_protocol::workflow::Stop;
@@ -50,7 +50,7 @@ pub(crate) enum QueueStep {
         /// If they are timers, their ids.
         timer_keys: Vec<Key>,
     },
-    /// Gives these ids these placeholders, if they still have bare ones. → `()`
+    /// Gives these ids these placeholders, if they still have incomplete ones. → `()`
     Identify(Vec<(String, Value)>),
 }
 
@@ -146,7 +146,7 @@ impl QueueStep {
             }
             Self::Identify(ids) => {
                 for (id, placeholder) in ids {
-                    if keys.read(Space::Id, &id)?.is_some_and(|value| *value == PLACEHOLDER) {
+                    if keys.read(Space::Id, &id)?.is_some_and(|value| is_incomplete(&value)) {
                         keys.write(Space::Id, &id, Some(placeholder));
                     }
                 }
