@@ -5,7 +5,7 @@ wrong. An entry tells how things stood when it was written, and says when its fi
 from a busy machine. [The architecture](../docs/internals/architecture.md) is how they stand now.
 Older entries use older words, which [one entry](words.md) translates.
 
-[The bugs](bugs/README.md) have entries of their own.
+[The bugs](bugs/README.md) have entries of their own. Commit `8ab412e4` is in the history but not in the tree: it has unfinished work on speed and scale, with entries of its own, and a fix for the collapse of `bench mixed`.
 
 **The protocol**
 
@@ -28,6 +28,8 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Other shapes of work](shapes.md): hot sets, keys found by reading, wide reads and large values
 - [A consistent cut](consistent-cut.md), without stopping commits
 - [The archive](archive.md): any second, with no pause
+- [Checking the archive](archive-audits.md), and giving it one writer
+- [Half of a transaction](half-transactions.md): keeping the layers right after the store goes back
 - [A standby](standby.md): a restore that keeps following
 - [Forgetting ids](id-window.md), with no trust in clocks
 - [Keys that expire](expiry.md), by two clocks
@@ -38,6 +40,7 @@ Older entries use older words, which [one entry](words.md) translates.
 **The store**
 
 - [What it is built on](store.md), and its shape
+- [Proving that a replica is of its group's history](proving-a-history.md)
 - [Disks that fill](full-disks.md): refusing writes in time
 - [Starting a replica whose disk may be old](start-up-rule.md)
 - [A clean reboot beside a dead node](deposits.md)

@@ -205,3 +205,76 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A timer with a used id was dropped in silence](new-timer-with-a-used-id.md)
 - [Files as people write them were misread, or refused with no cause](new-files-as-people-write-them.md)
 - [Jobs behind a held batch filled the window](new-held-batch-fills-the-window.md)
+
+**From a review of `09bb36ff`, and of its fixes**
+
+- [A planned promotion lost the primary's backlog](r2-01-planned-promotion-loses-a-backlog.md)
+- [A healthy primary was stopped for a standby that could not take over](r2-02-primary-is-stopped-for-a-stuck-standby.md)
+- [Two clusters took payments](r2-03-two-clusters-take-payments.md)
+- [A gap stranded a standby, and a clean stop made one](r2-04-gap-strands-a-standby.md)
+- [A failure was hidden among more than 30 calls](r2-05-failures-hidden-among-many-calls.md)
+- [A standby's id window was not its primary's](r2-06-standbys-id-window-is-its-own.md)
+- [A copy of the database took over the live archive](r2-07-a-copy-takes-over-the-archive.md)
+- [A copy of a standby stopped the live primary](r2-07-copy-of-a-standby-stops-the-primary.md)
+- [A bucket's rule for old objects ruined every restore](r2-08-an-expired-object-ruins-every-restore.md)
+- [A shorter archive passed for the whole](r2-09-a-shorter-archive-passes-for-whole.md)
+- [Starting the archive again shortened its history](r2-10-starting-again-shortens-the-history.md)
+- [The archive never caught up on a slow link, or with 300 workers](r2-11-the-archive-never-catches-up.md)
+- [Gaps were hidden](r2-12-gaps-are-hidden.md)
+- [A closure in a loop saw a later turn's variable](r2-13-closure-sees-a-later-turn.md)
+- [An emptied array kept half of its items](r2-14-emptied-array-keeps-items.md)
+- [`tsconfig.json` was read only for paths](r2-15-tsconfig-is-ignored.md)
+- [Exports vanished, or came in another order](r2-16-exports-vanish.md)
+- [Seven rarer differences from Node](r2-17-rarer-differences-from-node.md)
+- [The feed lost an entry of a collection](r2-18-feed-loses-an-entry.md)
+- [A listing left out keys whose deadlines had been put off](r2-19-listing-skips-renewed-keys.md)
+- [A stream that was cut passed for whole](r2-20-cut-stream-passes-for-whole.md)
+- [The archive's recipes gave wrong balances](r2-21-the-archives-recipes-gave-wrong-balances.md)
+- [A request that was sent once was answered as a replay](r2-22-first-request-is-a-replay.md)
+- [After a shard was restored, a counter lost later additions](r2-23-counter-loses-later-additions.md)
+- [After a shard was restored, a collection was out of order, and no backup could be made](r2-24-collection-out-of-order.md)
+- [A restored first shard held leased events back](r2-25-leases-held-back-by-a-restore.md)
+- [After a shard was restored, every worker crashed on its timers](r2-25-lost-index-page-crashes-workers.md)
+- [A sound replica was stopped as forked](r2-26-sound-replica-is-stopped-as-forked.md)
+- [A copy confirmed commits for a standby that got its log from another server](r2-27-copy-passes-beside-a-relayed-standby.md)
+- [Nothing could put a stopped replica's history back in service once its group had moved](r2-27-moved-replica-cannot-be-put-back.md)
+- [A node that had just been put back followed a deposed leader before workers could warn it](r2-27-put-back-node-follows-a-deposed-leader.md)
+- [A replaced node erased the only copy of a write, when its comparison missed the fork](r2-27-replaced-node-erases-the-only-copy.md)
+- [A fork went unnoticed, and the only copy of a write was overwritten](r2-27-snapshot-overwrites-the-only-copy.md)
+- [One clock, or a pause, destroyed keys and ran timers early](r2-28-lives-end-early.md)
+- [Expired keys were spent, listed and exported](r2-29-expired-keys-are-shown.md)
+- [A clock that had been ahead barred deadlines, and emptied restores](r2-30-a-clock-that-was-ahead.md)
+- [Two consumers held one event](r2-31-lease-spent-before-delivery.md)
+- [An option that was ignored, or an id that nobody had, paid twice](r2-32-ignored-options-pay-twice.md)
+- [The dashboard paid twice](r2-32-the-dashboard-paid-twice.md)
+- [Values were destroyed or merged on their way](r2-33-values-are-destroyed-or-merged.md)
+- [The dashboard acted on what it had not shown, and looked well when it was not](r2-34-the-dashboard-acted-on-what-it-had-not-shown.md)
+- [An old id paid twice, and an old timer's id dropped a new timer](r2-35-old-ids-and-timers.md)
+- [During a roll, an older worker dropped a deadline or used up an id](r2-36-older-worker-misreads-code.md)
+- [Ids from a counter in a variable replaced each other's records](r2-37-ids-from-a-counter-repeat.md)
+- [A proxy could change a name unnoticed](r2-37-proxy-changes-a-name.md)
+- [A token outlived its revocation at a standby](r2-38-tokens-outlive-a-revocation-at-a-standby.md)
+- [Every user could read the archive](r2-41-every-user-can-read-the-archive.md)
+- [`localeCompare` on a long name ran for minutes](r2-42-long-name-hangs-a-worker.md)
+- [A restore failed though all that it needed was there](r2-53-a-whole-archive-cannot-be-restored.md)
+- [Readers waited for good](r2-54-reader-hangs.md)
+- [A bucket that refused deletes got no new base](r2-55-refused-deletes-stop-new-bases.md)
+- [Event loops dropped their acknowledgements](r2-56-loops-drop-acknowledgements.md)
+- [The dashboard left things out, and took a deploy for a fault](r2-59-the-dashboard-left-things-out.md)
+- [A late `archive start` or `stop` undid a later one](r2-new-a-late-archive-command-undoes-a-later-one.md)
+- [A memoized read was taken for a counter](r2-new-cache-is-taken-for-a-counter.md)
+- [`cluster up` gave replicas back to a removed node](r2-new-cluster-up-refills-a-removed-node.md)
+- [A lowered memory limit made a run five times slower](r2-new-collection-walks-the-snapshot.md)
+- [`each` skipped keys on a cluster that was about to open](r2-new-each-skips-keys-while-opening.md)
+- [A late batch changed keys after a restore was abandoned](r2-new-late-batch-lands-after-abandon.md)
+- [A load went on after its store had gone back](r2-new-load-goes-on-after-the-store-went-back.md)
+- [Event loops starved on a slow store](r2-new-loops-starve-on-a-slow-store.md)
+- [Fields that moved into the constructor changed their meaning](r2-new-moved-fields-change-meaning.md)
+- [The operator's clock ended the life of ids](r2-new-operators-clock-shortens-the-id-window.md)
+- [A promoted standby that went back was closed for good](r2-new-promoted-standby-forgets-its-promotion.md)
+- [A redo took the dead letters of another cluster's deployment](r2-new-redo-takes-a-namesakes-letters.md)
+- [Running clients did not learn of a new authority](r2-new-sdks-keep-an-old-authority.md)
+- [A file beside the project got other settings than `tsc`'s](r2-new-shared-file-gets-another-tsconfig.md)
+- [Projects that ran rightly were refused](r2-new-sound-projects-are-refused.md)
+- [The archive went wrong after the first shard was restored](r2-new-the-archive-after-the-first-shard-goes-back.md)
+- [The feed lacked the first second after the archive was started over HTTP](r2-new-the-feed-lacks-its-first-second.md)
