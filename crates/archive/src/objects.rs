@@ -22,7 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::error::Error;
-use crate::layout::{DISOWNED, Name, TIMELINES};
+use crate::layout::{Base, DISOWNED, Name, TIMELINES};
 use crate::place::Place;
 use crate::{location, packing};
 
@@ -108,12 +108,11 @@ impl Archive {
     /// Changes nothing if there is such an object. Says whether it made one.
     pub(crate) async fn put_first(
         &self,
-        name: &'static str,
+        path: impl Into<Path>,
         bytes: Vec<u8>,
     ) -> Result<bool, Error> {
-        let store = self.store.clone();
-        let put =
-            async move { store.put_opts(&name.into(), bytes.into(), PutMode::Create.into()).await };
+        let (store, path) = (self.store.clone(), path.into());
+        let put = async move { store.put_opts(&path, bytes.into(), PutMode::Create.into()).await };
         match aside(put).await? {
             Ok(_) => Ok(true),
             Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
@@ -146,11 +145,24 @@ impl Archive {
     ) -> Result<(), Error> {
         let seed = self.seed(&path);
         let object = compute(move || packing::pack(items, seed)).await?;
-        // A folder that is no longer mounted would be made again, on this machine's own disk.
-        if self.is_folder() {
-            self.check_owner().await?;
-        }
+        self.check_is_mounted().await?;
         aside(self.place.clone().put(path, object)).await??;
+        self.check_is_mounted().await
+    }
+
+    /// Gives the base that was first to take this name. Loads count its pages, so none replaces it.
+    pub async fn put_base(&self, timeline: Timeline, base: Base) -> Result<Base, Error> {
+        let path = Name::Base(base.after).path(timeline);
+        let (seed, items) = (self.seed(&path), [base.clone()]);
+        let object = compute(move || packing::pack(items, seed)).await?;
+        self.check_is_mounted().await?;
+        let is_first = self.put_first(path.clone(), object).await?;
+        self.check_is_mounted().await?;
+        if is_first { Ok(base) } else { self.get_at(path).await }
+    }
+
+    /// A write would make a folder that is no longer mounted again, on this machine's own disk.
+    async fn check_is_mounted(&self) -> Result<(), Error> {
         if self.is_folder() { self.check_owner().await } else { Ok(()) }
     }
 

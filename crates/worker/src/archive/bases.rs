@@ -108,7 +108,11 @@ async fn make(shell: &Shell, archive: &Archive, timeline: Timeline) -> Result<Ba
             return Err(loss);
         }
     }
-    archive.put(timeline, Name::Base(after), [base.clone()]).await.map(|()| base)
+    let first = archive.put_base(timeline, base).await;
+    if let Err(loss @ Error::Damaged(_)) = &first {
+        end_timeline(shell, timeline, loss.to_string()).await;
+    }
+    first
 }
 
 /// Waits for the scan that is under way, or for a new one if there is none or its lists are lost.

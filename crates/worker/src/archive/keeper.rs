@@ -1,7 +1,7 @@
 //! What the oldest worker does for the whole archive.
 //!
 //! It keeps nothing that the next could not learn from the store and the archive. Two at once write
-//! the same cuts, and either's base is whole.
+//! the same cuts, and the first base that either writes stands.
 
 use std::sync::Arc;
 use std::time::Duration;

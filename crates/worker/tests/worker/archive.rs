@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use leaseflow_archive::{Archive, Moment, Name, Pair};
+use leaseflow_archive::{Archive, Base, Moment, Name, Pair, StoredCut};
 use leaseflow_protocol::archive::Setting;
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Request, Store};
 use leaseflow_protocol::{Space, Value};
 use parking_lot::Mutex;
 
-use crate::fixture::{Node, TestStore, config, eventually};
+use crate::fixture::{Node, TestStore, cluster, config, eventually};
+use crate::promotion::progress;
 use crate::queues::Failing;
 
 pub(crate) async fn kill(node: Node, store: &TestStore) {
@@ -61,4 +62,22 @@ async fn workers_share_a_base_and_others_go_on_with_the_shards_of_those_that_die
         found = archive.fold(timeline, Name::Page(base.after, page), found, take).await.unwrap();
     }
     assert!(found == names, "it has {} keys", found.len());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_keeper_that_is_late_with_a_base_leaves_the_one_that_another_has_written() {
+    let ((store, [node]), folder) = (cluster().await, tempfile::tempdir().unwrap());
+    let url = format!("file://{}", folder.path().display());
+    store.scans_stuck.store(true, SeqCst);
+    node.client.start_archive(&Setting { url: url.clone(), keep_ms: u64::MAX }).await.unwrap();
+    let archiving = async || progress(&store).await.archiving.unwrap();
+    eventually(async || archiving().await.scanning.is_some()).await;
+    let (archive, now) = (Archive::open(&url).await.unwrap(), archiving().await);
+    let (timeline, after) = (now.timeline, now.scanning.unwrap().after);
+    let StoredCut { cut, .. } = archive.get(timeline, Name::Cut(after)).await.unwrap();
+    let first = Base { after, good_from: after, good_from_ms: cut.unix_ms, pages: vec![], keys: 0 };
+    archive.put(timeline, Name::Base(after), [first.clone()]).await.unwrap();
+    store.scans_stuck.store(false, SeqCst);
+    eventually(async || node.client.archive().await.unwrap().has_base()).await;
+    assert_eq!(archive.get(timeline, Name::Base(after)).await, Ok(first));
 }

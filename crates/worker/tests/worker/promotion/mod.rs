@@ -33,7 +33,7 @@ async fn tell(store: &TestStore, request: ArchiveRequest) -> Reply {
     store.call(Request::Meta(MetaRequest::Archive(request))).await.unwrap()
 }
 
-async fn progress(store: &TestStore) -> Progress {
+pub(crate) async fn progress(store: &TestStore) -> Progress {
     let Reply::Archive(progress) = tell(store, ArchiveRequest::Status).await else { panic!() };
     *progress
 }
