@@ -27,7 +27,7 @@ const CLOSED: &str = "a restore into this cluster has not ended; if it has stopp
 /// The one load that a cluster may have, and how far it has got.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
-    /// Rises by one with each change.
+    /// Rises by one with each change, and each time that a restore goes on with it.
     pub revision: u64,
     /// Names what is loaded.
     pub source: String,
@@ -127,6 +127,8 @@ pub enum LoadStep {
     },
     /// Opens it with whatever it has.
     Abandon,
+    /// The same, if the load still has this revision. So one that comes late stops no later run.
+    AbandonAt(u64),
 }
 
 /// What `POST /v1/restore/batches` takes, in postcard.

@@ -68,6 +68,8 @@ impl ClusterVersion {
     /// A [standby](crate::standby) crosses gaps, and its ids' horizon is only its primary's. A load
     /// begins again if the store may have gone back.
     pub const HANDSHAKE: Self = Self(23);
+    /// A load is abandoned [as it was seen](crate::load::LoadStep::AbandonAt).
+    pub const GUARDED_ABANDONS: Self = Self(23);
     /// A table keeps the fingerprints of the entries that each member is not known to have.
     pub const BACKLOGS: Self = Self(23);
     /// Workers' clocks bound the store's time, a value may be [sheltered](crate::expiry::sheltered),

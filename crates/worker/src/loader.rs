@@ -67,8 +67,10 @@ pub(crate) struct Loader<'a> {
 impl Loader<'_> {
     pub(crate) async fn take(&self, step: LoadStep) -> Result<Load, Problem> {
         use LoadStage::{Abandoned, Abandoning, Closing, Ended, Ending, Loading, Unbegun};
+        let mut first_revision = None;
         loop {
             let load = current(self.shell).await?;
+            let is_unchanged = *first_revision.get_or_insert(load.revision) == load.revision;
             match (&step, load.stage) {
                 _ if load.is_replaced() => return Err(refusal(load.why_closed())),
                 (LoadStep::Begin(source), Unbegun) => self.close(load, source).await?,
@@ -79,15 +81,21 @@ impl Loader<'_> {
                     let token = load.token.max(begin_at_every_shard(self.shell).await?);
                     self.replace(Load { parts: 0, token, ..load }, 0).await?;
                 }
-                (LoadStep::Abandon | LoadStep::End { .. }, Loading) if load.is_standby() => {
+                (LoadStep::Begin(source), Loading) if is_unchanged && !load.is_standby() => {
+                    self.replace(own(load, source)?, 0).await?;
+                }
+                (LoadStep::Abandon | LoadStep::AbandonAt(_) | LoadStep::End { .. }, Loading)
+                    if load.is_standby() =>
+                {
                     return Err(refusal(load.why_closed()));
                 }
                 (_, Ending) => self.open(load, Ended).await?,
                 (_, Abandoning) => self.open(load, Abandoned).await?,
-                (LoadStep::Abandon, Closing | Loading) => {
+                (&LoadStep::AbandonAt(seen), _) if seen != load.revision => return Ok(load),
+                (LoadStep::Abandon | LoadStep::AbandonAt(_), Closing | Loading) => {
                     self.replace(Load { stage: Abandoning, ..load }, 0).await?
                 }
-                (LoadStep::Abandon, _) => return Ok(load),
+                (LoadStep::Abandon | LoadStep::AbandonAt(_), _) => return Ok(load),
                 (&LoadStep::Advance(ref source, parts), Loading) if parts > load.parts => {
                     self.replace(Load { parts, ..own(load, source)? }, 0).await?;
                 }

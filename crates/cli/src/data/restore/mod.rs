@@ -10,10 +10,12 @@ mod loading;
 mod settings;
 
 use std::path::PathBuf;
+use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use leaseflow_archive::is_archive_url;
 use leaseflow_protocol::load::{LoadStage, LoadStep};
+use leaseflow_protocol::version::ClusterVersion;
 
 use crate::remote::Remote;
 
@@ -68,7 +70,19 @@ pub(crate) async fn run(args: Args) -> Result<()> {
 }
 
 async fn abandon(remote: &Remote) -> Result<()> {
-    match remote.connect().await?.take_load_step(&LoadStep::Abandon).await?.stage {
+    let (client, began) = (remote.connect().await?, Instant::now());
+    let view = client.view().await?;
+    let is_guarded = view.version >= ClusterVersion::GUARDED_ABANDONS;
+    let mut load = *view.load.unwrap_or_default();
+    loop {
+        let step = if is_guarded { LoadStep::AbandonAt(load.revision) } else { LoadStep::Abandon };
+        load = client.take_load_step(&step).await?;
+        if !load.stage.is_closed() {
+            break;
+        }
+        ensure!(began.elapsed() < remote.timeout(), "the restore is still running; stop it first");
+    }
+    match load.stage {
         LoadStage::Abandoned => eprintln!(
             "the restore is abandoned; what it had loaded stays. If it had yet to load the ids or \
              the id window, a retry of an old request may take effect again"

@@ -150,6 +150,19 @@ async fn a_worker_that_has_not_heard_that_a_restore_was_abandoned_loads_no_more_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_late_abandon_stops_no_restore_that_has_begun_or_gone_on_since() {
+    let (node, mut seen) = (join(&TestStore::new(), config("new")).await, 0);
+    for _ in 0..2 {
+        node.client.take_load_step(&LoadStep::Begin("backup".into())).await.unwrap();
+        let load = node.client.take_load_step(&LoadStep::AbandonAt(seen)).await.unwrap();
+        assert_eq!(load.stage, LoadStage::Loading);
+        seen = load.revision;
+    }
+    let load = node.client.take_load_step(&LoadStep::AbandonAt(seen)).await.unwrap();
+    assert_eq!(load.stage, LoadStage::Abandoned);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "known issue")]
 async fn a_write_that_reaches_the_store_after_a_restore_is_abandoned_changes_nothing() {
     let (store, key, mut writes) = (TestStore::new(), Key::user("a"), LoadWrites::default());
