@@ -4,6 +4,8 @@ const TIMEOUT_MS = 10_000;
 /** The worker gets the time to say what held it up. */
 const PATIENCE_MS = 12_000;
 const FOREIGN_CHARACTERS_MAX = 200;
+/** A path up to this long is in `Accept` too, for a proxy that drops unknown headers. */
+const REPEATED_PATH_BYTES_MAX = 4096;
 const TOKEN_ITEM = "leaseflow-token";
 
 const find = (selector) => document.querySelector(selector);
@@ -22,7 +24,8 @@ let asking;
  * @returns {Promise<Answer>}
  */
 export async function call(method, path, { body, headers, expected } = {}) {
-  const told = { "leaseflow-timeout-ms": TIMEOUT_MS, "leaseflow-target": `/${path}` };
+  const accept = path.length < REPEATED_PATH_BYTES_MAX ? `*/*; target="/${path}"` : "*/*";
+  const told = { accept, "leaseflow-timeout-ms": TIMEOUT_MS, "leaseflow-target": `/${path}` };
   for (;;) {
     const token = sessionStorage.getItem(TOKEN_ITEM);
     const credentials = token ? { authorization: `Bearer ${token}` } : {};

@@ -142,6 +142,15 @@ pageTest("a gateway's own 200 stops no page", "", async (page) => {
   await seeHealth(page, "good", "All nodes ready");
 });
 
+pageTest("a gateway that drops Leaseflow-Target changes no name unnoticed", "", async (page) => {
+  await page.route("**/v1/keys/ann", async (route) => {
+    const headers = { accept: await route.request().headerValue("accept") };
+    await route.fulfill({ response: await page.request.get(`${home}/v1/keys/bo`, { headers }) });
+  });
+  await page.goto(`${home}/#/keys?key=ann`);
+  await page.getByText("a proxy has changed /v1/keys/ann into /v1/keys/bo").waitFor();
+});
+
 pageTest("a missing workflow is not replaced by another", "run?workflow=missing", async (page) => {
   await seeWorkflows(page);
   assert.equal(await page.getByLabel("Workflow").inputValue(), "");

@@ -10,7 +10,7 @@ That header was the only second copy of the name.
 
 ## Fix
 
-The SDKs and the commands repeat the target in a parameter of `Accept`, which proxies pass. A worker that gets no `Leaseflow-Target` checks that instead, before any effect. It costs the target's length again, in plain HTTP only.
+The SDKs, the commands and the dashboard repeat the target in a parameter of `Accept`, which proxies pass. A worker that gets no `Leaseflow-Target` checks that instead, before any effect. It costs the target's length again, in plain HTTP only.
 
 | Way | Verdict |
 |---|---|
@@ -23,4 +23,4 @@ A proxy that replaces `Accept` as well leaves a request that no worker can tell 
 
 ## Test
 
-`a_changed_name_is_refused_even_if_the_header_was_dropped`, and the tests of names in each SDK.
+`a_changed_name_is_refused_even_if_the_header_was_dropped`, the tests of names in each SDK, and the dashboard's of gateways. `a_changed_name_is_refused_even_if_accept_was_replaced_too` is expected to fail.

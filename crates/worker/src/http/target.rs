@@ -171,6 +171,14 @@ mod tests {
         }
     }
 
+    /// The client asked for `ann`. What arrives is just what curl sends for `bo`.
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_changed_name_is_refused_even_if_accept_was_replaced_too() {
+        let mut request = Request::get("/v1/keys/bo").header(ACCEPT, "*/*").body(()).unwrap();
+        assert!(resolve(&mut request).is_err(), "known issue: another key is read");
+    }
+
     #[test]
     fn a_request_that_was_changed_on_its_way_is_refused() {
         for (sent, received) in [
