@@ -43,6 +43,19 @@ fn what_json_cannot_carry_is_an_error_as_a_value_and_as_a_result() {
     assert!(aborted_saying(&run_body("tx.get('\\ud800')"), "exception", "lone surrogate"));
 }
 
+/// This is what `#cents` is compiled to for an older target.
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_instance_is_not_written_without_the_fields_that_it_keeps_in_a_weak_map() {
+    let ending = run_body(
+        "const cents = new WeakMap();
+        class Money { unit = 'EUR'; constructor() { cents.set(this, 5) } }
+        tx.put('k', new Money());
+        return tx.get('k')",
+    );
+    assert_ne!(ending, committed(r#"{"unit":"EUR"}"#), "known issue: its cents are lost");
+}
+
 #[test]
 fn an_option_that_tx_would_ignore_is_an_error() {
     for call in [

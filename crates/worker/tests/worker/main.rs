@@ -1,6 +1,7 @@
 //! Whole workers in this process, over real sockets, on a store in memory.
 
 mod archive;
+mod archive_copies;
 mod batch;
 mod cluster;
 mod deadlines;
