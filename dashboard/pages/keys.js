@@ -81,6 +81,8 @@ async function range(pages, key, after) {
   const options = `{"limit":${ENTRIES_SHOWN}${after ? `,"after":${after}` : ""}}`;
   const request = { body: options, expected: "entries" };
   const { status, body, text } = await call("POST", target("ranges", key), request);
+  // Then it is no collection, and its read was refused for another reason.
+  if (!after && body.entries?.length === 0) return undefined;
   const page = membersOf(text);
   const entries = () => [...membersOf(page.get("entries")).values()].map(membersOf);
   const shown = (part) => (entry) => code(entry.get(part));

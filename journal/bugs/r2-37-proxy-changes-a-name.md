@@ -10,7 +10,7 @@ That header was the only second copy of the name.
 
 ## Fix
 
-The SDKs, the commands and the dashboard repeat the target in a parameter of `Accept`, which proxies pass. A worker that gets no `Leaseflow-Target` checks that instead, before any effect. It costs the target's length again, in plain HTTP only.
+The SDKs, the commands and the dashboard repeat the target in a parameter of `Accept`, which proxies pass. A worker that gets no `Leaseflow-Target` checks that instead, before any effect. It costs the target's length again, in plain HTTP only. The dashboard shows the refusal, where it took any refused read for an empty collection.
 
 | Way | Verdict |
 |---|---|
