@@ -59,6 +59,13 @@ impl Validator {
         Ok(())
     }
 
+    /// This replica's vote, if it has deposed the leader with `vote`. That one's requests must not
+    /// reach openraft, which refuses them, but then applies the last commit that it has heard of.
+    /// If disks have gone back, this log may not have that entry.
+    pub(super) fn vote_above(&self, vote: Vote) -> Option<Vote> {
+        self.log.header().vote.filter(|own| own.leader_id > vote.leader_id)
+    }
+
     /// Checks a claim, by the leader with `vote`, that its log has `position`.
     pub(super) fn check(&self, vote: Vote, position: Option<LogId>) -> io::Result<()> {
         self.fork.check()?;
