@@ -75,4 +75,4 @@ Options that were not taken:
 - **Refusing the move.** The group would stay a replica short until an operator came, and its leader need not know of the stop.
 - **Setting the node's data aside.** That takes its sound replicas too.
 
-Two things are left. No command put such a replica's history back in service, until [`go-on-from`](r2-27-moved-replica-cannot-be-put-back.md). And a replica whose group moves while its node is down is compared with no leader, so a fork in it is never found, and it is erased. That [has since been mended](new-replaced-node-is-erased-uncompared.md).
+Two things are left. No command puts such a replica's history back in service, though [one was tried](r2-27-moved-replica-cannot-be-put-back.md). And a replica whose group moves while its node is down is compared with no leader, so a fork in it is never found, and it is erased. That [has since been mended](new-replaced-node-is-erased-uncompared.md).

@@ -1,4 +1,6 @@
-# Nothing could put a stopped replica's history back in service once its group had moved
+# A stopped replica's history cannot be put back in service once its group has moved
+
+This is open. No data is erased, but the writes that only that replica has stay out of service.
 
 ## How it showed
 
@@ -6,24 +8,30 @@ It was left over from [an earlier bug](new-all-nodes-set-data-aside.md#a-stopped
 
 ## Cause
 
-The only way to choose one node's history was to empty all the others. After `stores remove`, that node is no member of the group, and has erased its other replicas, so emptying the others would lose those groups altogether.
+The only way to choose one node's history is to empty all the others. After `stores remove`, that node is no member of the group, and has erased the replicas that had not forked, so emptying the others loses those groups altogether.
 
-## Fix
+## What was tried
 
-`leaseflow go-on-from INDEX` has each stopped replica of that node [take its group over](../../crates/store/src/rollback/forks/reinstating.rs). It logs a membership of itself alone, in a later term than the other history's, and spreads that with a new incarnation.
-To the former members that is an ordinary move. They compare themselves, stop, and keep their data, so the choice can be undone. Once they have been given up on, healing or `stores balance` gives the group its other replicas.
+Commit `dc0fbfb7` added `leaseflow go-on-from INDEX`. Each stopped replica of that node logged a membership of itself alone, in a later term than the other history's, and spread that with a new incarnation.
+The former members stopped and kept their data, and healing gave the group its other replicas. Its simulations passed, with power cuts, but in them only one group had forked, and none had split.
 
-| Option | Why not |
+An independent check on real processes found four bugs in it:
+
+| What happened | Why |
 |---|---|
-| Refuse to move a stopped replica | A fork may be found only after the move. |
+| After a split, 30 of 60 chosen writes were destroyed, with a clean `status`. | The children had been filled from the other history, and had not stopped. The chosen parent ceded its keys to them, and deleted the only copy. |
+| Commits that were acknowledged after the command had exited with 0 were lost. After a kill, groups of both histories served together. | It answered before anything was on a disk, and each group changed by itself. |
+| The cluster hung, in 6 runs of about 25. | [A deposed leader's commit was applied](r2-new-deposed-leaders-commit-is-applied.md). That is mended. |
+| `stores balance` was refused afterwards. | It counts only nodes that have a replica. |
+
+So the command was taken out before any release. A right one must stop the other history on every node first, change all groups as one, and fill again or refuse any group that has split since. That is a protocol of its own.
+
+| Other option | Why not |
+|---|---|
+| Refuse to move a stopped replica | The group would stay a replica short, and a fork may be found only after the move. |
 | Lift the stop once every member is emptied | Three whole nodes may have all the copies of some other group. |
 | Keep two former members as voters | They have a majority and a leader of their own, and would go on serving the other history. |
-| Skip as many terms as `go-on-without` does | The other history would look given up, and three nodes would set their data aside at once. |
 
 ## Test
 
-`simulation/reinstatements.rs` has the whole procedure, a change of mind, and power cuts in the middle. `a_stopped_replica_that_an_operator_chooses_leads_its_group_for_good` uses real folders.
-
-## Cost
-
-One more command, which needs cluster version 23. The group has one replica until the operator has freed the other nodes.
+`an_operator_can_keep_the_history_of_a_stopped_replica_that_was_moved_away` follows the runbook after the move, and is expected to fail. The runbook says to choose first.

@@ -93,8 +93,6 @@ enum Command {
     Stores(stores::Command),
     /// Give up on the data of a store node that is awaited and will never return.
     GoOnWithout(stores::GoOnArgs),
-    /// Put the history of a store node's stopped replicas back in service.
-    GoOnFrom(stores::GoOnFromArgs),
     /// Show the nodes' versions, and finalize a rolling upgrade.
     #[command(subcommand)]
     Upgrade(upgrade::Command),
@@ -204,7 +202,6 @@ fn run(command: Command) -> Result<ExitCode> {
             Command::DeadLetters(args) => dead_letters::run(args).await?,
             Command::Stores(command) => stores::run(command).await?,
             Command::GoOnWithout(args) => stores::go_on_without(args).await?,
-            Command::GoOnFrom(args) => stores::go_on_from(args).await?,
             Command::Cluster(command) => cluster::run(command).await?,
             Command::Upgrade(command) => upgrade::run(command).await?,
             Command::Certs(args) => certs::run(args)?,

@@ -1,4 +1,4 @@
-//! `leaseflow stores`, `go-on-without` and `go-on-from`: changing the store's nodes and groups, while it serves.
+//! `leaseflow stores` and `go-on-without`: changing the store's nodes and groups, while it serves.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -198,30 +198,5 @@ pub(crate) async fn go_on_without(GoOnArgs { index, access, .. }: GoOnArgs) -> R
         }
     }
     eprintln!("going on without store node {index}; empty its folder before it starts again");
-    Ok(())
-}
-
-#[derive(Debug, clap::Args)]
-pub(crate) struct GoOnFromArgs {
-    /// The index of the store node that `status` says has a stopped replica.
-    index: NodeIndex,
-    #[command(flatten)]
-    access: Access,
-    /// Confirm that what its groups have written without that replica will be lost.
-    #[arg(long, required = true)]
-    accept_data_loss: bool,
-}
-
-pub(crate) async fn go_on_from(GoOnFromArgs { index, access, .. }: GoOnFromArgs) -> Result<()> {
-    let groups = access.connect().await?.go_on_from(index).await?;
-    ensure!(
-        !groups.is_empty(),
-        "store node {index} has no stopped replica, so nothing was changed"
-    );
-    eprintln!(
-        "going on from store node {index} in {}, with that one replica. The others will stop: run \
-         `leaseflow go-on-without` for each of their nodes, one at a time",
-        groups.join(", ")
-    );
     Ok(())
 }

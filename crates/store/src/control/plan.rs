@@ -89,25 +89,8 @@ pub(super) fn initial_nodes(
     group: Group,
     count: usize,
 ) -> Nodes {
-    completed(Nodes::new(), placement, zones, group, count)
-}
-
-/// A group that an operator has had go on from one replica, and the `count` nodes that are to have it.
-pub(super) fn refill(placement: &Placement, zones: &Zones, count: usize) -> Option<(Group, Nodes)> {
-    let short = placement.iter().filter(|(_, voters)| (1..count).contains(&voters.len()));
-    short
-        .map(|(group, voters)| (*group, completed(voters.clone(), placement, zones, *group, count)))
-        .find(|(_, nodes)| nodes.len() == count)
-}
-
-fn completed(
-    mut chosen: Nodes,
-    placement: &Placement,
-    zones: &Zones,
-    group: Group,
-    count: usize,
-) -> Nodes {
-    for _ in chosen.len()..count {
+    let mut chosen = Nodes::new();
+    for _ in 0..count {
         let next = zones.keys().filter(|node| !chosen.contains(node)).min_by_key(|node| {
             (neighbours(&(&chosen | &[**node].into()), zones), load(placement, group, **node))
         });

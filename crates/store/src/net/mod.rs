@@ -105,8 +105,6 @@ pub(crate) enum Purpose {
     Testimony,
     /// The caller sends the revision and the length of a pause in healing, and the node the pause.
     Pause,
-    /// The node's stopped replicas take their groups over. It sends the names of those.
-    GoOnFrom,
 }
 
 impl Purpose {

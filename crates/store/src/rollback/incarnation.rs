@@ -35,13 +35,7 @@ impl Context {
 
     /// Makes every worker start afresh, as the news reaches the nodes that it uses.
     pub(crate) async fn begin_incarnation(&self) -> io::Result<()> {
-        self.begin_incarnation_with(PlacementMap::default()).await
-    }
-
-    /// Whoever hears of `news` then hears of the incarnation too.
-    pub(crate) async fn begin_incarnation_with(&self, news: PlacementMap) -> io::Result<()> {
-        let mut known = PlacementMap::clone(&self.directory.placement());
-        known.merge(news);
+        let known = PlacementMap::clone(&self.directory.placement());
         self.learn(PlacementMap { incarnation: self.draw(), ..known }).await
     }
 

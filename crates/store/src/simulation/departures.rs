@@ -82,10 +82,7 @@ fn a_replaced_node_erases_nothing_until_a_member_has_answered() {
 }
 
 /// As the runbook has it: its placement map is deleted, and every other node is emptied.
-#[test]
-fn an_operator_can_keep_the_history_of_a_node_that_was_replaced() {
-    let mut world = replaced_with_the_only_copy();
-    assert_fork_is_found_and_kept(&mut world, 0);
+fn keep_the_history_of_node_0(world: &mut World) {
     world.kill(&[0, 1, 2, 3]);
     // A real folder has that in its identity file too.
     let raised_floor = world.nodes[0].disk.placement().version_floor();
@@ -98,8 +95,35 @@ fn an_operator_can_keep_the_history_of_a_node_that_was_replaced() {
     (0..4).for_each(|node| world.start(node));
     world.run_for(5000);
     world.add_client(async |client| drop(client.go_on_without(1).await));
+}
+
+#[test]
+fn an_operator_can_keep_the_history_of_a_node_that_was_replaced() {
+    let mut world = replaced_with_the_only_copy();
+    assert_fork_is_found_and_kept(&mut world, 0);
+    let raised_floor = world.nodes[0].disk.placement().version_floor();
+    keep_the_history_of_node_0(&mut world);
     world.run_until("became ready", World::is_ready);
     assert_eq!(has_the_write(&mut world), Some(true));
     let version = |world: &World| world.nodes[1].disk.placement().version();
     world.run_until("recalled its version", |world| version(world) == raised_floor);
+}
+
+/// Only the journals fork, so the node erases its other replicas as it is removed.
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_operator_can_keep_the_history_of_a_stopped_replica_that_was_moved_away() {
+    let mut world = forget(with_a_bystander(1 << 10), [append(1)], 300);
+    world.nodes[0].may_stop_a_replica.set(true);
+    [1, 2].into_iter().for_each(|node| world.start(node));
+    world.run_for(5000);
+    world.start(0);
+    world.run_until("stopped a replica", |world| has_stopped(world, 0));
+    rearrange(&mut world, &[3], &[0]);
+    world.run_for(ERASURE_MS);
+
+    keep_the_history_of_node_0(&mut world);
+    world.run_for(10_000);
+    assert_eq!(has_the_write(&mut world), Some(true));
+    assert!(world.is_ready(), "known issue: no disk has the groups that did not fork");
 }

@@ -328,28 +328,6 @@ async fn an_operator_can_keep_the_history_of_the_nodes_that_went_on() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_stopped_replica_that_an_operator_chooses_leads_its_group_for_good() {
-    let mut cluster = with_two_histories().await;
-    let node = (0..3).find(|node| cluster.status(*node).has_stopped_replicas()).unwrap();
-    let (client, index) = (cluster.client().await, node as u16);
-    let leads_alone = |cluster: &Cluster| {
-        let groups = cluster.status(node).groups;
-        groups.iter().any(|it| it.leader == Some(index) && it.replicas.iter().eq([&index]))
-    };
-    // Node 1 restarts at about this time, as it is found stale.
-    let choosing = async {
-        while !leads_alone(&cluster) {
-            client.go_on_from(index).await.ok();
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
-    };
-    tokio::time::timeout(PATIENCE, choosing).await.unwrap();
-    cluster.stop([node]);
-    cluster.start([node]).await;
-    cluster.until(|| leads_alone(&cluster)).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn data_that_was_set_aside_can_be_put_back() {
     let mut cluster = Cluster::up(3, |_| ()).await;
     write(&cluster.client().await, 0..5).await;

@@ -48,7 +48,6 @@ pub(crate) fn decide(survey: &Survey) -> Decision {
         .or_else(|| survey.excuse())
         .or_else(|| survey.finish())
         .or_else(|| survey.heal())
-        .or_else(|| survey.refill())
         .or_else(|| survey.wait())
         .or_else(|| survey.balance())
         .or_else(|| survey.add_journal_group())
@@ -126,24 +125,6 @@ impl Survey {
             },
         )?;
         Some(self.carry_out(best, Activity::Healing))
-    }
-
-    fn refill(&self) -> Option<Decision> {
-        let count = usize::from(self.shape.replicas);
-        let short = self.groups.values().filter(|view| view.membership.voters.len() < count);
-        let bytes = short.map(|view| view.bytes).max()?;
-        let zones = self.zones(|node| takes_a_share(node) && has_room(node, bytes));
-        Some(match plan::refill(&self.placement(), &zones, count) {
-            Some((group, nodes)) if self.largest_zone(&nodes) <= self.minority() => {
-                let note = format!("giving {group} its other replicas");
-                decision(Some(Action::Place(group, nodes)), Activity::Healing, note)
-            }
-            _ => {
-                let note =
-                    "a group has only one replica, and too few nodes are ready to take others";
-                decision(None, Activity::Stuck, note)
-            }
-        })
     }
 
     /// Says why, if some node with a replica is not sound and nothing can be done about that.

@@ -68,15 +68,8 @@ impl Client {
         mut report: impl FnMut(Progress),
     ) -> Result<(), Unavailable> {
         let (desired, roll) = self.set_desired(added, removed, &mut report).await?;
-        let (mut up, replicas) = (roll.zones.clone(), self.directory.shape.replicas.into());
-        up.retain(|node, _| !roll.down.contains_key(node));
         loop {
             let mut placement = self.placement();
-            if let Some((group, target)) = plan::refill(&placement, &up, replicas) {
-                report(Progress::Moving(format!("giving {group} its other replicas")));
-                self.with_membership(&desired, group, &target, &mut report).await?;
-                continue;
-            }
             let moves = roll.moves(placement.clone())?;
             for (number, next) in (1..).zip(&moves) {
                 let (count, Move { group, from, to }) = (moves.len(), next);

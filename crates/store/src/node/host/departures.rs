@@ -68,7 +68,18 @@ impl Host {
         slot: &ReplicaSlot,
         replica: Arc<Replica>,
     ) -> io::Result<()> {
-        slot.close(replica).await?;
+        slot.replica.write().take();
+        if let Some(raft) = replica.raft.get() {
+            raft.shutdown().await.map_err(|error| io::Error::other(error.to_string()))?;
+        }
+        until_unshared(&replica).await?;
+        replica.log.close().await?;
+        let machine = replica.machine.clone();
+        drop(replica);
+        machine.close().await?;
+        slot.is_asked_after.store(false, Ordering::Relaxed);
+        slot.is_superseded.store(false, Ordering::Relaxed);
+
         let (context, group) = (self.context.clone(), slot.group);
         // So that no crash leaves a member with half a replica.
         let unchanging = context.saving_placement.clone().lock_owned().await;
@@ -82,21 +93,6 @@ impl Host {
             context.disk.erase(group)
         })
         .await
-    }
-}
-
-impl ReplicaSlot {
-    pub(super) async fn close(&self, replica: Arc<Replica>) -> io::Result<()> {
-        self.replica.write().take();
-        replica.end_raft().await?;
-        until_unshared(&replica).await?;
-        replica.log.close().await?;
-        let machine = replica.machine.clone();
-        drop(replica);
-        machine.close().await?;
-        self.is_asked_after.store(false, Ordering::Relaxed);
-        self.is_superseded.store(false, Ordering::Relaxed);
-        Ok(())
     }
 }
 

@@ -176,16 +176,9 @@ impl Host {
             tokio::select! {
                 biased;
                 failure = replica.run() => return failure,
-                _ = replica.fork().chosen.wait() => {}
                 spare = self.until_spare(&slot, &replica) => spare?,
             }
-            if replica.fork().chosen.initialized() {
-                replica.end_raft().await?;
-                replica.reinstate().await?;
-                slot.close(replica).await?;
-            } else {
-                self.discard(&slot, replica).await?;
-            }
+            self.discard(&slot, replica).await?;
         }
     }
 
@@ -348,10 +341,6 @@ impl Host {
                 self.context.boot.given_up.lock().insert(node);
                 self.replicas().iter().for_each(|replica| replica.go_on_without(node));
                 caller.send(&()).await
-            }
-            Purpose::GoOnFrom => {
-                let chosen = self.replicas().into_iter().filter(|replica| replica.fork().choose());
-                caller.send(&Vec::from_iter(chosen.map(|replica| replica.group.to_string()))).await
             }
             Purpose::Testimony => {
                 for (group, entry) in caller.receive::<Testimony>().await? {

@@ -37,11 +37,6 @@ impl Replica {
         self.stand_apart(stake).await
     }
 
-    pub(crate) async fn end_raft(&self) -> io::Result<()> {
-        let Some(raft) = self.raft.get() else { return Ok(()) };
-        raft.shutdown().await.map_err(|error| io::Error::other(error.to_string()))
-    }
-
     async fn take_part(&self) -> io::Result<Infallible> {
         while self.context.has_moved_away(self.group) {
             sleep(RETURN_CHECK_INTERVAL).await;

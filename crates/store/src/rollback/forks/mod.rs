@@ -18,7 +18,6 @@ mod compare;
 mod departure;
 mod holdings;
 pub(crate) mod quarantine;
-mod reinstating;
 mod roll_call;
 pub(crate) mod sent;
 mod stopping;
@@ -52,14 +51,12 @@ pub(crate) struct Fork {
     /// Whether workers have been made to start afresh.
     is_told: AtomicBool,
     is_given_up: AtomicBool,
-    /// Set once an operator wants this history [back in service](reinstating).
-    pub chosen: SetOnce<()>,
 }
 
 impl Fork {
     pub(crate) fn new(saved: Option<Stop>) -> Self {
-        let (finding, is_lifted, is_told, is_given_up, chosen) = Default::default();
-        Self { finding, saved, is_lifted, is_told, is_given_up, chosen }
+        let (finding, is_lifted, is_told, is_given_up) = Default::default();
+        Self { finding, saved, is_lifted, is_told, is_given_up }
     }
 
     /// The stop from an earlier boot, for as long as it holds.
@@ -113,13 +110,6 @@ impl Fork {
     /// An operator's word counts only for a fork that was there to be seen.
     pub(crate) fn give_up(&self) {
         self.is_given_up.store(self.reason().is_some(), Ordering::Relaxed);
-    }
-
-    /// Says whether there is a stop on its disk to choose, which has not been given up.
-    pub(crate) fn choose(&self) -> bool {
-        let is_open =
-            self.reason().is_some() && self.is_told.load(Ordering::Relaxed) && !self.is_settled();
-        is_open.then(|| self.chosen.set(())).is_some()
     }
 
     /// Whether one has been found, workers have been told, and nobody wants this replica's log.

@@ -142,7 +142,7 @@ impl Replica {
             false => format!(
                 "{reason}, so this replica has stopped. It may hold the only copy of acknowledged \
                  writes. To lose them, tell the store to go on without node {me}. To keep them, and \
-                 lose what the others have written since, tell it to go on from node {me}. See the runbook"
+                 lose what the others have written since, see the runbook"
             ),
         })
     }
