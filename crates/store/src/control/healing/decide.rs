@@ -221,6 +221,7 @@ impl Survey {
         let neighbours = view.membership.voters.iter().filter(|node| self.zone_of(**node) == zone);
         (zone.is_none() || zone == self.zone_of(from) || neighbours.count() < self.minority())
             && (view.membership.learners.contains(&to) || has_room(&self.nodes[&to], view.bytes))
+            && !self.uncompared.contains(&(group, to))
     }
 
     /// The most replicas of a group that one zone may be given.

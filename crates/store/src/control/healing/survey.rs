@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::iproduct;
 use leaseflow_protocol::version::ClusterVersion;
 
 use super::state::HealingConfig;
@@ -22,6 +23,8 @@ pub(crate) struct Survey {
     pub groups: BTreeMap<Group, GroupView>,
     /// Copies that have lately taken far too long, by group and destination.
     pub stalled: BTreeSet<(Group, NodeIndex)>,
+    /// Replicas that have moved away, and may have writes that their groups lack.
+    pub uncompared: BTreeSet<(Group, NodeIndex)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -91,8 +94,10 @@ impl Survey {
             is_hung || 2 * others().filter(agrees).count() > others().count()
         };
         let view_node = |(&node, status): (&NodeIndex, &Option<NodeStatus>)| {
-            let is_sound =
-                status.as_ref().is_some_and(|it| it.is_sound() && it.uncompared.is_empty());
+            // A comparison may never end, and all balancing waits for a node in use.
+            let is_sound = status.as_ref().is_some_and(|it| {
+                it.is_sound() && (it.uncompared.is_empty() || in_use.contains(&node))
+            });
             let last_zone = || map.addresses.get(&node)?.zone.clone();
             let view = NodeView {
                 zone: status.as_ref().map_or_else(last_zone, |status| status.zone.clone()),
@@ -111,6 +116,10 @@ impl Survey {
             };
             (node, view)
         };
+        let uncompared = iproduct!(answers(), groups.keys())
+            .filter(|(node, group)| node.uncompared.contains(&group.to_string()))
+            .map(|(node, group)| (*group, node.index))
+            .collect();
         Self {
             shape,
             config,
@@ -120,6 +129,7 @@ impl Survey {
             nodes: statuses.iter().map(view_node).collect(),
             groups,
             stalled: BTreeSet::new(),
+            uncompared,
         }
     }
 }

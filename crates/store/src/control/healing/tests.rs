@@ -6,8 +6,11 @@ use proptest::prelude::*;
 use super::decide::{Action, decide};
 use super::state::HealingConfig;
 use super::survey::{GroupView, Liveness, NodeView, Survey};
-use crate::membership::{Membership, Nodes};
-use crate::shape::{Group, NodeIndex, Shape};
+use crate::consensus::LogId;
+use crate::control::placement::PlacementMap;
+use crate::membership::{FIRST_LOG_ID, Membership, Nodes};
+use crate::shape::{ClusterId, Group, Identity, NodeIndex, Shape};
+use crate::status::NodeStatus;
 
 /// Three founders have every group. There is one letter for each node's zone, or `-` for none.
 fn store(zones: &str) -> Survey {
@@ -29,6 +32,7 @@ fn store(zones: &str) -> Survey {
         nodes: (0..).zip(zones.chars().map(node)).collect(),
         groups: shape.groups().map(|it| (it, group([0, 1, 2].into(), 1 << 30))).collect(),
         stalled: [].into(),
+        uncompared: [].into(),
     }
 }
 
@@ -86,6 +90,27 @@ fn a_store_with_zones_gets_a_journal_group_for_each_even_while_it_is_new() {
         [("abc", false), ("aaa", true), ("ab-", true), ("---", true)]
     {
         assert_eq!(added(zones, adds_journal_groups), []);
+    }
+}
+
+#[test]
+fn a_node_in_use_that_keeps_an_uncompared_replica_takes_its_share_of_the_other_groups() {
+    let (shape, since) = (Shape::for_nodes(3), Some(LogId { index: 9, ..FIRST_LOG_ID }));
+    let meta = Membership { since, ..Membership::founding([1, 2, 3]) };
+    let map = PlacementMap::of_group(Group::Meta, meta);
+    for kept in shape.groups().filter(|group| *group != Group::Meta) {
+        let status = |index| NodeStatus {
+            knows_its_groups: true,
+            uncompared: Vec::from_iter((index == 3).then(|| kept.to_string())),
+            ..NodeStatus::new("store", None, Identity { cluster: ClusterId(1), shape, index })
+        };
+        let statuses = (0..4).map(|index| (index, Some(status(index)))).collect();
+        let mut survey =
+            Survey::of((shape, HealingConfig::default(), 0), &map, &statuses, &[].into());
+        survey.version = ClusterVersion::HEALING;
+        assert_eq!(settle(&mut survey).1, Activity::Idle);
+        assert!(replicas_on(&survey, 3) > 1);
+        assert!(!survey.groups[&kept].membership.voters.contains(&3));
     }
 }
 
