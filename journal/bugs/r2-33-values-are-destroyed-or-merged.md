@@ -21,3 +21,5 @@ Each library replaces or leaves out what it cannot carry, and our checks had gap
 ## Test
 
 `what_json_cannot_carry_is_an_error_as_a_value_and_as_a_result`, `an_instance_that_hides_its_state_is_refused_by_traces_too`, `a_bad_line_is_named_with_its_fault`, `utf_16_is_read_up_to_where_it_is_malformed`, and the SDKs' `arguments.test.js`, `test_json.py` and `arguments_test.go`.
+
+**A second independent check** found both SDKs' guards too narrow. TypeScript took any `this.#name` for a field, so it refused a private getter and missed `other.#cents`. It now takes each private name that is used, and is not declared as a method, an accessor or static. Go skipped embedded fields that share a name in Go, though their tags differ, and now walks each embedded struct. Two with the same JSON name are still both left out, which is `encoding/json`'s own rule.

@@ -66,11 +66,8 @@ func findLoss(value reflect.Value) (loss error) {
 
 func findLossInFields(value reflect.Value) error {
 	hasExported, hasUnexported := false, false
-	// These include the fields of embedded structs, each once.
-	for _, field := range reflect.VisibleFields(value.Type()) {
-		if isFlattened(field) || !isPromoted(value.Type(), field.Index) {
-			continue
-		} else if field.Tag.Get("json") == "-" || field.Name == "_" {
+	for _, field := range flatFields(value.Type(), map[reflect.Type]bool{}) {
+		if field.Tag.Get("json") == "-" || field.Name == "_" {
 			continue
 		} else if !field.IsExported() && !embedsStruct(field) {
 			hasUnexported = true
@@ -89,10 +86,28 @@ func findLossInFields(value reflect.Value) error {
 	return nil
 }
 
-// isPromoted reports whether JSON has the field at index among the members of outer itself.
-func isPromoted(outer reflect.Type, index []int) bool {
-	last := len(index) - 1
-	return last == 0 || isFlattened(outer.FieldByIndex(index[:last])) && isPromoted(outer, index[:last])
+// flatFields includes those of embedded structs, even if they share a name in Go, since JSON goes by
+// their tags. A struct may embed a pointer to one of those that it is within.
+func flatFields(kind reflect.Type, within map[reflect.Type]bool) (fields []reflect.StructField) {
+	if kind.Kind() == reflect.Pointer {
+		kind = kind.Elem()
+	}
+	if within[kind] {
+		return nil
+	}
+	within[kind] = true
+	defer delete(within, kind)
+	for index := 0; index < kind.NumField(); index++ {
+		if !isFlattened(kind.Field(index)) {
+			fields = append(fields, kind.Field(index))
+			continue
+		}
+		for _, inner := range flatFields(kind.Field(index).Type, within) {
+			inner.Index = append([]int{index}, inner.Index...)
+			fields = append(fields, inner)
+		}
+	}
+	return fields
 }
 
 func isFlattened(field reflect.StructField) bool {

@@ -21,7 +21,15 @@ func TestArgumentsThatJSONWouldChangeAreAnError(t *testing.T) {
 		owned `json:"inner"`
 		Owner string
 	}
+	type driven struct {
+		Owner string `json:"driver"`
+	}
+	type ride struct {
+		owned
+		driven
+	}
 	for _, args := range []any{
+		ride{driven: driven{"Ren\xe9"}},
 		struct{ Account }{"Ren\xe9"}, spelled{"Ren\xe9"}, map[spelled]int{{"Ren\xe9"}: 1},
 		tagged{owned: owned{"Ren\xe9"}}, money{250}, struct{ money }{}, errors.New("lost"), *big.NewInt(250),
 	} {

@@ -17,8 +17,9 @@ const OPAQUE_KINDS = [
 ];
 /** JSON sees all that these hold, even if they have no members. */
 const PLAIN_TAGS = ["Object", "Array", "String", "Boolean"].map((kind) => `[object ${kind}]`);
-/** The use of a private field, other than to call it. */
-const PRIVATE_FIELD = /\bthis\.#[\p{ID_Continue}$]+(?![\p{ID_Continue}$(])/u;
+const PRIVATE_USE = /(?<=[\p{ID_Continue}$)\]?]\.#)[\p{ID_Continue}$]+/gu;
+/** Declares a private method, accessor or static member, none of which is an instance's state. */
+const STATELESS = /(?<=\bstatic\s*#)[\p{ID_Continue}$]+|(?<=[^.]#)[\p{ID_Continue}$]+(?=\s*\()/gu;
 /** @type {WeakMap<object, boolean>} */
 const privacyByPrototype = new WeakMap();
 
@@ -68,9 +69,9 @@ function isBareBuiltIn(object) {
 function hidesState(object) {
   const prototypes = prototypesOf(object);
   if (prototypes.length === 0) return false;
-  if (Object.prototype.toString.call(object) !== "[object Object]") return false;
   if (prototypes.some(hasPrivateField)) return true;
-  if (Object.keys(object).length > 0) return false;
+  if (Object.prototype.toString.call(object) !== "[object Object]") return false;
+  if (Object.values(object).some((member) => typeof member !== "function")) return false;
   return [object, ...prototypes].flatMap(Reflect.ownKeys).some((name) => name !== "constructor");
 }
 
@@ -85,7 +86,13 @@ function prototypesOf(object) {
 /** Only a class's source shows that. @param {object} prototype */
 function hasPrivateField(prototype) {
   if (!privacyByPrototype.has(prototype)) {
-    privacyByPrototype.set(prototype, PRIVATE_FIELD.test(String(prototype.constructor)));
+    const source = String(prototype.constructor);
+    const stateless = new Set(source.match(STATELESS));
+    const used = source.match(PRIVATE_USE) ?? [];
+    privacyByPrototype.set(
+      prototype,
+      used.some((name) => !stateless.has(name)),
+    );
   }
   return privacyByPrototype.get(prototype);
 }

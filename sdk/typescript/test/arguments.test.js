@@ -141,13 +141,27 @@ test("an instance whose state JSON would leave out is an error", async () => {
   }
   class Open {
     cents = 250;
+    static #MAX = 5;
     #isOwed() {}
+    get #euros() {
+      return Open.#MAX;
+    }
     check() {
-      this.#isOwed();
+      return [this.#isOwed(), this.#euros].map(this.#isOwed);
     }
   }
+  class Tagged {
+    #cents = 250;
+    currency = "EUR";
+    [Symbol.toStringTag] = "Tagged";
+    static centsOf = (/** @type {Tagged} */ tagged) => tagged.#cents;
+  }
+  class Closed {
+    cents = () => 250;
+  }
+  const hiding = [new Money(), [new Euros()], new Tagged(), new Closed()];
   for (const runner of [connect(), new Testbed(WORKFLOWS)]) {
-    for (const value of [new Money(), [new Euros()], Object.create({ cents: 250 })]) {
+    for (const value of [...hiding, Object.create({ cents: 250 })]) {
       await assert.rejects(runner.run("put", { key: "wallet", value }), TypeError);
     }
     await runner.run("put", { key: "wallet", value: [new Open(), runInNewContext("({})")] });
