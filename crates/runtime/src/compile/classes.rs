@@ -2,9 +2,9 @@
 
 use oxc::allocator::{Allocator, TakeIn, Vec as ArenaVec};
 use oxc::ast::ast::{
-    CallExpression, Class, ClassElement, Decorator, Expression, FormalParameter, Function,
-    IdentifierReference, MethodDefinition, Program, PropertyDefinition, Statement,
-    StaticMemberExpression, ThisExpression,
+    ArrowFunctionExpression, CallExpression, Class, ClassElement, Decorator, Expression,
+    FormalParameter, Function, IdentifierReference, MethodDefinition, Program, PropertyDefinition,
+    Statement, StaticMemberExpression, ThisExpression,
 };
 use oxc::ast::builder::AstBuilder;
 use oxc::ast_visit::{Visit, VisitMut, walk, walk_mut};
@@ -16,7 +16,8 @@ use super::settings::Fields;
 
 /// For a program that has not been transformed.
 pub(super) fn check(program: &Program<'_>, scoping: &Scoping, fields: Fields) -> Diagnostics {
-    let mut checker = Checker { scoping, fields, flaws: Diagnostics::default() };
+    let mut checker =
+        Checker { scoping, fields, is_repeated: false, flaws: Diagnostics::default() };
     checker.visit_program(program);
     checker.flaws
 }
@@ -83,10 +84,19 @@ fn put_after_super<'a>(block: &mut ArenaVec<'a, Statement<'a>>, assignments: Vec
 struct Checker<'a> {
     scoping: &'a Scoping,
     fields: Fields,
+    /// This place may run many times for one run of the block around it, which is where oxc
+    /// declares the variable that holds a field's `[name]`.
+    is_repeated: bool,
     flaws: Diagnostics,
 }
 
 impl Checker<'_> {
+    fn within(&mut self, is_repeated: bool, visit: impl FnOnce(&mut Self)) {
+        let outer = std::mem::replace(&mut self.is_repeated, is_repeated);
+        visit(self);
+        self.is_repeated = outer;
+    }
+
     fn refuse(&mut self, span: Option<Span>, message: &'static str) {
         self.flaws.extend(span.map(|span| OxcDiagnostic::error(message).with_label(span)));
     }
@@ -125,6 +135,35 @@ impl Checker<'_> {
 }
 
 impl<'a> Visit<'a> for Checker<'_> {
+    fn visit_statements(&mut self, block: &ArenaVec<'a, Statement<'a>>) {
+        self.within(false, |it| walk::walk_statements(it, block));
+    }
+
+    fn visit_arrow_function_expression(&mut self, arrow: &ArrowFunctionExpression<'a>) {
+        self.within(false, |it| walk::walk_arrow_function_expression(it, arrow));
+    }
+
+    fn visit_statement(&mut self, statement: &Statement<'a>) {
+        let is_repeated = self.is_repeated || statement.is_iteration_statement();
+        self.within(is_repeated, |it| walk::walk_statement(it, statement));
+    }
+
+    fn visit_formal_parameter(&mut self, parameter: &FormalParameter<'a>) {
+        self.within(true, |it| walk::walk_formal_parameter(it, parameter));
+    }
+
+    fn visit_property_definition(&mut self, field: &PropertyDefinition<'a>) {
+        let is_moved = self.fields == Fields::Assigned && field.value.is_some() && !field.r#static;
+        if is_moved && self.is_repeated {
+            let key = field.key.as_expression().filter(|it| !it.is_literal());
+            let message = "the classes that are made here would share this field's name; make the \
+                           class inside the braces of a loop's or a function's body";
+            self.refuse(key.map(GetSpan::span), message);
+        }
+        let is_repeated = self.is_repeated || !field.r#static;
+        self.within(is_repeated, |it| walk::walk_property_definition(it, field));
+    }
+
     /// oxc drops those of a parameter, and of a field that it removes.
     fn visit_decorator(&mut self, decorator: &Decorator<'a>) {
         self.refuse(

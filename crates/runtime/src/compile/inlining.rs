@@ -89,7 +89,7 @@ fn copy(declaration: &TSEnumDeclaration<'_>, text: &str) -> Option<String> {
 }
 
 /// If `name` of what `specifier` means in `unit` is a `const enum`, its copy.
-fn find<'a>(
+pub(super) fn find<'a>(
     units: &Units<'a>,
     unit: &'a Unit,
     specifier: &'a String,
@@ -132,7 +132,12 @@ pub(super) fn inline(units: &[Unit]) -> (BTreeSet<Place>, Vec<StandIn>) {
             });
             let text: Option<String> = lines.collect();
             let specifier = specifier.clone();
-            stand_ins.extend(text.map(|text| StandIn { importer, specifier, text }));
+            stand_ins.extend(text.map(|text| StandIn {
+                importer,
+                specifier,
+                text,
+                is_shared: false,
+            }));
         }
     }
     (dropped, stand_ins)

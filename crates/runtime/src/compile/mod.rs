@@ -80,11 +80,14 @@ fn add_stand_in(stand_in: &StandIn, units: &mut Vec<Unit>) -> Result<(), Flaw> {
         Settings::default(),
         imported,
     )?;
-    let number = units.len();
+    let suffix = if stand_in.is_shared { String::new() } else { units.len().to_string() };
     let imports = &mut units[stand_in.importer].module.imports;
     let file = imports[&stand_in.specifier].clone();
-    let name = format!("{file}?stand-in{number}");
+    let name = format!("{file}?stand-in{suffix}");
     imports.insert(stand_in.specifier.clone(), name.clone());
+    if units.iter().any(|it| it.module.name == name) {
+        return Ok(());
+    }
     let imports = usage.wanted.keys().map(|it| (it.clone(), file.clone())).collect();
     let module = Module { name, code, imports, origins: Vec::new() };
     units.push(Unit { module, format, usage, loading: <_>::default(), ids: <_>::default() });

@@ -7,8 +7,10 @@ use std::collections::BTreeSet;
 
 use oxc::ast::ast::{Declaration, ExportDefaultDeclarationKind, Program, Statement};
 use oxc::semantic::Scoping;
+use serde_json::Value as Json;
 
 use super::commonjs::{NAMESPACE, NAMESPACE_SUFFIX};
+use super::inlining;
 use super::unit::{Format, StandIn, Unit, Units, by_name};
 
 enum Export {
@@ -76,7 +78,7 @@ impl Exports {
     }
 }
 
-fn names_in_order<'a>(units: &Units<'a>, unit: &'a Unit) -> Vec<&'a str> {
+fn names_in_order<'a>(units: &Units<'a>, unit: &'a Unit) -> Vec<&'a String> {
     let exports_of = |unit: &'a Unit| {
         let exports = unit.loading.exports.0.iter().filter(|_| unit.loading.is_in_place);
         exports.rev().map(move |it| (unit, it))
@@ -85,7 +87,7 @@ fn names_in_order<'a>(units: &Units<'a>, unit: &'a Unit) -> Vec<&'a str> {
     let mut left: Vec<_> = exports_of(unit).collect();
     while let Some((unit, export)) = left.pop() {
         match export {
-            Export::Name(name) => names.push(name.as_str()),
+            Export::Name(name) => names.push(name),
             Export::Star(specifier) => {
                 let file = unit.module.imports.get(specifier).filter(|it| seen.insert(*it));
                 left.extend(file.into_iter().flat_map(|it| exports_of(units[it.as_str()])));
@@ -95,22 +97,44 @@ fn names_in_order<'a>(units: &Units<'a>, unit: &'a Unit) -> Vec<&'a str> {
     names
 }
 
+/// Two for each import. A shared one makes the file's one object, in a function that is hoisted.
+/// The importer's own stands in for that and calls it, so the object is there even in a cycle.
 pub(super) fn stand_ins(units: &[Unit]) -> Vec<StandIn> {
     let (all, mut stand_ins) = (by_name(units), Vec::new());
     for (importer, unit) in units.iter().enumerate() {
         for (specifier, file) in &unit.module.imports {
             let imported = all[file.as_str()];
             if specifier.ends_with(NAMESPACE_SUFFIX) && imported.format == Format::Module {
-                let order = serde_json::Value::from(names_in_order(&all, imported));
-                let text = format!(
+                let names = names_in_order(&all, imported);
+                // They are only unlisted, since `all.Kind.Card` is still read from the object.
+                let erased = names.iter().filter(|name| {
+                    imported.loading.erases_enums
+                        && inlining::find(&all, unit, specifier, name).is_some()
+                });
+                let erased = Json::from_iter(erased.map(|it| it.as_str()));
+                let order = Json::from_iter(names.iter().map(|it| it.as_str()));
+                let shared = format!(
                     "import * as all from 'file';
-export const {NAMESPACE} = {{}};
-const left = new Set(Object.getOwnPropertyNames(all));
-for (const name of [...{order}, ...left]) if (left.delete(name)) {{
-  Object.defineProperty({NAMESPACE}, name, {{ get: () => all[name], enumerable: true }});
+var made;
+export function make() {{
+  if (made) return made;
+  made = {{}};
+  const left = new Set(Object.getOwnPropertyNames(all));
+  for (const name of [...{order}, ...left]) if (left.delete(name)) {{
+    Object.defineProperty(made, name, {{ get: () => all[name], enumerable: !{erased}.includes(name) }});
+  }}
+  return made;
 }}"
                 );
-                stand_ins.push(StandIn { importer, specifier: specifier.clone(), text });
+                let own =
+                    format!("import {{ make }} from 'file'; export const {NAMESPACE} = make();");
+                for (mut text, is_shared) in [(shared, true), (own, false)] {
+                    if imported.loading.exports.has_own("default") {
+                        text += "export { default } from 'file';";
+                    }
+                    let specifier = specifier.clone();
+                    stand_ins.push(StandIn { importer, specifier, text, is_shared });
+                }
             }
         }
     }

@@ -31,6 +31,8 @@ pub(super) struct Settings {
     pub inlines_enums: bool,
     /// But not if the file exports it again.
     pub preserves_enums: bool,
+    /// `tsc` would make no object of a `const enum`.
+    pub erases_enums: bool,
 }
 
 /// What decides the settings, besides the options that the resolver reads.
@@ -89,7 +91,16 @@ impl Settings {
         let keeps_imports = options.verbatim_module_syntax == Some(true);
         let inlines_enums = !keeps_imports && !keeps_loads && !around.isolates_modules;
         let preserves_enums = around.preserves_enums;
-        Self { fields, keeps_imports, keeps_loads, emits_commonjs, inlines_enums, preserves_enums }
+        let erases_enums = !keeps_imports && !around.isolates_modules && !preserves_enums;
+        Self {
+            fields,
+            keeps_imports,
+            keeps_loads,
+            emits_commonjs,
+            inlines_enums,
+            preserves_enums,
+            erases_enums,
+        }
     }
 
     pub(super) fn transform_options(self) -> TransformOptions {

@@ -187,8 +187,14 @@ fn script_module(
         let is_preserved = settings.preserves_enums && names.iter().any(|it| enums.passes_on(it));
         settings.inlines_enums && language.is_typescript() && !is_preserved
     });
-    let loading =
-        Loading { is_in_place: settings.emits_commonjs, droppable, enums, exports, effects };
+    let loading = Loading {
+        is_in_place: settings.emits_commonjs,
+        droppable,
+        erases_enums: settings.erases_enums,
+        enums,
+        exports,
+        effects,
+    };
     let defines = ReplaceGlobalDefinesConfig::new(&DEFINES).expect("they are well formed");
     let _ = ReplaceGlobalDefines::new(&allocator, defines).build(scoping, &mut program);
     typescript::mend_enums(&allocator, &mut program);

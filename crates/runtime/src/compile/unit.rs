@@ -32,18 +32,22 @@ pub(super) struct Loading {
     pub is_in_place: bool,
     /// By its specifier's offset, each import that is dropped if these names are all `const enum`s.
     pub droppable: BTreeMap<u32, BTreeSet<String>>,
+    /// It would not export its `const enum`s.
+    pub erases_enums: bool,
     pub enums: Enums,
     pub exports: Exports,
     pub effects: Effects,
 }
 
-/// A module that one importer gets in place of a file.
+/// A module that an importer gets in place of a file.
 pub(super) struct StandIn {
     /// Its place among the units.
     pub importer: usize,
     pub specifier: String,
     /// TypeScript, in which `'file'` is the specifier of the file.
     pub text: String,
+    /// All importers of the file get the same module. A file has at most one such.
+    pub is_shared: bool,
 }
 
 pub(super) type Units<'a> = BTreeMap<&'a str, &'a Unit>;

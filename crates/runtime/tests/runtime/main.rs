@@ -19,6 +19,7 @@ mod repeats;
 mod schemas;
 mod seeding;
 mod settings;
+mod stand_ins;
 mod support;
 mod traces;
 mod tsconfig;

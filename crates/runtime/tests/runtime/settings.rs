@@ -196,7 +196,7 @@ fn a_missing_base_is_no_matter_if_the_settings_are_given() {
 }
 
 /// Each of `mains` gives what `tsc` and Node do, beside `files` and `loaded.ts`.
-fn assert_as_tsc(options: &str, files: &[(&str, &str)], mains: &[&str]) {
+pub(crate) fn assert_as_tsc(options: &str, files: &[(&str, &str)], mains: &[&str]) {
     let project = project(&[files, &FILES[1..3]].concat());
     let kind = if options.contains("commonjs") { "commonjs" } else { "module" };
     project.write("package.json", &json!({ "type": kind }).to_string());
@@ -232,7 +232,35 @@ fn fields_that_move_into_the_constructor_keep_their_meaning() {
     }
 }
 
-const COMMONJS: &str = r#""target": "es2020", "module": "commonjs""#;
+#[test]
+fn classes_that_are_made_in_one_place_have_their_own_field_names_or_fail_to_compile() {
+    let main = |code| {
+        format!(
+            "const kinds = [], names = ['usd', 'jpy']; {code};
+            export const result = kinds.map((Kind) => new Kind())"
+        )
+    };
+    let sound = [
+        "for (const it of names) { kinds.push(class { [it] = 5 }) }",
+        "for (const it of names) kinds.push(class { ['a'] = it; static [it] = 5 })",
+        "kinds.push(...names.map((it) => class { [it] = 5 }))",
+        "for (const it of names) kinds.push((() => class { [it] = 5 })())",
+    ];
+    assert_as_tsc(COMMONJS, &[], &sound.map(main).each_ref().map(String::as_str));
+    for code in [
+        "for (const it of names) kinds.push(class { [it] = 5 })",
+        "while (names.length) if (kinds) kinds.push(class { [names.pop()] = 5 })",
+        "for (let n = 0; n < 2; kinds.push(class { [n++] = 5 })) {}",
+        "names.forEach((it, _, __, Kind = class { [it] = 5 }) => { kinds.push(Kind) })",
+        "class Maker { kind = class { [names.pop()] = 5 } }",
+    ] {
+        let project = project(&[("main.ts", &main(code)), ("tsconfig.json", &tsconfig(COMMONJS))]);
+        let error = project.in_sandbox("main.ts").unwrap_err();
+        assert!(error.contains("share this field's name"), "{code}: {error}");
+    }
+}
+
+pub(crate) const COMMONJS: &str = r#""target": "es2020", "module": "commonjs""#;
 
 #[test]
 fn what_tsc_makes_commonjs_of_has_its_names_in_that_order_and_may_have_late_imports() {
