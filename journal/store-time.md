@@ -43,6 +43,15 @@ Wrong guesses:
 - A fast worker's `afterMs` was first counted from the upper bound, as its `ttlMs` is. But a timer's workflow may check `tx.now` against a time that it was given, as `verify`'s does. So it is never counted from before `tx.now`, and is refused beyond a minute.
 - The simulation found a right worker outvoted just after the store's machine was paused, since the others' times are counted on by a clock that had stood still. It also found keys going 0.4 s early, since that clock gains a quarter of a second at a leap. So for the first 1.5 s of a disagreement, the bounds take in what the worker itself knows.
 
+## What an independent check then found
+
+- An upper bound is safe against a life that is too short, and not against [one that is too long](bugs/r2-new-one-fast-clock-lengthens-lives.md).
+- Several nodes [may share one clock](bugs/r2-new-one-machine-outvotes-a-right-worker.md). The meta shard now notes which side of a disagreement moved.
+- A worker's word [must outlast its tenure](bugs/r2-new-machine-boots-ahead.md).
+
+Two old assertions cannot hold with two bounds. A key was served when the store's clock was ahead of the workers', but that is also what workers see whose machine was paused, so it is unknown.
+And the simulation of queues ends by moving every clock ahead at once, which is what one wrong machine looks like, so its timers wait out the 30 s.
+
 ## A standstill that ends no tenure
 
 A virtual machine can be paused with all its clocks. Nothing on it can tell, until it hears another machine. If its tenure ends meanwhile, it reads the time before it serves again.

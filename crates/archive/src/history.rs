@@ -1,11 +1,14 @@
 //! What an archive can restore.
 
+mod dates;
+
 use futures::{Stream, StreamExt, stream};
 use leaseflow_protocol::Value;
 use leaseflow_protocol::access::TokenList;
 use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::time::{TICK_MS, Tick, Timeline, calendar_time};
 
+use self::dates::last_dated_by;
 use crate::error::{Error, unless_lost};
 use crate::layout::{Base, Name, StoredCut, within};
 use crate::objects::Archive;
@@ -171,17 +174,10 @@ impl Archive {
         last: Tick,
         limit_ms: u64,
     ) -> Result<Moment, Error> {
-        let (mut tick, mut beyond, mut loss) = (base.good_from, last.next(), None);
-        while tick.next() < beyond {
-            let middle = Tick(tick.0.midpoint(beyond.0));
-            match self.get(timeline, Name::Cut(middle)).await {
-                Ok(StoredCut { cut, .. }) if cut.unix_ms <= limit_ms => tick = middle,
-                Ok(_) => (beyond, loss) = (middle, None),
-                // Every later cut needs it, so only an earlier one can be restored.
-                Err(error) if error.is_loss() => (beyond, loss) = (middle, Some(error)),
-                Err(error) => return Err(error),
-            }
-        }
+        let date_of = |tick| async move {
+            self.get(timeline, Name::Cut(tick)).await.map(|it: StoredCut| it.cut.unix_ms)
+        };
+        let (tick, loss) = last_dated_by(limit_ms, [base.good_from, last], date_of).await?;
         let cut: StoredCut = self.get(timeline, Name::Cut(tick)).await?;
         match loss.filter(|_| limit_ms >= cut.cut.unix_ms + TICK_MS) {
             Some(loss) => Err(loss),

@@ -15,6 +15,10 @@ use crate::{Space, Tag, Value};
 pub const DEADLINE_MS_MAX: u64 = 8_640_000_000_000_000;
 /// Clocks that are no further apart than this agree.
 pub const CLOCK_TOLERANCE_MS: u64 = 100;
+/// The most that a life may gain from the clock of the worker that takes its request.
+pub const LEAD_MS_MAX: u64 = 60_000;
+/// And from any other clock. A slow reading, or an election, leaves about as much in doubt.
+const DOUBT_MS_MAX: u64 = 2000;
 
 /// A user's number of milliseconds, rounded up, if it can be a deadline.
 pub fn whole_ms(number_ms: f64) -> Option<u64> {
@@ -109,12 +113,24 @@ pub struct StoreTime {
     pub earliest: Earliest,
     /// And at most this, if that is known.
     pub latest: Option<Latest>,
+    /// A life that begins by this is not too long. It ends none.
+    reached_ms: u64,
 }
 
 impl StoreTime {
     /// From its two bounds.
     pub fn between(earliest_ms: u64, latest_ms: u64) -> Self {
-        Self { earliest: Earliest(earliest_ms), latest: Some(Latest(latest_ms)) }
+        Self {
+            earliest: Earliest(earliest_ms),
+            latest: Some(Latest(latest_ms)),
+            reached_ms: earliest_ms,
+        }
+    }
+
+    /// For a worker that has counted on to `reached_ms` from a lower bound, which has since fallen.
+    #[must_use]
+    pub fn having_reached(self, reached_ms: u64) -> Self {
+        Self { reached_ms: self.reached_ms.max(reached_ms), ..self }
     }
 
     /// Known exactly.
@@ -132,6 +148,15 @@ impl StoreTime {
         let taken_ms = lag.corrected_ms(now_ms);
         let is_ahead = |latest: &Latest| taken_ms.saturating_sub(latest.0) > CLOCK_TOLERANCE_MS;
         Some(self.latest.filter(is_ahead).unwrap_or(Latest(taken_ms)))
+    }
+
+    /// Where a life begins for such a request. `None` if that may be far ahead of the true time.
+    pub fn life_start(self, now_ms: u64, lag: ClockLag) -> Option<Latest> {
+        let by_own_clock_ms = now_ms.max(self.reached_ms).saturating_add(DOUBT_MS_MAX);
+        let limit_ms = by_own_clock_ms.min(self.reached_ms.saturating_add(LEAD_MS_MAX));
+        // With no bounds here, only the worker that took it has compared the clocks.
+        let limit_ms = if self.latest.is_some() { limit_ms } else { by_own_clock_ms };
+        self.when_taken(now_ms, lag).filter(|start| start.0 <= limit_ms)
     }
 
     /// Whether the deadline has passed for such a request. `None` if the clocks leave that open.

@@ -2,7 +2,7 @@
 
 use leaseflow_judge::Number;
 use leaseflow_judge::expiry::{Sighting, TOLERANCE_MS};
-use leaseflow_protocol::expiry::StoreTime;
+use leaseflow_protocol::expiry::{ClockLag, StoreTime};
 use leaseflow_protocol::request::{Operation, Outcome};
 use leaseflow_protocol::workflow::{Deadline, Invocation, Stop, Transaction};
 use leaseflow_protocol::{Id, Value};
@@ -20,11 +20,21 @@ pub(crate) struct Clocks {
     pub(crate) store_ms: u64,
     /// Of the worker that runs it.
     pub(crate) worker_ms: u64,
-    /// The latest time that has truly come, or on which a worker's clock and the store's have agreed.
+    /// The latest time that has stood in for the `tx.now` of a worker that was behind the store.
+    pub(crate) corrected_ms: u64,
+    /// The latest time that has truly come, or on which a run's clock and the store's have agreed.
     pub(crate) passed_ms: u64,
 }
 
 impl Clocks {
+    /// For requests that a worker takes when its clock and the store's show these.
+    pub(crate) fn lag(&mut self, own_ms: u64, store_ms: u64) -> ClockLag {
+        if store_ms > own_ms + TOLERANCE_MS {
+            self.corrected_ms = self.corrected_ms.max(store_ms);
+        }
+        ClockLag::between(own_ms, store_ms)
+    }
+
     /// How a worker really finds these is simulated in `clocks`.
     pub(crate) fn bounds(self) -> StoreTime {
         StoreTime::between(self.store_ms.min(self.worker_ms), self.store_ms)
@@ -77,8 +87,8 @@ impl Look {
         clocks: &mut Clocks,
         keys: &mut dyn Transaction,
     ) -> Result<Outcome, Stop> {
-        clocks.passed_ms =
-            clocks.passed_ms.max(clocks.worker_ms.min(clocks.store_ms) + TOLERANCE_MS);
+        let agreed_ms = clocks.worker_ms.min(clocks.store_ms) + TOLERANCE_MS;
+        clocks.passed_ms = clocks.passed_ms.max(now_ms.max(clocks.corrected_ms).min(agreed_ms));
         let ([key, twin], now_ms) = (self.names(), now_ms.min(clocks.store_ms));
         let found = keys.get(&key)?.map(parse);
         let sighting = (keys.get(&twin)?.map(parse)).map(|(life, deadline_ms)| Sighting {

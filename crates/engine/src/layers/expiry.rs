@@ -7,7 +7,7 @@
 //!
 //! The store drops the keys that nobody touches: see `relay/reclaiming.rs`.
 
-use leaseflow_protocol::expiry::{ClockLag, sheltered, split_deadline};
+use leaseflow_protocol::expiry::{ClockLag, LEAD_MS_MAX, sheltered, split_deadline};
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::version::ClusterVersion;
@@ -16,9 +16,6 @@ use leaseflow_protocol::{Space, Value};
 
 use super::counters::{Counters, read_whole, replace};
 use crate::transaction::Transaction;
-
-/// A clock that is further ahead sets no timer, which would be as late.
-const TIMER_LEAD_MS_MAX: u64 = 60_000;
 
 /// The time, for one run.
 #[derive(Clone, Copy)]
@@ -119,7 +116,7 @@ impl Expiry<'_> {
 
     /// What a timer's delay counts from. Its workflow may rely on that being no earlier than `tx.now`.
     pub(crate) fn delay_start_ms(self, keys: &mut Transaction<'_>) -> Result<u64, Stop> {
-        if self.now_ms > self.after_ms(keys, TIMER_LEAD_MS_MAX)? {
+        if self.now_ms > self.after_ms(keys, LEAD_MS_MAX)? {
             return Err(time_unknown(keys, "afterMs counts from now"));
         }
         Ok(self.after_ms(keys, 0)?.max(self.now_ms))
@@ -127,7 +124,7 @@ impl Expiry<'_> {
 
     /// The end of a life that begins with this request.
     fn after_ms(self, keys: &mut Transaction<'_>, life_ms: u64) -> Result<u64, Stop> {
-        let start = keys.store_time.when_taken(self.now_ms, self.lag);
+        let start = keys.store_time.life_start(self.now_ms, self.lag);
         let unknown = || time_unknown(keys, "ttlMs and afterMs count from now");
         Ok(start.ok_or_else(unknown)?.after_ms(life_ms))
     }

@@ -2,7 +2,8 @@
 //!
 //! One machine may have a worker and all of the store's clock. So the bounds take in the store's
 //! clock and the median worker's, and if those disagree the time between them is unknown. A store of
-//! several nodes outvotes a wrong clock by itself, and it takes most of the workers to doubt it.
+//! several nodes outvotes a wrong clock by itself, and it takes most of the workers to doubt it,
+//! unless it has leapt.
 //!
 //! A reading is counted on by the steady clock. That may stand still while the machine is paused, so
 //! no reading outlives the tenure that it was made for.
@@ -14,7 +15,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard};
 
 use leaseflow_protocol::Tenure;
-use leaseflow_protocol::expiry::{CLOCK_TOLERANCE_MS, ClockLag, StoreTime};
+use leaseflow_protocol::expiry::{CLOCK_TOLERANCE_MS, ClockLag, LEAD_MS_MAX, StoreTime};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{Clocks, MetaRequest, Reply, Request};
 use leaseflow_protocol::version::ClusterVersion;
@@ -73,7 +74,7 @@ impl Reading {
         last: Option<Self>,
     ) -> Self {
         let [lower_ms, upper_ms] = clocks.workers_ms.unwrap_or([own_ms; 2]);
-        let (reached_ms, claimed_ms) = if clocks.nodes_ms.is_some() {
+        let (reached_ms, claimed_ms) = if clocks.nodes_ms.is_some() && !clocks.is_disputed {
             (upper_ms, lower_ms.saturating_sub(MISCOUNT_MS_MAX))
         } else {
             (lower_ms, upper_ms)
@@ -153,6 +154,17 @@ struct State {
     /// The latest that this worker has had.
     tenure: Option<Tenure>,
     version: ClusterVersion,
+    /// The most that the logical clock has shown, which a store that goes back must be told.
+    uptime_ms: u64,
+    /// [`Self::reached_ms`] at the last reading.
+    reached: Option<(u64, OwnClocks)>,
+}
+
+impl State {
+    /// The best lower bound so far, counted on, unless this worker's clock has been set back from it.
+    fn reached_ms(&self, now: OwnClocks) -> u64 {
+        self.reached.map_or(0, |(unix_ms, then)| now.wall_ms.min(unix_ms + now.since_ms(then)))
+    }
 }
 
 #[derive(Default)]
@@ -195,7 +207,9 @@ impl Clock {
     }
 
     pub(super) fn store_time(&self, now: OwnClocks) -> StoreTime {
-        self.state().reading.map(|reading| reading.store_time(now)).unwrap_or_default()
+        let state = self.state();
+        let time = state.reading.map(|reading| reading.store_time(now)).unwrap_or_default();
+        time.having_reached(state.reached_ms(now))
     }
 
     pub(super) async fn now(&self, host: &impl Host) -> Result<Now, Problem> {
@@ -211,8 +225,9 @@ impl Clock {
     pub(super) async fn read(&self, host: &impl Host) -> Result<Reading, Problem> {
         let asked = own_clocks(host);
         let (tenure, request) = {
-            let State { witness, tenure, version, .. } = &*self.state();
-            let exchange = MetaRequest::Clocks(tenure.map(|it| (it, witness.time_ms(asked))));
+            let State { witness, tenure, version, uptime_ms, .. } = &*self.state();
+            let exchange =
+                MetaRequest::Clocks(tenure.map(|it| (it, witness.time_ms(asked), *uptime_ms)));
             (*tenure, if exchange.version() <= *version { exchange } else { MetaRequest::Clock })
         };
         let unread = || Problem::new(Code::Unavailable, "the store cannot be reached; try again");
@@ -228,9 +243,14 @@ impl Clock {
             return Err(unread());
         }
         let round_trip_ms = now.since_ms(asked);
+        state.uptime_ms = state.uptime_ms.max(clocks.uptime_ms);
         state.witness.hear(store_ms(clocks, round_trip_ms), now);
         let own_ms = state.witness.time_ms(now);
         let reading = Reading::new(clocks, own_ms, (now, round_trip_ms), state.reading);
+        // Unless the store's clock has leapt, a bound falls far only when a new worker refutes it.
+        let stands = |it: &u64| clocks.is_disputed || *it <= reading.earliest_ms + LEAD_MS_MAX;
+        let reached_ms = Some(state.reached_ms(now)).filter(stands).unwrap_or(0);
+        state.reached = Some((reached_ms.max(reading.earliest_ms), now));
         let is_logged = |it: Reading| it.doubted_ms >= Some(DOUBT_LOGGED_MS);
         let was_logged = state.reading.replace(reading).is_some_and(is_logged);
         self.offset_ms.store(reading.latest_ms.wrapping_sub(now.steady_ms), Ordering::Relaxed);

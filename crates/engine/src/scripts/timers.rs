@@ -301,3 +301,23 @@ fn timers_that_are_slow_themselves_do_not_make_batches_small() {
     a.timers_need_ms.set(12_000);
     assert!(matches!(a.batch_sizes::<6>(), [.., (400..)]));
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_timer_that_was_tried_while_every_clock_was_ahead_runs_once_they_are_right() {
+    let world = RefCell::new(World::new());
+    let [a, fast, _] = workers(&world);
+    a.schedule(0, "");
+    a.pass(100);
+    let set_ahead = |lead_ms| {
+        fast.clock_error_ms.set(lead_ms);
+        world.borrow_mut().store_clock_error_ms = lead_ms;
+        world.borrow_mut().lacks_code = lead_ms > 0;
+    };
+    set_ahead(86_400_000);
+    fast.run_due_timers();
+    set_ahead(0);
+    a.pass(40_000);
+    a.run_due_timers();
+    assert_eq!(a.count(), 1, "known issue");
+}

@@ -1,27 +1,60 @@
 //! The clocks that workers ask for: each other's, and the one that events' leases go by.
 
 use leaseflow_protocol::Tenure;
+use leaseflow_protocol::expiry::{CLOCK_TOLERANCE_MS, LEAD_MS_MAX};
 use leaseflow_protocol::store::Clocks;
 use serde::{Deserialize, Serialize};
 
 use super::{CLOCK_STEP_MS_MAX, Membership};
 
-/// A worker gives its time each second.
-const TESTIMONY_LIFETIME_MS: u64 = 5000;
+/// A worker gives its time each second. This is long enough for it to come back after the store has.
+const TESTIMONY_LIFETIME_MS: u64 = 10_000;
+/// One that has denied a leap of the store's clock is waited for so long.
+const DENIAL_LIFETIME_MS: u64 = 600_000;
+/// Fewer may only be requests that waited out a pause.
+const FIRM_DENIALS_MIN: u8 = 5;
 /// A gap in the log is taken for an outage once the service has run for this long after it.
 const GAP_LIFETIME_MS: u64 = 10_000;
 
 /// The time as a worker last gave it. It is counted on by the logical clock, which does not jump.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// It outlasts its tenure, or the first worker to join after an outage would have the only clock.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Testimony {
+    tenure: Tenure,
+    peer_address: String,
     unix_ms: u64,
+    /// The store's own clock then.
+    store_ms: u64,
     clock_ms: u64,
+    /// How many times in a row it has disagreed with the store's clock, since that leapt away.
+    denials: u8,
+}
+
+impl Testimony {
+    /// The worker's clock and the store's, if neither has leapt and there has been no outage.
+    fn counted_on(&self, clock_ms: u64) -> [u64; 2] {
+        [self.unix_ms, self.store_ms].map(|it| it.saturating_add(clock_ms - self.clock_ms))
+    }
+
+    /// Whether it still denies the store's clock, which may have been put right.
+    fn denies(&self, wall_ms: u64, clock_ms: u64) -> bool {
+        let [own_ms, store_ms] = self.counted_on(clock_ms);
+        self.denials > 0 && wall_ms.abs_diff(store_ms) < wall_ms.abs_diff(own_ms)
+    }
+
+    /// Whether the store's clock has leapt since. A short way ahead is mostly an election.
+    fn predates_a_leap(&self, wall_ms: u64, clock_ms: u64) -> bool {
+        let [_, store_ms] = self.counted_on(clock_ms);
+        store_ms.saturating_sub(wall_ms) > CLOCK_TOLERANCE_MS
+            || wall_ms.saturating_sub(store_ms) > LEAD_MS_MAX
+    }
 }
 
 /// How far the clock of events' leases is ahead of the logical one.
 ///
-/// If this shard goes back, others still have leases from the time that it has lost. All that shows
-/// here is a gap between two entries, and then a new incarnation. So that gap counts after all.
+/// If this shard goes back, others still have leases from the time that it has lost. So it is never
+/// behind what a worker has read of it. And if other shards know of tenures that this one does not,
+/// the gap before the new incarnation was no mere outage, and counts after all.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct LeaseClock {
     lead_ms: u64,
@@ -48,9 +81,9 @@ impl LeaseClock {
         }
     }
 
-    pub(super) fn succeed(&mut self, is_first: bool) {
+    pub(super) fn succeed(&mut self, has_gone_back: bool) {
         let gap_ms = std::mem::take(&mut self.gap_ms);
-        self.lead_ms += if is_first { 0 } else { gap_ms };
+        self.lead_ms += if has_gone_back { gap_ms } else { 0 };
     }
 }
 
@@ -59,24 +92,57 @@ impl Membership {
         self.clock_ms + self.lease_clock.lead_ms
     }
 
-    pub(crate) fn exchange_clocks(&mut self, given: Option<(Tenure, u64)>) -> Clocks {
-        if let Some((tenure, unix_ms)) = given
-            && let Some(state) = self.members.get_mut(&tenure)
-        {
-            state.testimony = Some(Testimony { unix_ms, clock_ms: self.clock_ms });
+    pub(crate) fn exchange_clocks(&mut self, given: Option<(Tenure, u64, u64)>) -> Clocks {
+        let (wall_ms, clock_ms) = (self.last_wall_ms, self.clock_ms);
+        if let Some((tenure, unix_ms, uptime_ms)) = given {
+            self.lease_clock.lead_ms += uptime_ms.saturating_sub(self.lease_clock_ms());
+            self.hear_testimony(tenure, unix_ms);
         }
-        let counted_on = |Testimony { unix_ms, clock_ms }| {
-            let age_ms = self.clock_ms - clock_ms;
-            (age_ms < TESTIMONY_LIFETIME_MS).then(|| unix_ms.saturating_add(age_ms))
+        let denies = |it: &Testimony| it.denies(wall_ms, clock_ms);
+        self.testimonies.retain(|it| {
+            let is_firm = denies(it) && it.denials >= FIRM_DENIALS_MIN;
+            let lifetime_ms = if is_firm { DENIAL_LIFETIME_MS } else { TESTIMONY_LIFETIME_MS };
+            clock_ms - it.clock_ms < lifetime_ms
+        });
+        let is_current = |it: &&Testimony| {
+            denies(it) || self.members.get(&it.tenure).is_some_and(|state| state.is_live())
         };
-        let mut all: Vec<u64> = self.live().filter_map(|it| counted_on(it.testimony?)).collect();
-        all.sort_unstable();
-        let medians = |last: usize| [all[last / 2], all[last.div_ceil(2)]];
+        // The others may have missed an outage, so they can only hold the lower bound back.
+        let current = medians(self.testimonies.iter().filter(is_current), clock_ms);
+        let both = current.zip(medians(self.testimonies.iter(), clock_ms));
+        let disputes = |it: &Testimony| denies(it) || it.predates_a_leap(wall_ms, clock_ms);
         Clocks {
-            unix_ms: self.last_wall_ms,
+            unix_ms: wall_ms,
             uptime_ms: self.lease_clock_ms(),
-            workers_ms: all.len().checked_sub(1).map(medians),
+            workers_ms: both.map(|([lower_ms, upper_ms], all)| [lower_ms.min(all[0]), upper_ms]),
             nodes_ms: None,
+            is_disputed: self.testimonies.iter().any(disputes),
         }
     }
+
+    fn hear_testimony(&mut self, tenure: Tenure, unix_ms: u64) {
+        let Some(state) = self.members.get(&tenure).filter(|it| it.is_live()) else { return };
+        let (store_ms, clock_ms) = (self.last_wall_ms, self.clock_ms);
+        let peer_address = state.member.profile.peer_address.clone();
+        let last = self.testimonies.extract_if(.., |it| it.peer_address == peer_address).last();
+        let has_store_moved = |last: &Testimony| {
+            let [own_then_ms, store_then_ms] = last.counted_on(clock_ms);
+            let own_leap_ms = unix_ms.abs_diff(own_then_ms);
+            last.denials > 0
+                || store_ms.abs_diff(store_then_ms).saturating_sub(own_leap_ms) > CLOCK_TOLERANCE_MS
+        };
+        let denials = (last.filter(has_store_moved))
+            .filter(|_| unix_ms.abs_diff(store_ms) > CLOCK_TOLERANCE_MS)
+            .map_or(0, |last| last.denials.saturating_add(1));
+        let testimony = Testimony { tenure, peer_address, unix_ms, store_ms, clock_ms, denials };
+        self.testimonies.push(testimony);
+    }
+}
+
+/// The lower and the upper one.
+fn medians<'a>(of: impl Iterator<Item = &'a Testimony>, clock_ms: u64) -> Option<[u64; 2]> {
+    let mut all: Vec<u64> = of.map(|it| it.counted_on(clock_ms)[0]).collect();
+    all.sort_unstable();
+    let last = all.len().checked_sub(1)?;
+    Some([all[last / 2], all[last.div_ceil(2)]])
 }

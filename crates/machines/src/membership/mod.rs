@@ -68,6 +68,8 @@ pub(crate) struct Membership {
     #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
     lease_clock: LeaseClock,
     #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
+    testimonies: Vec<Testimony>,
+    #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
     full_disks: FullDisks,
     #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
     salt: u32,
@@ -100,8 +102,6 @@ struct MemberState {
     accusers: usize,
     /// Since when it has had some, and no withdrawal has left them a minority of its probers.
     accused_ms: u64,
-    #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
-    testimony: Option<Testimony>,
 }
 
 impl MemberState {
@@ -271,7 +271,6 @@ impl Membership {
             silent: vec![],
             accusers: 0,
             accused_ms: 0,
-            testimony: None,
         };
         self.members.insert(tenure, state);
         self.archive.begin(tenure, self.now());

@@ -28,7 +28,8 @@ impl Membership {
         if self.succession.is_some_and(|known| known.incarnation == incarnation) {
             return;
         }
-        self.lease_clock.succeed(self.succession.is_none());
+        let known = self.succession.map(|it| it.earlier.max(Tenure(self.tenures_begun)));
+        self.lease_clock.succeed(known.is_some() && traces.last_tenure > known);
         // Or an id that has been forgotten could run again (rule 14).
         let window = &mut self.horizon.window;
         window.horizon_ms = window.horizon_ms.max(traces.ids_forgotten_before_ms);

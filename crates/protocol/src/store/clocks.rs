@@ -15,4 +15,6 @@ pub struct Clocks {
     /// The least and the most that the median store node's clock shows, if the client hears several
     /// nodes. The client fills this in.
     pub nodes_ms: Option<[u64; 2]>,
+    /// The store's clock has leapt, and some worker has not gone along. So its nodes may share one.
+    pub is_disputed: bool,
 }

@@ -162,7 +162,9 @@ pub enum MetaRequest {
     /// Clears [another](crate::membership::View::has_quoted_ids). → [`Reply::Done`]
     NoteNoQuotedIds,
     /// Gives a tenure's own time, in Unix milliseconds, and asks for the others. → [`Reply::Clocks`]
-    Clocks(Option<(Tenure, u64)>),
+    ///
+    /// After its time, a tenure gives the most that its worker has read of the clock of leases.
+    Clocks(Option<(Tenure, u64, u64)>),
 }
 
 impl Request {

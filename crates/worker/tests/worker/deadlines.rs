@@ -91,10 +91,22 @@ async fn a_later_page_has_a_key_whose_deadline_was_put_off_only_in_a_journal() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_timers_delay_allows_for_a_worker_whose_clock_is_behind() {
-    let node = Timely { lead_ms: HOUR_MS, ..Timely::on(&TestStore::new()) }.start("slow").await;
+    let node = Timely { lead_ms: 1000, ..Timely::on(&TestStore::new()) }.start("slow").await;
+    eventually(async || {
+        let planned = node.call(Method::POST, "/v1/dry-runs/plan", &[], "40000").await.json();
+        // A slow reading of the time may leave too much in doubt.
+        let Some(at_ms) = planned["timers"][0]["atMs"].as_u64() else { return false };
+        assert!(at_ms >= planned["result"].as_u64().unwrap() + 40_900, "{planned}");
+        true
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_timer_is_set_while_the_stores_only_clock_is_far_ahead_of_the_workers() {
+    let node = Timely { lead_ms: HOUR_MS, ..Timely::on(&TestStore::new()) }.start("right").await;
     let planned = node.call(Method::POST, "/v1/dry-runs/plan", &[], "40000").await.json();
-    let [now_ms, at_ms] = [&planned["result"], &planned["timers"][0]["atMs"]].map(|it| it.as_u64());
-    assert!(at_ms.unwrap() > now_ms.unwrap() + HOUR_MS, "{planned}");
+    assert!(planned.to_string().contains("clocks disagree"), "{planned}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

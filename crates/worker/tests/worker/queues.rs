@@ -37,7 +37,7 @@ export const slow = workflow({
 export const ring = workflow({ run: (tx) => tx.put("rung", true) });
 export const alarm = workflow({ run: (tx) => tx.schedule("ring", null, { atMs: 0 }) });
 export const draw = workflow({
-  run: (tx) => [tx.schedule("ring", null, { afterMs: 60_000 }), `${Math.random()}`, crypto.randomUUID()],
+  run: (tx) => [tx.schedule("ring", null, { atMs: tx.now + 60_000 }), `${Math.random()}`, crypto.randomUUID()],
 });
 export const guess = workflow({ run: () => [`${Math.random()}`, crypto.randomUUID()] });
 export const plan = workflow({

@@ -19,6 +19,8 @@ const START_MS: u64 = 1 << 40;
 const STEP_MS: u64 = 10;
 /// What the documents allow: twice the tolerance of clocks that agree.
 const ERROR_MS_MAX: u64 = 200;
+/// What they allow a life to gain from another machine's clock, and from its own worker's.
+const GAIN_MS_MAX: [i64; 2] = [2200, 60_200];
 /// Longer than a leap is doubted for.
 pub(crate) const CALM_MS: u64 = 33_000;
 /// By then every worker has read the clocks, and heard what the others made of them.
@@ -62,8 +64,14 @@ impl Cluster {
         if self.machines.len() > 1 && self.dice.chance(0.5) {
             self.set_a_clock();
         }
-        // Until the others have joined, the first worker may have the only clock.
-        (0..SETTLING_MS / STEP_MS).for_each(|_| self.step());
+        // In a new cluster, the first worker has the only clock until another has given its own.
+        let has_wrong_store =
+            matches!(self.nodes[..], [it] if self.machines[it].wall_error_ms != 0);
+        if has_wrong_store {
+            (0..SETTLING_MS / STEP_MS).for_each(|_| self.step());
+        } else {
+            self.run_for(SETTLING_MS)?;
+        }
         for _ in 0..3 {
             // With no other clock to go by, a leap that lasts is believed.
             self.run_for(if self.machines.len() > 1 { CALM_MS } else { 20_000 })?;
@@ -171,7 +179,7 @@ impl Cluster {
         let (now_ms, steady_ms) = (process.unix_ms(), process.steady_ms());
         let time = process.queues.store_time(now_ms, steady_ms);
         let lag = process.queues.clock_lag(now_ms, steady_ms);
-        let start = time.when_taken(now_ms, lag);
+        let start = time.life_start(now_ms, lag);
         let deadlines_ms = [self.true_ms - ERROR_MS_MAX, self.true_ms + ERROR_MS_MAX + 1];
         (
             start.map(|start| start.after_ms(0) as i64 - self.true_ms as i64),
@@ -181,7 +189,9 @@ impl Cluster {
 
     fn check_bounds(&self, index: usize) -> Checked {
         let (machine, worker) = (self.machines[index], &self.workers[index]);
+        let gain_ms_max = GAIN_MS_MAX[usize::from(machine.wall_error_ms > 0)];
         let fault = match self.opinion(index) {
+            (Some(error_ms), _) if error_ms > gain_ms_max => "makes a life too long",
             (Some(error_ms), _) if error_ms < -(ERROR_MS_MAX as i64) => "cuts a life short",
             (_, [Some(false), _]) => "shows a key late",
             (_, [_, Some(true)]) => "ends a life early",
@@ -224,6 +234,58 @@ mod tests {
         for seed in 0..300 {
             Cluster::new(seed).run().unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
         }
+    }
+
+    const HOUR_MS: i64 = 3_600_000;
+
+    /// The first of two machines has a worker and all of the store's nodes.
+    fn lopsided(seed: u64) -> Checked<Cluster> {
+        let mut cluster = Cluster {
+            machines: vec![Machine::default(); 2],
+            workers: (0..2).map(Worker::new).collect(),
+            nodes: vec![0; if seed.is_multiple_of(2) { 1 } else { 3 }],
+            ..Cluster::new(seed)
+        };
+        cluster.run_for(5000 + 70 * seed)?;
+        Ok(cluster)
+    }
+
+    #[test]
+    fn a_leap_is_not_believed_against_a_worker_that_denies_it_even_if_that_is_paused() -> Checked {
+        for seed in 0..20 {
+            let mut cluster = lopsided(seed)?;
+            cluster.machines[0].wall_error_ms = if seed < 10 { HOUR_MS } else { -HOUR_MS };
+            cluster.run_for(2 * CALM_MS)?;
+            assert!(seed < 10 || cluster.opinion(1).0.is_some(), "a slow clock bars no life");
+            cluster.machines[1].paused_until_ms = cluster.true_ms + CALM_MS;
+            cluster.run_for(2 * CALM_MS)?;
+            cluster.machines[0].wall_error_ms = 0;
+            cluster.run_for(CALM_MS)?;
+            (0..2).try_for_each(|index| cluster.check_certainty(index))?;
+        }
+        Ok(())
+    }
+
+    /// The other worker is back `late_ms` after the store.
+    fn boot_ahead(seed: u64, late_ms: u64) -> Checked {
+        let mut cluster = lopsided(seed)?;
+        let booted_ms = cluster.true_ms + 5000;
+        cluster.workers[0] = Worker::new(0);
+        cluster.machines[0].wall_error_ms = HOUR_MS;
+        cluster.machines[0].paused_until_ms = booted_ms;
+        cluster.machines[1].paused_until_ms = booted_ms + late_ms;
+        cluster.run_for(2 * CALM_MS)
+    }
+
+    #[test]
+    fn a_machine_that_boots_ahead_waits_for_the_other_workers_clocks() -> Checked {
+        (0..10).try_for_each(|seed| boot_ahead(seed, 900 * seed))
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_machine_that_boots_ahead_waits_however_late_the_others_are() {
+        boot_ahead(0, 20_000).unwrap_or_else(|broken| panic!("known issue: {broken}"));
     }
 
     #[test]

@@ -7,7 +7,6 @@ use std::mem;
 
 use leaseflow_engine::{Action, Engine, Envelope, Submission, Ticket};
 use leaseflow_protocol::Tenure;
-use leaseflow_protocol::expiry::ClockLag;
 use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 use leaseflow_protocol::request::Operation;
 use leaseflow_protocol::workflow::Secret;
@@ -114,7 +113,7 @@ impl World {
             (EPOCH_UNIX_MS + now_us / MS).saturating_add_signed(worker.wall_clock_error_ms);
         let store_ms =
             (EPOCH_UNIX_MS + now_us / MS).saturating_add_signed(self.store_clock_error_ms);
-        let lag = ClockLag::between(unix_ms, store_ms);
+        let lag = self.history.clocks.lag(unix_ms, store_ms);
         let engine = &mut process.engine;
         if let Some(groups) = self.splits.news() {
             engine.set_groups(groups);

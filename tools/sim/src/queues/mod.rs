@@ -58,6 +58,8 @@ impl World {
         self.store_clock_error_ms = lead_ms;
         self.workers.iter_mut().for_each(|worker| worker.wall_clock_error_ms = lead_ms);
         // To the workers, this is one clock that has leapt, and they doubt it for a while.
+        // That holds back only timers, so consumers get none of this time.
+        log.borrow_mut().presence = 0.0;
         self.run_for(leap_ms.min(CALM_MS) * MS)?;
         (log.borrow_mut().presence, log.borrow_mut().diligence) = (1.0, 1.0);
         self.run_for(u64::from(TIMEOUT_MS) * MS)?;
