@@ -82,6 +82,9 @@ impl<'a> UsualCall<'a> {
                 set_once(&mut call.first_sent_ms, number(text)?)?;
             } else if is("leaseflow-timeout-ms") {
                 set_once(&mut call.timeout_ms, number(text)?)?;
+            } else if is("accept") && text.contains("target=") {
+                // Only the general server checks that against the path.
+                return None;
             } else if DESCRIPTIVE.into_iter().any(is) {
                 call.descriptive.push((name, text));
             } else if !is_meaningless(name, text) {
@@ -141,6 +144,7 @@ mod tests {
             "Origin: http://elsewhere",
             "Leaseflow-Timeout-Ms: soon",
             "Leaseflow-Target: /v1/workflows/refund",
+            r#"Accept: */*; target="/v1/workflows/refund""#,
         ];
         let added = added.map(|header| CALL.replace("Host: a", header));
         let changed = [(": 2", ": +2"), (": 2", ": 9000"), ("1.1", "1.0"), ("pay", "p%61y")];
