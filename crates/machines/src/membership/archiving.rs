@@ -53,7 +53,9 @@ impl Membership {
             ArchiveRequest::Name(name) if self.archive.owner.is_empty() => {
                 self.archive.owner = name
             }
-            ArchiveRequest::Set { .. } if self.load.stage.is_closed() => {
+            ArchiveRequest::Set { setting, .. }
+                if self.load.stage.is_closed() || (setting.is_none() && self.owes_backlog()) =>
+            {
                 return Reply::Refused(Problem::new(Code::BadRequest, self.load.why_closed()));
             }
             ArchiveRequest::Set { setting, after, seen, .. } if seen == self.archive.settings => {
@@ -114,6 +116,11 @@ impl Membership {
             }
             _ => {}
         }
+    }
+
+    /// A promoted standby waits for what only the archive can bring it.
+    fn owes_backlog(&self) -> bool {
+        self.load.is_replaced() && self.version >= ClusterVersion::HANDSHAKE
     }
 
     fn oldest(&self) -> Option<Tenure> {

@@ -115,6 +115,10 @@ pub(crate) async fn stop(
     Seen { revision }: Seen,
     by: Option<TokenHash>,
 ) -> Result<Status, Problem> {
+    let view = shell.current_view().await?;
+    if view.is_replaced() {
+        return Err(Problem::new(Code::BadRequest, view.why_closed()));
+    }
     let Progress { status, settings, archiving, .. } = current(shell).await?;
     let seen = revision.unwrap_or(settings);
     if let Some(archiving) = archiving.as_ref().filter(|_| seen == settings) {

@@ -25,7 +25,9 @@ use crate::shell::{Shell, ask, current_view};
 /// A slow archive delays each pulse and each look, but does not space them out.
 const CALLS_AT_ONCE_MAX: usize = 32;
 /// An archive that is out of reach must not stop the cluster.
-const FIRST_LOOK_TIMEOUT: Duration = Duration::from_secs(1);
+const FIRST_LOOK_TIMEOUT: Duration = Duration::from_secs(5);
+/// Shorter, since a worker that has a tenure does nothing else meanwhile.
+const WAKING_LOOK_TIMEOUT: Duration = Duration::from_secs(1);
 /// A cluster that does nothing for so long may be taken for dead.
 pub(crate) const FROZEN_MIN: Duration = Duration::from_millis(SILENCE_MS_MAX - PULSE_INTERVAL_MS);
 
@@ -56,10 +58,14 @@ pub(crate) async fn watch(shell: Arc<Shell>) {
 }
 
 /// For a worker that has been away for so long that its cluster may have been taken for dead.
-/// Says whether it was, in which case the store now knows.
-pub(crate) async fn look_before_serving(store: &dyn Store, archiving: &Archiving) -> bool {
+pub(crate) async fn look_before_serving(store: &dyn Store, archiving: &Archiving) {
+    look_within(FIRST_LOOK_TIMEOUT, store, archiving).await;
+}
+
+/// Says whether it found a claim, in which case the store now knows.
+async fn look_within(limit: Duration, store: &dyn Store, archiving: &Archiving) -> bool {
     let look = async { Archive::open_as(&archiving.url, &archiving.owner).await?.promoted().await };
-    let is_claimed = matches!(timeout(FIRST_LOOK_TIMEOUT, look).await, Ok(Ok(Some(_))));
+    let is_claimed = matches!(timeout(limit, look).await, Ok(Ok(Some(_))));
     while is_claimed
         && let Ok(view) = current_view(store).await
         && !view.is_replaced()
@@ -75,7 +81,7 @@ pub(crate) async fn look_on_waking(shell: &Shell) {
     let look = async {
         if let Some((archiving, tenure)) = view.archive.as_ref().zip(tenure)
             && !(view.is_replaced() || shell.config.is_drill)
-            && look_before_serving(shell.store.as_ref(), archiving).await
+            && look_within(WAKING_LOOK_TIMEOUT, shell.store.as_ref(), archiving).await
         {
             shell.ask_store(Request::Journal(tenure, JournalRequest::Seal)).await;
         }

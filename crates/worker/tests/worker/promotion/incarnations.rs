@@ -178,3 +178,28 @@ async fn a_write_that_reaches_the_store_after_a_restore_is_abandoned_changes_not
     store.call(Request::Records(shard, late)).await.unwrap();
     assert!(node.value("a").await == Some("1".into()), "known issue: it has changed a key");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_primary_that_is_started_waits_for_a_slow_archive_but_not_for_ever() {
+    let Pair { old, folder, .. } = Pair::start().await;
+    old.node.worker.shutdown().await;
+    // A pipe holds its readers up until it has a writer.
+    let pipe = folder.path().join("promoted");
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let began = std::time::Instant::now();
+    let _node = incarnate(&old.store, 1, false).await;
+    let waited = began.elapsed();
+    std::mem::forget(fs::File::options().read(true).write(true).open(&pipe).unwrap());
+    fs::remove_file(pipe).unwrap();
+    assert!(waited.as_secs() >= 5, "it served after {waited:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue")]
+async fn a_primary_whose_store_is_out_stops_once_it_has_read_the_claim() {
+    let Pair { old, new, folder } = Pair::start().await;
+    old.store.down.store(true, SeqCst);
+    claim(folder.path(), &new.store).await;
+    let_pass(&new.store, 3000).await;
+    assert!(is_refused(&old.node, "/readyz").await, "known issue: it only waits for its store");
+}

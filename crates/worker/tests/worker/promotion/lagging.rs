@@ -21,6 +21,24 @@ async fn a_primary_with_a_backlog_stops_at_once_and_is_waited_for_until_it_has_u
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_archive_of_a_primary_that_is_yielding_cannot_be_stopped() {
+    let pair = Pair::start().await;
+    let (blocked, Pair { old, new, folder }) = (pair.build_a_backlog().await, &pair);
+    claim(folder.path(), &new.store).await;
+    eventually(async || is_refused(&old.node, "/readyz").await).await;
+    let refusal = old.node.client.stop_archive().await.unwrap_err();
+    assert!(refusal.to_string().contains("standby was promoted"), "{refusal}");
+    assert!(!pair.timeline().await.join("end").exists());
+    // As from a command that began before the claim.
+    let seen = progress(&old.store).await.settings;
+    let late = ArchiveRequest::Set { setting: None, after: Default::default(), seen, by: None };
+    assert!(matches!(tell(&old.store, late).await, Reply::Refused(_)));
+    drop(blocked);
+    assert!(promote(&new.node).await);
+    assert_eq!(new.node.add(&["last"]).await, [2]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_worker_that_is_stopped_with_a_backlog_leaves_nothing_out_of_the_archive() {
     let pair = Pair::start().await;
     let blocked = pair.build_a_backlog().await;
