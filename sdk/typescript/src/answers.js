@@ -80,7 +80,9 @@ function checkOptions(options, known) {
 function faultInOptions(options, known) {
   // An error that has an id, or a copy of one, may stand for that id.
   const isError = known.includes("id") && options?.id && /Error$/.test(options.name);
-  if (!isError && Object.prototype.toString.call(options) !== "[object Object]") {
+  const tag = Object.prototype.toString.call(options);
+  if (tag === "[object AbortController]" && known.includes("signal")) return undefined;
+  if (!isError && tag !== "[object Object]") {
     return `options must be an object, and not ${inspect(options)}`;
   }
   for (const name in options) {

@@ -53,7 +53,15 @@ impl Queues {
         topic: &str,
         receive: Receive,
     ) -> Result<(Vec<Event>, bool), Problem> {
-        let (messages, _, next) = self.lease(host, topic, receive).await?;
+        // A lease that ran out before it could be renewed would pass from consumer to consumer, and
+        // reach none.
+        let (last_ms, began_ms) = (self.state().leasing_ms, host.steady_ms());
+        let lease_ms =
+            receive.lease_ms + if 2 * last_ms > receive.lease_ms { 2 * last_ms } else { 0 };
+        let (messages, _, next) = self.lease(host, topic, Receive { lease_ms, ..receive }).await?;
+        if !messages.is_empty() {
+            self.state().leasing_ms = host.steady_ms() - began_ms;
+        }
         let messages = self.with_whole_lease(host, topic, messages, receive.lease_ms).await?;
         self.state().stats.add(Counter::EventsDelivered, messages.len());
         let event = |(name, Message { number, due_ms, body, .. })| Event {

@@ -49,6 +49,8 @@ pub(super) struct State {
     pub warned_ms: u64,
     /// Whether this worker found ids with quotes, and the revision of the load that it looked in.
     pub quoted_ids: Option<(bool, u64)>,
+    /// How long the last events took to lease.
+    pub leasing_ms: u64,
     pub stats: Stats,
 }
 

@@ -184,3 +184,17 @@ fn events_that_are_leased_from_a_long_queue_count_once() {
         assert_eq!(finish(a.queues.backlog(&a)).unwrap().topics["topic"], 120);
     }
 }
+
+#[test]
+fn a_worker_that_is_slower_than_a_lease_takes_one_that_needs_no_renewal() {
+    let world = RefCell::new(World::new());
+    let [a, b, _] = workers(&world);
+    b.emit(&["1", "2"]);
+    a.step_key_ms.set(LEASE_MS);
+    let [first, second] = [(); 2].map(|()| {
+        let began_ms = world.borrow().now_ms;
+        assert_eq!(a.receive(1).len(), 1);
+        (world.borrow().now_ms - began_ms) / LEASE_MS
+    });
+    assert!(first > 3 && second == 3, "they took {first} and {second} steps");
+}
