@@ -11,3 +11,5 @@
 **Cost.** If no worker outlasts a restore of the first shard, and no tenure since its dump has left a trace, leased events are still held back.
 
 **Test.** `an_outage_that_ends_in_a_new_incarnation_runs_no_lease_down`. `it_does_so_when_no_worker_and_no_tenure_tells_of_that_time` is expected to fail.
+
+That fix at first brought [the held-back leases](r2-25-leases-held-back-by-a-restore.md) back on real processes, since a worker that starts afresh forgot its last reading too. It now keeps that one number: `a_lease_is_not_lengthened_by_the_time_that_the_meta_shard_has_lost`.

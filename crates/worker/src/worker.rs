@@ -110,6 +110,7 @@ impl Worker {
             &self.peer_listener,
             is_drained,
         )?;
+        fresh.queues.inherit(&self.shell.queues);
         drop(self.router.send_replace(http::guarded_router(&fresh)));
         mem::replace(&mut self.shell, fresh).tasks.stop();
         Ok(())

@@ -193,6 +193,11 @@ impl Clock {
         }
     }
 
+    pub(super) fn inherit(&self, earlier: &Self) {
+        let (uptime_ms, mut state) = (earlier.state().uptime_ms, self.state());
+        state.uptime_ms = state.uptime_ms.max(uptime_ms);
+    }
+
     /// How far this worker's clock was last ahead of the lower bound.
     pub(super) fn lead_ms(&self) -> u64 {
         self.state().reading.map_or(0, Reading::lead_ms)

@@ -85,6 +85,12 @@ impl Queues {
         Self { layout, clock: Clock::default(), state: Mutex::default() }
     }
 
+    /// Keeps the one thing that an earlier incarnation's loops knew and a store that went back has
+    /// lost: how far the clock of events' leases had got.
+    pub fn inherit(&self, earlier: &Self) {
+        self.clock.inherit(&earlier.clock);
+    }
+
     pub(super) fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("a panic stops the process")
     }

@@ -206,3 +206,20 @@ fn a_timer_that_is_set_again_runs_once_at_its_time_whether_or_not_it_was_lost() 
         assert_eq!(a.commit("read", &["x"], None), [12], "lost {lost:b}");
     }
 }
+
+#[test]
+fn a_lease_is_not_lengthened_by_the_time_that_the_meta_shard_has_lost() {
+    let world = RefCell::new(new_world());
+    let (earlier, [before, ..]) = (world.borrow().copy_of_store(), workers(&world));
+    before.pass(60_000);
+    before.emit(&["1"]);
+    assert_eq!(before.receive(1).len(), 1);
+
+    let restored = RefCell::new(world.borrow().gone_back(earlier, 1));
+    let [after, ..] = workers(&restored);
+    after.queues.inherit(&before.queues);
+    after.observe();
+    assert_eq!(after.receive(1), []);
+    after.pass(5000);
+    assert_eq!(after.receive(1).len(), 1);
+}
