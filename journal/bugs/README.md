@@ -237,7 +237,7 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [After a shard was restored, every worker crashed on its timers](r2-25-lost-index-page-crashes-workers.md)
 - [A sound replica was stopped as forked](r2-26-sound-replica-is-stopped-as-forked.md)
 - [A copy confirmed commits for a standby that got its log from another server](r2-27-copy-passes-beside-a-relayed-standby.md)
-- [Nothing could put a stopped replica's history back in service once its group had moved](r2-27-moved-replica-cannot-be-put-back.md)
+- [A stopped replica's history cannot be put back in service once its group has moved](r2-27-moved-replica-cannot-be-put-back.md)
 - [A node that had just been put back followed a deposed leader before workers could warn it](r2-27-put-back-node-follows-a-deposed-leader.md)
 - [A replaced node erased the only copy of a write, when its comparison missed the fork](r2-27-replaced-node-erases-the-only-copy.md)
 - [A fork went unnoticed, and the only copy of a write was overwritten](r2-27-snapshot-overwrites-the-only-copy.md)
@@ -261,20 +261,41 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A bucket that refused deletes got no new base](r2-55-refused-deletes-stop-new-bases.md)
 - [Event loops dropped their acknowledgements](r2-56-loops-drop-acknowledgements.md)
 - [The dashboard left things out, and took a deploy for a fault](r2-59-the-dashboard-left-things-out.md)
+- [A late `restore --abandon` stopped a later restore](r2-new-a-late-abandon-stops-a-later-restore.md)
 - [A late `archive start` or `stop` undid a later one](r2-new-a-late-archive-command-undoes-a-later-one.md)
+- [`archive stop` dropped the backlog of a primary that was yielding](r2-new-archive-stop-drops-a-yielding-backlog.md)
 - [A memoized read was taken for a counter](r2-new-cache-is-taken-for-a-counter.md)
+- [Classes made in a loop shared a field's name](r2-new-classes-share-a-field-name.md)
 - [`cluster up` gave replicas back to a removed node](r2-new-cluster-up-refills-a-removed-node.md)
 - [A lowered memory limit made a run five times slower](r2-new-collection-walks-the-snapshot.md)
+- [A `const enum` showed in its namespace](r2-new-const-enum-shows-in-a-namespace.md)
+- [A default beside a namespace failed the deploy](r2-new-default-beside-a-namespace.md)
+- [A deposed leader had its successor apply an entry that it lacked](r2-new-deposed-leaders-commit-is-applied.md)
 - [`each` skipped keys on a cluster that was about to open](r2-new-each-skips-keys-while-opening.md)
+- [An old primary served after a start, because its archive was slow](r2-new-first-look-gives-up-on-a-slow-archive.md)
+- [One replica that could not be compared held up all balancing and splitting](r2-new-kept-replica-blocks-balancing.md)
 - [A late batch changed keys after a restore was abandoned](r2-new-late-batch-lands-after-abandon.md)
 - [A load went on after its store had gone back](r2-new-load-goes-on-after-the-store-went-back.md)
 - [Event loops starved on a slow store](r2-new-loops-starve-on-a-slow-store.md)
+- [The store's machine booted ahead, and keys and timers went at once](r2-new-machine-boots-ahead.md)
 - [Fields that moved into the constructor changed their meaning](r2-new-moved-fields-change-meaning.md)
+- [A namespace was another object in each file](r2-new-namespace-differs-in-each-file.md)
+- [A standby of an earlier release is promoted with code that it runs wrongly](r2-new-older-standby-is-promoted-with-newer-code.md)
+- [One fast clock added its lead to every life](r2-new-one-fast-clock-lengthens-lives.md)
+- [A machine with three store nodes outvoted a right worker](r2-new-one-machine-outvotes-a-right-worker.md)
 - [The operator's clock ended the life of ids](r2-new-operators-clock-shortens-the-id-window.md)
+- [A restart of PostgreSQL ran events' leases down](r2-new-postgres-restart-runs-leases-down.md)
+- [A primary that has read the claim serves briefly when its store is back](r2-new-primary-serves-when-its-store-is-back.md)
 - [A promoted standby that went back was closed for good](r2-new-promoted-standby-forgets-its-promotion.md)
+- [A proxy could change which workflow a client ran](r2-new-proxy-changes-a-runs-name.md)
 - [A redo took the dead letters of another cluster's deployment](r2-new-redo-takes-a-namesakes-letters.md)
+- [`restore --to` stopped at cuts that were dated ahead](r2-new-restore-stops-at-a-clock-that-was-ahead.md)
 - [Running clients did not learn of a new authority](r2-new-sdks-keep-an-old-authority.md)
 - [A file beside the project got other settings than `tsc`'s](r2-new-shared-file-gets-another-tsconfig.md)
+- [On a very slow cluster, no consumer got any event](r2-new-slow-consumers-starve.md)
 - [Projects that ran rightly were refused](r2-new-sound-projects-are-refused.md)
 - [The archive went wrong after the first shard was restored](r2-new-the-archive-after-the-first-shard-goes-back.md)
 - [The feed lacked the first second after the archive was started over HTTP](r2-new-the-feed-lacks-its-first-second.md)
+- [A timer that was tried while every clock was ahead waits for that time](r2-new-timer-leased-while-ahead.md)
+- [A late keeper replaced a base with another list of pages](r2-new-two-bases-under-one-name.md)
+- [What these fixes cost together](r2-what-the-fixes-cost.md)

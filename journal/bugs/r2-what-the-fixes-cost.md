@@ -1,0 +1,16 @@
+# What these fixes cost together
+
+`leaseflow bench steady --tls --scale 0.1 --warm-up 4 --seconds 10 --rate RATE`, with and without `--archive`, on an idle AMD EPYC machine of 32 cores. `09bb36ff` and `e47297d4` took turns, three times. Each cell has the three runs.
+
+| Rate | Archive | p99 ms before | p99 ms after | Workers' µs before | After | Store's µs before | After |
+|---|---|---|---|---|---|---|---|
+| 100,000 | Off | 7.6, 7.1, 7.0 | 7.4, 7.2, 7.5 | 70, 69, 68 | 69, 69, 69 | 73, 73, 71 | 73, 70, 73 |
+| 200,000 | Off | 11.3, 11.0, 99 | 10.9, 11.6, 11.3 | 38, 38, 38 | 38, 37, 38 | 47, 47, 45 | 47, 47, 46 |
+| 100,000 | On | 9.7, 9.8, 9.8 | 9.5, 9.8, 9.9 | 74, 74, 73 | 74, 73, 74 | 74, 74, 74 | 73, 74, 72 |
+| 200,000 | On | 29, 28, 287 | 107, 22, 881 | 42, 42, 43 | 43, 42, 45 | 50, 49, 47 | 48, 49, 49 |
+
+No request went unanswered, and the books balanced in every run. The CPU of a commit is the same within the noise.
+
+At 200,000 with the archive on, both programs sometimes stall for seconds: one run of three before, and two of three after, with 75,000 to 103,000 requests resent. Three runs cannot tell whether that has become more likely.
+
+Later fixes were not timed. One of them takes a lock once more for each append that a follower receives.
