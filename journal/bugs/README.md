@@ -261,8 +261,10 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A bucket that refused deletes got no new base](r2-55-refused-deletes-stop-new-bases.md)
 - [Event loops dropped their acknowledgements](r2-56-loops-drop-acknowledgements.md)
 - [The dashboard left things out, and took a deploy for a fault](r2-59-the-dashboard-left-things-out.md)
+- [A copy can still get the archive (open)](r2-new-a-copy-can-still-get-the-archive.md)
 - [A late `restore --abandon` stopped a later restore](r2-new-a-late-abandon-stops-a-later-restore.md)
 - [A late `archive start` or `stop` undid a later one](r2-new-a-late-archive-command-undoes-a-later-one.md)
+- [`archive start` needs `--keep` on workers of the previous release](r2-new-archive-start-needs-keep-during-an-upgrade.md)
 - [`archive stop` dropped the backlog of a primary that was yielding](r2-new-archive-stop-drops-a-yielding-backlog.md)
 - [A memoized read was taken for a counter](r2-new-cache-is-taken-for-a-counter.md)
 - [Classes made in a loop shared a field's name](r2-new-classes-share-a-field-name.md)
@@ -275,6 +277,7 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [An old primary served after a start, because its archive was slow](r2-new-first-look-gives-up-on-a-slow-archive.md)
 - [One replica that could not be compared held up all balancing and splitting](r2-new-kept-replica-blocks-balancing.md)
 - [A late batch changed keys after a restore was abandoned](r2-new-late-batch-lands-after-abandon.md)
+- [A late head turns the archive off, and one loss hides earlier damage (open)](r2-new-late-head-and-hidden-damage.md)
 - [A load went on after its store had gone back](r2-new-load-goes-on-after-the-store-went-back.md)
 - [Event loops starved on a slow store](r2-new-loops-starve-on-a-slow-store.md)
 - [The store's machine booted ahead, and keys and timers went at once](r2-new-machine-boots-ahead.md)
