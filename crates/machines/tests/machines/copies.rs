@@ -182,3 +182,31 @@ fn a_failover_goes_on_archiving_at_once_and_a_restore_after_the_silence() {
         world.assert_only_the_live_one_writes(seed);
     }
 }
+
+#[test]
+fn a_restored_cluster_goes_on_however_late_its_last_head_arrives() {
+    for seed in 0..200 {
+        let mut world = World::new(seed);
+        while world.live.unwritten.is_none() {
+            world.run_for(STEP_MS);
+        }
+        let late = world.live.unwritten.take();
+        world.live = world.start_on_a_dump();
+        world.run_for(seed * STEP_MS);
+        world.head = late;
+        world.assert_only_the_live_one_writes(seed);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_new_keeper_of_the_live_cluster_displaces_a_copy_that_began_during_the_failover() {
+    let mut world = World::new(0);
+    world.is_cut_off = true;
+    world.start_copies();
+    world.run_for(2 * SILENCE_MS);
+    world.live = Cluster::start_on(world.live.meta.clone(), world.dice.random(), world.now_ms);
+    world.is_cut_off = false;
+    world.run_for(2 * SILENCE_MS);
+    assert!(world.live.meta.view().archive.is_some(), "known issue: it yields to the copy");
+}

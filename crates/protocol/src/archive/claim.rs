@@ -7,6 +7,7 @@
 //!
 //! - A keeper that has yet to write never displaces a rival that is writing.
 //! - One that has been displaced takes the archive back if the rival was copied from it, and else yields.
+//! - A rival is writing once the head has changed twice. One change may be an ended keeper's late write.
 
 use serde::{Deserialize, Serialize};
 
@@ -111,6 +112,8 @@ pub struct Claim {
     held: Option<Timeline>,
     /// A rival's head, and when that was first read.
     watched: Option<(Head, u64)>,
+    /// Whether that took the place of another that it watched.
+    has_changed: bool,
 }
 
 impl Claim {
@@ -124,18 +127,21 @@ impl Claim {
         let Some(head) = head.filter(|head| !lineage.has_written(head, clock_ms)) else {
             return Verdict::Write;
         };
-        let (first, since_ms) = self.watched.get_or_insert_with(|| (head.clone(), now_ms));
+        let (watched, since_ms) = self.watched.get_or_insert_with(|| (head.clone(), now_ms));
+        if watched != head && !self.has_changed {
+            (*watched, *since_ms, self.has_changed) = (head.clone(), now_ms, true);
+        }
         match self.held {
             Some(held) if lineage.is_original_of(&head.lineage) => Verdict::TakeBack(held),
-            None if first == head && now_ms < *since_ms + SILENCE_MS => Verdict::Wait,
-            None if first == head => Verdict::Succeed,
-            _ => Verdict::Yield,
+            _ if watched != head => Verdict::Yield,
+            _ if now_ms < *since_ms + SILENCE_MS => Verdict::Wait,
+            _ => Verdict::Succeed,
         }
     }
 
     /// It has written a head for this timeline.
     pub fn handle_written(&mut self, timeline: Timeline) {
-        *self = Self { held: Some(timeline), watched: None };
+        *self = Self { held: Some(timeline), ..Self::default() };
     }
 
     /// The archive could not be read, so a rival may have been unable to write it.
