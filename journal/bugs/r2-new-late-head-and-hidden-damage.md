@@ -6,4 +6,4 @@
 
 **Cause**, by reading. `Claim::judge` takes one change of the head for a live rival, though it may be the cluster's own last write. `walk_period` stops at the first missing object, before it has read the earlier ones.
 
-**Fix.** Commit `8d6fefa5` has a fix and a test for each. It has not been run, and so is in the history but not in the tree.
+**Fix.** Commit `8d6fefa5` has a fix and a test for each. It is only partly tested, and makes a live cluster that needs over 5 s for each head look ended. So it is in the history but not in the tree.
