@@ -357,6 +357,19 @@ fn a_parent_that_an_earlier_release_put_out_of_order_keeps_every_entry_within_it
     assert_eq!(numbers(&store), Vec::from_iter(0..60));
 }
 
+/// A parent may still name a page that the store has lost.
+#[test]
+fn a_new_page_never_takes_a_name_of_an_earlier_incarnation() {
+    let puts = Vec::from_iter((0..50).map(|number| ("c", put([number], 0))));
+    let [first, second] = [1, 2].map(|salt| {
+        let mut store = Store(BTreeMap::new(), salt);
+        store.run(FOUR, true, &puts);
+        store.0
+    });
+    assert!(first.len() > 1);
+    assert!(first.keys().filter(|key| second.contains_key(key)).eq([&Key::user("c")]));
+}
+
 #[test]
 fn a_new_page_never_takes_the_name_of_one_in_use() {
     let puts = Vec::from_iter((0..5).map(|number| ("c", put([number], 0))));
