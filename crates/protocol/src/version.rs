@@ -76,7 +76,7 @@ impl ClusterVersion {
     /// and the clock of events' leases does not go back with the store.
     pub const TIME_BOUNDS: Self = Self(23);
     /// The last of these.
-    pub const NEWEST: Self = Self(23);
+    pub const NEWEST: Self = Self(24);
 
     /// Refuses `feature` unless this, the cluster's version, is the one `needed` or a later one.
     pub fn require(self, needed: Self, feature: &str) -> Result<(), Problem> {
