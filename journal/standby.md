@@ -31,7 +31,7 @@ It is now two state machines with no I/O, in a crate of their own. A simulation 
 
 | Question | Chosen | Not chosen |
 |---|---|---|
-| How does a primary stop, and keep its tenures? | Its load's *source* becomes `yielding`, and the stage stays open. No rule of the store changes, so it works before an upgrade is finalized. | A new stage works only from cluster version 23. Every worker reading `promoted` is 600 requests a second with 300 workers. |
+| How does a primary stop, and keep its tenures? | Its load's *source* becomes `yielding`, and the stage stays open. No rule of the store changes, so it works before an upgrade is finalized. | A new stage works only from cluster version 23. |
 | When is the pulse written? | Always, by the two oldest workers, each without waiting for the last | Only after a claim: the first would be two slow requests late, and the standby could not tell before its claim whether the primary lives. |
 | Does the pulse need the store? | It outlasts the store by 5 s | If it did not need it, workers whose store is lost would hold a promotion up for ever. |
 | How far must the standby be before its claim? | At the cut that the pulse named when it began. It checks the rest. | A low lag: a primary that outruns its link would never be replaced. |
@@ -63,7 +63,22 @@ Raising the low-water mark does not fence a late write of an old part, since it 
 It cannot both serve through an outage of the archive and be sure to stop for a promotion. Take two runs. In one the archive is down. In the other only the primary's link to it is, and the standby is promoted.
 The primary gets the same answers in both, and has no other link to the standby, so it does the same in both. It must serve in the first, so it serves in the second. A lease from the archive would choose the other way.
 
-What could be narrowed was: a primary that can only read stops, two workers look, and a worker that starts, or wakes from a freeze of 3 s, looks before it serves.
+What could be narrowed was: a primary that can only read stops, so does one of which any worker can, and a worker that starts, or wakes from a freeze of 3 s, looks before it serves.
+
+A second link would only move the argument, since a region that is cut off loses both. Clients could carry the news, but only those that reach both clusters.
+
+## Each worker stops by itself
+
+At first only two workers looked, to spare 600 reads a second at 300 workers, and the rest heard through the store. That needed a special case for a start and another for a freeze, and [missed an outage of the store](bugs/r2-new-primary-serves-when-its-store-is-back.md).
+
+| Option | |
+|---|---|
+| A third special case: look after the store's silence | Every long election would wait for the archive, and journals can work while the membership service is out |
+| Answer only within 3 s of a look that found nothing | That is a lease, so each outage of the archive would begin with a stall |
+| Seal the journal on reading a claim | It needs the store, and throws a backlog away |
+| **Every worker looks, and holds back its own answers** | Only one that has not been looking waits |
+
+A standby opens no sooner than 4 s after its claim, unless the primary has named a last cut. So an answer within 3 s of a look that found nothing is safe, and a planned switch leaves no outcome unknown.
 
 ## An independent check
 

@@ -6,10 +6,9 @@
 
 **Cause.** The look for a claim is several calls in turn. They had 1 s together, after which the archive counted as out of reach.
 
-**Fix.** After a start they have 5 s. There must be a limit, since an outage of the archive must not stop the cluster.
+**Fix.** A look is one round trip, and one that fails is made again. They have 10 s after a start, and 5 s after a freeze, while the engine keeps its tenure.
+There must be a limit, since an outage of the archive must not stop the cluster. An archive that is slower [cannot be told from one that is out](../standby.md#a-primary-that-cannot-read-the-archive).
 
-**Still open.** An archive that is slower than that. And the look after a freeze keeps its 1 s: it holds up the engine of a worker that has a tenure, and a longer wait there was not tried.
+**Cost.** While the archive is out, a worker starts or wakes that much later.
 
-**Cost.** While the archive does not answer, a worker takes up to 4 s longer to start.
-
-**Test.** `a_primary_that_is_started_waits_for_a_slow_archive_but_not_for_ever`.
+**Tests.** `a_primary_that_is_started_waits_for_a_slow_archive_but_not_for_ever` and `a_worker_that_wakes_waits_for_a_look_that_began_since_but_not_for_ever`.

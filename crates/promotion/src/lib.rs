@@ -14,18 +14,21 @@
 //! | Module | Is |
 //! |---|---|
 //! | `yielding` | The primary's side |
-//! | `takeover` | The standby's |
+//! | `lookout` | Whether one of its workers may serve |
+//! | `takeover` | The standby's side |
 //! | `seat` | Telling a standby from a copy of it |
 //! | `flush` | Waiting until the archive has every commit, which a clean stop does too |
 //! | `silence` | For how long another cluster has shown no sign of life |
 
 mod flush;
+mod lookout;
 mod seat;
 mod silence;
 mod takeover;
 mod yielding;
 
 pub use self::flush::Flush;
+pub use self::lookout::{Lookout, Service};
 pub use self::seat::{Seat, Seating};
 pub use self::silence::{SILENCE_MS_MAX, Silence};
 pub use self::takeover::{Sight, Signs, Step, Takeover};

@@ -7,6 +7,7 @@ use leaseflow_engine::{Queues, Quotas};
 use leaseflow_net::access::{Caller, Keyring};
 use leaseflow_protocol::access::Need;
 use leaseflow_protocol::advice::Advice;
+use leaseflow_protocol::load::REPLACED;
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::overview;
 use leaseflow_protocol::request::{Answer, Code, Problem};
@@ -21,6 +22,7 @@ use crate::clients::responder::{ReplyTo, Responder};
 use crate::config::Config;
 use crate::inbox::{Deployment, Input, Report, Standing};
 use crate::sockets::outbox::Backlog;
+use crate::standby::looking::Looks;
 use crate::stats::metrics::Metrics;
 use crate::stats::sample::Sample;
 use crate::threads::offload::Offload;
@@ -50,6 +52,7 @@ pub(crate) struct Shell {
     pub(crate) is_drained: watch::Sender<bool>,
     pub(crate) metrics: Metrics,
     pub(crate) uploads: Uploads,
+    pub(crate) looks: Looks,
     pub(crate) queues: Arc<Queues>,
     /// What is waiting in them, if this is the worker that watches that.
     pub(crate) queued: Mutex<Option<overview::Backlog>>,
@@ -84,13 +87,22 @@ impl Shell {
         report
     }
 
+    /// Whether this worker knows of its standby's promotion.
+    pub(crate) fn is_replaced(&self) -> bool {
+        self.looks.is_claimed() || self.standing.borrow().view.is_replaced()
+    }
+
+    pub(crate) fn check_is_not_replaced(&self) -> Result<(), Problem> {
+        if self.is_replaced() { Err(Problem::new(Code::Unavailable, REPLACED)) } else { Ok(()) }
+    }
+
     pub(crate) fn reason_not_ready(&self) -> Option<&'static str> {
         let Standing { view, tenure, ready, .. } = self.standing.borrow().clone();
         let takes_tokens = self.keyring.as_ref().is_none_or(|it| it.good_tokens().is_some());
         if self.memory.is_closed() {
             Some("stopping")
-        } else if view.is_replaced() {
-            Some(view.why_closed())
+        } else if self.is_replaced() {
+            Some(REPLACED)
         } else if ready && takes_tokens {
             None
         } else if tenure.is_some() && view.deployment > self.deployment.borrow().id {
@@ -116,9 +128,14 @@ impl Shell {
         Versions::own().from_floor(self.standing.borrow().view.version_floor)
     }
 
-    /// The view as it is now, where [`Standing`] may be a renewal behind.
+    /// The view as it is now, where [`Standing`] may be a renewal behind. It shows a claim that this
+    /// worker has read, even if the store has yet to hear of that.
     pub(crate) async fn current_view(&self) -> Result<View, Problem> {
-        current_view(self.store.as_ref()).await
+        let mut view = current_view(self.store.as_ref()).await?;
+        if self.looks.is_claimed() && !view.is_replaced() {
+            view.load = Some(view.load.unwrap_or_default().yielding().into());
+        }
+        Ok(view)
     }
 }
 

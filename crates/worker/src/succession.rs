@@ -30,7 +30,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::reads::records::settle;
 use crate::shell::{Shell, ask, current_view};
-use crate::standby::yielding;
+use crate::standby::looking;
 
 /// Each worker picks so many at random, and then looks at what the others have left.
 const RECOVERIES_AT_ONCE_MAX: usize = 8;
@@ -57,10 +57,9 @@ impl Gate {
                 () = keep_warning() => {}
             }
             if !*self.is_open.borrow()
-                && !shell.config.is_drill
                 && let Ok(View { archive: Some(it), .. }) = current_view(self.store.as_ref()).await
             {
-                yielding::look_before_serving(self.store.as_ref(), &it).await;
+                looking::before_serving(&shell, self.store.as_ref(), it).await;
             }
             self.is_open.send_replace(true);
             // A worker that loses its tenure may have lost it to another incarnation's succession,

@@ -23,7 +23,7 @@ use crate::inbox::{Input, Report};
 use crate::reads::records;
 use crate::shell::Shell;
 use crate::sockets::outbox::Backlog;
-use crate::standby::{duties, yielding};
+use crate::standby::{duties, looking, yielding};
 use crate::stats::metrics::Metrics;
 use crate::succession::Gate;
 use crate::threads::nap::Nap;
@@ -205,6 +205,7 @@ fn start_shell(
         queues,
         queued: Default::default(),
         uploads: Uploads::new(gate.clone(), config.is_drill),
+        looks: Default::default(),
         queue_news: Default::default(),
         keyring: config.transport.is_secured().then(Arc::default),
         config,
@@ -229,6 +230,7 @@ fn start_shell(
     shell.tasks.spawn(unconstrained(network::carry(shell.clone(), outgoing)));
     shell.tasks.spawn(keeper::keep(shell.clone()));
     shell.tasks.spawn(scans::share(shell.clone()));
+    shell.tasks.spawn(looking::keep(shell.clone()));
     shell.tasks.spawn(yielding::watch(shell.clone()));
     shell.tasks.spawn(duties::follow(shell.clone()));
     shell.tasks.spawn(deployments::follow(shell.clone()));

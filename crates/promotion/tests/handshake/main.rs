@@ -65,6 +65,8 @@ struct World {
     now_ms: u64,
     random: StdRng,
     archive: Archive,
+    /// When a standby opened.
+    opened_ms: Option<u64>,
     /// What this run has come across.
     reached: BTreeSet<&'static str>,
 }
@@ -134,7 +136,7 @@ fn run(seed: u64) -> BTreeSet<&'static str> {
     let dies_ms =
         random.random_ratio(1, 4).then(|| asked_ms + random.random_range(0..20_000) - 10_000);
     let (archive, reached) = Default::default();
-    let mut world = World { now_ms: 0, random, archive, reached };
+    let mut world = World { now_ms: 0, random, archive, opened_ms: None, reached };
     let mut primary = Primary::new(dies_ms);
     let mut standbys = [Standby::new(0, asked_ms), Standby::new(1, rival_ms)];
     let mut end_ms = END_MS;
@@ -150,6 +152,7 @@ fn run(seed: u64) -> BTreeSet<&'static str> {
             standby.step(&mut world, &primary);
         }
         if standbys.iter().any(|standby| standby.opened.is_some()) {
+            world.opened_ms.get_or_insert(world.now_ms);
             end_ms = end_ms.min(world.now_ms.max(HARM_MS + FAULT_MS_MAX) + 10_000);
         }
     }
@@ -175,6 +178,7 @@ fn a_promotion_loses_nothing_of_a_primary_that_lives_whatever_is_harmed() {
         "a crossing",
         "a crossing after the claim",
         "a failed check",
+        "a late commit that is not acknowledged",
         "a rival's claim",
     ];
     assert_eq!(reached, expected.into());

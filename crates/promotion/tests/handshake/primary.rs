@@ -1,6 +1,6 @@
 //! A primary with one tenure at a time, which commits at every step that it may.
 
-use leaseflow_promotion::{PULSE_INTERVAL_MS, Yielding};
+use leaseflow_promotion::{Lookout, PULSE_INTERVAL_MS, SILENCE_MS_MAX, Service, Yielding};
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::archive::{ArchiveRequest, Progress, Report, Setting, Uploaded};
 use leaseflow_protocol::load::Load;
@@ -21,6 +21,9 @@ pub(crate) struct Primary {
     pub(crate) site: Site,
     dies_ms: Option<u64>,
     yielding: Yielding,
+    lookout: Lookout,
+    /// When it last ran and could not read the archive.
+    blind_ms: u64,
     tenure: Option<Tenure>,
     /// The last that the tenure has heard of.
     view: View,
@@ -54,8 +57,12 @@ impl Primary {
             self.lived_ms = world.now_ms;
         }
         if self.site.has_any(&[Fault::Crash]) {
-            self.yielding = Yielding::default();
+            (self.yielding, self.lookout) = Default::default();
+            self.lookout.handle_start(world.now_ms);
             self.tenure.into_iter().for_each(|it| drop(self.site.ask(MetaRequest::Resign(it))));
+        }
+        if runs && !self.site.reads() {
+            self.blind_ms = world.now_ms;
         }
         if has_store {
             self.keep_a_tenure(world);
@@ -101,13 +108,23 @@ impl Primary {
         }
     }
 
-    fn commit(&mut self, world: &World) {
+    fn commit(&mut self, world: &mut World) {
         if !self.site.has_any(&[Fault::Deaf]) {
             self.view = self.site.meta.view();
             self.chances_to_stop +=
                 u64::from(self.site.reads() && world.archive.promoted.is_some());
         }
+        // Timers, and requests that it had taken, commit whether or not it may answer.
         if !self.view.is_closed() {
+            if let Some(opened_ms) = world.opened_ms {
+                let answers =
+                    matches!(self.lookout.poll(world.now_ms), Service::Open | Service::Draining);
+                let was_blind = self.blind_ms + SILENCE_MS_MAX >= opened_ms;
+                assert!(!answers || was_blind, "it acknowledges a commit that the standby lacks");
+                world
+                    .reached
+                    .extend((!answers).then_some("a late commit that is not acknowledged"));
+            }
             assert!(self.chances_to_stop <= 2, "it serves, though it has seen a promotion");
             let tick = Tick::at(self.archiving().clock_ms);
             self.commits.push(tick);
@@ -169,6 +186,10 @@ impl Primary {
     }
 
     fn shake_hands(&mut self, World { now_ms, archive, reached, .. }: &mut World) {
+        self.lookout.handle_tick(*now_ms);
+        if self.site.reads() {
+            self.lookout.handle_look(*now_ms, archive.promoted.is_some());
+        }
         if self.site.reads() && archive.promoted.is_some() {
             self.yielding.handle_claim(*now_ms);
             reached.extend((!self.site.writes()).then_some("a claim that could not be answered"));

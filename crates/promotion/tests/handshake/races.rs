@@ -1,6 +1,6 @@
 //! Scripts of a promotion and a crossing at once, which the simulation seldom comes across.
 
-use leaseflow_promotion::{Sight, Signs, Step, Takeover};
+use leaseflow_promotion::{Lookout, Service, Sight, Signs, Step, Takeover};
 use leaseflow_protocol::archive::ArchiveRequest;
 use leaseflow_protocol::load::{Load, LoadStage};
 use leaseflow_protocol::standby::StandbyRequest::{Conclude, Cross, Promote, Release};
@@ -67,4 +67,17 @@ fn a_standby_that_cannot_cross_does_not_stop_an_earlier_release_until_that_has_n
     };
     assert!((30..300).all(|second| look(1000 * second, second / 15 * 5000) == Step::AwaitPrimary));
     assert_eq!(look(300_000, 299_000), Step::Check(Tick::at(299_000)));
+}
+
+#[test]
+fn a_worker_that_wakes_waits_for_a_look_that_began_since_but_not_for_ever() {
+    let mut lookout = Lookout::default();
+    lookout.handle_tick(1000);
+    assert_eq!(lookout.poll(9000), Service::Waiting);
+    lookout.handle_tick(9000);
+    lookout.handle_look(1000, false);
+    for now_ms in (9000..60_000).step_by(500) {
+        lookout.handle_tick(now_ms);
+        assert_eq!(lookout.poll(now_ms) == Service::Open, now_ms >= 14_000);
+    }
 }

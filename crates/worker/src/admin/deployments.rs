@@ -10,6 +10,7 @@ use std::time::Duration;
 use leaseflow_protocol::Value;
 use leaseflow_protocol::access::{TokenHash, wrong_or_revoked};
 use leaseflow_protocol::admin::Deployments;
+use leaseflow_protocol::load::REPLACED;
 use leaseflow_protocol::membership::{DeploymentId, Note, View};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request, Store};
@@ -142,9 +143,8 @@ pub(crate) async fn publish(
     replaces: Option<DeploymentId>,
     by: Option<TokenHash>,
 ) -> Result<Option<DeploymentId>, Problem> {
-    let view = shell.standing.borrow().view.clone();
-    if view.is_replaced() {
-        return Err(Problem::new(Code::BadRequest, view.why_closed()));
+    if shell.is_replaced() {
+        return Err(Problem::new(Code::BadRequest, REPLACED));
     }
     let request =
         Request::Meta(MetaRequest::Deploy { code, nonce: rand::random(), note, replaces, by });

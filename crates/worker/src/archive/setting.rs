@@ -42,6 +42,7 @@ pub(crate) async fn start(
     if keep_ms.is_some_and(|keep_ms| keep_ms < KEEP_MS_MIN) {
         return refused(format!("an archive keeps at least {KEEP_MS_MIN} ms"));
     }
+    check_is_not_replaced(shell).await?;
     url.truncate(url.trim_end_matches('/').len());
     let Progress { status, settings, .. } = current(shell).await?;
     if let Some(url) = status.url.as_ref().filter(|present| **present != url) {
@@ -67,6 +68,11 @@ pub(crate) async fn start(
     let status = set(shell, Some(Setting { url, keep_ms }), after, seen, by).await?;
     timeout(CUT_TIMEOUT, first_cut(shell)).await.ok();
     Ok(status)
+}
+
+async fn check_is_not_replaced(shell: &Shell) -> Result<(), Problem> {
+    let checked = shell.current_view().await?.check_is_not_replaced();
+    checked.map_err(|problem| Problem::new(Code::BadRequest, problem.message))
 }
 
 /// PostgreSQL's cluster id is drawn at random, and is in every dump. So a cluster that is put back to
@@ -115,10 +121,7 @@ pub(crate) async fn stop(
     Seen { revision }: Seen,
     by: Option<TokenHash>,
 ) -> Result<Status, Problem> {
-    let view = shell.current_view().await?;
-    if view.is_replaced() {
-        return Err(Problem::new(Code::BadRequest, view.why_closed()));
-    }
+    check_is_not_replaced(shell).await?;
     let Progress { status, settings, archiving, .. } = current(shell).await?;
     let seen = revision.unwrap_or(settings);
     if let Some(archiving) = archiving.as_ref().filter(|_| seen == settings) {

@@ -27,9 +27,9 @@ use crate::clients::responder::{ReplyTo, Responder};
 use crate::driver::executors::{Executors, run_inline};
 use crate::driver::network::Outgoing;
 use crate::driver::pacing::{Load, Pacing};
+use crate::driver::withheld::Withheld;
 use crate::inbox::{Input, Report, Standing};
 use crate::shell::Shell;
-use crate::standby::yielding;
 use crate::stats::tally::{Tally, WorkflowSlot};
 use crate::stats::timing::{SlowLog, Timing};
 use crate::threads::offload::Stage;
@@ -65,6 +65,7 @@ struct Driver {
     inbox: mpsc::UnboundedReceiver<Input>,
     /// Taken from that, for the next turn.
     inputs: Vec<Input>,
+    withheld: Withheld,
     is_stopped: bool,
     engine: Engine,
     origin: Instant,
@@ -112,6 +113,7 @@ impl Driver {
             origin: Instant::now(),
             inbox,
             inputs: Vec::new(),
+            withheld: Withheld::default(),
             is_stopped: false,
             requests: Slab::new(),
             advice: None,
@@ -132,7 +134,6 @@ impl Driver {
     async fn drive(mut self: Box<Self>, stand_in: StandIn<Box<Self>>) {
         let shell = self.shell.clone();
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
-        let mut turned = Instant::now();
 
         loop {
             // Replies that were read just now reach the inbox by way of the network's task.
@@ -144,13 +145,8 @@ impl Driver {
                 () = &mut timer => {}
                 () = async {}, if has_inline_work => {}
             }
-            let before = mem::replace(&mut turned, Instant::now());
-            if turned - before > yielding::FROZEN_MIN {
-                Box::pin(yielding::look_on_waking(&shell)).await;
-                turned = Instant::now();
-            }
             let load = self.load();
-            self.pacing.begin_turn(turned, load);
+            self.pacing.begin_turn(Instant::now(), load);
             shell.offload.nap.set(self.pacing.nap());
             shell.offload.measure(Stage::Engine, || self.take_turn());
             if !shell.offload.is_on(Stage::Engine) {
@@ -237,6 +233,8 @@ impl Driver {
             self.engine.handle_journal_progress(now_ms);
         }
         let mut inputs = mem::take(&mut self.inputs);
+        self.withheld.update(&self.shell, self.engine.view());
+        self.withheld.sift(&mut inputs);
         let mut left = inputs.drain(..);
         while let count @ 1.. = self.prefetch_inputs(left.as_slice()) {
             left.by_ref().take(count).for_each(|input| self.handle(now_ms, input));
@@ -254,11 +252,12 @@ impl Driver {
     }
 
     fn handle(&mut self, now_ms: u64, input: Input) {
-        let has_code = self.engine.has_code();
+        let (has_code, refusal) = (self.engine.has_code(), self.withheld.refusal());
         let engine = &mut self.engine;
         match input {
-            Input::Submissions(submissions) if !has_code => {
-                let message = "this worker is loading the current deployment; try another";
+            Input::Submissions(submissions) if !has_code || refusal.is_some() => {
+                let message =
+                    refusal.unwrap_or("this worker is loading the current deployment; try another");
                 for (submission, responder) in submissions {
                     let problem = Problem::new(Code::Unavailable, message);
                     let answer = Answer::turned_away(submission.command().id().is_some(), problem);
@@ -310,6 +309,7 @@ impl Driver {
         }
         self.engine.set_parallel(self.executors.are_parallel());
         self.update_access();
+        self.withheld.update(&self.shell, self.engine.view());
         let (shell, now, mut outgoing) = (&*self.shell, Instant::now(), Outgoing::default());
         for action in self.engine.poll_actions(now_ms) {
             match action {
@@ -324,7 +324,7 @@ impl Driver {
                         self.tally.record_latency(slot, latency);
                     }
                     let advice = self.advice.take_if(|(advised, _)| *advised == ticket);
-                    responder.send(answer, advice.map(|(_, advice)| advice), shell);
+                    self.withheld.send(responder, answer, advice.map(|(_, advice)| advice), shell);
                 }
                 Action::Advise(ticket, advice) => self.advice = Some((ticket, advice)),
                 Action::Time(ticket, stages, submission) => {

@@ -6,3 +6,4 @@ pub(crate) mod intake;
 pub(crate) mod network;
 pub(crate) mod pacing;
 pub(crate) mod queues;
+mod withheld;

@@ -234,7 +234,7 @@ async fn snapshot(call: &Call) -> Result<Arc<Snapshot>, Problem> {
 
 async fn snapshot_for(call: &Call, reader: Reader) -> Result<Arc<Snapshot>, Problem> {
     check_can_stream(call)?;
-    call.shell.standing.borrow().view.check_is_not_replaced()?;
+    call.shell.check_is_not_replaced()?;
     call.confirm_afresh().await?;
     let permit = call.acquire(&call.shell.limits.exports).await?;
     let late = "no snapshot was taken in time; another backup or export may be running, \

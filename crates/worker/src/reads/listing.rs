@@ -39,7 +39,7 @@ const READ_KEYS_MAX: usize = 128;
 const TURN_MAX: Duration = Duration::from_secs(1);
 
 pub(crate) async fn page(shell: &Shell, query: KeyQuery) -> Result<KeyPage, Problem> {
-    shell.standing.borrow().view.check_is_not_replaced()?;
+    shell.check_is_not_replaced()?;
     let KeyQuery { prefix, start, limit, reverse, .. } = query;
     let start = start.filter(|start| reverse || !start.is_empty());
     let is_first = start.is_none();

@@ -13,11 +13,13 @@
 //! | `opening` | Making the queues and the settings, once every part is loaded |
 //! | `source` | What those have in common |
 //! | `yielding` | Driving the primary's side |
+//! | `looking` | Each worker's looks for a claim |
 
 mod crossing;
 pub(crate) mod duties;
 mod lanes;
 mod leading;
+pub(crate) mod looking;
 mod opening;
 pub(crate) mod orders;
 mod seat;

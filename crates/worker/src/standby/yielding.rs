@@ -6,36 +6,23 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
-use leaseflow_archive::{Archive, Error, Name};
-use leaseflow_promotion::{PULSE_INTERVAL_MS, SILENCE_MS_MAX, Yielding};
+use leaseflow_archive::{Error, Name};
+use leaseflow_promotion::{PULSE_INTERVAL_MS, Yielding};
 use leaseflow_protocol::archive::ArchiveRequest;
-use leaseflow_protocol::load::Load;
 use leaseflow_protocol::standby::{Answer, Pulse};
-use leaseflow_protocol::store::{JournalRequest, MetaRequest, Request, Store};
 use leaseflow_protocol::time::{Archiving, TICK_MS};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
+use super::looking::{every, replace};
 use crate::archive::progress::{POLL_INTERVAL, tell, unless_damaged};
 use crate::inbox::Standing;
-use crate::shell::{Shell, ask, current_view};
-
-/// A slow archive delays each pulse and each look, but does not space them out.
-const CALLS_AT_ONCE_MAX: usize = 32;
-/// An archive that is out of reach must not stop the cluster.
-const FIRST_LOOK_TIMEOUT: Duration = Duration::from_secs(5);
-/// Shorter, since a worker that has a tenure does nothing else meanwhile.
-const WAKING_LOOK_TIMEOUT: Duration = Duration::from_secs(1);
-/// A cluster that does nothing for so long may be taken for dead.
-pub(crate) const FROZEN_MIN: Duration = Duration::from_millis(SILENCE_MS_MAX - PULSE_INTERVAL_MS);
+use crate::shell::{Shell, current_view};
 
 struct Driver<'a> {
     shell: &'a Shell,
     machine: Mutex<Yielding>,
     origin: Instant,
-    claimed: Notify,
 }
 
 fn is_duty(Standing { view, tenure, .. }: &Standing) -> bool {
@@ -45,72 +32,19 @@ fn is_duty(Standing { view, tenure, .. }: &Standing) -> bool {
 pub(crate) async fn watch(shell: Arc<Shell>) {
     let (shell, mut standing) = (&*shell, shell.standing.subscribe());
     while !shell.config.is_drill && standing.wait_for(is_duty).await.is_ok() {
-        let (machine, claimed) = Default::default();
-        let driver = Driver { shell, machine, origin: Instant::now(), claimed };
+        let driver = Driver { shell, machine: Mutex::default(), origin: Instant::now() };
         tokio::select! {
             () = async { drop(standing.wait_for(|now| !is_duty(now)).await) } => {}
-            () = driver.every(PULSE_INTERVAL_MS, || driver.pulse()) => {}
-            () = driver.every(TICK_MS, || driver.look()) => {}
+            () = every(shell, PULSE_INTERVAL_MS, || driver.pulse()) => {}
             () = driver.step() => {}
             () = driver.keep_answering() => {}
         }
     }
 }
 
-/// For a worker that has been away for so long that its cluster may have been taken for dead.
-pub(crate) async fn look_before_serving(store: &dyn Store, archiving: &Archiving) {
-    look_within(FIRST_LOOK_TIMEOUT, store, archiving).await;
-}
-
-/// Says whether it found a claim, in which case the store now knows.
-async fn look_within(limit: Duration, store: &dyn Store, archiving: &Archiving) -> bool {
-    let look = async { Archive::open_as(&archiving.url, &archiving.owner).await?.promoted().await };
-    let is_claimed = matches!(timeout(limit, look).await, Ok(Ok(Some(_))));
-    while is_claimed
-        && let Ok(view) = current_view(store).await
-        && !view.is_replaced()
-    {
-        replace(store, view.load.unwrap_or_default().yielding()).await;
-    }
-    is_claimed
-}
-
-/// The same, for one that was frozen with a tenure, which would commit until it heard the next view.
-pub(crate) async fn look_on_waking(shell: &Shell) {
-    let Standing { view, tenure, .. } = shell.standing.borrow().clone();
-    let look = async {
-        if let Some((archiving, tenure)) = view.archive.as_ref().zip(tenure)
-            && !(view.is_replaced() || shell.config.is_drill)
-            && look_within(WAKING_LOOK_TIMEOUT, shell.store.as_ref(), archiving).await
-        {
-            shell.ask_store(Request::Journal(tenure, JournalRequest::Seal)).await;
-        }
-    };
-    timeout(FROZEN_MIN, look).await.ok();
-}
-
-async fn replace(store: &dyn Store, load: Load) {
-    tracing::warn!("this cluster's standby is being promoted, so it stops for good");
-    let load = Box::new(Load { revision: load.revision + 1, ..load });
-    ask(store, Request::Meta(MetaRequest::ReplaceLoad { load, tenures: 0, by: None })).await;
-}
-
 impl Driver<'_> {
     fn now_ms(&self) -> u64 {
         self.origin.elapsed().as_millis() as u64
-    }
-
-    async fn every<Call: Future<Output = Result<(), Error>>>(
-        &self,
-        interval_ms: u64,
-        call: impl Fn() -> Call,
-    ) {
-        let later = stream::repeat(Duration::from_millis(interval_ms)).then(sleep);
-        let calls = stream::iter([()]).chain(later).map(|()| call());
-        let mut results = std::pin::pin!(calls.buffer_unordered(CALLS_AT_ONCE_MAX));
-        while let Some(result) = results.next().await {
-            result.unwrap_or_else(|error| self.shell.uploads.note_failure(&error));
-        }
     }
 
     async fn pulse(&self) -> Result<(), Error> {
@@ -122,20 +56,13 @@ impl Driver<'_> {
         archive.put(archiving.timeline, Name::Pulse, [pulse]).await
     }
 
-    async fn look(&self) -> Result<(), Error> {
-        let view = self.shell.standing.borrow().view.clone();
-        if let Some(archiving) = view.archive.as_ref().filter(|_| !view.is_replaced())
-            && self.shell.uploads.open(archiving).await?.promoted().await?.is_some()
-        {
-            self.machine.lock().handle_claim(self.now_ms());
-            self.claimed.notify_one();
-        }
-        Ok(())
-    }
-
     async fn step(&self) {
         loop {
-            if let Ok(view) = self.shell.current_view().await {
+            let is_claimed = self.shell.looks.is_claimed();
+            if is_claimed {
+                self.machine.lock().handle_claim(self.now_ms());
+            }
+            if let Ok(view) = current_view(self.shell.store.as_ref()).await {
                 let progress = tell(self.shell, ArchiveRequest::Status).await;
                 let next = self.machine.lock().poll(self.now_ms(), &view, &progress);
                 if let Some(load) = next {
@@ -144,7 +71,10 @@ impl Driver<'_> {
             }
             let is_awaited = self.machine.lock().is_awaited();
             let pause = if is_awaited { POLL_INTERVAL } else { Duration::from_millis(TICK_MS) };
-            timeout(pause, self.claimed.notified()).await.ok();
+            tokio::select! {
+                () = sleep(pause) => {}
+                () = self.shell.looks.until_claimed(), if !is_claimed => {}
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 //! A standby whose write-backs are slow, or are delivered again long after.
 
+use std::os::unix::fs::symlink;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -30,12 +31,8 @@ async fn makes_a_record(store: &TestStore, image: &AfterImage) -> bool {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn rule_22_a_standby_opens_only_with_every_part_and_then_takes_none() {
-    let [is_held, is_deaf] = [(); 2].map(|()| Arc::new(AtomicBool::new(true)));
-    let (store, deaf) = (TestStore::new(), is_deaf.clone());
-    let cannot_close = move |request: &Request| {
-        deaf.load(SeqCst) && matches!(request, Request::Meta(MetaRequest::ReplaceLoad { .. }))
-    };
-    let old = Node::start(config("old"), Arc::new(Failing(TestStore::new(), cannot_close))).await;
+    let (store, is_held) = (TestStore::new(), Arc::new(AtomicBool::new(true)));
+    let old = Node::start(config("old"), TestStore::new()).await;
     old.worker.ready().await;
     deploy_workflows(&old).await;
     let tries = Arc::new(AtomicUsize::new(0));
@@ -54,7 +51,12 @@ async fn rule_22_a_standby_opens_only_with_every_part_and_then_takes_none() {
     old.add(&["first"]).await;
     old.client.start_archive(&Setting { url: url.clone(), keep_ms: u64::MAX }).await.unwrap();
     eventually(async || old.client.archive().await.unwrap().has_base()).await;
-    new.client.follow(&url).await.unwrap();
+    // The primary sees the claim only once the test passes it on.
+    let mirror = tempfile::tempdir().unwrap();
+    for name in ["archive.json", "head-0", "head-1", "timelines"] {
+        symlink(folder.path().join(name), mirror.path().join(name)).unwrap();
+    }
+    new.client.follow(&format!("file://{}", mirror.path().display())).await.unwrap();
     eventually(async || new.client.standby().await.unwrap().stage == Stage::Following).await;
     let image_of = |name| {
         let key = Key::user(name);
@@ -64,10 +66,10 @@ async fn rule_22_a_standby_opens_only_with_every_part_and_then_takes_none() {
     eventually(async || !makes_a_record(&store, &image_of("first")).await).await;
 
     new.client.promote().await.unwrap();
-    eventually(async || folder.path().join("promoted").exists()).await;
+    eventually(async || mirror.path().join("promoted").exists()).await;
     old.add(&["last"]).await;
     old.client.set_id_window(Some(3_600_000), 0).await.unwrap();
-    is_deaf.store(false, SeqCst);
+    symlink(mirror.path().join("promoted"), folder.path().join("promoted")).unwrap();
     eventually(async || following(&store).await.promotion > Promotion::Asked).await;
     // Long enough, by the worker's own retries, for one that did not wait to have opened.
     let enough = tries.load(SeqCst) + 10;
@@ -108,6 +110,8 @@ async fn behind_a_gap_with_no_base_yet_a_standby_replaces_only_a_primary_that_is
     let refusal = new.client.promote().await.unwrap_err().to_string();
     assert!(refusal.contains("has a gap"), "{refusal}");
     assert!(!old.client.archive().await.unwrap().has_base());
+    assert!(!folder.path().join("promoted").exists());
+    assert_eq!(old.add(&["later"]).await, [1]);
 
     drop(old);
     // A cut may still be on its way.

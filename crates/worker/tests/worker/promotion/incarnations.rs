@@ -191,15 +191,45 @@ async fn a_primary_that_is_started_waits_for_a_slow_archive_but_not_for_ever() {
     let waited = began.elapsed();
     std::mem::forget(fs::File::options().read(true).write(true).open(&pipe).unwrap());
     fs::remove_file(pipe).unwrap();
-    assert!(waited.as_secs() >= 5, "it served after {waited:?}");
+    assert!(waited.as_secs() >= 9, "it served after {waited:?}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue")]
 async fn a_primary_whose_store_is_out_stops_once_it_has_read_the_claim() {
     let Pair { old, new, folder } = Pair::start().await;
+    // Only the two oldest drive the handshake.
+    let others =
+        [join(&old.store, config("second")).await, join(&old.store, config("third")).await];
     old.store.down.store(true, SeqCst);
     claim(folder.path(), &new.store).await;
-    let_pass(&new.store, 3000).await;
-    assert!(is_refused(&old.node, "/readyz").await, "known issue: it only waits for its store");
+    for node in others.iter().chain([&old.node]) {
+        eventually(async || is_refused(node, "/readyz").await).await;
+        assert!(is_refused(node, "/v1/keys/a").await);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_commit_that_is_durable_only_once_the_standby_may_have_opened_is_not_acknowledged() {
+    let Pair { old, new, folder } = Pair::start().await;
+    let has_begun = Arc::new(AtomicBool::new(false));
+    let begun = has_begun.clone();
+    let notes = move |request: &Request| {
+        let is_late = matches!(request, Request::Records(_, it) if it.keys().any(|key| *key == Key::user("late")));
+        begun.fetch_or(is_late, SeqCst);
+        false
+    };
+    let node = Node::start(config("second"), Arc::new(Failing(old.store.clone(), notes))).await;
+    node.worker.ready().await;
+    old.store.journals_stuck.store(true, SeqCst);
+    let headers = [("Idempotency-Key", "late"), ("Leaseflow-Timeout-Ms", "60000")];
+    let run = node.call(reqwest::Method::POST, "/v1/workflows/add", &headers, r#"["late"]"#);
+    let outage = async {
+        eventually(async || has_begun.load(SeqCst)).await;
+        claim(folder.path(), &new.store).await;
+        eventually(async || is_refused(&node, "/readyz").await).await;
+        let_pass(&new.store, 4000).await;
+        old.store.journals_stuck.store(false, SeqCst);
+    };
+    let (response, ()) = tokio::join!(run, outage);
+    assert_eq!(response.json()["status"], "unknown", "{}", response.text);
 }

@@ -29,6 +29,7 @@ async fn the_archive_of_a_primary_that_is_yielding_cannot_be_stopped() {
     let refusal = old.node.client.stop_archive().await.unwrap_err();
     assert!(refusal.to_string().contains("standby was promoted"), "{refusal}");
     assert!(!pair.timeline().await.join("end").exists());
+    eventually(async || old.store.memory.lock().meta().view().is_replaced()).await;
     // As from a command that began before the claim.
     let seen = progress(&old.store).await.settings;
     let late = ArchiveRequest::Set { setting: None, after: Default::default(), seen, by: None };
@@ -61,6 +62,9 @@ async fn a_primary_that_cannot_answer_a_promotion_stops_and_passes_nothing_off_a
     for path in ["/v1/keys/a", "/v1/keys?prefix=", "/v1/export", "/v1/backup"] {
         assert!(is_refused(&pair.old.node, path).await, "{path}");
     }
+    let url = format!("file://{}", pair.folder.path().display());
+    let started = pair.old.node.client.start_archive(&Setting { url, keep_ms: 1000 }).await;
+    assert!(started.unwrap_err().to_string().contains("standby was promoted"));
     let refusal = pair.old.node.client.roll_back(1, &Default::default()).await.unwrap_err();
     assert!(refusal.to_string().contains("standby was promoted"), "{refusal}");
 }

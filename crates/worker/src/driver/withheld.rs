@@ -1,0 +1,68 @@
+//! Keeping requests from the engine, and its answers from clients, as [`Service`] says.
+//!
+//! The engine runs on meanwhile, so its tenure lasts and its commits are uploaded. What waits here is
+//! bounded by the memory that each responder has reserved.
+
+use leaseflow_promotion::Service;
+use leaseflow_protocol::advice::Advice;
+use leaseflow_protocol::load::REPLACED;
+use leaseflow_protocol::membership::View;
+use leaseflow_protocol::request::{Answer, Code, Problem};
+
+use crate::clients::responder::Responder;
+use crate::inbox::Input;
+use crate::shell::Shell;
+
+#[derive(Default)]
+pub(super) struct Withheld {
+    service: Service,
+    inputs: Vec<Input>,
+    answers: Vec<(Responder, Answer)>,
+}
+
+impl Withheld {
+    /// Call it after whatever the next answers rest on. It sends those that need wait no longer.
+    pub(super) fn update(&mut self, shell: &Shell, view: &View) {
+        self.service = if view.archive.is_some() { shell.looks.service() } else { Service::Open };
+        if self.service != Service::Waiting {
+            for (responder, answer) in std::mem::take(&mut self.answers) {
+                self.send(responder, answer, None, shell);
+            }
+        }
+    }
+
+    /// Takes the requests out of a turn's inputs, or puts those back that it has taken.
+    pub(super) fn sift(&mut self, inputs: &mut Vec<Input>) {
+        if self.service == Service::Waiting {
+            self.inputs.extend(inputs.extract_if(.., |it| matches!(it, Input::Submissions(_))));
+        } else if !self.inputs.is_empty() {
+            inputs.splice(..0, self.inputs.drain(..));
+        }
+    }
+
+    /// Why no request is taken, if none is.
+    pub(super) fn refusal(&self) -> Option<&'static str> {
+        matches!(self.service, Service::Draining | Service::Closed).then_some(REPLACED)
+    }
+
+    #[inline]
+    pub(super) fn send(
+        &mut self,
+        responder: Responder,
+        answer: Answer,
+        advice: Option<Advice>,
+        shell: &Shell,
+    ) {
+        match (self.service, &answer) {
+            (Service::Open | Service::Draining, _)
+            | (_, Answer::Refused(_) | Answer::Unknown(_)) => {
+                responder.send(answer, advice, shell);
+            }
+            (Service::Waiting, _) => self.answers.push((responder, answer)),
+            (Service::Closed, _) => {
+                let problem = Problem::new(Code::Unavailable, REPLACED);
+                responder.send(Answer::Unknown(problem), None, shell);
+            }
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! Each worker's looks for a standby's claim, by which [`Lookout`] decides whether it serves.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use leaseflow_archive::Error;
+use leaseflow_promotion::{Lookout, Service};
+use leaseflow_protocol::load::Load;
+use leaseflow_protocol::store::{MetaRequest, Request, Store};
+use leaseflow_protocol::time::{Archiving, TICK_MS};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use crate::clock::steady_ms;
+use crate::shell::{Shell, ask, current_view};
+
+/// A slow archive delays each pulse and each look, but does not space them out.
+const CALLS_AT_ONCE_MAX: usize = 32;
+const START_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+#[derive(Default)]
+pub(crate) struct Looks {
+    lookout: Mutex<Lookout>,
+    is_claimed: watch::Sender<bool>,
+    /// Where to look until the engine has a view.
+    first: Mutex<Option<Box<Archiving>>>,
+    /// The last URL that was seen to have this cluster's archive.
+    owned: Mutex<String>,
+}
+
+impl Looks {
+    pub(crate) fn service(&self) -> Service {
+        self.lookout.lock().poll(steady_ms())
+    }
+
+    pub(crate) fn is_claimed(&self) -> bool {
+        *self.is_claimed.borrow()
+    }
+
+    pub(super) async fn until_claimed(&self) {
+        self.is_claimed.subscribe().wait_for(|it| *it).await.ok();
+    }
+}
+
+pub(crate) async fn keep(shell: Arc<Shell>) {
+    let shell = &*shell;
+    let tick = || async {
+        shell.looks.lookout.lock().handle_tick(steady_ms());
+        Ok(())
+    };
+    let stop = async {
+        shell.looks.until_claimed().await;
+        tell_of_claim(shell.store.as_ref()).await;
+    };
+    tokio::join!(every(shell, TICK_MS, tick), every(shell, TICK_MS, || look(shell)), stop);
+}
+
+/// If it finds a claim, the store knows before any tenure begins.
+pub(crate) async fn before_serving(shell: &Shell, store: &dyn Store, archiving: Box<Archiving>) {
+    *shell.looks.first.lock() = Some(archiving);
+    shell.looks.lookout.lock().handle_start(steady_ms());
+    let wait = async {
+        while shell.looks.service() == Service::Waiting {
+            sleep(START_POLL_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        () = every(shell, TICK_MS, || look(shell)) => {}
+        () = wait => {}
+    }
+    if shell.looks.is_claimed() {
+        tell_of_claim(store).await;
+    }
+}
+
+async fn look(shell: &Shell) -> Result<(), Error> {
+    let (looks, began_ms, view) = (&shell.looks, steady_ms(), shell.standing.borrow().view.clone());
+    looks.lookout.lock().handle_tick(began_ms);
+    let has_view = view.revision > 0;
+    let archiving = if has_view { view.archive.clone() } else { looks.first.lock().clone() };
+    let is_claimed = match archiving {
+        _ if view.is_replaced() => true,
+        Some(archiving) if !shell.config.is_drill => has_claim(shell, &archiving).await?,
+        None if !has_view => return Ok(()),
+        _ => false,
+    };
+    if is_claimed {
+        looks.is_claimed.send_replace(true);
+    }
+    looks.lookout.lock().handle_look(began_ms, is_claimed);
+    Ok(())
+}
+
+/// It takes one round trip, and no right to write there.
+async fn has_claim(shell: &Shell, archiving: &Archiving) -> Result<bool, Error> {
+    let archive = shell.uploads.reach(archiving).await?;
+    let check_owner = async {
+        if *shell.looks.owned.lock() != archiving.url {
+            archive.identity().await?;
+            shell.looks.owned.lock().clone_from(&archiving.url);
+        }
+        Ok(())
+    };
+    Ok(tokio::try_join!(archive.promoted(), check_owner)?.0.is_some())
+}
+
+async fn tell_of_claim(store: &dyn Store) {
+    while let Ok(view) = current_view(store).await
+        && !view.is_replaced()
+    {
+        replace(store, view.load.unwrap_or_default().yielding()).await;
+    }
+}
+
+pub(super) async fn replace(store: &dyn Store, load: Load) {
+    tracing::warn!("this cluster's standby is being promoted, so it stops for good");
+    let load = Box::new(Load { revision: load.revision + 1, ..load });
+    ask(store, Request::Meta(MetaRequest::ReplaceLoad { load, tenures: 0, by: None })).await;
+}
+
+pub(super) async fn every<Call: Future<Output = Result<(), Error>>>(
+    shell: &Shell,
+    interval_ms: u64,
+    call: impl Fn() -> Call,
+) {
+    let later = stream::repeat(Duration::from_millis(interval_ms)).then(sleep);
+    let calls = stream::iter([()]).chain(later).map(|()| call());
+    let mut results = std::pin::pin!(calls.buffer_unordered(CALLS_AT_ONCE_MAX));
+    while let Some(result) = results.next().await {
+        result.unwrap_or_else(|error| shell.uploads.note_failure(&error));
+    }
+}
