@@ -11,12 +11,9 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"crypto/tls"
-	"crypto/x509"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"net/http"
 	"net/url"
 	"os"
@@ -90,21 +87,6 @@ func New(config Config) (*Client, error) {
 	c.routes.workers = c.workers
 	c.preferred.Store(int64(randomFraction() * float64(len(c.workers))))
 	return c, nil
-}
-
-func trusting(caFile string) (*tls.Config, error) {
-	if caFile == "" {
-		return &tls.Config{}, nil
-	}
-	pem, err := os.ReadFile(caFile)
-	if err != nil {
-		return nil, fmt.Errorf("leaseflow: cannot read the CA file: %w", err)
-	}
-	authorities := x509.NewCertPool()
-	if !authorities.AppendCertsFromPEM(pem) {
-		return nil, fmt.Errorf("leaseflow: %s has no certificate in PEM", caFile)
-	}
-	return &tls.Config{RootCAs: authorities}, nil
 }
 
 // Close closes the client's connections. A call that was in flight may end as unknown.

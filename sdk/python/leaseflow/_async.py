@@ -24,7 +24,8 @@ from ._feed import Feed
 from ._frames import Body, Operation
 from ._http import Request, target
 from ._json import to_json
-from ._worker import Address, Trust, Worker
+from ._trust import Trust
+from ._worker import Address, Worker
 from ._workers import PASSING_CODES, Workers
 
 URL_DEFAULT = "http://127.0.0.1:7400"

@@ -9,7 +9,6 @@ chosen before any of it is sent, so an attempt is never more than one copy.
 
 import asyncio
 import math
-import os
 import ssl
 from time import monotonic
 from typing import NamedTuple
@@ -19,6 +18,7 @@ from ._answers import AddressError
 from ._connection import Connection
 from ._frames import UPGRADE, Body, Operation, fits_frame
 from ._http import IDLE_TIMEOUT_S, Link, Request, to_http
+from ._trust import Trust
 
 GREETING_TIMEOUT_S = 2.0
 UPGRADE_PAUSE_S = 1.0
@@ -50,17 +50,6 @@ class Address(NamedTuple):
             raise AddressError("bad_address", message)
         authority = parts.netloc.rpartition("@")[2]
         return Address(parts.scheme, authority, parts.hostname, port, parts.path.rstrip("/"))
-
-
-class Trust:
-    """The authorities in a file, or the system's."""
-
-    def __init__(self, file: str | os.PathLike[str] | None) -> None:
-        self._file = file
-        self.read()
-
-    def read(self) -> None:
-        self.context = ssl.create_default_context(cafile=self._file)
 
 
 class Worker:
@@ -187,12 +176,22 @@ class Worker:
             link.close()
         address, context = self._address, self._tls.context if self._tls else None
         try:
-            return await Link.open(address.host, address.port, context, deadline - monotonic())
+            link = await Link.open(address.host, address.port, context, deadline - monotonic())
         except ssl.SSLCertVerificationError:
             # The cluster's authority may have been replaced since this client was made.
             if self._tls:
                 self._tls.read()
             raise
+        try:
+            if self._tls:
+                session = link.transport.get_extra_info("ssl_object")
+                if session is None:
+                    raise ConnectionError("it closed the connection")
+                self._tls.check(session.getpeercert(binary_form=True))
+        except OSError:
+            link.close()
+            raise
+        return link
 
     async def _send(self, link: Link, request: Request, deadline: float, latest: float = 0) -> Body:
         timeout_s = deadline - monotonic()

@@ -57,3 +57,13 @@ def test_a_client_comes_to_trust_an_authority_that_is_put_in_its_file(connect, c
     with suppress(RefusedError):
         client.get("a")
     assert refusal(lambda: client.get("a")).code == "unauthenticated"
+
+
+def test_a_client_does_not_believe_a_revoked_certificate(connect, cluster, tmp_path):
+    ca_file = shutil.copy(cluster.dir / "certs/ca.pem", tmp_path)
+    for names, code in [("store-*", "unauthenticated"), ("*", "bad_address")]:
+        issued = sorted((cluster.dir / "certs/issued").glob(names))
+        (tmp_path / "revoked.pem").write_text("".join(it.read_text().strip() for it in issued))
+        refused = refusal(lambda: connect(cluster.urls, ca_file=ca_file).get("a"))
+        assert refused.code == code
+    assert "revoked" in str(refused)

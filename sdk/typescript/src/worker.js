@@ -15,6 +15,7 @@ const { AddressError, silence } = require("./answers.js");
 const { Connection } = require("./connection.js");
 const { UPGRADE, fitsFrame } = require("./frames.js");
 const { fromJson } = require("./json.js");
+const { checkUnlessRevoked } = require("./revoked.js");
 
 /** Shorter than a worker keeps an idle connection, so that it never closes one under us. */
 const IDLE_TIMEOUT_MS = 60_000;
@@ -72,8 +73,13 @@ class Worker {
     this.#retryAt = batching ? undefined : Infinity;
     this.#transport = this.#url.protocol === "https:" ? https : http;
     this.#caFile = caFile;
-    const ca = caFile ? readFileSync(caFile) : undefined;
-    this.#agent = new this.#transport.Agent({ keepAlive: true, timeout: IDLE_TIMEOUT_MS, ca });
+    this.#agent = new this.#transport.Agent({
+      keepAlive: true,
+      timeout: IDLE_TIMEOUT_MS,
+      // A session that is resumed shows no certificate.
+      maxCachedSessions: 0,
+      ...(caFile && { ca: readFileSync(caFile), checkServerIdentity: checkUnlessRevoked(caFile) }),
+    });
     // Only a secured worker takes a token, so one sent in the clear could only be stolen.
     this.#headers = token && this.#transport === https ? { authorization: `Bearer ${token}` } : {};
     // Node's own complaint would come with each attempt, and look like a lost answer.

@@ -1,7 +1,7 @@
 // The client against a real cluster with TLS and tokens.
 
 import assert from "node:assert/strict";
-import { copyFile, writeFile } from "node:fs/promises";
+import { appendFile, copyFile, cp, readdir, readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import test, { after } from "node:test";
 import { rootCertificates } from "node:tls";
@@ -55,4 +55,19 @@ test("a client comes to trust an authority that is put in its file", async () =>
     client.get("a").catch(() => client.get("a")),
     refused("unauthenticated"),
   );
+});
+
+test("a client does not believe a revoked certificate", async () => {
+  const [own, issued] = [join(cluster.dir, "wary/ca.pem"), join(cluster.dir, "certs/issued")];
+  await cp(caFile, own);
+  for (const [role, refusal] of Object.entries({
+    store: { code: "unauthenticated" },
+    worker: { code: "bad_address", message: /revoked/ },
+  })) {
+    for (const name of (await readdir(issued)).filter((it) => it.startsWith(role))) {
+      const text = await readFile(join(issued, name), "utf8");
+      await appendFile(join(cluster.dir, "wary/revoked.pem"), text.trim());
+    }
+    await assert.rejects(connect({ caFile: own }).get("a"), refusal);
+  }
 });

@@ -39,7 +39,7 @@ struct Shown {
 
 impl Folder {
     pub(super) fn follow(dir: &Path) -> Result<Arc<Self>, Error> {
-        let files = Files::read(dir)?;
+        let files = Files::read(dir);
         let trust = RwLock::new(Arc::new(Trust::new(&files)?));
         let folder = Arc::new(Self { trust, generation: AtomicU64::new(1) });
         let (followed, path) = (Arc::downgrade(&folder), dir.to_owned());
@@ -55,23 +55,26 @@ impl Folder {
 
 /// Ends with the last user of `folder`.
 fn follow(folder: Weak<Folder>, dir: PathBuf, first: Files) {
-    let mut last = Ok(first);
+    let mut last = (first, Ok(()));
     loop {
         thread::sleep(REREAD_INTERVAL);
         let Some(folder) = folder.upgrade() else { return };
         let files = Files::read(&dir);
-        if files == last {
+        // What was turned away is judged again, since a certificate may have yet to become valid.
+        if files == last.0 && last.1.is_ok() {
             continue;
         }
-        last = files.clone();
-        match files.and_then(|files| Trust::new(&files)) {
-            Ok(trust) => {
-                *folder.trust.write() = Arc::new(trust);
-                folder.generation.fetch_add(1, Ordering::Release);
-                tracing::info!("using the new certificates in {}", dir.display());
-            }
+        let (trust, taken) = folder.trust().updated(&files);
+        if files == last.0 && taken.is_err() {
+            continue;
+        }
+        *folder.trust.write() = Arc::new(trust);
+        folder.generation.fetch_add(1, Ordering::Release);
+        match &taken {
+            Ok(()) => tracing::info!("using the new certificates in {}", dir.display()),
             Err(error) => tracing::error!("keeping the old certificates: {error}"),
         }
+        last = (files, taken);
     }
 }
 

@@ -15,10 +15,14 @@
 //! What a client may do once connected is left to `access`.
 
 mod authority;
+mod client;
 mod descriptors;
 mod files;
 mod folder;
 mod listener;
+#[cfg(test)]
+mod mistakes;
+mod pem_file;
 mod read_ahead;
 #[cfg(test)]
 mod tests;
@@ -26,9 +30,9 @@ mod transport;
 mod trust;
 
 pub use authority::Authority;
+pub use client::client_config;
 pub use descriptors::{Port, descriptors_max};
 pub use files::{Error, NODE_NAME};
 pub(crate) use folder::PeerCertificate;
 pub(crate) use transport::Exposure;
 pub use transport::{Stream, Transport};
-pub use trust::client_config;

@@ -22,33 +22,36 @@ use crate::tls::{Authority, NODE_NAME, Port, Stream, Transport};
 /// Only a test that is going to fail waits this long.
 const PATIENCE: Duration = Duration::from_secs(60);
 
-fn authority() -> (Authority, TempDir) {
+pub(super) fn authority() -> (Authority, TempDir) {
     let dir = TempDir::new().unwrap();
     (Authority::at(dir.path()), dir)
 }
 
-fn issue(authority: &Authority, name: &str) -> std::path::PathBuf {
+pub(super) fn issue(authority: &Authority, name: &str) -> std::path::PathBuf {
     authority.issue(name, &[], 1).unwrap();
     authority.node_dir(name)
 }
 
-fn node(dir: &Path) -> Transport {
+pub(super) fn node(dir: &Path) -> Transport {
     Transport::secured(dir).unwrap()
 }
 
-async fn link(from: &Transport, to: &Transport) -> (io::Result<Stream>, io::Result<Stream>) {
+pub(super) async fn link(
+    from: &Transport,
+    to: &Transport,
+) -> (io::Result<Stream>, io::Result<Stream>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
     let (far, _) = listener.accept().await.unwrap();
     tokio::join!(from.connect(near), to.accept(Port::Peer, far))
 }
 
-async fn carries((near, far): &mut (io::Result<Stream>, io::Result<Stream>)) -> bool {
+pub(super) async fn carries((near, far): &mut (io::Result<Stream>, io::Result<Stream>)) -> bool {
     let (Ok(near), Ok(far)) = (near, far) else { return false };
     near.write_u8(7).await.is_ok() && near.flush().await.is_ok() && far.read_u8().await.is_ok()
 }
 
-async fn until(mut condition: impl AsyncFnMut() -> bool) {
+pub(super) async fn until(mut condition: impl AsyncFnMut() -> bool) {
     let waiting = async {
         while !condition().await {
             tokio::time::sleep(Duration::from_millis(20)).await;
@@ -58,7 +61,7 @@ async fn until(mut condition: impl AsyncFnMut() -> bool) {
 }
 
 /// The stranger trusts the node, so it is the node that says no.
-async fn assert_shut_out(stranger: &Path, own: &Transport) {
+pub(super) async fn assert_shut_out(stranger: &Path, own: &Transport) {
     assert!(link(&node(stranger), own).await.1.is_err(), "it was let in");
     assert!(link(own, &node(stranger)).await.0.is_err(), "it was taken for a node");
 }
@@ -165,6 +168,8 @@ async fn an_authority_is_replaced_with_no_moment_at_which_nodes_cannot_connect()
     let (authority, dir) = authority();
     let [first, second] = ["a", "b"].map(|name| node(&issue(&authority, name)));
     let left_behind = issue(&authority, "c");
+    // With no record of it, only its issuer can tell against it.
+    fs::remove_file(dir.path().join("issued/c.pem")).unwrap();
     let all_reach = async |probe: &Transport| {
         assert!(carries(&mut link(&first, &second).await).await);
         carries(&mut link(probe, &first).await).await

@@ -4,7 +4,7 @@
 //! judged by the files as they are now.
 
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use leaseflow_protocol::access::RevokedKeys;
@@ -12,8 +12,7 @@ use ring::digest::{SHA256, digest};
 use rustls::client::{Resumption, verify_server_name};
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::kx_group;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
@@ -22,24 +21,18 @@ use rustls::{CertificateError, ClientConfig, RootCertStore, ServerConfig};
 use x509_cert::Certificate;
 use x509_cert::der::Decode;
 
-use crate::text;
 use crate::tls::files::{AUTHORITIES_FILE, Error, NODE_FILE, NODE_NAME, REVOKED_FILE};
-
-/// One file, as it was at one moment.
-#[derive(Clone, PartialEq, Eq)]
-struct Pem {
-    path: PathBuf,
-    text: Vec<u8>,
-}
+use crate::tls::pem_file::PemFile;
 
 /// A node's folder, as it was at one moment.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(PartialEq, Eq)]
 pub(crate) struct Files {
-    node: Pem,
-    authorities: Pem,
-    revoked: Pem,
+    node: Result<PemFile, Error>,
+    authorities: Result<PemFile, Error>,
+    revoked: Result<PemFile, Error>,
 }
 
+#[derive(Clone)]
 pub(crate) struct Trust {
     pub(crate) for_peers: Arc<ServerConfig>,
     /// Lets a caller in with no certificate.
@@ -47,67 +40,97 @@ pub(crate) struct Trust {
     pub(crate) for_dialing: Arc<ClientConfig>,
     /// When the first of the node's certificates expires, in Unix seconds.
     pub(crate) expiry_seconds: Option<u64>,
+    chain: Vec<CertificateDer<'static>>,
+    roots: Arc<RootCertStore>,
     verifier: Arc<dyn ClientCertVerifier>,
     /// Keys rather than certificates, since anybody can respell an ECDSA signature.
     pub(crate) revoked: Arc<RevokedKeys>,
 }
 
 impl Files {
-    pub(crate) fn read(dir: &Path) -> Result<Self, Error> {
-        Ok(Self {
-            node: Pem::read(&dir.join(NODE_FILE))?,
-            authorities: Pem::read(&dir.join(AUTHORITIES_FILE))?,
-            revoked: Pem::read(&dir.join(REVOKED_FILE))?,
-        })
+    pub(crate) fn read(dir: &Path) -> Self {
+        let [node, authorities, revoked] =
+            [NODE_FILE, AUTHORITIES_FILE, REVOKED_FILE].map(|it| PemFile::read(&dir.join(it)));
+        Self { node, authorities, revoked }
+    }
+
+    fn revoked_keys(&self) -> Result<RevokedKeys, Error> {
+        keys_in(&self.revoked.clone()?)
     }
 }
 
 impl Trust {
-    pub(crate) fn new(Files { node, authorities, revoked }: &Files) -> Result<Self, Error> {
-        let (key, roots) = (node.certified_key()?, Arc::new(authorities.roots()?));
+    pub(crate) fn new(files: &Files) -> Result<Self, Error> {
+        let trust = Self::with_nothing_revoked(files)?;
+        Ok(Self { revoked: Arc::new(files.revoked_keys()?), ..trust })
+    }
+
+    fn with_nothing_revoked(files: &Files) -> Result<Self, Error> {
+        let (node, authorities) = (files.node.clone()?, files.authorities.clone()?);
+        let (key, roots) = (certified_key(&node)?, Arc::new(authorities.roots()?));
         let verifiers = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider());
         let verifier = verifiers.clone().build().map_err(Error::at(&authorities.path))?;
-        let lenient = verifiers.allow_unauthenticated().build();
-        let revoked_keys: Result<_, _> = revoked.certificates()?.iter().map(key_hash).collect();
+        let (lenient, chain) = (verifiers.allow_unauthenticated().build(), node.certificates()?);
         Ok(Self {
             for_peers: serving(verifier.clone(), key.clone()),
             for_clients: serving(lenient.map_err(Error::at(&authorities.path))?, key.clone()),
-            for_dialing: Arc::new(dialing(roots, Some(key))),
-            expiry_seconds: first_expiry_seconds(&node.certificates()?),
+            for_dialing: Arc::new(dialing(roots.clone(), Some(key))),
+            expiry_seconds: first_expiry_seconds(&chain),
+            chain,
+            roots,
             verifier,
-            revoked: Arc::new(revoked_keys.map_err(Error::at(&revoked.path))?),
+            revoked: Arc::default(),
         })
+    }
+
+    /// What a running node makes of new `files`, and why it has not taken them all, if it has not.
+    /// It forgets no revocation, and hears of new ones whatever is wrong with the other files.
+    pub(crate) fn updated(&self, files: &Files) -> (Self, Result<(), Error>) {
+        let (successor, added) = (self.successor(files), files.revoked_keys());
+        let revoked = self.revoked.iter().chain(added.iter().flatten()).copied().collect();
+        let trust =
+            Self { revoked: Arc::new(revoked), ..successor.as_ref().unwrap_or(self).clone() };
+        (trust, successor.and(added).map(drop))
+    }
+
+    /// Fails if `files` would cut the node off from its cluster.
+    fn successor(&self, files: &Files) -> Result<Self, Error> {
+        let next = Self::with_nothing_revoked(files)?;
+        let is_known = |key| self.roots.roots.iter().any(|it| it.subject_public_key_info == key);
+        if !next.roots.roots.iter().any(|root| is_known(root.subject_public_key_info.clone())) {
+            let reason = "it has none of the authorities that this node trusts, so it may be \
+                          another cluster's; if it is right, restart the node";
+            return Err(Error::new(&files.authorities.clone()?.path, reason));
+        }
+        match (self.vouch_for(&self.chain), next.vouch_for(&next.chain)) {
+            (Ok(()), Err(error)) => {
+                let reason = format!("the {AUTHORITIES_FILE} beside it turns it away: {error}");
+                Err(Error::new(&files.node.clone()?.path, reason))
+            }
+            _ => Ok(next),
+        }
     }
 
     /// Fails unless `chain` begins with a node's certificate.
     pub(crate) fn check_node(&self, chain: &[CertificateDer<'_>]) -> io::Result<()> {
-        let check = || {
-            let (own, issuers) =
-                chain.split_first().ok_or(rustls::Error::NoCertificatesPresented)?;
-            self.verifier.verify_client_cert(own, issuers, UnixTime::now())?;
-            let parsed = ParsedCertificate::try_from(own)?;
-            if self.revoked.contains(&key_hash(own)?) {
-                return Err(CertificateError::Revoked.into());
-            }
-            verify_server_name(&parsed, &node_name())
-        };
-        check().map_err(|error| io::Error::new(io::ErrorKind::PermissionDenied, error))
+        let checked = self.vouch_for(chain).and_then(|()| {
+            let is_revoked = self.revoked.contains(&key_hash(&chain[0])?);
+            if is_revoked { Err(CertificateError::Revoked.into()) } else { Ok(()) }
+        });
+        checked.map_err(|error| io::Error::new(io::ErrorKind::PermissionDenied, error))
+    }
+
+    /// The same, whether or not it is revoked.
+    fn vouch_for(&self, chain: &[CertificateDer<'_>]) -> Result<(), rustls::Error> {
+        let (own, issuers) = chain.split_first().ok_or(rustls::Error::NoCertificatesPresented)?;
+        self.verifier.verify_client_cert(own, issuers, UnixTime::now())?;
+        verify_server_name(&ParsedCertificate::try_from(own)?, &node_name())
     }
 }
 
-/// How a client reaches HTTP ports. It trusts the authorities in `ca`, or else those
-/// in `node_dir`, or else the system's. With `node_dir` it shows that node's certificate.
-pub fn client_config(ca: Option<&Path>, node_dir: Option<&Path>) -> Result<ClientConfig, Error> {
-    let roots = match ca.map(Path::to_owned).or(node_dir.map(|dir| dir.join(AUTHORITIES_FILE))) {
-        Some(path) => Pem::read(&path)?.roots()?,
-        None => {
-            let mut roots = RootCertStore::empty();
-            roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-            roots
-        }
-    };
-    let key = node_dir.map(|dir| Pem::read(&dir.join(NODE_FILE))?.certified_key());
-    Ok(dialing(Arc::new(roots), key.transpose()?))
+pub(super) fn keys_in(file: &PemFile) -> Result<RevokedKeys, Error> {
+    let keys: Result<_, _> = file.certificates()?.iter().map(key_hash).collect();
+    keys.map_err(Error::at(&file.path))
 }
 
 /// The SHA-256 of its public key.
@@ -131,7 +154,7 @@ pub(crate) fn node_name() -> ServerName<'static> {
 }
 
 #[expect(deprecated, reason = "ring has no post-quantum key exchange, but is small to build")]
-fn provider() -> Arc<CryptoProvider> {
+pub(super) fn provider() -> Arc<CryptoProvider> {
     // A server that has P-384 prefers it. That has no fast code, and would be most of a handshake.
     let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
     Arc::new(CryptoProvider { kx_groups, ..rustls::crypto::ring::default_provider() })
@@ -145,7 +168,10 @@ fn serving(verifier: Arc<dyn ClientCertVerifier>, key: Arc<SingleCertAndKey>) ->
     Arc::new(config)
 }
 
-fn dialing(roots: Arc<RootCertStore>, key: Option<Arc<SingleCertAndKey>>) -> ClientConfig {
+pub(super) fn dialing(
+    roots: Arc<RootCertStore>,
+    key: Option<Arc<SingleCertAndKey>>,
+) -> ClientConfig {
     let builder = ClientConfig::builder_with_provider(provider()).with_protocol_versions(&[&TLS13]);
     let builder = builder.expect("ring has TLS 1.3").with_root_certificates(roots);
     let mut config = match key {
@@ -156,32 +182,8 @@ fn dialing(roots: Arc<RootCertStore>, key: Option<Arc<SingleCertAndKey>>) -> Cli
     config
 }
 
-impl Pem {
-    fn read(path: &Path) -> Result<Self, Error> {
-        Ok(Self { path: path.to_owned(), text: text::read(path).map_err(Error::at(path))? })
-    }
-
-    fn certificates(&self) -> Result<Vec<CertificateDer<'static>>, Error> {
-        // The parser's own errors quote the line, which may be part of a key.
-        let parsed: Result<_, _> = CertificateDer::pem_slice_iter(&self.text).collect();
-        parsed.map_err(|_| Error::new(&self.path, "it is not in PEM format"))
-    }
-
-    fn roots(&self) -> Result<RootCertStore, Error> {
-        let mut roots = RootCertStore::empty();
-        for certificate in self.certificates()? {
-            roots.add(certificate).map_err(Error::at(&self.path))?;
-        }
-        if roots.is_empty() {
-            return Err(Error::new(&self.path, "it has no certificate"));
-        }
-        Ok(roots)
-    }
-
-    fn certified_key(&self) -> Result<Arc<SingleCertAndKey>, Error> {
-        let key = PrivateKeyDer::from_pem_slice(&self.text);
-        let key = key.map_err(|_| Error::new(&self.path, "it has no private key"))?;
-        let certified = CertifiedKey::from_der(self.certificates()?, key, &provider());
-        Ok(Arc::new(certified.map_err(Error::at(&self.path))?.into()))
-    }
+pub(super) fn certified_key(file: &PemFile) -> Result<Arc<SingleCertAndKey>, Error> {
+    let key = file.private_key()?;
+    let certified = CertifiedKey::from_der(file.certificates()?, key, &provider());
+    Ok(Arc::new(certified.map_err(Error::at(&file.path))?.into()))
 }

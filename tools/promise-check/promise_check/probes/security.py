@@ -179,7 +179,7 @@ def certificates():
 
     shutil.copytree(cluster.dir / "certs/nodes/worker-1", SCRATCH / "old")
     certs("rotate")
-    certs("issue", *(f"{node.name}=127.0.0.1" for node in cluster.nodes))
+    certs("issue", "operator", *(f"{node.name}=127.0.0.1" for node in cluster.nodes))
     certs("retire")
     for worker in range(3):
         is_back = until(functools.partial(commits, worker), 30)

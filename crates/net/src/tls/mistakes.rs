@@ -1,0 +1,156 @@
+//! An operator's slips with certificates neither stop a cluster nor let a revoked key in.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::tls::files::{AUTHORITIES_FILE, NODE_FILE, REVOKED_FILE};
+use crate::tls::pem_file::PemFile;
+use crate::tls::tests::{assert_shut_out, authority, carries, issue, link, node, until};
+use crate::tls::trust::{Files, Trust, node_name};
+use crate::tls::{Port, Transport, client_config};
+
+fn rewrite(path: &Path, change: impl Fn(&str) -> String) {
+    fs::write(path, change(&fs::read_to_string(path).unwrap())).unwrap();
+}
+
+fn lets_in(trust: &Trust, dir: &Path) -> bool {
+    let chain = PemFile::read(&dir.join(NODE_FILE)).unwrap().certificates().unwrap();
+    trust.check_node(&chain).is_ok()
+}
+
+#[tokio::test]
+async fn a_revocation_holds_however_the_files_were_saved() {
+    let ways: [fn(&str) -> String; 4] = [
+        |text| text.trim_end().to_owned(),
+        |text| format!("\u{feff}{}", text.replace('\n', "\r\n")),
+        |text| text.replace("-----\n-----", "----------"),
+        |text| text.replace('\n', " "),
+    ];
+    for way in ways {
+        let (authority, dir) = authority();
+        let [own, ann, bob] = ["own", "ann", "bob"].map(|name| issue(&authority, name));
+        authority.revoke("ann").unwrap();
+        for file in [REVOKED_FILE, "issued/bob.pem", "ca.key", AUTHORITIES_FILE] {
+            rewrite(&dir.path().join(file), way);
+        }
+        authority.revoke("bob").unwrap();
+        issue(&authority, "own");
+        rewrite(&own.join(REVOKED_FILE), way);
+        assert_shut_out(&ann, &node(&own)).await;
+        assert_shut_out(&bob, &node(&own)).await;
+    }
+}
+
+#[test]
+fn a_list_of_revocations_that_is_cut_short_or_binary_is_refused() {
+    let (authority, _dir) = authority();
+    let [own, _] = ["own", "ann"].map(|name| issue(&authority, name));
+    authority.revoke("ann").unwrap();
+    let list = own.join(REVOKED_FILE);
+    let whole = fs::read(&list).unwrap();
+    let binary = PemFile::read(&list).unwrap().certificates().unwrap().remove(0);
+    for bytes in [&whole[..200], &whole[200..], &binary] {
+        fs::write(&list, bytes).unwrap();
+        let error = Transport::secured(&own).unwrap_err().to_string();
+        assert!(error.contains("revoked.pem: it is not in PEM format"), "{error}");
+    }
+}
+
+#[test]
+fn revocations_at_once_all_hold() {
+    let (authority, _dir) = authority();
+    let names = ["a", "b", "c", "d", "e", "f"];
+    let (own, dirs) = (issue(&authority, "own"), names.map(|name| issue(&authority, name)));
+    std::thread::scope(|scope| {
+        for name in names {
+            scope.spawn(|| authority.revoke(name).unwrap());
+        }
+    });
+    let trust = Trust::new(&Files::read(&own)).unwrap();
+    assert!(!dirs.iter().any(|dir| lets_in(&trust, dir)));
+}
+
+#[test]
+fn an_authority_is_not_retired_while_a_node_depends_on_it() {
+    let (authority, _dir) = authority();
+    let [own, late, _] = ["own", "late", "gone"].map(|name| issue(&authority, name));
+    authority.rotate().unwrap();
+    issue(&authority, "own");
+    let error = authority.retire().unwrap_err().to_string();
+    assert!(error.contains("shut out gone, late;"), "{error}");
+    assert!(lets_in(&Trust::new(&Files::read(&own)).unwrap(), &late));
+    issue(&authority, "late");
+    authority.revoke("gone").unwrap();
+    authority.retire().unwrap();
+}
+
+#[test]
+fn nothing_is_signed_by_the_key_of_a_rotation_that_was_cut_short() {
+    let (authority, _dir) = authority();
+    let own = issue(&authority, "own");
+    let before = fs::read(authority.ca_file()).unwrap();
+    authority.rotate().unwrap();
+    fs::write(authority.ca_file(), before).unwrap();
+    assert!(authority.issue("own", &[], 1).unwrap_err().to_string().contains("certs rotate"));
+    authority.rotate().unwrap();
+    assert!(lets_in(&Trust::new(&Files::read(&own)).unwrap(), &issue(&authority, "new")));
+}
+
+#[test]
+fn only_hosts_that_a_client_could_match_are_taken_and_they_are_remembered() {
+    let (authority, _dir) = authority();
+    for host in ["127.0.0.1:7400", "https://a.example", " a", "a;b", "[::1]", "", "1.2.3", "a."] {
+        assert!(authority.issue("own", &[host.to_owned()], 1).is_err(), "{host:?}");
+    }
+    assert!(!authority.exists());
+    let hosts = ["10.0.0.1", "::1", "*.a.example", "db_1", "Api.example"].map(String::from);
+    authority.issue("own", &hosts, 1).unwrap();
+    assert_eq!(authority.hosts_of("own").unwrap(), hosts);
+}
+
+#[tokio::test]
+async fn a_running_node_keeps_its_own_files_against_another_clusters_but_hears_of_revocations() {
+    for files in [&[NODE_FILE][..], &[AUTHORITIES_FILE], &[NODE_FILE, AUTHORITIES_FILE]] {
+        let ((ours, _our_dir), (theirs, _their_dir)) = (authority(), authority());
+        let [dir, friend, thief] = ["own", "friend", "thief"].map(|name| issue(&ours, name));
+        let (own, foreign) = (node(&dir), issue(&theirs, "own"));
+        for file in files {
+            fs::copy(foreign.join(file), dir.join(file)).unwrap();
+        }
+        fs::copy(thief.join(NODE_FILE), dir.join(REVOKED_FILE)).unwrap();
+        until(async || !own.revoked_keys().is_empty()).await;
+        assert_shut_out(&thief, &own).await;
+        assert!(carries(&mut link(&node(&friend), &own).await).await, "{files:?}");
+    }
+}
+
+#[test]
+fn a_running_node_forgets_no_revocation_when_an_old_folder_is_put_back() {
+    let (authority, _dir) = authority();
+    let [own, thief] = ["own", "thief"].map(|name| issue(&authority, name));
+    let old = Files::read(&own);
+    authority.revoke("thief").unwrap();
+    let (trust, _) = Trust::new(&Files::read(&own)).unwrap().updated(&old);
+    assert!(!lets_in(&trust, &thief) && lets_in(&trust, &own));
+}
+
+#[tokio::test]
+async fn a_running_client_does_not_believe_the_thief_of_a_revoked_key() {
+    let (authority, dir) = authority();
+    let (own, stolen) = (node(&issue(&authority, "own")), dir.path().join("stolen"));
+    fs::rename(issue(&authority, "robbed"), &stolen).unwrap();
+    let config = Arc::new(client_config(Some(&authority.ca_file()), None).unwrap());
+    let believes = async |server: &Transport| {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let far = server.accept(Port::Http, listener.accept().await.unwrap().0);
+        let near = tokio_rustls::TlsConnector::from(config.clone()).connect(node_name(), near);
+        tokio::join!(near, far).0.is_ok()
+    };
+    assert!(believes(&node(&stolen)).await);
+    authority.revoke("robbed").unwrap();
+    assert!(!believes(&node(&stolen)).await && believes(&own).await);
+}

@@ -1,0 +1,44 @@
+"""Which servers a client believes."""
+
+import os
+import ssl
+from pathlib import Path
+
+
+class Trust:
+    """The authorities in a file, less what `revoked.pem` beside it has. Or the system's."""
+
+    def __init__(self, file: str | os.PathLike[str] | None) -> None:
+        self._file = file
+        self.read()
+
+    def read(self) -> None:
+        self.context = ssl.create_default_context(cafile=self._file)
+
+    def check(self, shown: bytes) -> None:
+        """Raises `OSError` if this certificate is revoked, or if that cannot be told."""
+        revoked = Path(self._file).with_name("revoked.pem") if self._file else None
+        if revoked and revoked.exists():
+            try:
+                is_listed = any(_signed_part(it) in shown for it in _certificates(revoked))
+            except (ValueError, IndexError):
+                raise ConnectionError(f"{revoked} is not PEM in UTF-8") from None
+            if is_listed:
+                raise ConnectionError("its certificate is revoked")
+
+
+def _certificates(file: Path) -> list[bytes]:
+    begin, end = "-----BEGIN CERTIFICATE-----", "-----END CERTIFICATE-----"
+    blocks = file.read_text(encoding="utf-8").split(begin)[1:]
+    return [ssl.PEM_cert_to_DER_cert(begin + it[: it.index(end)] + end) for it in blocks]
+
+
+def _signed_part(certificate: bytes) -> bytes:
+    """Anybody can respell an ECDSA signature, but not what it signs."""
+    return _contents(_contents(certificate))
+
+
+def _contents(der: bytes) -> bytes:
+    """Of the first element."""
+    start = 2 + max(der[1] - 0x80, 0)
+    return der[start : start + int.from_bytes(der[2:start] or der[1:2], "big")]

@@ -1,0 +1,39 @@
+// Turning away a server whose key is in the `revoked.pem` beside the file of authorities.
+
+"use strict";
+
+const { X509Certificate } = require("node:crypto");
+const { existsSync, readFileSync } = require("node:fs");
+const { dirname, join } = require("node:path");
+const { checkServerIdentity } = require("node:tls");
+
+const BEGIN = "-----BEGIN CERTIFICATE-----";
+
+/** @param {string} caFile @returns {typeof checkServerIdentity} */
+function checkUnlessRevoked(caFile) {
+  const list = join(dirname(caFile), "revoked.pem");
+  return (host, shown) => {
+    try {
+      if (existsSync(list) && isListed(shown.raw, list)) {
+        return new Error("its certificate is revoked");
+      }
+    } catch (cause) {
+      return new Error(`cannot read ${list} as PEM in UTF-8`, { cause });
+    }
+    return checkServerIdentity(host, shown);
+  };
+}
+
+/**
+ * It compares keys, since anybody can respell an ECDSA signature.
+ * @param {Buffer} shown @param {string} list @returns {boolean}
+ */
+function isListed(shown, list) {
+  const { publicKey } = new X509Certificate(shown);
+  const text = readFileSync(list, "utf8");
+  if (text.includes("\0")) throw new Error("it is not text");
+  const blocks = text.split(BEGIN).slice(1);
+  return blocks.some((rest) => new X509Certificate(BEGIN + rest).publicKey.equals(publicKey));
+}
+
+module.exports = { checkUnlessRevoked };
