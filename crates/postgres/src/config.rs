@@ -18,6 +18,8 @@ pub struct Config {
     pub urls: Vec<String>,
     /// Connection parameters, by libpq's names, for the URLs that lack them.
     pub defaults: BTreeMap<String, String>,
+    /// Whether a server on another machine must prove who it is, unless an `sslmode` says otherwise.
+    pub is_secured: bool,
     /// The cluster that must be there already, if it is known.
     pub cluster_id: Option<u64>,
     /// What a commit must mean.
@@ -46,6 +48,7 @@ impl Config {
         Self {
             urls,
             defaults: BTreeMap::new(),
+            is_secured: false,
             cluster_id: None,
             durability: Durability::Majority,
             is_primary_listed: false,

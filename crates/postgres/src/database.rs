@@ -25,7 +25,8 @@ pub(crate) struct Database {
 
 impl Database {
     pub(crate) fn new(url: &str, config: &Config) -> Result<Self, Error> {
-        let login = Arc::new(Login::new(Parameters::parse(url, &config.defaults)?)?);
+        let login =
+            Arc::new(Login::new(Parameters::parse(url, &config.defaults)?, config.is_secured)?);
         let standbys = (config.durability == Durability::Majority).then(|| {
             let roster = config.rosters.of(url, login.servers.len());
             let is_primary_listed = config.is_primary_listed;

@@ -43,14 +43,16 @@ pub(crate) struct Login {
 }
 
 impl Login {
-    pub(crate) fn new(mut parameters: Parameters) -> Result<Self, Error> {
+    pub(crate) fn new(mut parameters: Parameters, is_secured: bool) -> Result<Self, Error> {
         let mut config = Config::new();
         config.application_name("leaseflow");
         parameters.take("user").map(|user| config.user(user));
         parameters.take("password").map(|password| config.password(password));
         parameters.take("dbname").map(|name| config.dbname(name));
         parameters.take("options").map(|options| config.options(options));
-        let (servers, tls) = (parameters.take_servers()?, Tls::new(&mut parameters, &mut config)?);
+        let servers = parameters.take_servers()?;
+        let is_strict = is_secured && !servers.iter().all(Server::is_loopback);
+        let tls = Tls::new(&mut parameters, &mut config, is_strict)?;
         parameters.finish()?;
         Ok(Self { servers, link: Arc::default(), config, tls })
     }
@@ -96,6 +98,12 @@ impl Login {
                     Error::Refused(second) => Error::Refused(format!("{first}; and then {second}")),
                     passing => passing,
                 })
+            }
+            (Err(Error::Refused(reason)), None) if self.tls.is_strict_unasked => {
+                Err(Error::Refused(format!(
+                    "{reason}. A secured worker verifies a server on another machine: set \
+                     PGSSLROOTCERT to its authority, or name a weaker sslmode in the URL"
+                )))
             }
             (opened, _) => opened,
         }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::env::{self, VarError};
+use std::net::IpAddr;
 
 use percent_encoding::percent_decode_str;
 
@@ -69,6 +70,12 @@ pub(crate) struct Server {
     /// What is dialled: `hostaddr`, or else the name.
     pub host: String,
     pub port: u16,
+}
+
+impl Server {
+    pub(crate) fn is_loopback(&self) -> bool {
+        self.host == "localhost" || self.host.parse().is_ok_and(|it: IpAddr| it.is_loopback())
+    }
 }
 
 /// Those that have yet to be taken.

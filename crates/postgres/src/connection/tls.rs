@@ -46,15 +46,19 @@ pub(crate) struct Tls {
     pub connector: MakeRustlsConnect,
     /// What to try next if a server turns the login's own mode away.
     pub fallback: Option<SslMode>,
+    /// Whether the server is verified though no `sslmode` was given.
+    pub is_strict_unasked: bool,
 }
 
 impl Tls {
-    /// Takes its parameters, and sets `login` by them.
+    /// Takes its parameters, and sets `login` by them. If `is_strict`, the default mode is `require`.
     pub(crate) fn new(
         parameters: &mut Parameters,
         login: &mut tokio_postgres::Config,
+        is_strict: bool,
     ) -> Result<Self, Error> {
-        let mode = parameters.choose("sslmode", &MODES)?.unwrap_or(Mode::Prefer);
+        let asked = parameters.choose("sslmode", &MODES)?;
+        let mode = asked.unwrap_or(if is_strict { Mode::Require } else { Mode::Prefer });
         let bindings = [
             ("disable", ChannelBinding::Disable),
             ("prefer", ChannelBinding::Prefer),
@@ -83,7 +87,8 @@ impl Tls {
         login.ssl_mode(first).ssl_negotiation(way).channel_binding(binding);
         let config =
             client_config(parameters, trust, first != SslMode::Disable || fallback.is_some())?;
-        Ok(Self { connector: MakeRustlsConnect::new(config), fallback })
+        let is_strict_unasked = is_strict && asked.is_none();
+        Ok(Self { connector: MakeRustlsConnect::new(config), fallback, is_strict_unasked })
     }
 }
 

@@ -273,3 +273,20 @@ async fn certificates_and_keys_may_begin_with_a_byte_order_mark() {
     let query = "sslmode=verify-full&sslrootcert=~root.crt&sslcert=~shop.crt&sslkey=~shop.key";
     assert_eq!(lab.judge("shop", "localhost", query).await, None);
 }
+
+#[tokio::test]
+async fn a_secured_worker_verifies_a_server_that_is_not_named_as_loopback_unless_told_otherwise() {
+    let lab = Lab::start().await;
+    let refusal = async |host, query| {
+        let config = Config::new(vec![lab.url("postgres", host, query)]);
+        open(&Config { is_secured: true, ..config }).await.err()
+    };
+    // Only the resolver knows that this is loopback.
+    let far = "127.1";
+    assert!(refusal(far, "").await.unwrap().contains("PGSSLROOTCERT"));
+    assert_eq!(refusal(far, "sslmode=prefer").await, None);
+    assert_eq!(refusal("127.0.0.1", "").await, None);
+    lab.show("localhost", Some("root"), &[LOCALHOST], 30).await;
+    assert!(refusal("localhost", "hostaddr=127.1").await.unwrap().contains("PGSSLROOTCERT"));
+    assert_eq!(refusal("localhost", "hostaddr=127.1&sslrootcert=~root.crt").await, None);
+}

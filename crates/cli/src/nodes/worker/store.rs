@@ -96,7 +96,7 @@ impl Args {
         if self.urls.is_empty() {
             self.open_built_in(transport).await
         } else {
-            self.open_postgres().await
+            self.open_postgres(transport).await
         }
     }
 
@@ -122,9 +122,10 @@ impl Args {
         Ok(Ok(Opened::BuiltIn(store.bound_to_incarnation())))
     }
 
-    async fn open_postgres(&self) -> Result<Result<Opened, Unavailable>> {
+    async fn open_postgres(&self, transport: &Transport) -> Result<Result<Opened, Unavailable>> {
         let mut config = leaseflow_postgres::Config::new(self.urls.clone());
         config.defaults = defaults_from_environment()?;
+        config.is_secured = transport.is_secured();
         config.is_primary_listed = self.primary_is_listed;
         config.rosters = self.rosters.clone();
         config.is_drill = self.drill;
