@@ -8,7 +8,9 @@ FROM $BASE
 RUN --mount=type=bind,target=/dist \
     groupadd --gid 7400 leaseflow \
     && useradd --uid 7400 --gid 7400 --home-dir /var/lib/leaseflow leaseflow \
-    && dpkg --install /dist/leaseflow_*.deb
+    && apt-get update \
+    && apt-get install --yes --no-install-recommends /dist/leaseflow_*.deb \
+    && rm -rf /var/lib/apt/lists/*
 
 USER 7400:7400
 WORKDIR /var/lib/leaseflow
