@@ -306,6 +306,14 @@ mod tests {
     use super::*;
     use crate::shape::ClusterId;
 
+    /// RUSTSEC-2024-0437: parsed as a protobuf, these bytes would overflow the stack.
+    #[test]
+    fn an_entry_of_nested_protobuf_groups_is_read_back_unparsed() {
+        use protobuf::Message;
+        let stored = BytesValue { value: vec![0x13; 1 << 20], ..BytesValue::default() };
+        assert!(BytesValue::parse_from_bytes(&stored.write_to_bytes().unwrap()).unwrap() == stored);
+    }
+
     #[test]
     fn damage_at_the_end_of_an_older_file_is_reported() -> io::Result<()> {
         let (data, address) = (tempfile::tempdir()?, ([127, 0, 0, 1], 0).into());
