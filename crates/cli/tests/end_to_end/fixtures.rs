@@ -287,6 +287,11 @@ async fn a_cluster_of_09bb36ff_that_was_killed_in_a_split_opens_whole() {
     open_cluster("09bb36ff/cluster", 22, false).await;
 }
 
+#[tokio::test]
+async fn a_cluster_of_d617ce4c_that_was_killed_in_a_split_opens_whole() {
+    open_cluster("d617ce4c/cluster", 23, false).await;
+}
+
 async fn open_postgres(name: &str, version: u32) {
     let fixture = Fixture::unpack(name).await;
     // PostgreSQL may run as another user, who must be able to reach its folder.
@@ -324,6 +329,11 @@ async fn a_postgres_database_of_09bb36ff_opens_whole() {
     open_postgres("09bb36ff/postgres", 22).await;
 }
 
+#[tokio::test]
+async fn a_postgres_database_of_d617ce4c_opens_whole() {
+    open_postgres("d617ce4c/postgres", 23).await;
+}
+
 async fn open_dev(name: &str) {
     let fixture = Fixture::unpack(name).await;
     let address = format!("127.0.0.1:{}", fixture.place.base_port);
@@ -351,6 +361,11 @@ async fn a_dev_folder_of_09bb36ff_opens_whole() {
     open_dev("09bb36ff/dev").await;
 }
 
+#[tokio::test]
+async fn a_dev_folder_of_d617ce4c_opens_whole() {
+    open_dev("d617ce4c/dev").await;
+}
+
 async fn restore(name: &str) {
     restore_from(&Fixture::unpack(name).await, "backup").await;
 }
@@ -365,14 +380,27 @@ async fn restore_from(fixture: &Fixture, source: &str) {
 
 #[tokio::test]
 async fn an_archive_of_09bb36ff_is_restored_whole() {
-    let mut fixture = Fixture::unpack("09bb36ff/archive").await;
+    restore_archive("09bb36ff/archive").await;
+}
+
+#[tokio::test]
+async fn an_archive_of_d617ce4c_is_restored_whole() {
+    restore_archive("d617ce4c/archive").await;
+}
+
+async fn restore_archive(name: &str) {
+    let mut fixture = Fixture::unpack(name).await;
     fixture.expected.answers.truncate(fixture.expected.archived);
     restore_from(&fixture, &format!("file://{}", fixture.place.path("archive").display())).await;
 }
 
 #[tokio::test]
 async fn a_primary_and_a_standby_of_09bb36ff_go_on_with_their_archive() {
-    let fixture = Fixture::unpack("09bb36ff/archive").await;
+    go_on_with_archive("09bb36ff/archive").await;
+}
+
+async fn go_on_with_archive(name: &str) {
+    let fixture = Fixture::unpack(name).await;
     let [primary, standby] = [("primary", 0), ("standby", 1)].map(|(folder, place)| {
         let base_port = fixture.place.base_port + place * Spec::port_count(3, 3) as u16;
         let cluster = fixture.move_cluster(folder, base_port);
@@ -390,6 +418,11 @@ async fn a_primary_and_a_standby_of_09bb36ff_go_on_with_their_archive() {
 #[tokio::test]
 async fn a_backup_of_09bb36ff_is_restored_whole() {
     restore("09bb36ff/backup").await;
+}
+
+#[tokio::test]
+async fn a_backup_of_d617ce4c_is_restored_whole() {
+    restore("d617ce4c/backup").await;
 }
 
 #[tokio::test]
