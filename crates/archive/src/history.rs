@@ -167,6 +167,13 @@ impl Archive {
         Err(Error::Refused("the archive has no cut".to_owned()))
     }
 
+    /// Whether its cluster, or a standby, may have gone on without it, and revoked tokens.
+    pub async fn was_left(&self) -> Result<bool, Error> {
+        let Some(last) = self.timelines().await?.pop() else { return Ok(false) };
+        let was_stopped = unless_lost(self.check(last, Name::End).await)?.is_some();
+        Ok(was_stopped || self.promoted().await?.is_some())
+    }
+
     async fn last_by(
         &self,
         timeline: Timeline,

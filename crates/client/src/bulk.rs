@@ -36,6 +36,16 @@ impl Client {
         self.call(Method::POST, "/v1/restore", body).await
     }
 
+    /// Takes the last step. Gives what its tokens that are good are now called, if the worker says.
+    pub async fn end_load(&self, step: &LoadStep) -> Result<Option<Vec<String>>, Error> {
+        #[derive(serde::Deserialize)]
+        struct Ended {
+            token_names: Option<Vec<String>>,
+        }
+        let body = serde_json::to_vec(step).expect("a step is plain data");
+        Ok(self.call::<Ended>(Method::POST, "/v1/restore", body).await?.token_names)
+    }
+
     /// Loads an encoded [batch](leaseflow_protocol::load::LoadBatch). It may be repeated.
     pub async fn load_batch(&self, batch: Bytes) -> Result<(), Error> {
         self.call(Method::POST, "/v1/restore/batches", batch).await

@@ -82,6 +82,9 @@ pub enum Error {
     /// It is in another version of the format.
     #[error("it is in another format; use the version of Leaseflow that made it")]
     OtherFormat,
+    /// It has a sound section that this program does not know.
+    #[error("it was made by a newer Leaseflow; use that version, or a later one")]
+    Newer,
     /// It has no end.
     #[error("it is incomplete")]
     Incomplete,
@@ -132,7 +135,7 @@ impl<R: Read> Reader<R> {
         if u64::from_le_bytes(self.array()?) != self.checksum {
             return Err(Error::Damaged);
         }
-        postcard::from_bytes(&body).map_err(|_| Error::Damaged)
+        postcard::from_bytes(&body).map_err(|_| Error::Newer)
     }
 
     /// Looks behind [`Section::End`]. Anything but a backup may be there, as on a device.
@@ -176,6 +179,13 @@ mod tests {
             sections.push(reader.section()?);
         }
         Ok(sections)
+    }
+
+    #[test]
+    fn a_sound_section_of_an_unknown_kind_is_called_newer() {
+        let (body, checksum) = ([99], xxh3_64_with_seed(&[99], 0).to_le_bytes());
+        let file = [&FORMAT[..], &1_u32.to_le_bytes(), &body, &checksum].concat();
+        assert!(matches!(read(&file), Err(Error::Newer)));
     }
 
     #[test]

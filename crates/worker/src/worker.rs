@@ -5,6 +5,7 @@ use std::time::Duration;
 use std::{io, iter, mem};
 
 use leaseflow_engine::{Counter, Queues, Redo};
+use leaseflow_net::access::Keyring;
 use leaseflow_protocol::membership::Profile;
 use leaseflow_protocol::store::{MetaRequest, Request, Store};
 use tokio::net::TcpListener;
@@ -92,7 +93,9 @@ impl Worker {
         let handles = intake.iter().map(Thread::handle).collect();
         let offload = Arc::new(Offload::new(engine.handle(), handles, nap, connections.clone()));
         let is_drained = watch::Sender::default();
-        let shell = start_shell(config, store, &offload, &profile, &peer_listener, &is_drained)?;
+        let keyring = config.transport.is_secured().then(Keyring::default);
+        let shell =
+            start_shell(config, store, keyring, &offload, &profile, &peer_listener, &is_drained)?;
         let (router, routers) = watch::channel(http::guarded_router(&shell));
         connections.spawn(http::serve(transport, offload, routers, is_drained, http_listener));
         Ok(Self { shell, profile, router, connections, peer_listener, _threads: (engine, intake) })
@@ -105,6 +108,7 @@ impl Worker {
         let fresh = start_shell(
             config.clone(),
             store,
+            self.shell.keyring.as_deref().map(Keyring::successor),
             offload,
             &self.profile,
             &self.peer_listener,
@@ -190,6 +194,7 @@ impl Drop for Worker {
 fn start_shell(
     config: Config,
     store: Arc<dyn Store>,
+    keyring: Option<Keyring>,
     offload: &Offload,
     profile: &Profile,
     peer_listener: &std::net::TcpListener,
@@ -207,7 +212,7 @@ fn start_shell(
         uploads: Uploads::new(gate.clone(), config.is_drill),
         looks: Default::default(),
         queue_news: Default::default(),
-        keyring: config.transport.is_secured().then(Arc::default),
+        keyring: keyring.map(Arc::new),
         config,
         store: gate.clone(),
         tasks,

@@ -15,6 +15,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
 use indicatif::{ProgressBar, ProgressStyle};
+use leaseflow_client::Download;
+use leaseflow_protocol::version::ClusterVersion;
 use tempfile::NamedTempFile;
 
 use crate::data::backup_contents::{Contents, relay};
@@ -46,11 +48,25 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     stream(sink, args.remote).await
 }
 
+async fn begin(remote: &Remote) -> Result<Download> {
+    let client = remote.connect().await?;
+    let (chunks, status) = tokio::join!(client.backup(), client.status());
+    // The scope `backup` may not ask, but is no older than that version.
+    if status.is_ok_and(|status| {
+        status.view.version < ClusterVersion::ARCHIVE && status.view.tokens_revision > 0
+    }) {
+        eprintln!(
+            "this backup will have no tokens; backups have them once the upgrade is finalized"
+        );
+    }
+    Ok(chunks?)
+}
+
 async fn save(path: &Path, remote: Remote) -> Result<()> {
     let unwritable = || format!("cannot write {}", path.display());
     let folder = path.parent().with_context(unwritable)?;
     let mut partial = NamedTempFile::with_suffix_in(".partial", folder).with_context(unwritable)?;
-    let mut chunks = remote.connect().await?.backup().await?;
+    let mut chunks = begin(&remote).await?;
     let style = ProgressStyle::with_template("{spinner} {bytes}, {bytes_per_sec}, {elapsed}")?;
     let progress = ProgressBar::no_length().with_style(style);
     while let Some(chunk) = chunks.try_next().await? {
@@ -77,7 +93,7 @@ async fn save(path: &Path, remote: Remote) -> Result<()> {
 async fn stream(mut sink: File, remote: Remote) -> Result<()> {
     const UNWRITABLE: &str = "cannot write the backup";
     ensure!(!sink.is_terminal(), "a backup is not text; pipe it, or name a file");
-    let chunks = remote.connect().await?.backup().await?;
+    let chunks = begin(&remote).await?;
     let write = |chunk: &[u8]| sink.write_all(chunk).context(UNWRITABLE);
     let contents = relay(chunks, write, |copy| Contents::check(copy).context(UNFIT)).await?;
     match sink.sync_all() {

@@ -110,10 +110,8 @@ impl Contents {
         let reader = match Reader::new(BufReader::new(file)) {
             Ok(reader) => reader,
             Err(backup::Error::NotABackup | backup::Error::Incomplete) => return Ok(false),
-            Err(backup::Error::OtherFormat | backup::Error::Damaged | backup::Error::Several) => {
-                return Ok(self.keys == 0);
-            }
             Err(backup::Error::Io(error)) => return Err(error),
+            Err(_) => return Ok(self.keys == 0),
         };
         let mut old = Batches { reader, ready: VecDeque::new(), ending: None, tokens: Vec::new() };
         let (mut keys, mut ids) = (0, 0);

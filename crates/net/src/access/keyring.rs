@@ -7,8 +7,11 @@
 //!
 //! A copy that has not been confirmed for [`TRUSTED_FOR`] allows only monitoring, which matters most
 //! while the store is down. So that bounds a revocation which could not be seen through.
+//!
+//! A store that goes back may list a revoked token again. Each node that saw it go refuses it still,
+//! and takes it off that list.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
@@ -52,6 +55,7 @@ pub struct Keyring {
 struct Known {
     good: Arc<GoodTokens>,
     specs: HashMap<TokenHash, Arc<TokenSpec>>,
+    revoked: HashSet<TokenHash>,
     /// When the last question that the store answered was sent.
     confirmed: Option<Instant>,
     /// Which that was.
@@ -71,6 +75,12 @@ pub(crate) enum Basis {
 }
 
 impl Keyring {
+    /// One that knows nothing but the revocations which this has seen.
+    pub fn successor(&self) -> Self {
+        let known = Known { revoked: self.known.borrow().revoked.clone(), ..Known::default() };
+        Self { known: watch::Sender::new(known), ..Self::default() }
+    }
+
     /// Keeps the copy up to date.
     pub async fn follow(&self, store: &dyn Store) -> Infallible {
         loop {
@@ -96,15 +106,34 @@ impl Keyring {
 
     /// Goes on until the store answers.
     async fn ask(&self, store: &dyn Store) {
+        let mut known = Some(self.known.borrow().good.revision);
         loop {
             let question = (self.asked.fetch_add(1, SeqCst) + 1, Instant::now());
-            let known = Some(self.known.borrow().good.revision);
             match store.call(Request::Meta(MetaRequest::Tokens { known })).await {
-                Ok(Reply::Tokens(list)) => return self.confirm(question, Some(list)),
+                Ok(Reply::Tokens(mut list)) => {
+                    if !self.drop_revived(&mut list) {
+                        return self.confirm(question, Some(list));
+                    }
+                    // Its revisions are no longer those that this copy goes by.
+                    known = None;
+                    drop(store.call(Request::Meta(MetaRequest::ReplaceTokens(list))).await);
+                    sleep(REFRESH_PAUSE).await;
+                }
                 Ok(Reply::Done) => return self.confirm(question, None),
                 _ => sleep(REFRESH_PAUSE).await,
             }
         }
+    }
+
+    /// Takes out the tokens that were revoked before, and tells whether there were any.
+    fn drop_revived(&self, list: &mut TokenList) -> bool {
+        let known = self.known.borrow();
+        let revived = list.tokens.extract_if(.., |(hash, _)| known.revoked.contains(hash));
+        let names: Vec<_> = revived.map(|(_, spec)| spec.name).collect();
+        if !names.is_empty() {
+            tracing::warn!("the store has gone back; revoking the tokens {names:?} again");
+        }
+        !names.is_empty()
     }
 
     fn confirm(&self, (number, asked): (u64, Instant), changed: Option<TokenList>) {
@@ -113,8 +142,14 @@ impl Keyring {
             if let Some(TokenList { revision, tokens }) = changed {
                 let hashes = tokens.iter().map(|(hash, _)| *hash).collect();
                 let specs = tokens.into_iter().map(|(hash, spec)| (hash, Arc::new(spec)));
-                (known.good, known.specs) =
-                    (Arc::new(GoodTokens { revision, hashes }), specs.collect());
+                let before = std::mem::replace(&mut known.specs, specs.collect());
+                // Otherwise they were lost with the store's state, and may be restored with it.
+                if revision > known.good.revision {
+                    known
+                        .revoked
+                        .extend(before.into_keys().filter(|it| !known.specs.contains_key(it)));
+                }
+                known.good = Arc::new(GoodTokens { revision, hashes });
             }
         });
     }
@@ -315,6 +350,23 @@ mod tests {
 
     async fn may_read(keyring: &Keyring, hash: TokenHash) -> bool {
         keyring.catch_up(TRUSTED_FOR).await.is_ok() && keyring.rights(&hash).allow(Need::Read)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_token_stays_revoked_when_the_store_goes_back() {
+        with_root(async |store, keyring, hash| {
+            let spec = TokenSpec { name: "root".into(), scopes: vec![Scope::Admin] };
+            let kept = ([7; 32], TokenSpec { name: "kept".into(), ..spec.clone() });
+            tokens::revoke(store, "root", None).await.unwrap();
+            assert!(!may_read(keyring, hash).await);
+            let mut earlier = MemoryStore::new(Layout::even(1));
+            let list = TokenList { revision: 0, tokens: vec![(hash, spec), kept.clone()] };
+            earlier.apply(Request::Meta(MetaRequest::ReplaceTokens(list)), 0).unwrap();
+            *store.1.lock().unwrap() = Some(earlier);
+            assert!(!may_read(keyring, hash).await && may_read(keyring, kept.0).await);
+            assert_eq!(tokens::list(store).await.tokens, [kept.1]);
+        })
+        .await;
     }
 
     #[tokio::test(start_paused = true)]

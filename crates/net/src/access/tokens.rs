@@ -151,7 +151,8 @@ fn refuse<T>(message: impl Into<String>) -> Result<T, Problem> {
     Err(Problem::new(Code::BadRequest, message))
 }
 
-async fn read(store: &dyn Store) -> TokenList {
+/// Every token that is good, with its hash.
+pub async fn read(store: &dyn Store) -> TokenList {
     ask(store, MetaRequest::Tokens { known: None }).await
 }
 

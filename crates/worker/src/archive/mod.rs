@@ -10,6 +10,7 @@
 //! | `bases` | Having a base scanned, and dropping what is too old |
 //! | `scans` | Each worker's share of that scan |
 //! | `feed` | Reading the change feed for a client |
+//! | `revocations` | Waiting until it has a revocation |
 //! | `setting` | Turning the archive on and off |
 //! | `progress` | Asking the store how it stands |
 
@@ -21,5 +22,6 @@ mod holding;
 pub(crate) mod keeper;
 mod mending;
 pub(crate) mod progress;
+pub(crate) mod revocations;
 pub(crate) mod scans;
 pub(crate) mod setting;

@@ -6,6 +6,7 @@ use axum::body::Body;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
+use futures::FutureExt;
 use leaseflow_net::access::{Caller, tokens};
 use leaseflow_protocol::access::{Need, NewToken, TokenSpecs};
 use leaseflow_protocol::admin::{
@@ -29,6 +30,7 @@ use super::call::{Call, malformed};
 use super::spelling::{self, Failure};
 use crate::admin::overview::Survey;
 use crate::admin::{deployments, id_window, rollout, upgrade};
+use crate::archive::revocations;
 use crate::clock::unix_ms;
 use crate::reads::{listing, records};
 use crate::standby::orders;
@@ -39,6 +41,8 @@ const NOTE_BYTES_MAX: usize = 256;
 const SETTING_BYTES_MAX: usize = 4 << 10;
 const TOKENS_ARE_LATE: &str =
     "the store did not answer in time; list the tokens to see what it did";
+const ARCHIVE_IS_LATE: &str = "the token can do nothing more here, but the archive has yet to hear \
+    of that, so a restore or a promotion would bring it back; see `leaseflow archive status`";
 const REVOCATION_IS_LATE: &str = "the token is off the list, but some worker has yet to confirm \
                                   that it can do nothing there; check the status, and revoke it again";
 const CODE_IS_LATE: &str = "this worker has not loaded the current deployment, so it cannot tell \
@@ -191,6 +195,8 @@ pub(super) async fn revoke_token(mut call: Call) -> Reply<TokenSpecs> {
         let enforced = call.within(REVOCATION_IS_LATE, rollout::complete(&call.shell)).await;
         enforced.map_err(Failure::Unknown)?;
         call.ask(orders::check_stays_revoked(&call.shell, &name)).await?;
+        let archived = revocations::until_archived(&call.shell).map(Ok);
+        call.within(ARCHIVE_IS_LATE, archived).await.map_err(Failure::Unknown)?;
     }
     left.map(Json)
 }

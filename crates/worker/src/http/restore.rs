@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::body::Body;
-use leaseflow_protocol::load::{Load, LoadBatch, LoadStage};
+use leaseflow_net::access::tokens;
+use leaseflow_protocol::load::{Load, LoadBatch, LoadStage, LoadStep};
 use leaseflow_protocol::request::Problem;
 use leaseflow_protocol::standby::{Follow, Stage, StandbyStatus};
+use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
 use super::call::{Call, malformed};
@@ -24,15 +26,30 @@ const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// Workers that have not begun a new tenure by then may be dead.
 const REJOINING_MAX: Duration = Duration::from_secs(2);
 
-pub(super) async fn step(call: Call, body: Body) -> Result<Json<Load>, Failure> {
+#[derive(Serialize)]
+pub(super) struct Stepped {
+    #[serde(flatten)]
+    load: Load,
+    /// What the tokens in the step are called here, if they are good.
+    token_names: Vec<String>,
+}
+
+pub(super) async fn step(call: Call, body: Body) -> Result<Json<Stepped>, Failure> {
     let (step, shell) = (call.json(body, BODY_BYTES_MAX).await?, &*call.shell);
+    let sent = match &step {
+        LoadStep::End { tokens, .. } => tokens.iter().map(|(hash, _)| *hash).collect(),
+        _ => Vec::new(),
+    };
     let taking = async {
         let workers = shell.current_view().await?.live().count();
         let load = Loader { shell, by: call.caller.token() }.take(step).await?;
         if matches!(load.stage, LoadStage::Ended | LoadStage::Abandoned) {
             await_service(shell, workers).await?;
         }
-        Ok(load)
+        let good =
+            if sent.is_empty() { Vec::new() } else { tokens::read(&*shell.store).await.tokens };
+        let restored = good.into_iter().filter(|(hash, _)| sent.contains(hash));
+        Ok(Stepped { load, token_names: restored.map(|(_, spec)| spec.name).collect() })
     };
     call.change("the store did not answer in time", taking).await.map(Json)
 }

@@ -79,7 +79,14 @@ async fn settings_of(archive: &Archive, moment: &Moment) -> Result<Settings> {
     let cut = &moment.cut.cut;
     let code = archive.code(moment.timeline, cut.deployment).await?;
     let tokens = archive.tokens().await?.tokens;
-    Ok(Settings { unix_ms: cut.unix_ms, code, id_window: cut.id_window, tokens })
+    let are_tokens_current = !archive.was_left().await?;
+    Ok(Settings {
+        unix_ms: cut.unix_ms,
+        code,
+        id_window: cut.id_window,
+        tokens,
+        are_tokens_current,
+    })
 }
 
 /// Reads every object that the restore will.

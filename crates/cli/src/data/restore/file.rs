@@ -52,6 +52,7 @@ pub(super) async fn restore(path: &Path, target: Option<Target>) -> Result<()> {
         code: ending.code,
         id_window: ending.id_window,
         tokens,
+        are_tokens_current: false,
     };
     target
         .restore(Source {

@@ -29,6 +29,7 @@ pub(super) struct Target {
     pub(super) remote: Remote,
     pub(super) parallel: u16,
     pub(super) keep_closed: bool,
+    pub(super) with_tokens: bool,
 }
 
 /// What is restored.
@@ -88,7 +89,7 @@ struct Loading {
 impl Target {
     pub(super) async fn restore(
         self,
-        source: Source<impl Stream<Item = Result<Part>>>,
+        mut source: Source<impl Stream<Item = Result<Part>>>,
     ) -> Result<()> {
         let clients = self.remote.connect_to_each().await?;
         let begin = LoadStep::Begin(source.name);
@@ -96,21 +97,34 @@ impl Target {
         if load.stage == LoadStage::Ended {
             ensure!(!self.keep_closed, "this cluster is open already; restore into a new one");
             eprintln!("this backup has been restored here already; nothing was changed");
-            return Ok(());
+            let end =
+                LoadStep::End { source: load.source, tenures: 0, tokens: source.settings.tokens };
+            return self.end(&clients[0], &end).await;
+        }
+        if !self.with_tokens {
+            source.settings.drop_stale_tokens();
         }
         let (window, progress) =
             (Window::new(self.remote.timeout()), progress_bar("loading", source.part_count));
         let loading = Loading { clients, target: self, load, window };
-        let names: Vec<_> =
-            source.settings.tokens.iter().map(|(_, spec)| printable(&spec.name)).collect();
         let restored = loading.go_on(source.parts, source.settings, &progress).await;
         progress.finish_and_clear();
         restored.context("the restore is incomplete; run it again to go on")?;
         eprintln!("restored {}, in {:.1?}", source.contents, progress.elapsed());
         if loading.target.keep_closed {
             eprintln!("the cluster stays closed; to open it, run this without --keep-closed");
-        } else if !names.is_empty() {
-            eprintln!("these tokens are good here too: {}", names.join(", "));
+        }
+        Ok(())
+    }
+
+    /// Takes the last step, and names its tokens as the cluster does.
+    async fn end(&self, client: &Client, step: &LoadStep) -> Result<()> {
+        match self.insist(async || client.end_load(step).await).await? {
+            Some(names) if names.is_empty() => {}
+            Some(names) => {
+                eprintln!("these tokens are good here too: {}", printable(&names.join(", ")))
+            }
+            None => eprintln!("see `leaseflow tokens list` for the tokens that are good here"),
         }
         Ok(())
     }
@@ -154,7 +168,7 @@ impl Loading {
         settings.deploy(client, self.load.deployment).await?;
         let end =
             LoadStep::End { source: self.load.source.clone(), tenures, tokens: settings.tokens };
-        Ok(self.target.insist(async || client.take_load_step(&end).await).await.map(drop)?)
+        self.target.end(client, &end).await
     }
 
     /// Passes over the first few parts, and tells `loaded` how many are done.

@@ -38,6 +38,10 @@ pub(crate) struct Args {
     /// restored. Run it again without this to open it.
     #[arg(long, conflicts_with_all = ["check", "abandon"])]
     keep_closed: bool,
+    /// Make the tokens in a file, or in an archive that has ended, good here too, even those that
+    /// were revoked since.
+    #[arg(long, conflicts_with_all = ["check", "abandon"])]
+    with_tokens: bool,
     /// How many batches to have in flight at most [default: 32, or 8 for each URL, up to 256]
     #[arg(long, value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=256))]
@@ -54,11 +58,11 @@ fn parse_time(text: &str) -> Result<u64, &'static str> {
 }
 
 pub(crate) async fn run(args: Args) -> Result<()> {
-    let Args { file, to, check, keep_closed, parallel, remote, .. } = args;
+    let Args { file, to, check, keep_closed, with_tokens, parallel, remote, .. } = args;
     let Some(path) = file else { return abandon(&remote).await };
     let parallel = parallel.unwrap_or((8 * remote.urls.len()).clamp(32, 256) as u16);
     let patience = remote.timeout();
-    let target = (!check).then_some(loading::Target { remote, parallel, keep_closed });
+    let target = (!check).then_some(loading::Target { remote, parallel, keep_closed, with_tokens });
     match path.to_str().filter(|name| is_archive_url(name)) {
         Some(url) => archive::restore(url, to, patience, target).await,
         None => {

@@ -10,13 +10,15 @@ use leaseflow_protocol::membership::{Deployment, DeploymentId};
 use leaseflow_protocol::{IdWindow, Value};
 
 use crate::admin::deploy::Note;
-use crate::terminal::time;
+use crate::terminal::{printable, time};
 
 pub(super) struct Settings {
     pub(super) unix_ms: u64,
     pub(super) code: Option<Value>,
     pub(super) id_window: IdWindow,
     pub(super) tokens: Vec<(TokenHash, TokenSpec)>,
+    /// Whether the source has heard of every revocation.
+    pub(super) are_tokens_current: bool,
 }
 
 async fn latest(client: &Client) -> Result<Option<Deployment>> {
@@ -28,6 +30,17 @@ fn id_of(deployment: &Option<Deployment>) -> DeploymentId {
 }
 
 impl Settings {
+    pub(super) fn drop_stale_tokens(&mut self) {
+        if !self.are_tokens_current && !self.tokens.is_empty() {
+            let names: Vec<_> = self.tokens.drain(..).map(|(_, spec)| spec.name).collect();
+            eprintln!(
+                "leaving out these tokens, which may have been revoked since: {}\nmake new ones \
+                 afterwards, or stop this and run it again with --with-tokens",
+                printable(&names.join(", "))
+            );
+        }
+    }
+
     pub(super) async fn set_id_window(&self, client: &Client) -> Result<()> {
         while self.id_window.is_in_force() {
             let view = client.view().await?;

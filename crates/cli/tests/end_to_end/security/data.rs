@@ -78,7 +78,7 @@ async fn tokens_come_back_with_a_backup_and_none_that_was_revoked_with_an_archiv
         let new =
             Secured::of(Spec::new(BINARY, place.path(name), 1, 1, place.base_port), place).await;
         let own = new.token("app", "read");
-        new.operate(&[&["restore"], source].concat()).succeeds();
+        new.operate(&[&["restore", "--with-tokens"], source].concat()).succeeds();
         for (token, expected) in [(&own, 404), (&reader, 404), (&leaked, 401)] {
             assert_eq!(
                 new.api("worker-0", Some(token)).call(Method::GET, "/v1/keys/k").await.status,

@@ -4,6 +4,7 @@ mod data;
 mod endpoints;
 mod held;
 mod ports;
+mod restoring;
 mod standby;
 mod tokens;
 

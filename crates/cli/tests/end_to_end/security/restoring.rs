@@ -1,0 +1,95 @@
+//! No restore makes a revoked token good, unless the operator asks for that.
+
+use std::fs;
+
+use leaseflow_cluster::Spec;
+use reqwest::Method;
+
+use super::Secured;
+use crate::harness::{BINARY, Place, leaseflow};
+
+impl Secured {
+    async fn small(place: Place, name: &str, flags: &[&str]) -> Self {
+        let flags: Vec<_> = flags.iter().map(ToString::to_string).collect();
+        let spec = Spec::new(BINARY, place.path(name), 1, 1, place.base_port);
+        Self::of(Spec { worker_flags: flags.clone(), store_flags: flags, ..spec }, place).await
+    }
+
+    async fn replaced_by(self, name: &str) -> Self {
+        drop(self.cluster);
+        Self::small(self.place, name, &[]).await
+    }
+
+    async fn takes(&self, token: &str) -> bool {
+        let status = self.api("worker-0", Some(token)).call(Method::GET, "/v1/keys/k").await.status;
+        assert!(matches!(status, 401 | 404), "{status}");
+        status == 404
+    }
+
+    fn says(&self, arguments: &[&str]) -> String {
+        let finished = self.operate(arguments);
+        let said = finished.stderr.clone();
+        finished.succeeds();
+        said
+    }
+
+    fn archive(&self, name: &str) -> String {
+        format!("file://{}", self.place.path(name).display())
+    }
+}
+
+#[tokio::test]
+async fn tokens_are_restored_unasked_only_from_a_source_that_has_every_revocation() {
+    let mut at = Secured::small(Place::new().await, "first", &[]).await;
+    let [kept, leaked] = ["kept", "leaked"].map(|name| at.token(name, "read"));
+    let [stopped, live] = ["stopped", "live"].map(|name| at.archive(name));
+    at.says(&["backup", "file"]);
+    at.says(&["archive", "start", &stopped]);
+    at.says(&["archive", "stop"]);
+    at.says(&["archive", "start", &live]);
+    at.says(&["tokens", "revoke", "leaked"]);
+    at.cluster.node("worker-0").unwrap().kill().unwrap();
+
+    for (name, source, is_current) in
+        [("a", "file", false), ("b", &stopped, false), ("c", &live, true)]
+    {
+        at = at.replaced_by(name).await;
+        let said = at.says(&["restore", source]);
+        assert_eq!(said.contains("leaving out these tokens"), !is_current, "{said}");
+        assert_eq!([at.takes(&kept).await, at.takes(&leaked).await], [is_current, false]);
+    }
+}
+
+#[tokio::test]
+async fn a_restore_names_its_tokens_as_the_new_cluster_does() {
+    let old = Secured::small(Place::new().await, "old", &[]).await;
+    let restored = old.token("checkout", "read");
+    old.says(&["backup", "file"]);
+    let new = old.replaced_by("new").await;
+    let own = new.token("checkout", "read");
+    for _ in 0..2 {
+        let said = new.says(&["restore", "file", "--with-tokens"]);
+        assert!(said.contains("good here too: admin") && said.contains(", checkout-2\n"), "{said}");
+    }
+    assert!(new.takes(&restored).await);
+    new.says(&["tokens", "revoke", "checkout-2"]);
+    assert!(!new.says(&["restore", "file", "--with-tokens"]).contains("checkout"));
+    assert!(new.takes(&own).await && !new.takes(&restored).await);
+}
+
+#[tokio::test]
+async fn a_backup_that_can_have_no_tokens_says_so() {
+    let old = Secured::small(Place::new().await, "old", &["--newest-version=21"]).await;
+    old.token("checkout", "read");
+    assert!(old.says(&["backup", "file"]).contains("will have no tokens"));
+}
+
+#[tokio::test]
+async fn issuing_says_when_it_has_made_an_authority_and_makes_none_for_a_bad_host() {
+    let place = Place::new().await;
+    let issue = |node| leaseflow(&place.path(""), &["certs", "issue", "good", node]);
+    issue("bad=127.0.0.1:7400").fails_saying("no scheme, port");
+    assert!(!fs::exists(place.path("certs")).unwrap());
+    assert!(issue("a=localhost").stderr.contains("Made a new authority"));
+    assert!(!issue("a=localhost").stderr.contains("new authority"));
+}

@@ -1,0 +1,23 @@
+# A restore made revoked tokens good again
+
+**Found by** an independent check of upgrades and backups. A token was revoked after a backup, and could run and read at the cluster that was restored from it.
+
+**Cause.** A list of good tokens was copied from a source that had stopped hearing of revocations. There were four such sources:
+
+| Source | Fix |
+|---|---|
+| A backup's file | Its tokens are left out and named, unless `--with-tokens` is given. |
+| An archive that was stopped, or whose standby was promoted | The same, since its cluster may have gone on without it. |
+| A live archive that lagged behind the revocation | `revoke` waits until the archive has no token that the cluster lacks. |
+| The store itself, after it went back | Each secured node remembers the tokens that it saw go. It refuses one that reappears, and takes it off the store's list. |
+
+**Rejected.** Refusing a restore until the operator chooses would stop every script on its worst day. Writing revocations into a stopped archive would
+keep its tokens by default, but a cluster would have to remember every archive that it ever had, and a revocation would depend on folders that may be gone.
+Having `revoke` write the archive itself would let a copy of the cluster write it.
+
+**Cost.** A restore needs a flag to keep its programs' tokens. With the archive on, `revoke` takes up to one more cut, and is `unknown` while the archive is down.
+
+**Left.** If the store goes back and every node has restarted, nothing remembers the revocation.
+
+**Tests.** `tokens_are_restored_unasked_only_from_a_source_that_has_every_revocation`, `a_token_stays_revoked_when_the_store_goes_back`.
+`tokens_come_back_with_a_backup_and_none_that_was_revoked_with_an_archive` now passes the flag.
