@@ -1,6 +1,8 @@
 //! What an archive can restore.
 
 mod dates;
+#[cfg(test)]
+mod tests;
 
 use futures::{Stream, StreamExt, stream};
 use leaseflow_protocol::Value;
@@ -12,8 +14,11 @@ use self::dates::last_dated_by;
 use crate::error::{Error, unless_lost};
 use crate::layout::{Base, Name, StoredCut, within};
 use crate::objects::Archive;
+use crate::survey::Stretch;
 
 const CUTS_AT_ONCE: usize = 32;
+/// With no fault, some cut is dated so shortly before any time.
+const NEAR_MS: u64 = 4 * TICK_MS;
 
 /// A cut that can be restored.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -120,6 +125,11 @@ impl Archive {
                 let last = last.unwrap_or_default().max(base.good_from);
                 let moment = self.last_by(timeline, base, last, limit_ms).await?;
                 let cut_ms = moment.cut.cut.unix_ms;
+                if to_ms.is_some_and(|to_ms| to_ms > cut_ms + NEAR_MS)
+                    && let Some(nearer) = self.nearer_before(&moment, limit_ms).await?
+                {
+                    return Ok(nearer);
+                }
                 if moment.tick < last
                     || limit_ms < cut_ms + TICK_MS
                     || to_ms.is_none() && !has_later
@@ -172,6 +182,26 @@ impl Archive {
         let Some(last) = self.timelines().await?.pop() else { return Ok(false) };
         let was_stopped = unless_lost(self.check(last, Name::End).await)?.is_some();
         Ok(was_stopped || self.promoted().await?.is_some())
+    }
+
+    /// A cut of an earlier base that is dated nearer to `limit_ms`, as when `found` was dated by a
+    /// clock that was behind.
+    async fn nearer_before(&self, found: &Moment, limit_ms: u64) -> Result<Option<Moment>, Error> {
+        let (mut nearest, mut nearest_ms) = (Ok(None), found.cut.cut.unix_ms);
+        for stretch in self.stretches(Timeline(0)).await?.into_iter().rev() {
+            let Stretch { timeline, base, last, last_ms } = stretch;
+            let is_earlier = (timeline, base.after) < (found.timeline, found.base.after);
+            if !is_earlier || base.good_from_ms > limit_ms || last_ms <= nearest_ms {
+                continue;
+            }
+            let moment = self.last_by(timeline, base, last, limit_ms).await?;
+            if moment.cut.cut.unix_ms > nearest_ms {
+                nearest_ms = moment.cut.cut.unix_ms;
+                let is_gap = moment.tick == last && limit_ms >= nearest_ms + TICK_MS;
+                nearest = if is_gap { Err(beyond(nearest_ms, true)) } else { Ok(Some(moment)) };
+            }
+        }
+        nearest
     }
 
     async fn last_by(

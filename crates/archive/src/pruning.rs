@@ -10,12 +10,15 @@ use crate::survey::Stretch;
 impl Stretch {
     /// Of an archive's stretches, the first that a restore to the `keep_ms` before a cut would need.
     /// A base is old only by both clocks, so a wrong one destroys nothing.
-    pub fn first_kept(all: &[Self], (tick, unix_ms): (Tick, u64), keep_ms: u64) -> usize {
-        let is_old = |Self { base, .. }: &&Self| {
-            let steady_ms = tick.end_ms().saturating_sub(base.good_from.end_ms());
-            steady_ms.min(unix_ms.saturating_sub(base.good_from_ms)) >= keep_ms
+    ///
+    /// Ticks skip between timelines, so only those within stretches count.
+    pub fn first_kept(all: &[Self], unix_ms: u64, keep_ms: u64) -> usize {
+        let length_ms = |it: &Self| it.last.end_ms() - it.base.good_from.end_ms();
+        let is_old = |&place: &usize| {
+            let steady_ms: u64 = all[place..].iter().map(length_ms).sum();
+            steady_ms.min(unix_ms.saturating_sub(all[place].base.good_from_ms)) >= keep_ms
         };
-        all.iter().skip(1).take_while(is_old).count()
+        (1..all.len()).take_while(is_old).count()
     }
 }
 
@@ -57,5 +60,27 @@ impl Archive {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_restart_with_a_fast_clock_makes_no_base_old() {
+        const HOUR_MS: u64 = 3_600_000;
+        // Each lasts a minute, and a restart skips two hours of ticks.
+        let stretch = |number: u64| {
+            let (first, good_from_ms) = (Tick::at(2 * HOUR_MS * number), 60_000 * number);
+            let base =
+                Base { after: first, good_from: first, good_from_ms, pages: vec![], keys: 0 };
+            let (last, last_ms) = (Tick(first.0 + 120), good_from_ms + 60_000);
+            Stretch { timeline: Timeline(number), base, last, last_ms }
+        };
+        let all = [0, 1, 2].map(stretch);
+        assert_eq!(Stretch::first_kept(&all, 24 * HOUR_MS, HOUR_MS), 0);
+        assert_eq!(Stretch::first_kept(&all, 180_000, 120_000), 1);
+        assert_eq!(Stretch::first_kept(&all, 170_000, 120_000), 0);
     }
 }

@@ -63,7 +63,7 @@ async fn review(
 ) -> Result<(), Error> {
     let stretches = archive.stretches(Timeline(0)).await?;
     let StoredCut { cut, .. } = archive.get(timeline, Name::Cut(written)).await?;
-    let kept = &stretches[Stretch::first_kept(&stretches, (written, cut.unix_ms), keep_ms)..];
+    let kept = &stretches[Stretch::first_kept(&stretches, cut.unix_ms, keep_ms)..];
     let oldest = kept.first().ok_or_else(ended)?;
     let earliest_ms = oldest.base.good_from_ms;
     // The archive may have timelines from before what the store knows of it.
