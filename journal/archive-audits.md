@@ -16,7 +16,7 @@ A copy of a store has all that its original has, and PostgreSQL cannot tell a co
 | **A head that names its writer's term, and the store's clock** | A head in the store's own past is its own, so a failover goes on at once. Any other is a rival's. |
 
 Terms are those of keepers and not of incarnations, since a copy of our store's disks with their markers is the same incarnation. A copy that sees a rival write turns its archive off for good, or it would take over at the live one's next pause.
-A keeper that has just begun never displaces a rival that writes. Letting the one with the later state win was tried on paper: a worker started on the old database, weeks after a real restore, would have disowned those weeks.
+A worker displaces a rival that writes only if it has itself seen its cluster write the archive, and no failover since has taken over 15 minutes. Letting the one with the later state win was tried on paper: a worker started on the old database, weeks after a real restore, would have disowned those weeks.
 So an unmarked copy that starts while the live workers are stopped is taken for a restore. The two are the same steps, and no rule can tell them apart. The cluster that loses says so, and fails `status --check`.
 
 The head also names the last cut, which makes the loss of an archive's end an error. It goes to two objects in turn, so neither is written more than once a second. It needs no conditional put.

@@ -6,6 +6,7 @@ use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::time::Duration;
 
 use leaseflow_protocol::self_describing::is_default;
+use leaseflow_protocol::version::{ClusterVersion, Versions};
 use serde::{Deserialize, Serialize};
 
 use crate::error::Error;
@@ -15,6 +16,8 @@ use crate::objects::{Archive, aside, compute};
 const IDENTITY: &str = "archive.json";
 /// Rises with any change to what an object holds.
 const FORMAT: u32 = 1;
+/// The same with a [version](Identity::version), which releases that know only the first would ignore.
+const VERSIONED_FORMAT: u32 = 2;
 const OTHER_USERS: u32 = 0o007;
 
 /// What an archive says of itself.
@@ -30,6 +33,9 @@ pub struct Identity {
     /// Whether it has had a head, so that to have none is a loss.
     #[serde(skip_serializing_if = "is_default")]
     pub has_head: bool,
+    /// Its cluster's. A program that does not speak it may run its code wrongly, or heed no head.
+    #[serde(skip_serializing_if = "is_default")]
+    pub version: Option<ClusterVersion>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -98,7 +104,8 @@ impl Archive {
     }
 
     fn json(&self, identity: Identity) -> Vec<u8> {
-        let stored = Stored { format: FORMAT, owner: self.owner.to_string(), identity };
+        let format = identity.version.map_or(FORMAT, |_| VERSIONED_FORMAT);
+        let stored = Stored { format, owner: self.owner.to_string(), identity };
         serde_json::to_vec(&stored).expect("it is plain data")
     }
 
@@ -110,7 +117,14 @@ impl Archive {
             ))
         })?;
         match serde_json::from_slice(&json) {
-            Ok(stored @ Stored { format: FORMAT, .. }) => Ok(stored),
+            Ok(Stored { identity: Identity { version: Some(version), .. }, .. })
+                if version > Versions::own().newest =>
+            {
+                Err(Error::Refused(format!(
+                    "{url} needs a release that speaks cluster version {version}; upgrade this one"
+                )))
+            }
+            Ok(stored @ Stored { format: FORMAT | VERSIONED_FORMAT, .. }) => Ok(stored),
             Ok(_) => Err(Error::Refused(format!(
                 "{url} is in another format; use the version of Leaseflow that made it"
             ))),

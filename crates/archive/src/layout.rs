@@ -4,6 +4,7 @@
 //! | In `timelines/TIMELINE/` | Has |
 //! |---|---|
 //! | `start` | A [`Start`] |
+//! | `first-head` | A copy of its first [head](leaseflow_protocol::archive::claim::Head), which says who wrote it |
 //! | `log/PERIOD/TICK-TENURE` | A segment: [transactions](leaseflow_protocol::feed::Transaction) |
 //! | `log/PERIOD/TICK-TENURE-portions` | Its last write of each escrow and portion, if it has any |
 //! | `cuts/PERIOD/TICK` | A [`StoredCut`] |
@@ -43,6 +44,7 @@ pub type Pair = (Key, Value);
 #[allow(missing_docs, reason = "the module has a table of them")]
 pub enum Name {
     Start,
+    FirstHead,
     Segment(Tick, Tenure),
     Portions(Tick, Tenure),
     Cut(Tick),
@@ -61,6 +63,7 @@ impl Name {
     pub(crate) fn path(self, timeline: Timeline) -> Path {
         let name = match self {
             Self::Start => "start".to_owned(),
+            Self::FirstHead => "first-head".to_owned(),
             Self::Segment(tick, tenure) => {
                 format!("log/{}/{tick}-{}", tick.0 / PERIOD_TICKS, tenure.0)
             }

@@ -152,6 +152,10 @@ impl Archive {
 
     /// Gives the base that was first to take this name. Loads count its pages, so none replaces it.
     pub async fn put_base(&self, timeline: Timeline, base: Base) -> Result<Base, Error> {
+        // A server may ignore the condition of the put.
+        if let Some(first) = self.find(timeline, Name::Base(base.after)).await? {
+            return Ok(first);
+        }
         let path = Name::Base(base.after).path(timeline);
         let (seed, items) = (self.seed(&path), [base.clone()]);
         let object = compute(move || packing::pack(items, seed)).await?;

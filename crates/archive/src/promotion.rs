@@ -7,6 +7,7 @@
 //! | `standbys/probe` | Nothing. It shows that an object can be created only once. |
 
 use bytes::Bytes;
+use leaseflow_protocol::standby::OUTRUN;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 
@@ -29,10 +30,7 @@ impl Archive {
     /// Whether that is `standby`. Fails if it is another.
     pub async fn is_claimed_by(&self, standby: &str) -> Result<bool, Error> {
         match self.promoted().await? {
-            Some(promoted) if promoted != standby => Err(Error::Refused(format!(
-                "another standby of {} has been promoted; follow its archive",
-                self.url
-            ))),
+            Some(promoted) if promoted != standby => Err(Error::Refused(OUTRUN.to_owned())),
             promoted => Ok(promoted.is_some()),
         }
     }

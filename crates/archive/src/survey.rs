@@ -181,10 +181,11 @@ impl Survey {
         let mut first = after.next();
         while first <= stretch.last {
             let last = stretch.last.min(Tick((first.0 / PERIOD_TICKS + 1) * PERIOD_TICKS - 1));
-            let seen = self.walk_period(timeline, first..=last, good_from).await?;
+            let (seen, outcome) = self.walk_period(timeline, first..=last, good_from).await?;
             for (&id, &tick) in &seen.deployments {
                 deployments.entry(id).or_insert(tick);
             }
+            outcome?;
             if self.depth == Depth::Names {
                 self.seen.insert((timeline, first), seen);
             }
@@ -196,12 +197,13 @@ impl Survey {
         Ok(())
     }
 
+    /// Gives what it saw even if it stops at a flaw, since the cuts before that need their code.
     async fn walk_period(
         &mut self,
         timeline: Timeline,
         ticks: RangeInclusive<Tick>,
         good_from: Tick,
-    ) -> Result<Seen, Stop> {
+    ) -> Result<(Seen, Result<(), Stop>), Error> {
         let ((first, last), archive) = (ticks.into_inner(), self.archive.clone());
         let cuts = archive.ticks_in(timeline, first.0 / PERIOD_TICKS).await?;
         let segments = segments_in(&archive, timeline, first.0 / PERIOD_TICKS).await?;
@@ -219,7 +221,7 @@ impl Survey {
         let read = stream::iter(unseen.0..=last.0).map(read).buffered(CUTS_AT_ONCE);
         let read: Vec<_> = read.map(|read| read.map(|stored| stored.cut)).collect().await;
         let mut needed = Vec::new();
-        for (tick, cut) in (unseen.0..).map(Tick).zip(read) {
+        let listed = (unseen.0..).map(Tick).zip(read).try_for_each(|(tick, cut)| {
             let cut = unless_lost(cut)?.ok_or(Stop::Found(Flaw {
                 name: Name::Cut(tick),
                 tick,
@@ -232,9 +234,10 @@ impl Survey {
                 require(segments.contains(&(tick, tenure)), Name::Segment(tick, tenure), tick)?;
                 needed.push((Name::Segment(tick, tenure), tick));
             }
-        }
-        self.read(timeline, &needed).await?;
-        Ok(Seen { last, segments: count(last), deployments })
+            Ok(())
+        });
+        let outcome = self.read(timeline, &needed).await.and(listed);
+        Ok((Seen { last, segments: count(last), deployments }, outcome))
     }
 
     /// Each is given with the first cut that needs it.

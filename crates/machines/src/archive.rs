@@ -97,6 +97,10 @@ impl Archive {
         self.running.as_ref()?.first
     }
 
+    pub(crate) fn latest_ms(&self) -> Option<u64> {
+        self.span.latest_ms
+    }
+
     pub(crate) fn is_in(&self, timeline: Timeline) -> bool {
         self.running.is_some() && self.timeline == timeline
     }

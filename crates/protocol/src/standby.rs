@@ -23,6 +23,9 @@ pub const LANES: u64 = 32;
 /// The one trouble of a promotion that later cuts may end.
 pub const AWAITED: &str = "the promotion waits for the primary, which has commits to upload; see its \
                        `archive status`, or to go on without those, kill its workers";
+/// The trouble that ends a promotion for good.
+pub const OUTRUN: &str = "another standby of this archive has been promoted; give that one an archive, \
+                          and have a new cluster follow it";
 /// So many cuts share a fencing token. What they delete is dropped once they are all loaded.
 const CUTS_PER_TOKEN: u64 = 8;
 /// More than any base and its cuts have.

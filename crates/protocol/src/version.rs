@@ -75,6 +75,11 @@ impl ClusterVersion {
     /// Workers' clocks bound the store's time, a value may be [sheltered](crate::expiry::sheltered),
     /// and the clock of events' leases does not go back with the store.
     pub const TIME_BOUNDS: Self = Self(23);
+    /// An archive shuts out programs that do not speak its cluster's version, and each of its
+    /// timelines has a copy of its first head.
+    pub const VERSIONED_ARCHIVES: Self = Self(24);
+    /// Cuts are dated by the workers' clocks while the store's has gone back.
+    pub const STEADY_DATES: Self = Self(24);
     /// The last of these.
     pub const NEWEST: Self = Self(24);
 

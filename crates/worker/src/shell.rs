@@ -16,6 +16,7 @@ use leaseflow_protocol::version::Versions;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
+use crate::archive::holding::Holder;
 use crate::clients::limits::{ConcurrencyLimits, MemoryBudget};
 use crate::clients::refusals::Refusals;
 use crate::clients::responder::{ReplyTo, Responder};
@@ -52,6 +53,7 @@ pub(crate) struct Shell {
     pub(crate) is_drained: watch::Sender<bool>,
     pub(crate) metrics: Metrics,
     pub(crate) uploads: Uploads,
+    pub(crate) holder: Holder,
     pub(crate) looks: Looks,
     pub(crate) queues: Arc<Queues>,
     /// What is waiting in them, if this is the worker that watches that.

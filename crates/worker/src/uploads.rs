@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::time::sleep;
 
+use crate::archive::holding::is_own;
 use crate::archive::progress::POLL_INTERVAL;
 use crate::shell::ask;
 
@@ -86,10 +87,8 @@ impl Uploads {
         let Some(head) = archive.head().await? else { return Ok(true) };
         let status = Request::Meta(MetaRequest::Archive(ArchiveRequest::Status));
         let Reply::Archive(now) = ask(self.store.as_ref(), status).await else { return Ok(false) };
-        let clock_ms = now.archiving.map_or(0, |it| it.clock_ms);
         // With no lineage, the keeper may be of a release that knows nothing of heads.
-        Ok(now.lineage.is_empty()
-            || head.timeline >= timeline && now.lineage.has_written(&head, clock_ms))
+        Ok(now.lineage.is_empty() || head.timeline >= timeline && is_own(Some(&head), &now))
     }
 
     pub(crate) async fn put(&self, upload: Upload, version: ClusterVersion) -> UploadOutcome {

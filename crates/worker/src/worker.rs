@@ -19,6 +19,7 @@ use crate::archive::{keeper, scans};
 use crate::clients::limits::{ConcurrencyLimits, MemoryBudget};
 use crate::config::Config;
 
+use crate::archive::holding::Holder;
 use crate::driver::{event_loop, network, queues};
 use crate::inbox::{Input, Report};
 use crate::reads::records;
@@ -114,6 +115,7 @@ impl Worker {
             &self.peer_listener,
             is_drained,
         )?;
+        fresh.holder.inherit(&self.shell.holder);
         fresh.queues.inherit(&self.shell.queues);
         drop(self.router.send_replace(http::guarded_router(&fresh)));
         mem::replace(&mut self.shell, fresh).tasks.stop();
@@ -210,6 +212,7 @@ fn start_shell(
         queues,
         queued: Default::default(),
         uploads: Uploads::new(gate.clone(), config.is_drill),
+        holder: Holder::new(),
         looks: Default::default(),
         queue_news: Default::default(),
         keyring: keyring.map(Arc::new),
@@ -234,6 +237,7 @@ fn start_shell(
     shell.tasks.spawn(gate.keep(shell.clone()));
     shell.tasks.spawn(unconstrained(network::carry(shell.clone(), outgoing)));
     shell.tasks.spawn(keeper::keep(shell.clone()));
+    shell.tasks.spawn(keeper::stand_by(shell.clone()));
     shell.tasks.spawn(scans::share(shell.clone()));
     shell.tasks.spawn(looking::keep(shell.clone()));
     shell.tasks.spawn(yielding::watch(shell.clone()));

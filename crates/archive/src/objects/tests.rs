@@ -5,6 +5,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use futures::FutureExt;
+use leaseflow_protocol::time::Tick;
 use object_store::memory::InMemory;
 use tokio::time::timeout;
 
@@ -51,4 +52,22 @@ async fn a_listing_is_whole_or_fails_and_a_patient_reader_waits_for_it() {
     symlink("2", whole.join("2")).unwrap();
     symlink(whole, &link).and_then(|()| fs::rename(link, timelines)).unwrap();
     assert_eq!(listing.await, Ok(vec![Timeline(1), Timeline(2)]));
+}
+
+#[tokio::test]
+async fn a_base_is_not_replaced_by_a_server_that_takes_every_conditional_put() {
+    // Those go to a bucket of their own, where no name is taken.
+    let taken = Arc::new(InMemory::new());
+    let archive =
+        Archive::at(Place { store: taken.clone(), ..Place::of(Arc::new(InMemory::new())) }, "", "");
+    let base = |page| Base {
+        after: Tick(1),
+        good_from: Tick(2),
+        good_from_ms: 0,
+        pages: vec![page],
+        keys: 0,
+    };
+    archive.put(Timeline(1), Name::Base(Tick(1)), [base(1)]).await.unwrap();
+    assert_eq!(archive.put_base(Timeline(1), base(2)).await, Ok(base(1)));
+    assert_eq!(taken.list(None).count().await, 0);
 }

@@ -62,13 +62,19 @@ async fn promote(remote: &Remote) -> Result<StandbyStatus> {
         }
         sleep(POLL_INTERVAL).await;
         let before = std::mem::replace(&mut status, client.standby().await.context(UNFINISHED)?);
-        // One that has lost to another standby still loads cuts.
+        // One that cannot take over may still load cuts.
         let is_stuck = status.trouble.as_ref().is_some_and(|trouble| trouble != AWAITED);
         if !is_stuck
             && (status.latest_ms > before.latest_ms || status.parts_left < before.parts_left)
         {
             moved = Instant::now();
         }
+    }
+    if status.stage != Stage::Promoted {
+        bail!(
+            "it was not promoted: {}",
+            printable(status.trouble.as_deref().unwrap_or("run it again"))
+        );
     }
     // This time it waits until the workers serve.
     let status = client.promote().await.unwrap_or(status);

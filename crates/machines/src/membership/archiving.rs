@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use leaseflow_protocol::archive::{ArchiveRequest, Cut, Report};
+use leaseflow_protocol::expiry::CLOCK_TOLERANCE_MS;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::Reply;
 use leaseflow_protocol::time::{Scanning, Tick};
@@ -150,7 +151,7 @@ impl Membership {
             self.archive.skip(tick.end_ms() - clock_ms);
             self.break_timeline(WENT_BACK);
         }
-        let uploaded = self.archive.report(report, portions, self.now());
+        let uploaded = self.archive.report(report, portions, self.dated_now());
         uploaded.map_or(Reply::Done, |uploaded| Reply::Archived { clock_ms, uploaded })
     }
 
@@ -158,10 +159,23 @@ impl Membership {
         self.revision += u64::from(self.archive.break_timeline(reason, self.tenures(), self.now()));
     }
 
+    /// What cuts are dated by. A clock that is behind the latest cut may just have been put right, so
+    /// it is overruled only by workers whose own are not.
+    fn dated_now(&self) -> Now {
+        let is_behind = |unix_ms: u64| {
+            Some(unix_ms.saturating_add(CLOCK_TOLERANCE_MS)) < self.archive.latest_ms()
+        };
+        let is_doubted =
+            self.version >= ClusterVersion::STEADY_DATES && is_behind(self.last_wall_ms);
+        let workers_ms = is_doubted.then(|| self.workers_ms()).flatten();
+        let wall_ms = workers_ms.filter(|it| !is_behind(*it)).unwrap_or(self.last_wall_ms);
+        Now { wall_ms, ..self.now() }
+    }
+
     pub(super) fn advance_archive(&mut self) {
         let (deployment, id_window) = (self.deployment, self.horizon.window);
         let first = self.archive.first();
-        self.archive.advance(self.now(), &Cut { deployment, id_window, ..Cut::default() });
+        self.archive.advance(self.dated_now(), &Cut { deployment, id_window, ..Cut::default() });
         self.revision += u64::from(self.archive.first() != first);
         if self.archive.is_overdue() {
             self.break_timeline("no cut could be written for 20 minutes");

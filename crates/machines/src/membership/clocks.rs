@@ -120,6 +120,11 @@ impl Membership {
         }
     }
 
+    /// The lower median of the workers' clocks.
+    pub(super) fn workers_ms(&self) -> Option<u64> {
+        medians(self.testimonies.iter(), self.clock_ms).map(|[lower_ms, _]| lower_ms)
+    }
+
     fn hear_testimony(&mut self, tenure: Tenure, unix_ms: u64) {
         let Some(state) = self.members.get(&tenure).filter(|it| it.is_live()) else { return };
         let (store_ms, clock_ms) = (self.last_wall_ms, self.clock_ms);

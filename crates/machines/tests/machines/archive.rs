@@ -141,3 +141,23 @@ fn the_loss_of_all_that_was_kept_is_still_shown_once_there_is_a_new_base() {
     assert_eq!(lost.status.earliest_ms, None);
     assert_eq!(cluster.ask(base(lost, 5000)).status.gaps, [Gap { to_ms: Some(5000), ..gap }]);
 }
+
+#[test]
+fn a_clock_that_goes_back_dates_cuts_only_if_the_workers_agree_with_it() {
+    const HOUR_MS: u64 = 3_600_000;
+    for workers_ms in [HOUR_MS, 2 * HOUR_MS + 3000] {
+        let mut cluster = Cluster::new(ClusterVersion::STEADY_DATES);
+        let date_of_next_cut = |cluster: &mut Cluster| {
+            cluster.run_for(3000);
+            let Progress { archiving, resolved, .. } = cluster.ask(ArchiveRequest::Resolved);
+            let (timeline, after) = (archiving.unwrap().timeline, resolved.last().unwrap().0);
+            cluster.ask(ArchiveRequest::Restorable { timeline, after, from_ms: 0, earliest_ms: 0 });
+            cluster.ask(ArchiveRequest::Written(timeline, after)).status.latest_ms.unwrap()
+        };
+        cluster.wall_ms = 2 * HOUR_MS;
+        date_of_next_cut(&mut cluster);
+        cluster.wall_ms = HOUR_MS;
+        cluster.meta.apply(MetaRequest::Clocks(Some((Tenure(1), workers_ms, 0))), HOUR_MS);
+        assert!(date_of_next_cut(&mut cluster).abs_diff(workers_ms) <= 3000);
+    }
+}

@@ -7,6 +7,7 @@ use leaseflow_machines::Meta;
 use leaseflow_protocol::archive::claim::{Claim, Head, SILENCE_MS, Verdict};
 use leaseflow_protocol::archive::{ArchiveRequest, Progress, Setting};
 use leaseflow_protocol::membership::Profile;
+use leaseflow_protocol::standby::Pulse;
 use leaseflow_protocol::store::{Incarnation, MetaRequest, Reply, Traces};
 use leaseflow_protocol::time::Timeline;
 use leaseflow_protocol::version::Program;
@@ -54,20 +55,20 @@ impl Cluster {
         }
     }
 
-    fn step(&mut self, archive: &mut Option<Head>, now_ms: u64) {
+    fn step(&mut self, archive: &mut Option<Head>, pulse: Option<Pulse>, now_ms: u64) {
         let Progress { archiving, lineage, .. } = self.ask(ArchiveRequest::Status, now_ms);
         let Some((timeline, clock_ms)) = archiving.map(|it| (it.timeline, it.clock_ms)) else {
             return;
         };
         if let Some(head) = self.unwritten.take() {
-            self.claim.handle_written(head.timeline);
+            self.claim.handle_written(head.clone());
             self.heads_written += 1;
             return *archive = Some(head);
         }
         let Some(head) = self.read.take() else { return self.read = Some(archive.clone()) };
         let (count, theirs) =
             head.as_ref().map(|it| (it.count + 1, it.timeline)).unwrap_or_default();
-        match self.claim.judge(head.as_ref(), (&lineage, clock_ms), now_ms) {
+        match self.claim.judge((head.as_ref(), pulse), (&lineage, clock_ms), now_ms) {
             Verdict::Wait => {}
             Verdict::Yield => drop(self.ask(ArchiveRequest::Yield(timeline), now_ms)),
             Verdict::Succeed | Verdict::TakeBack(_) if theirs >= timeline => {
@@ -82,6 +83,7 @@ struct World {
     dice: StdRng,
     now_ms: u64,
     head: Option<Head>,
+    pulse: Option<Pulse>,
     live: Cluster,
     is_cut_off: bool,
     copies: Vec<Cluster>,
@@ -94,7 +96,7 @@ impl World {
         let (mut dice, (now_ms, head, is_cut_off, copies, dumps)) =
             (StdRng::seed_from_u64(seed), Default::default());
         let live = Cluster::start_on(Meta::default(), dice.random(), now_ms);
-        let mut world = Self { dice, now_ms, head, live, is_cut_off, copies, dumps };
+        let mut world = Self { dice, now_ms, head, pulse: None, live, is_cut_off, copies, dumps };
         for _ in 0..3 {
             world.run_for(3000);
             world.dumps.push(world.live.meta.clone());
@@ -107,8 +109,14 @@ impl World {
 
     fn perhaps_fail_over(&mut self) {
         if self.dice.random() {
-            self.live = Cluster::start_on(self.live.meta.clone(), self.dice.random(), self.now_ms);
+            let next = Cluster::start_on(self.live.meta.clone(), self.dice.random(), self.now_ms);
+            self.carry_on_with(next);
         }
+    }
+
+    /// The live worker runs on, with another incarnation of its store.
+    fn carry_on_with(&mut self, next: Cluster) {
+        self.live = Cluster { claim: self.live.claim.inherited(), ..next };
     }
 
     fn start_on_a_dump(&mut self) -> Cluster {
@@ -123,7 +131,7 @@ impl World {
             let live = (!self.is_cut_off).then_some(&mut self.live);
             for cluster in self.copies.iter_mut().chain(live) {
                 if self.dice.random_bool(0.8) {
-                    cluster.step(&mut self.head, self.now_ms);
+                    cluster.step(&mut self.head, self.pulse, self.now_ms);
                 }
             }
         }
@@ -179,6 +187,60 @@ fn a_failover_goes_on_archiving_at_once_and_a_restore_after_the_silence() {
         let mut world = World::new(seed);
         assert!(world.live.heads_written > 0, "seed {seed}");
         world.live = world.start_on_a_dump();
+        world.assert_only_the_live_one_writes(seed);
+    }
+}
+
+#[test]
+fn a_live_cluster_takes_its_archive_back_from_a_copy_that_began_during_its_failover() {
+    for seed in 0..200 {
+        let mut world = World::new(seed);
+        world.is_cut_off = true;
+        world.start_copies();
+        world.run_for(2 * SILENCE_MS);
+        (0..3).for_each(|_| world.perhaps_fail_over());
+        world.is_cut_off = false;
+        world.assert_only_the_live_one_writes(seed);
+    }
+}
+
+#[test]
+fn a_restored_cluster_goes_on_however_late_its_last_head_arrives() {
+    for seed in 0..200 {
+        let mut world = World::new(seed);
+        while world.live.unwritten.is_none() {
+            world.run_for(STEP_MS);
+        }
+        let (late, restored) = (world.live.unwritten.take(), world.start_on_a_dump());
+        world.carry_on_with(restored);
+        world.run_for(seed * STEP_MS);
+        world.head = late;
+        world.assert_only_the_live_one_writes(seed);
+    }
+}
+
+#[test]
+fn a_live_cluster_that_needs_long_for_each_head_does_not_look_ended() {
+    let mut world = World::new(0);
+    let copy = world.start_on_a_dump();
+    world.copies.push(copy);
+    for nonce in 0..200 {
+        world.pulse = Some(Pulse { tick: Default::default(), nonce });
+        world.is_cut_off = nonce % 20 != 19;
+        world.run_for(1000);
+    }
+    world.assert_only_the_live_one_writes(0);
+    assert_eq!(world.copies[0].heads_written, 0);
+}
+
+#[test]
+fn a_worker_that_is_started_on_the_old_store_does_not_displace_the_restored_one() {
+    for seed in 0..200 {
+        let mut world = World::new(seed);
+        let old = world.live.meta.clone();
+        world.live = world.start_on_a_dump();
+        world.run_for(2 * SILENCE_MS);
+        world.copies.push(Cluster::start_on(old, world.dice.random(), world.now_ms));
         world.assert_only_the_live_one_writes(seed);
     }
 }

@@ -5,15 +5,19 @@
 //! keeps rewriting a [`Head`] that has both. A head that is not in a store's own past was written by a
 //! *rival*: another cluster that has gone on from the same state.
 //!
-//! - A keeper that has yet to write never displaces a rival that is writing.
-//! - One that has been displaced takes the archive back if the rival was copied from it, and else yields.
+//! - A worker that has seen its cluster write the archive takes that back from a copy of the cluster.
+//! - Any other rival is watched. It is succeeded once its head and its [`Pulse`] stand still, and
+//!   yielded to once it has written more heads than an ended one can have had on their way.
 
 use serde::{Deserialize, Serialize};
 
+use crate::standby::Pulse;
 use crate::time::{Tick, Timeline};
 
-/// A rival whose head stands still for this long is taken to have ended, as after a restore.
+/// A rival that shows no life for this long is taken to have ended, as after a restore.
 pub const SILENCE_MS: u64 = 5000;
+/// A keeper writes one head at a time, but one that it has given up on may arrive too.
+const LATE_HEADS_MAX: u32 = 2;
 const TERMS_MAX: usize = 32;
 
 /// One worker's time as the keeper.
@@ -98,7 +102,7 @@ pub enum Verdict {
     Wait,
     /// The rival has ended. Go on in a later timeline than any of its.
     Succeed,
-    /// The same, but the rival is a copy, so disown every timeline after this one.
+    /// The same, but the rival is a copy, so disown its timelines. They are after this one.
     TakeBack(Timeline),
     /// Turn the archive off.
     Yield,
@@ -107,39 +111,70 @@ pub enum Verdict {
 /// What one worker knows of its right to one archive.
 #[derive(Debug, Default)]
 pub struct Claim {
-    /// The timeline of the last head that it wrote.
-    held: Option<Timeline>,
-    /// A rival's head, and when that was first read.
-    watched: Option<(Head, u64)>,
+    /// Of the last timeline in which it saw a head of its own cluster's, the first that it saw.
+    held: Option<Head>,
+    watched: Option<Rival>,
+}
+
+#[derive(Debug)]
+struct Rival {
+    head: Head,
+    pulse: Option<Pulse>,
+    /// When those were first read.
+    since_ms: u64,
+    new_heads: u32,
 }
 
 impl Claim {
-    /// `now_ms` is by any steady clock.
+    /// Takes the head, and the pulse of its timeline. `now_ms` is by any steady clock.
     pub fn judge(
         &mut self,
-        head: Option<&Head>,
+        (head, pulse): (Option<&Head>, Option<Pulse>),
         (lineage, clock_ms): (&Lineage, u64),
         now_ms: u64,
     ) -> Verdict {
         let Some(head) = head.filter(|head| !lineage.has_written(head, clock_ms)) else {
             return Verdict::Write;
         };
-        let (first, since_ms) = self.watched.get_or_insert_with(|| (head.clone(), now_ms));
-        match self.held {
-            Some(held) if lineage.is_original_of(&head.lineage) => Verdict::TakeBack(held),
-            None if first == head && now_ms < *since_ms + SILENCE_MS => Verdict::Wait,
-            None if first == head => Verdict::Succeed,
-            _ => Verdict::Yield,
+        if let Some(held) = self.held.as_ref().filter(|held| lineage.has_written(held, clock_ms))
+            && lineage.is_original_of(&head.lineage)
+        {
+            return Verdict::TakeBack(held.timeline);
+        }
+        let seen = |new_heads| Rival { head: head.clone(), pulse, since_ms: now_ms, new_heads };
+        let rival = self.watched.get_or_insert_with(|| seen(0));
+        if (&rival.head, rival.pulse) != (head, pulse) {
+            *rival = seen(rival.new_heads + u32::from(rival.head != *head));
+        }
+        if rival.new_heads > LATE_HEADS_MAX {
+            Verdict::Yield
+        } else if now_ms < rival.since_ms + SILENCE_MS {
+            Verdict::Wait
+        } else {
+            Verdict::Succeed
         }
     }
 
-    /// It has written a head for this timeline.
-    pub fn handle_written(&mut self, timeline: Timeline) {
-        *self = Self { held: Some(timeline), watched: None };
+    /// The archive has this head, which this worker or another of its cluster wrote.
+    pub fn handle_written(&mut self, head: Head) {
+        if !self.holds(head.timeline) {
+            self.held = Some(head);
+        }
+        self.watched = None;
+    }
+
+    /// Whether the last such head was of this timeline.
+    pub fn holds(&self, timeline: Timeline) -> bool {
+        self.held.as_ref().is_some_and(|held| held.timeline == timeline)
+    }
+
+    /// What is left of it once the worker has joined its store's next incarnation.
+    pub fn inherited(&self) -> Self {
+        Self { held: self.held.clone(), watched: None }
     }
 
     /// The archive could not be read, so a rival may have been unable to write it.
     pub fn handle_failure(&mut self, now_ms: u64) {
-        self.watched.iter_mut().for_each(|(_, since_ms)| *since_ms = now_ms);
+        self.watched.iter_mut().for_each(|rival| rival.since_ms = now_ms);
     }
 }

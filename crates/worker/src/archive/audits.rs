@@ -16,6 +16,7 @@ use leaseflow_protocol::time::{Archiving, Timeline};
 use leaseflow_protocol::version::ClusterVersion;
 use tokio::time::sleep;
 
+use super::holding::is_own;
 use super::mending::{mend, save_code};
 use super::progress::{end_timeline, speaks, tell};
 use crate::shell::Shell;
@@ -126,6 +127,7 @@ impl<'a> Audit<'a> {
         if stretch.timeline > timeline {
             // A restore would take it. A copy that runs the previous release heeds no head.
             if speaks(shell, ClusterVersion::AUDITS) {
+                self.disown_later().await?;
                 tell(shell, ArchiveRequest::Overtake(timeline, (stretch.timeline, 0))).await;
             }
             return Ok(0);
@@ -137,7 +139,22 @@ impl<'a> Audit<'a> {
         Ok(stretch.last.end_ms() - stretch.base.after.end_ms())
     }
 
-    /// The same.
+    /// While this cluster has the head, no timeline after its present one is its own or a successor's.
+    async fn disown_later(&self) -> Result<(), Error> {
+        let Self { shell, archive, timeline, .. } = *self;
+        let (all, head) = (archive.timelines().await?, archive.head().await?);
+        let progress = tell(shell, ArchiveRequest::Status).await;
+        if is_own(head.as_ref(), &progress)
+            && progress.archiving.is_some_and(|it| it.timeline == timeline)
+        {
+            for later in all.into_iter().filter(|it| *it > timeline) {
+                archive.disown(later).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives the length of time that it covered.
     async fn earlier(&mut self) -> Result<u64, Error> {
         let status = self.status().await;
         let Some(earliest_ms) = status.earliest_ms else { return Ok(0) };

@@ -12,7 +12,6 @@ use leaseflow_protocol::version::ClusterVersion;
 use tokio::time::sleep;
 
 use super::audits::{Audit, report};
-use super::holding::Holder;
 use super::mending::{save_code, save_tokens, start};
 use super::progress::{POLL_INTERVAL, end_timeline, speaks, tell};
 use crate::shell::Shell;
@@ -31,11 +30,7 @@ struct Writer<'a> {
     totals: Option<(Tick, Totals)>,
 }
 
-pub(super) async fn keep(
-    shell: &Shell,
-    archiving: &Archiving,
-    holder: &Holder,
-) -> Result<Infallible, Error> {
+pub(super) async fn keep(shell: &Shell, archiving: &Archiving) -> Result<Infallible, Error> {
     let (archive, timeline) = (&shell.uploads.reach(archiving).await?, archiving.timeline);
     let (tokens, code, codeless, totals) = Default::default();
     let mut writer = Writer { shell, archive, timeline, tokens, code, codeless, totals };
@@ -48,11 +43,11 @@ pub(super) async fn keep(
             false => ArchiveRequest::Status,
         };
         let progress = tell(shell, request).await;
-        holder.begin_term(shell, &progress).await;
+        shell.holder.begin_term(shell, &progress).await;
         let last = progress.resolved.last().map(|(tick, _)| *tick);
         let is_due = last.is_some() || headed.is_none_or(|it| it.elapsed() >= HEAD_INTERVAL);
         let hold = match is_due && is_current(&progress) {
-            true => holder.check(shell, archive, timeline).await?,
+            true => shell.holder.check(shell, archive, archiving).await?,
             false => None,
         };
         let Some(hold) = hold else {
@@ -69,7 +64,7 @@ pub(super) async fn keep(
             archive.shut_others_out().await?;
         }
         writer.write(progress).await?;
-        holder.write_head(archive, hold, last).await?;
+        shell.holder.write_head(archive, hold, last).await?;
         if let Some(last) = last {
             tell(shell, ArchiveRequest::Written(timeline, last)).await;
         }

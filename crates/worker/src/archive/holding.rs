@@ -2,24 +2,28 @@
 //!
 //! The rules are those of [`claim`](leaseflow_protocol::archive::claim). This carries them out.
 
-use std::time::Instant;
-
 use leaseflow_archive::{Archive, Error, Identity, Name, unless_lost};
 use leaseflow_protocol::archive::claim::{Claim, Head, Verdict};
 use leaseflow_protocol::archive::{ArchiveRequest, Progress, Setting};
-use leaseflow_protocol::time::{Tick, Timeline};
+use leaseflow_protocol::standby::Pulse;
+use leaseflow_protocol::time::{Archiving, Tick, Timeline};
 use leaseflow_protocol::version::ClusterVersion;
-use parking_lot::Mutex;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 use super::progress::{end_timeline, speaks, tell};
+use crate::clock::steady_ms;
 use crate::shell::Shell;
 
-/// A worker's standing as the keeper of one archive. It outlasts timelines.
-pub(super) struct Holder {
-    pub url: String,
+/// A store that is away for longer may have been restored elsewhere, and that cluster is no mere copy.
+const FAILOVER_MS_MAX: u64 = 15 * 60_000;
+
+/// A worker's standing as a keeper of the archive, now or later. It outlasts timelines.
+pub(crate) struct Holder {
     keeper: u64,
-    claim: Mutex<Claim>,
-    began: Instant,
+    /// With the URL that it is for.
+    claim: Mutex<(String, Claim)>,
+    /// When this worker was last seen to serve.
+    ready_ms: Mutex<u64>,
 }
 
 /// Leave to write some cuts, and then a head.
@@ -27,11 +31,25 @@ pub(super) struct Hold {
     timeline: Timeline,
     identity: Identity,
     head: Option<Head>,
+    /// That of the head's timeline, if it is another.
+    pulse: Option<Pulse>,
     /// As read after that.
     progress: Progress,
 }
 
 impl Hold {
+    /// `None` before the cluster's version has heads.
+    fn next_head(&self, last: Option<Tick>) -> Option<Head> {
+        let Progress { lineage, archiving, written, .. } = &self.progress;
+        Some(Head {
+            count: self.head.as_ref().map_or(0, |head| head.count) + 1,
+            lineage: lineage.clone(),
+            clock_ms: archiving.as_ref().filter(|_| !lineage.is_empty())?.clock_ms,
+            timeline: self.timeline,
+            last: last.max(*written),
+        })
+    }
+
     /// Whether the archive ends before what was written to it, as an earlier copy of it does.
     pub(super) fn has_gone_back(&self) -> bool {
         let written = self.progress.written;
@@ -41,12 +59,40 @@ impl Hold {
 }
 
 impl Holder {
-    pub(super) fn new(url: String) -> Self {
-        Self { url, keeper: rand::random(), claim: Mutex::default(), began: Instant::now() }
+    pub(crate) fn new() -> Self {
+        Self { keeper: rand::random(), claim: Mutex::default(), ready_ms: Mutex::default() }
     }
 
-    fn now_ms(&self) -> u64 {
-        self.began.elapsed().as_millis() as u64
+    /// Takes on what this worker knew in its store's last incarnation.
+    pub(crate) fn inherit(&self, former: &Self) {
+        let (ready_ms, (url, claim)) = (*former.ready_ms.lock(), &*former.claim.lock());
+        if steady_ms() < ready_ms + FAILOVER_MS_MAX {
+            *self.ready_ms.lock() = ready_ms;
+            *self.claim_to(url) = claim.inherited();
+        }
+    }
+
+    fn claim_to(&self, url: &str) -> MappedMutexGuard<'_, Claim> {
+        let mut known = self.claim.lock();
+        if known.0 != url {
+            *known = (url.to_owned(), Claim::default());
+        }
+        MutexGuard::map(known, |(_, claim)| claim)
+    }
+
+    /// Sees its cluster write each timeline, since any worker may be the keeper after a pause.
+    pub(super) async fn witness(&self, shell: &Shell, archiving: &Archiving) -> Result<(), Error> {
+        *self.ready_ms.lock() = steady_ms();
+        let is_known = self.claim_to(&archiving.url).holds(archiving.timeline);
+        if is_known || !speaks(shell, ClusterVersion::VERSIONED_ARCHIVES) {
+            return Ok(());
+        }
+        let Some(head) = shell.uploads.reach(archiving).await?.head().await? else { return Ok(()) };
+        let progress = tell(shell, ArchiveRequest::Status).await;
+        if head.timeline == archiving.timeline && is_own(Some(&head), &progress) {
+            self.claim_to(&archiving.url).handle_written(head);
+        }
+        Ok(())
     }
 
     /// `None` if nothing is to be written now.
@@ -54,10 +100,10 @@ impl Holder {
         &self,
         shell: &Shell,
         archive: &Archive,
-        timeline: Timeline,
+        &Archiving { ref url, timeline, .. }: &Archiving,
     ) -> Result<Option<Hold>, Error> {
         let look = self.look(shell, archive, timeline).await;
-        let hold = look.inspect_err(|_| self.claim.lock().handle_failure(self.now_ms()))?;
+        let hold = look.inspect_err(|_| self.claim_to(url).handle_failure(steady_ms()))?;
         let Progress { archiving, lineage, .. } = &hold.progress;
         let Some(now) = archiving.as_ref().filter(|now| now.timeline == timeline) else {
             return Ok(None);
@@ -65,20 +111,23 @@ impl Holder {
         if lineage.keeper() != Some(self.keeper) && !lineage.is_empty() {
             return Ok(None);
         }
-        let verdict =
-            self.claim.lock().judge(hold.head.as_ref(), (lineage, now.clock_ms), self.now_ms());
+        let verdict = self.claim_to(url).judge(
+            (hold.head.as_ref(), hold.pulse),
+            (lineage, now.clock_ms),
+            steady_ms(),
+        );
         let may_write = match verdict {
             Verdict::Write => true,
             Verdict::Wait => false,
             Verdict::Succeed => overtake(shell, archive, &hold, None).await?,
             Verdict::TakeBack(held) => overtake(shell, archive, &hold, Some(held)).await?,
             Verdict::Yield => {
-                *self.claim.lock() = Claim::default();
+                *self.claim_to(url) = Claim::default();
                 give_up(shell, &hold).await;
                 false
             }
         };
-        Ok(may_write.then_some(hold))
+        if may_write { mark(shell, archive, hold).await.map(Some) } else { Ok(None) }
     }
 
     /// Begins this keeper's term, unless `progress` shows that it has.
@@ -98,8 +147,12 @@ impl Holder {
         timeline: Timeline,
     ) -> Result<Hold, Error> {
         let (identity, head) = tokio::join!(archive.identity(), archive.head());
-        let (head, progress) = (head?, tell(shell, ArchiveRequest::Status).await);
-        let mut hold = Hold { timeline, identity: Identity::default(), head, progress };
+        let (head, mut pulse) = (head?, None);
+        if let Some(other) = head.as_ref().map(|it| it.timeline).filter(|it| *it != timeline) {
+            pulse = unless_lost(archive.get(other, Name::Pulse).await)?;
+        }
+        let progress = tell(shell, ArchiveRequest::Status).await;
+        let mut hold = Hold { timeline, identity: Identity::default(), head, pulse, progress };
         let found = match identity {
             Err(error @ Error::Unavailable(_)) => return Err(error),
             Err(_) if !shell.config.is_drill && mend_identity(archive, &hold).await? => {
@@ -120,21 +173,42 @@ impl Holder {
     pub(super) async fn write_head(
         &self,
         archive: &Archive,
-        Hold { timeline, identity, head, progress }: Hold,
+        hold: Hold,
         last: Option<Tick>,
     ) -> Result<(), Error> {
-        let Progress { lineage, archiving, written, status, .. } = progress;
-        let has_head = !lineage.is_empty();
-        if let Some(now) = archiving.filter(|_| has_head) {
-            for count in head.map_or(0..=1, |head| head.count + 1..=head.count + 1) {
-                let (lineage, clock_ms, last) = (lineage.clone(), now.clock_ms, last.max(written));
-                archive.put_head(Head { count, lineage, clock_ms, timeline, last }).await?;
+        let (next, Hold { identity, head, progress, .. }) = (hold.next_head(last), hold);
+        if let Some((next, now)) = next.zip(progress.archiving) {
+            if head.is_none() {
+                archive.put_head(Head { count: 0, ..next.clone() }).await?;
             }
-            self.claim.lock().handle_written(timeline);
+            archive.put_head(next.clone()).await?;
+            self.claim_to(&now.url).handle_written(next);
         }
-        let wanted = Identity { keep_ms: status.keep_ms, has_head, ..identity };
+        let has_head = !progress.lineage.is_empty();
+        let wanted = Identity { keep_ms: progress.status.keep_ms, has_head, ..identity };
         if wanted == identity { Ok(()) } else { archive.change_identity(wanted).await }
     }
+}
+
+/// Writes what must come before any cut: the cluster's version, and whose the timeline is.
+async fn mark(shell: &Shell, archive: &Archive, mut hold: Hold) -> Result<Hold, Error> {
+    let version = shell.standing.borrow().view.version;
+    if version < ClusterVersion::VERSIONED_ARCHIVES {
+        return Ok(hold);
+    }
+    if hold.identity.version < Some(version) {
+        hold.identity.version = Some(version);
+        archive.change_identity(hold.identity.clone()).await?;
+    }
+    if hold.head.as_ref().is_none_or(|head| head.timeline != hold.timeline) {
+        archive.put(hold.timeline, Name::FirstHead, hold.next_head(None)).await?;
+    }
+    Ok(hold)
+}
+
+/// Whether this cluster wrote `head`, which was read before `progress`.
+pub(crate) fn is_own(head: Option<&Head>, Progress { archiving, lineage, .. }: &Progress) -> bool {
+    head.zip(archiving.as_ref()).is_some_and(|(head, now)| lineage.has_written(head, now.clock_ms))
 }
 
 /// Writes `archive.json` again if the rest is there, or if a bucket has been emptied. A folder that is
@@ -161,7 +235,10 @@ async fn overtake(
     others.retain(|other| *other != own);
     others.extend(hold.head.as_ref().map(|head| head.timeline));
     for &other in others.iter().filter(|it| held.is_some_and(|held| **it > held)) {
-        archive.disown(other).await?;
+        let first: Option<Head> = unless_lost(archive.get(other, Name::FirstHead).await)?;
+        if !is_own(first.as_ref(), &tell(shell, ArchiveRequest::Status).await) {
+            archive.disown(other).await?;
+        }
     }
     let Progress { archiving, status, settings, .. } = &hold.progress;
     // A store that was restored may have an older setting, and shards with times that its clock lacks.

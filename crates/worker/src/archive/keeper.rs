@@ -10,7 +10,6 @@ use leaseflow_protocol::archive::{ArchiveRequest, Progress};
 use leaseflow_protocol::time::Archiving;
 use tokio::time::sleep;
 
-use super::holding::Holder;
 use super::progress::{insist, tell};
 use super::{audits, bases, cuts};
 use crate::inbox::Standing;
@@ -25,22 +24,30 @@ fn duty(Standing { view, tenure, .. }: &Standing) -> Option<&Archiving> {
 
 pub(crate) async fn keep(shell: Arc<Shell>) {
     let (shell, mut standing) = (&*shell, shell.standing.subscribe());
-    let mut holder = Holder::new(String::new());
     loop {
         let due = standing.wait_for(|now| duty(now).is_some()).await;
         let Some(archiving) = due.ok().and_then(|now| duty(&now).cloned()) else { return };
-        if holder.url != archiving.url {
-            holder = Holder::new(archiving.url.clone());
-        }
         let is_over = |now: &Standing| duty(now).is_none_or(|it| it.timeline != archiving.timeline);
         tokio::select! {
             () = async { drop(standing.wait_for(is_over).await) } => {}
-            () = insist(shell, || cuts::keep(shell, &archiving, &holder)) => {}
+            () = insist(shell, || cuts::keep(shell, &archiving)) => {}
             () = insist(shell, || audits::keep(shell, &archiving)) => {}
             () = insist(shell, || bases::keep(shell, &archiving)) => {}
             () = watch(shell) => {}
         }
         *shell.uploads.status.lock() = None;
+    }
+}
+
+/// Keeps every worker ready to be the keeper.
+pub(crate) async fn stand_by(shell: Arc<Shell>) {
+    loop {
+        let Standing { view, ready, .. } = shell.standing.borrow().clone();
+        if let Some(archiving) = view.archive.as_ref().filter(|_| ready && !shell.config.is_drill) {
+            let seen = shell.holder.witness(&shell, archiving).await;
+            seen.unwrap_or_else(|error| shell.uploads.note_failure(&error));
+        }
+        sleep(STATUS_INTERVAL).await;
     }
 }
 

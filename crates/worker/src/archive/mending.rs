@@ -6,6 +6,7 @@
 use leaseflow_archive::{Archive, Error, Name, Start, unless_lost};
 use leaseflow_protocol::Value;
 use leaseflow_protocol::archive::Status;
+use leaseflow_protocol::archive::claim::Head;
 use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 use leaseflow_protocol::time::{Tick, Timeline};
@@ -56,6 +57,9 @@ pub(super) async fn renew(
     archive.change_identity(archive.identity().await?).await?;
     if let Some(start) = unless_lost(archive.get::<Start>(timeline, Name::Start).await)? {
         archive.put(timeline, Name::Start, [start]).await?;
+    }
+    if let Some(head) = unless_lost(archive.get::<Head>(timeline, Name::FirstHead).await)? {
+        archive.put(timeline, Name::FirstHead, [head]).await?;
     }
     let deployment = shell.standing.borrow().view.deployment;
     if deployment > DeploymentId(0) {

@@ -18,7 +18,7 @@ mod audits;
 mod bases;
 mod cuts;
 pub(crate) mod feed;
-mod holding;
+pub(crate) mod holding;
 pub(crate) mod keeper;
 mod mending;
 pub(crate) mod progress;

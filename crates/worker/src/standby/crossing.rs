@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future;
-use leaseflow_archive::{Base, Error, Moment, Name};
+use leaseflow_archive::{Base, Error, Name, Stretch};
 use leaseflow_protocol::archive::{ArchiveRequest, Progress};
 use leaseflow_protocol::load::Load;
 use leaseflow_protocol::request::Problem;
@@ -120,7 +120,10 @@ pub(super) async fn begin_again(source: &Source<'_>, load: &Load) -> Result<(), 
         let loader = Loader { shell: source.shell, by: None };
         return loader.replace(Load { parts: 0, ..load.clone() }, 0).await;
     }
-    let Moment { timeline, base, .. } = source.archive.moment(None).await?;
+    // Even one that is behind a gap, since the primary may never make another.
+    let latest = source.archive.stretches(source.followed.timeline).await?.pop();
+    let no_base = || Error::Unavailable("it has no base from which to load again".to_owned());
+    let Stretch { timeline, base, .. } = latest.ok_or_else(no_base)?;
     let to = checked(source, (timeline, base.after)).await?;
     // The membership service may have gone back further than the records.
     let above = AtomicU64::new(begin_at_every_shard(source.shell).await?.0);

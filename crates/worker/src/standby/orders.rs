@@ -7,7 +7,9 @@ use leaseflow_protocol::archive::{ArchiveRequest, Progress};
 use leaseflow_protocol::load::{Load, LoadStage, LoadStep};
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Code, Problem};
-use leaseflow_protocol::standby::{Followed, Promotion, Stage, StandbyRequest, StandbyStatus};
+use leaseflow_protocol::standby::{
+    Followed, OUTRUN, Promotion, Stage, StandbyRequest, StandbyStatus,
+};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 
 use super::crossing::{self, Beyond, NO_BASE_YET};
@@ -42,7 +44,9 @@ pub(crate) async fn status(shell: &Shell) -> Result<StandbyStatus, Problem> {
         return Ok(StandbyStatus { stage, ..StandbyStatus::default() });
     };
     let Progress { standby, wall_ms, .. } = current(shell).await?;
+    let is_outrun = standby.trouble.as_ref().is_some_and(|(trouble, _)| trouble == OUTRUN);
     let (stage, has_every_commit) = match standby.promotion {
+        Promotion::Asked if is_outrun => (Stage::Following, None),
         Promotion::Concluded { is_whole } if !load.is_closed() => (Stage::Promoted, Some(is_whole)),
         Promotion::Concluded { .. } | Promotion::Asked => (Stage::Promoting, None),
         Promotion::Unasked if standby.latest_ms.is_some() => (Stage::Following, None),
@@ -137,7 +141,10 @@ pub(crate) async fn promote(
             return Err(wrong_or_revoked());
         }
     }
-    status(shell).await
+    match status(shell).await? {
+        StandbyStatus { stage: Stage::Following, trouble: Some(why), .. } => Err(refusal(why)),
+        status => Ok(status),
+    }
 }
 
 async fn check_can_end(source: &Source<'_>, name: &str) -> Result<(), Problem> {

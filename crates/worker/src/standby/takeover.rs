@@ -5,7 +5,7 @@ use std::time::Duration;
 use leaseflow_archive::{Archive, Error, Name};
 use leaseflow_promotion::{SILENCE_MS_MAX, Sight, Signs, Silence, Step, Takeover};
 use leaseflow_protocol::archive::{ArchiveRequest, Progress};
-use leaseflow_protocol::request::Problem;
+use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::standby::{AWAITED, Promotion, StandbyRequest};
 use leaseflow_protocol::time::{Tick, Timeline};
 use tokio::time::{Instant, sleep};
@@ -98,8 +98,16 @@ pub(super) async fn lives_in(archive: &Archive, timeline: Timeline) -> Result<bo
 pub(super) async fn check_can_open(source: &Source<'_>, last: Tick) -> Result<(), Problem> {
     let Source { shell, archive, followed, .. } = source;
     let code = async { archive.code(followed.timeline, source.cut(last).await?.deployment).await };
-    tokio::try_join!(code, archive.tokens())?;
-    check_has_room(&shell.current_view().await?)
+    let (identity, ..) = tokio::try_join!(archive.identity(), code, archive.tokens())?;
+    let view = shell.current_view().await?;
+    if let Some(old) =
+        view.live().find(|it| Some(it.profile.program.versions.newest) < identity.version)
+    {
+        let why =
+            format!("{} runs an earlier release than the primary; upgrade it", old.profile.name);
+        return Err(Problem::new(Code::UpgradePending, why));
+    }
+    check_has_room(&view)
 }
 
 async fn check_can_take_over(source: &Source<'_>, last: Tick) -> Result<(), Problem> {

@@ -1,16 +1,19 @@
-//! Earlier copies of a store or of its archive, which nothing tells from the real ones.
+//! Earlier copies of a store or of its archive.
 
 use std::process::Command;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 
-use leaseflow_archive::Archive;
-use leaseflow_protocol::archive::Setting;
+use leaseflow_archive::{Archive, Moment, Name};
+use leaseflow_protocol::archive::{ArchiveRequest, Setting};
 use leaseflow_protocol::store::{MetaRequest, Request, Store};
 use leaseflow_protocol::time::{Tick, Timeline};
 use tempfile::TempDir;
 
 use crate::fixture::{Node, TestStore, cluster, config, eventually, join};
 use crate::promotion::progress;
+use crate::queues::Failing;
 
 fn url(folder: &TempDir) -> String {
     format!("file://{}", folder.path().display())
@@ -91,4 +94,70 @@ async fn a_store_that_is_restored_from_before_its_archive_was_started_says_that_
     let status = join(&restored, config("restored")).await.client.archive().await.unwrap();
     let is_known = status.url.is_some() || status.trouble.is_some();
     assert!(is_known, "known issue: the archive is off, and nothing says that it was on");
+}
+
+/// Starts a worker on `copy`, while the live cluster can write nothing.
+async fn take_the_archive(copy: &Arc<TestStore>) -> (Node, Timeline) {
+    let view = copy.memory.lock().meta().view();
+    for member in view.live() {
+        copy.call(Request::Meta(MetaRequest::Resign(member.tenure))).await.unwrap();
+    }
+    let (node, before) = (join(copy, config("copy")).await, view.archive.unwrap().timeline);
+    eventually(async || last_cut(copy).await.is_some_and(|it| it.0 > before)).await;
+    (node, last_cut(copy).await.unwrap().0)
+}
+
+async fn timelines(folder: &TempDir) -> Vec<Timeline> {
+    Archive::open(&url(folder)).await.unwrap().timelines().await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_worker_that_starts_afresh_takes_the_archive_back_from_a_copy() {
+    let (store, [mut live]) = cluster().await;
+    let (folder, copy) = (start_archive(&live).await, copy_of(&store));
+    archive_a_commit(&live, &store).await;
+    store.down.store(true, SeqCst);
+    let (_node, theirs) = take_the_archive(&copy).await;
+    live.worker.start_afresh(store.clone()).unwrap();
+    store.down.store(false, SeqCst);
+    eventually(async || progress(&copy).await.archiving.is_none()).await;
+    assert!(!timelines(&folder).await.contains(&theirs));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_keeper_takes_the_archive_back_from_a_copy_and_disowns_only_what_that_wrote() {
+    let ((store, [keeper]), is_paused) = (cluster().await, Arc::new(AtomicBool::new(false)));
+    let (folder, copy, paused) = (start_archive(&keeper).await, copy_of(&store), is_paused.clone());
+    let link = Failing(store.clone(), move |_: &Request| paused.load(SeqCst));
+    let (other, tenure) =
+        (Node::start(config("other"), Arc::new(link)).await, keeper.tenure().await);
+    for _ in 0..4 {
+        archive_a_commit(&other, &store).await;
+    }
+    // It misses one of its own cluster's timelines, which has a head but can have no cut without it.
+    is_paused.store(true, SeqCst);
+    let timeline = async || progress(&store).await.archiving.unwrap().timeline;
+    let end = ArchiveRequest::Break(timeline().await, "a test".into());
+    store.call(Request::Meta(MetaRequest::Archive(end))).await.unwrap();
+    let (missed, archive) = (timeline().await, Archive::open(&url(&folder)).await.unwrap());
+    eventually(async || archive.head().await.unwrap().unwrap().timeline == missed).await;
+    drop(keeper);
+    let (_node, theirs) = take_the_archive(&copy).await;
+    store.call(Request::Meta(MetaRequest::Resign(tenure))).await.unwrap();
+    is_paused.store(false, SeqCst);
+    eventually(async || progress(&copy).await.archiving.is_none()).await;
+    let kept = timelines(&folder).await;
+    assert!(kept.contains(&missed) && !kept.contains(&theirs), "{kept:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_timeline_that_was_written_with_no_heed_of_the_head_is_disowned() {
+    let (_store, [live]) = cluster().await;
+    let folder = start_archive(&live).await;
+    let archive = Archive::open(&url(&folder)).await.unwrap();
+    let Moment { timeline, base, tick, cut } = archive.moment(None).await.unwrap();
+    let theirs = Timeline(timeline.0 + 1);
+    archive.put(theirs, Name::Cut(tick), [cut]).await.unwrap();
+    archive.put_base(theirs, base).await.unwrap();
+    eventually(async || !timelines(&folder).await.contains(&theirs)).await;
 }

@@ -77,6 +77,21 @@ async fn a_loss_in_an_earlier_timeline_is_a_gap_there_alone() {
 }
 
 #[tokio::test]
+async fn a_later_loss_hides_no_earlier_damage() {
+    for kind in ["log", "code"] {
+        let lab = Lab::archived().await;
+        let paid_ms = lab.pay().await;
+        let earlier = lab.objects(kind).pop().unwrap();
+        lab.pay().await;
+        let later = lab.objects("log").pop().unwrap();
+        lab.restart().await;
+        fs::remove_file(later).unwrap();
+        damage(&earlier);
+        eventually(kind, async || (!lab.offers(paid_ms).await).then_some(())).await;
+    }
+}
+
+#[tokio::test]
 async fn a_link_that_is_pointed_at_an_earlier_copy_is_followed_and_that_copy_is_made_whole() {
     let lab = Lab::new().await;
     let [link, next_link, old, new] =

@@ -5,6 +5,7 @@ mod copies;
 mod ends;
 mod feed;
 mod lab;
+mod releases;
 mod restoring;
 mod servers;
 mod split_values;

@@ -193,7 +193,7 @@ async fn the_command_ends_at_a_standby_that_has_lost_to_another() {
     place.write("archive/promoted", "a rival");
     worker.resume().unwrap();
     let promote = beside(&new.api, &["standby", "promote", "--timeout-ms=10000"]);
-    tokio::time::timeout(PATIENCE, promote).await.unwrap().fails_saying("has not ended");
+    tokio::time::timeout(PATIENCE, promote).await.unwrap().fails_saying("another standby");
 }
 
 #[tokio::test]

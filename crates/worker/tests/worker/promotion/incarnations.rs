@@ -233,3 +233,17 @@ async fn a_commit_that_is_durable_only_once_the_standby_may_have_opened_is_not_a
     let (response, ()) = tokio::join!(run, outage);
     assert_eq!(response.json()["status"], "unknown", "{}", response.text);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standby_whose_store_restarts_behind_a_gap_with_no_base_can_still_be_promoted() {
+    let pair = Pair::start().await;
+    pair.old.node.add(&["a"]).await;
+    pair.catch_up().await;
+    pair.begin_a_gap().await;
+    eventually(async || progress(&pair.old.store).await.written.is_some()).await;
+    drop(pair.old);
+    pair.new.node.worker.shutdown().await;
+    let node = incarnate(&pair.new.store, 1, false).await;
+    assert!(!promote(&node).await);
+    assert_eq!(node.add(&["a"]).await, [2]);
+}

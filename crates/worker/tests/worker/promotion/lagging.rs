@@ -1,6 +1,8 @@
 //! Promotions and clean stops, with an archive that lags, has gaps or cannot be written.
 
+use leaseflow_archive::{Archive, Identity};
 use leaseflow_protocol::standby::{Followed, StandbyRequest};
+use leaseflow_protocol::version::ClusterVersion;
 
 use super::*;
 
@@ -142,4 +144,26 @@ async fn a_primary_that_is_cut_off_from_its_archive_stops_once_its_standby_is_pr
     eventually(async || new.client.standby().await.unwrap().stage == Stage::Following).await;
     assert!(!promote(&new).await);
     assert!(old.node.run("add", "late", r#"["a"]"#).await.status != 200, "known issue: both serve");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standby_that_loses_the_race_is_no_longer_being_promoted() {
+    let pair = Pair::start().await;
+    fs::write(pair.folder.path().join("promoted"), "another").unwrap();
+    tell(&pair.new.store, ArchiveRequest::Standby(StandbyRequest::Promote(None))).await;
+    let client = &pair.new.node.client;
+    eventually(async || client.standby().await.unwrap().stage == Stage::Following).await;
+    let refusal = client.promote().await.unwrap_err();
+    assert!(refusal.to_string().contains("another standby"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standby_is_not_promoted_once_its_primary_has_a_version_that_it_does_not_speak() {
+    let Pair { old, new, folder } = Pair::start().await;
+    old.node.worker.shutdown().await;
+    let archive = Archive::open(&format!("file://{}", folder.path().display())).await.unwrap();
+    let version = Some(ClusterVersion(ClusterVersion::NEWEST.0 + 1));
+    archive.put_identity(Identity { version, ..Identity::default() }).await.unwrap();
+    let refusal = new.node.client.promote().await.unwrap_err();
+    assert!(refusal.to_string().contains("upgrade this one"), "{refusal}");
 }
