@@ -3,35 +3,36 @@
 //! Transactions are in the order of their times, then of their tenures, and then of their places in
 //! their segments. A cursor is those three. So the order is the same for every reader.
 
+mod merge;
+
 use std::fmt::{self, Display};
 use std::io::Write;
-use std::ops::Range;
 use std::str::FromStr;
 
-use futures::{Stream, StreamExt, TryStreamExt, stream};
-use leaseflow_protocol::archive::Cut;
+use futures::{Stream, StreamExt, TryStreamExt};
 use leaseflow_protocol::expiry::spelled;
 use leaseflow_protocol::feed::{Edit, Share, Transaction};
 use leaseflow_protocol::time::{Tick, Timeline};
-use leaseflow_protocol::totals::Totals;
-use leaseflow_protocol::{Key, SnapshotEpoch, Tenure, Value, Version, on_one_line};
+use leaseflow_protocol::{Key, SnapshotEpoch, Value, Version, on_one_line};
 
+pub use self::merge::{Lines, Rest};
 use crate::error::Error;
 use crate::history::time;
-use crate::layout::{Name, StoredCut};
-use crate::objects::{Archive, aside, compute};
+use crate::layout::StoredCut;
+use crate::objects::{Archive, aside};
 
-/// Hundreds of workers' segments must come from S3 within a tick.
-const SEGMENTS_AT_ONCE: usize = 64;
-/// One is made while the last is sent.
+/// One is checked while the last is sent.
 const CUTS_AT_ONCE: usize = 2;
+
+/// A transaction's time, its tenure, and its number in its segment.
+type Place = (Version, u64, u64);
 
 /// A place in the feed. What follows it is all that has a later one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Cursor {
     /// Which timeline.
     pub timeline: Timeline,
-    place: (Version, u64, u64),
+    place: Place,
     /// An export has the transactions from before this snapshot, which all are in that cut.
     exported: Option<(SnapshotEpoch, Tick)>,
 }
@@ -111,104 +112,23 @@ impl Filter {
     }
 }
 
-/// The lines of one segment.
-#[derive(Default)]
-struct Lines {
-    text: Vec<u8>,
-    lines: Vec<(Version, Line)>,
-    transactions: u64,
-}
-
-enum Line {
-    Text(Range<usize>),
-    /// It waits for the totals of split values. One with no cursor only adds to those.
-    Unresolved(Box<(Transaction, Option<Cursor>)>),
-}
-
-/// The segments' lines in the feed's order, given the totals before them.
-fn merge(segments: &mut [Lines], mut totals: Totals, filter: &Filter) -> Vec<u8> {
-    let mut merged = Vec::with_capacity(segments.iter().map(|it| it.text.len()).sum());
-    let mut all = Vec::new();
-    for Lines { text, lines, .. } in segments {
-        let text = &*text;
-        all.extend(lines.iter_mut().map(|(time, line)| (*time, text, line)));
-    }
-    all.sort_by_key(|(time, ..)| *time);
-    for (_, text, line) in all {
-        match line {
-            Line::Text(place) => merged.extend(&text[place.clone()]),
-            Line::Unresolved(unresolved) => {
-                let (transaction, cursor) = &mut **unresolved;
-                totals.resolve(transaction);
-                cursor.inspect(|cursor| push_line(&mut merged, *cursor, transaction, filter));
-            }
-        }
-    }
-    merged
-}
-
 impl Archive {
-    /// The lines from `cursor` through the cut `last`, a cut at a time, each with the cursor after it.
+    /// The lines from `cursor` through the cut `last`, a cut at a time. Each is known to be whole.
     pub fn feed(
         &self,
         cursor: Cursor,
         last: Tick,
         filter: Filter,
-    ) -> impl Stream<Item = Result<(Vec<u8>, Cursor), Error>> + use<> {
+    ) -> impl Stream<Item = Result<Box<Lines>, Error>> + use<> {
         let archive = self.clone();
         let read = move |(tick, StoredCut { cut, .. }): (Tick, _)| {
             let from = if tick == cursor.tick() { cursor } else { cursor.past(tick.previous()) };
             let (archive, filter) = (archive.clone(), filter.clone());
-            async move { aside(async move { archive.lines(from, &cut, &filter).await }).await? }
+            async move { aside(Lines::open(archive, from, cut, filter)).await? }
         };
         // An error takes its turn, so that all the cuts before it are given.
         let cuts = self.cuts(cursor.timeline, cursor.tick(), last).map_ok(read);
         cuts.map(|read| async move { read?.await }).buffered(CUTS_AT_ONCE)
-    }
-
-    async fn lines(
-        &self,
-        from: Cursor,
-        cut: &Cut,
-        filter: &Filter,
-    ) -> Result<(Vec<u8>, Cursor), Error> {
-        let tick = from.tick();
-        let read = |tenure: Tenure| {
-            let filter = filter.clone();
-            let take = move |segment: &mut Lines, transaction: Transaction| {
-                segment.transactions += 1;
-                let place = (transaction.time, tenure.0.into(), segment.transactions);
-                let is_due = place > from.place
-                    && from.exported.is_none_or(|(it, _)| transaction.snapshot >= it);
-                let cursor = is_due.then_some(Cursor { place, ..from });
-                let mut split = transaction.writes.iter().filter_map(|write| write.total_of());
-                if split.any(|name| filter.wants(&Key::user(name))) {
-                    segment.lines.push((place.0, Line::Unresolved((transaction, cursor).into())));
-                } else if let Some(cursor) = cursor {
-                    let start = segment.text.len();
-                    push_line(&mut segment.text, cursor, &transaction, &filter);
-                    segment.lines.push((place.0, Line::Text(start..segment.text.len())));
-                }
-            };
-            self.fold(from.timeline, Name::Segment(tick, tenure), Lines::default(), take)
-        };
-        let segments = stream::iter(cut.tenures.clone()).map(read).buffered(SEGMENTS_AT_ONCE);
-        let mut segments: Vec<Lines> = segments.try_collect().await?;
-        let is_unresolved = |(_, line): &(_, Line)| matches!(line, Line::Unresolved(_));
-        let totals = match segments.iter().any(|it| it.lines.iter().any(is_unresolved)) {
-            true => self.get::<StoredCut>(from.timeline, Name::Cut(tick.previous())).await?.totals,
-            false => Totals::default(),
-        };
-        let after = from.past(tick);
-        let resolved =
-            format!("{{\"cursor\":\"{after}\",\"resolved\":\"{}\"}}\n", time(cut.unix_ms));
-        let filter = filter.clone();
-        let lines = move || {
-            let mut lines = merge(&mut segments, totals, &filter);
-            lines.extend(resolved.as_bytes());
-            lines
-        };
-        Ok((compute(lines).await?, after))
     }
 }
 

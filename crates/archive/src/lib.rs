@@ -17,9 +17,11 @@
 //! | `location` | Which folder or bucket a URL stands for |
 //! | `place` | Moving bytes to and from that, however slow the link |
 //! | `packing` | An object's bytes |
+//! | `blocks` | Reading a segment a block at a time |
 //! | `parts` | A page or a cut, as the batches of a load |
 //! | `promotion` | The objects by which a standby takes its primary's place |
 
+mod blocks;
 mod error;
 pub mod feed;
 #[cfg(test)]

@@ -68,6 +68,18 @@ pub(crate) async fn compute<T: Send + 'static>(
     Ok(threads()?.spawn_blocking(work).await.expect("a panic stops the process"))
 }
 
+/// The same for reading what was fetched, which takes turns.
+pub(crate) async fn decode<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, Error> {
+    // A caller may stop polling for a while, and must not keep its turn meanwhile.
+    let in_turn = async move {
+        let _turn = READERS.acquire().await;
+        compute(work).await
+    };
+    aside(in_turn).await?
+}
+
 impl Archive {
     /// Reaches the place that `owner`'s archive should be in, and reads nothing there.
     pub async fn connect(url: &str, owner: &str) -> Result<Self, Error> {
@@ -85,7 +97,7 @@ impl Archive {
         Self { patience, ..self }
     }
 
-    async fn patiently<T: Send + 'static, Read>(
+    pub(crate) async fn patiently<T: Send + 'static, Read>(
         &self,
         read: impl Fn(Arc<Place>) -> Read,
     ) -> Result<T, Error>
@@ -120,12 +132,12 @@ impl Archive {
         }
     }
 
-    fn seed(&self, path: &Path) -> u64 {
+    pub(crate) fn seed(&self, path: &Path) -> u64 {
         xxh3_64(format!("{}/{path}", self.owner).as_bytes())
     }
 
     pub(crate) async fn bytes(&self, path: Path) -> Result<Option<Bytes>, Error> {
-        self.patiently(|place| place.get(path.clone())).await
+        self.patiently(|place| place.get(path.clone(), None)).await
     }
 
     /// Writes an object durably, whole or not at all. `items` is walked on another thread.
@@ -201,12 +213,7 @@ impl Archive {
     ) -> Result<T, Error> {
         let (seed, url) = (self.seed(&path), format!("{}/{path}", self.url));
         let Some(object) = self.bytes(path).await? else { return Err(Error::Missing(url)) };
-        // A caller may stop polling for a while, and must not keep its turn meanwhile.
-        let decode = async move {
-            let _turn = READERS.acquire().await;
-            compute(move || read(packing::checked(&object, seed)?)).await
-        };
-        aside(decode).await??.ok_or(Error::Damaged(url))
+        decode(move || read(packing::checked(&object, seed)?)).await?.ok_or(Error::Damaged(url))
     }
 
     /// Reads an object that has one item.

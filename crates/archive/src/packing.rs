@@ -11,6 +11,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 const BLOCK_BYTES: usize = 128 << 10;
 /// LZ4 can do no better.
 const COMPRESSION_MAX: usize = 256;
+/// A block's length, and that of its items.
+pub(crate) const HEAD_BYTES: usize = 8;
+pub(crate) const CHECKSUM_BYTES: usize = 8;
 
 pub(crate) fn pack<T: Serialize>(items: impl IntoIterator<Item = T>, seed: u64) -> Vec<u8> {
     let (mut object, mut block, mut items) = (Vec::new(), Vec::new(), items.into_iter().peekable());
@@ -31,6 +34,14 @@ pub(crate) fn pack<T: Serialize>(items: impl IntoIterator<Item = T>, seed: u64) 
 pub(crate) fn checked(object: &[u8], seed: u64) -> Option<&[u8]> {
     let (blocks, checksum) = object.split_last_chunk()?;
     (u64::from_le_bytes(*checksum) == xxh3_64_with_seed(blocks, seed)).then_some(blocks)
+}
+
+/// The sizes of the block that begins so: as it is, and unpacked.
+pub(crate) fn sizes(head: &[u8]) -> Option<(usize, usize)> {
+    let (length, rest) = head.split_first_chunk()?;
+    let packed = length.len() + u32::from_le_bytes(*length) as usize;
+    let unpacked = u32::from_le_bytes(*rest.first_chunk()?) as usize;
+    (packed >= HEAD_BYTES).then_some((packed, unpacked))
 }
 
 /// `None` if the blocks do not hold such items.

@@ -2,20 +2,27 @@
 //! that has read them.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use leaseflow_protocol::archive::Cut;
 use leaseflow_protocol::feed::{Transaction, Write};
 use leaseflow_protocol::load::LoadWrites;
 use leaseflow_protocol::time::{Tick, Timeline};
 use leaseflow_protocol::{Key, Space, Value, Version};
 
+use crate::blocks::{Block, OBJECTS_AT_ONCE, grouped};
 use crate::error::Error;
 use crate::layout::Name;
 use crate::objects::{Archive, aside, compute};
 
-const SEGMENTS_AT_ONCE: usize = 32;
+/// A larger cut is read twice: for its keys, and then a piece at a time.
+const PIECE_BYTES: usize = 32 << 20;
+/// Of one cut's blocks, as they are compressed.
+const KEPT_BYTES_MAX: usize = 16 << 20;
 const BATCH_BYTES: usize = 512 << 10;
+
+type Blocks = Vec<(Block, ())>;
 
 impl Archive {
     /// One page of the base after a cut. Once this is polled, it goes on by itself.
@@ -30,23 +37,79 @@ impl Archive {
         aside(async move { archive.fold(timeline, name, Part::new(1, []), take).await }).await?
     }
 
-    /// The same, for one of the cuts that follow that base.
-    pub async fn part_of_cut(
+    /// The same, for one of the cuts that follow that base. It comes in one piece or more, which
+    /// share no key. The first is at hand, and each of the others is made when it is asked for.
+    pub async fn parts_of_cut(
         &self,
         timeline: Timeline,
         after: Tick,
         (tick, cut): (Tick, Cut),
-    ) -> Result<Part, Error> {
+    ) -> Result<impl Stream<Item = Result<Part, Error>> + Unpin + use<>, Error> {
         let (archive, version) = (self.clone(), (1 + tick.0 - after.0) as u32);
         let read = async move {
-            let read = |it| {
-                archive.fold(timeline, Name::Segment(tick, it), Segment::default(), Segment::take)
+            let blocks =
+                archive.blocks((timeline, tick), cut.tenures, KEPT_BYTES_MAX, |_| Some(()));
+            let pieces = grouped(blocks.await?, PIECE_BYTES);
+            let last_writes = Arc::new(archive.last_writes(&pieces).await?);
+            let make = move |(number, blocks)| {
+                let (archive, last_writes) = (archive.clone(), last_writes.clone());
+                let is_wanted =
+                    move |key: &Key| last_writes.get(key).is_none_or(|it| it.1 == number);
+                async move {
+                    let part = aside(archive.piece(version, blocks, is_wanted)).await??;
+                    Ok(Part { is_continued: number > 0, ..part })
+                }
             };
-            let segments = stream::iter(cut.tenures).map(read).buffered(SEGMENTS_AT_ONCE);
-            let segments = segments.try_collect().await?;
-            compute(move || Part::of_cut(version, segments)).await
+            let mut parts = stream::iter(pieces).enumerate().then(make).boxed();
+            let first = parts.next().await.unwrap_or_else(|| Ok(Part::new(version, [])));
+            Ok(stream::iter([first]).chain(parts))
         };
         aside(read).await?
+    }
+
+    /// Each key's latest time, and the last piece that writes it then. One piece needs none.
+    async fn last_writes(
+        &self,
+        pieces: &[Blocks],
+    ) -> Result<HashMap<Key, (Version, usize)>, Error> {
+        let mut last = HashMap::<Key, (Version, usize)>::new();
+        if pieces.len() < 2 {
+            return Ok(last);
+        }
+        for (number, blocks) in pieces.iter().cloned().enumerate() {
+            let take = |keys: &mut Vec<_>, Transaction { time, writes, .. }| {
+                keys.extend(writes.into_iter().map(|write| (write.key, time)));
+            };
+            let read = |(block, ())| self.fold_block(block, Vec::new(), take);
+            let keys =
+                stream::iter(blocks).map(read).buffered(OBJECTS_AT_ONCE).try_concat().await?;
+            let note = move || {
+                for (key, time) in keys {
+                    let latest = last.entry(key).or_default();
+                    *latest = (time, number).max(*latest);
+                }
+                last
+            };
+            last = compute(note).await?;
+        }
+        Ok(last)
+    }
+
+    async fn piece(
+        self,
+        version: u32,
+        blocks: Blocks,
+        is_wanted: impl Fn(&Key) -> bool + Clone + Send + 'static,
+    ) -> Result<Part, Error> {
+        let take = move |segment: &mut Segment, mut transaction: Transaction| {
+            transaction.writes.retain(|write| is_wanted(&write.key));
+            segment.take(transaction);
+        };
+        let archive = &self;
+        let read = move |(block, ())| archive.fold_block(block, Segment::default(), take.clone());
+        let segments =
+            stream::iter(blocks).map(read).buffered(OBJECTS_AT_ONCE).try_collect().await?;
+        compute(move || Part::of_cut(version, segments)).await
     }
 }
 
@@ -54,6 +117,8 @@ impl Archive {
 pub struct Part {
     /// It never falls from one to the next.
     pub version: u32,
+    /// Whether it is a later piece of the one before, and so is not counted by itself.
+    pub is_continued: bool,
     /// Each is for one call.
     pub batches: Vec<LoadWrites>,
     /// The queues' keys, which are not loaded as they are.
@@ -63,7 +128,8 @@ pub struct Part {
 impl Part {
     /// Of some of a source's writes.
     pub fn new(version: u32, writes: impl IntoIterator<Item = (Key, Option<Value>)>) -> Self {
-        let mut part = Self { version, batches: Vec::new(), queued: Vec::new() };
+        let mut part =
+            Self { version, is_continued: false, batches: Vec::new(), queued: Vec::new() };
         writes.into_iter().for_each(|write| part.take(write));
         part
     }
@@ -103,7 +169,7 @@ impl Part {
     }
 }
 
-/// One tenure's writes in one cut.
+/// Some of one tenure's writes in one cut.
 #[derive(Default)]
 struct Segment {
     encoded: LoadWrites,
@@ -135,9 +201,12 @@ impl Segment {
 
 #[cfg(test)]
 mod tests {
+    use leaseflow_protocol::Tenure;
     use leaseflow_protocol::feed::Meaning;
+    use object_store::memory::InMemory;
 
     use super::*;
+    use crate::place::Place;
 
     fn segment(writes: &[(u64, Option<&str>)]) -> Segment {
         let mut segment = Segment::default();
@@ -155,6 +224,41 @@ mod tests {
             });
         }
         segment
+    }
+
+    #[tokio::test]
+    async fn a_large_cut_comes_in_pieces_that_have_each_keys_last_write_once() {
+        let archive = Archive::at(Place::of(Arc::new(InMemory::new())), "", "");
+        let (timeline, tick, tenures) = (Timeline(1), Tick(5), [1, 2, 3].map(Tenure));
+        let mut expected = HashMap::<Key, (u64, Option<u8>)>::new();
+        for tenure in tenures {
+            let transaction = |number: u64| {
+                let space = if number.is_multiple_of(7) { Space::Queue } else { Space::User };
+                let key = Key::new(space, &(number % 350).to_string());
+                let time = 1 + number * u64::from(tenure.0) % 11;
+                let byte = (time != 4).then_some((number % 50) as u8 + 50 * tenure.0 as u8);
+                if expected.get(&key).is_none_or(|last| last.0 <= time) {
+                    expected.insert(key.clone(), (time, byte));
+                }
+                let value = byte.map(|byte| vec![byte; 100_000].into());
+                let writes = vec![Write { key, value, meaning: Meaning::Set }];
+                let (snapshot, workflow, explained) = Default::default();
+                Transaction { time: Version(time), snapshot, workflow, writes, explained }
+            };
+            let segment = Vec::from_iter((0..400).map(transaction));
+            archive.put(timeline, Name::Segment(tick, tenure), segment).await.unwrap();
+        }
+        let cut = Cut { tenures: tenures.into(), ..Cut::default() };
+        let parts = archive.parts_of_cut(timeline, Tick(0), (tick, cut)).await.unwrap();
+        let parts: Vec<Part> = parts.try_collect().await.unwrap();
+        assert!(parts.iter().map(|part| part.is_continued).eq([false, true, true, true]));
+        for Part { batches, queued, .. } in parts {
+            for (key, value) in batches.into_iter().flat_map(LoadWrites::into_writes).chain(queued)
+            {
+                assert_eq!(expected.remove(&key).unwrap().1, value.map(|value| value[0]));
+            }
+        }
+        assert!(expected.is_empty());
     }
 
     #[test]

@@ -3,6 +3,8 @@
 //! No object is too large for a slow link, and a request that hangs is given up. A listing is whole,
 //! or fails.
 
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -11,9 +13,10 @@ use std::time::Duration;
 use std::{fs, io};
 
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{GetOptions, GetResultPayload, ObjectStore, ObjectStoreExt};
 use tokio::time::timeout;
 
 use crate::error::Error;
@@ -25,6 +28,7 @@ const FIRST_BYTES_PER_SECOND: u64 = 16_000;
 const FIRST_SECONDS_MAX: u64 = 120;
 /// No upload is waited for as if the link were slower than this.
 const BYTES_PER_SECOND_MIN: u64 = 1000;
+const FILE_CHUNK_BYTES: usize = 128 << 10;
 
 #[derive(Debug)]
 pub(crate) struct Place {
@@ -46,25 +50,81 @@ async fn within<T>(
     timeout(limit, work).await.map_err(late)
 }
 
+/// An object's bytes, as they come.
+pub(crate) struct Download {
+    pub(crate) size_bytes: u64,
+    path: Path,
+    chunks: BoxStream<'static, Result<Bytes, Error>>,
+    chunk: Bytes,
+}
+
+impl Download {
+    /// Adds the next bytes to `buffer`, until it has `length`.
+    pub(crate) async fn fill(&mut self, buffer: &mut Vec<u8>, length: usize) -> Result<(), Error> {
+        let reserved = buffer.try_reserve_exact(length - buffer.len());
+        reserved.map_err(|error| Error::Unavailable(format!("{}: {error}", self.path)))?;
+        while buffer.len() < length {
+            if self.chunk.is_empty() {
+                let chunk = within(SILENCE_MAX, &self.path, self.chunks.try_next()).await??;
+                let short = || Error::Unavailable(format!("{} broke off", self.path));
+                self.chunk = chunk.ok_or_else(short)?;
+            }
+            let bytes = self.chunk.len().min(length - buffer.len());
+            buffer.extend_from_slice(&self.chunk.split_to(bytes));
+        }
+        Ok(())
+    }
+}
+
+/// The library would take a thread's turn for each 8 KiB.
+fn chunks_of(file: fs::File, range: Range<u64>) -> BoxStream<'static, Result<Bytes, Error>> {
+    let (file, end) = (Arc::new(file), range.end);
+    let read = move |start: u64| {
+        let file = file.clone();
+        async move {
+            let mut chunk = vec![0; FILE_CHUNK_BYTES.min((end - start) as usize)];
+            let read =
+                compute(move || file.read_exact_at(&mut chunk, start).map(|()| chunk.into()));
+            read.await?.map_err(|error| Error::Unavailable(error.to_string()))
+        }
+    };
+    stream::iter(range.step_by(FILE_CHUNK_BYTES)).then(read).boxed()
+}
+
 impl Place {
     pub(crate) fn of(store: Arc<dyn ObjectStore>) -> Self {
         let upload_seconds = SILENCE_MAX.as_secs().into();
         Self { untimed: store.clone(), store, folder: None, upload_seconds }
     }
 
-    pub(crate) async fn get(self: Arc<Self>, path: Path) -> Result<Option<Bytes>, Error> {
-        let found = match within(SILENCE_MAX, &path, self.untimed.get(&path)).await? {
+    pub(crate) async fn get(
+        self: Arc<Self>,
+        path: Path,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<Bytes>, Error> {
+        let Some(mut download) = self.download(path, range).await? else { return Ok(None) };
+        let mut bytes = Vec::new();
+        download.fill(&mut bytes, download.size_bytes as usize).await?;
+        Ok(Some(bytes.into()))
+    }
+
+    /// Begins to fetch an object, or a range of it.
+    pub(crate) async fn download(
+        &self,
+        path: Path,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<Download>, Error> {
+        let get = self.untimed.get_opts(&path, GetOptions::new().with_range(range));
+        let found = match within(SILENCE_MAX, &path, get).await? {
             Err(object_store::Error::NotFound { .. }) => return Ok(None),
             found => found?,
         };
-        if self.folder.is_some() {
-            return Ok(Some(found.bytes().await?));
-        }
-        let (mut chunks, mut bytes) = (found.into_stream(), Vec::new());
-        while let Some(chunk) = within(SILENCE_MAX, &path, chunks.try_next()).await?? {
-            bytes.extend_from_slice(&chunk);
-        }
-        Ok(Some(bytes.into()))
+        let size_bytes = found.range.end - found.range.start;
+        let chunks = match found.payload {
+            GetResultPayload::File(file, _) => chunks_of(file, found.range),
+            GetResultPayload::Stream(chunks) => chunks.err_into().boxed(),
+        };
+        Ok(Some(Download { size_bytes, path, chunks, chunk: Bytes::new() }))
     }
 
     pub(crate) async fn put(self: Arc<Self>, path: Path, bytes: Vec<u8>) -> Result<(), Error> {
@@ -124,6 +184,6 @@ mod tests {
             assert_eq!(put(1 << 20).await, succeeds);
         }
         assert!(!put(100).await);
-        assert_eq!(place.get("a".into()).await, Ok(Some(vec![7; 1 << 20].into())));
+        assert_eq!(place.get("a".into(), None).await, Ok(Some(vec![7; 1 << 20].into())));
     }
 }

@@ -12,7 +12,7 @@ use std::io::{self, ErrorKind};
 use std::mem;
 use std::time::Duration;
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, BufMut, BytesMut};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -102,14 +102,45 @@ impl<R: AsyncRead + Unpin> Reader<R> {
         std::future::pending().await
     }
 
-    async fn read(&mut self) -> io::Result<()> {
+    async fn read(&mut self) -> io::Result<usize> {
+        self.read_up_to(usize::MAX).await
+    }
+
+    /// Waits for a few more bytes, and says how many came. Cancelling the wait loses nothing.
+    pub async fn read_piece(&mut self) -> io::Result<usize> {
+        self.read_up_to(READ_BYTES).await
+    }
+
+    async fn read_up_to(&mut self, bytes_max: usize) -> io::Result<usize> {
         // Memory follows the bytes that arrive, not the length announced.
         self.buffer.reserve(READ_BYTES);
-        if self.source.read_buf(&mut self.buffer).await? == 0 {
+        let bytes = self.source.read_buf(&mut (&mut self.buffer).limit(bytes_max)).await?;
+        if bytes == 0 {
             return Err(io::Error::new(ErrorKind::UnexpectedEof, "the connection was closed"));
         }
         self.has_read = true;
-        Ok(())
+        Ok(bytes)
+    }
+
+    /// How much has arrived and has not been read.
+    pub fn buffered_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
+    /// Frees the room that a large message took.
+    pub fn shrink(&mut self) {
+        self.buffer = BytesMut::from(&self.buffer[..]);
+    }
+
+    /// Drops a message that has partly arrived, and the rest of it as that comes. Gives its first
+    /// fields, which must be there already. After a cancellation, drop the reader.
+    pub async fn skip<Start: DeserializeOwned>(&mut self) -> io::Result<Start> {
+        let arrived = self.buffer.get(HEADER_BYTES..).unwrap_or_default();
+        let start = postcard::from_bytes(arrived).map_err(malformed)?;
+        let left_bytes = self.arriving_bytes().saturating_sub(arrived.len()) as u64;
+        self.buffer = BytesMut::new();
+        tokio::io::copy(&mut (&mut self.source).take(left_bytes), &mut tokio::io::sink()).await?;
+        Ok(start)
     }
 
     /// Drops whatever has arrived and has not been read.

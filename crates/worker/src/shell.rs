@@ -17,12 +17,14 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use crate::archive::holding::Holder;
+use crate::clients::budget::Budget;
 use crate::clients::limits::{ConcurrencyLimits, MemoryBudget};
+use crate::clients::preparing::LargeRequests;
 use crate::clients::refusals::Refusals;
 use crate::clients::responder::{ReplyTo, Responder};
 use crate::config::Config;
 use crate::inbox::{Deployment, Input, Report, Standing};
-use crate::sockets::outbox::Backlog;
+use crate::sockets::outbox::Room;
 use crate::standby::looking::Looks;
 use crate::stats::metrics::Metrics;
 use crate::stats::sample::Sample;
@@ -45,9 +47,10 @@ pub(crate) struct Shell {
     pub(crate) limits: ConcurrencyLimits,
     /// What the engine's admission control has room for, as of its last turn.
     pub(crate) quotas: Mutex<Quotas>,
+    pub(crate) large_requests: LargeRequests,
     pub(crate) refusals: Refusals,
     /// Of the answers that clients have not read.
-    pub(crate) backlog: Backlog,
+    pub(crate) backlog: Arc<Budget>,
     /// True once a worker that is stopping has given its last outcome. Each client's connection
     /// keeps a receiver until its client has all that came before.
     pub(crate) is_drained: watch::Sender<bool>,
@@ -150,7 +153,9 @@ impl Responder {
             let Self { reply_to, received, timeout_ms, .. } = self;
             shell.refusals.send(reply_to, answer, received, timeout_ms, &shell.metrics);
         } else {
-            self.reply_to.send(answer, advice, &shell.metrics);
+            // Watches leave room for other answers.
+            let room = if self.reservation.is_given_back() { Room::Half } else { Room::All };
+            self.reply_to.send_within(room, answer, advice, &shell.metrics);
         }
         // Only now, so that a worker that has drained has no answer left to give.
         drop(self.reservation);

@@ -16,7 +16,9 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::admin::{deployments, overview};
 use crate::archive::{keeper, scans};
-use crate::clients::limits::{ConcurrencyLimits, MemoryBudget};
+use crate::clients::budget::Budget;
+use crate::clients::limits::{ConcurrencyLimits, MemoryBudget, PATIENCE};
+use crate::clients::preparing;
 use crate::config::Config;
 
 use crate::archive::holding::Holder;
@@ -24,7 +26,6 @@ use crate::driver::{event_loop, network, queues};
 use crate::inbox::{Input, Report};
 use crate::reads::records;
 use crate::shell::Shell;
-use crate::sockets::outbox::Backlog;
 use crate::standby::{duties, looking, yielding};
 use crate::stats::metrics::Metrics;
 use crate::succession::Gate;
@@ -208,7 +209,7 @@ fn start_shell(
     let queues = Arc::new(Queues::new(gate.layout().clone()));
     let shell = Arc::new(Shell {
         offload: Arc::new(offload.for_tasks(tasks.clone())),
-        sandboxes: Arc::new(Sandboxes::new(config.intake_threads() + 1, config.executors, &queues)),
+        sandboxes: Arc::new(Sandboxes::new(config.intake_threads() + 2, config.executors, &queues)),
         queues,
         queued: Default::default(),
         uploads: Uploads::new(gate.clone(), config.is_drill),
@@ -223,7 +224,8 @@ fn start_shell(
         limits: ConcurrencyLimits::new(),
         quotas: Default::default(),
         refusals: Default::default(),
-        backlog: Backlog::default(),
+        large_requests: Default::default(),
+        backlog: Budget::new(PATIENCE),
         is_drained: is_drained.clone(),
         metrics: Metrics::new(),
         sample: watch::Sender::default(),
@@ -245,6 +247,7 @@ fn start_shell(
     shell.tasks.spawn(deployments::follow(shell.clone()));
     shell.tasks.spawn(peers::serve(shell.clone(), peer_listener));
     shell.tasks.spawn(overview::keep_sampling(shell.clone()));
+    shell.tasks.spawn(preparing::keep_preparing(shell.clone()));
     let refusing = shell.clone();
     shell.tasks.spawn(async move { refusing.refusals.keep_releasing(&refusing.metrics).await });
     queues::start(&shell);

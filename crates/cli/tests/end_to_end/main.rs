@@ -23,6 +23,7 @@ mod language;
 mod late;
 mod lifecycle;
 mod many_keys;
+mod memory;
 mod nginx;
 mod operations;
 mod proxy;

@@ -80,6 +80,11 @@ impl Caller {
         }
     }
 
+    /// Whether its call is public, so that nothing was asked of it.
+    pub fn is_anybody(&self) -> bool {
+        self.token() == Some(NOBODY.hash)
+    }
+
     /// Whether it showed a certificate that is no longer good. It can then be sent no answer.
     pub fn is_shut_out(&self) -> bool {
         matches!(&self.0, Some(Credential::Certificate(shown)) if shown.check().is_err())

@@ -8,7 +8,7 @@ use crate::tls::{Exposure, PeerCertificate, Port, Stream, Transport};
 use axum::Router;
 use axum::http::HeaderValue;
 use axum::http::header::CACHE_CONTROL;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use futures::future::{Either, ok};
 use futures::{StreamExt, TryFutureExt};
 use hyper::body::Incoming;
@@ -16,11 +16,18 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use leaseflow_protocol::request::{Code, Problem};
 use tokio::net::TcpListener;
 
+use crate::access::Failure;
 use crate::access::browsers::turn_away_other_origins;
 
 const HEAD_BYTES_MAX: usize = 64 << 10;
+/// Each takes about 100 bytes for as long as its request waits, however short it is.
+const HEADERS_MAX: usize = 256;
+/// So many are read, to be refused in JSON. From 6,554 names on, ones that were chosen to collide
+/// can make the library's table outgrow its limit, and it then panics.
+const PARSED_HEADERS_MAX: usize = 6500;
 /// Longer than clients' pools and load balancers keep a connection, so that they are the ones to
 /// close it. Otherwise a request may meet the close, and its outcome is unknown.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(20 * 60);
@@ -50,6 +57,10 @@ impl Entrance {
 
     /// Gives the refusal if `request` may go no further. Otherwise adds what the connection has shown.
     pub fn screen<B>(&self, request: &mut hyper::Request<B>) -> Option<Response> {
+        if request.headers().len() > HEADERS_MAX {
+            let message = format!("a request may have at most {HEADERS_MAX} headers");
+            return Some(Failure::Refused(Problem::new(Code::TooLarge, message)).into_response());
+        }
         if let Some(certificate) = &self.certificate {
             request.extensions_mut().insert(certificate.clone());
         }
@@ -72,6 +83,7 @@ impl Entrance {
 pub fn bounded_http() -> http1::Builder {
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(HEAD_BYTES_MAX);
+    http.max_headers(PARSED_HEADERS_MAX);
     http
 }
 

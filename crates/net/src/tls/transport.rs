@@ -160,6 +160,11 @@ impl Stream {
         Ok(())
     }
 
+    fn check_may_write(&mut self, context: &mut Context<'_>) -> io::Result<()> {
+        self.probation.take_if(|probation| probation.ends_with_an_answer());
+        self.probation.as_mut().map_or(Ok(()), |probation| probation.check(context))
+    }
+
     fn io(&mut self) -> io::Result<Either<&mut TcpStream, &mut TlsStream<ReadAhead>>> {
         Ok(match &mut self.socket {
             Either::Left(plain) => Either::Left(plain),
@@ -194,11 +199,25 @@ impl AsyncWrite for Stream {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.probation.take_if(|probation| probation.ends_with_an_answer());
-        if let Some(probation) = &mut self.probation {
-            probation.check(context)?;
-        }
+        self.check_may_write(context)?;
         Pin::new(&mut self.io()?).poll_write(context, bytes)
+    }
+
+    /// Without this, the HTTP library copies each answer into a buffer that it never shrinks.
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        pieces: &[io::IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.check_may_write(context)?;
+        match self.io()? {
+            Either::Left(plain) => Pin::new(plain).poll_write_vectored(context, pieces),
+            Either::Right(secured) => Pin::new(secured).poll_write_vectored(context, pieces),
+        }
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {

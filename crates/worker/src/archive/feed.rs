@@ -1,4 +1,4 @@
-//! Reading the change feed for a client, a cut at a time.
+//! Reading the change feed for a client, a few lines at a time.
 //!
 //! The store says how far the current timeline is written, so a cut before that which is missing is
 //! an error. An earlier timeline ends at its last cut, and the line after that names the gap.
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use leaseflow_archive::feed::{Cursor, Filter, gap_line};
+use leaseflow_archive::feed::{Cursor, Filter, Lines, Rest, gap_line};
 use leaseflow_archive::{Archive, Error, Name, Start, StoredCut};
 use leaseflow_protocol::SnapshotEpoch;
 use leaseflow_protocol::archive::{ArchiveRequest, Progress};
@@ -17,6 +17,8 @@ use leaseflow_protocol::time::{Archiving, Tick, Timeline};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::progress::{POLL_INTERVAL, current, tell};
+use crate::clients::budget::{Loan, Purpose, RETRY_INTERVAL};
+use crate::clients::connection::Connection;
 use crate::clock::unix_ms;
 use crate::shell::Shell;
 
@@ -24,6 +26,10 @@ use crate::shell::Shell;
 const STALL_MAX: Duration = Duration::from_secs(30);
 /// The feed then breaks off, so that its reader can go on at a worker that reaches the store.
 const STORE_SILENCE_MAX: Duration = Duration::from_secs(10);
+/// A reader may have this much of lines in hand whatever the others do.
+const OWN_BYTES: usize = 4 << 20;
+/// For all that readers have beyond that. Making them takes a few times as much.
+const LINES_BYTES_MAX: usize = 96 << 20;
 
 pub(crate) struct Reader {
     shell: Arc<Shell>,
@@ -34,7 +40,11 @@ pub(crate) struct Reader {
     /// It ends with the first cut from this one on.
     end: Option<(Timeline, Tick)>,
     is_over: bool,
-    cuts: BoxStream<'static, Result<(Vec<u8>, Cursor), Error>>,
+    cuts: BoxStream<'static, Result<Box<Lines>, Error>>,
+    /// The rest of the cut that has been begun.
+    cut: Option<Box<Lines>>,
+    /// For the lines that were last given, until more are asked for.
+    loan: Loan,
 }
 
 fn if_on(archiving: Option<Archiving>) -> Result<Archiving, Problem> {
@@ -46,6 +56,7 @@ impl Reader {
     /// `None` if what follows `after` is no longer kept.
     pub(crate) async fn open(
         shell: Arc<Shell>,
+        connection: &Arc<Connection>,
         after: Option<Cursor>,
         filter: Filter,
         follows: bool,
@@ -75,7 +86,9 @@ impl Reader {
         };
         let (end, cuts) =
             ((!follows).then(|| (now.timeline, now.tick_max())), stream::empty().boxed());
-        Ok(Some(Self { shell, archive, url: now.url, cursor, filter, end, is_over: false, cuts }))
+        let (cut, loan) = (None, shell.limits.feed_lines.lend(connection, Purpose::Stream));
+        let (url, is_over) = (now.url, false);
+        Ok(Some(Self { shell, archive, url, cursor, filter, end, is_over, cuts, cut, loan }))
     }
 
     /// Some whole lines, unless it has ended.
@@ -99,16 +112,21 @@ impl Reader {
     pub(crate) async fn at_hand(&mut self) -> Result<Option<Vec<u8>>, Problem> {
         let (timeline, tick) = (self.cursor.timeline, self.cursor.tick());
         loop {
-            let cut = match self.cuts.next().await.transpose() {
+            let cut = match self.step().await {
                 Err(hole @ (Error::Missing(_) | Error::Damaged(_))) => {
                     // It ends its timeline once the keeper finds it, and is then a gap like any other.
                     return Ok(Some(self.cross_gap().await?.ok_or(hole)?));
                 }
                 cut => cut?,
             };
-            if let Some((lines, cursor)) = cut {
-                self.is_over = self.end.is_some_and(|end| (timeline, tick) >= end);
-                self.cursor = cursor;
+            if let Some((lines, rest)) = cut {
+                match rest {
+                    Rest::More(cut) => self.cut = Some(cut),
+                    Rest::After(cursor) => {
+                        self.is_over = self.end.is_some_and(|end| (timeline, tick) >= end);
+                        self.cursor = cursor;
+                    }
+                }
                 return Ok(Some(lines));
             }
             let progress = timeout(STORE_SILENCE_MAX, tell(&self.shell, ArchiveRequest::Status));
@@ -123,6 +141,20 @@ impl Reader {
             };
             self.cuts = self.archive.feed(self.cursor, last, self.filter.clone()).fuse().boxed();
         }
+    }
+
+    async fn step(&mut self) -> Result<Option<(Vec<u8>, Rest)>, Error> {
+        self.loan.resize(0, LINES_BYTES_MAX);
+        let cut = match self.cut.take() {
+            None => self.cuts.next().await.transpose()?,
+            begun => begun,
+        };
+        let Some(cut) = cut else { return Ok(None) };
+        let bytes = cut.step_bytes().saturating_sub(OWN_BYTES).min(LINES_BYTES_MAX);
+        while !self.loan.resize(bytes, LINES_BYTES_MAX) {
+            sleep(RETRY_INTERVAL).await;
+        }
+        cut.step().await.map(Some)
     }
 
     async fn cross_gap(&mut self) -> Result<Option<Vec<u8>>, Problem> {

@@ -4,75 +4,89 @@
 //! control, which refuses work long before these limits are near.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use leaseflow_net::tls::descriptors_max;
 use leaseflow_protocol::request::{Code, Problem};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::clients::budget::{Budget, Loan, Purpose, Reservation};
+use crate::clients::connection::Connection;
 use crate::shared_chore::SharedChore;
 
-/// At the HTTP port. They also take no more than half of the descriptors.
-pub(crate) const CONNECTIONS_MAX: usize = 16 << 10;
-const BYTES_MAX: u32 = 256 << 20;
-const REQUESTS_MAX: u32 = 128 << 10;
+const CONNECTIONS_MAX: usize = 16 << 10;
+/// For requests, and as much for answers.
+const BYTES_MAX: usize = 256 << 20;
+/// A request of up to this size is *small*, as a payment is.
+pub(crate) const SMALL_BYTES_MAX: usize = 16 << 10;
+/// What is large leaves the rest of either budget to what is small.
+pub(crate) const LARGE_CEILING_BYTES: usize = BYTES_MAX / 8 * 7;
+/// A connection may have this much to write whatever the others do, so one that reads is served.
+pub(crate) const OWN_BYTES: usize = 64 << 10;
+/// How long a client may be still, and yet keep what another is waiting for.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(1);
+/// The same for the reader of a stream, which costs more to begin again.
+pub(crate) const STREAM_PATIENCE: Duration = Duration::from_secs(5);
+const REQUESTS_MAX: usize = 128 << 10;
 /// Charging each request this much makes one budget enforce both bounds.
-const REQUEST_BYTES: usize = (BYTES_MAX / REQUESTS_MAX) as usize;
+const REQUEST_BYTES: usize = BYTES_MAX / REQUESTS_MAX;
+
+/// At the HTTP port. Half of the descriptors are left for reaching peers and the store.
+pub(crate) fn connections_max() -> usize {
+    CONNECTIONS_MAX.min(descriptors_max() as usize / 2)
+}
+
+pub(crate) fn full() -> Problem {
+    Problem::new(Code::Overloaded, "this worker's queues are full; slow down")
+}
+
+pub(crate) fn unread() -> Problem {
+    Problem::new(Code::Overloaded, "answers are not being read; read them faster")
+}
 
 /// Bounds the requests inside a worker, in count and in bytes.
 ///
-/// A request holds a [`Reservation`] from before its body is read until it is answered,
+/// A request holds a [`Loan`] while it arrives, and then a [`Reservation`] until it is answered,
 /// so every queue on its way is bounded too.
-pub(crate) struct MemoryBudget {
-    bytes: Arc<Semaphore>,
-    closed: AtomicBool,
-}
-
-/// One request's share of the budget, given back when it is dropped.
-pub(crate) struct Reservation(OwnedSemaphorePermit);
-
-impl Reservation {
-    /// For a watch, which the engine bounds by itself, so that watches leave room for commits.
-    pub(crate) fn give_back(&mut self) {
-        drop(self.0.split(self.0.num_permits()));
-    }
-}
+pub(crate) struct MemoryBudget(Arc<Budget>);
 
 impl MemoryBudget {
     pub(crate) fn new() -> Self {
-        Self { bytes: Arc::new(Semaphore::new(BYTES_MAX as usize)), closed: AtomicBool::new(false) }
+        Self(Budget::new(PATIENCE))
     }
 
     pub(crate) fn reserve(&self, bytes: usize) -> Result<Reservation, Problem> {
+        self.reserve_for(None, bytes)
+    }
+
+    pub(crate) fn reserve_for(
+        &self,
+        asker: Option<&Connection>,
+        bytes: usize,
+    ) -> Result<Reservation, Problem> {
         if self.is_closed() {
             return Err(Problem::new(Code::Unavailable, "this worker is stopping; try another"));
         }
-        self.take(REQUEST_BYTES.saturating_add(bytes)).map(Reservation)
+        let ceiling = if bytes <= SMALL_BYTES_MAX { BYTES_MAX } else { LARGE_CEILING_BYTES };
+        self.0.reserve(REQUEST_BYTES.saturating_add(bytes), ceiling, asker).ok_or_else(full)
     }
 
-    /// Adds to the share of a request that is still arriving.
-    pub(crate) fn grow(&self, reservation: &mut Reservation, bytes: usize) -> Result<(), Problem> {
-        self.take(bytes).map(|more| reservation.0.merge(more))
-    }
-
-    fn take(&self, bytes: usize) -> Result<OwnedSemaphorePermit, Problem> {
-        let bytes = u32::try_from(bytes).unwrap_or(u32::MAX);
-        let full = |_| Problem::new(Code::Overloaded, "this worker's queues are full; slow down");
-        self.bytes.clone().try_acquire_many_owned(bytes).map_err(full)
+    pub(crate) fn lend(&self, connection: &Arc<Connection>) -> Loan {
+        self.0.lend(connection, Purpose::Receiving)
     }
 
     pub(crate) fn is_closed(&self) -> bool {
-        self.closed.load(Ordering::Relaxed)
+        self.0.is_closed()
     }
 
     pub(crate) fn used_bytes(&self) -> usize {
-        BYTES_MAX as usize - self.bytes.available_permits()
+        self.0.used()
     }
 
     /// Reserves nothing more, and waits until every request inside is answered.
     pub(crate) async fn drain(&self) {
-        self.closed.store(true, Ordering::Relaxed);
-        drop(self.bytes.acquire_many(BYTES_MAX).await);
+        self.0.close().await;
     }
 }
 
@@ -80,8 +94,9 @@ impl MemoryBudget {
 pub(crate) struct ConcurrencyLimits {
     pub(crate) trial_loads: Arc<Semaphore>,
     pub(crate) exports: Arc<Semaphore>,
-    /// Each may hold the lines of one cut.
     pub(crate) feeds: Arc<Semaphore>,
+    /// For the lines that those have in hand.
+    pub(crate) feed_lines: Arc<Budget>,
     pub(crate) lease_lookups: Arc<Semaphore>,
     /// Of deployments and of versions. They are not listings, which wait for every record group.
     pub(crate) reports: Arc<Semaphore>,
@@ -107,6 +122,7 @@ impl ConcurrencyLimits {
             trial_loads: limit(2),
             exports: limit(4),
             feeds: limit(16),
+            feed_lines: Budget::new(STREAM_PATIENCE),
             lease_lookups: limit(64),
             reports: limit(4),
             listings: limit(4),
@@ -115,7 +131,7 @@ impl ConcurrencyLimits {
             caught_up_ms: AtomicU64::default(),
             dials: limit(64),
             redials: limit(8),
-            http_watches: limit(CONNECTIONS_MAX.min(descriptors_max() as usize / 2) / 4 * 3),
+            http_watches: limit(connections_max() / 4 * 3),
         }
     }
 
@@ -137,7 +153,7 @@ mod tests {
     fn both_count_and_bytes_are_bounded() {
         let budget = MemoryBudget::new();
         let fill = |bytes| std::iter::from_fn(|| budget.reserve(bytes).ok()).collect::<Vec<_>>();
-        assert_eq!(fill(0).len(), REQUESTS_MAX as usize);
+        assert_eq!(fill(0).len(), REQUESTS_MAX);
         assert_eq!(fill(100 << 20).len(), 2);
         assert_eq!(fill(usize::MAX).len(), 0);
     }

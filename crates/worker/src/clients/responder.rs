@@ -6,13 +6,17 @@ use std::time::Instant;
 use leaseflow_net::access::Caller;
 use leaseflow_protocol::advice::Advice;
 use leaseflow_protocol::batch::Return;
-use leaseflow_protocol::request::{Answer, Code, Problem};
+use leaseflow_protocol::request::{Answer, Code, Outcome, Problem};
 use tokio::sync::oneshot;
 
-use crate::clients::limits::Reservation;
-use crate::sockets::outbox::Outbox;
+use crate::clients::budget::Reservation;
+use crate::clients::limits::unread;
+use crate::sockets::outbox::{Outbox, Room};
 use crate::stats::metrics::Metrics;
 use crate::stats::timing::Timing;
+
+/// An answer of this size always has room, since it takes less than its request gives back.
+const SHORT_BYTES_MAX: usize = 1 << 10;
 
 /// Answers a request that has memory reserved, once.
 pub(crate) struct Responder {
@@ -55,20 +59,44 @@ impl Responder {
 }
 
 impl ReplyTo {
-    pub(crate) fn send(self, mut answer: Answer, advice: Option<Advice>, metrics: &Metrics) {
-        // A full outbox stops the reading, so these short frames are bounded in number.
-        if matches!(&self, Self::Batch { outbox, .. } if outbox.is_full()) {
-            let message = "answers are not being read; read them faster";
-            answer = Answer::Unknown(Problem::new(Code::Overloaded, message));
-        }
-        if !matches!(self, Self::Step(_)) {
-            metrics.count_answer(&answer);
-        }
+    pub(crate) fn send(self, answer: Answer, advice: Option<Advice>, metrics: &Metrics) {
+        self.send_within(Room::All, answer, advice, metrics);
+    }
+
+    pub(crate) fn send_within(
+        self,
+        room: Room,
+        answer: Answer,
+        advice: Option<Advice>,
+        metrics: &Metrics,
+    ) {
         match self {
-            Self::Http(sender) | Self::Step(sender) => drop(sender.send(answer)),
+            Self::Step(sender) => drop(sender.send(answer)),
+            Self::Http(sender) => {
+                metrics.count_answer(&answer);
+                drop(sender.send(answer));
+            }
             Self::Batch { outbox, number } => {
-                outbox.push(&Return { number, answer, advice });
+                let bytes = Some(size_bytes(&answer)).filter(|bytes| *bytes > SHORT_BYTES_MAX);
+                // A full outbox stops the reading, so short frames are bounded in number.
+                outbox.push_either(bytes.map(|bytes| (bytes, room)), |has_room| {
+                    let answer = if has_room { answer } else { Answer::Unknown(unread()) };
+                    metrics.count_answer(&answer);
+                    Return { number, answer, advice }
+                });
             }
         }
+    }
+}
+
+fn size_bytes(answer: &Answer) -> usize {
+    match answer {
+        Answer::Decided { outcome, .. } | Answer::IdReused { original: outcome } => match outcome {
+            Outcome::Committed { result } => result.len(),
+            Outcome::Aborted { code, message } => code.len() + message.len(),
+        },
+        Answer::Found(Some(value)) => value.len(),
+        Answer::Refused(problem) | Answer::Unknown(problem) => problem.message.len(),
+        Answer::Found(None) | Answer::Undecided | Answer::Held(_) => 0,
     }
 }

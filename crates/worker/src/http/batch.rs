@@ -22,11 +22,13 @@ use leaseflow_protocol::access::Need;
 use leaseflow_protocol::batch::{CLUSTER, Call, FRAME_BYTES_MAX, UPGRADE};
 use leaseflow_protocol::request::{Answer, Code};
 use tokio::io::AsyncRead;
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::sleep;
 
+use super::arriving::{Arrival, Frame};
 use super::hangup::{DELIVERY_POLL_INTERVAL, Socket};
 use super::spelling;
+use crate::clients::budget::Loan;
+use crate::clients::connection::Connection;
 use crate::clients::responder::{ReplyTo, Responder};
 use crate::driver::intake::Intake;
 use crate::shell::Shell;
@@ -40,6 +42,7 @@ pub(super) async fn upgrade(
     State(shell): State<Arc<Shell>>,
     caller: Caller,
     Extension(socket): Extension<Socket>,
+    Extension(connection): Extension<Arc<Connection>>,
     request: HttpRequest,
 ) -> Response {
     let headers = [(header::CONNECTION, "upgrade"), (header::UPGRADE, UPGRADE)];
@@ -48,8 +51,9 @@ pub(super) async fn upgrade(
         let refusal = spelling::refusal(StatusCode::UPGRADE_REQUIRED, "upgrade_required", &message);
         return (headers, refusal).into_response();
     }
-    // The connection keeps its permit from the listener.
-    let permit = request.extensions().get::<Arc<OwnedSemaphorePermit>>().cloned();
+    connection.note_call(&caller);
+    // The connection keeps its place at the listener.
+    let place = request.extensions().get::<Arc<Loan>>().cloned();
     let cluster = [(CLUSTER, shell.config.cluster_id.clone())];
     let upgraded = hyper::upgrade::on(request);
     shell.offload.clone().spawn(
@@ -58,16 +62,17 @@ pub(super) async fn upgrade(
             let Ok(stream) = upgraded.await else { return };
             let (source, sink) = tokio::io::split(TokioIo::new(stream));
             let calls = Reader::new(source, FRAME_BYTES_MAX);
-            let outbox = Arc::new(Outbox::sharing(shell.backlog.clone()));
+            let outbox = Arc::new(Outbox::sharing(&shell.backlog, &connection));
             let error = tokio::select! {
                 biased;
                 Err(error) = outbox.write_to(sink) => error,
-                Err(error) = read(&shell, &caller, calls, &outbox) => error,
+                Err(error) = read(&shell, (&caller, &connection), calls, &outbox) => error,
+                error = connection.closed() => error,
                 never = delay_exit(&shell, &outbox, socket) => match never {},
             };
             tracing::debug!("a batched connection ended: {error}");
             outbox.close();
-            drop(permit);
+            drop(place);
         }),
     );
     (StatusCode::SWITCHING_PROTOCOLS, headers, cluster, ()).into_response()
@@ -88,15 +93,22 @@ async fn delay_exit(shell: &Shell, outbox: &Outbox, socket: Socket) -> Infallibl
 
 async fn read(
     shell: &Shell,
-    caller: &Caller,
+    (caller, connection): (&Caller, &Arc<Connection>),
     mut calls: Reader<impl AsyncRead + Unpin>,
     outbox: &Arc<Outbox>,
 ) -> io::Result<Infallible> {
     let mut worked = Duration::ZERO;
     loop {
         outbox.wait_for_room().await;
-        let first = calls.next().await?;
-        worked += submit_group(shell, caller, outbox, first, &mut calls)?;
+        match Arrival::new(&shell.memory, connection, caller).frame(&mut calls).await? {
+            Frame::Whole(first) => {
+                worked += submit_group(shell, (caller, connection), outbox, first, &mut calls)?;
+            }
+            Frame::Dropped(number, answer) => {
+                let reply_to = ReplyTo::Batch { outbox: outbox.clone(), number };
+                reply_to.send(answer, None, &shell.metrics);
+            }
+        }
         // Otherwise a client that never pauses would keep its own answers from being written.
         if worked >= GROUP_TIME_MAX {
             worked = Duration::ZERO;
@@ -108,18 +120,22 @@ async fn read(
 /// Submits `first`, and the calls that have arrived behind it. Says how long that took.
 fn submit_group(
     shell: &Shell,
-    caller: &Caller,
+    (caller, connection): (&Caller, &Connection),
     outbox: &Arc<Outbox>,
     first: Call,
     calls: &mut Reader<impl AsyncRead + Unpin>,
 ) -> io::Result<Duration> {
     let (rights, mut intake) = (caller.rights(), Intake::new(shell));
     let (may_read, received) = (rights.allow(Need::Read), Instant::now());
+    if rights.allow(Need::Token) {
+        connection.note_call(caller);
+    }
     let mut next = Some(first);
     while let Some(Call { number, timeout_ms, operation }) = next {
         let reply_to = ReplyTo::Batch { outbox: outbox.clone(), number };
         let allowed = rights.check(Need::of(&operation));
-        match allowed.and_then(|()| shell.memory.reserve(operation.size_bytes())) {
+        let reserve = |()| shell.memory.reserve_for(Some(connection), operation.size_bytes());
+        match allowed.and_then(reserve) {
             Ok(reservation) => {
                 let caller = caller.clone();
                 let responder = Responder {
@@ -131,7 +147,10 @@ fn submit_group(
                     may_read,
                     timing: None,
                 };
-                intake.submit(operation.into(), responder);
+                let small = shell.large_requests.offer(operation.into(), responder);
+                if let Some((command, responder)) = small {
+                    intake.submit(command, responder);
+                }
             }
             Err(problem) if matches!(problem.code, Code::Unauthenticated | Code::Forbidden) => {
                 reply_to.send(Answer::Refused(problem), None, &shell.metrics);

@@ -8,7 +8,6 @@ use axum::body::Body;
 use axum::extract::{FromRequestParts, Query};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Uri, Version};
-use futures::StreamExt;
 use leaseflow_net::access::{Caller, GuardWait};
 use leaseflow_protocol::Id;
 use leaseflow_protocol::limits::{ARGUMENTS_BYTES_MAX, TIMEOUT_MS_DEFAULT};
@@ -16,23 +15,21 @@ use leaseflow_protocol::request::{Code, Problem};
 use percent_encoding::percent_decode_str;
 use serde::de::DeserializeOwned;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
+use super::arriving::Arrival;
 use super::hangup::Socket;
 use super::spelling::Failure;
 use super::target::Unheeded;
-use crate::clients::limits::Reservation;
+use crate::clients::budget::Reservation;
+use crate::clients::connection::Connection;
 use crate::shell::Shell;
-
-const BODY_TIMEOUT: Duration = Duration::from_secs(30);
-/// How much of an unwanted body is read and dropped. Closing a socket on unread
-/// bytes resets it, and the client would see that instead of the reason.
-const DISCARDED_BYTES_MAX: usize = 256 << 20;
 
 pub(super) struct Call {
     pub shell: Arc<Shell>,
     pub caller: Caller,
     pub socket: Socket,
+    pub connection: Arc<Connection>,
     pub version: Version,
     uri: Uri,
     headers: HeaderMap,
@@ -47,8 +44,9 @@ impl FromRequestParts<Arc<Shell>> for Call {
     async fn from_request_parts(head: &mut Parts, shell: &Arc<Shell>) -> Result<Self, Failure> {
         let Ok(caller) = Caller::from_request_parts(head, shell).await;
         let socket = *head.extensions.get().expect("its connection has added it");
+        let connection = head.extensions.remove().expect("its connection has added it");
         let wait = head.extensions.get().copied().unwrap_or_default();
-        Self::new(head, shell.clone(), socket, (caller, wait))
+        Self::new(head, shell.clone(), (socket, connection), (caller, wait))
     }
 }
 
@@ -56,7 +54,7 @@ impl Call {
     pub(super) fn new(
         head: &mut Parts,
         shell: Arc<Shell>,
-        socket: Socket,
+        (socket, connection): (Socket, Arc<Connection>),
         (caller, GuardWait(token_wait)): (Caller, GuardWait),
     ) -> Result<Self, Failure> {
         if let Some(Unheeded(problem)) = head.extensions.remove() {
@@ -64,7 +62,8 @@ impl Call {
         }
         let (uri, headers) = (mem::take(&mut head.uri), mem::take(&mut head.headers));
         let (received, version) = (Instant::now() - token_wait, head.version);
-        Ok(Self { shell, caller, socket, version, uri, headers, received, token_wait })
+        connection.note_call(&caller);
+        Ok(Self { shell, caller, socket, connection, version, uri, headers, received, token_wait })
     }
 
     /// What is between `/v1/COLLECTION/` and `suffix` in the path.
@@ -123,40 +122,21 @@ impl Call {
         Ok(self.timeout_ms()?.saturating_sub(self.token_wait.as_millis() as u32))
     }
 
-    /// Reads a body of at most `bytes_max`. Only bytes that have arrived are
-    /// charged to the worker's memory, so announcing a large body reserves nothing.
-    /// Its sender may have held it back until its token was revoked.
+    pub(super) fn reserve(&self, bytes: usize) -> Result<Reservation, Problem> {
+        self.shell.memory.reserve_for(Some(&self.connection), bytes)
+    }
+
+    /// Reads a body of at most `bytes_max`. Its sender may have held it back until its token was
+    /// revoked.
     pub(super) async fn read(
         &self,
         body: Body,
         bytes_max: usize,
     ) -> Result<(Vec<u8>, Reservation), Problem> {
-        let reading = async {
-            let mut chunks = body.into_data_stream();
-            let mut kept =
-                self.shell.memory.reserve(0).map(|reservation| (Vec::new(), reservation));
-            let mut seen_bytes = 0;
-            while seen_bytes <= DISCARDED_BYTES_MAX
-                && let Some(chunk) = chunks.next().await
-            {
-                let chunk =
-                    chunk.map_err(|error| malformed(format!("the body broke off: {error}")))?;
-                seen_bytes += chunk.len();
-                if seen_bytes > bytes_max {
-                    let message = format!("the body is over the limit of {bytes_max} bytes");
-                    kept = Err(Problem::new(Code::TooLarge, message));
-                }
-                kept = kept.and_then(|(mut bytes, mut reservation)| {
-                    self.shell.memory.grow(&mut reservation, chunk.len())?;
-                    bytes.extend_from_slice(&chunk);
-                    Ok((bytes, reservation))
-                });
-            }
-            kept
-        };
-        let late = |_| Err(malformed(format!("the body did not arrive within {BODY_TIMEOUT:?}")));
-        let read = timeout(BODY_TIMEOUT, reading).await.unwrap_or_else(late)?;
-        self.caller.confirm().map(|()| read)
+        let arrival = Arrival::new(&self.shell.memory, &self.connection, &self.caller);
+        let body = arrival.body(body, bytes_max).await?;
+        let reservation = self.reserve(body.len())?;
+        self.caller.confirm().map(|()| (body, reservation))
     }
 
     /// Asks the store whether its token is still good. Work that does not pass through the engine
@@ -172,9 +152,19 @@ impl Call {
         body: Body,
         bytes_max: usize,
     ) -> Result<T, Problem> {
-        let (body, _reservation) = self.read(body, bytes_max).await?;
+        self.reserved_json(body, bytes_max).await.map(|(parsed, _)| parsed)
+    }
+
+    /// The same for what may be large, and is kept while the call waits.
+    pub(super) async fn reserved_json<T: DeserializeOwned>(
+        &self,
+        body: Body,
+        bytes_max: usize,
+    ) -> Result<(T, Reservation), Problem> {
+        let (body, reservation) = self.read(body, bytes_max).await?;
         let parsed = serde_json::from_slice(if body.is_empty() { b"{}" } else { &body });
-        parsed.map_err(|error| malformed(format!("the body is refused: {error}")))
+        let refused = |error| malformed(format!("the body is refused: {error}"));
+        Ok((parsed.map_err(refused)?, reservation))
     }
 
     /// Refuses a body that says anything, since the call would not heed it.

@@ -16,6 +16,7 @@ use percent_encoding::percent_decode_str;
 use super::call::Call;
 use super::hangup::Socket;
 use super::{needs, operations};
+use crate::clients::connection::Connection;
 use crate::shell::Shell;
 
 pub(super) fn takes(request: &Request<Incoming>) -> bool {
@@ -25,7 +26,7 @@ pub(super) fn takes(request: &Request<Incoming>) -> bool {
 
 pub(super) async fn run(
     shell: Arc<Shell>,
-    socket: Socket,
+    link: (Socket, Arc<Connection>),
     request: Request<Incoming>,
 ) -> Result<Response, Infallible> {
     let (mut head, mut body) = request.map(Body::new).into_parts();
@@ -37,7 +38,7 @@ pub(super) async fn run(
             Err(failure) => return Ok(failure.into_response()),
         };
     }
-    Ok(match Call::new(&mut head, shell, socket, checked) {
+    Ok(match Call::new(&mut head, shell, link, checked) {
         Ok(call) => operations::run(call, body).await.into_response(),
         Err(failure) => failure.into_response(),
     })

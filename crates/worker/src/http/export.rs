@@ -26,7 +26,7 @@ use tokio::time::{sleep, timeout};
 
 use super::call::{Call, malformed};
 use super::spelling::{self, Failure};
-use super::streams::{check_can_stream, streamed, streamed_lines};
+use super::streams::{check_can_stream, hang_up_if, streamed, streamed_lines};
 use crate::archive::feed;
 use crate::clock::unix_ms;
 use crate::reads::records;
@@ -240,6 +240,7 @@ async fn snapshot_for(call: &Call, reader: Reader) -> Result<Arc<Snapshot>, Prob
     let late = "no snapshot was taken in time; another backup or export may be running, \
                 or the store may be down; if it is only slow or busy, allow a longer timeout";
     let snapshot = call.within(late, Snapshot::take(call.shell.clone(), reader, permit)).await?;
+    hang_up_if(call, &snapshot, Snapshot::is_let_go);
     // On a slow link this takes as long as the latest commits did. The stream then waits for it,
     // where heartbeats keep the client waiting too.
     let outage_max = Duration::from_millis(call.timeout_ms()?.into()) / 2;

@@ -4,7 +4,9 @@
 
 mod admin;
 mod afresh;
+mod answers;
 mod archive;
+mod arriving;
 mod batch;
 mod call;
 mod dashboard;
@@ -37,12 +39,13 @@ use leaseflow_net::access::{Entrance, Failure, bounded_http, guard, uncached};
 use leaseflow_net::tls::{Port, Transport};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Mutex, OwnedSemaphorePermit, watch};
+use tokio::sync::{Mutex, watch};
 
 use self::fast_path::FastPath;
 use self::hangup::Socket;
 use crate::admin::overview::Survey;
-use crate::clients::limits::CONNECTIONS_MAX;
+use crate::clients::budget::Loan;
+use crate::clients::connection::Connection;
 use crate::shell::Shell;
 use crate::sockets::listener::Listener;
 use crate::threads::offload::{Offload, Stage};
@@ -61,17 +64,21 @@ pub(crate) async fn serve(
     is_drained: watch::Sender<bool>,
     listener: TcpListener,
 ) {
-    let listener = Listener::new(listener, CONNECTIONS_MAX);
+    let listener = Listener::new(listener);
     loop {
-        let (stream, permit) = listener.accept().await;
+        let (stream, connection, place) = listener.accept().await;
         let (transport, routers, is_drained) =
             (transport.clone(), routers.clone(), is_drained.clone());
         offload.spawn(
             Stage::Intake,
             Box::pin(async move {
-                let permit = Arc::new(permit);
-                if let Err(error) = converse(&transport, routers, &is_drained, stream, permit).await
-                {
+                let held = (connection.clone(), Arc::new(place));
+                let ended = tokio::select! {
+                    biased;
+                    ended = converse(&transport, routers, &is_drained, stream, held) => ended,
+                    error = connection.closed() => Err(error),
+                };
+                if let Err(error) = ended {
                     tracing::debug!("an HTTP connection ended: {error}");
                 }
             }),
@@ -94,7 +101,7 @@ async fn converse(
     mut routers: watch::Receiver<Routes>,
     is_drained: &watch::Sender<bool>,
     stream: TcpStream,
-    permit: Arc<OwnedSemaphorePermit>,
+    (connection, place): (Arc<Connection>, Arc<Loan>),
 ) -> io::Result<()> {
     let mut stream = transport.accept(Port::Http, stream).await?;
     let entrance = Entrance::new(Router::new(), transport, &stream);
@@ -102,7 +109,7 @@ async fn converse(
     let (was_drained, mut unread) = (*is_drained.borrow_and_update(), Vec::new());
     if !was_drained {
         let shell = routers.borrow_and_update().shell.clone();
-        let fast_path = FastPath::new(&mut stream, &entrance, &shell);
+        let fast_path = FastPath::new(&mut stream, &entrance, &shell, &connection);
         let Some(rest) = fast_path.serve(&routers, is_drained.clone()).await? else {
             return stream.shutdown().await;
         };
@@ -113,7 +120,7 @@ async fn converse(
     let stream = tokio::io::join(io::Cursor::new(unread).chain(source), sink);
     let service = service_fn(move |mut request: hyper::Request<_>| {
         if request.uri().path() == leaseflow_protocol::batch::PATH {
-            request.extensions_mut().insert(permit.clone());
+            request.extensions_mut().insert(place.clone());
         }
         if let Err(problem) = target::resolve(&mut request) {
             return Either::Left(ok(uncached(Failure::Refused(problem).into_response())));
@@ -122,16 +129,19 @@ async fn converse(
         let routes = routers.borrow_and_update();
         let call = if !direct::takes(&request) {
             request.extensions_mut().insert(socket);
+            request.extensions_mut().insert(connection.clone());
             Either::Left(entrance.leading_to(routes.router.clone()).call(request))
         } else if let Some(refusal) = entrance.screen(&mut request) {
             return Either::Left(ok(uncached(refusal)));
         } else {
+            let link = (socket, connection.clone());
             // Boxed, since it is large, and is moved often before it is polled.
-            Either::Right(Box::pin(direct::run(routes.shell.clone(), socket, request)))
+            Either::Right(Box::pin(direct::run(routes.shell.clone(), link, request)))
         };
+        let (backlog, connection) = (routes.shell.backlog.clone(), connection.clone());
         drop(routes);
         let call = afresh::unless_replaced(call, routers);
-        Either::Right(call.map_ok(uncached))
+        Either::Right(call.map_ok(move |it| uncached(answers::bounded(it, &backlog, connection))))
     });
     let mut http = bounded_http();
     http.half_close(true).title_case_headers(true);

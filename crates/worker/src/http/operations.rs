@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 
 use super::call::{Call, malformed};
 use super::spelling::{self, Failure};
-use crate::clients::limits::Reservation;
+use crate::clients::budget::Reservation;
 use crate::clients::responder::{ReplyTo, Responder, or_stopped};
 use crate::driver::intake::Intake;
 use crate::stats::timing::Timing;
@@ -84,9 +84,13 @@ pub(super) async fn posted(call: Call, body: Body) -> Result<Response, Failure> 
     }
     let operation: Operation =
         postcard::from_bytes(&body).map_err(|_| malformed("the body is not an operation"))?;
-    drop(body);
+    drop((body, reservation));
     call.caller.rights().check(Need::of(&operation))?;
-    let answer = perform_while_wanted(&call, operation.into(), reservation, None).await?;
+    // It may take many times as much as its body did.
+    let answer = match call.reserve(operation.size_bytes()) {
+        Ok(reservation) => perform_while_wanted(&call, operation.into(), reservation, None).await?,
+        Err(problem) => Answer::turned_away(operation.id().is_some(), problem),
+    };
     Ok((headers, postcard::to_stdvec(&answer).expect("an answer can be encoded")).into_response())
 }
 
@@ -151,7 +155,7 @@ pub(super) async fn cancel(call: Call) -> Result<Response, Failure> {
 
 /// Performs an operation on the key or id that the path names.
 async fn ask(call: &Call, subject: &str, operation: Operation) -> Result<Response, Failure> {
-    Ok(match call.shell.memory.reserve(operation.size_bytes()) {
+    Ok(match call.reserve(operation.size_bytes()) {
         Ok(reservation) => {
             spelling::answer(perform(call, operation.into(), reservation).await?, subject)
         }
@@ -179,7 +183,9 @@ async fn perform_timed(
     let caller = call.caller.clone();
     let responder =
         Responder { reply_to, received, timeout_ms, reservation, caller, may_read, timing };
-    Intake::new(&call.shell).submit(command, responder);
+    if let Some((command, responder)) = call.shell.large_requests.offer(command, responder) {
+        Intake::new(&call.shell).submit(command, responder);
+    }
     Ok(or_stopped(receiver.await))
 }
 

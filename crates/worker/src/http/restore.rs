@@ -35,7 +35,8 @@ pub(super) struct Stepped {
 }
 
 pub(super) async fn step(call: Call, body: Body) -> Result<Json<Stepped>, Failure> {
-    let (step, shell) = (call.json(body, BODY_BYTES_MAX).await?, &*call.shell);
+    let (step, _reservation) = call.reserved_json(body, BODY_BYTES_MAX).await?;
+    let shell = &*call.shell;
     let sent = match &step {
         LoadStep::End { tokens, .. } => tokens.iter().map(|(hash, _)| *hash).collect(),
         _ => Vec::new(),

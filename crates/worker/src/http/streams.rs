@@ -4,6 +4,7 @@
 //! client may also ask for a last line.
 
 use std::io;
+use std::sync::Arc;
 
 use axum::body::Body;
 use axum::http::{Version, header};
@@ -11,8 +12,10 @@ use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use leaseflow_net::lines::{END_LINE, JSON_LINES, MARKED_JSON_LINES};
 use leaseflow_protocol::request::Problem;
+use tokio::time::sleep;
 
 use super::call::{Call, malformed};
+use crate::clients::limits::STREAM_PATIENCE;
 
 pub(super) fn check_can_stream(call: &Call) -> Result<(), Problem> {
     // It has no chunks, so a stream that breaks off would end just as a whole one does.
@@ -21,6 +24,24 @@ pub(super) fn check_can_stream(call: &Call) -> Result<(), Problem> {
         return Err(malformed(format!("HTTP/1.0 cannot show that a stream is whole; {advice}")));
     }
     Ok(())
+}
+
+/// Closes the connection if its stream, which has `state`, lies unread while `is_due` holds. It is
+/// not polled then, so nothing else would free what it has in hand.
+pub(super) fn hang_up_if<State: Send + Sync + 'static>(
+    call: &Call,
+    state: &Arc<State>,
+    is_due: impl Fn(&State) -> bool + Send + 'static,
+) {
+    let (state, connection) = (Arc::downgrade(state), call.connection.clone());
+    call.shell.tasks.spawn(async move {
+        while let Some(is_due) = state.upgrade().map(|state| is_due(&state)) {
+            if is_due && connection.unread_for() > STREAM_PATIENCE {
+                return connection.close();
+            }
+            sleep(STREAM_PATIENCE / 5).await;
+        }
+    });
 }
 
 pub(super) fn streamed_lines(

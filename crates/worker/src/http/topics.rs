@@ -163,7 +163,8 @@ impl Drop for Undelivered {
 }
 
 pub(super) async fn acknowledge(call: Call, body: Body) -> Result<Response, Failure> {
-    let Acknowledging { ids } = call.json(body, ARGUMENTS_BYTES_MAX).await?;
+    let (Acknowledging { ids }, _reservation) =
+        call.reserved_json(body, ARGUMENTS_BYTES_MAX).await?;
     let (topic, shell) = (topic(&call, "/ack")?, &*call.shell);
     check("the number of ids", ids.len() as u64, 0..=EVENTS_PER_CALL_MAX as u64)?;
     let host = OnBehalf { shell, caller: call.caller.clone() };

@@ -199,6 +199,11 @@ impl Snapshot {
         })
     }
 
+    /// Whether this worker has stopped holding it open, and so has given its permit back.
+    pub(crate) fn is_let_go(&self) -> bool {
+        self.standing.has_changed().is_err()
+    }
+
     /// Fails unless all that has been read so far was of the snapshot. Gives the latest view.
     pub(crate) async fn confirm(&self) -> Result<View, Problem> {
         let view = self.unless_down(current_view(&*self.store)).await?;

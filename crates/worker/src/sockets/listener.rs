@@ -1,45 +1,46 @@
-//! A port that keeps a bounded number of connections open. Others wait in the kernel.
+//! A port that keeps a bounded number of connections open.
 //!
-//! They take half of the process's descriptors at most, so that it can still reach its peers and
-//! the store.
+//! When it is full, a new caller takes the place of one that is idle, by the rules of any
+//! [budget](crate::clients::budget). If none is, callers wait in the kernel.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use leaseflow_net::tls::descriptors_max;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// Frees the permit of a client whose machine has vanished.
+use crate::clients::budget::{Budget, Loan, Purpose, RETRY_INTERVAL};
+use crate::clients::connection::Connection;
+use crate::clients::limits::{PATIENCE, connections_max};
+
+/// Frees the place of a client whose machine has vanished.
 const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
-const ROOM_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct Listener {
     socket: TcpListener,
-    permits: Arc<Semaphore>,
-    connections_max: usize,
+    places: Arc<Budget>,
 }
 
 impl Listener {
-    pub(crate) fn new(socket: TcpListener, connections_max: usize) -> Self {
-        Self { socket, permits: Arc::new(Semaphore::new(connections_max)), connections_max }
+    pub(crate) fn new(socket: TcpListener) -> Self {
+        Self { socket, places: Budget::new(PATIENCE) }
     }
 
-    /// The next connection, and the permit that it holds until it closes.
-    pub(crate) async fn accept(&self) -> (TcpStream, OwnedSemaphorePermit) {
-        let permit = self.permits.clone().acquire_owned().await.expect("it is never closed");
-        while (self.connections_max - self.permits.available_permits()) as u64
-            > descriptors_max() / 2
-        {
-            tokio::time::sleep(ROOM_CHECK_INTERVAL).await;
-        }
+    /// The next connection, and the place that it holds until it closes.
+    pub(crate) async fn accept(&self) -> (TcpStream, Arc<Connection>, Loan) {
         loop {
-            match self.socket.accept().await.map(|(stream, _)| tuned(stream)) {
-                Ok(Ok(stream)) => return (stream, permit),
-                Ok(Err(_)) => {}
+            match self.socket.accept().await.map(|(stream, address)| (tuned(stream), address)) {
+                Ok((Ok(stream), address)) => {
+                    let connection = Connection::new(address.ip());
+                    let mut place = self.places.lend(&connection, Purpose::Place);
+                    while !place.resize(1, connections_max()) {
+                        tokio::time::sleep(RETRY_INTERVAL).await;
+                    }
+                    return (stream, connection, place);
+                }
+                Ok((Err(_), _)) => {}
                 Err(error) => {
                     tracing::warn!("cannot accept a connection: {error}; check `ulimit -n`");
                     tokio::time::sleep(ACCEPT_PAUSE).await;

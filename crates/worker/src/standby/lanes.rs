@@ -61,15 +61,22 @@ pub(super) async fn load(source: &Source<'_>, lanes: &[u64]) {
 async fn load_part(source: &Source<'_>, number: u64) -> Result<(), Problem> {
     let (archive, timeline, after) =
         (&source.archive, source.followed.timeline, source.followed.after);
-    let Part { version, batches, queued } = match source.followed.part(number) {
+    match source.followed.part(number) {
         PartOf::Page(place) => {
-            archive.part_of_page(timeline, after, source.page(place).await?).await?
+            let page = archive.part_of_page(timeline, after, source.page(place).await?).await?;
+            write(source, number, page).await
         }
-        PartOf::Sweep => return crossing::sweep(source, number).await,
+        PartOf::Sweep => crossing::sweep(source, number).await,
         PartOf::Cut(tick) => {
-            archive.part_of_cut(timeline, after, (tick, source.cut(tick).await?)).await?
+            let pieces =
+                archive.parts_of_cut(timeline, after, (tick, source.cut(tick).await?)).await?;
+            pieces.err_into().try_for_each(|piece| write(source, number, piece)).await
         }
-    };
+    }
+}
+
+async fn write(source: &Source<'_>, number: u64, part: Part) -> Result<(), Problem> {
+    let Part { version, batches, queued, .. } = part;
     let mut queues = Part::new(version, []);
     for (key, value) in queued.into_iter().filter(|(key, _)| is_backed_up(key.name())) {
         queues.load(&carried_over(key, value)?);

@@ -33,7 +33,7 @@ const RUNAWAY_BAN: Duration = Duration::from_secs(2);
 
 /// There is one for each thread, so a lock is waited for only during a switch.
 pub(crate) struct Sandboxes {
-    /// For the network's thread and the intake threads.
+    /// For the network's thread, the intake threads and the one that prepares large requests.
     shared: Vec<Mutex<Loaded>>,
     executors: Vec<Mutex<Loaded>>,
     pub(crate) failures: Arc<Failures>,

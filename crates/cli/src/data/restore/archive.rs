@@ -113,10 +113,15 @@ async fn check(
 fn parts(archive: &Archive, moment: &Moment) -> impl Stream<Item = Result<Part>> {
     let &Moment { timeline, ref base, tick, .. } = moment;
     let page = move |number: &u64| archive.part_of_page(timeline, base.after, *number);
-    let cut =
-        move |(tick, StoredCut { cut, .. })| archive.part_of_cut(timeline, base.after, (tick, cut));
+    let cut = move |(tick, StoredCut { cut, .. })| {
+        archive.parts_of_cut(timeline, base.after, (tick, cut))
+    };
     let cuts_at_once = available_parallelism().map_or(1, NonZero::get).clamp(2, CUTS_AT_ONCE_MAX);
     let log =
         archive.cuts(timeline, base.after.next(), tick).map_ok(cut).try_buffered(cuts_at_once);
-    stream::iter(&base.pages).map(page).buffered(OBJECTS_AT_ONCE).chain(log).err_into()
+    stream::iter(&base.pages)
+        .map(page)
+        .buffered(OBJECTS_AT_ONCE)
+        .chain(log.try_flatten())
+        .err_into()
 }

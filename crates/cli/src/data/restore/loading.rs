@@ -153,8 +153,9 @@ impl Loading {
         let (mut queues, loaded) = (Queues::default(), watch::Sender::new(0));
         let parts =
             parts.map(|part| part.and_then(|mut part| queues.take_from(&mut part).map(|()| part)));
+        let parts = parts.inspect_ok(|part| progress.inc((!part.is_continued).into()));
         tokio::select! {
-            sent = self.send(parts.inspect(|_| progress.inc(1)), self.load.parts, &loaded) => sent?,
+            sent = self.send(parts, self.load.parts, &loaded) => sent?,
             () = self.keep_advancing(loaded.subscribe()) => {}
         }
         let (last, tenures) = queues.finish()?;
@@ -178,8 +179,11 @@ impl Loading {
         skipped: u64,
         loaded: &watch::Sender<u64>,
     ) -> Result<()> {
-        let batches = parts.zip(stream::iter(0..)).map(|(part, number)| {
-            let Part { version, batches, .. } = part?;
+        let mut count = 0;
+        let batches = parts.map(|part| {
+            let Part { version, is_continued, batches, .. } = part?;
+            count += u64::from(!is_continued);
+            let number = count - 1;
             let batches = batches.into_iter().filter(move |_| number >= skipped);
             let batches = batches.map(move |it| it.encode(&self.load.source, version));
             anyhow::Ok(stream::iter(batches).map(move |batch| anyhow::Ok((number, batch))))

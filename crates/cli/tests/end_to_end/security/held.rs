@@ -314,3 +314,40 @@ async fn calls_that_wait_for_the_store_are_given_up() {
     };
     assert_eq!(problem.code, Code::Unauthenticated);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_frame_that_is_still_arriving_is_dropped() {
+    let test = Secured::start().await;
+    let (thief, _) = steal(&test).await;
+    let monitor = test.api("worker-1", Some(&test.token("monitor", "monitor")));
+    let is_held = async || {
+        let metrics =
+            monitor.request(Method::GET, "/metrics").send().await.ok()?.text().await.ok()?;
+        let bytes = metrics.lines().find_map(|it| it.strip_prefix("leaseflow_admitted_bytes "))?;
+        Some(bytes.parse::<f64>().unwrap() > 400_000.0)
+    };
+    let request = thief.request(Method::GET, "/v1/batch").header("connection", "upgrade");
+    let response = request.header("upgrade", UPGRADE).send().await.unwrap();
+    let (mut link, mut frame) = (response.upgrade().await.unwrap(), Vec::new());
+    let operation = Operation::Get { key: "k".repeat(1 << 20) };
+    wire::encode(&Call { number: 7, timeout_ms: 1000, operation }, &mut frame);
+    let mut unsent = &frame[..];
+    for (bytes, is_due) in [(500_000, true), (1, false)] {
+        link.write_all(unsent.split_off(..bytes).unwrap()).await.unwrap();
+        eventually("the frame to be counted, and then dropped", async || {
+            link.write_all(unsent.split_off(..1).unwrap()).await.unwrap();
+            link.flush().await.unwrap();
+            (is_held().await? == is_due).then_some(())
+        })
+        .await;
+        if is_due {
+            revoke(&test, &thief).await;
+        }
+    }
+    link.write_all(unsent).await.unwrap();
+    link.flush().await.unwrap();
+    let Return { number, answer, .. } = Reader::new(link, FRAME_BYTES_MAX).next().await.unwrap();
+    assert!(
+        number == 7 && matches!(answer, Answer::Refused(it) if it.code == Code::Unauthenticated)
+    );
+}

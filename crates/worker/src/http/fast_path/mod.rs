@@ -10,6 +10,7 @@ mod response;
 
 use std::io;
 use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::thread::{self, ThreadId};
 
 use axum::http::Request;
@@ -26,8 +27,10 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, Sleep, sleep};
 
 use self::request::{Other, UsualCall};
+use super::answers::{self, PIECE_BYTES};
 use super::hangup::{self, CHECK_INTERVAL, Socket};
 use super::{afresh, needs, spelling};
+use crate::clients::connection::Connection;
 use crate::clients::responder::{ReplyTo, Responder, or_stopped};
 use crate::driver::intake::Intake;
 use crate::shell::Shell;
@@ -38,6 +41,7 @@ pub(super) struct FastPath<'a> {
     stream: &'a mut Stream,
     entrance: &'a Entrance,
     shell: &'a Shell,
+    connection: &'a Arc<Connection>,
     /// The descriptive headers that the entrance last let in.
     screened: Vec<(String, String)>,
     /// The one whose runtime watches the socket, if that is known.
@@ -46,9 +50,14 @@ pub(super) struct FastPath<'a> {
 }
 
 impl<'a> FastPath<'a> {
-    pub(super) fn new(stream: &'a mut Stream, entrance: &'a Entrance, shell: &'a Shell) -> Self {
+    pub(super) fn new(
+        stream: &'a mut Stream,
+        entrance: &'a Entrance,
+        shell: &'a Shell,
+        connection: &'a Arc<Connection>,
+    ) -> Self {
         let (screened, last_call) = (Vec::new(), Instant::now());
-        Self { stream, entrance, shell, screened, thread: None, last_call }
+        Self { stream, entrance, shell, connection, screened, thread: None, last_call }
     }
 
     /// Gives what the general server must read first, or `None` if the connection is over.
@@ -91,17 +100,36 @@ impl<'a> FastPath<'a> {
                 Some(Ok(())) = replaced.next() => Answer::Unknown(afresh::problem()),
                 () = self.hung_up(timer.as_mut()) => Answer::Unknown(hangup::problem()),
             };
-            response::spell(uncached(spelling::answer(answer, "")), &mut out);
-            self.stream.write_all(&out).await?;
-            self.stream.flush().await?;
-            out.clear();
-            out.shrink_to(READ_BYTES);
+            self.write(answer, &mut out).await?;
             // Otherwise each call would wake one thread, for it to wake another.
             let thread = thread::current().id();
             if self.thread.replace(thread) != Some(thread) {
                 self.stream.move_here()?;
             }
         }
+    }
+
+    async fn write(&mut self, answer: Answer, out: &mut Vec<u8>) -> io::Result<()> {
+        let spell =
+            |answer, out: &mut _| response::spell(uncached(spelling::answer(answer, "")), out);
+        spell(answer, out);
+        match answers::borrow(&self.shell.backlog, self.connection, out.len()) {
+            Ok(None) => self.stream.write_all(out).await?,
+            Ok(Some(mut loan)) => {
+                for piece in out.chunks(PIECE_BYTES) {
+                    self.stream.write_all(piece).await?;
+                    loan.advance(piece.len());
+                }
+            }
+            Err(problem) => {
+                *out = Vec::new();
+                spell(Answer::Unknown(problem), out);
+                self.stream.write_all(out).await?;
+            }
+        }
+        out.clear();
+        out.shrink_to(READ_BYTES);
+        self.stream.flush().await
     }
 
     /// Says whether more has come. A request that stalls is left to the general server's timeouts.
@@ -155,6 +183,7 @@ impl<'a> FastPath<'a> {
             call.authorization,
             needs::to_run(call.path),
         )?;
+        self.connection.note_call(&caller);
         let reservation = self.shell.memory.reserve(call.arguments.len()).ok()?;
         let (sender, answer) = oneshot::channel();
         self.last_call = Instant::now();
