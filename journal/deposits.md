@@ -7,7 +7,7 @@ The reboot took its [marker](start-up-rule.md), and the one running peer was no 
 
 ## What was built
 
-A replica that is stopping asks its peers for room. If those that answer are a quorum only with it, it closes its log, and [deposits](../crates/store/src/rollback/deposits/mod.rs) its vote and position in their memory.
+A replica that is stopping asks its peers for room. If those that answer are a quorum only with it, it closes its log, and [deposits](../crates/store/src/rollback/deposits/mod.rs) its vote and position in their markers.
 They vouch once for a disk that has all of that. No commit does anything new but test one flag.
 
 "Once" is the hard part, since a deposit that outlives the next promise vouches for an old copy. [The model](../tools/model/src/deposits/mod.rs) holds with three replicas and with five, and breaks without any one of nine rules. Four are easy to miss:
@@ -46,8 +46,17 @@ Depositing only when the machine is shutting down would move the wait to whoever
 | The dead node returns, the holder dies later, and the depositor starts on its marker | It waited, however long ago the other had returned. | The holder *releases* the deposit and tells the node that returned. A nonce keeps that word from counting for a later deposit. |
 | The holder dies *before* the dead node returns | It still waits, and that is a known issue. | A deposit that lapses would end the wait, but a holder whose clock stood still would then vouch for an old disk. A refused connection proves no death, since a firewall refuses too. |
 
+## Notes in the marker
+
+A deposit was once lost if its holder restarted, or if its node crashed between reclaiming it and voting. Now [what a boot knows](../crates/store/src/rollback/notes.rs) is in its marker,
+and a rebooted node writes its own marker before it reclaims. [The bug's entry](bugs/r2-47-deposit-is-lost-in-a-restart.md) has the rules.
+
+| Where else | Why not |
+|---|---|
+| The holder's disk | An old copy of it would vouch a second time. |
+| The marker, with no boot named | A holder that runs on another machine, and returns, would find a deposit that has been used. |
+
 ## What is left
 
-The deposit is gone if its holder restarts, or if its node crashes in the second or two between reclaiming it and voting. The store then waits, as it used to.
-Word of a release is kept only in memory too.
-A holder that was given up on with `go-on-without`, and kept running, still has the deposit.
+A holder whose machine reboots has lost the deposit, and its own marker with it. The store then waits for every node.
+A holder that was given up on with `go-on-without`, and kept running with no word from anybody, still has the deposit. That is the second history above, so no rule can tell. It releases the deposit once it hears the third node.

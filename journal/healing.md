@@ -34,4 +34,3 @@ A node was removed and added back as its replicas were being erased, with genera
 ## What is left
 
 - Replicas are balanced by count, and not by size or load. Journal groups are never split, since they do not grow.
-- A new group first starts only once every node has answered. If one of its own dies in that second, it needs `go-on-without`, and its parent serves meanwhile.

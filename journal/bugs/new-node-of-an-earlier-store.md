@@ -40,9 +40,4 @@ An empty disk is one round trip later in asking the added nodes, or a second if 
 
 ## What is left
 
-The fix brought a smaller bug. Founder 1 meets 2, and then 0, and so settles. Founder 0 is emptied and created again, and meets only 2. Those two settle on another creation.
-They and founder 1 then turn each other away, and the store never serves. Nothing has been written by then: empty all their folders, and create them again.
-`a_founder_may_be_created_again_while_the_founders_run_two_at_a_time` is expected to fail.
-
-No fix was built. A settled founder would have to give way, if its store has never served. Its own empty log does not show that, since a new disk has one too.
-If it gave way wrongly, a founder left from an earlier store could draw it out of the new one. The first bug erased data, so its fix stays.
+The fix brought [a smaller bug](r2-50-founders-turn-each-other-away.md), which has been mended since.

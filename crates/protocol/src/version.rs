@@ -80,6 +80,8 @@ impl ClusterVersion {
     pub const VERSIONED_ARCHIVES: Self = Self(24);
     /// Cuts are dated by the workers' clocks while the store's has gone back.
     pub const STEADY_DATES: Self = Self(24);
+    /// A store node's marker keeps the deposits that it holds, and the groups that it has joined.
+    pub const MARKER_NOTES: Self = Self(24);
     /// The last of these.
     pub const NEWEST: Self = Self(24);
 

@@ -35,6 +35,10 @@ impl Context {
             let asking_founders = async {
                 self.exchange_placements(&founders).await?;
                 self.boot.has_asked_founders.set(()).ok();
+                let refusing: Nodes = self.refusals.lock().keys().copied().collect();
+                for node in refusing {
+                    self.give_way_to_rival(node).await?;
+                }
                 Ok(())
             };
             try_join(asking_founders, self.exchange_placements(&added)).await?;
@@ -62,6 +66,7 @@ impl Context {
             self.refusals.lock().remove(&node);
             self.boot.given_up.lock().remove(&node);
             self.learn(theirs).await?;
+            self.note_answer(node)?;
             self.has_gossiped.store(true, Ordering::Relaxed);
             io::Result::Ok(None)
         });

@@ -23,6 +23,7 @@ use crate::health::detector::Detector;
 use crate::membership::{Membership, Nodes};
 use crate::net::timeouts::Pace;
 use crate::net::{Callee, Connection, DIAL_TIMEOUT, Network, Purpose, Service, Testimony, within};
+use crate::rollback::creation::Creation;
 use crate::rollback::startup::{self, Report, Reports};
 use crate::shape::{ClusterId, Group, Identity, NodeIndex, Shape};
 use crate::status::NodeStatus;
@@ -111,6 +112,14 @@ impl Directory {
             }
             gives_way
         })
+    }
+
+    /// For a founder that [gives way](crate::rollback::creation) to a rival creation.
+    pub(crate) fn set_creation(&self, creation: Creation) {
+        self.placement.send_if_modified(|own| {
+            Arc::make_mut(own).creation = creation;
+            true
+        });
     }
 
     /// What it offers in a greeting.

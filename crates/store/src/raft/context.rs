@@ -16,6 +16,7 @@ use crate::membership::Nodes;
 use crate::metrics::Metrics;
 use crate::net::directory::Directory;
 use crate::raft::epochs::Epochs;
+use crate::rollback::notes::Notebook;
 use crate::shape::{Group, Identity, NodeIndex, Tier};
 use crate::state_machine::CacheBudget;
 use crate::storage::Disk;
@@ -69,6 +70,7 @@ pub(crate) struct OwnBoot {
     pub is_found_stale: SetOnce<()>,
     /// The nodes that an operator has given up on, and that have not answered since.
     pub given_up: parking_lot::Mutex<Nodes>,
+    pub notebook: parking_lot::Mutex<Notebook>,
 }
 
 /// How a boot ends once it is found stale. The next has the same disk, and would wait for the same nodes.

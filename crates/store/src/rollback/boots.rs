@@ -21,6 +21,7 @@ use crate::control::placement::{Boot, PlacementMap};
 use crate::net::DIAL_TIMEOUT;
 use crate::raft::context::{Context, FoundStale};
 use crate::raft::log::commit::Marking;
+use crate::rollback::notes::Notes;
 use crate::shape::Group;
 use crate::storage::{Holders, Marker, Marks};
 
@@ -47,6 +48,7 @@ impl BootCheck {
         if is_stale {
             // First, since the disk is about to look current.
             self.drop_marks(&verified)?;
+            context.note(|notes| *notes = Notes::default())?;
         }
         context.boot.is_marker_stale.set(is_stale).expect("a host runs once");
         if is_stale {
@@ -56,6 +58,7 @@ impl BootCheck {
         let follows = heard.max(own);
         let number = follows.map_or(0, |latest| latest.saturating_add(1)).max((context.wall_ms)());
         context.record_boot(Boot { number, follows, is_found_stale: false }).await?;
+        context.note(|notes| notes.boot = Some(number))?;
         context.exchange_placements(&context.other_nodes()).await?;
         if is_stale || verified.is_empty() {
             return std::future::pending().await;
@@ -147,6 +150,14 @@ impl Marker for NoMarker {
     }
 
     fn write_holders(&self, _: &Holders) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn notes(&self) -> Notes {
+        Notes::default()
+    }
+
+    fn write_notes(&self, _: &Notes) -> io::Result<()> {
         Ok(())
     }
 

@@ -6,7 +6,7 @@
 //! | When | Guard |
 //! |---|---|
 //! | A node starts | [`boots`] exposes a marker as old as its disk, [`duplicate_node`] a copy that still runs, and [`creation`] a store that was created again |
-//! | A replica starts | The [`startup`] check, which also heeds [`deposits`] from a clean stop |
+//! | A replica starts | The [`startup`] check, which also heeds [`deposits`] from a clean stop, and the [`notes`] of the last boot |
 //! | An election | The pre-vote [`log_check`], which also heeds workers as [`witnesses`] |
 //! | An answer | It waits for every voter's disk, or for a [`second_round`] |
 //! | A leader connects | Their logs are compared for [`forks`] |
@@ -22,6 +22,7 @@ pub(crate) mod excerpt;
 pub(crate) mod forks;
 pub(crate) mod incarnation;
 pub(crate) mod log_check;
+pub(crate) mod notes;
 pub(crate) mod second_round;
 pub(crate) mod startup;
 pub(crate) mod witnessed;

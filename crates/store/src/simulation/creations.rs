@@ -101,7 +101,6 @@ fn a_founder_may_be_created_again_before_the_last_has_started() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_founder_may_be_created_again_while_the_founders_run_two_at_a_time() {
     let mut world = World::new(0, SHAPE, 1 << 20);
     world.kill(&[0]);
@@ -119,5 +118,27 @@ fn a_founder_may_be_created_again_while_the_founders_run_two_at_a_time() {
     let creation = |node: usize| world.nodes[node].disk.state().durable.placement.creation.id();
     let creations = FOUNDERS.map(creation);
     assert!(creations.iter().all(Option::is_some));
-    assert!(founders_serve(&world), "known issue: they have settled on {creations:?}");
+    assert!(founders_serve(&world), "they have settled on {creations:?}");
+}
+
+/// Node 0 has settled but not voted, and then hears only a founder of another store.
+#[test]
+fn a_founder_gives_way_to_no_store_that_shares_no_founder_with_its_own() {
+    let mut world = World::new(0, SHAPE, 1 << 20);
+    create_again(&mut world, &FOUNDERS, 1000);
+    world.run_until("became ready", World::is_ready);
+    world.kill(&FOUNDERS);
+    let earlier = world.nodes[2].disk.state().durable.clone();
+    create_again(&mut world, &[0], 100);
+    for node in [1, 2] {
+        create_again(&mut world, &[node], 100);
+        world.run_for(3000);
+        world.kill(&[node]);
+    }
+    let creation = |world: &World| world.nodes[0].disk.state().durable.placement.creation.id();
+    let own = creation(&world).unwrap();
+    world.nodes[2].disk.state().durable = earlier;
+    world.start(2);
+    world.run_for(5000);
+    assert_eq!(creation(&world), Some(own));
 }

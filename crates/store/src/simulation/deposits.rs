@@ -156,10 +156,7 @@ fn a_marker_waits_for_no_holder_that_has_seen_the_dead_node_return() {
 }
 
 fn lose_the_holder() -> World {
-    let mut world = settled();
-    world.cut_power(&[2]);
-    call(&mut world, &[0, 1], append(1)).unwrap();
-    world.stop_cleanly(1);
+    let mut world = deposited();
     world.kill(&[0]);
     [1, 2].into_iter().for_each(|node| world.start(node));
     world.run_for(8000);
@@ -178,5 +175,129 @@ fn going_on_without_a_holder_loses_nothing() {
     let mut world = lose_the_holder();
     world.add_client(async |client| drop(client.go_on_without(0).await));
     world.run_for(10_000);
+    assert_eq!(has_the_write(&mut world), Some(true));
+}
+
+fn assert_two_serve(world: &mut World) {
+    let is_ready = |world: &World, node| world.status(node).is_some_and(|it| it.is_ready());
+    world.run_until("served", |world| is_ready(world, 0) && is_ready(world, 1));
+    assert_eq!(has_the_write(world), Some(true));
+}
+
+#[test]
+fn a_node_can_be_rebooted_beside_a_log_that_hangs_even_if_that_is_idle_or_then_stopped() {
+    for (is_idle, is_stopped) in [(false, false), (true, false), (false, true)] {
+        let mut world = settled();
+        call(&mut world, &[0, 1], append(1)).unwrap();
+        world.run_for(3000);
+        world.nodes[2].disk.state().sync_ms_max = 1 << 40;
+        if !is_idle {
+            call(&mut world, &[0, 1], append(2)).unwrap();
+            call(&mut world, &[0, 1], super::scripts::claim(1)).unwrap();
+        }
+        if is_stopped {
+            world.nodes[2].parting.notify_waiters();
+            world.run_for(500);
+        }
+        world.stop_cleanly(1);
+        world.run_for(3000);
+        reboot(&mut world, 1);
+        assert_two_serve(&mut world);
+    }
+}
+
+#[test]
+fn a_node_can_be_rebooted_beside_one_that_cannot_save_its_placement_map() {
+    let mut world = settled();
+    call(&mut world, &[0, 1], append(1)).unwrap();
+    world.run_for(3000);
+    let _hung = world.nodes[2].saving_placement.borrow().clone().try_lock_owned().unwrap();
+    world.stop_cleanly(1);
+    reboot(&mut world, 1);
+    assert_two_serve(&mut world);
+}
+
+/// Node 0 holds a deposit of node 1's, and node 2 is dead.
+fn deposited() -> World {
+    let mut world = settled();
+    world.cut_power(&[2]);
+    call(&mut world, &[0, 1], append(1)).unwrap();
+    world.stop_cleanly(1);
+    world
+}
+
+#[test]
+fn a_deposit_outlasts_restarts_of_its_holder() {
+    let mut world = deposited();
+    world.kill(&[0]);
+    world.start(0);
+    world.run_for(3000);
+    world.stop_cleanly(0);
+    reboot(&mut world, 1);
+    world.start(0);
+    assert_two_serve(&mut world);
+}
+
+#[test]
+fn a_rebooted_node_may_crash_at_any_moment_of_its_start() {
+    for ms in (0..4000).step_by(130) {
+        let mut world = deposited();
+        reboot(&mut world, 1);
+        world.run_for(ms);
+        world.kill(&[1]);
+        world.start(1);
+        assert_two_serve(&mut world);
+    }
+}
+
+#[test]
+fn a_node_has_its_marker_back_before_its_deposit_is_gone() {
+    let mut world = deposited();
+    reboot(&mut world, 1);
+    for _ in 0..6000 {
+        world.run_for(1);
+        let held = world.nodes[0].disk.state().notes.held.clone();
+        let marks = world.nodes[1].disk.state().marks.clone();
+        assert!(world.shape.groups().all(|it| !held[&it].is_empty() || marks.contains_key(&it)));
+    }
+    assert_two_serve(&mut world);
+}
+
+#[test]
+fn a_start_on_an_empty_folder_does_not_use_a_deposit_up() {
+    let mut world = deposited();
+    world.nodes[1].disk.state().durable = Durable::default();
+    reboot(&mut world, 1);
+    assert_journals_never_vote(&mut world, 1);
+    let held = world.nodes[0].disk.state().notes.held.clone();
+    assert!(world.shape.groups().all(|group| held[&group].contains_key(&1)));
+}
+
+/// The holder comes back, with its own disk, to a marker that it left before the deposit was used.
+#[test]
+fn a_deposit_in_a_marker_that_missed_a_boot_vouches_for_nothing() {
+    let mut world = deposited();
+    let (mut old, notes) = (copy_of(&world, 1), world.nodes[0].disk.state().notes.clone());
+    world.kill(&[0]);
+    [0, 1].into_iter().for_each(|node| world.start(node));
+    assert_two_serve(&mut world);
+    call(&mut world, &[0, 1], append(2)).unwrap();
+    world.kill(&[0, 1]);
+    old.placement = copy_of(&world, 1).placement;
+    world.nodes[1].disk.state().durable = old;
+    world.nodes[0].disk.state().notes = notes;
+    world.start(0);
+    reboot(&mut world, 1);
+    assert_journals_never_vote(&mut world, 1);
+}
+
+#[test]
+fn word_of_a_release_outlasts_a_restart() {
+    let mut world = deposited();
+    world.start(2);
+    world.run_for(5000);
+    world.kill(&[0, 2]);
+    [1, 2].into_iter().for_each(|node| world.start(node));
+    world.run_for(8000);
     assert_eq!(has_the_write(&mut world), Some(true));
 }

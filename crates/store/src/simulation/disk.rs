@@ -19,6 +19,7 @@ use crate::consensus::{Entry, Leadership, version_of};
 use crate::control::placement::PlacementMap;
 use crate::raft::log::index::Index;
 use crate::rollback::creation::Creation;
+use crate::rollback::notes::Notes;
 use crate::shape::{Group, Identity};
 use crate::storage::table::generations::memory::{Contents, MemoryFiles, tiny_settings};
 use crate::storage::table::generations::{Current, Layered, Settings};
@@ -93,6 +94,7 @@ pub(super) struct State {
     pub durable: Durable,
     pub marks: Marks,
     holders: Holders,
+    pub notes: Notes,
     pub sync_ms_max: u64,
     /// What each entry adds to a sync.
     pub entry_ms: u64,
@@ -122,6 +124,7 @@ impl SimulatedDisk {
             durable: Durable::default(),
             marks: Marks::new(),
             holders: Holders::new(),
+            notes: Notes::default(),
             sync_ms_max: 4,
             entry_ms: 0,
             full: false,
@@ -276,6 +279,15 @@ impl Marker for SimulatedDisk {
 
     fn write_holders(&self, holders: &Holders) -> io::Result<()> {
         self.state().holders = holders.clone();
+        Ok(())
+    }
+
+    fn notes(&self) -> Notes {
+        self.state().notes.clone()
+    }
+
+    fn write_notes(&self, notes: &Notes) -> io::Result<()> {
+        self.state().notes = notes.clone();
         Ok(())
     }
 

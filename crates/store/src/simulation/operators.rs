@@ -245,9 +245,23 @@ fn a_spread_refuses_a_node_whose_log_hangs() {
 
 /// Nothing is written until the spread begins, so the node passes for sound.
 #[test]
+fn a_spread_ends_though_a_log_hangs_once_it_has_begun() {
+    let mut world = six_nodes();
+    world.run_for(3000);
+    world.nodes[2].disk.state().entry_ms = 1_000_000;
+    let spread = async |client: Client| client.spread(MORE_GROUPS, drop).await;
+    assert!(ends_within(&mut world, 90, spread));
+}
+
+/// Node 1 has not heard every node since it lost its notes, so it cannot tell that a group is new.
+#[test]
 fn a_spread_names_a_node_whose_log_hangs_once_it_has_begun() {
     let mut world = six_nodes();
     world.run_for(3000);
+    world.kill(&[1, 5]);
+    world.nodes[1].disk.state().notes = Default::default();
+    world.start(1);
+    world.run_for(8000);
     world.nodes[2].disk.state().entry_ms = 1_000_000;
     let (is_named, is_over) = (Rc::new(Cell::new(false)), Rc::new(Cell::new(false)));
     let (named, over) = (is_named.clone(), is_over.clone());
@@ -261,7 +275,7 @@ fn a_spread_names_a_node_whose_log_hangs_once_it_has_begun() {
     world.run_until("named the node", |_| is_named.get());
     world.kill(&[2]);
     world.nodes[2].disk.state().entry_ms = 0;
-    world.start(2);
+    [2, 5].into_iter().for_each(|node| world.start(node));
     world.run_until("ended the command", |_| is_over.get());
 }
 

@@ -54,7 +54,7 @@ pub(super) fn isolate(world: &mut World, node: usize) {
     }
 }
 
-fn claim(tenure: u32) -> Request {
+pub(super) fn claim(tenure: u32) -> Request {
     let (tenure, keys) = (Tenure(tenure), vec![Key::user("key")]);
     Request::Records(Shard(0), RecordRequest::claim(tenure, keys, Vec::new()))
 }

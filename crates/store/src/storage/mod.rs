@@ -29,6 +29,7 @@ use crate::control::placement::PlacementMap;
 use crate::membership::Membership;
 use crate::raft::log::index::Index;
 use crate::rollback::deposits::Deposit;
+use crate::rollback::notes::Notes;
 use crate::shape::{Group, Identity};
 use crate::storage::table::changes::Change;
 
@@ -269,4 +270,8 @@ pub(crate) trait Marker: Send + Sync + 'static {
     fn holders(&self) -> Holders;
 
     fn write_holders(&self, holders: &Holders) -> io::Result<()>;
+
+    fn notes(&self) -> Notes;
+
+    fn write_notes(&self, notes: &Notes) -> io::Result<()>;
 }

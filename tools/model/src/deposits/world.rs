@@ -55,9 +55,10 @@ pub(super) enum Step {
     Reboot,
     PutBack,
     Start,
+    Look(usize),
     Hear(usize),
     VoteOnMarker,
-    VoteOnDeposit,
+    RegainMarker,
     CatchUp,
     Release(usize),
     RestartPeer(usize),
@@ -131,15 +132,22 @@ impl World {
         Some(())
     }
 
-    fn hear(&mut self, index: usize) -> Option<()> {
+    /// A report that it does not count yet.
+    fn look(&mut self, index: usize) -> Option<()> {
         require(self.phase == Phase::Starting)?;
-        tell!(self, "It hears from peer {index}.");
-        let (reclaims, minds_members) =
-            (self.obeys(Rule::HearingReclaims), self.obeys(Rule::MembersAreTheSame));
+        tell!(self, "It sees what peer {index} holds.");
+        let minds_members = self.obeys(Rule::MembersAreTheSame);
         let peer = &mut self.peers[index];
         let held = peer.room.and_then(|(_, held)| held);
         peer.vouched = held.filter(|_| !(minds_members && peer.has_new_members)).or(peer.vouched);
-        peer.room.take_if(|_| reclaims);
+        Some(())
+    }
+
+    fn hear(&mut self, index: usize) -> Option<()> {
+        self.look(index)?;
+        tell!(self, "It counts the answer of peer {index}.");
+        let reclaims = self.obeys(Rule::HearingReclaims);
+        self.peers[index].room.take_if(|_| reclaims);
         self.heard |= 1 << index;
         Some(())
     }
@@ -154,12 +162,14 @@ impl World {
         Some(())
     }
 
-    fn vote_on_deposit(&mut self) -> Option<()> {
+    fn regain_marker(&mut self) -> Option<()> {
         let deposit = self.peers.iter().find_map(|peer| peer.vouched)?;
         let is_unanimous = self.among(deposit.holders).all(|peer| peer.vouched == Some(deposit));
         self.demands(Rule::EveryHolderVouches, is_unanimous)?;
         self.demands(Rule::DiskCoversDeposit, self.disk >= deposit.promised)?;
-        self.vote("by a deposit");
+        tell!(self, "A deposit gives it a marker.");
+        let holders = if self.obeys(Rule::MarkerNamesHolders) { deposit.holders } else { 0 };
+        self.marker = Some(Deposit { promised: self.disk, holders, ..deposit });
         Some(())
     }
 }
@@ -170,9 +180,9 @@ impl State for World {
 
     fn steps(&self, _: &Scenario) -> Vec<Step> {
         use Step::*;
-        let own = [Promise, Exit, Reboot, PutBack, Start, VoteOnMarker, VoteOnDeposit, CatchUp];
+        let own = [Promise, Exit, Reboot, PutBack, Start, VoteOnMarker, RegainMarker, CatchUp];
         let each = (0..self.peers.len())
-            .flat_map(|it| [Deliver(it), Hear(it), Release(it), RestartPeer(it)]);
+            .flat_map(|it| [Deliver(it), Look(it), Hear(it), Release(it), RestartPeer(it)]);
         let sets = (1..1 << self.peers.len()).flat_map(|set| [Part(set), ChangeMembers(set)]);
         own.into_iter().chain(each).chain(sets).collect()
     }
@@ -218,9 +228,10 @@ impl State for World {
                 self.phase = Phase::Starting;
                 tell!(self, "It starts.");
             }
+            Step::Look(index) => self.look(index)?,
             Step::Hear(index) => self.hear(index)?,
             Step::VoteOnMarker => self.vote_on_marker()?,
-            Step::VoteOnDeposit => self.vote_on_deposit()?,
+            Step::RegainMarker => self.regain_marker()?,
             Step::CatchUp => {
                 require(self.phase == Phase::Starting)?;
                 // New members may be a quorum with none of these peers.

@@ -28,7 +28,12 @@ impl Replica {
     /// Gives an empty log its first entry, if the group is being created here. To do so
     /// after the loss of a disk only makes an old disk, which the startup check keeps harmless.
     pub(crate) async fn found(&self) -> io::Result<()> {
-        let founding = self.context.directory.placement().founding_of(self.group);
+        let mut founding = self.context.directory.placement().founding_of(self.group);
+        if founding.is_none() && self.context.unjoined(self.group).is_some() {
+            // The others have begun without it, unless its notes turn out to be old.
+            self.context.boot.is_marker_stale.wait().await;
+            founding = self.context.unjoined(self.group);
+        }
         let founding =
             founding.filter(|membership| membership.gives_a_vote(self.context.identity.index));
         let Some(membership) = founding.filter(|_| self.log.header() == Header::default()) else {

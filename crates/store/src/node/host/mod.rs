@@ -92,11 +92,12 @@ impl Host {
         let context = Arc::new(context);
         let Context { directory, disk, metrics, .. } = context.as_ref();
         let marks = marker.as_ref().map(|marker| marker.read()).unwrap_or_default();
-        let marking = marker.map(|marker| Arc::new((marker, marks.clone()).into()));
+        let marking = marker.clone().map(|marker| Arc::new((marker, marks.clone()).into()));
         let committer = |tier| Committer::new(disk.clone(), tier, marking.clone(), metrics);
         let (committers, queues): (Vec<_>, _) = Tier::ALL.into_iter().map(committer).unzip();
         let syncs = committers.iter().map(|it| it.syncing.clone()).collect();
         directory.learn(disk.placement());
+        marker.map(|marker| context.inherit_notes(marker)).transpose()?;
         context.draw_first_incarnation()?;
         for group in directory.groups().into_iter().filter(|group| context.has_moved_away(*group)) {
             // It was being erased, or never took part.

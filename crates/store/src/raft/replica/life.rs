@@ -33,6 +33,7 @@ impl Replica {
             biased;
             stake = self.peers.fork.wait() => stake,
             failure = self.take_part() => return failure,
+            failure = self.release_needless_deposits() => return failure,
         };
         self.stand_apart(stake).await
     }

@@ -22,7 +22,7 @@ impl Replica {
             (self.leading(), self.context.directory.membership(self.group));
         let wants_new_leader = hard_state.vote.is_some_and(|vote| self.wants_to_replace(vote));
         let deposits = self.deposits_to_vouch_for().await?;
-        let released = self.deposits.lock().released.clone();
+        let released = self.released();
         Ok(Report {
             hard_state,
             lost,

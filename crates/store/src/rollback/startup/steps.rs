@@ -34,6 +34,7 @@ impl Replica {
             self.log.raise_vote(target.leadership).await?;
             self.set_startup(Startup::CatchingUp(target, None));
         }
+        self.context.note_joining(self.group)?;
         let (index, config) = (self.context.identity.index, Arc::new(consensus::config()));
         let raft =
             Raft::new(index, config, self.peers.clone(), self.log.clone(), self.machine.clone())
@@ -155,6 +156,10 @@ impl Replica {
         }
         let mut reports = self.gather_reports().await?;
         let abandoned = self.standing.abandoned.lock().clone();
+        // Not sooner, or a start that gets nowhere would use up its deposit.
+        if startup::target(&reports, &abandoned).is_ok() || self.is_verified() {
+            self.reclaim(&mut reports).await;
+        }
         if startup::target(&reports, &abandoned).is_ok_and(|target| target.unanimous) {
             // With no leader to verify them, these may all be nodes that the group has left.
             let silent = &self.context.consult_everyone().await? - &abandoned;
@@ -190,6 +195,7 @@ impl Replica {
     }
 
     /// Its own, and those of the witnesses that answer. One with an absurd term counts as silent.
+    /// It may act on them only after a [reclaim](Self::reclaim).
     pub(super) async fn gather_reports(&self) -> io::Result<Reports> {
         let me = self.context.identity.index;
         let mut reports = Reports::from([(me, self.report().await?)]);
@@ -198,9 +204,8 @@ impl Replica {
             && !unasked.is_empty()
         {
             for (node, report) in self.ask_for_reports(&unasked).await {
-                if self.reclaim(node, &report).await {
-                    reports.insert(node, report);
-                }
+                self.deposits.lock().hear(me, node, &report);
+                reports.insert(node, report);
             }
             asked.extend(unasked);
         }

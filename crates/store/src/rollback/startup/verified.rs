@@ -19,7 +19,7 @@ impl Replica {
     pub(super) fn may_trust_disk(&self) -> bool {
         let deposits = self.deposits.lock();
         self.is_verified() && deposits.is_void(self.standing.deposit.as_ref())
-            || deposits.vouch_for(self.log.header().hard_state())
+            || deposits.voucher(self.log.header().hard_state()).is_some()
                 && self.context.boot.is_marker_stale.get() != Some(&true)
     }
 
@@ -36,7 +36,16 @@ impl Replica {
             // Some peer has answered since.
             reports = self.gather_reports().await?;
         }
-        if !self.deposits.lock().is_void(self.standing.deposit.as_ref()) {
+        let voucher = self.deposits.lock().voucher(self.log.header().hard_state());
+        if voucher.is_some() && !self.is_verified() {
+            // It has its marker back before it gives up its deposit, so no crash leaves it with neither.
+            self.log.name_deposit(voucher.clone())?;
+            self.log.trust().await?;
+        }
+        // What any peer knows of later votes is heeded, whatever it holds.
+        self.reclaim(&mut reports.clone()).await;
+        let left = [self.standing.deposit.as_ref(), voucher.as_ref()];
+        if !left.into_iter().all(|left| self.deposits.lock().is_void(left)) {
             return Ok(false);
         }
         let (highest, own) = (startup::highest(&reports), self.log.header().hard_state());
@@ -50,6 +59,7 @@ impl Replica {
                 self.standing.follows_from.get_or_init(|| connected_at + WITNESS_WAIT);
             }
         }
+        self.end_founding().await?;
         self.log.name_deposit(None)?;
         self.set_startup(Startup::Voting);
         Ok(true)

@@ -12,11 +12,13 @@ use rustix::fs::{Mode, OFlags};
 use rustix::process::geteuid;
 use serde::de::DeserializeOwned;
 
+use crate::rollback::notes::Notes;
 use crate::storage::{Holders, Marker, Marks, seal};
 
 const PART_BYTES_MAX: usize = 256 << 10;
 /// Apart from the marks, which every commit writes.
 const HOLDERS_OFFSET: u64 = PART_BYTES_MAX as u64;
+const NOTES_OFFSET: u64 = 2 * HOLDERS_OFFSET;
 
 pub(super) struct MarkerFile(pub File);
 
@@ -55,6 +57,14 @@ impl Marker for MarkerFile {
 
     fn write_holders(&self, holders: &Holders) -> io::Result<()> {
         self.0.write_all_at(&seal::close(holders), HOLDERS_OFFSET)
+    }
+
+    fn notes(&self) -> Notes {
+        self.read_at(NOTES_OFFSET)
+    }
+
+    fn write_notes(&self, notes: &Notes) -> io::Result<()> {
+        self.0.write_all_at(&seal::close(notes), NOTES_OFFSET)
     }
 }
 

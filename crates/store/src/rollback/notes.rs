@@ -1,0 +1,108 @@
+//! What one boot of a node hands to the next, in its marker, besides how far its logs have got.
+//!
+//! None of it may be on the disk, since an old copy would have it too. And it is true only if no
+//! other boot has come between, as on another machine. So notes name the boot that they are of, and
+//! are dropped unless that is the last that the disk and the node's peers know of.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+use leaseflow_protocol::version::ClusterVersion;
+use serde::{Deserialize, Serialize};
+
+use crate::membership::{Membership, Nodes};
+use crate::raft::context::Context;
+use crate::rollback::deposits::Deposit;
+use crate::shape::{Group, NodeIndex};
+use crate::storage::Marker;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Notes {
+    /// `None` until they are inherited, or the disk has this boot.
+    pub boot: Option<u64>,
+    /// The deposits that this node holds, by depositor.
+    pub held: BTreeMap<Group, BTreeMap<NodeIndex, Deposit>>,
+    /// What holders have said that they dropped, by depositor.
+    pub released: BTreeMap<Group, BTreeMap<NodeIndex, Deposit>>,
+    /// The added groups in which this node may ever have promised anything. `None` means any.
+    pub joined: Option<BTreeSet<Group>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Notebook {
+    marker: Option<Arc<dyn Marker>>,
+    notes: Notes,
+    is_written: bool,
+    /// The nodes whose placement maps it has asked for and learned, in this boot.
+    answered: Nodes,
+}
+
+impl Context {
+    /// For a node that is starting, and has read its placement map.
+    pub(crate) fn inherit_notes(&self, marker: Arc<dyn Marker>) -> io::Result<()> {
+        let last = self.directory.placement().boots.get(&self.identity.index).map(|it| it.number);
+        let (notes, mut book) = (marker.notes(), self.boot.notebook.lock());
+        if notes.boot.is_some() && notes.boot == last && !marker.read().is_empty() {
+            (book.notes, book.is_written) = (notes, true);
+        } else if notes.boot.is_some() {
+            marker.write_notes(&Notes::default())?;
+        }
+        book.marker = Some(marker);
+        Ok(())
+    }
+
+    pub(crate) fn read_notes<T>(&self, read: impl FnOnce(&Notes) -> T) -> T {
+        read(&self.boot.notebook.lock().notes)
+    }
+
+    /// The marker goes first, so that no later boot takes back what this one has acted on.
+    pub(crate) fn note(&self, change: impl FnOnce(&mut Notes)) -> io::Result<()> {
+        let may_begin = self.version() >= ClusterVersion::MARKER_NOTES;
+        let book = &mut *self.boot.notebook.lock();
+        let mut notes = book.notes.clone();
+        change(&mut notes);
+        let is_due =
+            if book.is_written { notes != book.notes } else { may_begin && notes.boot.is_some() };
+        if let Some(marker) = book.marker.as_ref().filter(|_| is_due) {
+            marker.write_notes(&notes)?;
+            book.is_written = true;
+        }
+        book.notes = notes;
+        Ok(())
+    }
+
+    /// Once every node has shown its placement map, any other group is younger than this boot.
+    pub(crate) fn note_answer(&self, node: NodeIndex) -> io::Result<()> {
+        let (placement, mut silent) = (self.directory.placement(), self.other_nodes());
+        {
+            let answered = &mut self.boot.notebook.lock().answered;
+            answered.insert(node);
+            silent.retain(|node| !answered.contains(node));
+        }
+        let have_all = silent.iter().all(|node| placement.has_left(self.identity.shape, *node));
+        let known = self.directory.placement();
+        self.note(|notes| {
+            if have_all {
+                notes.joined.get_or_insert_with(|| known.added.keys().copied().collect());
+            }
+        })
+    }
+
+    /// Call it before a replica makes any promise.
+    pub(crate) fn note_joining(&self, group: Group) -> io::Result<()> {
+        self.note(|notes| notes.joined.iter_mut().for_each(|joined| _ = joined.insert(group)))
+    }
+
+    /// The first membership of an added group, if this node is in it and has promised it nothing.
+    /// An empty log has then lost nothing.
+    pub(crate) fn unjoined(&self, group: Group) -> Option<Membership> {
+        let placement = self.directory.placement();
+        let founding = placement.added.get(&group)?;
+        let is_unjoined = founding.initial_nodes.contains(&self.identity.index)
+            && founding.filled_by.is_none()
+            && !placement.moved.contains_key(&group)
+            && self.read_notes(|it| it.joined.as_ref().is_some_and(|it| !it.contains(&group)));
+        is_unjoined.then(|| Membership::founding(founding.initial_nodes.clone()))
+    }
+}
