@@ -14,7 +14,7 @@ before it begins. The [proposer](../../crates/store/src/raft/replica/proposer.rs
 
 ## What is left
 
-It is not fixed. The lease is also the longest election timeout, and cannot be changed while Raft runs. Two things were tried, in the simulation:
+It was [fixed later](r2-50-far-nodes-commit-nothing.md), and the rest of this entry is from before that. The lease is also the longest election timeout, and cannot be changed while Raft runs. Two things were tried, in the simulation:
 
 - **Proposing at once.** At 220 ms Raft turned nearly all down, and no call ended in 30 s. At 300 ms none ever did.
 - **A lease of 1 s.** It then committed at 300 and 600 ms, but a move never ended at 600 ms, and nothing committed at 1.2 s. And a failover from a silent leader could outlast a call, so

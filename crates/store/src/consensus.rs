@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{FRAME_BYTES_MAX, MESSAGE_BYTES_MAX, decode, decompress, encode_after};
 pub(crate) use crate::leadership::Leadership;
+use crate::raft::clock::Stretched;
 use crate::shape::{NodeIndex, Tier};
 
 /// What an entry or a request is taken to cost beyond its own bytes.
@@ -31,7 +32,7 @@ openraft::declare_raft_types!(
         Node = EmptyNode,
         LeaderId = Leadership,
         Responder<T> = Receipt<T>,
-        AsyncRuntime = Runtime,
+        AsyncRuntime = Stretched<Runtime>,
 );
 
 pub(crate) type Entry = alias::EntryOf<Types>;
@@ -200,7 +201,7 @@ impl<T: Send + 'static> Responder<Types, T> for Receipt<T> {
 pub(crate) fn config() -> openraft::Config {
     let config = openraft::Config {
         // A follower waits out the longest timeout and then a random one, so a leader
-        // is replaced after 400 to 500 ms of silence: eight heartbeats or more.
+        // is replaced after 400 to 500 ms of silence: eight heartbeats or more. See `raft::clock`.
         heartbeat_interval: 50,
         heartbeat_min_interval: Some(25),
         election_timeout_min: 150,

@@ -4,6 +4,7 @@
 //! [`peer`] copies them to the other replicas, and the [state machine](crate::state_machine) applies them.
 //! What Raft itself lacks is in [`rollback`](crate::rollback), [`health`](mod@crate::health) and [`control`](crate::control).
 
+pub(crate) mod clock;
 pub(crate) mod context;
 pub(crate) mod epochs;
 pub(crate) mod log;
@@ -24,7 +25,8 @@ use crate::state_machine::StateMachine;
 
 pub(crate) type Raft = openraft::Raft<Types, StateMachine>;
 
-/// The leader, if it has been heard by this replica, or by its quorum, within `silence_max`.
+/// The leader, if it has been heard by this replica, or by its quorum, within `silence_max`
+/// on Raft's [`clock`].
 pub(crate) fn leader_in_touch(raft: &Raft, silence_max: Duration) -> Option<NodeIndex> {
     let metrics = raft.metrics();
     let metrics = metrics.borrow_watched();

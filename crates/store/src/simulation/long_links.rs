@@ -9,19 +9,22 @@ use leaseflow_protocol::store::{JournalRequest, Request, Sequence, Store};
 use super::bad_links::{self, Harm};
 use super::gray_failures::harm_links;
 use super::moves::rearrange;
+use super::operators::ends_within;
 use super::scripts::SHAPE;
 use super::world::World;
+use crate::Client;
 use crate::rollback::startup::ABANDONMENT_TERMS;
-use crate::status::health;
+
+fn set_links(world: &World, harm: Harm) {
+    let nodes = 0..world.nodes.len();
+    nodes.clone().for_each(|node| harm_links(world, node, nodes.clone(), harm));
+}
 
 /// With one node to spare.
 fn far_apart(round_trip_ms: u64) -> World {
     bad_links::enable(0);
     let mut world = World::with_joiners(0, SHAPE, 1 << 20, 1);
-    let nodes = 0..world.nodes.len();
-    for node in nodes.clone() {
-        harm_links(&world, node, nodes.clone(), Harm::Takes(round_trip_ms / 2));
-    }
+    set_links(&world, Harm::Takes(round_trip_ms / 2));
     world.run_until("became ready", World::is_ready);
     world
 }
@@ -38,41 +41,16 @@ fn commits(world: &mut World) -> bool {
     has_committed.get()
 }
 
-/// Whether `status` calls some node unready, and gives the distance as the reason.
-fn blames_distance(world: &World) -> bool {
-    let statuses = world.statuses().map(|status| (status.index, Ok(status))).collect();
-    health(&statuses, |_| None).iter().any(|node| {
-        !node.is_ready && node.advice.iter().any(|it| it.starts_with("nothing can commit"))
-    })
-}
-
 #[test]
 fn status_says_so_while_a_leader_is_too_far_to_commit() {
-    let mut world = far_apart(300);
+    let mut world = far_apart(0);
+    // No probe is waited for so long.
+    set_links(&world, Harm::Takes(1400));
     assert!(!commits(&mut world));
-    assert!(blames_distance(&world));
+    assert!((0..3).all(|node| !world.status(node).unwrap().is_ready()));
     bad_links::heal();
     assert!(commits(&mut world));
     assert!(world.is_ready());
-}
-
-#[test]
-fn a_majority_that_was_lost_is_not_called_far_when_its_first_answers_are_late() {
-    let mut world = far_apart(0);
-    assert!(commits(&mut world));
-    let nodes = 0..world.nodes.len();
-    let set_links = |world: &World, harm| {
-        nodes.clone().for_each(|node| harm_links(world, node, nodes.clone(), harm));
-    };
-    set_links(&world, Harm::Silent);
-    world.run_for(1000);
-    assert!(!commits(&mut world));
-    assert!(!blames_distance(&world));
-    set_links(&world, Harm::Takes(150));
-    for _ in 0..30 {
-        world.run_for(100);
-        assert!(!blames_distance(&world));
-    }
 }
 
 #[test]
@@ -109,7 +87,32 @@ fn a_leader_that_is_150_ms_away_forgets_whom_an_operator_gave_up_on() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn nodes_that_are_300_ms_apart_commit() {
-    assert!(commits(&mut far_apart(300)), "known issue: a leader's lease is over before it hears");
+    assert!(commits(&mut far_apart(300)), "a leader's lease is over before it hears");
+}
+
+#[test]
+fn nodes_that_are_further_apart_elect_commit_and_move_too() {
+    for round_trip_ms in [220, 600] {
+        let mut world = far_apart(round_trip_ms);
+        world.kill(&[0]);
+        assert!(commits(&mut world));
+        let replace = async |client: Client| client.rearrange(&[3], &[0], drop).await;
+        assert!(ends_within(&mut world, 200, replace));
+        assert!(commits(&mut world));
+    }
+}
+
+#[test]
+fn timeouts_grow_with_the_distance_and_shrink_again() {
+    let mut world = far_apart(0);
+    set_links(&world, Harm::Takes(600));
+    assert!(commits(&mut world));
+    bad_links::heal();
+    world.run_for(15_000);
+    let leader = |world: &World, node: usize| world.status(node).unwrap().groups[1].leader;
+    let first = leader(&world, 0).unwrap();
+    world.cut_power(&[first.into()]);
+    world.run_for(2000);
+    assert!(leader(&world, usize::from(first + 1) % 3).is_some_and(|next| next != first));
 }

@@ -184,7 +184,7 @@ fn nor_does_a_leader_whose_log_hangs() {
 }
 
 /// Gives whether `command` succeeds within that many seconds.
-fn ends_within(
+pub(super) fn ends_within(
     world: &mut World,
     seconds: usize,
     command: impl AsyncFnOnce(Client) -> Result<(), Unavailable> + 'static,

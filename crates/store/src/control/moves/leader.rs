@@ -183,7 +183,7 @@ impl Replica {
                 }
             };
             let is_member = report.open && report.committed_membership.since >= now.since;
-            if !is_member || timeout(LAG_MAX, keeping_up).await.is_err() {
+            if !is_member || timeout(LAG_MAX * self.stretch.get(), keeping_up).await.is_err() {
                 return unfit("is copying it");
             }
         }
@@ -209,7 +209,10 @@ impl Replica {
         // Waiting for the report of one that is cut off would outlast an election.
         let asking = voters.iter().map(async |node| {
             let can_save = async { !must_save || self.can_save_at(*node).await };
-            let fit = timeout(TRANSFER_TIMEOUT, join(self.can_lead_at(*node), can_save));
+            let fit = timeout(
+                TRANSFER_TIMEOUT * self.stretch.get(),
+                join(self.can_lead_at(*node), can_save),
+            );
             (fit.await == Ok((true, true))).then_some(*node)
         });
         let successors = join_all(asking).await.into_iter().flatten();

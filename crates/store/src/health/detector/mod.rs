@@ -20,7 +20,7 @@ mod crossings;
 pub(crate) mod crowd;
 mod probes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, OnceLock};
@@ -102,6 +102,8 @@ struct Opinion {
 #[derive(Default)]
 struct Link {
     round_trip: Duration,
+    /// The two before that.
+    earlier_round_trips: [Duration; 2],
     unanswered_since: Option<Instant>,
     /// One bit for each round, the latest lowest.
     late_rounds: u32,
@@ -152,6 +154,13 @@ impl Link {
         } else {
             self.probation_rounds = self.probation_rounds.saturating_sub(1);
         }
+    }
+
+    /// The least of its last round trips, so that a stall does not pass for distance. `None` if it
+    /// has fallen silent.
+    fn distance(&self) -> Option<Duration> {
+        let is_heard = !self.is_down && self.delay() <= 2 * self.round_trip + PROBE_INTERVAL;
+        is_heard.then(|| self.earlier_round_trips.into_iter().fold(self.round_trip, Ord::min))
     }
 
     fn is_answering(&self) -> bool {
@@ -221,6 +230,11 @@ impl Detector {
     /// Bounds on the clock of the median node, if this process hears several.
     pub(crate) fn median_clock_ms(&self) -> Option<[u64; 2]> {
         self.lock().clocks.median_ms(Instant::now())
+    }
+
+    /// The round trip to each node that answers, nearest first.
+    pub(crate) fn distances(&self) -> BTreeSet<(Duration, NodeIndex)> {
+        self.lock().links.iter().filter_map(|(node, it)| Some((it.distance()?, *node))).collect()
     }
 
     /// Whether this process's own probes of `node` are often late.

@@ -87,6 +87,7 @@ impl Directory {
                 if link.is_down {
                     *link = Link::default();
                 }
+                link.earlier_round_trips = [link.round_trip, link.earlier_round_trips[0]];
                 (link.round_trip, link.unanswered_since) = (sent_at.elapsed(), None);
                 link.call_interval_ms = call_interval_ms;
             });

@@ -69,6 +69,7 @@ impl Replica {
         if has_peers {
             tasks.extend([
                 self.peers.hold_second_rounds(raft).boxed(),
+                self.track_distance().boxed(),
                 self.peers.survey_ahead().boxed(),
                 self.call_the_roll(raft).boxed(),
                 self.shorten_backlogs(raft).boxed(),

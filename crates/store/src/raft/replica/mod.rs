@@ -24,6 +24,7 @@ use crate::control::splits::key_range::KeyRange;
 use crate::health::failover::Failover;
 use crate::membership::Membership;
 use crate::raft::Raft;
+use crate::raft::clock::Stretch;
 use crate::raft::context::Context;
 use crate::raft::log::Log;
 use crate::raft::peer::Peers;
@@ -49,11 +50,10 @@ pub(crate) struct Replica {
     pub deposits: parking_lot::Mutex<Deposits>,
     /// Set once the replica is no longer waiting.
     pub raft: OnceLock<Raft>,
+    pub stretch: Stretch,
     resends: Queue,
     requests: Queue,
     submitted: tokio::sync::Mutex<Submitted>,
-    /// Whether it leads, but its quorum answers too late for Raft to take a proposal.
-    is_too_far: AtomicBool,
     /// Whether it has yet to apply what was committed while it was down.
     is_behind: AtomicBool,
     /// Whether it has applied all that it knew to be committed a moment ago.
@@ -138,10 +138,10 @@ impl Replica {
             machine,
             key_range: watch::sender(KeyRange::default()),
             raft: OnceLock::new(),
+            stretch: Stretch::default(),
             resends,
             requests,
             submitted: submitted.into(),
-            is_too_far: false.into(),
             is_behind: (shape.replicas > 1).into(),
             keeps_up: false.into(),
             table_bytes: 0.into(),
@@ -161,9 +161,6 @@ impl Replica {
             GroupStatus::new(self.group, &self.context, &startup, overdue, &key_range, raft);
         status.table_bytes = self.table_bytes.load(Ordering::Relaxed);
         status.is_behind = self.is_behind.load(Ordering::Relaxed);
-        if self.is_too_far.load(Ordering::Relaxed) {
-            status.advice = Some(proposer::TOO_FAR.into());
-        }
         if let advice @ Some(_) = self.fork_advice() {
             (status.phase, status.leader, status.advice) = (Phase::Stopped, None, advice);
             status.awaiting.clear();

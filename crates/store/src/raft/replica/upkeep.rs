@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 use super::Replica;
 use crate::consensus::LogId;
 use crate::control::placement::PlacementMap;
-use crate::membership::Membership;
+use crate::membership::{Membership, Nodes};
 use crate::raft::Raft;
 use crate::raft::log::index::Landmark;
 use crate::shape::{Group, NodeIndex};
@@ -191,6 +191,22 @@ impl Replica {
             self.machine.limit_buffer(self.context.buffer_share_bytes());
             let log_bytes = self.context.log_share_bytes(self.group.tier());
             self.log_share_bytes.store(log_bytes, Ordering::Relaxed);
+        }
+    }
+
+    /// Fits Raft's [clock](crate::raft::clock) to the round trip to its nearest quorum.
+    pub(super) async fn track_distance(&self) -> io::Result<Infallible> {
+        let directory = &self.context.directory;
+        loop {
+            let membership = directory.membership(self.group);
+            let mut reached = Nodes::from([self.context.identity.index]);
+            let furthest = directory
+                .detector
+                .distances()
+                .into_iter()
+                .find(|(_, node)| reached.insert(*node) && membership.is_quorum(&reached));
+            self.stretch.fit(furthest.map_or(Duration::ZERO, |(round_trip, _)| round_trip));
+            sleep(BALANCE_INTERVAL).await;
         }
     }
 

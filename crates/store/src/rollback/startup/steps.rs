@@ -37,9 +37,8 @@ impl Replica {
         self.context.note_joining(self.group)?;
         let (index, config) = (self.context.identity.index, Arc::new(consensus::config()));
         let raft =
-            Raft::new(index, config, self.peers.clone(), self.log.clone(), self.machine.clone())
-                .await;
-        let raft = raft.map_err(io::Error::other)?;
+            Raft::new(index, config, self.peers.clone(), self.log.clone(), self.machine.clone());
+        let raft = self.stretch.scope(raft).await.map_err(io::Error::other)?;
         self.peers.metrics.get_or_init(|| raft.metrics());
         Ok(self.raft.get_or_init(|| raft))
     }
