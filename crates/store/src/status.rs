@@ -253,7 +253,6 @@ impl NodeStatus {
         let groups = self.groups.iter();
         let in_phase = |phase| groups.clone().filter(|group| group.phase == phase).count();
         let led_by = |leader| groups.clone().filter(|group| group.leader == leader).count();
-        let advised = groups.clone().filter(|group| group.advice.is_some()).count();
         let (state, count) = match &self.fault {
             Some(fault) => return format!("stopped: {fault}"),
             None if !self.knows_its_groups && led_by(None) == 0 => return "starting".to_owned(),
@@ -265,7 +264,6 @@ impl NodeStatus {
                 ("catching up in", in_phase(Phase::CatchingUp))
             }
             None if led_by(None) > 0 => ("has no leader in", led_by(None)),
-            None if advised > 0 => ("cannot commit in", advised),
             None => ("catching up in", groups.filter(|group| group.is_behind).count()),
         };
         format!("{state} {count} of {} groups", self.groups.len())

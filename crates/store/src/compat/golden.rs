@@ -13,6 +13,7 @@ use crate::command::Command;
 use crate::consensus::{Entry, Proposal};
 use crate::control::placement::PlacementMap;
 use crate::raft::log::index::Index;
+use crate::rollback::notes::Notes;
 use crate::state_machine::{Applied, Attendance, Backlogs, History, State};
 use crate::storage::{Header, Marks, Stop};
 
@@ -44,6 +45,7 @@ fn what_a_store_node_stores_keeps_its_bytes() {
         "Header" => sample.encoded::<Header>(),
         "Index" => sample.encoded::<Index>(),
         "Marks" => sample.encoded::<Marks>(),
+        "Notes" => sample.encoded::<Notes>(),
         "Applied" => sample.encoded::<Applied>(),
         "History" => sample.encoded::<History>(),
         "Attendance" => sample.encoded::<Attendance>(),

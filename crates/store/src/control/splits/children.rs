@@ -7,7 +7,7 @@ use std::time::Duration;
 use leaseflow_net::fan_out::all_or_first_error;
 use openraft::async_runtime::{WatchReceiver, WatchSender};
 use openraft::storage::RaftLogStorageExt;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::client::Client;
 use crate::command::{Command, SplitStep};
@@ -22,6 +22,7 @@ use crate::shape::Group;
 use crate::storage::Header;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+const FOUNDING_WAIT: Duration = Duration::from_secs(3);
 const COPIES_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Replica {
@@ -40,6 +41,18 @@ impl Replica {
             return Ok(());
         };
         self.log.clone().blocking_append([membership.first_entry()]).await.map_err(io::Error::other)
+    }
+
+    /// Once that is over, an empty log counts as a lost one. So a quorum must have the first entry,
+    /// and the rest are given time to.
+    pub(crate) fn may_end_founding(&self, reports: &Reports) -> bool {
+        self.context.directory.placement().founding_of(self.group).is_none_or(|membership| {
+            let founded = reports.iter().filter(|(_, report)| report.hard_state.position.is_some());
+            let founded = founded.map(|(node, _)| *node).collect();
+            let waited = self.standing.founding_since.get_or_init(Instant::now).elapsed();
+            membership.voters.is_subset(&founded)
+                || membership.is_quorum(&founded) && waited >= FOUNDING_WAIT
+        })
     }
 
     /// Call it before the replica first votes. So a child that has taken anything is known of on its own

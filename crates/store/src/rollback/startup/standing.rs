@@ -24,6 +24,8 @@ pub(crate) struct Standing {
     pub(super) has_drawn: AtomicBool,
     /// Set if it trusts its disk though some voter is silent. See [`witnesses`](crate::rollback::witnesses).
     pub follows_from: OnceLock<Instant>,
+    /// When it first waited for the other replicas of a new group.
+    pub founding_since: OnceLock<Instant>,
 }
 
 impl Standing {
@@ -42,6 +44,7 @@ impl Standing {
             given_up_before,
             has_drawn: false.into(),
             follows_from: OnceLock::new(),
+            founding_since: OnceLock::new(),
         }
     }
 }

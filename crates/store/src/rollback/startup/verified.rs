@@ -36,6 +36,9 @@ impl Replica {
             // Some peer has answered since.
             reports = self.gather_reports().await?;
         }
+        if !self.may_end_founding(&reports) {
+            return Ok(false);
+        }
         let voucher = self.deposits.lock().voucher(self.log.header().hard_state());
         if voucher.is_some() && !self.is_verified() {
             // It has its marker back before it gives up its deposit, so no crash leaves it with neither.
