@@ -11,6 +11,7 @@ use std::sync::Arc;
 use leaseflow_protocol::version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
+use crate::consensus::HardState;
 use crate::membership::{Membership, Nodes};
 use crate::raft::context::Context;
 use crate::rollback::deposits::Deposit;
@@ -87,6 +88,21 @@ impl Context {
                 notes.joined.get_or_insert_with(|| known.added.keys().copied().collect());
             }
         })
+    }
+
+    /// For a replica that opens with `disk` and `mark`. Gives a mark to one that is new to its group.
+    pub(crate) fn apply_notes(
+        &self,
+        group: Group,
+        disk: HardState,
+        mark: Option<HardState>,
+    ) -> io::Result<Option<HardState>> {
+        if !mark.is_some_and(|mark| disk.covers(&mark)) {
+            // Its log may not show a move that has voided them.
+            self.note(|notes| _ = notes.held.remove(&group))?;
+        }
+        let is_new = disk.vote.is_none() && self.unjoined(group).is_some();
+        Ok(mark.or(is_new.then(HardState::default)))
     }
 
     /// Call it before a replica makes any promise.

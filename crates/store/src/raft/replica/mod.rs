@@ -94,12 +94,7 @@ impl Replica {
             log.read_fingerprints()?;
         }
         mark.inspect(|mark| log.recall_commit(*mark));
-        if !mark.is_some_and(|mark| log.header().hard_state().covers(&mark)) {
-            // Its log may not show a move that has voided them.
-            context.note(|notes| _ = notes.held.remove(&group))?;
-        }
-        let is_new = log.header().vote.is_none() && context.unjoined(group).is_some();
-        let mark = mark.or(is_new.then(HardState::default));
+        let mark = context.apply_notes(group, log.header().hard_state(), mark)?;
         // One with no log is new here, or has lost what its node had when the operator spoke.
         let given_up_before =
             log.header().last.map(|_| context.boot.given_up.lock().clone()).unwrap_or_default();
