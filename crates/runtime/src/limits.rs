@@ -52,8 +52,9 @@ pub struct Limits {
     pub load_memory_bytes: usize,
     /// Whether a cluster has taken the bundle before. It then loads even if it seeds itself.
     pub is_accepted: bool,
-    /// Whether top-level code that would otherwise fail may run with its locales ignored, and without
-    /// the web's globals. Deployments are stored that were accepted when all code ran so.
+    /// Whether top-level code that would otherwise fail may run with its locales ignored, with QuickJS's
+    /// own dates, and without the web's globals.
+    /// Deployments are stored that were accepted when all code ran so.
     pub may_load_leniently: bool,
 }
 

@@ -15,11 +15,12 @@ from leaseflow.records,
 where key >= 'u' and key < 'v' and value is not null
     and not (expires and substr(value, 2, 8) <= int8send((extract(epoch from now()) * 1000)::bigint));
 
+-- 1 while the shard's one load is under way, and 2 once it has ended. No record is removed meanwhile.
+-- This table is locked before the next, as it is by claims and write-backs.
+alter table leaseflow.succession add column if not exists load_stage smallint not null default 0;
+
 -- The latest commit time of any record that was removed. A version from 2^41 on is such a time.
 alter table leaseflow.token_floor add column if not exists latest_time bigint not null default 0;
-
--- 1 while the shard's one load is under way, and 2 once it has ended. No record is removed meanwhile.
-alter table leaseflow.succession add column if not exists load_stage smallint not null default 0;
 
 create or replace function leaseflow.remove(keys bytea[], highest_token bigint) returns void
 language plpgsql strict as $$
@@ -125,34 +126,4 @@ begin
         end if;
         commit;
     end loop;
-end $$;
-
-create or replace procedure leaseflow.begin_load(out first_token bigint) language plpgsql as $$
-begin
-    perform leaseflow.check_copy();
-    update leaseflow.succession set load_stage = 1 where load_stage < 1;
-    select 1 + greatest(token, (select max(token) from leaseflow.records where value is null))
-    into first_token from leaseflow.token_floor;
-    commit;
-end $$;
-
--- Removes the vacant records of one page, and gives its last key.
-create or replace procedure leaseflow.end_load(load_token bigint, after bytea, out last_key bytea)
-language plpgsql as $$
-begin
-    perform leaseflow.check_copy();
-    update leaseflow.succession set load_stage = 2 where load_stage < 2;
-    update leaseflow.token_floor set token = load_token where token < load_token;
-    commit;
-    perform leaseflow.check_copy();
-    select key into last_key from (
-        select key from leaseflow.records where key > after order by key limit 16384
-    ) page order by key desc limit 1;
-    delete from leaseflow.records where key in (
-        select key from leaseflow.records
-        where key > after and key <= last_key and token <= load_token
-            and num_nonnulls(value, holder, sharers, past_cut) = 0
-        order by key for update
-    );
-    commit;
 end $$;

@@ -5,6 +5,7 @@ pub(crate) mod claims;
 pub(crate) mod code;
 mod expired;
 pub(crate) mod journals;
+mod loads;
 pub(crate) mod meta;
 pub(crate) mod records;
 pub(crate) mod rows;

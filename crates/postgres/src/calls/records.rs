@@ -6,13 +6,14 @@ use leaseflow_protocol::expiry::is_unexpired;
 use leaseflow_protocol::id::{encode_date, split_date};
 use leaseflow_protocol::limits::LISTING_KEYS_MAX;
 use leaseflow_protocol::store::{Listing, RecordRequest, Reply, Traces};
-use leaseflow_protocol::{FencingToken, Key, Tenure, Value};
+use leaseflow_protocol::{Key, Tenure, Value};
 
 use crate::Error;
 use crate::calls::claims::Claims;
 use crate::calls::expired;
+use crate::calls::loads;
 use crate::calls::rows::{Stored, decode_key, in_order_of, newest_by_key, sorted};
-use crate::error::{bigint, unsigned};
+use crate::error::unsigned;
 use crate::session::Session;
 
 pub(crate) async fn call(session: &mut Session, request: RecordRequest) -> Result<Reply, Error> {
@@ -43,17 +44,8 @@ pub(crate) async fn call(session: &mut Session, request: RecordRequest) -> Resul
             }))
         }
         RecordRequest::AdvanceLoad(_) => Ok(Reply::Done),
-        RecordRequest::BeginLoad => {
-            let row = session.call_for_row("call leaseflow.begin_load(null)", &[]).await?;
-            Ok(Reply::Token(FencingToken(unsigned(row.try_get(0)?)?)))
-        }
-        RecordRequest::EndLoad { token, cursor } => {
-            let (sql, after) =
-                ("call leaseflow.end_load($1, $2, null)", cursor.unwrap_or_default());
-            let row = session.call_for_row(sql, &[&bigint(token.0)?, &&after[..]]).await?;
-            let last: Option<&[u8]> = row.try_get(0)?;
-            Ok(Reply::Page { images: Vec::new(), cursor: last.map(Value::from) })
-        }
+        RecordRequest::BeginLoad => loads::begin(session).await,
+        RecordRequest::EndLoad { token, cursor } => loads::end(session, token, cursor).await,
         RecordRequest::Read(keys) => {
             let sql = "select array(select row(r.*)::leaseflow.records \
                        from leaseflow.standing_records r where key = any ($1))";

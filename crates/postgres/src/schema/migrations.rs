@@ -2,7 +2,8 @@
 //!
 //! The files in `sql/` make the tables of schema 13, and never change. Each of `sql/migrations/` is then
 //! applied once, in order. But for the first they only add, so workers of the previous release run
-//! on beside them, and can be put back.
+//! on beside them, and can be put back. They add no table or procedure: an earlier dump would not
+//! drop that, and so could not be restored over these.
 
 use leaseflow_protocol::version::ClusterVersion;
 
@@ -24,20 +25,36 @@ const SURVEY: &str = "select coalesce((columns ->> 'cluster_version')::integer, 
     coalesce((columns ->> 'migrated_through')::integer, 13) as migrated_through \
     from leaseflow.meta_checkpoint saved, to_jsonb(saved) columns";
 
+/// Every call queues behind a migration that waits for a lock, and a dump keeps its own for hours.
+/// So the wait is brief, and far shorter than PostgreSQL takes to notice a deadlock.
+const LOCK_TIMEOUT: &str = "100ms";
+/// With no table locked, but with the migration's turn, so other workers do not try meanwhile.
+const GIVE_WAY: &str = "perform pg_sleep(0.9);
+    raise 'the tables cannot be migrated while others hold them: %', coalesce((
+        select string_agg(distinct concat_ws(' ', application_name, 'with pid', pid), ', ')
+        from pg_locks join pg_stat_activity using (pid)
+        where datname = current_database() and application_name <> current_setting('application_name')
+            and relation in (select oid from pg_class where relnamespace = 'leaseflow'::regnamespace)
+    ), 'busy workers');";
+
 /// Workers may race to do this. A shard that had no cluster version is given the `first`.
 pub(crate) async fn apply(session: &mut Session, first: ClusterVersion) -> Result<(), Error> {
-    let mut script = "select pg_advisory_xact_lock(hashtext('leaseflow'));".to_owned();
-    for (number, sql) in MIGRATIONS {
+    let steps = MIGRATIONS.map(|(number, sql)| {
         let version = if number == VERSIONED_SCHEMA { first } else { ClusterVersion::BASE };
-        script += &format!(
-            "do $once$ begin
-            if (select migrated_through from ({SURVEY}) shard) < {number} then
+        format!(
+            "if (select migrated_through from ({SURVEY}) shard) < {number} then
                 execute $migration$ {sql} $migration$;
                 update leaseflow.meta_checkpoint
                 set migrated_through = {number}, cluster_version = greatest(cluster_version, {version});
-            end if; end $once$;"
-        );
-    }
+            end if;"
+        )
+    });
+    let script = format!(
+        "select pg_advisory_xact_lock(hashtext('leaseflow'));
+        set local lock_timeout = '{LOCK_TIMEOUT}';
+        do $once$ begin {} exception when lock_not_available then {GIVE_WAY} end $once$;",
+        steps.concat()
+    );
     session.run_script(&script).await
 }
 

@@ -1,7 +1,9 @@
 //! Migrations, and workers of two releases that replay one log.
 
+use std::time::Duration;
+
 use leaseflow_contract::insist;
-use leaseflow_postgres::{Config, PostgresStore};
+use leaseflow_postgres::{Config, Error, PostgresStore};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request, Store};
 use leaseflow_protocol::version::{ClusterVersion, Versions};
 use leaseflow_protocol::{Key, Tenure};
@@ -74,4 +76,47 @@ async fn the_first_migration_shuts_out_schema_13_and_is_not_taken_for_a_restore(
     assert_eq!(read("select schema_version::text from leaseflow.shard").await, "14");
     assert_eq!(read("select cluster_version::text from leaseflow.meta_checkpoint").await, "20");
     assert_eq!(read(copy).await, before);
+}
+
+#[tokio::test]
+async fn a_migration_gives_way_to_a_long_reader_and_names_it() {
+    let servers = Servers::start().await;
+    version(&servers.open().await).await;
+    servers
+        .primary()
+        .sql("update leaseflow.meta_checkpoint set migrated_through = 14")
+        .await
+        .unwrap();
+    let mut login: tokio_postgres::Config = servers.shard().url().parse().unwrap();
+    let (reader, connection) =
+        login.application_name("report").connect(tokio_postgres::NoTls).await.unwrap();
+    tokio::spawn(connection);
+    reader.batch_execute("begin; select from leaseflow.token_floor").await.unwrap();
+
+    let config = servers.config();
+    let is_named =
+        |error: Error| matches!(error, Error::Unavailable(it) if it.contains("report with pid"));
+    let naming = async { while !is_named(PostgresStore::connect(&config).await.err().unwrap()) {} };
+    tokio::time::timeout(Duration::from_secs(120), naming).await.unwrap();
+    reader.batch_execute("commit").await.unwrap();
+    open(&config).await.unwrap();
+}
+
+/// `pg_restore --clean` drops what its dump has, and then fails to drop a schema that has more.
+#[tokio::test]
+async fn migrations_add_nothing_that_an_earlier_dump_would_leave_behind() {
+    let servers = Servers::start().await;
+    version(&servers.open().await).await;
+    let names = "select string_agg(name, ' ') from (
+        select proname from pg_proc where pronamespace = 'leaseflow'::regnamespace union
+        select relname from pg_class where relnamespace = 'leaseflow'::regnamespace and relkind <> 'i'
+    ) objects (name)";
+    let files = std::fs::read_dir("sql").unwrap().map(|entry| entry.unwrap().path());
+    let first: String = files.flat_map(std::fs::read_to_string).collect();
+    for name in servers.primary().sql(names).await.unwrap().unwrap().split(' ') {
+        assert!(
+            [' ', '('].iter().any(|end| first.contains(&format!("leaseflow.{name}{end}"))),
+            "{name}"
+        );
+    }
 }

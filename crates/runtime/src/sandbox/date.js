@@ -8,8 +8,14 @@ function replace(target, name, value) {
   Object.defineProperty(target, name, { value, writable: true, configurable: true });
 }
 
+// A stored deployment may have loaded only because QuickJS read a date that Node does not.
+const parseLeniently = (text) => (isLenient ? host.parseDateAsUpstream : SystemDate.parse)(text);
+
 globalThis.Date = function Date(...parts) {
   if (!new.target) return new Date().toString();
+  if (isLenient && parts.length === 1 && typeof parts[0] === "string") {
+    parts = [parseLeniently(parts[0])];
+  }
   return Reflect.construct(SystemDate, parts.length ? parts : [host.now()], new.target);
 };
 Object.defineProperties(Date, {
@@ -18,7 +24,7 @@ Object.defineProperties(Date, {
 });
 replace(prototype, "constructor", Date);
 replace(Date, "now", host.now);
-replace(Date, "parse", SystemDate.parse);
+replace(Date, "parse", isLenient ? parseLeniently : SystemDate.parse);
 replace(Date, "UTC", SystemDate.UTC);
 
 const zoneName = " (Coordinated Universal Time)";

@@ -49,6 +49,9 @@ const FUNCTIONS: &[(&CStr, Function)] = &[
     (c"collate", locale::collate),
     (c"zoneOffset", locale::zone_offset),
     (c"isLenient", |call, context, _| Ok(context.boolean(call.limits.may_load_leniently))),
+    (c"parseDateAsUpstream", |_, context, [text, ..]| {
+        super::patched::parse_date_as_upstream(context, text)
+    }),
     (c"now", |call, context, _| Ok(context.number(call.now(context)))),
     (c"random", |call, context, _| Ok(context.number(call.random(context)))),
     (c"isLogging", |call, context, _| Ok(context.number(u8::from(is_logging(call)).into()))),

@@ -23,6 +23,7 @@ const PRELUDE: &str = concat!(
     include_str!("collections.js"),
     include_str!("date.js"),
     include_str!("locale.js"),
+    include_str!("sorting.js"),
     include_str!("web/globals.js"),
     include_str!("web/crypto.js"),
     include_str!("web/text.js"),

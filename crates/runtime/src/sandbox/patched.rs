@@ -2,10 +2,10 @@
 
 use std::ffi::{CStr, c_char, c_void};
 
-use rquickjs_sys::{JSRuntime, size_t};
+use rquickjs_sys::{JSContext, JSRuntime, JSValue, size_t};
 
 use super::memory;
-use super::quickjs::Context;
+use super::quickjs::{Context, Handle, Thrown};
 
 unsafe extern "C" {
     fn JS_SealRuntime(runtime: *mut JSRuntime);
@@ -15,6 +15,7 @@ unsafe extern "C" {
     );
     fn JS_BoundGarbage(runtime: *mut JSRuntime);
     fn JS_GetMended(runtime: *mut JSRuntime) -> *const c_char;
+    fn JS_ParseDateAsUpstream(context: *mut JSContext, text: JSValue) -> JSValue;
 }
 
 /// Makes all that exists immortal.
@@ -39,4 +40,10 @@ pub(super) fn bound_garbage(context: Context) {
 pub(super) fn mended(context: Context) -> Option<&'static str> {
     // SAFETY: it only reads the runtime, and gives null or a literal.
     unsafe { CStr::from_ptr(JS_GetMended(context.runtime()).as_ref()?) }.to_str().ok()
+}
+
+/// `Date.parse`, as it is with no patch.
+pub(super) fn parse_date_as_upstream(context: Context, text: &Handle) -> Result<Handle, Thrown> {
+    // SAFETY: both are the running guest's, and it only borrows the text.
+    context.adopt(unsafe { JS_ParseDateAsUpstream(context.0, text.raw()) })
 }

@@ -148,3 +148,23 @@ fn every_digit_of_a_long_number_counts() {
         "#,
     );
 }
+
+#[test]
+fn a_stored_deployment_loads_though_only_the_earlier_interpreter_took_its_date_or_its_sort() {
+    let (date, ties) = ("'15 Jan 2026 10:00 CET'", "Object.freeze([[1, 'a'], [1, 'b'], [2]])");
+    for (expression, expected) in [
+        (format!("new Date({date}).toISOString()"), r#""2026-01-15T09:00:00.000Z""#),
+        (format!("String(BigInt(Date.parse({date})))"), r#""1768467600000""#),
+        (format!("{ties}.sort((a, b) => a[0] > b[0] ? 1 : -1)[0][1]"), r#""a""#),
+    ] {
+        let code = bundle(&format!(
+            "const kept = {expression};
+            export const main = workflow({{ run: () => kept }});
+            export const later = workflow({{ run: () => {expression} }});"
+        ));
+        assert!(Sandbox::load(&code, Limits::default()).is_err());
+        let mut stored = Sandbox::load(&code, Limits::default().once_accepted()).unwrap();
+        assert_eq!(run(&mut stored, "main"), committed(expected));
+        assert!(aborted_saying(&run(&mut stored, "later"), "exception", "Error"));
+    }
+}
