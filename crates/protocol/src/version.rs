@@ -82,6 +82,8 @@ impl ClusterVersion {
     pub const STEADY_DATES: Self = Self(24);
     /// A store node's marker keeps the deposits that it holds, and the groups that it has joined.
     pub const MARKER_NOTES: Self = Self(24);
+    /// The store remembers that a node which was removed has been added again.
+    pub const READMISSIONS: Self = Self(24);
     /// The last of these.
     pub const NEWEST: Self = Self(24);
 

@@ -218,8 +218,14 @@ impl NodeStatus {
 
     /// The same, but for the groups that it is only copying.
     pub(crate) fn is_sound(&self) -> bool {
+        self.is_sound_but_for(&[])
+    }
+
+    /// The same, and but for the groups with these names.
+    pub(crate) fn is_sound_but_for(&self, lost: &[String]) -> bool {
         let is_sound = |group: &GroupStatus| {
-            group.is_ready() || group.joining.contains(&self.index) && group.phase != Phase::Stopped
+            let is_excused = group.joining.contains(&self.index) || lost.contains(&group.name);
+            group.is_ready() || is_excused && group.phase != Phase::Stopped
         };
         self.knows_its_groups && self.hung_ms.is_none() && self.groups.iter().all(is_sound)
     }

@@ -27,7 +27,7 @@ pub(crate) enum Command {
         #[arg(required = true)]
         nodes: Vec<NodeIndex>,
         #[command(flatten)]
-        access: Access,
+        removal: Removal,
     },
     /// Add one node and remove another, which may be dead.
     Replace {
@@ -36,7 +36,7 @@ pub(crate) enum Command {
         /// The index of the node to add.
         new: NodeIndex,
         #[command(flatten)]
-        access: Access,
+        removal: Removal,
     },
     /// Spread the replicas evenly and across zones, and tidy up any move that was cut short.
     Balance(Access),
@@ -81,13 +81,37 @@ impl Access {
     }
 }
 
+#[derive(Debug, clap::Args)]
+pub(crate) struct Removal {
+    #[command(flatten)]
+    access: Access,
+    /// Go on even if the loss of one zone would then stop the store.
+    #[arg(long)]
+    accept_zone_majority: bool,
+}
+
+impl Removal {
+    async fn run(&self, added: &[NodeIndex], removed: &[NodeIndex]) -> Result<()> {
+        if !self.accept_zone_majority
+            && let Some(zone) =
+                self.access.connect().await?.zone_gaining_a_majority(added, removed).await?
+        {
+            bail!(
+                "zone {zone:?} would have a majority of some groups, so its loss would stop the \
+                 store; nothing was changed. Use a node in another zone, or --accept-zone-majority"
+            );
+        }
+        rearrange(&self.access, added, removed).await
+    }
+}
+
 pub(crate) async fn run(command: Command) -> Result<()> {
     match command {
         Command::Add { nodes, access } => rearrange(&access, &nodes, &[]).await,
-        Command::Remove { nodes, access } => rearrange(&access, &[], &nodes).await,
-        Command::Replace { old, new, access } => {
+        Command::Remove { nodes, removal } => removal.run(&[], &nodes).await,
+        Command::Replace { old, new, removal } => {
             ensure!(old != new, "to replace only its disk, start the node on an empty folder");
-            rearrange(&access, &[new], &[old]).await
+            removal.run(&[new], &[old]).await
         }
         Command::Balance(access) => rearrange(&access, &[], &[]).await,
         Command::Pause { length, access } => {

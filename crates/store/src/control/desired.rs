@@ -23,3 +23,10 @@ impl DesiredPlacement {
         Self { revision: self.revision.saturating_add((nodes != self.nodes).into()), nodes }
     }
 }
+
+/// An operator's last word on a node that was once removed. Of two at once, a removal wins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Admission {
+    pub revision: u64,
+    pub is_removed: bool,
+}

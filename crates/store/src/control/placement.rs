@@ -14,7 +14,7 @@ use leaseflow_protocol::store::Incarnation;
 use leaseflow_protocol::version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
-use super::desired::DesiredPlacement;
+use super::desired::{Admission, DesiredPlacement};
 use super::healing::state::Pause;
 use crate::consensus::LogId;
 use crate::control::splits::key_range::{Copies, KeyRange, Stage};
@@ -78,6 +78,9 @@ pub(crate) struct PlacementMap {
     pub moved: BTreeMap<Group, Membership>,
     /// Nodes that an operator has ever asked to remove.
     pub dismissed: Nodes,
+    /// What operators have last said of those.
+    #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
+    pub admissions: BTreeMap<NodeIndex, Admission>,
     /// Nodes that a controller has ever taken for dead.
     #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
     pub excused: Nodes,
@@ -150,6 +153,7 @@ impl PlacementMap {
         is_news |= self.creation.merge(other.creation);
         is_news |= !other.dismissed.is_subset(&self.dismissed);
         self.dismissed.extend(other.dismissed);
+        is_news |= keep_later(&mut self.admissions, other.admissions);
         is_news |= !other.excused.is_subset(&self.excused) || self.pause < other.pause;
         self.excused.extend(other.excused);
         self.pause = self.pause.max(other.pause);
@@ -211,7 +215,27 @@ impl PlacementMap {
 
     /// Whether an operator has removed `node`, and has not asked for it since.
     pub(crate) fn is_unwanted(&self, node: NodeIndex) -> bool {
-        self.dismissed.contains(&node) && !self.desired.nodes.contains(&node)
+        let is_added_again = self.admissions.get(&node).is_some_and(|it| !it.is_removed);
+        self.dismissed.contains(&node) && !self.desired.nodes.contains(&node) && !is_added_again
+    }
+
+    /// What a command that adds and removes these makes of [`Self::admissions`].
+    pub(crate) fn admissions_after(
+        &self,
+        added: &[NodeIndex],
+        removed: &[NodeIndex],
+    ) -> BTreeMap<NodeIndex, Admission> {
+        let next = |node: &NodeIndex| {
+            let revision = self.admissions.get(node).map_or(0, |it| it.revision.saturating_add(1));
+            (*node, Admission { revision, is_removed: removed.contains(node) })
+        };
+        let is_kept = self.version() >= ClusterVersion::READMISSIONS;
+        added
+            .iter()
+            .chain(removed)
+            .filter(|it| is_kept && self.dismissed.contains(it))
+            .map(next)
+            .collect()
     }
 
     /// Whether nobody is to wait for `node` while it has no replicas.

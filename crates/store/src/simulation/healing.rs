@@ -19,14 +19,14 @@ use crate::control::healing::state::HealingConfig;
 use crate::control::healing::survey::Liveness;
 use crate::status::NodeStatus;
 
-const DELAY_MS: u64 = 3000;
+pub(super) const DELAY_MS: u64 = 3000;
 
-fn config(delay_ms: u64) -> HealingConfig {
+pub(super) fn config(delay_ms: u64) -> HealingConfig {
     HealingConfig { replace_after: Some(Duration::from_millis(delay_ms)), ..Default::default() }
 }
 
 /// There is one letter for each node's zone, or `-` for none. The first three are the founders.
-fn start(seed: u64, zones: &'static str, config: HealingConfig) -> Run {
+pub(super) fn start(seed: u64, zones: &'static str, config: HealingConfig) -> Run {
     Run::prepared(seed, SmallRng::seed_from_u64(seed), 3, zones.len() as u16 - 3, |world| {
         for (place, node) in world.nodes.iter().enumerate() {
             node.healing.set(config);
@@ -35,12 +35,12 @@ fn start(seed: u64, zones: &'static str, config: HealingConfig) -> Run {
     })
 }
 
-fn is(world: &World, activity: Activity) -> bool {
+pub(super) fn is(world: &World, activity: Activity) -> bool {
     world.statuses().any(|status| status.healing.is_some_and(|it| it.activity == activity))
 }
 
 /// In how many groups the nodes that are up count `node`, in any role.
-fn share_of(world: &World, node: usize) -> usize {
+pub(super) fn share_of(world: &World, node: usize) -> usize {
     let groups = world.statuses().flat_map(|status| status.groups);
     let had = groups.filter(|it| {
         [&it.replicas, &it.joining, &it.leaving].iter().any(|nodes| nodes.contains(&(node as u16)))
@@ -48,14 +48,14 @@ fn share_of(world: &World, node: usize) -> usize {
     had.map(|group| group.name).collect::<std::collections::BTreeSet<_>>().len()
 }
 
-fn heal_without(world: &mut World, node: usize) {
+pub(super) fn heal_without(world: &mut World, node: usize) {
     world.cut_power(&[node]);
     while let share @ 1.. = share_of(world, node) {
         world.run_until("healed a group", |world| share_of(world, node) < share);
     }
 }
 
-fn await_shares(world: &mut World, least: usize) {
+pub(super) fn await_shares(world: &mut World, least: usize) {
     world.run_until("gave each its share", |world| {
         is(world, Activity::Idle) && world.statuses().all(|it| it.groups.len() >= least)
     });

@@ -172,7 +172,8 @@ impl Survey {
     fn split(&self) -> Option<Decision> {
         let records = self.groups.iter().filter(|(group, _)| group.tier() == Tier::Records);
         let sizes: BTreeMap<_, _> = records.map(|(group, view)| (*group, view.bytes)).collect();
-        let child = Group::Records(Shard(sizes.len() as u16));
+        // An interrupted spread may have left a gap.
+        let child = (0..).map(Shard).map(Group::Records).find(|it| !sizes.contains_key(it))?;
         let parent = self.shape.parent_of(child)?;
         // A parent keeps its child's half for a while, so a new round of splits goes by the smallest.
         let is_new_round = parent == Group::Records(Shard(0));

@@ -30,7 +30,9 @@ impl Client {
                 return Ok(());
             }
         }
-        Err(Unavailable("no store node has saved that; see `leaseflow status`".into()))
+        let advice =
+            "see `leaseflow status`. Until two have met, only a pause with no end can be set";
+        Err(Unavailable(format!("no store node has saved that; {advice}")))
     }
 }
 
@@ -38,10 +40,13 @@ impl Context {
     /// A node sets the end, since the operator's clock may be wrong.
     pub(crate) async fn serve_pause(&self, mut caller: Connection) -> io::Result<()> {
         let (revision, length_ms) = caller.receive().await?;
-        let until_ms = if length_ms == 0 {
-            0
-        } else {
-            self.entry_time_ms(Group::Meta).saturating_add(length_ms)
+        let is_alone = !self.other_nodes().into_iter().any(|node| self.directory.is_in_use(node));
+        let until_ms = match length_ms {
+            0 | u64::MAX => length_ms,
+            _ if is_alone || self.directory.detector.has_heard_a_clock() => {
+                self.entry_time_ms(Group::Meta).saturating_add(length_ms)
+            }
+            _ => return Err(io::Error::other("this node does not know the store's time yet")),
         };
         let pause = Pause { revision, until_ms };
         caller.while_open(self.learn(PlacementMap { pause, ..PlacementMap::default() })).await?;

@@ -93,10 +93,15 @@ impl Survey {
             let is_hung = answers().any(|it| it.index == node && it.hung_ms.is_some_and(is_long));
             is_hung || 2 * others().filter(agrees).count() > others().count()
         };
+        // A group that the dead have left with no leader says nothing against its other nodes.
+        let is_lost =
+            |view: &GroupView| !view.has_leader && view.membership.nodes().into_iter().any(is_dead);
+        let lost = groups.iter().filter(|(_, view)| is_lost(view));
+        let lost: Vec<_> = lost.map(|(group, _)| group.to_string()).collect();
         let view_node = |(&node, status): (&NodeIndex, &Option<NodeStatus>)| {
             // A comparison may never end, and all balancing waits for a node in use.
             let is_sound = status.as_ref().is_some_and(|it| {
-                it.is_sound() && (it.uncompared.is_empty() || in_use.contains(&node))
+                it.is_sound_but_for(&lost) && (it.uncompared.is_empty() || in_use.contains(&node))
             });
             let last_zone = || map.addresses.get(&node)?.zone.clone();
             let view = NodeView {

@@ -227,3 +227,12 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn splitting_fills_the_gap_that_an_interrupted_spread_has_left() {
+    let mut survey = store("---");
+    survey.config.split_above_bytes = 1 << 20;
+    let [missing, later] = [0, 1].map(|it| Group::Records(Shard(survey.shape.record_groups + it)));
+    survey.groups.insert(later, group([0, 1, 2].into(), 1 << 30));
+    assert_eq!(decide(&survey).action, Some(Action::Split(missing, [0, 1, 2].into())));
+}

@@ -4,3 +4,4 @@
 
 mod leader;
 pub(crate) mod operator;
+mod zones;

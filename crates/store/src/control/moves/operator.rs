@@ -106,15 +106,13 @@ impl Client {
         removed: &[NodeIndex],
         report: &mut impl FnMut(Progress),
     ) -> Result<(DesiredPlacement, Roll), Unavailable> {
-        let wanted = || -> Nodes {
-            let nodes = self.placement().into_values().flatten().chain(added.iter().copied());
-            nodes.filter(|node| !removed.contains(node)).collect()
-        };
+        let wanted = || self.wanted(added, removed);
         let check = |roll: &Roll| match added.iter().find_map(|node| roll.down.get(node)) {
             Some(refusal) => Err(refusal.clone()),
             None => roll.moves(self.placement()).map(drop),
         };
         self.directory.survey().await;
+        let admissions = self.directory.placement().admissions_after(added, removed);
         loop {
             let nodes = wanted();
             let desired = self.directory.placement().desired.followed_by(nodes);
@@ -125,6 +123,7 @@ impl Client {
             self.directory.learn(PlacementMap {
                 desired: desired.clone(),
                 dismissed: removed.iter().copied().collect(),
+                admissions: admissions.clone(),
                 ..PlacementMap::default()
             });
             let untold = self.tell(&desired.nodes - &roll.down.keys().copied().collect()).await;
@@ -139,6 +138,11 @@ impl Client {
                 return Ok((desired, roll));
             }
         }
+    }
+
+    pub(super) fn wanted(&self, added: &[NodeIndex], removed: &[NodeIndex]) -> Nodes {
+        let nodes = self.placement().into_values().flatten().chain(added.iter().copied());
+        nodes.filter(|node| !removed.contains(node)).collect()
     }
 
     /// Makes the desired placement known, and gives those of `nodes` that did not save it. A node whose disk
@@ -241,7 +245,7 @@ impl Client {
 
 impl Roll {
     /// Fails if a group cannot do without the nodes that are down.
-    fn moves(&self, mut placement: Placement) -> Result<Vec<Move>, Unavailable> {
+    pub(super) fn moves(&self, mut placement: Placement) -> Result<Vec<Move>, Unavailable> {
         let down: Nodes = self.down.keys().copied().collect();
         let has_majority = |voters: &Nodes| 2 * voters.difference(&down).count() > voters.len();
         let can_move = placement.values().all(has_majority);

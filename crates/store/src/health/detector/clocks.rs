@@ -64,6 +64,10 @@ impl Clocks {
         self.readings.insert(node, Reading { since_epoch, steady: self.steady, answer });
     }
 
+    pub(super) fn has_any(&self) -> bool {
+        !self.readings.is_empty()
+    }
+
     fn recent(&self) -> impl Iterator<Item = &Reading> {
         let latest = self.readings.values().map(|it| it.steady).max().unwrap_or_default();
         self.readings.values().filter(move |it| latest - it.steady < READING_LIFETIME)

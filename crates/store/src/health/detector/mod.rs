@@ -227,6 +227,11 @@ impl Detector {
         self.lock().clocks.time_ms(own_ms, nodes, Instant::now())
     }
 
+    /// Whether it has ever heard another node's clock.
+    pub(crate) fn has_heard_a_clock(&self) -> bool {
+        self.lock().clocks.has_any()
+    }
+
     /// Bounds on the clock of the median node, if this process hears several.
     pub(crate) fn median_clock_ms(&self) -> Option<[u64; 2]> {
         self.lock().clocks.median_ms(Instant::now())
