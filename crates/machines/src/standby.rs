@@ -27,6 +27,11 @@ pub(crate) fn apply(standby: &mut Following, request: StandbyRequest, wall_ms: u
     }
 }
 
+/// No cut is later than when it was loaded, whatever its date. So a fast clock hides no lag.
+pub(crate) fn reach(standby: &mut Following, cut_ms: u64, wall_ms: u64) {
+    standby.latest_ms = standby.latest_ms.max(Some(cut_ms)).min(Some(wall_ms));
+}
+
 /// Gives the load as it then is, unless the standby has moved on since it had so many `released`.
 pub(crate) fn cross(
     standby: &mut Following,

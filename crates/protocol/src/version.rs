@@ -78,7 +78,8 @@ impl ClusterVersion {
     /// An archive shuts out programs that do not speak its cluster's version, and each of its
     /// timelines has a copy of its first head.
     pub const VERSIONED_ARCHIVES: Self = Self(24);
-    /// Cuts are dated by the workers' clocks while the store's has gone back.
+    /// Cuts are dated by the workers' clocks while the store's has gone back, and a standby takes
+    /// none for later than its own clock.
     pub const STEADY_DATES: Self = Self(24);
     /// A store node's marker keeps the deposits that it holds, and the groups that it has joined.
     pub const MARKER_NOTES: Self = Self(24);

@@ -31,6 +31,11 @@ impl Membership {
 
     pub(super) fn follow(&mut self, request: StandbyRequest) {
         let following = &mut self.archive.standby;
+        if let StandbyRequest::Reached(unix_ms) = request
+            && self.version >= ClusterVersion::STEADY_DATES
+        {
+            return standby::reach(following, unix_ms, self.last_wall_ms);
+        }
         let StandbyRequest::Cross { released, to, token } = request else {
             return standby::apply(following, request, self.last_wall_ms);
         };

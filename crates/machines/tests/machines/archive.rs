@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use leaseflow_machines::Meta;
 use leaseflow_protocol::archive::{ArchiveRequest, Gap, Progress, Report, Setting, Uploaded};
 use leaseflow_protocol::membership::Profile;
+use leaseflow_protocol::standby::StandbyRequest;
 use leaseflow_protocol::store::{MetaRequest, Reply};
 use leaseflow_protocol::time::{Archiving, Tick, Timeline};
 use leaseflow_protocol::version::{ClusterVersion, Program};
@@ -159,5 +160,18 @@ fn a_clock_that_goes_back_dates_cuts_only_if_the_workers_agree_with_it() {
         cluster.wall_ms = HOUR_MS;
         cluster.meta.apply(MetaRequest::Clocks(Some((Tenure(1), workers_ms, 0))), HOUR_MS);
         assert!(date_of_next_cut(&mut cluster).abs_diff(workers_ms) <= 3000);
+    }
+}
+
+#[test]
+fn a_cut_that_is_dated_ahead_hides_no_lag_of_a_standby() {
+    let mut cluster = Cluster::new(ClusterVersion::NEWEST);
+    // The second is dated ahead, and the last is a late copy.
+    for (cut_ms, wall_ms, latest_ms) in
+        [(900, 1000, 900), (9000, 2000, 2000), (2900, 3000, 2900), (900, 4000, 2900)]
+    {
+        cluster.wall_ms = wall_ms;
+        let progress = cluster.ask(ArchiveRequest::Standby(StandbyRequest::Reached(cut_ms)));
+        assert_eq!(progress.standby.latest_ms, Some(latest_ms));
     }
 }

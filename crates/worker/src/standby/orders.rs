@@ -53,7 +53,7 @@ pub(crate) async fn status(shell: &Shell) -> Result<StandbyStatus, Problem> {
         Promotion::Unasked => (Stage::Loading, None),
     };
     let parts_left = standby.released.saturating_sub(standby.loaded());
-    let age_ms = |then_ms| load.is_closed().then(|| wall_ms.saturating_sub(then_ms));
+    let age_ms = |then_ms| load.is_closed().then(|| wall_ms.abs_diff(then_ms));
     let full = check_has_room(&view).err().filter(|_| load.is_closed());
     let told = standby.trouble.and_then(|(it, ms)| (age_ms(ms)? < TROUBLE_SHOWN_MS).then_some(it));
     Ok(StandbyStatus {
