@@ -192,8 +192,9 @@ impl Submission {
     }
 
     /// For a cluster with an id window. Only a lookup may leave the time out.
-    pub(crate) fn check_first_sent(&self) -> Result<(), Problem> {
-        let latest_ms = self.priority.unix_ms.saturating_add(FIRST_SENT_LEAD_MS_MAX);
+    pub(crate) fn check_first_sent(&self, store_ms: u64) -> Result<(), Problem> {
+        let now_ms = self.lag.corrected_ms(self.priority.unix_ms).max(store_ms);
+        let latest_ms = now_ms.saturating_add(FIRST_SENT_LEAD_MS_MAX);
         let message = match self.command.dated_id().map(|id| id.first_sent_ms) {
             Some(None) if !matches!(self.command, Client(Operation::Outcome { .. })) => {
                 "this cluster has an id window; with each id, send the time that it was \

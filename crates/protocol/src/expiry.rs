@@ -150,6 +150,11 @@ impl StoreTime {
         Some(self.latest.filter(is_ahead).unwrap_or(Latest(taken_ms)))
     }
 
+    /// A date for such a request: `now_ms`, unless both bounds show that clock to be wrong.
+    pub fn date_ms(self, now_ms: u64, lag: ClockLag) -> u64 {
+        self.when_taken(now_ms, lag).map_or(now_ms, |it| it.0.min(now_ms.max(self.reached_ms)))
+    }
+
     /// Where a life begins for such a request. `None` if that may be far ahead of the true time.
     pub fn life_start(self, now_ms: u64, lag: ClockLag) -> Option<Latest> {
         let by_own_clock_ms = now_ms.max(self.reached_ms).saturating_add(DOUBT_MS_MAX);
@@ -224,6 +229,16 @@ mod tests {
         assert_eq!(store.has_passed(900, 899, ClockLag::NONE), Some(false));
         assert_eq!(store.has_passed(2001, 9000, ClockLag::NONE), Some(false));
         assert_eq!(store.has_passed(1101, 9000, ClockLag::NONE), None);
+    }
+
+    #[test]
+    fn no_one_wrong_clock_dates_a_request() {
+        let date_ms = |now_ms, [earliest_ms, latest_ms]: [u64; 2]| {
+            let lag = ClockLag::between(now_ms, latest_ms);
+            StoreTime::between(earliest_ms, latest_ms).date_ms(now_ms, lag)
+        };
+        assert_eq!([date_ms(1000, [5000, 5000]), date_ms(9000, [5000, 5000])], [5000; 2]);
+        assert_eq!([date_ms(5000, [1000, 5000]), date_ms(5000, [5000, 9000])], [5000; 2]);
     }
 
     #[test]

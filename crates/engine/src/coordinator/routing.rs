@@ -38,7 +38,7 @@ const CLAIMS_PER_JOB_MAX: usize = 8;
 impl Coordinator {
     pub(crate) fn handle_request(&mut self, ticket: Ticket, mut submission: Arc<Submission>) {
         if self.cx.view.id_window.is_in_force()
-            && let Err(problem) = submission.check_first_sent()
+            && let Err(problem) = submission.check_first_sent(self.cx.view.id_date_ms)
         {
             return self.reply(Origin::Client(ticket), Answer::Refused(problem));
         }

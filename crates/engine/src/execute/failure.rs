@@ -30,7 +30,7 @@ pub(super) fn record_if_failure(
     let traceparent = submission.command.traceparent().map(String::from);
     let id = submission.command.id();
     let failure = Failure {
-        unix_ms: submission.priority.unix_ms,
+        unix_ms: runner.store_time().date_ms(submission.priority.unix_ms, submission.lag),
         id: id.map(str::to_owned),
         workflow: workflow.to_owned(),
         deployment,

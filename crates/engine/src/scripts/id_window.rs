@@ -1,5 +1,6 @@
 //! An id that has been forgotten never runs again.
 
+use leaseflow_protocol::expiry::ClockLag;
 use leaseflow_protocol::request::{Answer, Code};
 use leaseflow_protocol::store::{MetaRequest, Request};
 use leaseflow_protocol::{Id, IdWindow, Key};
@@ -113,4 +114,13 @@ fn an_id_is_never_shared_however_often_it_is_replayed() {
         assert!(world.record(Key::id("id")).sharers().is_empty(), "in round {round}");
     }
     assert_eq!(world.count(Counter::ReadLeases), 0);
+}
+
+#[test]
+fn a_worker_whose_clock_is_days_slow_takes_a_right_first_sent_time() {
+    let mut world = with_a_window();
+    let true_ms = world.now_ms + 2 * 86_400_000;
+    world.lag = ClockLag::between(world.now_ms, true_ms);
+    assert_eq!(world.send(A, Some(true_ms)), Ok(false));
+    assert_eq!(world.send(B, Some(true_ms)), Ok(true));
 }
