@@ -6,8 +6,8 @@
 
 **Cause.** A timer's lease is its new due time, in its chunk and in the index.
 
-**Fix.** None yet. Taking back a lease that ends too far off is easy in the chunk, which has the timer's own time. But its pointer looks like that of any far timer, and may be in a page, so it takes a scan of the queue when the clock goes back. This was worked out, and not built.
+**Fix.** Its pointer looks like that of any far timer, but its chunk has the timer's own time. So the sweeper scans the timers' chunks once the time has gone back, and ends each lease that is longer than any could be. It does that at its first pass too, since it may have started after the clock was put right.
 
-**Cost.** The timer is late by the lead, and is not lost.
+**Cost.** One paced scan of those chunks for each process that becomes the sweeper. The timer is about a minute late. One from a backup of the first release, with no placeholder, keeps its lease, since its id is dated by that.
 
-**Test.** `a_timer_that_was_tried_while_every_clock_was_ahead_runs_once_they_are_right` is expected to fail.
+**Test.** `a_timer_that_was_tried_while_every_clock_was_ahead_runs_once_they_are_right`

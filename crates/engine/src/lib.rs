@@ -81,7 +81,7 @@ pub use layers::queues::{
 };
 pub use peers::Envelope;
 pub use recovery::Redo;
-pub use relay::{Event, Host, Queues, Receive};
+pub use relay::{Event, Expired, Host, Queues, Receive};
 pub use stages::Stages;
 pub use stats::{Counter, Gauges, Stats};
 pub use submission::{Submission, check_loaded, check_restorable};

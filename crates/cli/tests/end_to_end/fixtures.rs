@@ -399,6 +399,11 @@ async fn a_primary_and_a_standby_of_09bb36ff_go_on_with_their_archive() {
     go_on_with_archive("09bb36ff/archive").await;
 }
 
+#[tokio::test]
+async fn a_primary_and_a_standby_of_d617ce4c_go_on_with_their_archive() {
+    go_on_with_archive("d617ce4c/archive").await;
+}
+
 async fn go_on_with_archive(name: &str) {
     let fixture = Fixture::unpack(name).await;
     let [primary, standby] = [("primary", 0), ("standby", 1)].map(|(folder, place)| {

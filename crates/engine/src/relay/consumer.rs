@@ -55,12 +55,20 @@ impl Queues {
     ) -> Result<(Vec<Event>, bool), Problem> {
         // A lease that ran out before it could be renewed would pass from consumer to consumer, and
         // reach none.
-        let (last_ms, began_ms) = (self.state().leasing_ms, host.steady_ms());
-        let lease_ms =
-            receive.lease_ms + if 2 * last_ms > receive.lease_ms { 2 * last_ms } else { 0 };
-        let (messages, _, next) = self.lease(host, topic, Receive { lease_ms, ..receive }).await?;
-        if !messages.is_empty() {
-            self.state().leasing_ms = host.steady_ms() - began_ms;
+        let margin_for = |took_ms| if 2 * took_ms > receive.lease_ms { 2 * took_ms } else { 0 };
+        let (margin_ms, began_ms) = (margin_for(self.state().leasing_ms), host.steady_ms());
+        let lease_ms = receive.lease_ms + margin_ms;
+        let (mut messages, _, next) =
+            self.lease(host, topic, Receive { lease_ms, ..receive }).await?;
+        if let Some(from_ms) = messages.first().map(|(_, message)| message.due_ms) {
+            let took_ms = host.steady_ms() - began_ms;
+            self.state().leasing_ms = took_ms;
+            if margin_ms > 2 * margin_for(took_ms) {
+                let now = self.clock.now(host).await?;
+                let until_ms = now.uptime_ms + now.lag_ms + receive.lease_ms + margin_for(took_ms);
+                let places = messages.iter().map(|(name, it)| (*name, it.number)).collect();
+                messages = cut_short(host, topic, places, [from_ms, until_ms]).await?;
+            }
         }
         let messages = self.with_whole_lease(host, topic, messages, receive.lease_ms).await?;
         self.state().stats.add(Counter::EventsDelivered, messages.len());
@@ -120,13 +128,8 @@ impl Queues {
     /// Ends the leases of one delivery that never reached its consumer. If this fails, they run out.
     pub async fn give_back(&self, host: &impl Host, topic: &str, events: &[Event]) {
         let Some(from_ms) = events.first().map(|event| event.lease_end_ms) else { return };
-        let messages = by_chunk(events.iter().filter_map(|it| parse_event_id(&it.id)).collect());
-        let renew =
-            QueueStep::Renew { queue: topic.into(), messages, from_ms, now_ms: 0, lease_ms: 0 };
-        let Ok(Opened { pointers, .. }) = step(host, renew, host.unix_ms()).await else { return };
-        let pointers = pointers.into_iter().flatten().collect();
-        let link = QueueStep::Relink { queue: topic.into(), pointers, emptied: Vec::new() };
-        drop(step::<()>(host, link, host.unix_ms()).await);
+        let places = events.iter().filter_map(|it| parse_event_id(&it.id)).collect();
+        drop(cut_short(host, topic, places, [from_ms, 0]).await);
     }
 
     pub(super) async fn lease(
@@ -180,6 +183,23 @@ impl Queues {
         drop(step::<()>(host, link, now.unix_ms).await);
         Ok((messages, now_ms, next))
     }
+}
+
+/// Ends at `until_ms` those leases that still end at `from_ms`, and gives their messages.
+pub(super) async fn cut_short(
+    host: &impl Host,
+    queue: &str,
+    places: Vec<MessageId>,
+    [from_ms, until_ms]: [u64; 2],
+) -> Result<Vec<(Name, Message)>, Problem> {
+    let (messages, now_ms) = (by_chunk(places), until_ms);
+    let renew = QueueStep::Renew { queue: queue.into(), messages, from_ms, now_ms, lease_ms: 0 };
+    let Opened { messages, pointers } = step(host, renew, host.unix_ms()).await?;
+    let pointers = pointers.into_iter().flatten().collect();
+    // If this fails, they come again at `from_ms`.
+    let link = QueueStep::Relink { queue: queue.into(), pointers, emptied: Vec::new() };
+    drop(step::<()>(host, link, host.unix_ms()).await);
+    Ok(messages)
 }
 
 pub(super) fn by_chunk(mut places: Vec<MessageId>) -> ByChunk {

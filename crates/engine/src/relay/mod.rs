@@ -8,13 +8,14 @@
 //! | Module | Is |
 //! |---|---|
 //! | `host` | How they ask for a step, and wait |
-//! | `clock`, `witness`, `timekeeping` | When a key expires, a timer is due, and a lease is over |
+//! | `clock`, `reading`, `witness`, `timekeeping` | When a key expires, a timer is due, and a lease is over |
 //! | `batch_size` | How many timers a worker takes at once |
 //! | `state` | What one worker's loops share |
 //! | `delivery` | From outboxes to indexes |
 //! | `checking` | Finding what a store that went back has left out of those |
 //! | `consumer`, `timers` | From indexes to whoever receives events, and to timers' workflows |
 //! | `reclaiming` | Having the store drop expired keys |
+//! | `recalling` | Freeing the timers that were leased while every clock was ahead |
 
 mod batch_size;
 mod checking;
@@ -22,6 +23,8 @@ mod clock;
 mod consumer;
 mod delivery;
 mod host;
+mod reading;
+mod recalling;
 mod reclaiming;
 mod state;
 mod timekeeping;
@@ -31,3 +34,4 @@ mod witness;
 pub use self::consumer::{Event, Receive};
 pub use self::host::Host;
 pub use self::state::Queues;
+pub use self::timekeeping::Expired;

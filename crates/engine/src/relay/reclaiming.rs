@@ -16,12 +16,15 @@ const PASS_PAUSE_MS: u64 = 30_000;
 /// A store that goes by pages is left most of its time for other work.
 const PAGE_PAUSE_MS: u64 = 10;
 /// The same where each page is sent here, with its values.
-const SCAN_PAUSE_MS: u64 = 100;
+pub(super) const SCAN_PAUSE_MS: u64 = 100;
 const READS_AT_ONCE_MAX: usize = 128;
 
 impl Queues {
-    /// While this worker is the sweeper, has the store drop expired keys. It runs for ever.
+    /// While this worker is the sweeper, has the store drop expired keys, and [recalls](super::recalling)
+    /// timers if the time has gone back. It runs for ever.
     pub async fn reclaim(&self, host: &impl Host) {
+        // It is a pass old, since records lag. Before this worker began, the time may have been any.
+        let mut peak_ms = u64::MAX;
         loop {
             sleep(host, PASS_PAUSE_MS).await;
             let is_its_job = || {
@@ -30,7 +33,13 @@ impl Queues {
             };
             if is_its_job() {
                 self.reclaim_once(host).await;
+                let now = self.store_time(host.unix_ms(), host.steady_ms());
+                let has_gone_back = now.latest.is_some_and(|it| it.after_ms(0) < peak_ms);
+                if has_gone_back && self.recall_timers(host).await.is_some() {
+                    peak_ms = 0;
+                }
             }
+            peak_ms = peak_ms.max(self.clock.take_peak_ms());
         }
     }
 

@@ -6,10 +6,22 @@ use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 use leaseflow_protocol::version::ClusterVersion;
 
 use super::host::{Host, sleep};
+use super::reading::Reading;
 use super::state::Queues;
 use super::witness::OwnClocks;
 
 const CLOCK_PAUSE_MS: u64 = 100;
+
+/// Which deadlines had passed at one moment.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Expired {
+    /// The last that surely had.
+    pub through_ms: u64,
+    /// The last that may [prove](Queues::settle) to have, as after an outage.
+    pub pending_ms: Option<u64>,
+    /// That moment, by the steady clock.
+    pub steady_ms: u64,
+}
 
 impl Queues {
     /// The store's time, when this worker's clocks show these.
@@ -28,9 +40,18 @@ impl Queues {
         drop(self.clock.now(host).await);
     }
 
-    /// The last deadline that has surely passed, if the cluster's version has deadlines. It is by a
-    /// reading that is made after this call, and so waits for as long as the store is out.
-    pub async fn expired_through_ms(&self, host: &impl Host) -> Option<u64> {
+    /// Waits until no worker that has left has a say, and gives the last deadline that had passed.
+    pub async fn settle(&self, host: &impl Host, expired: Expired) -> u64 {
+        let Some(pending_ms) = expired.pending_ms else { return expired.through_ms };
+        let is_final = |it: Reading| it.is_settled() && it.pending_ms().is_none();
+        let reading = self.read_until(host, is_final).await;
+        let waited_ms = reading.when.steady_ms - expired.steady_ms;
+        reading.passed_ms().saturating_sub(waited_ms).clamp(expired.through_ms, pending_ms)
+    }
+
+    /// Which deadlines have passed, if the cluster's version has any. It is by a reading that is made
+    /// after this call, and so waits for as long as the store is out.
+    pub async fn expired(&self, host: &impl Host) -> Option<Expired> {
         let mut version = self.state().view.version;
         while version == ClusterVersion::default() {
             match host.call_store(Request::Meta(MetaRequest::View)).await {
@@ -42,9 +63,15 @@ impl Queues {
         if version < ClusterVersion::EXPIRY {
             return None;
         }
+        let reading = self.read_until(host, Reading::is_settled).await;
+        let (through_ms, pending_ms) = (reading.passed_ms(), reading.pending_ms());
+        Some(Expired { through_ms, pending_ms, steady_ms: reading.when.steady_ms })
+    }
+
+    async fn read_until(&self, host: &impl Host, will_do: fn(Reading) -> bool) -> Reading {
         loop {
             match self.clock.read(host).await {
-                Ok(reading) if reading.is_settled() => return Some(reading.passed_ms()),
+                Ok(reading) if will_do(reading) => return reading,
                 _ => sleep(host, CLOCK_PAUSE_MS).await,
             }
         }

@@ -131,7 +131,7 @@ impl Queues {
         let lease_end_ms = messages.first()?.1.due_ms;
         // A timer may wait so long for its next try that it comes again, with a short one.
         let doublings = messages.iter().fold(0, |most, (_, it)| it.failures.max(most));
-        let longest_ms = FIRST_TIMEOUT_MS.saturating_mul(2_u32.saturating_pow(doublings));
+        let longest_ms = doubled_ms(doublings);
         let timer = |(name, it): (Name, Message)| ((name, it.number), decode::<Timer>(&it.body));
         let mut timers: Vec<_> = messages.into_iter().map(timer).collect();
         // These could only keep the others waiting.
@@ -220,6 +220,15 @@ impl Queues {
             tracing::warn!(id, workflow, error = message, "{advice}");
         }
     }
+}
+
+fn doubled_ms(doublings: u32) -> u32 {
+    FIRST_TIMEOUT_MS.saturating_mul(2_u32.saturating_pow(doublings)).min(TIMEOUT_MS_MAX)
+}
+
+/// Twice the lease of a timer that has run out of time so often.
+pub(super) fn lease_ms_max(failures: u32) -> u64 {
+    2 * (u64::from(doubled_ms(failures)) + LEASE_MARGIN_MS)
 }
 
 /// Each comes with its id's key, and the size of its outcome. Says whether no step failed.

@@ -198,3 +198,19 @@ fn a_worker_that_is_slower_than_a_lease_takes_one_that_needs_no_renewal() {
     });
     assert!(first > 3 && second == 3, "they took {first} and {second} steps");
 }
+
+#[test]
+fn a_lease_that_follows_a_slow_one_lasts_no_longer_than_was_asked() {
+    let world = RefCell::new(World::new());
+    let [a, b, _] = workers(&world);
+    b.emit(&["1", "2"]);
+    a.step_key_ms.set(LEASE_MS);
+    let first = a.receive(1).remove(0);
+    a.step_key_ms.set(0);
+    finish(a.queues.acknowledge(&a, "topic", &[first.id])).unwrap();
+    assert_eq!(a.receive(1).len(), 1);
+    b.pass(LEASE_MS - 300);
+    assert_eq!(b.receive(1), []);
+    b.pass(600);
+    assert_eq!(b.receive(1).len(), 1);
+}

@@ -128,7 +128,26 @@ fn exports_and_listings_go_by_a_new_reading_of_the_time() {
     let [worker, ..] = workers(&world);
     for _ in 0..2 {
         worker.pass(15_000);
-        assert_eq!(finish(worker.queues.expired_through_ms(&worker)), Some(worker.unix_ms()));
+        assert_eq!(finish(worker.queues.expired(&worker)).unwrap().through_ms, worker.unix_ms());
+    }
+}
+
+#[test]
+fn exports_wait_out_the_word_of_a_worker_that_is_heard_no_more() {
+    for count in [1, 2] {
+        let world = RefCell::new(World::new());
+        let [worker, others @ ..] = workers(&world);
+        worker.pass(15_000);
+        for silent in &others[..count] {
+            silent.clock_error_ms.set(-10_000);
+            silent.observe();
+            finish(silent.queues.expired(silent));
+        }
+        worker.observe();
+        let (expired, asked_ms) =
+            (finish(worker.queues.expired(&worker)).unwrap(), worker.unix_ms());
+        assert!(expired.through_ms < asked_ms - 9000);
+        assert_eq!(finish(worker.queues.settle(&worker, expired)), asked_ms);
     }
 }
 

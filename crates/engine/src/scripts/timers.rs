@@ -303,11 +303,11 @@ fn timers_that_are_slow_themselves_do_not_make_batches_small() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_timer_that_was_tried_while_every_clock_was_ahead_runs_once_they_are_right() {
     let world = RefCell::new(World::new());
     let [a, fast, _] = workers(&world);
     a.schedule(0, "");
+    a.schedule(a.unix_ms() + 60_000, "");
     a.pass(100);
     let set_ahead = |lead_ms| {
         fast.clock_error_ms.set(lead_ms);
@@ -318,6 +318,10 @@ fn a_timer_that_was_tried_while_every_clock_was_ahead_runs_once_they_are_right()
     fast.run_due_timers();
     set_ahead(0);
     a.pass(40_000);
+    finish(a.queues.recall_timers(&a)).unwrap();
     a.run_due_timers();
-    assert_eq!(a.count(), 1, "known issue");
+    assert_eq!(a.count(), 1);
+    a.pass(20_000);
+    a.run_due_timers();
+    assert_eq!(a.count(), 2);
 }

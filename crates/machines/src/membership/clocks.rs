@@ -7,8 +7,6 @@ use serde::{Deserialize, Serialize};
 
 use super::{CLOCK_STEP_MS_MAX, Membership};
 
-/// A worker gives its time each second. This is long enough for it to come back after the store has.
-const TESTIMONY_LIFETIME_MS: u64 = 10_000;
 /// One that has denied a leap of the store's clock is waited for so long.
 const DENIAL_LIFETIME_MS: u64 = 600_000;
 /// Fewer may only be requests that waited out a pause.
@@ -42,11 +40,11 @@ impl Testimony {
         self.denials > 0 && wall_ms.abs_diff(store_ms) < wall_ms.abs_diff(own_ms)
     }
 
-    /// Whether the store's clock has leapt since. A short way ahead is mostly an election.
-    fn predates_a_leap(&self, wall_ms: u64, clock_ms: u64) -> bool {
+    /// Whether the store's clock has since leapt back, or ahead by more than `lead_ms`.
+    fn predates_a_leap(&self, wall_ms: u64, clock_ms: u64, lead_ms: u64) -> bool {
         let [_, store_ms] = self.counted_on(clock_ms);
         store_ms.saturating_sub(wall_ms) > CLOCK_TOLERANCE_MS
-            || wall_ms.saturating_sub(store_ms) > LEAD_MS_MAX
+            || wall_ms.saturating_sub(store_ms) > lead_ms
     }
 }
 
@@ -101,16 +99,23 @@ impl Membership {
         let denies = |it: &Testimony| it.denies(wall_ms, clock_ms);
         self.testimonies.retain(|it| {
             let is_firm = denies(it) && it.denials >= FIRM_DENIALS_MIN;
-            let lifetime_ms = if is_firm { DENIAL_LIFETIME_MS } else { TESTIMONY_LIFETIME_MS };
+            let lifetime_ms =
+                if is_firm { DENIAL_LIFETIME_MS } else { Clocks::TESTIMONY_LIFETIME_MS };
             clock_ms - it.clock_ms < lifetime_ms
         });
         let is_current = |it: &&Testimony| {
-            denies(it) || self.members.get(&it.tenure).is_some_and(|state| state.is_live())
+            denies(it)
+                || wall_ms < it.store_ms
+                || self.members.get(&it.tenure).is_some_and(|state| state.is_live())
         };
         // The others may have missed an outage, so they can only hold the lower bound back.
         let current = medians(self.testimonies.iter().filter(is_current), clock_ms);
         let both = current.zip(medians(self.testimonies.iter(), clock_ms));
-        let disputes = |it: &Testimony| denies(it) || it.predates_a_leap(wall_ms, clock_ms);
+        // An election looks like a short leap, and gives no say to a clock that was further off.
+        let errors_ms = self.testimonies.iter().map(|it| it.unix_ms.abs_diff(it.store_ms));
+        let lead_ms = errors_ms.fold(CLOCK_TOLERANCE_MS, u64::max).min(LEAD_MS_MAX);
+        let disputes =
+            |it: &Testimony| denies(it) || it.predates_a_leap(wall_ms, clock_ms, lead_ms);
         Clocks {
             unix_ms: wall_ms,
             uptime_ms: self.lease_clock_ms(),

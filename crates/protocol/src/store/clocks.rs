@@ -18,3 +18,9 @@ pub struct Clocks {
     /// The store's clock has leapt, and some worker has not gone along. So its nodes may share one.
     pub is_disputed: bool,
 }
+
+impl Clocks {
+    /// For how long a worker's time counts, by the logical clock. It gives that each second, and this
+    /// is long enough for it to come back after the store has.
+    pub const TESTIMONY_LIFETIME_MS: u64 = 10_000;
+}

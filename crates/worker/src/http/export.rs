@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::response::{IntoResponse, Response};
-use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, future, stream};
-use leaseflow_engine::{Waiting, entries_in, is_backed_up, is_outbox, messages_in};
+use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt, future, stream};
+use leaseflow_engine::{Expired, Waiting, entries_in, is_backed_up, is_outbox, messages_in};
 use leaseflow_net::access::Caller;
 use leaseflow_protocol::access::Need;
 use leaseflow_protocol::admin::{HEARTBEAT_HEADER, SNAPSHOT_HEADER};
@@ -54,10 +54,10 @@ struct ExportQuery {
 pub(super) async fn export(call: Call) -> Result<Response, Failure> {
     let ExportQuery { prefix, cursor, share, snapshot: name } = call.query()?;
     // Before the snapshot, since a deadline may be put off just after it.
-    let now = async { Ok(call.shell.queues.expired_through_ms(&call.shell.host()).await) };
-    let now_ms = call.ask(now).await?.unwrap_or(0);
+    let now = async { Ok(call.shell.queues.expired(&call.shell.host()).await) };
+    let expired = call.ask(now).await?.unwrap_or_default();
     match (share, cursor, &name) {
-        (Some(share), false, _) => return export_share(call, share, name, prefix, now_ms).await,
+        (Some(share), false, _) => return export_share(call, share, name, prefix, expired).await,
         (None, _, None) => {}
         _ => {
             return Err(
@@ -66,12 +66,12 @@ pub(super) async fn export(call: Call) -> Result<Response, Failure> {
         }
     }
     if !cursor {
-        return export_of(snapshot(&call).await?, prefix, now_ms, call);
+        return export_of(snapshot(&call).await?, prefix, expired, call);
     }
     let before = call.ask(feed::before_export(&call.shell)).await?;
     let snapshot = snapshot(&call).await?;
     let cursor = call.ask(feed::after_export(&call.shell, before, snapshot.epoch)).await?;
-    Ok(([(CURSOR_HEADER, cursor.to_string())], export_of(snapshot, prefix, now_ms, call)?)
+    Ok(([(CURSOR_HEADER, cursor.to_string())], export_of(snapshot, prefix, expired, call)?)
         .into_response())
 }
 
@@ -81,8 +81,10 @@ async fn export_share(
     share: Share,
     name: Option<String>,
     prefix: String,
-    now_ms: u64,
+    expired: Expired,
 ) -> Result<Response, Failure> {
+    let now_ms =
+        call.ask(async { Ok(call.shell.queues.settle(&call.shell.host(), expired).await) }).await?;
     let parse = |name: &str| {
         let numbers: Option<Vec<u64>> = name.split('.').map(|it| it.parse().ok()).collect();
         let [nonce, epoch, now_ms] = numbers?.try_into().ok()?;
@@ -101,26 +103,39 @@ async fn export_share(
         return Err(lost().into());
     }
     let name = format!("{nonce}.{}.{now_ms}", snapshot.epoch.0);
-    Ok(([(SNAPSHOT_HEADER, name)], export_of(snapshot, prefix, now_ms, call)?).into_response())
+    let expired = Expired { through_ms: now_ms, ..Expired::default() };
+    Ok(([(SNAPSHOT_HEADER, name)], export_of(snapshot, prefix, expired, call)?).into_response())
 }
 
 fn export_of(
     snapshot: Arc<Snapshot>,
     prefix: String,
-    now_ms: u64,
+    expired: Expired,
     call: Call,
 ) -> Result<Response, Failure> {
-    let pages = snapshot.clone().scan_with_leaves(&prefix);
+    let (pages, shell) = (snapshot.clone().scan_with_leaves(&prefix), call.shell.clone());
+    let settled = async move { shell.queues.settle(&shell.host(), expired).await }.boxed().shared();
+    let pages = pages.and_then(move |page| unexpired(page, expired, settled.clone()).map(Ok));
     json_lines(&call, snapshot, pages, move |name, value, lines| {
         if is_collection(value) {
             return entries_in(value)
                 .for_each(|entry| spelling::push_entry_line(lines, name, entry));
         }
-        if is_unexpired(value, now_ms) {
-            spelling::push_pair(lines, name, &on_one_line(&spelled(value)));
-            lines.push(b'\n');
-        }
+        spelling::push_pair(lines, name, &on_one_line(&spelled(value)));
+        lines.push(b'\n');
     })
+}
+
+/// Waits for the time to be `settled` only if a key turns on that.
+async fn unexpired(mut page: Pairs, expired: Expired, settled: impl Future<Output = u64>) -> Pairs {
+    page.retain(|(_, value)| is_unexpired(value, expired.through_ms));
+    if let Some(pending_ms) = expired.pending_ms
+        && !page.iter().all(|(_, value)| is_unexpired(value, pending_ms))
+    {
+        let through_ms = settled.await;
+        page.retain(|(_, value)| is_unexpired(value, through_ms));
+    }
+    page
 }
 
 /// Unlike receiving them, this leases none, and gives each exactly once.

@@ -45,21 +45,37 @@ pub(crate) async fn page(shell: &Shell, query: KeyQuery) -> Result<KeyPage, Prob
     let is_first = start.is_none();
     let start = start.or_else(|| reverse.then(|| Listing::end_of(&prefix))).unwrap_or_default();
     let listing = Listing { prefix, start, limit: limit.unwrap_or(KEYS_DEFAULT) };
-    let now_ms = shell.queues.expired_through_ms(&shell.host()).await;
+    let expired = shell.queues.expired(&shell.host()).await;
+    let page_by = |now_ms| current_page(shell, (&listing, reverse), is_first, now_ms);
+    let page = page_by(expired.map(|it| it.through_ms)).await?;
+    if let Some(expired) = expired.filter(|it| it.pending_ms.is_some())
+        && page != list(shell, &listing, reverse, expired.pending_ms).await?
+    {
+        return page_by(Some(shell.queues.settle(&shell.host(), expired).await)).await;
+    }
+    Ok(page)
+}
+
+async fn current_page(
+    shell: &Shell,
+    (listing, reverse): (&Listing, bool),
+    is_first: bool,
+    now_ms: Option<u64>,
+) -> Result<KeyPage, Problem> {
     // Records never go back, so a later page needs no write-back unless a deadline in it is new.
     if !is_first {
         // One that is ahead was by clocks that have since been put back.
         let caught_up_ms = shell.limits.caught_up_ms.load(Ordering::Acquire);
         let settled_ms = now_ms.map(|now_ms| if caught_up_ms <= now_ms { caught_up_ms } else { 0 });
-        let page = list(shell, &listing, reverse, now_ms).await?;
-        if settled_ms == now_ms || page == list(shell, &listing, reverse, settled_ms).await? {
+        let page = list(shell, listing, reverse, now_ms).await?;
+        if settled_ms == now_ms || page == list(shell, listing, reverse, settled_ms).await? {
             return Ok(page);
         }
     }
     let writing_back = records::write_back_every_journal(shell.store.as_ref());
     shell.limits.catching_up.have_done(writing_back).await?;
     shell.limits.caught_up_ms.store(now_ms.unwrap_or(0), Ordering::Release);
-    list(shell, &listing, reverse, now_ms).await
+    list(shell, listing, reverse, now_ms).await
 }
 
 /// A page as the records have it, less the keys whose deadlines are no later than `now_ms`.

@@ -38,7 +38,7 @@ pub(super) struct Worker {
     pub tenure: Tenure,
     /// By the true time.
     pub begun_ms: u64,
-    renewed_ms: u64,
+    pub renewed_ms: u64,
     profile: Profile,
     task: Pin<Box<dyn Future<Output = ()>>>,
 }
@@ -55,7 +55,8 @@ impl Worker {
             program: Default::default(),
         };
         let process = Rc::new(Process { queues, unix_ms, steady_ms, call, reply });
-        let task = Box::pin(std::future::pending());
+        let early = Rc::clone(&process);
+        let task = Box::pin(async move { early.queues.keep_time(&*early).await });
         Self { process, tenure: Tenure(0), begun_ms: 0, renewed_ms: 0, profile, task }
     }
 

@@ -227,6 +227,8 @@ impl Cluster {
 
 #[cfg(test)]
 mod tests {
+    use leaseflow_protocol::store::MetaRequest;
+
     use super::*;
 
     #[test]
@@ -267,11 +269,11 @@ mod tests {
     }
 
     /// The other worker is back `late_ms` after the store.
-    fn boot_ahead(seed: u64, late_ms: u64) -> Checked {
+    fn boot_wrong(seed: u64, error_ms: i64, late_ms: u64) -> Checked {
         let mut cluster = lopsided(seed)?;
         let booted_ms = cluster.true_ms + 5000;
         cluster.workers[0] = Worker::new(0);
-        cluster.machines[0].wall_error_ms = HOUR_MS;
+        cluster.machines[0].wall_error_ms = error_ms;
         cluster.machines[0].paused_until_ms = booted_ms;
         cluster.machines[1].paused_until_ms = booted_ms + late_ms;
         cluster.run_for(2 * CALM_MS)
@@ -279,13 +281,82 @@ mod tests {
 
     #[test]
     fn a_machine_that_boots_ahead_waits_for_the_other_workers_clocks() -> Checked {
-        (0..10).try_for_each(|seed| boot_ahead(seed, 900 * seed))
+        (0..10).try_for_each(|seed| boot_wrong(seed, HOUR_MS, 900 * seed))
+    }
+
+    #[test]
+    fn a_machine_that_boots_a_little_ahead_waits_for_them_too() -> Checked {
+        for lead_ms in [500, 3000, 45_000] {
+            (0..10).try_for_each(|seed| boot_wrong(seed, lead_ms, 900 * seed))?;
+        }
+        Ok(())
+    }
+
+    /// Three machines have a worker each. The first of those, or a fourth, has the whole store.
+    fn with_three_workers(seed: u64, store: usize) -> Checked<Cluster> {
+        let mut cluster = Cluster {
+            machines: vec![Machine::default(); 4],
+            workers: (0..3).map(Worker::new).collect(),
+            nodes: vec![store; if seed.is_multiple_of(2) { 1 } else { 3 }],
+            ..Cluster::new(seed)
+        };
+        cluster.run_for(5000 + 70 * seed)?;
+        Ok(cluster)
+    }
+
+    #[test]
+    fn what_a_worker_reads_before_it_has_a_tenure_lengthens_no_life() -> Checked {
+        for seed in 0..10 {
+            let mut cluster = with_three_workers(seed, 0)?;
+            cluster.workers[0] = Worker::new(0);
+            cluster.workers[0].renewed_ms = cluster.true_ms;
+            cluster.machines[0].wall_error_ms = HOUR_MS;
+            cluster.run_for(CALM_MS)?;
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn a_slow_store_that_stalls_cuts_no_life_short_and_shows_no_key_late() -> Checked {
+        for seed in 0..120 {
+            let store = if seed % 4 < 2 { 0 } else { 3 };
+            let mut cluster = with_three_workers(seed, store)?;
+            cluster.machines[store].wall_error_ms = cluster.dice.pick(&[-3000, -8000, -HOUR_MS]);
+            // In the end, most workers stay away for longer than the store.
+            for absence_ms in [0, 0, if store == 0 { 0 } else { CALM_MS }] {
+                cluster.run_for(4000 + 10 * seed)?;
+                cluster.machines[store].paused_until_ms = cluster.true_ms + 8000;
+                for machine in &mut cluster.machines[1..3] {
+                    machine.paused_until_ms = cluster.true_ms + absence_ms;
+                }
+                cluster.run_for(8000 + absence_ms)?;
+            }
+            cluster.run_for(SETTLING_MS)?;
+            cluster.machines[store].wall_error_ms = 0;
+            cluster.run_for(CALM_MS)?;
+            (0..3).try_for_each(|index| cluster.check_certainty(index))?;
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn a_machine_that_boots_behind_begins_no_life_before_the_other_workers_are_back() -> Checked {
+        for seed in 0..10 {
+            let mut cluster = lopsided(seed)?;
+            cluster.workers[0] = Worker::new(0);
+            cluster.machines[0].wall_error_ms = -HOUR_MS;
+            cluster.machines[1].paused_until_ms = cluster.true_ms + 9000;
+            let (tenure, store_ms) = (cluster.workers[1].tenure, cluster.true_ms);
+            cluster.meta.apply(MetaRequest::Resign(tenure), store_ms);
+            cluster.run_for(CALM_MS)?;
+        }
+        Ok(())
     }
 
     #[test]
     #[should_panic(expected = "known issue")]
     fn a_machine_that_boots_ahead_waits_however_late_the_others_are() {
-        boot_ahead(0, 20_000).unwrap_or_else(|broken| panic!("known issue: {broken}"));
+        boot_wrong(0, HOUR_MS, 20_000).unwrap_or_else(|broken| panic!("known issue: {broken}"));
     }
 
     #[test]

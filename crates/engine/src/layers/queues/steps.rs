@@ -138,7 +138,8 @@ impl QueueStep {
             }
             Self::Renew { queue, messages, from_ms, now_ms, lease_ms } => {
                 let until_ms = lease_end_ms(&queue, now_ms, lease_ms);
-                let until_ms = if queue == TIMERS { until_ms.max(from_ms) } else { until_ms };
+                let is_a_try = queue == TIMERS && lease_ms > 0;
+                let until_ms = if is_a_try { until_ms.max(from_ms) } else { until_ms };
                 encode(&renew(keys, &queue, &messages, (from_ms, until_ms))?)
             }
             Self::Remove { queue, messages, .. } => {
