@@ -3,6 +3,7 @@
 //! No two workers' clocks quite agree. The faults come again a minute later, just as the store's
 //! horizon passes the deadlines that were set during the first.
 
+use leaseflow_engine::Engine;
 use leaseflow_judge::Findings;
 use leaseflow_judge::expiry::Lives;
 use leaseflow_protocol::expiry::deadline_of;
@@ -14,6 +15,7 @@ use crate::check::verdict;
 use crate::deadlines::testimony;
 use crate::tally::Tally;
 use crate::violation::{Checked, require};
+use crate::worker::Worker;
 use crate::world::{Event, World};
 
 const HORIZON_LAG_US: u64 = 60_000 * MS;
@@ -54,7 +56,15 @@ impl World {
             worker.wall_clock_error_ms = self.dice.within(0..=100) as i64 - 50;
         }
         (0..40).for_each(|pass| self.agenda.after(pass * PASS_INTERVAL_US, Event::Reclaim));
+        let tenure_of = |worker: &Worker| worker.engine().and_then(Engine::tenure);
+        let tenures = Vec::from_iter(self.workers.iter().map(tenure_of));
         self.suffer()?;
+        // A clock that was wrong when its tenure began leaves the time unknown, until it is set.
+        for (worker, before) in self.workers.iter_mut().zip(tenures) {
+            if tenure_of(worker) != before && worker.wall_clock_error_ms.abs() > 50 {
+                worker.wall_clock_error_ms = 0;
+            }
+        }
         // Two clocks that are far behind the horizon can set no deadline.
         self.store_clock_error_ms = 0;
         self.await_clients()
