@@ -41,10 +41,20 @@ impl Advice {
         url: &str,
         strength: u64,
     ) -> Option<Self> {
-        let (member, value) = longest_in(key, arguments)?;
+        let retraction = Self::to_forget(workflow, longest_in(key, arguments)?);
+        Some(Self { url: url.to_owned(), strength, ..retraction })
+    }
+
+    /// Advice to forget the route for `clue`, if that is in `arguments`.
+    pub fn retracting(clue: ArgumentHash, workflow: &str, arguments: &[u8]) -> Option<Self> {
+        let place = argument_hashes(workflow, arguments).position(|(other, _)| other == clue)?;
+        Some(Self::to_forget(workflow, values(arguments).nth(place)?))
+    }
+
+    fn to_forget(workflow: &str, (member, value): (&[u8], &[u8])) -> Self {
         let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
-        let (workflow, url) = (workflow.to_owned(), url.to_owned());
-        Some(Self { workflow, member: text(member), value: text(value), url, strength })
+        let (workflow, url) = (workflow.to_owned(), String::new());
+        Self { workflow, member: text(member), value: text(value), url, strength: 0 }
     }
 
     /// Which requests it is for.
@@ -78,10 +88,14 @@ pub fn argument_hashes<'a>(
     values(arguments).map(move |(member, value)| (ArgumentHash::of(workflow, member, value), value))
 }
 
+/// A value that is under two members is no clue. One of them may be the same in every request, which
+/// would then all be sent to one worker, or be refused with one key's.
 fn longest_in<'a>(key: &str, arguments: &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
     let appears = |value: &[u8]| str::from_utf8(value).is_ok_and(|value| key.contains(value));
     let found = values(arguments).filter(|(_, value)| !value.is_empty() && appears(value));
-    found.max_by_key(|(_, value)| value.len())
+    let (member, value) = found.max_by_key(|(_, value)| value.len())?;
+    let is_ambiguous = values(arguments).any(|other| other.1 == value && other.0 != member);
+    (!is_ambiguous).then_some((member, value))
 }
 
 /// Each string and number in `arguments`, after the name of the last member before it.
@@ -130,5 +144,14 @@ mod tests {
             ("city", "17", argument_hash)
         );
         assert_eq!(ArgumentHash::to("total", "settle", arguments), None);
+    }
+
+    #[test]
+    fn a_value_under_two_members_is_no_clue() {
+        let member = |arguments: &str| {
+            Advice::new("fees/1", "settle", arguments.as_bytes(), "", 1).map(|it| it.member)
+        };
+        assert_eq!(member(r#"{"city":1,"tariff":1}"#), None);
+        assert_eq!(member(r#"{"cities":[1,1],"tariff":2}"#).unwrap(), "cities");
     }
 }

@@ -10,6 +10,8 @@
 //!   says nothing of what could be, so the limit rises.
 //! - It is lifted by degrees. Otherwise one lull would let in a burst, only for that to be dropped.
 
+use std::mem;
+
 pub(super) const INTERVAL_MS: u64 = 100;
 /// A stall may pile up this many in one flow, however small they are. More would take long to drain.
 pub(super) const BACKLOG_JOBS_MAX: usize = 1 << 14;
@@ -32,6 +34,8 @@ pub(super) struct Codel {
     interval: Interval,
     bad_intervals: u32,
     limit: Option<usize>,
+    /// The limit is what another worker had room for.
+    is_remote: bool,
     /// How long each job holds up the next, while the queue is standing. Otherwise zero.
     pace_ms: f32,
 }
@@ -75,8 +79,17 @@ impl Codel {
     /// Notes that the key's holder refused one of the flow's jobs, and has room for `jobs` at most.
     /// So the excess is refused where it enters, and the holder spends its time on work.
     pub(super) fn back_off(&mut self, jobs: usize) {
+        self.is_remote |= self.limit.is_none();
         self.limit = Some(self.limit.unwrap_or(usize::MAX).min(jobs.max(1)));
         self.record_refusal();
+    }
+
+    /// Notes that one of the flow's jobs runs here. If its key has just come from a holder that was
+    /// full, that holder's limit would leave this worker idle.
+    pub(super) fn record_start(&mut self) {
+        if mem::take(&mut self.is_remote) {
+            self.limit = None;
+        }
     }
 
     /// Ends the interval, unless no job has ended in it.
@@ -102,6 +115,7 @@ impl Codel {
             None => None,
         };
         self.limit.take_if(|limit| *limit >= BACKLOG_JOBS_MAX);
+        self.is_remote &= self.limit.is_some() && !is_cut;
         self.pace_ms = if is_cut { elapsed_ms / finished } else { 0.0 };
         self.interval = Interval { began_ms: now_ms, jobs_at_start: jobs, ..Interval::default() };
     }

@@ -17,6 +17,9 @@ use crate::ids::{JobId, Map};
 
 /// Beyond this many, a key's jobs join their workflow's flow, and workflows share one.
 const FLOWS_MAX: usize = 256;
+/// A workflow's quota would refuse its hot keys' requests too, though their flows have room. So it
+/// has one only once this many in a row had no such key.
+const UNMIXED_ARRIVALS_MIN: usize = 32;
 
 /// Each is a hash of the name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -77,6 +80,8 @@ struct Flow {
     next_tag: u64,
     /// How to tell its requests before they are parsed, once one has been refused.
     classifier: Option<Classifier>,
+    /// Since then, how many in a row have entered here with none of another flow's that it also fits.
+    unmixed_arrivals: usize,
 }
 
 impl Flow {
@@ -146,6 +151,9 @@ impl Admission {
     ) -> Result<Seat, &'static str> {
         let Arrival { entry, bytes, timeout_ms, .. } = *arrival;
         let index = self.flow_of(arrival, now_ms);
+        if !self.flooded.is_empty() && entry == self.tenure {
+            self.count_arrival(index, arrival.workflow);
+        }
         let flow = &mut self.flows[index];
         flow.is_idle = false;
         if flow.bytes >= self.bytes_max.saturating_sub(self.bytes)
@@ -161,6 +169,7 @@ impl Admission {
                 } else {
                     Some(Classifier::Workflow(arrival.workflow))
                 };
+                flow.unmixed_arrivals = 0;
                 self.flooded.extend(flow.classifier.map(|_| index));
             }
             return Err(flow.reason());
@@ -177,6 +186,16 @@ impl Admission {
             Seat { flow: index, entry, bytes, admitted_ms: now_ms, state: State::Excused };
         self.set_state(&mut seat, State::Waiting);
         Ok(seat)
+    }
+
+    /// Notes which flow a request is of, if only its workflow's quota could have stopped it.
+    fn count_arrival(&mut self, index: usize, workflow: u64) {
+        let Some(&workflows) = self.by_name.get(&FlowName::Workflow(workflow)) else { return };
+        if index == workflows {
+            self.flows[index].unmixed_arrivals += 1;
+        } else if self.flows[index].classifier.is_none() {
+            self.flows[workflows].unmixed_arrivals = 0;
+        }
     }
 
     fn flow_of(&mut self, arrival: &Arrival, now_ms: u64) -> usize {
@@ -205,6 +224,7 @@ impl Admission {
                     is_idle: false,
                     next_tag: 0,
                     classifier: None,
+                    unmixed_arrivals: 0,
                 });
                 self.by_name.insert(name, index);
                 return index;
@@ -279,6 +299,7 @@ impl Admission {
 
     /// Notes that a job has begun a round of gathering.
     pub(crate) fn start(&mut self, seat: &mut Seat) {
+        self.flows[seat.flow].codel.record_start();
         self.set_state(seat, State::Started);
     }
 
@@ -376,6 +397,11 @@ impl Admission {
             let Some(classifier) = flow.classifier else { continue };
             if last.by_classifier.get(&classifier).is_some_and(|quota| quota.refused > 0) {
                 flow.codel.record_refusal();
+            }
+            if matches!(classifier, Classifier::Workflow(_))
+                && flow.unmixed_arrivals < UNMIXED_ARRIVALS_MIN
+            {
+                continue;
             }
             quotas
                 .by_classifier

@@ -2,7 +2,6 @@
 
 use std::mem;
 
-use leaseflow_protocol::advice::Advice;
 use leaseflow_protocol::request::{Answer, Code, Problem};
 use leaseflow_protocol::version::ClusterVersion;
 
@@ -15,11 +14,9 @@ use crate::ids::{JobId, Ticket};
 use crate::leases::Stage;
 use crate::membership::Renewing;
 use crate::peers::Message;
-use crate::placement::HottestKey;
 use crate::scheduler::{Job, Origin, Phase};
 use crate::stages::{Lap, Stages};
 use crate::stats::Counter;
-use crate::submission::Submission;
 
 /// A forwarded job is routed again after this many peer timeouts without an answer.
 const FORWARD_TIMEOUTS: u64 = 4;
@@ -29,8 +26,6 @@ pub(super) const LAST_SHARE: u32 = 4;
 const LAGS_MIN: u64 = 2;
 /// How often deadlines are looked at.
 const REVIEW_INTERVAL_MS: u64 = 40;
-/// One answer in this many may tell its client to forget a route.
-const RUNS_PER_RETRACTION: u64 = 64;
 
 impl Coordinator {
     pub(super) fn take_back(&mut self, part: Part) {
@@ -106,12 +101,7 @@ impl Coordinator {
             answer = Answer::Unknown(Problem::new(Code::Unavailable, message));
         }
         let answer = job.qualify(answer);
-        if let (Origin::Client(ticket), Answer::Decided { .. }) = (job.origin, &answer)
-            && job.has_hot_key
-            && job.task.submission.priority.seed.is_multiple_of(RUNS_PER_RETRACTION)
-        {
-            self.answers.extend(self.retraction(&job).map(|advice| Action::Advise(ticket, advice)));
-        }
+        self.advise(&job, &answer);
         match job.origin {
             Origin::Peer(from, id) if self.cx.view.version >= ClusterVersion::STAGES => {
                 self.forwards_open.remove(&(from, id));
@@ -136,29 +126,8 @@ impl Coordinator {
             self.admission.back_off(&mut job.seat);
         }
         let job = self.remove(id).expect("it was just found");
-        if let (Origin::Client(ticket), Answer::Decided { .. }) = (job.origin, &answer) {
-            self.answers.extend(self.advice(&job).map(|advice| Action::Advise(ticket, advice)));
-        }
+        self.advise(&job, &answer);
         self.reply(job.origin, job.qualify(answer));
-    }
-
-    /// Where a forwarded job's client could have sent it.
-    fn advice(&self, job: &Job) -> Option<Advice> {
-        let Submission { command, keys, .. } = &*job.task.submission;
-        let (workflow, arguments) = command.call()?;
-        let HottestKey { key, home, weight } =
-            self.cx.placement.hottest(keys.iter()).filter(|it| !it.weight.withholds_advice)?;
-        let url = &self.cx.view.member(home)?.profile.url;
-        Advice::new(key.name(), workflow, arguments, url, weight.strength)
-    }
-
-    /// Advice to forget the route that may have brought a job here.
-    fn retraction(&self, job: &Job) -> Option<Advice> {
-        let Submission { command, keys, .. } = &*job.task.submission;
-        let (placement, (workflow, arguments)) = (&self.cx.placement, command.call()?);
-        let key =
-            placement.funnelled(keys).or_else(|| placement.new_stray(keys, self.cx.now_ms))?;
-        Advice::new(key.name(), workflow, arguments, "", 0)
     }
 
     pub(crate) fn handle_abandoned(&mut self, ticket: Ticket) {

@@ -12,6 +12,7 @@
 //! takes it from its run to its answer. [`watching`] keeps `health` informed.
 
 mod access;
+mod advising;
 mod confirming;
 mod deploying;
 mod events;

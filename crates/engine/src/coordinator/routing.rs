@@ -26,6 +26,10 @@ use crate::transaction::Want;
 
 /// A job escalates after this many hops and restarts together.
 const DETOURS_MAX: u8 = 4;
+/// Or this many if it has a split key, whose work is too much for the one worker where fights end.
+const SPLIT_DETOURS_MAX: u8 = 8;
+/// A job follows routes for this many hops.
+const ROUTED_HOPS_MAX: u8 = 3;
 /// If every group is only very slow, each is lost in turn, and a job must in the end wait for one.
 const DIVERSIONS_MAX: u8 = 2;
 /// However many its restarts, a job that is stuck keeps its other keys no longer than this.
@@ -75,8 +79,18 @@ impl Coordinator {
         } else if let Err(problem) = task.submission.check_again() {
             self.reply(Origin::Peer(from, job), Answer::Refused(problem));
         } else if self.forwards_open.insert((from, job)) {
+            self.forget_circular_routes(from, &task);
             self.admit(Origin::Peer(from, job), timeout_ms, task);
         }
+    }
+
+    /// A route that would send a job back, or on and on, is out of date here or somewhere on its way.
+    /// Without it the job asks for the key, and the holder's reply is the truth.
+    fn forget_circular_routes(&mut self, from: Tenure, task: &Task) {
+        while let Some(HottestKey { key, home, .. }) = self.hottest_key_of(task)
+            && (home == from || task.hops >= ROUTED_HOPS_MAX)
+            && self.cx.placement.forget_route(&key)
+        {}
     }
 
     pub(super) fn admit(&mut self, origin: Origin, timeout_ms: u32, task: Task) {
@@ -93,6 +107,11 @@ impl Coordinator {
             return self.confirm(origin, nonce);
         }
         let hottest = self.hottest_key_of(&task);
+        if let (Origin::Peer(from, _), None) = (origin, &hottest)
+            && let Some(notice) = self.cx.placement.correction(&task.submission.keys)
+        {
+            self.cx.send(from, Message::Placement(notice));
+        }
         let seat = match self.seek_seat(&task, hottest.as_ref(), timeout_ms) {
             Ok(seat) => seat,
             Err(reason) => {
@@ -139,8 +158,9 @@ impl Coordinator {
             timeout_ms,
         };
         let argument_hash = || {
-            let (workflow, arguments) = command.call()?;
-            ArgumentHash::to(hottest?.key.name(), workflow, arguments)
+            let ((workflow, arguments), key) = (command.call()?, &hottest?.key);
+            ArgumentHash::to(key.name(), workflow, arguments)
+                .filter(|clue| self.cx.placement.clues.holds(*clue, key))
         };
         let run_delay_ms = |jobs| self.scheduler.expected_delay_ms(jobs, now_ms);
         let seat = self.admission.admit(&arrival, run_delay_ms, argument_hash, now_ms);
@@ -182,9 +202,7 @@ impl Coordinator {
                     false => self.forward(id, tenure),
                 };
             }
-            _ if task.hops.saturating_add(task.restarts) >= DETOURS_MAX => {
-                Weight::escalated_at(cx.tenure)
-            }
+            _ if self.escalates(task) => Weight::escalated_at(cx.tenure),
             (_, Some(HottestKey { key, home, .. }))
                 if *home != cx.tenure && cx.view.has_ended(*home) =>
             {
@@ -239,6 +257,12 @@ impl Coordinator {
         if job.reserves {
             self.schedule(id);
         }
+    }
+
+    fn escalates(&self, task: &Task) -> bool {
+        let (placement, detours) = (&self.cx.placement, task.hops.saturating_add(task.restarts));
+        let has_split_key = || task.wants(placement).any(|(key, _)| placement.is_split(key));
+        detours >= DETOURS_MAX && (detours >= SPLIT_DETOURS_MAX || !has_split_key())
     }
 
     fn forward_to_home(&mut self, id: JobId, HottestKey { key, home, weight }: &HottestKey) {

@@ -6,7 +6,8 @@
 //! So does a key with a large value, as soon as anybody asks for it.
 //!
 //! **A key stays with its backlog.** While it is away, all that wait for it stand still. So it does
-//! not leave a backlog for work that could as well come to it.
+//! not leave a backlog for work that could as well come to it. That makes a route, so it goes neither
+//! for a key that is only borrowed, nor for one that is mostly read: all its readers would come.
 //!
 //! **A job stays with its keys**, if it has gathered many. Each would have to be handed off after it, so
 //! it borrows a key that is only lukewarm.
@@ -20,7 +21,8 @@
 //! them.
 //!
 //! It takes two to fight. Only a job's own troubles make it escalate, and it only borrows a hot key
-//! whose own jobs have none. Otherwise one slow worker could draw in the work of the whole cluster.
+//! unless most of that key's own jobs have escalated too. Otherwise one slow worker could draw in the
+//! work of the whole cluster, and so could the oldest, since a busy key always has some job in trouble.
 
 use super::line::{Lease, Line};
 use super::table::Leases;
@@ -80,7 +82,8 @@ impl Leases {
             return backlog.map_or(disposition, Disposition::Stay);
         }
         let own = Weight::escalated_at(cx.tenure);
-        let is_fought_over = cached.users().any(|user| self.jobs[user.job].hottest == own);
+        let fighters = cached.users().filter(|user| self.jobs[user.job].hottest == own).count();
+        let is_fought_over = 2 * fighters > cached.user_count();
         match disposition {
             _ if is_fought_over && own > request.terms.hottest => Disposition::Stay(own),
             Disposition::Lend if is_fought_over => Disposition::Give,
@@ -97,7 +100,9 @@ impl Leases {
         cached: &Line,
         request: &LeaseRequest,
     ) -> Option<Weight> {
-        if cached.user_count() < backlog_jobs_min(cx) {
+        if cached.user_count() < backlog_jobs_min(cx)
+            || cached.can_be_hot() && !cx.placement.draws_work(&cached.key)
+        {
             return None;
         }
         let hottest_keys =

@@ -3,6 +3,7 @@
 use leaseflow_protocol::{Key, Space, Tenure};
 use serde::{Deserialize, Serialize};
 
+use super::clues::Clues;
 use super::habits::Habits;
 use super::heat::{HOT_USES, Heat};
 use super::load::Loads;
@@ -79,6 +80,7 @@ pub(super) struct Route {
 pub(crate) struct Placement {
     pub retention: Retention,
     pub habits: Habits,
+    pub clues: Clues,
     pub(super) tenure: Tenure,
     pub(super) hot_keys_max: usize,
     pub(super) uses_per_write_min: f32,
@@ -100,6 +102,7 @@ impl Placement {
         Self {
             retention: Retention::new(config),
             habits: Habits::default(),
+            clues: Clues::default(),
             tenure,
             hot_keys_max,
             uses_per_write_min: config.uses_per_write_min as f32,
@@ -126,6 +129,11 @@ impl Placement {
         });
         let (key, home, weight) = hottest_keys.max_by_key(|(.., weight)| *weight)?;
         (weight > Weight::COLD).then(|| HottestKey { key: key.clone(), home, weight })
+    }
+
+    /// Whether `key` is hot, has its home here, and is not read-mostly.
+    pub(crate) fn draws_work(&self, key: &Key) -> bool {
+        self.residents.get(key).is_some_and(|it| !it.usage.is_read_mostly())
     }
 
     /// Starts keeping counts for a held key, which may not have been used yet.
@@ -183,6 +191,7 @@ impl Placement {
         if let Some(resident) = self.residents.get_mut(key) {
             resident.usage.record_use(entry, hottest);
             resident.uses_here += 1.0;
+            resident.settle_if_used_at(self.tenure);
             let weight = resident.usage.weight();
             return (weight.is_of_hot_key() && !resident.usage.is_split()).then_some(weight);
         }
@@ -220,7 +229,8 @@ impl Placement {
         }
     }
 
-    fn settle_in(&mut self, key: &Key, usage: Usage, reason: Reason, now_ms: u64) {
+    fn settle_in(&mut self, key: &Key, mut usage: Usage, reason: Reason, now_ms: u64) {
+        usage.is_new = matches!(reason, Reason::BecameHot);
         if self.residents.len() < self.hot_keys_max {
             let resident = Resident {
                 usage,
@@ -296,6 +306,11 @@ impl Placement {
         } else if self.routes.len() < self.hot_keys_max || self.routes.contains_key(&key) {
             self.routes.insert(key, Route { holder, weight, heard_ms: now_ms });
         }
+    }
+
+    /// Says whether there was one.
+    pub(crate) fn forget_route(&mut self, key: &Key) -> bool {
+        self.routes.remove(key).is_some()
     }
 
     pub(crate) fn decide(&self, key: &Key, asker: Tenure, terms: Terms) -> Disposition {

@@ -30,6 +30,12 @@ impl Placement {
         escrow.map_or(key, |escrow| &escrow.key)
     }
 
+    /// Whether `key` is an escrow, or a split key whose home is here.
+    pub(crate) fn is_split(&self, key: &Key) -> bool {
+        key.space() == Space::Escrow
+            || self.residents.get(key).is_some_and(|it| it.usage.is_split())
+    }
+
     /// Whether its regular users should have escrows, if it is a counter. And whether it is
     /// *crowded*, so that the same goes for a plain value.
     pub(crate) fn contention(&self, key: &Key, now_ms: u64) -> (bool, bool) {
@@ -48,12 +54,18 @@ impl Placement {
         usage.loans() >= OFTEN_LENT_MIN && self.loads.is_crowd(f32::INFINITY)
     }
 
-    /// One of `keys` that would be split, if clients had not learned to send all its work here.
-    pub(crate) fn funnelled<'a>(&self, keys: &'a [Key]) -> Option<&'a Key> {
+    /// One of `keys` that would be spread out, if clients had not learned to send all its work here.
+    pub(crate) fn funnelled<'a>(&self, keys: &'a [Key], now_ms: u64) -> Option<&'a Key> {
         let is_funnelled = |Resident { usage, splitting, .. }: &Resident| {
             splitting.is_spread_out() && self.loads.is_crowd(per_second(usage.uses_at(self.tenure)))
         };
-        keys.iter().find(|key| self.residents.get(*key).is_some_and(is_funnelled))
+        // Their routes outlast the key's stay here.
+        let has_crowd =
+            |it: &Escrow| it.is_portion && self.loads.is_crowd(it.heat.uses_per_second(now_ms));
+        keys.iter().find(|key| match self.residents.get(*key) {
+            Some(resident) => is_funnelled(resident),
+            None => self.escrows.get(*key).is_some_and(has_crowd),
+        })
     }
 
     /// Whether another worker keeps sending work for a key whose home is here.

@@ -96,7 +96,7 @@ impl Loads {
         self.others.get(&worker).is_some_and(|(load, _)| load.is_busy)
     }
 
-    pub(super) fn is_leaving(&self, worker: Tenure) -> bool {
+    pub(crate) fn is_leaving(&self, worker: Tenure) -> bool {
         self.others.get(&worker).is_some_and(|(load, _)| load.runs_per_second == u32::MAX)
     }
 

@@ -7,6 +7,7 @@
 //! All of this is advice, learned from traffic alone and kept in bounded
 //! memory. Wrong advice costs a hop or a handoff, never a right answer.
 
+mod clues;
 mod coupling;
 mod directory;
 mod escrows;

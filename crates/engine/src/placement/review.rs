@@ -104,6 +104,17 @@ impl Placement {
             self.deal_out(&successors);
         }
         self.residents.iter_mut().for_each(|(key, resident)| resident.shed(key, &successors));
+        self.keep_company();
+    }
+
+    /// Sends each key that a hotter one leads after that. Anywhere else, it would have to be borrowed.
+    fn keep_company(&mut self) {
+        let heirs =
+            self.residents.iter().filter_map(|(key, it)| Some((key.stable_hash(), it.invited?)));
+        let heirs = BTreeMap::from_iter(heirs);
+        for follower in self.residents.values_mut().filter(|it| !it.usage.is_hottest()) {
+            follower.invited = heirs.get(&follower.leader).copied().or(follower.invited);
+        }
     }
 
     /// Gives each key that brings work with it, the hottest first, to whoever then has least to do.

@@ -5,18 +5,30 @@
 //! global key would collect the work of every key that it meets.
 //!
 //! Such a key may be *astray*. It gives no advice until it has moved, or its work is seen to be scattered.
+//!
+//! Nor does a key that has only just become hot. One stray request may have brought it here, a moment
+//! before the rest of its work queued for it.
 
-use leaseflow_protocol::Key;
 use leaseflow_protocol::membership::View;
+use leaseflow_protocol::{Key, Tenure};
 
-use super::directory::{Placement, Resident};
-use super::usage::Reason;
+use super::directory::{Notice, Placement, Resident};
+use super::usage::{Reason, Weight};
 use crate::config::Config;
 
 /// For this long after a key has come, advice that got out before it was known to be astray is retracted.
 const RETRACTING_MS: u64 = 5000;
+/// A key is new until the first review after it has been hot for this long.
+const NEW_MS: u64 = 500;
+/// Or until this many of its uses have entered at its home, which is more than stray there.
+const OWN_USES: f32 = 48.0;
 
 impl Resident {
+    /// A new key is not at `home` by chance, once much of its work has entered there.
+    pub(super) fn settle_if_used_at(&mut self, home: Tenure) {
+        self.usage.is_new = self.usage.is_new && self.usage.uses_at(home) < OWN_USES;
+    }
+
     /// Notes uses that a hotter key led. A new key cannot wait for its first review, since one
     /// forward teaches a client.
     pub(super) fn record_following(&mut self, uses: f32, reviewed_ms: u64) {
@@ -43,7 +55,18 @@ impl Placement {
                 }
             };
             resident.usage.may_be_astray = config.rebalances && may_be_astray;
+            resident.usage.is_new &= self.reviewed_ms < resident.since_ms + NEW_MS;
         }
+    }
+
+    /// What to tell a worker that has sent work here for `keys`, if some have proved to be read-mostly.
+    /// Until the next review it would send all that reads them, and every other key would follow.
+    pub(crate) fn correction(&self, keys: &[Key]) -> Option<Notice> {
+        let is_shared =
+            |key: &&Key| self.residents.get(*key).is_some_and(|it| it.usage.is_read_mostly());
+        let routes: Vec<_> =
+            keys.iter().filter(is_shared).map(|key| (key.clone(), Weight::COLD)).collect();
+        (!routes.is_empty()).then_some(Notice::Routes(routes))
     }
 
     /// The hottest of `keys` that has lately come here and may be astray.

@@ -126,6 +126,9 @@ pub(crate) struct Usage {
     /// It may belong at another worker, which shows only while clients go their own way.
     #[serde(skip)]
     pub(super) may_be_astray: bool,
+    /// It has only just become hot, and it is too soon to tell where its work enters.
+    #[serde(skip)]
+    pub(super) is_new: bool,
 }
 
 impl Usage {
@@ -145,6 +148,7 @@ impl Usage {
             is_split: false,
             is_spread_out: false,
             may_be_astray: false,
+            is_new: false,
         }
     }
 
@@ -258,7 +262,8 @@ impl Usage {
             // It can be added to anywhere, so any other hot key decides where work runs.
             return Weight { strength: 2, withholds_advice: true };
         }
-        let withholds_advice = self.is_counter || self.is_spread_out || self.may_be_astray;
+        let withholds_advice =
+            self.is_counter || self.is_spread_out || self.may_be_astray || self.is_new;
         let strength = (self.uses * self.spread().powi(2)).max(self.expected) as u64;
         Weight { strength: strength.clamp(2, KEY_STRENGTH_MAX), withholds_advice }
     }

@@ -151,3 +151,39 @@ fn a_choice_between_two_keys_is_not_taken_for_a_sequence() {
     assert_eq!(requests.map(|ticket| world.result(ticket)[0]).into_iter().max(), Some(10));
     assert_eq!(world.count(Counter::ReconnaissanceRuns), 0);
 }
+
+#[test]
+fn a_backlog_of_readers_does_not_draw_all_work_to_a_key_when_that_is_rewritten() {
+    for writer in [A, B, C] {
+        let mut world = World::with(|config| config.window_jobs = 4 * TURNS_MAX);
+        world.place(A, "tariff");
+        let cities = [(A, "rome"), (B, "oslo"), (C, "lima")];
+        for _ in 0..200 {
+            for (worker, city) in cities {
+                world.run(worker, "read_and_add", &["tariff", city]);
+            }
+            world.wait(10);
+        }
+        let forwards = world.count(Counter::Forwards);
+        [A, B, C].into_iter().for_each(|worker| world.hold(worker, Kind::Append));
+        let mut tickets = vec![world.start(writer, "add", &["tariff"])];
+        [A, B, C].into_iter().for_each(|worker| world.hold(worker, Kind::Results));
+        for round in 0..20 {
+            for (worker, city) in cities.repeat(TURNS_MAX) {
+                tickets.push(world.start(worker, "read_and_add", &["tariff", city]));
+            }
+            tickets.extend((round == 10).then(|| world.start(writer, "add", &["tariff"])));
+            for worker in [A, B, C] {
+                world.let_through(worker, Kind::Results);
+                world.let_through(worker, Kind::Append);
+            }
+        }
+        for worker in [A, B, C] {
+            world.release(worker, Kind::Results);
+            world.release(worker, Kind::Append);
+        }
+        world.wait(500);
+        tickets.into_iter().for_each(|ticket| assert_eq!(world.result(ticket).len(), 1));
+        assert_eq!(world.count(Counter::Forwards), forwards);
+    }
+}

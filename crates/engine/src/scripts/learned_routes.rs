@@ -17,17 +17,32 @@ const BYSTANDERS: Traffic<'static> = &[(B, &["oslo"]), (C, &["lima"])];
 #[derive(Default)]
 struct Client {
     routes: HashMap<String, Advice>,
+    /// To each worker, in the last drive.
+    sent: [u64; 3],
 }
 
 impl Client {
-    /// Runs each twenty times a second, at its own worker unless it has a route. Counts the forwards.
     fn drive(&mut self, world: &mut World, seconds: u64, traffic: Traffic<'_>) -> u64 {
+        self.drive_as(world, "add", seconds, traffic)
+    }
+
+    /// Runs each twenty times a second, at its own worker unless it has a route. Counts the forwards.
+    fn drive_as(
+        &mut self,
+        world: &mut World,
+        workflow: &str,
+        seconds: u64,
+        traffic: Traffic<'_>,
+    ) -> u64 {
+        self.sent = [0; 3];
         let before = world.count(Counter::Forwards);
         for _ in 0..seconds * 20 {
             for (worker, keys) in traffic {
                 let routes = keys.iter().filter_map(|key| self.routes.get(*key));
                 let route = routes.max_by_key(|route| route.strength);
-                world.run(route.map_or(*worker, |route| route.url.parse().unwrap()), "add", keys);
+                let worker = route.map_or(*worker, |route| route.url.parse().unwrap());
+                self.sent[worker] += 1;
+                world.run(worker, workflow, keys);
                 self.routes.extend(world.last_advice.take().map(|it| (it.value.clone(), it)));
                 self.routes.retain(|_, route| !route.url.is_empty());
             }
@@ -78,4 +93,46 @@ fn clients_are_sent_to_a_key_whose_work_enters_everywhere_though_it_follows_anot
     let scattered = [PROMO, HOT_RIDES, &[A, B, C].map(|worker| (worker, &["oslo"][..]))].concat();
     assert!(client.drive(&mut world, 4, &scattered) > 0);
     assert_eq!(client.drive(&mut world, 2, &scattered), 0);
+}
+
+#[test]
+fn a_key_that_became_hot_at_a_stray_worker_goes_to_its_work() {
+    let (mut world, mut client) = (World::new(), Client::default());
+    (0..10).for_each(|_| drop(world.run(A, "add", &["oslo"])));
+    client.drive(&mut world, 3, &[BYSTANDERS[0]; 8]);
+    assert_eq!(world.holder("oslo"), Some(B));
+}
+
+#[test]
+fn a_new_hot_key_stops_drawing_work_as_soon_as_it_proves_to_be_only_read() {
+    let mut world = World::new();
+    world.place(A, "tariff");
+    for (worker, reads) in [(A, 8), (B, 100)] {
+        (0..reads).for_each(|_| assert_eq!(world.run(worker, "read", &["tariff"]), [1]));
+    }
+    let forwards = world.count(Counter::Forwards);
+    assert!((1..10).contains(&forwards), "{forwards}");
+}
+
+#[test]
+fn a_route_to_a_key_that_is_now_only_read_is_retracted() {
+    let (mut world, mut client) = (World::new(), Client::default());
+    client.drive(&mut world, 3, &[A, B, C].map(|worker| (worker, &["tariff"][..])));
+    assert!(client.routes.contains_key("tariff"));
+    let reads = [A, B, C].map(|worker| (worker, &["tariff"][..])).repeat(4);
+    client.drive_as(&mut world, "read", 15, &reads);
+    client.drive_as(&mut world, "read", 1, &reads);
+    assert_eq!(client.sent, [80; 3]);
+}
+
+const REGIONAL: Traffic<'static> =
+    &[(A, &["europe", "rome"]), (B, &["europe", "oslo"]), (C, &["europe", "bern"])];
+
+#[test]
+fn a_value_that_is_in_every_keys_name_does_not_send_all_work_to_one_worker() {
+    let (mut world, mut client) = (World::new(), Client::default());
+    let traffic = [&REGIONAL.repeat(8)[..], &[(B, REGIONAL[0].1)]].concat();
+    client.drive_as(&mut world, "add_joined", 5, &traffic);
+    client.drive_as(&mut world, "add_joined", 10, &traffic);
+    assert_eq!(client.sent, [1600, 1800, 1600]);
 }

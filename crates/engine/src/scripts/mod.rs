@@ -10,6 +10,7 @@ mod collections;
 mod contention;
 mod counters;
 mod deploys;
+mod detours;
 mod early_releases;
 mod events;
 mod expiry;

@@ -1,6 +1,7 @@
 //! Too much work is turned away, a stall is waited out, and neither harms bystanders.
 
 use std::collections::VecDeque;
+use std::iter;
 
 use leaseflow_protocol::request::{Answer, Operation};
 use leaseflow_protocol::store::{JournalRequest, Reply, Request};
@@ -125,6 +126,55 @@ fn any_number_of_flooded_keys_are_turned_away_before_they_are_parsed_and_share_a
         let add = Operation::Run { workflow: "add".into(), arguments, id: None }.into();
         assert!((0..BACKLOG_MAX).any(|_| room.take(&add).is_err()), "{key}");
     }
+}
+
+#[test]
+fn a_workflow_is_turned_away_before_it_is_parsed_only_if_its_hot_keys_would_not_suffer() {
+    for has_hot_key in [false, true] {
+        let mut world = small_world();
+        offer(&mut world, Kind::Results, 20, [(A, "hot", 2)]);
+        for tick in 0..100 {
+            for number in 0..2 * BATCH_JOBS {
+                world.submit(A, "add", &[&format!("{tick}/{number}")], None);
+            }
+            offer(&mut world, Kind::Results, 1, [(A, "hot", usize::from(has_hot_key))]);
+        }
+        assert!(world.count(Counter::Overloaded) > 0);
+        let (mut room, arguments) = (world.room(A), r#"["hot"]"#.into());
+        let add = Operation::Run { workflow: "add".into(), arguments, id: None }.into();
+        assert_eq!((0..BACKLOG_MAX).all(|_| room.take(&add).is_ok()), has_hot_key);
+    }
+}
+
+#[test]
+fn a_flooded_key_is_not_told_by_a_value_that_other_keys_requests_have_too() {
+    let mut world = small_world();
+    world.hold(A, Kind::Results);
+    for tick in 0..400 {
+        let flood = if tick < 300 { 2 } else { 4 * BATCH_JOBS };
+        for city in iter::repeat_n("oslo", flood).chain(["rome"; 3]) {
+            world.submit(A, "add_joined", &["europe", city], None);
+        }
+        world.settle();
+        world.wait(TICK_MS);
+        world.let_through(A, Kind::Results);
+    }
+    assert!(world.count(Counter::Overloaded) > 0);
+    let (mut room, arguments) = (world.room(A), r#"["europe","bern"]"#.into());
+    let add = Operation::Run { workflow: "add_joined".into(), arguments, id: None }.into();
+    assert!((0..BACKLOG_MAX).all(|_| room.take(&add).is_ok()));
+}
+
+#[test]
+fn a_worker_that_takes_over_a_flooded_key_is_not_held_to_what_its_last_holder_could_do() {
+    let mut world = small_world();
+    offer(&mut world, Kind::Results, 100, [(A, "hot", 2)]);
+    let flood = [B, C].map(|worker| (worker, "hot", 8 * BATCH_JOBS));
+    offer(&mut world, Kind::Results, 200, flood);
+    world.leave(A);
+    offer(&mut world, Kind::Results, 20, flood);
+    let [one, other] = offer(&mut world, Kind::Results, 10, flood);
+    assert_eq!(one.refused.min(other.refused), 0, "{one:?} {other:?}");
 }
 
 #[test]

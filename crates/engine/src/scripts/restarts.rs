@@ -1,11 +1,13 @@
 //! A worker that is stopped, and one that starts, keep nobody waiting for a timer.
 
+use std::collections::BTreeSet;
+
 use leaseflow_protocol::store::{JournalRequest, MetaRequest, Reply, Request, Sequence};
 
 use super::world::World;
 use super::{A, B, C};
 use crate::config::TICK_MS;
-use crate::{Redo, Ticket};
+use crate::{Counter, Redo, Ticket};
 
 /// Ends the worker's tenure as its shell does, and closes its port.
 fn stop(world: &mut World, worker: usize) {
@@ -86,4 +88,47 @@ fn a_worker_that_is_leaving_keeps_its_journal_empty() {
     let read = Request::Journal(world.tenure(A), JournalRequest::Read { after: Sequence(0) });
     let reply = world.ask(read);
     assert!(matches!(&reply, Reply::Entries { entries, .. } if entries.is_empty()), "{reply:?}");
+}
+
+const CITIES: [[&str; 2]; 4] = [["a", "a1"], ["b", "b1"], ["c", "c1"], ["d", "d1"]];
+
+/// A is the home of each city's key and of its promo, and has begun to leave.
+fn with_a_leaver() -> World {
+    let mut world = World::new();
+    for _ in 0..200 {
+        for keys in CITIES {
+            world.run(A, "add", &keys);
+            world.run(A, "add", &keys[..1]);
+        }
+        world.wait(10);
+    }
+    world.leave(A);
+    world
+}
+
+/// It would refuse each request that followed the advice, and each retry that did.
+#[test]
+fn no_client_is_advised_to_go_to_a_worker_that_is_leaving() {
+    let (mut world, mut advised) = (with_a_leaver(), BTreeSet::new());
+    for _ in 0..100 {
+        for worker in [B, C] {
+            world.run(worker, "add", &["a"]);
+            advised.extend(world.last_advice.take().map(|advice| advice.url));
+        }
+        world.wait(10);
+    }
+    assert_eq!(advised, [world.holder("a").unwrap().to_string()].into());
+}
+
+#[test]
+fn the_keys_that_a_hot_key_leads_leave_with_it_and_are_never_lent() {
+    let mut world = with_a_leaver();
+    for _ in 0..20 {
+        CITIES.iter().for_each(|keys| drop(world.run(A, "add", keys)));
+        world.wait(10);
+    }
+    assert_eq!(world.count(Counter::Loans), 0);
+    for [city, promo] in CITIES.map(|keys| keys.map(|key| world.holder(key))) {
+        assert!(city == promo && city != Some(A));
+    }
 }

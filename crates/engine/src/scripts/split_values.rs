@@ -91,3 +91,13 @@ fn clients_that_send_all_of_a_crowded_values_work_to_its_home_are_told_not_to() 
         assert_eq!(world.advice_count > 0, is_told);
     }
 }
+
+#[test]
+fn so_are_those_that_send_it_all_to_a_worker_with_a_portion() {
+    let mut world = crowded_from(150);
+    drive(&mut world, 5, EVERYWHERE, Counter::Splits);
+    let other = (world.holder("fees").unwrap() + 1) % 3;
+    world.last_advice = None;
+    drive(&mut world, 4, &[(other, "credit", &["fees"][..]); 3], Counter::Splits);
+    assert!(world.last_advice.is_some_and(|it| it.value == "fees" && it.url.is_empty()));
+}

@@ -31,6 +31,9 @@ impl Runner for Workflows {
 
     fn keys(&mut self, invocation: Invocation<'_>) -> Vec<Key> {
         let names: Vec<String> = serde_json::from_slice(invocation.arguments).unwrap();
+        if invocation.workflow == "add_joined" {
+            return vec![Key::user(&names.join("/"))];
+        }
         let is_declared = !invocation.workflow.ends_with("_undeclared");
         names.iter().filter(|_| is_declared).map(|name| Key::user(name)).collect()
     }
@@ -46,6 +49,9 @@ impl Runner for Workflows {
             _ if !self.are_deployed => return Ending::UnknownWorkflow,
             "picky" => return Ending::Refused(Problem::new(Code::InvalidArguments, "no")),
             "add" | "add_query" => keys.iter().map(|key| add(transaction, key)).collect(),
+            "read_and_add" => read(transaction, &keys[0])
+                .and_then(|_| keys[1..].iter().map(|key| add(transaction, key)).collect()),
+            "add_joined" => add(transaction, &keys.join("/")).map(|count| vec![count]),
             "add_existing_undeclared" => add_existing(transaction, &keys),
             "credit" => {
                 let sums: Result<Vec<_>, _> = keys.iter().map(|it| add(transaction, it)).collect();
