@@ -188,6 +188,8 @@ pub(crate) struct ClusterArgs {
     #[arg(long, value_name = "MS", default_value_t = 1.0, value_parser = within(0.0, 1000.0))]
     #[arg(requires = "zones")]
     pub(crate) zone_rtt_ms: f64,
+    #[arg(skip)]
+    pub(crate) may_cut_a_zone: bool,
     /// Stretch each sync of a store node's logs to a time in this range, such as 0.5-1
     #[arg(long, value_name = "MS-MS", conflicts_with_all = ["url", "postgres", "compare", "systems"])]
     pub(crate) sync_ms: Option<SyncStretch>,

@@ -54,6 +54,8 @@ pub async fn run(mut args: Args) -> Result<()> {
     if args.scenarios.iter().any(|scenario| scenario.loses_a_zone()) {
         args.cluster.zones.get_or_insert(scenario::ZONES_MIN);
     }
+    let is_cut = |it: &_| matches!(it, Scenario::LostZone | Scenario::LostZoneSilent);
+    args.cluster.may_cut_a_zone = args.scenarios.iter().any(is_cut);
     let mut interrupted = signal(SignalKind::interrupt())?;
     let mut terminated = signal(SignalKind::terminate())?;
     // Dropping a run stops its cluster and removes its folder.

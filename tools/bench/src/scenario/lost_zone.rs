@@ -33,14 +33,15 @@ pub(super) async fn lose(
     let (away, is_known) = (plan.window(plan.event_s.clone()), plan.is_loss_known.clone());
     let lose = async |start: Instant| {
         if let Ok(cluster) = testbed.cluster() {
-            let (zones, nodes) = (testbed.zones()?, cluster.nodes().iter());
+            let (zones, nodes) =
+                (is_silent.then(|| testbed.zones()).transpose()?, cluster.nodes().iter());
             let victims: Vec<_> =
                 nodes.filter(|node| node.zone == Some(LOST_ZONE) && !is_silent).collect();
             sleep_until_second(start, away.start).await;
-            zones.set_cut(is_silent);
+            zones.inspect(|zones| zones.set_cut(true));
             kill_unannounced(&victims, &is_known).await?;
             sleep_until_second(start, away.end).await;
-            zones.set_cut(false);
+            zones.inspect(|zones| zones.set_cut(false));
             all_or_first_error(victims.into_iter().map(Node::start)).await?;
             cluster.wait_until_ready().await?;
         } else {

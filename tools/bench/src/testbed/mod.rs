@@ -291,7 +291,9 @@ async fn start(
     let mut spec = spec.run_by(release);
     spec.store_flags.extend(args.sync_ms.map(|stretch| format!("--sync-ms={stretch}")));
     let start_zones = |_| Zones::start(spec.zones, args.zone_rtt_ms, &spec.cores(None));
-    let zones = args.zones.map(start_zones).transpose()?;
+    // Between a hundred workers, relays take tens of thousands of descriptors.
+    let needs_relays = args.zone_rtt_ms > 0.0 || args.may_cut_a_zone;
+    let zones = args.zones.filter(|_| needs_relays).map(start_zones).transpose()?;
     if let Some(zones) = &zones {
         spec.router = zones.router(folder);
     }
