@@ -10,6 +10,7 @@
 //! | `cuts/PERIOD/TICK` | A [`StoredCut`] |
 //! | `end` | The tick of the last cut that there was when the archive was stopped |
 //! | `replaced` | The [answer](leaseflow_protocol::standby::Answer) to a promotion |
+//! | `opened` | The cut at which a standby opened, and whether that has every commit |
 //! | `pulse` | The latest [sign of life](leaseflow_protocol::standby::Pulse) |
 //! | `bases/TICK` | A [`Base`] |
 //! | `pages/TICK/NUMBER` | Some [`Pair`]s of that base |
@@ -50,6 +51,7 @@ pub enum Name {
     Cut(Tick),
     End,
     Replaced,
+    Opened,
     Pulse,
     Base(Tick),
     Page(Tick, u64),
@@ -72,6 +74,7 @@ impl Name {
             }
             Self::Cut(tick) => format!("cuts/{}/{tick}", tick.0 / PERIOD_TICKS),
             Self::Replaced => "replaced".to_owned(),
+            Self::Opened => "opened".to_owned(),
             Self::Pulse => "pulse".to_owned(),
             Self::End => "end".to_owned(),
             Self::Base(tick) => format!("bases/{tick}"),

@@ -27,6 +27,7 @@ use crate::shell::{Shell, misfit};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const HAS_DATA: &str = "this cluster has data: keys, ids, events or timers; restore into a new one";
+const WAS_LOADED: &str = "this cluster has had a restore; restore into a new one";
 const IN_DOUBT: &str =
     "the store was restarted or restored, and may have lost some of this restore; run it again";
 /// So many lead to billions of messages. Tenures' numbers must not be used up.
@@ -78,7 +79,8 @@ impl Loader<'_> {
                 (LoadStep::Begin(source), _)
                     if load.is_in_doubt() && load.source == *source && !load.is_standby() =>
                 {
-                    let token = load.token.max(begin_at_every_shard(self.shell).await?);
+                    let token =
+                        load.token.max(begin_at_every_shard(self.shell).await?.unwrap_or_default());
                     self.replace(Load { parts: 0, token, ..load }, 0).await?;
                 }
                 (LoadStep::Begin(source), Loading) if is_unchanged && !load.is_standby() => {
@@ -164,7 +166,11 @@ impl Loader<'_> {
             };
         }
         write(self.shell, write_backs(self.shell.store.layout(), leftovers)).await?;
-        let token = begin_at_every_shard(self.shell).await?;
+        let Some(token) = begin_at_every_shard(self.shell).await? else {
+            let is_current = current(self.shell).await? == load;
+            self.replace(Load { stage: LoadStage::Unbegun, ..load }, 0).await?;
+            return if is_current { Err(refusal(WAS_LOADED)) } else { Ok(()) };
+        };
         self.replace(
             Load { stage: LoadStage::Loading, source: source.to_owned(), token, ..load },
             0,
@@ -198,16 +204,20 @@ impl Loader<'_> {
 }
 
 /// Gives a token that every shard takes, and that is above every deletion's.
-pub(crate) async fn begin_at_every_shard(shell: &Shell) -> Result<FencingToken, Problem> {
+///
+/// `None` if the load has ended at any, though the membership service may have gone back to before
+/// that. Clients may have written there since, and a higher token would overwrite that.
+pub(crate) async fn begin_at_every_shard(shell: &Shell) -> Result<Option<FencingToken>, Problem> {
     let begin_at = async |shard| match shell
         .ask_store(Request::Records(shard, RecordRequest::BeginLoad))
         .await
     {
-        Reply::Token(token) => Ok(token),
+        Reply::Token(token) => Ok(Some(token)),
+        Reply::Done => Ok(None),
         _ => Err(misfit()),
     };
     let tokens = all_or_first_error(shell.store.layout().shards().map(begin_at)).await?;
-    Ok(tokens.into_iter().fold(FencingToken(1), FencingToken::max))
+    Ok(tokens.into_iter().try_fold(FencingToken(1), |highest, token| Some(highest.max(token?))))
 }
 
 /// Each try first asks whether the load goes on, since it would still change an abandoned one's rows.

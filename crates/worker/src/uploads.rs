@@ -3,7 +3,7 @@
 //! A timeline is opened only once the archive's [head](leaseflow_protocol::archive::claim) is this
 //! cluster's, and a drill opens only an archive of its own. So a copy writes nothing to the live one.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use leaseflow_archive::{Archive, Error, Identity};
@@ -29,6 +29,7 @@ pub(crate) struct Uploads {
     is_drill: bool,
     /// The last that was reached, by its URL.
     reached: Mutex<Option<(String, Archive)>>,
+    inherited: OnceLock<String>,
     /// The last that was opened.
     opened: Mutex<Option<Timeline>>,
     warned: Mutex<Option<Instant>>,
@@ -39,8 +40,17 @@ pub(crate) struct Uploads {
 
 impl Uploads {
     pub(crate) fn new(store: Arc<dyn Store>, is_drill: bool) -> Self {
-        let (reached, opened, warned, failures, status) = Default::default();
-        Self { store, is_drill, reached, opened, warned, failures, status }
+        let (reached, inherited, opened, warned, failures, status) = Default::default();
+        Self { store, is_drill, reached, inherited, opened, warned, failures, status }
+    }
+
+    /// The URL of the last archive that this worker has used, in any incarnation of its store.
+    pub(crate) fn last_url(&self) -> Option<String> {
+        self.reached.lock().as_ref().map(|(url, _)| url).or(self.inherited.get()).cloned()
+    }
+
+    pub(crate) fn inherit(&self, former: &Self) {
+        former.last_url().into_iter().for_each(|url| drop(self.inherited.set(url)));
     }
 
     /// With no check that it is there, or that this cluster may write it.

@@ -116,6 +116,7 @@ impl Worker {
             &self.peer_listener,
             is_drained,
         )?;
+        fresh.uploads.inherit(&self.shell.uploads);
         fresh.holder.inherit(&self.shell.holder);
         fresh.queues.inherit(&self.shell.queues);
         drop(self.router.send_replace(http::guarded_router(&fresh)));

@@ -6,7 +6,7 @@ use leaseflow_protocol::limits::LISTING_KEYS_MAX;
 use leaseflow_protocol::store::{Claimed, Listing, RecordRequest, Reply};
 use leaseflow_protocol::{AfterImage, Key, Record, Value};
 
-use super::Records;
+use super::{Loaded, Records};
 use crate::{PAGE_BYTES, Table};
 
 /// Bounds the work of one page of a scan or a listing, which the group's entries wait behind.
@@ -36,6 +36,7 @@ impl Records {
             | RecordRequest::Retire(_)
             | RecordRequest::AdvanceLoad(_)
             | RecordRequest::RetireSlots { .. } => Reply::Done,
+            RecordRequest::BeginLoad if self.load == Loaded::Finally => Reply::Done,
             RecordRequest::BeginLoad => {
                 Reply::Token(self.low_water_wanted.max(self.low_water_mark))
             }

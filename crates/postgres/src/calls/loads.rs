@@ -13,7 +13,8 @@ const BEGIN: &str = "
     select leaseflow.check_copy()";
 
 const FIRST_TOKEN: &str = "
-    select 1 + greatest(token, (select max(token) from leaseflow.records where value is null))
+    select 1 + greatest(token, (select max(token) from leaseflow.records where value is null)),
+        (select load_stage = 2 from leaseflow.succession)
     from leaseflow.token_floor";
 
 const END: &str = "
@@ -38,7 +39,8 @@ const SWEEP: &str = "
 pub(super) async fn begin(session: &mut Session) -> Result<Reply, Error> {
     session.call(BEGIN, &[]).await?;
     let row = session.call_for_row(FIRST_TOKEN, &[]).await?;
-    Ok(Reply::Token(FencingToken(unsigned(row.try_get(0)?)?)))
+    let (token, has_ended) = (FencingToken(unsigned(row.try_get(0)?)?), row.try_get(1)?);
+    Ok(if has_ended { Reply::Done } else { Reply::Token(token) })
 }
 
 pub(super) async fn end(

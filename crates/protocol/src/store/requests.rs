@@ -339,7 +339,8 @@ pub enum RecordRequest {
         now_ms: u64,
     },
     /// Begins the shard's one [load](crate::load). Until that ends, no record is removed, and an
-    /// after-image with the reply's token, or a higher one, makes its record. → [`Reply::Token`]
+    /// after-image with the reply's token, or a higher one, makes its record. → [`Reply::Token`], or
+    /// [`Reply::Done`] if its load has ended
     BeginLoad,
     /// Ends it for good. A store may go a page at a time. → [`Reply::Page`], with no after-images
     EndLoad {

@@ -114,6 +114,7 @@ impl<'a> Audit<'a> {
         let Progress { archiving, status, written, .. } = tell(shell, ArchiveRequest::Status).await;
         let is_due = status.has_base() && archiving.is_some_and(|now| now.timeline == timeline);
         let Some(written) = written.filter(|_| is_due) else { return Ok(0) };
+        self.pass_later_timelines().await?;
         let mut latest = self.stretches(timeline).await?.pop();
         if latest.is_none() {
             latest = self.stretches(timeline).await?.pop();
@@ -125,11 +126,6 @@ impl<'a> Audit<'a> {
             return Ok(0);
         };
         if stretch.timeline > timeline {
-            // A restore would take it. A copy that runs the previous release heeds no head.
-            if speaks(shell, ClusterVersion::AUDITS) {
-                self.disown_later().await?;
-                tell(shell, ArchiveRequest::Overtake(timeline, (stretch.timeline, 0))).await;
-            }
             return Ok(0);
         }
         let stretch = Stretch { last: written.max(stretch.base.good_from), ..stretch };
@@ -139,17 +135,30 @@ impl<'a> Audit<'a> {
         Ok(stretch.last.end_ms() - stretch.base.after.end_ms())
     }
 
-    /// While this cluster has the head, no timeline after its present one is its own or a successor's.
-    async fn disown_later(&self) -> Result<(), Error> {
+    /// A restore would take one, and a promotion would wait for it. One whose writer heeded no head is a
+    /// copy's, if this cluster still has that.
+    async fn pass_later_timelines(&self) -> Result<(), Error> {
         let Self { shell, archive, timeline, .. } = *self;
-        let (all, head) = (archive.timelines().await?, archive.head().await?);
-        let progress = tell(shell, ArchiveRequest::Status).await;
-        if is_own(head.as_ref(), &progress)
-            && progress.archiving.is_some_and(|it| it.timeline == timeline)
+        let is_later = |it: &Timeline| *it > timeline && speaks(shell, ClusterVersion::AUDITS);
+        let later = Vec::from_iter(archive.timelines().await?.into_iter().filter(is_later));
+        let Some(&last) = later.last() else { return Ok(()) };
+        let (head, progress) = (archive.head().await?, tell(shell, ArchiveRequest::Status).await);
+        if !is_own(head.as_ref(), &progress)
+            || progress.archiving.is_none_or(|it| it.timeline != timeline)
         {
-            for later in all.into_iter().filter(|it| *it > timeline) {
-                archive.disown(later).await?;
+            return Ok(());
+        }
+        let mut must_overtake = false;
+        for other in later {
+            let is_a_copys = archive.loss_of(other, Name::FirstHead).await?.is_some();
+            if is_a_copys {
+                archive.disown(other).await?;
             }
+            // A standby may have crossed to its base, and comes back only by a later one.
+            must_overtake |= !is_a_copys || !archive.bases(other).await?.is_empty();
+        }
+        if must_overtake {
+            tell(shell, ArchiveRequest::Overtake(timeline, (last, 0))).await;
         }
         Ok(())
     }

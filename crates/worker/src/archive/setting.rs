@@ -30,7 +30,17 @@ pub(crate) async fn status(shell: &Shell) -> Result<Status, Problem> {
             status = Status::default();
         }
     }
-    Ok(Status { revision: Some(settings), ..status })
+    let trouble = status.trouble.or(forgotten(shell, settings));
+    Ok(Status { revision: Some(settings), trouble, ..status })
+}
+
+/// Only a worker that has run on knows of an archive that its restored store has never had.
+fn forgotten(shell: &Shell, settings: u64) -> Option<String> {
+    let url = shell.uploads.last_url().filter(|_| settings == 0)?;
+    Some(format!(
+        "it is off, since the store went back to before it was started; run `leaseflow archive \
+         start {url}`, or `leaseflow archive stop`"
+    ))
 }
 
 pub(crate) async fn start(
@@ -127,7 +137,10 @@ pub(crate) async fn stop(
     if let Some(archiving) = archiving.as_ref().filter(|_| seen == settings) {
         timeout(CUT_TIMEOUT, cut_after(shell, archiving)).await.ok();
         timeout(END_TIMEOUT, mark_end(shell, archiving)).await.ok();
-    } else if archiving.is_none() && status.trouble.is_none() {
+    } else if archiving.is_none()
+        && status.trouble.is_none()
+        && forgotten(shell, settings).is_none()
+    {
         return Ok(status);
     }
     set(shell, None, Timeline::default(), seen, by).await

@@ -10,17 +10,17 @@ use std::time::Duration;
 
 use futures::future;
 use leaseflow_archive::{Base, Error, Name, Stretch};
-use leaseflow_protocol::archive::{ArchiveRequest, Progress};
 use leaseflow_protocol::load::Load;
 use leaseflow_protocol::request::Problem;
-use leaseflow_protocol::standby::{Following, LANES, Promotion, StandbyRequest};
+use leaseflow_protocol::standby::{Following, LANES, StandbyRequest};
 use leaseflow_protocol::time::{Tick, Timeline};
 use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{AfterImage, FencingToken, Space};
 use tokio::time::sleep;
 
+use super::opening;
 use super::source::Source;
-use crate::loader::{Loader, begin_at_every_shard};
+use crate::loader::begin_at_every_shard;
 
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) const NO_BASE_YET: &str =
@@ -113,20 +113,17 @@ async fn cross(source: &Source<'_>, base: (Timeline, Tick)) -> Result<(), Proble
 
 /// Loads everything anew, once the standby's own store may have gone back. No lane runs meanwhile.
 pub(super) async fn begin_again(source: &Source<'_>, load: &Load) -> Result<(), Problem> {
-    let Progress { standby, owner, .. } = source.ask(ArchiveRequest::Status).await;
-    let Following { released, promotion, .. } = standby;
-    // It has forgotten its own promotion, and a sweep would delete all that it has committed since.
-    if promotion == Promotion::Unasked && source.archive.is_claimed_by(&owner).await? {
-        let loader = Loader { shell: source.shell, by: None };
-        return loader.replace(Load { parts: 0, ..load.clone() }, 0).await;
-    }
+    let Following { released, .. } = source.following().await;
+    let Some(lowest) = begin_at_every_shard(source.shell).await? else {
+        return opening::conclude_again(source, load, released).await;
+    };
     // Even one that is behind a gap, since the primary may never make another.
     let latest = source.archive.stretches(source.followed.timeline).await?.pop();
     let no_base = || Error::Unavailable("it has no base from which to load again".to_owned());
     let Stretch { timeline, base, .. } = latest.ok_or_else(no_base)?;
     let to = checked(source, (timeline, base.after)).await?;
     // The membership service may have gone back further than the records.
-    let above = AtomicU64::new(begin_at_every_shard(source.shell).await?.0);
+    let above = AtomicU64::new(lowest.0);
     let note = |images: Vec<AfterImage>| {
         let tokens = images.iter().map(|image| image.record.token.0 + 1);
         above.fetch_max(tokens.max().unwrap_or(0), Relaxed);

@@ -11,7 +11,7 @@ use leaseflow_protocol::standby::{Followed, LANES, StandbyRequest};
 use tokio::time::sleep;
 
 use super::source::Source;
-use super::{crossing, lanes, leading, orders};
+use super::{crossing, lanes, leading, orders, seat};
 use crate::archive::progress::tell;
 use crate::inbox::Standing;
 use crate::loader::Loader;
@@ -36,7 +36,11 @@ fn duty(Standing { view, tenure, .. }: &Standing) -> Option<Duty> {
 }
 
 pub(crate) async fn follow(shell: Arc<Shell>) {
-    let (shell, mut standing) = (&*shell, shell.standing.subscribe());
+    tokio::join!(do_duties(&shell), seat::keep_once_promoted(&shell));
+}
+
+async fn do_duties(shell: &Shell) {
+    let mut standing = shell.standing.subscribe();
     loop {
         let due = standing.wait_for(|now| duty(now).is_some()).await;
         let Some(due) = due.ok().and_then(|now| duty(&now)) else { return };

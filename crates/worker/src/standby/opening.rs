@@ -4,13 +4,13 @@
 //! the same stamps, and each setting is a compare-and-set against a view of a closed cluster.
 
 use futures::future;
-use leaseflow_archive::Part;
+use leaseflow_archive::{Name, Part, unless_lost};
 use leaseflow_engine::Requeue;
 use leaseflow_net::access::tokens;
 use leaseflow_protocol::load::{Load, LoadStage};
 use leaseflow_protocol::membership::Note;
 use leaseflow_protocol::request::{Code, Problem};
-use leaseflow_protocol::standby::StandbyRequest;
+use leaseflow_protocol::standby::{Promotion, StandbyRequest};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 use leaseflow_protocol::{AfterImage, IdWindow, Key, Space, Value};
 use parking_lot::Mutex;
@@ -25,6 +25,12 @@ pub(super) async fn open(source: &Source<'_>, parts: u64) -> Result<(), Problem>
     let Source { shell, archive, followed, .. } = source;
     let cut = source.cut(followed.cut_of(parts)).await?;
     source.tell(StandbyRequest::Reached(cut.unix_ms)).await;
+    let is_whole = source.following().await.promotion == Promotion::Concluded { is_whole: true };
+    if let Err(error) =
+        archive.put(followed.timeline, Name::Opened, [(followed.cut_of(parts), is_whole)]).await
+    {
+        tracing::warn!("the archive will not say where this standby opened: {error}");
+    }
     let tenures = requeue(source, parts).await?;
     set_id_window(shell, cut.id_window).await?;
     if let Some(code) = archive.code(followed.timeline, cut.deployment).await? {
@@ -42,6 +48,27 @@ pub(super) async fn open(source: &Source<'_>, parts: u64) -> Result<(), Problem>
         Loader { shell, by: None }.replace(ending, tenures).await?;
     }
     Ok(())
+}
+
+/// For a store that has gone back, in part, to before it was opened. It loads no part that it had not
+/// loaded then, since the token of a later one may outrank what clients have written.
+pub(super) async fn conclude_again(
+    source: &Source<'_>,
+    load: &Load,
+    released: u64,
+) -> Result<(), Problem> {
+    let Source { shell, archive, followed, .. } = source;
+    let mut conclusion = StandbyRequest::Conclude { parts: released, is_whole: false };
+    if let Some((last, is_whole)) = unless_lost(archive.get(followed.timeline, Name::Opened).await)?
+    {
+        let parts = followed.parts_through(last);
+        if unless_lost(source.check(released..parts).await)?.is_some() {
+            conclusion = StandbyRequest::Conclude { parts, is_whole };
+        }
+    }
+    source.tell(StandbyRequest::Promote(None)).await;
+    source.tell(conclusion).await;
+    Loader { shell, by: None }.replace(Load { parts: 0, ..load.clone() }, 0).await
 }
 
 /// It sets it at least once, so that no earlier setting that is still on its way can follow.

@@ -5,10 +5,15 @@ use std::time::Duration;
 
 use leaseflow_archive::Error;
 use leaseflow_promotion::{PULSE_INTERVAL_MS, Seat, Seating};
+use leaseflow_protocol::FencingToken;
+use leaseflow_protocol::load::LoadStage;
+use leaseflow_protocol::standby::Followed;
 use tokio::time::{Instant, sleep};
 
 use super::source::Source;
 use crate::archive::progress::POLL_INTERVAL;
+use crate::inbox::Standing;
+use crate::shell::Shell;
 
 const DRILL: &str = "a drill's copy is never promoted, since that would stop the live primary; \
                      to rehearse, restore the archive into a new cluster";
@@ -45,6 +50,33 @@ pub(super) async fn keep(source: &Source<'_>) -> Infallible {
         if let Err(error) = watch.sit().await {
             tracing::debug!("the standby cannot keep its seat: {error}");
         }
+        sleep(Duration::from_millis(PULSE_INTERVAL_MS)).await;
+    }
+}
+
+/// A copy from before the promotion has the standby's claim too. So the oldest worker of one that was
+/// promoted keeps the seat, until that archive is deleted.
+pub(super) async fn keep_once_promoted(shell: &Shell) {
+    let duty = |Standing { view, tenure, .. }: &Standing| {
+        let load = view
+            .load
+            .as_deref()
+            .filter(|it| it.stage == LoadStage::Ended && !shell.config.is_drill)?;
+        Followed::of(load).filter(|_| view.live().next().map(|it| it.tenure) == *tenure)
+    };
+    let mut standing = shell.standing.subscribe();
+    let due = standing.wait_for(|now| duty(now).is_some()).await;
+    let Some(followed) = due.ok().and_then(|now| duty(&now)) else { return };
+    while let Err(Error::Unavailable(_)) = sit_on(shell, &followed).await {
+        sleep(Duration::from_millis(PULSE_INTERVAL_MS)).await;
+    }
+}
+
+async fn sit_on(shell: &Shell, followed: &Followed) -> Result<Infallible, Error> {
+    let source = Source::open(shell, followed, FencingToken::default()).await?;
+    let mut watch = Watch::new(&source);
+    loop {
+        watch.sit().await?;
         sleep(Duration::from_millis(PULSE_INTERVAL_MS)).await;
     }
 }

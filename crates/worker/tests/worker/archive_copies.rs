@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
-use leaseflow_archive::{Archive, Moment, Name};
+use leaseflow_archive::{Archive, Moment, Name, StoredCut};
 use leaseflow_protocol::archive::{ArchiveRequest, Setting};
 use leaseflow_protocol::store::{MetaRequest, Request, Store};
 use leaseflow_protocol::time::{Tick, Timeline};
@@ -160,4 +160,25 @@ async fn a_timeline_that_was_written_with_no_heed_of_the_head_is_disowned() {
     archive.put(theirs, Name::Cut(tick), [cut]).await.unwrap();
     archive.put_base(theirs, base).await.unwrap();
     eventually(async || !timelines(&folder).await.contains(&theirs)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_later_timeline_with_no_base_does_not_stay_in_the_way_of_a_restore() {
+    let (store, [live]) = cluster().await;
+    let folder = start_archive(&live).await;
+    let archive = Archive::open(&url(&folder)).await.unwrap();
+    let theirs = Timeline(last_cut(&store).await.unwrap().0.0 + 1);
+    archive.put(theirs, Name::Cut(Tick(1)), [StoredCut::default()]).await.unwrap();
+    eventually(async || archive.moment(None).await.is_ok()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_worker_whose_store_goes_back_to_before_the_archive_says_so_until_it_is_stopped() {
+    let (store, [mut node]) = cluster().await;
+    let (restored, folder) = (copy_of(&store), start_archive(&node).await);
+    node.worker.start_afresh(restored).unwrap();
+    node.worker.ready().await;
+    assert!(node.client.archive().await.unwrap().trouble.unwrap().contains(&url(&folder)));
+    node.client.stop_archive().await.unwrap();
+    assert_eq!(node.client.archive().await.unwrap().trouble, None);
 }

@@ -292,7 +292,8 @@ impl Router {
             }
             let token = |reply: &Reply| if let Reply::Token(it) = reply { Some(*it) } else { None };
             if let Some(highest) = replies.iter().filter_map(token).max() {
-                return Ok(Reply::Token(highest));
+                let has_ended = replies.contains(&Reply::Done);
+                return Ok(if has_ended { Reply::Done } else { Reply::Token(highest) });
             }
             let Some((limit, reverse)) = listing else { return Ok(replies.swap_remove(0)) };
             let pages = replies.into_iter().map(|reply| match reply {

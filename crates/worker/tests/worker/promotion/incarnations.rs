@@ -32,7 +32,7 @@ impl Store for Incarnate {
     }
 }
 
-async fn incarnate(store: &Arc<TestStore>, number: u128, forgets: bool) -> Node {
+pub(super) async fn incarnate(store: &Arc<TestStore>, number: u128, forgets: bool) -> Node {
     let store = Arc::new(Incarnate { store: store.clone(), number, forgets });
     let node = Node::start(config("again"), store).await;
     node.worker.ready().await;

@@ -167,3 +167,18 @@ async fn a_standby_is_not_promoted_once_its_primary_has_a_version_that_it_does_n
     let refusal = new.node.client.promote().await.unwrap_err();
     assert!(refusal.to_string().contains("upgrade this one"), "{refusal}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_primary_that_cannot_write_a_new_timeline_still_stops() {
+    let mut pair = Pair::start().await;
+    pair.old.node.worker.shutdown().await;
+    // No object can be put below a file. A write that is under way may make the folder again.
+    let timelines = pair.folder.path().join("timelines");
+    let block = || fs::remove_dir_all(&timelines).and_then(|()| fs::write(&timelines, ""));
+    eventually(async || block().is_ok()).await;
+    let timeline = progress(&pair.old.store).await.archiving.unwrap().timeline;
+    tell(&pair.old.store, ArchiveRequest::Break(timeline, "a test".into())).await;
+    pair.old.node = join(&pair.old.store, config("again")).await;
+    claim(pair.folder.path(), &pair.new.store).await;
+    eventually(async || is_refused(&pair.old.node, "/readyz").await).await;
+}

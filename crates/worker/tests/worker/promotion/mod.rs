@@ -2,6 +2,7 @@
 
 mod incarnations;
 mod lagging;
+mod reopening;
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -1,0 +1,82 @@
+//! Stores, or shards of them, from during a load that has since ended.
+
+use leaseflow_machines::MemoryStore;
+use leaseflow_protocol::Key;
+use leaseflow_protocol::load::LoadWrites;
+use leaseflow_protocol::standby::StandbyRequest;
+
+use super::incarnations::incarnate;
+use super::*;
+use crate::fixture::deploy_workflows;
+
+/// The shard that has `lost` goes back with it.
+fn put_back(store: &TestStore, earlier: MemoryStore, lost: &str) {
+    let lost = store.layout().shard_of(&Key::user(lost));
+    let mut is_lost = [true, false].into_iter().chain(store.layout().shards().map(|it| it == lost));
+    store.memory.lock().go_back(earlier, || is_lost.next().unwrap());
+}
+
+fn in_another_shard_than(key: &str, store: &TestStore) -> String {
+    let shard_of = |name: &str| store.layout().shard_of(&Key::user(name));
+    (0..100).map(|it| it.to_string()).find(|it| shard_of(it) != shard_of(key)).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_promoted_standby_opens_again_where_it_did_though_its_primary_has_made_a_base_since() {
+    let pair = Pair::start().await;
+    let (earlier, lost) =
+        (pair.new.store.memory.lock().clone(), in_another_shard_than("a", &pair.new.store));
+    pair.old.node.add(&["a", &lost]).await;
+    promote(&pair.new.node).await;
+    assert_eq!(pair.new.node.add(&["a"]).await, [2]);
+    pair.begin_a_gap().await;
+    pair.old.store.scans_stuck.store(false, SeqCst);
+    eventually(async || pair.old.node.client.archive().await.unwrap().has_base()).await;
+    pair.new.node.worker.shutdown().await;
+    put_back(&pair.new.store, earlier, &lost);
+    // As if it had gone back to during the promotion.
+    tell(&pair.new.store, ArchiveRequest::Standby(StandbyRequest::Promote(None))).await;
+    let node = incarnate(&pair.new.store, 1, false).await;
+    promote(&node).await;
+    assert_eq!(node.add(&["a", &lost]).await, [3, 2]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_that_is_run_again_overwrites_nothing_that_a_client_wrote_after_its_end() {
+    let (store, source) = (TestStore::new(), || "backup".to_owned());
+    let (node, lost) = (incarnate(&store, 1, false).await, in_another_shard_than("a", &store));
+    let restore = async |node: &Node| {
+        node.client.take_load_step(&LoadStep::Begin(source())).await.unwrap();
+        let (earlier, mut writes) = (store.memory.lock().clone(), LoadWrites::default());
+        for key in ["a", &lost] {
+            writes.push(&Key::user(key), &Some("1".into()));
+        }
+        node.client.load_batch(writes.encode("backup", 1000).into()).await.unwrap();
+        let end = LoadStep::End { source: source(), tenures: 0, tokens: Vec::new() };
+        node.client.take_load_step(&end).await.unwrap();
+        deploy_workflows(node).await;
+        earlier
+    };
+    let earlier = restore(&node).await;
+    assert_eq!(node.add(&["a"]).await, [2]);
+    // Their ids raise the token that each shard would give a load.
+    for _ in 0..20 {
+        node.add(&["other"]).await;
+    }
+    node.worker.shutdown().await;
+    put_back(&store, earlier, &lost);
+    let node = incarnate(&store, 2, false).await;
+    restore(&node).await;
+    assert_eq!(node.add(&["a", &lost]).await, [3, 2]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_from_before_the_promotion_is_not_promoted_while_that_standby_serves() {
+    let (pair, copy) = (Pair::start().await, TestStore::new());
+    *copy.memory.lock() = pair.new.store.memory.lock().clone();
+    promote(&pair.new.node).await;
+    let node = incarnate(&copy, 1, false).await;
+    eventually(async || node.client.standby().await.unwrap().stage == Stage::Following).await;
+    let refusal = node.client.promote().await.unwrap_err();
+    assert!(refusal.to_string().contains("a standby that still runs"), "{refusal}");
+}
