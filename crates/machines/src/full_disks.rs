@@ -12,6 +12,9 @@ pub(crate) struct FullDisks {
     named_ms: u64,
     /// When any did.
     reported_ms: u64,
+    /// When any last said that its reserve is spent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) spent_ms: Option<u64>,
 }
 
 impl FullDisks {
@@ -29,5 +32,14 @@ impl FullDisks {
     /// The same.
     pub(crate) fn expire(&mut self, clock_ms: u64) -> bool {
         self.node.take_if(|_| clock_ms - self.reported_ms >= REPORT_LIFE_MS).is_some()
+            | self.spent_ms.take_if(|at_ms| clock_ms - *at_ms >= REPORT_LIFE_MS).is_some()
     }
+}
+
+#[test]
+fn a_spent_reserve_is_forgotten_though_the_disk_stays_nearly_full() {
+    let mut disks = FullDisks { spent_ms: Some(0), ..FullDisks::default() };
+    disks.report("store-0".into(), 1000);
+    assert!(!disks.expire(REPORT_LIFE_MS - 1) && disks.expire(REPORT_LIFE_MS));
+    assert!(disks.spent_ms.is_none() && disks.node.is_some());
 }

@@ -197,6 +197,10 @@ impl Meta {
                 self.membership.report_full(node);
                 Reply::Done
             }
+            MetaRequest::ReportReserveSpent => {
+                self.membership.report_reserve_spent();
+                Reply::Done
+            }
             MetaRequest::AdvanceExpiry { now_ms } => {
                 self.membership.advance_expiry(now_ms);
                 Reply::View(self.view())

@@ -161,6 +161,9 @@ pub struct View {
     /// A store node that is needed, and whose disk is too full for writes.
     #[serde(default, skip_serializing_if = "crate::is_default")]
     pub full_node: Option<String>,
+    /// Such a node has no room even for the outcomes of runs that only read.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub is_reserve_spent: bool,
     /// Where every tenure must upload its commits, if anywhere.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub archive: Option<Box<Archiving>>,

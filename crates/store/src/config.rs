@@ -55,7 +55,7 @@ pub struct NodeConfig {
     /// sent a whole snapshot.
     pub log_retained_bytes: u64,
     /// With less than this free on its disk, it has writes refused. By default it is 1 GiB, or a
-    /// quarter of a small disk.
+    /// quarter of a small disk, and more if its largest merge needs that.
     pub reserve_mib: Option<u64>,
     /// Where to keep the marker that proves the disk current after a restart. It
     /// must be memory-backed, so that it is never restored along with an old disk.

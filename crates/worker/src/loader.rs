@@ -38,7 +38,10 @@ fn refusal(message: &str) -> Problem {
 }
 
 async fn current(shell: &Shell) -> Result<Load, Problem> {
-    let view = shell.current_view().await?;
+    load_in(shell.current_view().await?)
+}
+
+fn load_in(view: View) -> Result<Load, Problem> {
     view.version.require(ClusterVersion::ARCHIVE, "a restore")?;
     Ok(*view.load.unwrap_or_default())
 }
@@ -226,7 +229,16 @@ pub(crate) async fn load_batch(shell: &Shell, batch: LoadBatch) -> Result<(), Pr
         (batch, current(shell).await?);
     let mut left = prepare(shell, (token, version), writes.into_iter().map(checked)).await?;
     let send = async |request: Request| (shell.store.call(request.clone()).await, request);
-    while own(current(shell).await?, &source)?.stage == LoadStage::Loading {
+    loop {
+        let mut view = shell.current_view().await?;
+        let full_node = view.full_node.take();
+        if own(load_in(view)?, &source)?.stage != LoadStage::Loading {
+            break;
+        }
+        if let Some(node) = full_node {
+            let message = format!("the disk of {node} is nearly full; grow it, or add store nodes");
+            return Err(refusal(&message));
+        }
         for (reply, request) in join_all(mem::take(&mut left).into_iter().map(send)).await {
             match reply {
                 Ok(Reply::Done) => {}

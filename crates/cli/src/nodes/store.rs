@@ -60,7 +60,7 @@ pub(crate) struct Args {
     /// Memory for the node, most of which caches records and gathers changes to them. [default: 512]
     #[arg(long, value_name = "MIB")]
     cache_mib: Option<usize>,
-    /// Disk to keep free. Writes are refused once a group has no majority with this much. [default: 1024]
+    /// Disk to keep free. Writes are refused once a group has no majority with this much. [default: 1024, or what the largest merge needs]
     #[arg(long, value_name = "MIB")]
     reserve_mib: Option<u64>,
     /// Have workers call the store at most once in this time, which saves CPU and lengthens waits.

@@ -30,7 +30,7 @@ fn limit_descriptors(node: &Node, limit: u64) {
     prlimit(Some(pid(node)), Resource::Nofile, limit).unwrap();
 }
 
-async fn small_cluster(stores: usize) -> TestCluster {
+pub(crate) async fn small_cluster(stores: usize) -> TestCluster {
     let place = Place::new().await;
     let spec = Spec::new(BINARY, place.path("cluster"), 1, stores, place.base_port);
     TestCluster::adopt(Cluster::up(&spec).await.unwrap(), place)

@@ -3,6 +3,7 @@
 use std::mem;
 use std::sync::Arc;
 
+use leaseflow_protocol::collection::is_collection;
 use leaseflow_protocol::feed::Change;
 use leaseflow_protocol::{Key, Space, Value};
 
@@ -57,16 +58,27 @@ impl Transaction<'_> {
         images.chain(changes.map(Change::size_bytes)).sum()
     }
 
-    /// Whether it stores anything, and does not shrink its keys. Its outcome is not held against that.
-    pub(crate) fn needs_room(&self) -> bool {
+    /// Whether it stores anything, and does not shrink its keys. Ids are never held against that,
+    /// and count as stored only if `counts_ids`.
+    pub(crate) fn needs_room(&self, counts_ids: bool) -> bool {
         let (mut stores, mut growth) = (false, 0);
         for (index, access) in self.gathered.iter().zip(&self.accesses) {
             let (Access::Wrote(new), cell) = (access, &self.cells[*index]) else { continue };
             let bytes = |value: &Value| (cell.key.encoded().len() + value.len()) as isize;
-            stores |= new.is_some();
-            if cell.key.space() != Space::Id {
-                growth += new.as_ref().map_or(0, bytes) - cell.value.as_ref().map_or(0, bytes);
-            }
+            let more = new.as_ref().map_or(0, bytes) - cell.value.as_ref().map_or(0, bytes);
+            let (counts, more) = match cell.key.space() {
+                Space::Id => (counts_ids, 0),
+                // It is the worker that chooses to open one.
+                Space::Escrow => (true, more.min(0)),
+                // Deleting an entry that is not there writes its leaf as it was.
+                Space::Page => (*new != cell.value, more),
+                Space::User if new.as_deref().is_some_and(is_collection) => {
+                    (*new != cell.value, more)
+                }
+                Space::User | Space::Queue => (true, more),
+            };
+            stores |= counts && new.is_some();
+            growth += more;
         }
         stores && growth >= 0
     }

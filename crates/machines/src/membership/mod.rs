@@ -150,6 +150,7 @@ impl Membership {
             version_floor: self.version_floor,
             expired_before_ms: self.expiry.before_ms,
             full_node: self.full_disks.node.clone(),
+            is_reserve_spent: self.full_disks.spent_ms.is_some(),
         }
     }
 
@@ -199,6 +200,10 @@ impl Membership {
 
     pub(crate) fn report_full(&mut self, node: String) {
         self.revision += u64::from(self.full_disks.report(node, self.clock_ms));
+    }
+
+    pub(crate) fn report_reserve_spent(&mut self) {
+        self.revision += u64::from(self.full_disks.spent_ms.replace(self.clock_ms).is_none());
     }
 
     pub(crate) fn hold_snapshot(&mut self, nonce: u64, is_stalled: bool) -> SnapshotStatus {

@@ -165,6 +165,8 @@ pub enum MetaRequest {
     ///
     /// After its time, a tenure gives the most that its worker has read of the clock of leases.
     Clocks(Option<(Tenure, u64, u64)>),
+    /// Sets [a flag](crate::membership::View::is_reserve_spent) for a few seconds. → [`Reply::Done`]
+    ReportReserveSpent,
 }
 
 impl Request {
@@ -199,6 +201,7 @@ impl MetaRequest {
             Self::Archive(request) => request.version(),
             Self::ReplaceLoad { .. } => ClusterVersion::ARCHIVE,
             Self::Heartbeat(_) => ClusterVersion::HEARTBEATS,
+            Self::ReportReserveSpent => ClusterVersion::STEADY_DATES,
             Self::Clocks(_) => ClusterVersion::TIME_BOUNDS,
             Self::BeginAmong(..) => ClusterVersion::ZONES,
             Self::NoteQueuesChecked => ClusterVersion::SALTS,

@@ -270,7 +270,7 @@ impl Supervisor {
             tokio::select! {
                 fault = host.clone().run((self.listen)()?) => Err(fault),
                 fault = reclaiming => fault,
-                never = room::watch(&self.config, host.context()) => match never {},
+                never = room::watch(disk.volume(), host.context()) => match never {},
                 _ = log_ended.recv() => Err(io::Error::other("the log has stopped")),
                 _ = self.stopping.wait_for(|stop| *stop) => Ok(()),
             }

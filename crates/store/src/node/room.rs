@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -13,15 +14,14 @@ use leaseflow_protocol::version::ClusterVersion;
 use tokio::time::sleep;
 
 use crate::client::Client;
-use crate::config::NodeConfig;
 use crate::net::Purpose;
 use crate::raft::context::Context;
 use crate::status::{NodeStatus, Room};
+use crate::storage::volume::Volume;
 use crate::threads::blocking;
 
-const CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// Several seconds of a busy node's writes.
-const RESERVE_BYTES: u64 = 1 << 30;
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const REPORT_REST: Duration = Duration::from_millis(400);
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
 /// An hour's, over which merges take room and give it back.
 const SAMPLES_MAX: usize = 360;
@@ -43,34 +43,47 @@ impl Trend {
     }
 }
 
-pub(super) async fn watch(config: &NodeConfig, context: &Context) -> Infallible {
-    let (mut trend, mut was_short, mut client) = (Trend::default(), false, None);
+pub(super) async fn watch(volume: Arc<Volume>, context: &Context) -> Infallible {
+    tokio::select! {
+        never = measure(&volume, context) => never,
+        never = report(&volume, context) => never,
+    }
+}
+
+async fn measure(volume: &Arc<Volume>, context: &Context) -> Infallible {
+    let mut trend = Trend::default();
     loop {
-        let directory = config.directory.clone();
-        if let Ok(disk) = blocking(move || Ok(rustix::fs::statvfs(&directory)?)).await {
-            let [size_bytes, free_bytes] =
-                [disk.f_blocks, disk.f_bavail].map(|it| it * disk.f_frsize);
-            let usual_bytes = RESERVE_BYTES.min(size_bytes / 4);
-            let reserve_bytes =
-                config.reserve_mib.map_or(usual_bytes, |mib| mib.saturating_mul(1 << 20));
-            // So that writes are not let in and refused by turns.
-            let margin_bytes = if was_short { reserve_bytes / 8 } else { 0 };
-            let is_short = free_bytes < reserve_bytes.saturating_add(margin_bytes);
+        let volume = volume.clone();
+        if let Ok(Some(room)) = blocking(move || Ok(volume.check())).await {
+            let Room { free_bytes, is_short, .. } = room;
             let full_in_s = trend.record(Instant::now(), free_bytes);
-            *context.metrics.room.lock() =
-                Some(Room { size_bytes, free_bytes, full_in_s, is_short, reserve_bytes });
-            if is_short && !was_short {
+            let before = context.metrics.room.lock().replace(Room { full_in_s, ..room });
+            if is_short && !before.is_some_and(|it| it.is_short) {
                 tracing::warn!(free_bytes, "the disk is nearly full; grow it, or add store nodes");
             }
-            was_short = is_short;
         }
-        if was_short && context.version() >= ClusterVersion::FULL_DISKS && is_needed(context).await
-        {
+        sleep(CHECK_INTERVAL).await;
+    }
+}
+
+async fn report(volume: &Volume, context: &Context) -> Infallible {
+    let mut client = None;
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        let is_short = context.metrics.room.lock().is_some_and(|it| it.is_short);
+        if !is_short || context.version() < ClusterVersion::FULL_DISKS {
+            continue;
+        }
+        if is_needed(context).await {
             let client = client.get_or_insert_with(|| Client::over(context.directory.copy()));
             let report = MetaRequest::ReportFull { node: context.name.clone() };
             client.call(Request::Meta(report)).await.ok();
+            let report = MetaRequest::ReportReserveSpent;
+            if volume.is_spent() && context.version() >= report.version() {
+                client.call(Request::Meta(report)).await.ok();
+            }
         }
-        sleep(CHECK_INTERVAL).await;
+        sleep(REPORT_REST).await;
     }
 }
 

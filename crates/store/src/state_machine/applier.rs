@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use leaseflow_machines::{Directive, Grants, LeaderEpoch, Records};
 use leaseflow_protocol::FencingToken;
@@ -15,11 +16,13 @@ use super::history::History;
 use super::records::Rows;
 use super::saved::{self, Applied, Saved};
 use super::state::{Effect, Query, Setting, Shard, State};
+use super::urging::{Standing, Urge, Urging};
 use crate::command::{Command, Outcome};
 use crate::consensus::LogId;
 use crate::control::splits::key_range::KeyRange;
 use crate::scheduling::giving_way;
 use crate::shape::{Group, Shape};
+use crate::status::Room;
 use crate::storage::Table;
 use crate::storage::table::changes::{Change, Changes};
 
@@ -46,6 +49,7 @@ pub(super) struct Applier {
     /// What it last had the table give back the room of.
     reclaimed: Obsolete,
     forgetting: Forgetting,
+    urging: Urging,
 }
 
 /// A forgotten id can be dropped only once the low-water mark has passed it, so a compaction waits for that.
@@ -141,11 +145,24 @@ impl Applier {
             page_bytes: PAGE_BYTES_MAX.min(buffer_bytes_max / 2),
             reclaimed,
             forgetting: Forgetting::default(),
+            urging: Urging::default(),
         })
     }
 
     pub(super) fn records(&self) -> Option<&Records> {
         if let Shard::Records(records) = &self.state.shard { Some(records) } else { None }
+    }
+
+    /// `None` if the buffer has no rows.
+    pub(super) fn buffered_bytes(&self) -> Option<u64> {
+        let buffer = &self.cache.buffer;
+        (buffer.fresh_rows() > 0).then(|| buffer.fresh_bytes() as u64)
+    }
+
+    pub(super) fn handle_time(&mut self, passed: Duration, room: Option<Room>) {
+        let Some(tombstones) = self.records().map(Records::tombstones) else { return };
+        let now = Standing { tombstones, buffered_bytes: self.buffered_bytes() };
+        self.urging.handle_time(passed, now, room);
     }
 
     fn obsolete(&mut self) -> Obsolete {
@@ -160,6 +177,7 @@ impl Applier {
             expired_before_ms = horizon_ms;
         }
         if ids_before_ms > self.reclaimed.ids_before_ms
+            || self.urging.urge == Some(Urge::Compaction)
             || tombstones.saturating_sub(self.reclaimed.tombstones) > rows / ROWS_PER_TOMBSTONE_MIN
         {
             let compactions = compactions + 1;
@@ -171,12 +189,13 @@ impl Applier {
 
     /// Whether a checkpoint would let enough rows be dropped to be worth making.
     pub(super) fn has_room_to_give_back(&mut self) -> bool {
-        self.obsolete() != self.reclaimed
+        self.obsolete() != self.reclaimed || self.urging.urge.is_some()
     }
 
     /// What the table may drop, once it has been brought up to date and flushed.
     pub(super) fn take_obsolete(&mut self) -> (Obsolete, Option<Records>) {
         self.reclaimed = self.obsolete();
+        self.urging.handle_checkpoint(self.records().map_or(0, Records::tombstones));
         (self.reclaimed, self.records().cloned())
     }
 

@@ -22,6 +22,7 @@ mod screening;
 mod state;
 #[cfg(test)]
 mod tests;
+mod urging;
 #[cfg(test)]
 mod versions;
 mod write_back;
@@ -29,6 +30,7 @@ mod write_back;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::time::Duration;
 
 use futures::{Stream, TryStreamExt};
 use leaseflow_protocol::Value;
@@ -57,6 +59,7 @@ use crate::consensus::{Entry, LogId, Proposal, Types, epoch_of, version_of};
 use crate::control::splits::key_range::KeyRange;
 use crate::fingerprint::Fingerprint;
 use crate::shape::{Group, NodeIndex, Shape};
+use crate::status::Room;
 use crate::storage::{Cursor, Table};
 use crate::threads::{background, blocking, until_unshared};
 
@@ -152,9 +155,20 @@ impl StateMachine {
         self.buffer_bytes_max.store(bytes, Ordering::Relaxed);
     }
 
-    pub(crate) async fn table_bytes(&self) -> io::Result<u64> {
+    /// Gives its size in bytes, and has room kept for it.
+    pub(crate) async fn measure_table(&self) -> io::Result<u64> {
         let table = self.applier.lock().cache.table.clone();
-        blocking(move || Ok(table.size_bytes())).await
+        let buffered_bytes = self.applier.lock().buffered_bytes();
+        blocking(move || {
+            table.keep_room(buffered_bytes.unwrap_or(0));
+            Ok(table.size_bytes())
+        })
+        .await
+    }
+
+    /// That may be a [reason to checkpoint](urging).
+    pub(crate) fn handle_time(&self, passed: Duration, room: Option<Room>) {
+        self.applier.lock().handle_time(passed, room);
     }
 
     /// The latest that any entry which it has applied names.

@@ -10,6 +10,7 @@ mod log;
 pub(crate) mod retention;
 mod seal;
 pub(crate) mod table;
+pub(crate) mod volume;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -241,7 +242,11 @@ pub(crate) trait Table: Send + Sync + 'static {
         0
     }
 
-    /// That estimate as of the last compaction, if one has ended since the last checkpoint. It never waits.
+    /// Has room kept for its next checkpoint and its merges, and holds back those that have none.
+    /// Call it now and then.
+    fn keep_room(&self, _buffered_bytes: u64) {}
+
+    /// The estimate of rows as of the last compaction, if one has ended since the last checkpoint. It never waits.
     fn rows_left_by_compaction(&self) -> Option<u64> {
         None
     }

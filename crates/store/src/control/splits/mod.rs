@@ -8,3 +8,4 @@ pub(crate) mod key_range;
 pub(crate) mod lineage;
 pub(crate) mod operator;
 mod repair;
+mod room;

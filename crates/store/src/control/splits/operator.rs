@@ -23,6 +23,7 @@ use crate::control::plan;
 use crate::control::plan::Zones;
 use crate::control::splits::key_range::{KeyPlace, KeyRange};
 use crate::control::splits::lineage::SPREAD_GROUPS_MAX;
+use crate::control::splits::room::Filling;
 use crate::membership::Nodes;
 use crate::net::{Purpose, Service};
 use crate::rollback::startup::Report;
@@ -152,6 +153,7 @@ impl Client {
         let journals = (shape.journal_groups..wanted.journals).map(Group::Journals);
         let records = (shape.record_groups..wanted.records).map(Shard).map(Group::Records);
         let (known, mut placement) = (self.directory.placement(), self.placement());
+        let filling = &Filling::default();
         let mut add = |child| {
             let step = if let Some(founding) = known.added.get(&child) {
                 // Its parent may have gone back and forgotten it, and must not put it elsewhere.
@@ -164,7 +166,16 @@ impl Client {
                     false => SplitStep::CreateChildAsOf(child, nodes, desired.clone()),
                 }
             };
-            self.await_settled(desired, child, step, report)
+            async move {
+                if let SplitStep::CreateChild(_, nodes) | SplitStep::CreateChildAsOf(_, nodes, _) =
+                    &step
+                {
+                    filling.begin(self, (child, nodes), report).await;
+                }
+                let settled = self.await_settled(desired, child, step, report).await;
+                filling.end(child);
+                settled
+            }
         };
         stream::iter(journals).then(&mut add).try_collect::<()>().await?;
         // A page waits for two logs in turn, so about one group for each node is filled at a time.

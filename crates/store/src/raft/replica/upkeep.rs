@@ -186,8 +186,10 @@ impl Replica {
     /// Keeps up with the size of its table, and with its share of a node that gains or loses groups.
     pub(super) async fn track_sizes(&self) -> io::Result<Infallible> {
         loop {
-            self.table_bytes.store(self.machine.table_bytes().await?, Ordering::Relaxed);
+            self.table_bytes.store(self.machine.measure_table().await?, Ordering::Relaxed);
             sleep(SIZE_INTERVAL).await;
+            let room = *self.context.metrics.room.lock();
+            self.machine.handle_time(SIZE_INTERVAL, room);
             self.machine.limit_buffer(self.context.buffer_share_bytes());
             let log_bytes = self.context.log_share_bytes(self.group.tier());
             self.log_share_bytes.store(log_bytes, Ordering::Relaxed);

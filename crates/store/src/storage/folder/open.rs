@@ -19,6 +19,7 @@ use crate::shape::{Group, Identity, Tier};
 use crate::storage::damage::{Fault, Suspects};
 use crate::storage::log::Logs;
 use crate::storage::table::tables::Tables;
+use crate::storage::volume::Volume;
 use crate::storage::{Disk, Header, LogWrite, Stop, Table};
 
 pub(crate) struct OpenFolder {
@@ -69,6 +70,10 @@ impl OpenFolder {
 
     pub(super) fn verify_table(&self, group: Group, suspicion: &Fault) -> io::Result<()> {
         self.tables.verify(group, self.header(group)?, &suspicion.to_string())
+    }
+
+    pub(crate) fn volume(&self) -> Arc<Volume> {
+        self.tables.generations.volume.clone()
     }
 
     /// Gives back the space of purged entries and deleted files. Call it now and then.

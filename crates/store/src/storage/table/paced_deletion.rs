@@ -29,6 +29,11 @@ impl PacedDeletion {
         Self { root, held: HashMap::new() }
     }
 
+    /// What all the files take, with those that are not yet cut down.
+    pub(super) fn held_bytes(&self) -> u64 {
+        self.held.values().flat_map(File::metadata).map(|it| it.len()).sum()
+    }
+
     /// Call it now and then. A file that comes and goes between two calls is freed at once.
     pub(super) fn work(&mut self) {
         let mut unseen = std::mem::take(&mut self.held);

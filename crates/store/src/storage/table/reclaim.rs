@@ -2,7 +2,8 @@
 //!
 //! Such rows already read as absent, so replicas may drop them at different times. Every compaction
 //! of a whole table drops some, which costs no write of its own. So that an idle table shrinks
-//! too, such compactions are also asked for. However often, they take only a small share of the time.
+//! too, such compactions are also asked for. However often, they take only a small share of the time,
+//! unless the disk is short. Each waits until there is room for what it will write.
 
 use std::fs;
 use std::sync::Arc;
@@ -12,13 +13,16 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use leaseflow_machines::Records;
+use lz4_flex::block::{compress_into, get_maximum_output_size};
 use parking_lot::Mutex;
-use rocksdb::properties::{ESTIMATE_NUM_KEYS, LIVE_SST_FILES_SIZE};
-use rocksdb::{CompactOptions, DB};
+use rocksdb::properties::{ESTIMATE_NUM_KEYS, LIVE_SST_FILES_SIZE, PropName};
+use rocksdb::{CompactOptions, DB, ReadOptions};
 use serde::{Deserialize, Serialize};
 
 use super::compaction::Compactions;
+use crate::scheduling::give_way;
 use crate::storage::seal;
+use crate::storage::volume::{Allotment, Volume};
 
 /// A forced compaction is followed by a second's rest for each so many bytes that it wrote. Its
 /// own length would be a poor measure, since it waits for every other thread.
@@ -26,6 +30,12 @@ const BYTES_PER_SECOND_OF_REST: u64 = 512 << 10;
 /// A table as small as this needs none.
 const FREE_BYTES: u64 = 32 << 20;
 const REST_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// While the disk is short, a rest is this many times as long as the work before it.
+const SHORT_REST_PER_WORK: u32 = 2;
+/// RocksDB compresses about so much at a time.
+const BLOCK_BYTES: usize = 4 << 10;
+/// What it adds to a row: its lengths, its sequence number, and its share of the filter and index.
+const ROW_OVERHEAD_BYTES: u64 = 12;
 const PROGRESS: &str = "reclaimed";
 
 /// Compacts a whole table in the background when asked, and stops when it is dropped.
@@ -41,6 +51,7 @@ pub(super) struct Reclaimer {
 struct Shared {
     database: Arc<DB>,
     compactions: Compactions,
+    volume: Arc<Volume>,
     requested: Mutex<Receiver<()>>,
     /// About how many the last compaction left. `None` after each checkpoint, which adds rows.
     rows_left: Mutex<Option<u64>>,
@@ -62,12 +73,13 @@ struct Progress {
 
 impl Reclaimer {
     /// `database` must have been opened with `compactions` as its filter.
-    pub(super) fn start(database: Arc<DB>, compactions: Compactions) -> Self {
+    pub(super) fn start(database: Arc<DB>, compactions: Compactions, volume: Arc<Volume>) -> Self {
         let (requests, requested) = sync_channel(1);
         let saved = fs::read(database.path().join(PROGRESS)).unwrap_or_default();
         let progress = Mutex::new(seal::open(&saved).unwrap_or_default());
         let (requested, rows_left) = (requested.into(), None.into());
-        let shared = Arc::new(Shared { database, compactions, requested, rows_left, progress });
+        let shared =
+            Arc::new(Shared { database, compactions, volume, requested, rows_left, progress });
         let reclaimer = Self { shared, compactions_asked: 0.into(), requests, thread: None.into() };
         reclaimer.start_thread();
         reclaimer
@@ -123,15 +135,62 @@ impl Shared {
         fs::write(self.database.path().join(PROGRESS), seal::close(progress)).ok();
     }
 
+    fn count(&self, name: &PropName) -> u64 {
+        self.database.property_int_value(name).ok().flatten().unwrap_or(0)
+    }
+
+    /// About what a compaction would write. It reads the whole table.
+    fn compacted_bytes(&self) -> u64 {
+        let mut options = ReadOptions::default();
+        options.fill_cache(false);
+        let mut rows = self.database.raw_iterator_opt(options);
+        let (mut block, mut packed, mut bytes) = (Vec::new(), Vec::new(), 0);
+        rows.seek_to_first();
+        while let Some((key, row)) = rows.item().filter(|_| !self.compactions.is_closed()) {
+            block.extend_from_slice(key);
+            block.extend_from_slice(row);
+            bytes += ROW_OVERHEAD_BYTES;
+            if block.len() >= BLOCK_BYTES {
+                packed.resize(get_maximum_output_size(block.len()), 0);
+                bytes += compress_into(&block, &mut packed).expect("it has room") as u64;
+                block.clear();
+                give_way();
+            }
+            rows.next();
+        }
+        bytes + block.len() as u64
+    }
+
+    /// `None` if the table is closed first.
+    fn await_room(&self) -> Option<Allotment> {
+        // The table's size when it was last read, and how much of that a compaction would drop.
+        let (mut weighed_bytes, mut dead_bytes, mut next_at) = (0, 0, Instant::now());
+        while !self.compactions.is_closed() {
+            let (size_bytes, began) = (self.count(LIVE_SST_FILES_SIZE), Instant::now());
+            if let Some(room) = self.volume.allot(size_bytes.max(weighed_bytes) - dead_bytes) {
+                return Some(room);
+            } else if size_bytes == weighed_bytes || began < next_at {
+                thread::park_timeout(REST_CHECK_INTERVAL);
+            } else {
+                weighed_bytes = size_bytes;
+                dead_bytes = size_bytes.saturating_sub(self.compacted_bytes());
+                next_at = Instant::now() + began.elapsed() * SHORT_REST_PER_WORK;
+            }
+        }
+        None
+    }
+
     fn compact_when_asked(&self) {
         let Self { database, compactions, .. } = self;
-        let count = |name| database.property_int_value(name).ok().flatten().unwrap_or(0);
+        let count = |name| self.count(name);
         let mut options = CompactOptions::default();
         options.set_exclusive_manual_compaction(false);
         let (requested, mut next_at, mut rows) = (self.requested.lock(), Instant::now(), 0);
+        let mut short_next_at = next_at;
         while requested.recv().is_ok() {
             // A rest ends early once most rows have left, as they do for generations.
             while Instant::now() < next_at
+                && (Instant::now() < short_next_at || !self.volume.is_short())
                 && !compactions.is_closed()
                 && count(ESTIMATE_NUM_KEYS) >= rows / 2
             {
@@ -140,9 +199,15 @@ impl Shared {
             if compactions.is_closed() {
                 return;
             }
-            let wanted = self.progress.lock().wanted.take();
+            let (wanted, mut worked) = (self.progress.lock().wanted.take(), Duration::ZERO);
             // The first settles every operand, and only the second can drop what that leaves.
-            (0..2).for_each(|_| database.compact_range_opt(None::<&[u8]>, None::<&[u8]>, &options));
+            for _ in 0..2 {
+                let Some(_room) = self.await_room() else { return };
+                let began = Instant::now();
+                database.compact_range_opt(None::<&[u8]>, None::<&[u8]>, &options);
+                worked += began.elapsed();
+            }
+            short_next_at = Instant::now() + worked * SHORT_REST_PER_WORK;
             rows = count(ESTIMATE_NUM_KEYS);
             *self.rows_left.lock() = Some(rows);
             let rest_bytes = count(LIVE_SST_FILES_SIZE).saturating_sub(FREE_BYTES);

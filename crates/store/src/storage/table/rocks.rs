@@ -22,6 +22,7 @@ use super::tuning::{COMPACTED_SORTED_RUNS_MIN, Tuning};
 use crate::scheduling::SmallSteps;
 use crate::storage::damage::{DiskPart, Fault, Suspects, names_a_shortage};
 use crate::storage::table::changes::Change;
+use crate::storage::volume::Volume;
 use crate::storage::{Cursor, Sorted, Table, Visit};
 
 const NEXT_SST: &str = "next-run";
@@ -41,6 +42,9 @@ pub(crate) struct RocksTable {
     suspects: Suspects,
     /// The last boot may have ended between dropping rows and freeing their space.
     may_owe_a_compaction: AtomicBool,
+    volume: Arc<Volume>,
+    /// A compaction cannot be called off, so RocksDB may begin one only while any would fit.
+    compacts_by_itself: AtomicBool,
 }
 
 impl RocksTable {
@@ -49,10 +53,13 @@ impl RocksTable {
         is_new: bool,
         tuning: &Tuning,
         compactions: Compactions,
+        volume: Arc<Volume>,
         suspects: Suspects,
     ) -> io::Result<Self> {
         let mut options = tuning.table.clone();
         options.create_if_missing(is_new);
+        let has_room = volume.fits(folder.sorted_runs_bytes());
+        options.set_disable_auto_compactions(!has_room);
         options.set_compaction_filter_factory(compactions.clone());
         // Its one family is named only because reading many rows at once needs a handle.
         let family = [(DEFAULT_COLUMN_FAMILY_NAME, options.clone())];
@@ -60,12 +67,14 @@ impl RocksTable {
         let place = DiskPart::Table(folder.group);
         let database = Arc::new(opened.map_err(|error| suspects.report(place, fault_of(&error)))?);
         Ok(Self {
-            reclaimer: Reclaimer::start(database.clone(), compactions),
+            reclaimer: Reclaimer::start(database.clone(), compactions, volume.clone()),
             database,
             sst_options: tuning.sst.clone(),
             folder,
             suspects,
             may_owe_a_compaction: true.into(),
+            volume,
+            compacts_by_itself: has_room.into(),
         })
     }
 
@@ -237,6 +246,16 @@ impl Table for RocksTable {
     fn size_bytes(&self) -> u64 {
         let size = self.database.property_int_value(rocksdb::properties::LIVE_SST_FILES_SIZE);
         size.ok().flatten().unwrap_or(0)
+    }
+
+    fn keep_room(&self, buffered_bytes: u64) {
+        let has_room = self.volume.fits(self.size_bytes() + buffered_bytes);
+        let option = [("disable_auto_compactions", if has_room { "false" } else { "true" })];
+        if has_room != self.compacts_by_itself.load(Ordering::Relaxed)
+            && self.database.set_options(&option).is_ok()
+        {
+            self.compacts_by_itself.store(has_room, Ordering::Relaxed);
+        }
     }
 
     fn rows_left_by_compaction(&self) -> Option<u64> {

@@ -57,6 +57,13 @@ impl TableFolder {
         self.home.join(self.number.to_string())
     }
 
+    /// About what the mutable part takes.
+    pub(super) fn sorted_runs_bytes(&self) -> u64 {
+        let files = fs::read_dir(self.path()).into_iter().flatten().flatten();
+        let runs = files.filter(|it| it.path().extension().is_some_and(|ending| ending == "sst"));
+        runs.flat_map(|it| it.metadata()).map(|it| it.len()).sum()
+    }
+
     pub(super) fn adopt(&self) -> io::Result<()> {
         let mut mark = File::create(self.path().join(ADOPTED))?;
         self.is_adopted.store(true, Ordering::Relaxed);

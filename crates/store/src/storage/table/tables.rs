@@ -4,6 +4,8 @@ use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Instant;
 
 use parking_lot::Mutex;
 
@@ -18,6 +20,7 @@ use crate::config::NodeConfig;
 use crate::shape::Group;
 use crate::storage::damage::{DiskPart, Fault, Suspects};
 use crate::storage::durable::sync_directory;
+use crate::storage::volume::Volume;
 use crate::storage::{Header, Table};
 
 type Opened = (Arc<Layered>, Arc<RocksTable>);
@@ -34,13 +37,24 @@ pub(crate) struct Tables {
 
 impl Tables {
     pub(crate) fn open(data: &Path, node: &NodeConfig, suspects: Suspects) -> io::Result<Self> {
+        Self::on(Volume::of(data.into(), node.reserve_mib).into(), data, node, suspects)
+    }
+
+    pub(super) fn on(
+        volume: Arc<Volume>,
+        data: &Path,
+        node: &NodeConfig,
+        suspects: Suspects,
+    ) -> io::Result<Self> {
+        let mut generations = Settings::new(node.buffer_bytes_max(), node.filter_bytes_max());
+        generations.volume = volume;
         let root = data.join("tables");
         fs::create_dir_all(&root)?;
         Ok(Self {
             paced_deletion: PacedDeletion::of(root.clone()).into(),
             root,
             turn: Turn::default(),
-            generations: Settings::new(node.buffer_bytes_max(), node.filter_bytes_max()).into(),
+            generations: generations.into(),
             block_cache_bytes: node.block_cache_bytes(),
             tuning: Tuning::new(node).map_err(io::Error::other)?,
             suspects,
@@ -88,7 +102,11 @@ impl Tables {
     }
 
     pub(crate) fn stage(&self, group: Group) -> io::Result<Arc<Layered>> {
-        Ok(self.open_next(group)?.0)
+        let is_large = matches!(group, Group::Records(_));
+        let room = self.generations.volume.admit_snapshot(is_large, Instant::now())?;
+        let (table, _) = self.open_next(group)?;
+        table.arrive_within(room);
+        Ok(table)
     }
 
     fn open_next(&self, group: Group) -> io::Result<Opened> {
@@ -116,7 +134,9 @@ impl Tables {
         // The row cache pays for the rest of the generations' filters.
         let paid_bytes = (self.generations.filter_bytes() / 3).min(self.block_cache_bytes / 8 * 7);
         self.tuning.cache.clone().set_capacity(self.block_cache_bytes - paid_bytes);
-        self.paced_deletion.lock().work();
+        let mut paced_deletion = self.paced_deletion.lock();
+        paced_deletion.work();
+        self.generations.volume.files_bytes.store(paced_deletion.held_bytes(), Ordering::Relaxed);
     }
 
     fn report_lost(&self, group: Group, home: &Path) -> io::Error {
@@ -134,7 +154,9 @@ impl Tables {
         let files = Arc::new(Directory::within(&folder.path(), group, self.suspects.clone()));
         let (current, suspects) = (Current::default(), self.suspects.clone());
         let compactions = Compactions::taking(self.turn.clone(), current.clone());
-        let mutable = Arc::new(RocksTable::open(folder, new, &self.tuning, compactions, suspects)?);
+        let volume = self.generations.volume.clone();
+        let mutable =
+            Arc::new(RocksTable::open(folder, new, &self.tuning, compactions, volume, suspects)?);
         let table = Layered::open(mutable.clone(), current, files, self.generations.clone())?;
         Ok((table.into(), mutable))
     }

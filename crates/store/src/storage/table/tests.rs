@@ -17,14 +17,20 @@ use crate::codec::encode;
 use crate::shape::Group;
 use crate::storage::Table;
 use crate::storage::table::changes::Change;
+use crate::storage::volume::Volume;
+use crate::storage::volume::tests::dialled;
 use crate::{ClusterId, NodeConfig};
 
 const GROUP: Group = Group::Records(Shard(0));
 
 fn open(data: &Path) -> Tables {
+    open_on(Arc::default(), data)
+}
+
+fn open_on(volume: Arc<Volume>, data: &Path) -> Tables {
     let unused = SocketAddr::from(([0; 4], 0));
     let node = NodeConfig::new(ClusterId(1), 0, data.into(), vec!["".into()], unused, unused);
-    Tables::open(data, &node, Default::default()).unwrap()
+    Tables::on(volume, data, &node, Default::default()).unwrap()
 }
 
 fn until(is_so: impl Fn() -> bool) {
@@ -127,4 +133,43 @@ fn rocksdbs_own_log_does_not_grow_with_use() {
     }
     drop(table);
     assert!(!std::fs::read_to_string(log).unwrap().contains("flush_finished"));
+}
+
+#[test]
+fn a_table_is_compacted_only_once_what_is_left_of_it_fits() {
+    let (scratch, (volume, set_free)) = (tempfile::tempdir().unwrap(), dialled(None));
+    let table = open_on(volume, scratch.path()).current(GROUP, Default::default()).unwrap();
+    let mut random = SmallRng::seed_from_u64(0);
+    let mut put = |key: u8, bytes| {
+        let row = Vec::from_iter((0..bytes).map(|_| random.random::<u8>()));
+        let rows = [(&[0][..], &[1][..]), (&[1, key], &row), (&[2], &[1])];
+        table.write(&mut rows.into_iter().map(|(key, row)| (key, Change::Put(row)))).unwrap();
+        table.flush().unwrap();
+        table.keep_room(0);
+    };
+    let runs = || {
+        let files = scratch.path().join(format!("tables/{GROUP}/0")).read_dir().unwrap();
+        files.flatten().filter(|file| file.path().extension() == Some("sst".as_ref())).count()
+    };
+    set_free(50_000);
+    // More than would make writes wait for a compaction.
+    (0..50).for_each(|key| put(key, 10_000));
+    table.drop_obsolete(Default::default(), 1);
+    (0..10).for_each(|key| put(key, 0));
+    assert_eq!(runs(), 60);
+    (10..48).for_each(|key| put(key, 0));
+    until(|| table.size_bytes() < 50_000);
+    assert_eq!(table.get(&[1, 49]).unwrap().unwrap().len(), 10_000);
+}
+
+#[test]
+fn a_snapshot_is_given_up_before_it_fills_the_disk() {
+    let (scratch, (volume, set_free)) = (tempfile::tempdir().unwrap(), dialled(None));
+    let tables = open_on(volume, scratch.path());
+    let _own = tables.current(GROUP, Default::default()).unwrap();
+    let staged = tables.stage(GROUP).unwrap();
+    let write = |key: &[u8]| staged.write(&mut [(key, Change::Put(b"row"))].into_iter());
+    write(b"first").unwrap();
+    set_free(100 << 20);
+    assert_eq!(write(b"second").unwrap_err().kind(), std::io::ErrorKind::StorageFull);
 }

@@ -119,6 +119,11 @@ impl Generation {
             .unwrap_or_else(|next| next.saturating_sub(1))
     }
 
+    /// The block that has this byte of the file.
+    pub(super) fn block_at(&self, offset: u64) -> usize {
+        self.blocks.ends.partition_point(|(end, _)| u64::from(*end) <= offset)
+    }
+
     /// Those that may have any of `keys`.
     pub(super) fn blocks_of(&self, keys: &Range<Vec<u8>>) -> Range<usize> {
         let overlaps = *keys.start <= *self.last_key() && *self.first_key() < *keys.end;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, iter};
 
 use itertools::Itertools;
@@ -23,6 +23,7 @@ use super::settings::Settings;
 use super::tending::{Shared, Tender};
 use super::transfer::{self, Arrival};
 use super::view::Current;
+use crate::storage::volume::{Footprint, SnapshotRoom};
 use crate::storage::{Census, Cursor, Sorted, Table, Visit};
 use crate::threads;
 
@@ -37,6 +38,7 @@ pub(crate) struct Layered {
     /// Until it is adopted.
     arrival: Mutex<Option<Arrival>>,
     tender: Arc<Mutex<Tender>>,
+    footprint: Arc<Mutex<Footprint>>,
     /// `None` until one is needed, and could be started.
     thread: Mutex<Option<JoinHandle<()>>>,
 }
@@ -49,10 +51,16 @@ impl Layered {
         files: Arc<dyn Files>,
         settings: Arc<Settings>,
     ) -> io::Result<Self> {
+        let footprint = settings.volume.add_table();
         let parts = Parts::open(mutable, current, files, settings)?;
         let (leave, is_closing, tender, thread) = Default::default();
         let shared = Arc::new(Shared { parts, leave, is_closing });
-        Ok(Self { shared, arrival: Some(Arrival::default()).into(), tender, thread })
+        Ok(Self { shared, arrival: Some(Arrival::default()).into(), tender, footprint, thread })
+    }
+
+    /// For a staged table.
+    pub(in crate::storage) fn arrive_within(&self, room: SnapshotRoom) {
+        self.arrival.lock().as_mut().expect("it is not adopted yet").room = Some(room);
     }
 
     /// Reads all of one generation's file, if the table still has it.
@@ -126,7 +134,11 @@ fn keep_tending(shared: &Shared, tender: &mut Tender) {
             // Damage has been reported, and a failed write to the mutable part fails the next too.
             Err(error) => {
                 tracing::warn!(%error, "a table's generations will be tended later");
-                thread::park_timeout(REST_AFTER_FAILURE);
+                let began = Instant::now();
+                // A merge's thread unparks this one as it ends.
+                while began.elapsed() < REST_AFTER_FAILURE && !shared.is_closing.load(Relaxed) {
+                    thread::park_timeout(TENDING_INTERVAL);
+                }
             }
         }
     }
@@ -240,6 +252,15 @@ impl Table for Layered {
         let view = self.parts().current.get();
         self.parts().mutable.size_bytes()
             + view.generations.iter().map(|it| it.listed.bytes).sum::<u64>()
+    }
+
+    fn keep_room(&self, buffered_bytes: u64) {
+        let Parts { current, mutable, .. } = self.parts();
+        let largest_bytes = current.get().generations.iter().map(|it| it.listed.bytes).max();
+        let copy_bytes = mutable.size_bytes().max(largest_bytes.unwrap_or(0));
+        let live_bytes = self.size_bytes();
+        *self.footprint.lock() = Footprint { live_bytes, copy_bytes, buffered_bytes };
+        mutable.keep_room(buffered_bytes);
     }
 
     fn row_count_estimate(&self) -> u64 {

@@ -31,6 +31,9 @@ mod manifest;
 #[cfg(test)]
 pub(crate) mod memory;
 mod merged;
+mod rewrite;
+#[cfg(test)]
+mod room_tests;
 mod settings;
 mod sweep;
 mod tending;

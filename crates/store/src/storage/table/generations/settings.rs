@@ -8,6 +8,8 @@ use leaseflow_protocol::version::ClusterVersion;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+use crate::storage::volume::Volume;
+
 /// Sealing takes about this much memory for each row, and may take as much as one buffer.
 const SEALING_BYTES_PER_ROW: usize = 16;
 /// A step of a sweep then takes less time than a checkpoint does.
@@ -24,7 +26,8 @@ pub(crate) struct Settings {
     pub(super) sealed_rows: usize,
     /// How many rows one step of a sweep reads. Checkpoints wait for it.
     pub(super) sweep_rows: usize,
-    /// A lane that has gained nothing for this long is merged.
+    /// A lane that has gained nothing for this long is merged. While keys are being deleted,
+    /// generations are sampled as often.
     pub(super) idle: Duration,
     /// How often generations are sampled, and how long one with few dead rows waits for more.
     pub(super) patience: Duration,
@@ -39,6 +42,7 @@ pub(crate) struct Settings {
     /// Held while a piece of a snapshot is written, so that a sync of the log waits for just one.
     pub(super) arrival_turn: Mutex<()>,
     pub(super) is_allowed: AtomicBool,
+    pub(in crate::storage) volume: Arc<Volume>,
 }
 
 impl Settings {
@@ -57,6 +61,7 @@ impl Settings {
             sweep_turn: Semaphore::new(1).into(),
             arrival_turn: Mutex::default(),
             is_allowed: false.into(),
+            volume: Arc::default(),
         }
     }
 

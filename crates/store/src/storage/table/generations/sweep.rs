@@ -60,11 +60,12 @@ pub(super) fn step(
         sweeps = Sweeps { last_mark: sweeps.last_mark, ..Sweeps::default() };
         vec![Space::Id as u8]
     });
+    // With no room to spare, it only finds what has expired.
+    let step_bytes = parts.settings.sweep_rows * STEP_BYTES_PER_ROW;
+    let room = parts.settings.volume.allot_spare(step_bytes as u64);
     let (mut found, mut read, mut bytes) = (Vec::new(), 0, 0);
     parts.mutable.for_each(from..MANIFEST_KEY.to_vec(), &mut |key, row| {
-        if read >= parts.settings.sweep_rows
-            || bytes >= parts.settings.sweep_rows * STEP_BYTES_PER_ROW
-        {
+        if read >= parts.settings.sweep_rows || bytes >= step_bytes {
             sweeps.next_key = Some(key.to_vec());
             return false;
         }
@@ -73,7 +74,7 @@ pub(super) fn step(
             sweeps.dead_bytes = sweeps.dead_bytes.saturating_add((key.len() + row.len()) as u64);
         } else {
             sweeps.note_deadline(key, row);
-            let cold = Free::of(key, row).filter(is_cold);
+            let cold = Free::of(key, row).filter(|free| room.is_some() && is_cold(free));
             found.extend(cold.map(|free| ([key, row].concat(), key.len(), free)));
         }
         (read, bytes) = (read + 1, bytes + key.len() + row.len());

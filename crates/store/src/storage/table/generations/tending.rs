@@ -2,7 +2,8 @@
 //!
 //! A row is *dead* if it is obsolete, belongs to another group by now, or is hidden. A generation
 //! whose rows expire together is deleted unread. Any other is sampled now and then, and is written
-//! again once enough of it is dead. No chore changes an answer, so replicas do them when they like.
+//! again once enough of it is dead. No chore changes an answer, so replicas do them when they like,
+//! and only with [room](crate::storage::volume) for them.
 
 use std::collections::HashMap;
 use std::io;
@@ -17,13 +18,12 @@ use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::generation::Generation;
-use super::lane::{Free, Lane};
+use super::lane::Lane;
 use super::manifest::Parts;
-use super::merged::{Direction, Merged};
+use super::rewrite::rewrite;
+use super::settings::Settings;
 use super::sweep;
-use super::writer::Writer;
 use crate::storage::table::rows::is_obsolete_row;
-use crate::threads::in_background;
 
 const SEALED_BYTES_MAX: u64 = 1 << 30;
 const SAMPLE_ROWS: usize = 64;
@@ -45,13 +45,17 @@ pub(super) struct Leave {
 }
 
 impl Leave {
-    fn covers(&self, key: &[u8], row: &[u8]) -> bool {
+    pub(super) fn covers(&self, key: &[u8], row: &[u8]) -> bool {
         self.covers_all(key, key)
             || self.records.as_ref().is_some_and(|records| is_obsolete_row(key, row, records))
     }
 
     fn covers_all(&self, first: &[u8], last: &[u8]) -> bool {
         self.ranges.iter().any(|keys| *keys.start <= *first && *last < *keys.end)
+    }
+
+    fn tombstones(&self) -> Option<u64> {
+        self.records.as_deref().map(Records::tombstones)
     }
 
     fn horizon_ms_within(&self, generation: &Generation) -> Option<u64> {
@@ -147,7 +151,8 @@ impl Tender {
         // A node's lanes fill together, and can wait for each other unless they fall behind.
         let young_rows: usize = young.iter().map(|it| it.summary.rows).sum();
         let can_wait = settings.is_merging() && young_rows < settings.sealed_rows / 2 * 3;
-        if is_due && !can_wait { rewrite(shared, &inputs, leave, false) } else { Ok(false) }
+        let room = (is_due && !can_wait).then(|| settings.volume.allot_spare(bytes)).flatten();
+        room.map_or(Ok(false), |room| rewrite(shared, &inputs, leave, false, &room))
     }
 
     fn clean(
@@ -156,11 +161,14 @@ impl Tender {
         all: &[Arc<Generation>],
         leave: &Leave,
     ) -> io::Result<bool> {
-        let patience = shared.parts.settings.patience;
+        let Settings { patience, idle, ref volume, .. } = *shared.parts.settings;
         for generation in all {
             let note = self.notes.get_mut(&generation.file.number).expect("each has a note");
             let is_fresh = note.sampled.as_ref().is_some_and(|(at, then)| {
+                let may_have_lost_keys =
+                    generation.summary.lane != Lane::Ids && then.tombstones() != leave.tombstones();
                 at.elapsed() < patience
+                    && (at.elapsed() < idle || !may_have_lost_keys)
                     && (then.asked, &then.ranges) == (leave.asked, &leave.ranges)
                     && then.horizon_ms_within(generation) == leave.horizon_ms_within(generation)
             });
@@ -170,10 +178,13 @@ impl Tender {
                 let since = note.partly_dead_since.unwrap_or_else(Instant::now);
                 note.partly_dead_since = (note.dead_rows >= PARTLY_DEAD_ROWS).then_some(since);
             }
-            if note.dead_rows >= MOSTLY_DEAD_ROWS
-                || note.partly_dead_since.is_some_and(|since| since.elapsed() >= patience)
-            {
-                return rewrite(shared, std::slice::from_ref(generation), leave, true);
+            let is_due = note.dead_rows >= MOSTLY_DEAD_ROWS
+                || note.dead_rows > 0 && volume.is_short()
+                || note.partly_dead_since.is_some_and(|since| since.elapsed() >= patience);
+            let live_rows = (SAMPLE_ROWS - note.dead_rows) as u64;
+            let live_bytes = generation.listed.bytes * live_rows / SAMPLE_ROWS as u64;
+            if is_due && let Some(room) = volume.allot(live_bytes) {
+                return rewrite(shared, std::slice::from_ref(generation), leave, true, &room);
             }
         }
         Ok(false)
@@ -216,13 +227,22 @@ fn expire(shared: &Shared, all: &[Arc<Generation>], leave: &Leave) -> io::Result
     if dead.is_empty() { Ok(false) } else { shared.parts.replace(&dead, &[]).map(|()| true) }
 }
 
-/// How many of [`SAMPLE_ROWS`] are dead. They are spread over the blocks, so large rows count for more.
+/// How many of [`SAMPLE_ROWS`] are dead. They are spread over its bytes, so large rows count for more.
 fn sample(parts: &Parts, generation: &Generation, leave: &Leave) -> io::Result<usize> {
     let mut dead_rows = 0;
-    let places = (0..SAMPLE_ROWS).map(|number| number * generation.block_count());
-    for (number, places) in &places.chunk_by(|place| place / SAMPLE_ROWS) {
+    let (bytes, count) =
+        (generation.block_bytes(generation.block_count() - 1).end, SAMPLE_ROWS as u64);
+    let offsets = (0..count).map(|number| (2 * number + 1) * bytes / (2 * count));
+    for (number, offsets) in &offsets.chunk_by(|offset| generation.block_at(*offset)) {
         let block = generation.block(number, |_| true)?;
-        let rows = places.map(|place| place % SAMPLE_ROWS * block.len() / SAMPLE_ROWS);
+        let Range { start, end } = generation.block_bytes(number);
+        let mut unpacked_bytes = 0;
+        let row_ends = Vec::from_iter((0..block.len()).map(|at| {
+            unpacked_bytes += (block.key(at).len() + block.row(at).len()) as u64;
+            unpacked_bytes
+        }));
+        let places = offsets.map(|offset| (offset - start) * unpacked_bytes / (end - start));
+        let rows = places.map(|place| row_ends.partition_point(|end| *end <= place));
         for (count, at) in rows.dedup_with_count() {
             let (key, row) = (block.key(at), block.row(at));
             if leave.covers(key, row) || parts.mutable.get(key)?.is_some() {
@@ -231,61 +251,4 @@ fn sample(parts: &Parts, generation: &Generation, leave: &Leave) -> io::Result<u
         }
     }
     Ok(dead_rows)
-}
-
-/// Merges `inputs` into a sealed generation, and a young one of the rows that do not fit. Says
-/// whether it had its turn.
-fn rewrite(
-    shared: &Shared,
-    inputs: &[Arc<Generation>],
-    leave: &Leave,
-    drops_hidden: bool,
-) -> io::Result<bool> {
-    let Ok(_turn) = shared.parts.settings.merge_turns.try_acquire() else { return Ok(false) };
-    let work = || merge(shared, inputs, leave, drops_hidden);
-    // It holds no lock, so it can give way to checkpoints too, which entries may be waiting for.
-    let outputs = if shared.parts.settings.has_threads { in_background(work) } else { work() };
-    outputs?.map_or(Ok(false), |outputs| shared.parts.replace(inputs, &outputs).map(|()| true))
-}
-
-/// `None` if the table is being closed.
-fn merge(
-    Shared { parts, is_closing, .. }: &Shared,
-    inputs: &[Arc<Generation>],
-    leave: &Leave,
-    drops_hidden: bool,
-) -> io::Result<Option<Vec<Arc<Generation>>>> {
-    let mut rows = Merged::of(inputs, &[], Direction::Forward)?;
-    // They are durable before these go, since they were written before the manifest will be.
-    let hiding = drops_hidden.then(|| parts.mutable.clone().cursor(inputs[0].first_key()));
-    let mut hiding = hiding.into_iter().flatten().peekable();
-    let (mut outputs, mut writer) = (Vec::new(), None);
-    let mut take = |key: &[u8], row: &[u8]| -> io::Result<()> {
-        let mut is_hidden = false;
-        while let Some(later) = hiding.next_if(|it| it.as_ref().map_or(true, |it| *it.0 <= *key)) {
-            is_hidden = later?.0 == key;
-        }
-        if is_hidden || leave.covers(key, row) {
-            return Ok(());
-        }
-        let free = Free::of(key, row).ok_or_else(|| io::Error::other("a row is not free"))?;
-        let output = match &mut writer {
-            Some(writer) => writer,
-            None => {
-                writer.insert(Writer::new(parts.create_file()?, free.lane, outputs.is_empty())?)
-            }
-        };
-        output.push(key, row, free)?;
-        if let Some(full) = writer.take_if(|it| it.rows() == parts.settings.sealed_rows) {
-            outputs.push(full.finish()?);
-        }
-        Ok(())
-    };
-    while rows.next(&mut take)?.transpose()?.is_some() {
-        if is_closing.load(Ordering::Relaxed) {
-            return Ok(None);
-        }
-    }
-    outputs.extend(writer.map(Writer::finish).transpose()?);
-    Ok(Some(outputs))
 }

@@ -16,6 +16,7 @@ use super::manifest::{MANIFEST_KEY, Manifest, Parts};
 use super::view::View;
 use super::writer::Output;
 use crate::storage::Sorted;
+use crate::storage::volume::SnapshotRoom;
 
 const PIECE_PREFIX: u8 = 0xff;
 /// The sender bears only so much silence.
@@ -59,10 +60,12 @@ pub(super) struct Arrival {
     awaited: VecDeque<Listed>,
     output: Option<Output>,
     arrived: usize,
+    pub room: Option<SnapshotRoom>,
 }
 
 impl Arrival {
     pub(super) fn write(&mut self, parts: &Parts, changes: Sorted<'_, '_>) -> io::Result<()> {
+        self.room.iter().try_for_each(SnapshotRoom::check)?;
         let (rows, others): (Vec<_>, Vec<_>) = changes.partition(|(key, _)| *key < MANIFEST_KEY);
         if !rows.is_empty() {
             parts.mutable.write(&mut rows.into_iter())?;
