@@ -10,7 +10,7 @@ use leaseflow_protocol::access::{GoodTokens, RevokedKeys};
 use leaseflow_protocol::admin::HotKey;
 use leaseflow_protocol::membership::{DeploymentId, View};
 use leaseflow_protocol::request::Code;
-use leaseflow_protocol::store::{Groups, Layout, MetaRequest, Reply, Request, Unavailable};
+use leaseflow_protocol::store::{Groups, Layout, MetaRequest, Reply, Request, Sequence, Unavailable};
 use leaseflow_protocol::{Key, Record, Tenure};
 
 use crate::action::{Action, Call, OwnPurpose, Purpose};
@@ -218,6 +218,13 @@ impl Engine {
         if let Some(current) = self.current_at(now_ms) {
             current.leave();
         }
+    }
+
+    /// A reader waits for `tenure`'s journal to be in the records through `entry`. Gives how far it
+    /// is, if that tenure is the current one and its write-backs are not failing.
+    pub fn hurry_write_back(&mut self, tenure: Tenure, entry: Sequence) -> Option<Sequence> {
+        let current = self.current.as_mut().filter(|current| current.tenure() == tenure)?;
+        current.hurry_write_back(entry)
     }
 
     /// A call to the store is over.

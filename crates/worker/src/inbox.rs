@@ -9,7 +9,7 @@ use leaseflow_engine::{
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::admin::HotKey;
 use leaseflow_protocol::membership::{DeploymentId, View};
-use leaseflow_protocol::store::{Reply, Unavailable};
+use leaseflow_protocol::store::{Reply, Sequence, Unavailable};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::clients::responder::Responder;
@@ -36,6 +36,8 @@ pub(crate) enum Input {
     /// Whether it succeeded. The engine gives out only a few uploads at a time.
     Uploaded(UploadId, UploadOutcome),
     Report(oneshot::Sender<Report>),
+    /// See [`leaseflow_engine::Engine::hurry_write_back`]. Each asker awaits its answer.
+    HurryWriteBack(Tenure, Sequence, oneshot::Sender<Option<Sequence>>),
     Leave,
     Stop,
 }

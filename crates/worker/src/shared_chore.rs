@@ -1,48 +1,60 @@
 //! Costly work that many calls need done, though once will do for all that are waiting.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 
-const REST_PER_WORK: u32 = 7;
-const REST_MAX: Duration = Duration::from_millis(500);
-/// A call then does the work by itself.
-const STUCK_AFTER: Duration = Duration::from_secs(1);
+const REST_PER_EFFORT: u32 = 7;
+const REST_MAX: Duration = Duration::from_secs(2);
+/// From the start of work that fails, or whose caller hangs up.
+const REST_IF_UNFINISHED: Duration = Duration::from_millis(500);
 
-/// It holds when the work was last done.
 #[derive(Default)]
-pub(crate) struct SharedChore(Mutex<Option<Range<Instant>>>);
+pub(crate) struct SharedChore(Mutex<Rounds>);
+
+#[derive(Default)]
+struct Rounds {
+    /// When the last one that was finished began.
+    began: Option<Instant>,
+    rests_until: Option<Instant>,
+}
 
 impl SharedChore {
     /// Returns once `work`, or another caller's, has been done from start to end since this call.
+    /// The work gives how much of its time was costly, and a rest follows in proportion.
     pub(crate) async fn have_done<E>(
         &self,
-        work: impl Future<Output = Result<(), E>>,
+        work: impl Future<Output = Result<Duration, E>>,
     ) -> Result<(), E> {
         let asked = Instant::now();
-        let Ok(mut last) = timeout(STUCK_AFTER, self.0.lock()).await else { return work.await };
-        if let Some(Range { start, end }) = *last {
-            if start > asked {
-                return Ok(());
-            }
-            sleep_until(end + REST_MAX.min((end - start) * REST_PER_WORK)).await;
+        let mut rounds = self.0.lock().await;
+        if rounds.began > Some(asked) {
+            return Ok(());
         }
-        let start = Instant::now();
-        work.await.map(|()| *last = Some(start..Instant::now()))
+        if let Some(rests_until) = rounds.rests_until {
+            sleep_until(rests_until).await;
+        }
+        let began = Instant::now();
+        rounds.rests_until = Some(began + REST_IF_UNFINISHED);
+        let rest = REST_MAX.min(work.await? * REST_PER_EFFORT);
+        *rounds = Rounds { began: Some(began), rests_until: Some(Instant::now() + rest) };
+        Ok(())
     }
 }
 
 #[tokio::test]
 async fn calls_that_come_during_the_work_share_the_next_round() {
-    let (chore, rounds) = (SharedChore::default(), std::cell::Cell::new(0));
-    let work = async || {
-        rounds.update(|count| count + 1);
-        tokio::time::sleep(Duration::from_millis(2)).await;
-        tokio::task::yield_now().await;
-        Ok::<(), ()>(())
-    };
-    futures::future::join_all((0..4).map(|_| chore.have_done(work()))).await;
-    assert_eq!(rounds.get(), 2);
+    for first_ms in [2, 1100] {
+        let (chore, rounds) = (SharedChore::default(), std::cell::Cell::new(0));
+        let work = async || {
+            rounds.update(|count| count + 1);
+            let took_ms = if rounds.get() == 1 { first_ms } else { 2 };
+            tokio::time::sleep(Duration::from_millis(took_ms)).await;
+            tokio::task::yield_now().await;
+            Ok::<_, ()>(Duration::ZERO)
+        };
+        futures::future::join_all((0..4).map(|_| chore.have_done(work()))).await;
+        assert_eq!(rounds.get(), 2);
+    }
 }

@@ -98,6 +98,10 @@ pub(crate) struct WriteBack {
     /// The oldest entry that each group may lack some of.
     lacked: Vec<Sequence>,
     through: Sequence,
+    /// A reader waits for `through` to get here, so until then no interval is drawn out.
+    awaited: Sequence,
+    /// A write-back has failed since `through` last moved.
+    is_failing: bool,
     stuck_bytes: usize,
     debt_floor_bytes: usize,
     /// Whether enough groups are owed too much.
@@ -119,6 +123,8 @@ impl WriteBack {
             unacknowledged: BTreeMap::new(),
             lacked: groups.all().map(|_| Sequence::default().next()).collect(),
             through: Sequence::default(),
+            awaited: Sequence::default(),
+            is_failing: false,
             stuck_bytes: 0,
             debt_floor_bytes: 0,
             is_in_debt: false,
@@ -136,6 +142,12 @@ impl WriteBack {
     /// The last entry whose after-images are all in their records.
     pub(crate) fn through(&self) -> Sequence {
         self.through
+    }
+
+    /// The same, for a reader that waits for `entry`. `None` if it should not wait.
+    pub(crate) fn hurry(&mut self, entry: Sequence) -> Option<Sequence> {
+        self.awaited = self.awaited.max(entry);
+        (!self.is_failing).then_some(self.through)
     }
 
     /// The same, for only the after-images of one group's keys. It never falls for any key.
@@ -223,9 +235,8 @@ impl WriteBack {
         else {
             return false;
         };
-        let interval_ms =
-            if journaled_bytes >= INTERVAL_BYTES_MIN { INTERVAL_MS } else { u64::MAX }
-                .min(self.delay_ms_max);
+        let is_urgent = journaled_bytes >= INTERVAL_BYTES_MIN || self.through < self.awaited;
+        let interval_ms = if is_urgent { INTERVAL_MS } else { u64::MAX }.min(self.delay_ms_max);
         let phase_ms = u64::from(self.tenure.0) * 37
             + u64::from(group.0) * interval_ms / self.outboxes.len() as u64;
         (now_ms + phase_ms) / interval_ms > (since_ms + phase_ms) / interval_ms
@@ -333,6 +344,7 @@ impl WriteBack {
 
     pub(crate) fn handle_reply(&mut self, call: CallId, succeeded: bool, now_ms: u64) {
         self.calls.finish(call, succeeded, now_ms);
+        self.is_failing |= !succeeded && self.unacknowledged.contains_key(&call);
         if succeeded
             && let Some(((_, bytes, _), group)) = self.unacknowledged.remove(&call).zip(call.group)
         {
@@ -360,6 +372,7 @@ impl WriteBack {
             oldest > self.through,
             "an entry was trimmable before its after-images were written back"
         );
+        self.is_failing &= oldest == self.through.next();
         self.through = Sequence(oldest.0 - 1);
         self.tail.advance(&self.lacked, now_ms);
     }

@@ -6,7 +6,7 @@ use leaseflow_protocol::access::{GoodTokens, RevokedKeys};
 use leaseflow_protocol::membership::{View, rendezvous_hash};
 use leaseflow_protocol::request::Code;
 use leaseflow_protocol::store::{
-    JournalRequest, MetaRequest, RecordRequest, Reply, Request, Unavailable,
+    JournalRequest, MetaRequest, RecordRequest, Reply, Request, Sequence, Unavailable,
 };
 use leaseflow_protocol::{Tenure, prefetch};
 
@@ -181,6 +181,10 @@ impl Coordinator {
                 }
             }
         }
+    }
+
+    pub(crate) fn hurry_write_back(&mut self, entry: Sequence) -> Option<Sequence> {
+        self.cx.commit.write_back.hurry(entry)
     }
 
     pub(crate) fn leave(&mut self) {

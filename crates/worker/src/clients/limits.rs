@@ -4,7 +4,6 @@
 //! control, which refuses work long before these limits are near.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use leaseflow_net::tls::descriptors_max;
@@ -13,7 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::clients::budget::{Budget, Loan, Purpose, Reservation};
 use crate::clients::connection::Connection;
-use crate::shared_chore::SharedChore;
+use crate::reads::Reads;
 
 const CONNECTIONS_MAX: usize = 16 << 10;
 /// For requests, and as much for answers.
@@ -101,12 +100,7 @@ pub(crate) struct ConcurrencyLimits {
     /// Of deployments and of versions. They are not listings, which wait for every record group.
     pub(crate) reports: Arc<Semaphore>,
     pub(crate) listings: Arc<Semaphore>,
-    /// Those of them that are at the store, where each takes a core of every record group.
-    pub(crate) pages: Arc<Semaphore>,
-    /// Writing back every journal, which each first page needs.
-    pub(crate) catching_up: SharedChore,
-    /// The last deadline that had passed before that was last done.
-    pub(crate) caught_up_ms: AtomicU64,
+    pub(crate) reads: Reads,
     /// Connections being opened to other workers. A slower network therefore gets fewer dials.
     pub(crate) dials: Arc<Semaphore>,
     /// Those of them whose last attempt timed out, so that dead peers cannot take every permit.
@@ -126,9 +120,7 @@ impl ConcurrencyLimits {
             lease_lookups: limit(64),
             reports: limit(4),
             listings: limit(4),
-            pages: limit(1),
-            catching_up: SharedChore::default(),
-            caught_up_ms: AtomicU64::default(),
+            reads: Reads::default(),
             dials: limit(64),
             redials: limit(8),
             http_watches: limit(connections_max() / 4 * 3),

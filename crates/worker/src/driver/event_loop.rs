@@ -297,6 +297,9 @@ impl Driver {
             }
             Input::Report(reply) => drop(reply.send(self.report())),
             Input::Uploaded(id, outcome) => engine.handle_uploaded(now_ms, id, &outcome),
+            Input::HurryWriteBack(tenure, entry, reply) => {
+                reply.send(engine.hurry_write_back(tenure, entry)).ok();
+            }
             Input::Leave => engine.handle_leaving(now_ms),
             Input::Stop => self.is_stopped = true,
         }

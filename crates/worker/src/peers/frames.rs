@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use leaseflow_engine::Envelope;
+use leaseflow_protocol::Tenure;
+use leaseflow_protocol::store::Sequence;
 use leaseflow_protocol::version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +37,9 @@ pub(super) enum Frame {
     Probe,
     /// Asks for the worker's last sample of itself. Sent on a connection of its own.
     Survey,
+    /// Says that a reader waits for this entry to be written back, and asks how far that has got.
+    /// Also on a connection of its own, from [`ClusterVersion::HURRIED_WRITE_BACKS`] on.
+    HurryWriteBack(Tenure, Sequence),
 }
 
 /// Also sent unasked, while a long message or a backlog is arriving.

@@ -16,6 +16,7 @@ use tokio::time::timeout;
 
 use super::frames::{Echo, FRAME_BYTES_MAX, Frame, GREETING_PATIENCE, Hello, PATIENCE, Welcome};
 use crate::inbox::Input;
+use crate::reads::catching_up::hurry_here;
 use crate::shell::Shell;
 use crate::sockets::listener::tuned;
 
@@ -72,6 +73,9 @@ async fn receive(shell: &Shell, stream: Stream, places: &Semaphore) -> io::Resul
                 Frame::Envelope(envelope) => envelopes.push(envelope),
                 Frame::Probe => writer.push(&Echo),
                 Frame::Survey => is_surveyed = true,
+                Frame::HurryWriteBack(tenure, entry) => {
+                    writer.push(&hurry_here(shell, tenure, entry).await)
+                }
             }
             next = reader.buffered()?;
         }

@@ -1,4 +1,4 @@
-//! Asking another worker for its figures.
+//! Asking another worker for its figures, or how far it has written back.
 //!
 //! This has a connection of its own, so that a sample never waits behind leases,
 //! nor they behind it. The other side closes one that is no longer used.
@@ -8,6 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use leaseflow_net::wire::Writer;
+use leaseflow_protocol::membership::Member;
+use leaseflow_protocol::store::Sequence;
+use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use super::frames::Frame;
@@ -24,25 +27,40 @@ pub(crate) struct SampleClient(Option<Dialed>);
 
 impl SampleClient {
     pub(crate) async fn ask(&mut self, shell: &Shell, address: &str) -> Option<Arc<Sample>> {
+        self.call(shell, address, &Frame::Survey).await?
+    }
+
+    /// See [`leaseflow_engine::Engine::hurry_write_back`].
+    pub(crate) async fn hurry_write_back(
+        &mut self,
+        shell: &Shell,
+        member: &Member,
+        entry: Sequence,
+    ) -> Option<Sequence> {
+        let frame = Frame::HurryWriteBack(member.tenure, entry);
+        self.call(shell, &member.profile.peer_address, &frame).await?
+    }
+
+    async fn call<T: DeserializeOwned>(&mut self, shell: &Shell, address: &str, frame: &Frame) -> Option<T> {
         let kept = self.0.take();
         let asking = async {
             if let Some(dialed) = kept
-                && let Ok(answered) = exchange(dialed).await
+                && let Ok(answered) = exchange(dialed, frame).await
             {
                 return Ok(answered);
             }
-            exchange(dial(shell, address, SAMPLE_BYTES_MAX, || {}).await?).await
+            exchange(dial(shell, address, SAMPLE_BYTES_MAX, || {}).await?, frame).await
         };
-        let (dialed, sample) = timeout(SAMPLE_TIMEOUT, asking).await.ok()?.ok()?;
+        let (dialed, answer) = timeout(SAMPLE_TIMEOUT, asking).await.ok()?.ok()?;
         self.0 = Some(dialed);
-        sample
+        Some(answer)
     }
 }
 
-async fn exchange((mut reader, mut sink): Dialed) -> io::Result<(Dialed, Option<Arc<Sample>>)> {
+async fn exchange<T: DeserializeOwned>((mut reader, mut sink): Dialed, frame: &Frame) -> io::Result<(Dialed, T)> {
     let mut writer = Writer::new(&mut sink);
-    writer.push(&Frame::Survey);
+    writer.push(frame);
     writer.flush().await?;
-    let sample = reader.next().await?;
-    Ok(((reader, sink), sample))
+    let answer = reader.next().await?;
+    Ok(((reader, sink), answer))
 }

@@ -9,22 +9,21 @@
 //! Values come from the records, so that no lease moves. Each was committed, but a page is no
 //! snapshot.
 
+use std::collections::BTreeMap;
 use std::mem;
-use std::pin::pin;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use leaseflow_engine::{Host, Split};
 use leaseflow_net::fan_out::all_or_first_error;
 use leaseflow_protocol::admin::{KeyPage, KeyQuery};
 use leaseflow_protocol::expiry::split_deadline;
-use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
+use leaseflow_protocol::limits::{TIMEOUT_MS_DEFAULT, VALUE_BYTES_MAX};
 use leaseflow_protocol::request::{Answer, Operation, Problem};
 use leaseflow_protocol::store::{Listing, RecordRequest, Reply, Request};
-use leaseflow_protocol::{Key, Value};
-use tokio::time::timeout;
+use leaseflow_protocol::{Key, Record, Value};
 
 use crate::clock::unix_ms;
+use crate::reads::catching_up::catch_up;
 use crate::reads::records;
 use crate::shell::{Shell, misfit};
 
@@ -35,8 +34,6 @@ const SPARE_KEYS: u16 = 16;
 const VALUES_BYTES_MAX: usize = 1 << 20;
 /// Bounds the store's replies, whatever the values' sizes.
 const READ_KEYS_MAX: usize = 128;
-/// A page that the store takes longer over no longer keeps the next waiting.
-const TURN_MAX: Duration = Duration::from_secs(1);
 
 pub(crate) async fn page(shell: &Shell, query: KeyQuery) -> Result<KeyPage, Problem> {
     shell.check_is_not_replaced()?;
@@ -65,16 +62,15 @@ async fn current_page(
     // Records never go back, so a later page needs no write-back unless a deadline in it is new.
     if !is_first {
         // One that is ahead was by clocks that have since been put back.
-        let caught_up_ms = shell.limits.caught_up_ms.load(Ordering::Acquire);
+        let caught_up_ms = shell.limits.reads.caught_up_ms.load(Ordering::Acquire);
         let settled_ms = now_ms.map(|now_ms| if caught_up_ms <= now_ms { caught_up_ms } else { 0 });
         let page = list(shell, listing, reverse, now_ms).await?;
         if settled_ms == now_ms || page == list(shell, listing, reverse, settled_ms).await? {
             return Ok(page);
         }
     }
-    let writing_back = records::write_back_every_journal(shell.store.as_ref());
-    shell.limits.catching_up.have_done(writing_back).await?;
-    shell.limits.caught_up_ms.store(now_ms.unwrap_or(0), Ordering::Release);
+    shell.limits.reads.catching_up.have_done(catch_up(shell, shell.store.as_ref())).await?;
+    shell.limits.reads.caught_up_ms.store(now_ms.unwrap_or(0), Ordering::Release);
     list(shell, listing, reverse, now_ms).await
 }
 
@@ -97,23 +93,26 @@ async fn list(
         Reply::Keys(page) => Ok(page),
         _ => Err(misfit()),
     };
-    let turn = shell.limits.pages.acquire().await.expect("it is never closed");
-    let mut pages = pin!(all_or_first_error(shards.map(ask)));
-    let in_turn = timeout(TURN_MAX, &mut pages).await;
-    drop(turn);
-    let pages = match in_turn {
-        Ok(pages) => pages,
-        Err(_) => pages.await,
-    };
+    let pages = shell.limits.reads.pages.take(all_or_first_error(shards.map(ask)), |_| 0).await;
     Ok(KeyPage::merge(pages?, limit.into(), reverse))
 }
 
 /// One for each key that is left in `page`, which loses those deleted since and any that do not fit.
 pub(crate) async fn values(shell: &Shell, page: &mut KeyPage) -> Result<Vec<Value>, Problem> {
     let (mut values, mut bytes) = (Vec::new(), 0);
-    for names in mem::take(&mut page.keys).chunks(READ_KEYS_MAX) {
+    let (names, mut read) = (mem::take(&mut page.keys), 0);
+    let size = |read: &Result<BTreeMap<Key, Record>, Problem>| {
+        read.iter().flat_map(BTreeMap::values).map(Record::value_bytes).sum()
+    };
+    while read < names.len() {
+        // About as many as will fill the page, if the rest are like those so far.
+        let value_bytes = usize::checked_div(bytes, read).unwrap_or(VALUE_BYTES_MAX).max(1);
+        let count = VALUES_BYTES_MAX.saturating_sub(bytes).div_ceil(value_bytes);
+        let names = &names[read..names.len().min(read + count.clamp(1, READ_KEYS_MAX))];
+        read += names.len();
         let keys = Vec::from_iter(names.iter().map(|name| Key::user(name)));
-        let mut stored = records::read_all(shell.store.as_ref(), &keys).await?;
+        let reading = records::read_all(shell.store.as_ref(), &keys);
+        let mut stored = shell.limits.reads.values.take(reading, size).await?;
         for name in names {
             if bytes >= VALUES_BYTES_MAX {
                 page.next = Some(name.clone());

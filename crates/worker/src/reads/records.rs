@@ -96,8 +96,13 @@ pub(crate) async fn total(
 /// The default record if the journal's tail does not mention `key`.
 async fn last_journaled(shell: &Shell, tenure: Tenure, key: &Key) -> Result<Record, Problem> {
     let (mut last, mut scan) = (Record::default(), Scan::default());
+    let bytes = |reply: &Reply| match reply {
+        Reply::Entries { entries, .. } => entries.iter().map(|(_, entry)| entry.len()).sum(),
+        _ => 0,
+    };
     while let Some(read) = scan.request() {
-        let Reply::Entries { entries, end } = shell.ask_store(Request::Journal(tenure, read)).await
+        let page = shell.ask_store(Request::Journal(tenure, read));
+        let Reply::Entries { entries, end } = shell.limits.reads.journals.take(page, bytes).await
         else {
             return Err(misfit());
         };
@@ -108,13 +113,18 @@ async fn last_journaled(shell: &Shell, tenure: Tenure, key: &Key) -> Result<Reco
     Ok(last)
 }
 
-/// Puts every write that has been acknowledged so far into its record.
+/// Puts every write that has been acknowledged so far into its record, with no help from the workers.
+/// That is costly, so whatever clients can ask for [catches up](super::catching_up) instead.
 pub(crate) async fn write_back_every_journal(store: &dyn Store) -> Result<(), Problem> {
     // A tenure that is not in this view either is written back or has acknowledged nothing.
-    let tenures = current_view(store).await?.members.into_iter().map(|member| member.tenure);
+    let members = current_view(store).await?.members;
+    write_back_journals(store, members.iter().map(|member| member.tenure).collect()).await;
+    Ok(())
+}
+
+pub(super) async fn write_back_journals(store: &dyn Store, tenures: Vec<Tenure>) {
     let each = |tenure| settle(store, Redo::new(tenure, store.layout().clone()));
     stream::iter(tenures).for_each_concurrent(REDOS_AT_ONCE_MAX, each).await;
-    Ok(())
 }
 
 pub(crate) async fn settle(store: &dyn Store, mut redo: Redo) {

@@ -21,6 +21,7 @@ use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::admin::deployments;
+use crate::reads::catching_up::catch_up;
 use crate::reads::outage::Watched;
 use crate::reads::records;
 use crate::shell::{Shell, ask, current_view, misfit};
@@ -86,7 +87,7 @@ impl Snapshot {
         };
         let store = Arc::new(Watched::new(shell.store.clone()));
         let target = store.clone();
-        let write_back = async move { records::write_back_every_journal(target.as_ref()).await };
+        let write_back = async move { catch_up(&shell, target.as_ref()).await.map(drop) };
         let write_back = write_back.boxed().shared();
         Ok(Arc::new(Self { store, share: reader.share, write_back, epoch, standing, idle_since }))
     }

@@ -13,5 +13,6 @@ mod going_back;
 mod http;
 mod promotion;
 mod queues;
+mod reads;
 mod standby;
 mod watches;
