@@ -10,7 +10,9 @@ use leaseflow_protocol::access::{GoodTokens, RevokedKeys};
 use leaseflow_protocol::admin::HotKey;
 use leaseflow_protocol::membership::{DeploymentId, View};
 use leaseflow_protocol::request::Code;
-use leaseflow_protocol::store::{Groups, Layout, MetaRequest, Reply, Request, Sequence, Unavailable};
+use leaseflow_protocol::store::{
+    Groups, Layout, MetaRequest, Reply, Request, Sequence, Unavailable,
+};
 use leaseflow_protocol::{Key, Record, Tenure};
 
 use crate::action::{Action, Call, OwnPurpose, Purpose};

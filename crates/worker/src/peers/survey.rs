@@ -41,7 +41,12 @@ impl SampleClient {
         self.call(shell, &member.profile.peer_address, &frame).await?
     }
 
-    async fn call<T: DeserializeOwned>(&mut self, shell: &Shell, address: &str, frame: &Frame) -> Option<T> {
+    async fn call<T: DeserializeOwned>(
+        &mut self,
+        shell: &Shell,
+        address: &str,
+        frame: &Frame,
+    ) -> Option<T> {
         let kept = self.0.take();
         let asking = async {
             if let Some(dialed) = kept
@@ -57,7 +62,10 @@ impl SampleClient {
     }
 }
 
-async fn exchange<T: DeserializeOwned>((mut reader, mut sink): Dialed, frame: &Frame) -> io::Result<(Dialed, T)> {
+async fn exchange<T: DeserializeOwned>(
+    (mut reader, mut sink): Dialed,
+    frame: &Frame,
+) -> io::Result<(Dialed, T)> {
     let mut writer = Writer::new(&mut sink);
     writer.push(frame);
     writer.flush().await?;

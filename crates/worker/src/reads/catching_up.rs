@@ -37,7 +37,8 @@ pub(crate) async fn catch_up(shell: &Shell, store: &dyn Store) -> Result<Duratio
     let view = current_view(store).await?;
     shell.limits.reads.connections.0.lock().retain(|tenure, _| !view.has_ended(*tenure));
     let waits = Vec::from_iter(view.members.iter().map(|it| laggard(shell, store, &view, it)));
-    let laggards: Vec<_> = stream::iter(waits).buffer_unordered(WORKERS_AT_ONCE_MAX).try_collect().await?;
+    let laggards: Vec<_> =
+        stream::iter(waits).buffer_unordered(WORKERS_AT_ONCE_MAX).try_collect().await?;
     let began = Instant::now();
     write_back_journals(store, laggards.into_iter().flatten().collect()).await;
     Ok(began.elapsed())
@@ -55,7 +56,8 @@ async fn laggard(
         return Ok(Some(tenure));
     }
     let past_the_end = JournalRequest::Read { after: Sequence(u64::MAX) };
-    let Reply::Entries { end, .. } = ask(store, Request::Journal(tenure, past_the_end)).await else {
+    let Reply::Entries { end, .. } = ask(store, Request::Journal(tenure, past_the_end)).await
+    else {
         return Err(misfit());
     };
     let mut client = idle.lock().remove(&tenure).unwrap_or_default();
@@ -64,7 +66,12 @@ async fn laggard(
     Ok((!is_written_back).then_some(tenure))
 }
 
-async fn writes_back(shell: &Shell, client: &mut SampleClient, member: &Member, end: Sequence) -> bool {
+async fn writes_back(
+    shell: &Shell,
+    client: &mut SampleClient,
+    member: &Member,
+    end: Sequence,
+) -> bool {
     let is_own = shell.standing.borrow().tenure == Some(member.tenure);
     let (mut last, mut since) = (Sequence::default(), Instant::now());
     loop {

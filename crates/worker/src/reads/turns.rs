@@ -26,7 +26,11 @@ impl Default for Turns {
 }
 
 impl Turns {
-    pub(super) async fn take<T>(&self, read: impl Future<Output = T>, bytes: impl Fn(&T) -> usize) -> T {
+    pub(super) async fn take<T>(
+        &self,
+        read: impl Future<Output = T>,
+        bytes: impl Fn(&T) -> usize,
+    ) -> T {
         let cost = |bytes| Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND);
         let (mut paid_at, mut read) = (self.0.lock().await, pin!(read));
         if *paid_at > Instant::now() + BURST {
