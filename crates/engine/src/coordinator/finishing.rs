@@ -59,6 +59,7 @@ impl Coordinator {
         self.leases.check_in(&mut self.cx, part.cells, part.snapshot);
         self.cx.deployments.end_part(part.deployment, &mut self.cx.commit.journal);
         for (job, end) in unfinished {
+            self.jobs[job].turn_ms += run_ms;
             match end {
                 RunEnd::Missed(wants) => self.rerun(job, wants),
                 RunEnd::Reconnoitred(wants) => self.rerun_in_order(job, wants),

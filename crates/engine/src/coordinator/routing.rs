@@ -36,6 +36,8 @@ const DIVERSIONS_MAX: u8 = 2;
 const PATIENCE_MS_MAX: u64 = 1280;
 /// How many keys a job goes on gathering that earlier runs touched, and its last did not.
 const SPARE_KEYS_MAX: usize = 4;
+/// A job that is only finding more keys goes behind those that wait, once its runs have taken this long.
+const TURN_MS_MAX: f32 = 20.0;
 /// The store is behind when it owes this many keys for each job of the window.
 const CLAIMS_PER_JOB_MAX: usize = 8;
 
@@ -126,6 +128,7 @@ impl Coordinator {
             seat,
             phase: Phase::Queued,
             tag: None,
+            turn_ms: 0.0,
             patience_ms: self.cx.config.patience_ms,
             has_hot_key: hottest.is_some(),
             has_turn: false,
@@ -372,9 +375,14 @@ impl Coordinator {
         self.cx.stats.count(Counter::Reruns);
         let job = &mut self.jobs[id];
         let wanted: Set<_> = wants.iter().map(|want| &want.key).collect();
-        let unused = job.task.discovered.drain(..).filter(|old| !wanted.contains(&old.key));
-        let spares: Vec<Want> = unused.take(SPARE_KEYS_MAX).collect();
+        let (used, mut spares): (Vec<_>, Vec<_>) =
+            job.task.discovered.drain(..).partition(|old| wanted.contains(&old.key));
         drop(wanted);
+        // Pages that were read ahead in vain are no sign of that, and are never more than were used.
+        if spares.len() > SPARE_KEYS_MAX && spares.len() <= used.len() {
+            spares.retain(|old| old.exclusive || old.key.space() != Space::Page);
+        }
+        spares.truncate(SPARE_KEYS_MAX);
         let keys_keep_changing = spares.len() == SPARE_KEYS_MAX;
         wants.extend(spares);
         job.task.discovered = wants;
@@ -383,6 +391,9 @@ impl Coordinator {
             job.reserves = true;
             self.restart(id);
         } else {
+            if job.turn_ms >= TURN_MS_MAX {
+                (job.tag, job.turn_ms) = (None, 0.0);
+            }
             self.route(id);
         }
     }

@@ -30,6 +30,8 @@ pub(crate) struct Job {
     pub phase: Phase,
     /// Its start tag in the scheduler's fair queue, from when it first came there.
     pub tag: Option<u64>,
+    /// What its runs have taken under that tag.
+    pub turn_ms: f32,
     /// For how long into a round of gathering it keeps its keys from younger jobs.
     pub patience_ms: u64,
     /// It has had a hot key, and so has its flow for good.

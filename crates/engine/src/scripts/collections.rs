@@ -1,8 +1,11 @@
 //! Sorted collections, whose pages are leased like any key.
 
+use leaseflow_protocol::request::Operation;
+
 use super::packet::Kind;
 use super::world::World;
 use super::{A, B, C};
+use crate::Counter;
 
 /// Gives a run's result, and how many times it waited for the store's claims.
 fn counting_rounds(
@@ -72,4 +75,42 @@ fn a_queue_of_appends_does_not_wait_for_a_claim_at_every_leaf() {
     let rounds = let_claims_through(&mut world, A);
     assert!(tickets.into_iter().all(|ticket| world.result(ticket).is_empty()));
     assert!(rounds <= 3, "ten leaves took {rounds} rounds");
+}
+
+#[test]
+fn going_through_a_collection_page_by_page_does_not_take_a_run_for_each() {
+    for (reverse, way) in
+        [("false", "next"), ("true", "next"), ("false", "delete"), ("true", "delete")]
+    {
+        let mut world = World::new();
+        world.run(A, "file_undeclared", &["rides", "0", "5000"]);
+        let before = world.count(Counter::Reruns);
+        assert_eq!(world.run(A, "walk_undeclared", &["rides", reverse, way]), [5000]);
+        let reruns = world.count(Counter::Reruns) - before;
+        assert!(reruns < 30, "{reruns} runs for 250 leaves, by {way} with reverse {reverse}");
+        assert_eq!(world.count(Counter::Reservations), 0);
+    }
+}
+
+#[test]
+fn a_job_that_runs_again_and_again_lets_others_use_its_keys_in_between() {
+    let mut world = World::new();
+    let pairs = (0..40).map(|link| (format!("list/{link}"), (link + 1).to_string().into()));
+    world.submit_operation(A, Operation::Import { id: "links".into(), pairs: pairs.collect() });
+    world.settle();
+    world.hold(A, Kind::Results);
+    let chase = world.start(A, "chase", &["list"]);
+    while world.answer(chase).is_none() {
+        world.let_through(A, Kind::Results);
+    }
+    // Its keys are now here, so it is ready again as soon as it has missed. A part has time for one run.
+    world.looks_in_time = 0;
+    let chase = world.start(A, "chase", &["list"]);
+    world.wait(10);
+    let payment = world.start(A, "add", &["list"]);
+    for _ in 0..10 {
+        world.wait(30);
+        world.let_through(A, Kind::Results);
+    }
+    assert_eq!((world.answer(chase), world.result(payment)), (None, vec![1]));
 }

@@ -84,6 +84,7 @@ impl Runner for Workflows {
             "file_undeclared" | "page_undeclared" | "page_query" | "book_undeclared" => {
                 sorted(transaction, invocation.workflow, &keys)
             }
+            "walk_undeclared" => walk(transaction, &keys).map(|count| vec![count]),
             "start" => transaction.start_ms(0).map(|start_ms| vec![start_ms]),
             "lend" => lend(transaction, &keys[0]).map(Vec::from_iter),
             "add_and_abort" => return add_and_abort(transaction, &keys[0]),
@@ -173,6 +174,31 @@ fn sorted(
         put(transaction, number)?;
     }
     Ok(found)
+}
+
+/// Takes a collection, `true` to go in reverse, and `next` or `delete` as the way to each next page.
+/// Counts its entries.
+fn walk(transaction: &mut dyn Transaction, arguments: &[String]) -> Result<u64, Stop> {
+    let [name, reverse, way] = arguments else { panic!("it takes three arguments") };
+    let (mut count, mut after) = (0, "null".to_owned());
+    loop {
+        let options = format!(r#"{{"limit":10,"reverse":{reverse},"after":{after}}}"#);
+        let range = SortedCall::Range(Range::parse(options.as_bytes()).unwrap());
+        let page = transaction.sorted(name, range)?.unwrap();
+        let page: serde_json::Value = serde_json::from_slice(&page).unwrap();
+        for entry in page["entries"].as_array().unwrap() {
+            count += 1;
+            if way == "delete" {
+                let key = SortKey::parse(entry["key"].to_string().as_bytes()).unwrap();
+                transaction.sorted(name, SortedCall::Delete(key))?;
+            } else {
+                after = entry["key"].to_string();
+            }
+        }
+        if page["next"].is_null() {
+            return Ok(count);
+        }
+    }
 }
 
 /// Takes the next number, and writes a key that is named after it.

@@ -39,7 +39,8 @@ pub(crate) struct Collections {
 
 impl Collections {
     pub(crate) fn new(view: &View) -> Self {
-        let budget = PageBudget { touched: Set::default(), pages_max: WORKFLOW_PAGES_MAX };
+        let budget =
+            PageBudget { touched: Set::default(), pages_max: WORKFLOW_PAGES_MAX, misses: 0 };
         Self {
             version: view.version,
             salt: view.salt,
@@ -182,6 +183,7 @@ impl Collections {
 
     fn tree<'a, 'b>(&'a mut self, keys: &'a mut Transaction<'b>, name: &'a str) -> Tree<'a, 'b> {
         let (shape, salt, budget) = (self.shape, self.salt, &mut self.budget);
-        Tree { keys, name, shape, budget, has_missed: false, misfits: 0, salt }
+        let earlier_pages = budget.touched.len();
+        Tree { keys, name, shape, budget, earlier_pages, has_missed: false, misfits: 0, salt }
     }
 }

@@ -75,13 +75,16 @@ impl Scan<'_> {
             }
             let Child { id, floor } = Child::decode(items[place].1);
             let bounds = bounds_of(&items, place, bounds);
-            match tree.child(page, id)? {
-                Some(child) => self.page(tree, &child, bounds)?,
-                None if start.as_slice() <= bounds.0 && bounds.1 <= end.as_slice() => {
-                    self.left = self.left.saturating_sub(floor.into());
-                }
-                None => {}
+            if let Some(child) = tree.child(page, id)? {
+                self.page(tree, &child, bounds)?;
+                continue;
             }
+            if start.as_slice() <= bounds.0 && bounds.1 <= end.as_slice() {
+                self.left = self.left.saturating_sub(floor.into());
+            }
+            let before = items[..place].iter().rev().map(|(_, child)| *child);
+            let after = items[place + 1..].iter().map(|(_, child)| *child);
+            if *reverse { tree.read_ahead(after, before) } else { tree.read_ahead(before, after) }
         }
         Ok(())
     }

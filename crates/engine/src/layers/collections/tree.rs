@@ -8,12 +8,14 @@ use leaseflow_protocol::collection::Range;
 use leaseflow_protocol::workflow::Stop;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::page::{Page, page_name};
+use super::page::{Child, Page, page_name};
 use crate::ids::Set;
 use crate::transaction::Transaction;
 
 /// Leaves that are gathered ahead of a busy collection's end.
 const SPARE_LEAVES: usize = 16;
+/// A run reads ahead once its earlier calls have come through this many pages.
+const READ_AHEAD_PAGES_MIN: usize = 8;
 
 /// When a page is split. Trees of any shape can be read.
 #[derive(Clone, Copy)]
@@ -33,6 +35,8 @@ impl Shape {
 pub(super) struct PageBudget {
     pub touched: Set<u64>,
     pub pages_max: usize,
+    /// How often it has come to one below a root that was not gathered.
+    pub misses: usize,
 }
 
 pub(super) struct Tree<'a, 'b> {
@@ -40,6 +44,8 @@ pub(super) struct Tree<'a, 'b> {
     pub name: &'a str,
     pub shape: Shape,
     pub budget: &'a mut PageBudget,
+    /// How many pages the run's earlier calls have touched.
+    pub earlier_pages: usize,
     /// It has read a page that was not gathered, so what it found or wrote means nothing.
     pub has_missed: bool,
     /// How many of the pages that it has come to for a change did not fit their bounds.
@@ -70,7 +76,28 @@ impl Tree<'_, '_> {
     fn read(&mut self, parent: &Page, name: &str) -> Option<Page> {
         let stored = self.keys.read_if_gathered(Space::Page, name);
         self.has_missed |= stored.is_none();
+        self.budget.misses += usize::from(stored.is_none());
         stored.map(|stored| Page::below(parent.height(), stored))
+    }
+
+    /// After a child was missed. A run that goes from each page to the next would find only one at
+    /// each try. So at its first miss, if it came through the children `behind`, it asks for as many
+    /// of those `ahead` as it has touched. Both are encoded, and the nearest comes first.
+    pub(super) fn read_ahead<'c>(
+        &mut self,
+        behind: impl Iterator<Item = &'c [u8]>,
+        ahead: impl Iterator<Item = &'c [u8]>,
+    ) {
+        let name = |child| page_name(self.name, Child::decode(child).id);
+        let is_touched = |child| self.budget.touched.contains(&xxh3_64(name(child).as_bytes()));
+        if self.budget.misses == 1
+            && self.earlier_pages >= READ_AHEAD_PAGES_MIN
+            && behind.take(READ_AHEAD_PAGES_MIN / 2).all(is_touched)
+        {
+            for child in ahead.take(self.earlier_pages) {
+                self.keys.read_if_gathered(Space::Page, &name(child));
+            }
+        }
     }
 
     pub(super) fn write_root(&mut self, page: Option<Page>) {
@@ -115,7 +142,7 @@ impl Tree<'_, '_> {
     }
 
     fn touch(&mut self, id: u64) -> Result<String, Stop> {
-        let (name, PageBudget { touched, pages_max }) =
+        let (name, PageBudget { touched, pages_max, .. }) =
             (page_name(self.name, id), &mut *self.budget);
         touched.insert(xxh3_64(name.as_bytes()));
         self.keys.check("pages of collections in a workflow", touched.len(), *pages_max)?;

@@ -4,6 +4,7 @@
 //! written even if it stays the same, since only a write puts a run before the next in the feed.
 
 use std::borrow::Cow;
+use std::iter;
 
 use leaseflow_protocol::Value;
 use leaseflow_protocol::collection::{Range, SortKey};
@@ -89,7 +90,7 @@ fn share_out<'a>(
         Task::FitFirst => return vec![(0, task)],
         Task::FitLast => return vec![(children.len() - 1, task)],
     };
-    Vec::from_iter(std::iter::from_fn(|| {
+    Vec::from_iter(iter::from_fn(|| {
         let place = page.place_of(children, updates.first()?.0.encoded());
         let (_, end) = bounds_of(children, place, bounds);
         let own = updates.split_off(..updates.partition_point(|it| it.0.encoded() < end))?;
@@ -118,6 +119,9 @@ fn tidy(
             let (heir, task) = if gap > 0 { (gap - 1, Task::FitLast) } else { (1, Task::FitFirst) };
             if count == 1 || fit(tree, children, heir, task)? {
                 children.remove(gap);
+                if tree.has_missed {
+                    read_ahead_from_an_end(tree, children, gap);
+                }
             }
         } else if split(tree.shape, page.height(), &borrowed(children), false).len() <= 1
             || fit(tree, children, 0, Task::FitFirst)?
@@ -125,6 +129,16 @@ fn tidy(
         {
             return Ok(());
         }
+    }
+}
+
+/// A run that has emptied the page at either end may be taking entries from there, one by one.
+fn read_ahead_from_an_end(tree: &mut Tree<'_, '_>, children: &Children<'_>, emptied: usize) {
+    let rest = children.iter().map(|(_, child)| &**child).filter(|child| !child.is_empty());
+    if emptied == 0 {
+        tree.read_ahead(iter::empty(), rest);
+    } else if emptied == children.len() {
+        tree.read_ahead(iter::empty(), rest.rev());
     }
 }
 
