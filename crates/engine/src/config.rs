@@ -16,6 +16,8 @@ pub struct Config {
 
     /// What the requests in progress may take, including those that wait for unreachable keys.
     pub job_bytes_max: usize,
+    /// Jobs with large values start only while those, and the journal, take less than this.
+    pub fetched_bytes_max: usize,
     /// How many jobs gather and run at once. The rest wait their turn.
     pub window_jobs: usize,
     /// Up to this many times as many do while their keys are slow to come.
@@ -81,6 +83,7 @@ impl Config {
             cache_bytes_max: 1 << 30,
             idle_timeout_ms: 600_000,
             job_bytes_max: 256 << 20,
+            fetched_bytes_max: 32 << 20,
             window_jobs: 1024,
             window_widening_max: 16,
             latency_target_ms: 175,

@@ -11,9 +11,11 @@ use super::codel::{BACKLOG_JOBS_MAX, Codel, INTERVAL_MS};
 use super::quotas::{
     Classifier, KEY_IS_FULL, MEMORY_IS_FULL, Quota, Quotas, TOO_SLOW, WORKER_IS_FULL,
 };
+use super::values::{Account, Values};
 use super::window::Window;
 use crate::config::Config;
 use crate::ids::{JobId, Map};
+use crate::leases::Fetch;
 
 /// Beyond this many, a key's jobs join their workflow's flow, and workflows share one.
 const FLOWS_MAX: usize = 256;
@@ -44,6 +46,7 @@ pub(crate) struct Seat {
     flow: usize,
     entry: Tenure,
     bytes: usize,
+    value_bytes: usize,
     admitted_ms: u64,
     state: State,
 }
@@ -75,6 +78,7 @@ struct Flow {
     started: usize,
     committing: usize,
     bytes: usize,
+    account: Account,
     is_idle: bool,
     /// The least start tag that its next job may have.
     next_tag: u64,
@@ -105,6 +109,7 @@ impl Flow {
 pub(crate) struct Admission {
     tenure: Tenure,
     pub window: Window,
+    pub values: Values,
     bytes_max: usize,
     delay_target_ms: f32,
     limit_min: usize,
@@ -125,6 +130,7 @@ impl Admission {
         Self {
             tenure,
             window: Window::new(config),
+            values: Values::new(config.fetched_bytes_max),
             bytes_max: config.job_bytes_max,
             delay_target_ms: config.delay_target_ms as f32,
             limit_min: config.flow_jobs_min.max(1),
@@ -182,8 +188,14 @@ impl Admission {
         }
         flow.bytes += bytes;
         self.bytes += bytes;
-        let mut seat =
-            Seat { flow: index, entry, bytes, admitted_ms: now_ms, state: State::Excused };
+        let mut seat = Seat {
+            flow: index,
+            entry,
+            bytes,
+            value_bytes: 0,
+            admitted_ms: now_ms,
+            state: State::Excused,
+        };
         self.set_state(&mut seat, State::Waiting);
         Ok(seat)
     }
@@ -221,6 +233,7 @@ impl Admission {
                     started: 0,
                     committing: 0,
                     bytes: 0,
+                    account: Account::default(),
                     is_idle: false,
                     next_tag: 0,
                     classifier: None,
@@ -265,6 +278,23 @@ impl Admission {
 
     fn has_room_in_window(&self, flow: &Flow) -> bool {
         flow.started < self.window.flow_jobs_max(self.started, self.committing)
+            && self.values.has_room(&flow.account, 0)
+    }
+
+    /// Whether a job that has started may go on to gather more.
+    pub(crate) fn has_room_for_values(&self, seat: &Seat) -> bool {
+        self.values.has_room(&self.flows[seat.flow].account, seat.value_bytes)
+    }
+
+    /// Notes how far a job has got with its keys.
+    pub(crate) fn record_fetch(&mut self, seat: &mut Seat, fetch: Fetch, is_late: bool) {
+        let bytes = self.flows[seat.flow].account.expect(fetch, is_late);
+        self.charge(seat, bytes);
+    }
+
+    /// Notes that a job now keeps so much in memory, besides its request.
+    pub(crate) fn charge(&mut self, seat: &mut Seat, bytes: usize) {
+        self.values.recharge(&mut self.flows[seat.flow].account, &mut seat.value_bytes, bytes);
     }
 
     /// Whether a new job may start at once. If not, it is queued until [`Self::poll`] gives it.
@@ -351,6 +381,7 @@ impl Admission {
     /// Notes that a job has been answered.
     pub(crate) fn remove(&mut self, seat: &mut Seat) {
         self.set_state(seat, State::Finished);
+        self.charge(seat, 0);
         self.flows[seat.flow].bytes -= seat.bytes;
         self.bytes -= seat.bytes;
     }

@@ -9,7 +9,7 @@ use super::state::Coordinator;
 use crate::action::Action;
 use crate::admission::TOO_SLOW;
 use crate::commit::Waiter;
-use crate::execute::{Part, RunEnd};
+use crate::execute::{Part, RunEnd, answer_bytes};
 use crate::ids::{JobId, Ticket};
 use crate::leases::Stage;
 use crate::membership::Renewing;
@@ -78,6 +78,9 @@ impl Coordinator {
         cx.placement.habits.record_stay(job.task.submission.workflow);
         cx.stats.count(Counter::Finished);
         cx.stats.add(Counter::FinishedLocally, usize::from(!job.crossed_workers));
+        job.answer_bytes = answer_bytes(&answer) as u32;
+        self.admission.charge(&mut job.seat, 0);
+        self.scheduler.answer_bytes += job.answer_bytes as usize;
         job.phase = Phase::Committing(answer);
         job.stopwatch.begin(Lap::Commit, cx.clock_us);
         cx.commit.journal.hold(Waiter::Answer(id));
@@ -173,6 +176,9 @@ impl Coordinator {
                 continue;
             }
             if matches!(stage, Some(Stage::Gathering { .. })) {
+                let is_late = self.admission.window.is_straggler(self.leases.round(id).0, now_ms);
+                let fetch = self.leases.fetch_of(id);
+                self.admission.record_fetch(&mut self.jobs[id].seat, fetch, is_late);
                 self.suspect_recovery(id);
             }
             let job = &self.jobs[id];
@@ -278,6 +284,7 @@ impl Coordinator {
             self.leases.let_go(id);
         }
         self.admission.remove(&mut job.seat);
+        self.scheduler.answer_bytes -= job.answer_bytes as usize;
         self.report_stages(&mut job);
         Some(job)
     }

@@ -129,6 +129,7 @@ impl Coordinator {
             phase: Phase::Queued,
             tag: None,
             turn_ms: 0.0,
+            answer_bytes: 0,
             patience_ms: self.cx.config.patience_ms,
             has_hot_key: hottest.is_some(),
             has_turn: false,
@@ -240,6 +241,8 @@ impl Coordinator {
         }
         let is_store_behind = self.is_store_behind();
         let job = &mut self.jobs[id];
+        // One that declares no keys has started before anything is known of what it will fetch.
+        job.has_turn = job.has_turn && self.admission.has_room_for_values(&job.seat);
         if only.is_some() {
             job.has_turn = false;
             self.admission.excuse(&mut job.seat);
@@ -250,6 +253,7 @@ impl Coordinator {
             self.cx.stats.count(Counter::Queued);
             job.crossed_workers |= self.leases.let_go(id);
             job.phase = Phase::Queued;
+            self.admission.charge(&mut job.seat, 0);
             return self.admission.wait(&mut job.seat);
         }
         job.phase = Phase::Started;
@@ -257,6 +261,7 @@ impl Coordinator {
         let wanted =
             GatherRequest { task: &job.task, only, hottest: weight, patience_ms: job.patience_ms };
         self.leases.gather(&mut self.cx, id, wanted);
+        self.admission.record_fetch(&mut job.seat, self.leases.fetch_of(id), only.is_some());
         if job.reserves {
             self.schedule(id);
         }
@@ -301,6 +306,7 @@ impl Coordinator {
 
     /// Starts the queued jobs that there is now room for. Their keys may have moved meanwhile.
     pub(super) fn start_queued(&mut self) {
+        self.admission.values.journal_bytes = self.cx.commit.bytes();
         while !self.is_store_behind()
             && let Some(id) = self.admission.poll()
         {
@@ -335,6 +341,9 @@ impl Coordinator {
         };
         job.stopwatch.begin(Lap::Other, self.cx.clock_us);
         self.admission.start(&mut job.seat);
+        if self.leases.stage(id).is_some() {
+            self.admission.record_fetch(&mut job.seat, self.leases.fetch_of(id), false);
+        }
         self.schedule(id);
     }
 
@@ -346,6 +355,7 @@ impl Coordinator {
         job.has_turn = false;
         job.stopwatch.begin(Lap::Other, cx.clock_us);
         self.admission.wait(&mut job.seat);
+        self.admission.charge(&mut job.seat, 0);
         let task = Task { hops: job.task.hops.saturating_add(1), ..job.task.clone() };
         let timeout_ms = job.deadline_ms.saturating_sub(cx.now_ms) as u32;
         let number = cx.peers.next_forward();

@@ -28,4 +28,4 @@ mod tests;
 
 pub(crate) use self::part::Carry;
 pub use self::part::{Executed, Part};
-pub(crate) use self::run::{Run, RunEnd};
+pub(crate) use self::run::{Run, RunEnd, answer_bytes};

@@ -23,7 +23,7 @@ use super::full_disks;
 use super::neighbours::Neighbours;
 use super::perform::{passed_a_limit, perform};
 use super::reconnaissance::{Chain, reconnoitre, sequence_among};
-use super::run::{Run, RunEnd};
+use super::run::{Run, RunEnd, answer_bytes};
 use crate::archive::Timing;
 use crate::command::Command;
 use crate::health::Outage;
@@ -38,6 +38,9 @@ const IMPORT_RECORD_BYTES_MAX: usize = WORKFLOW_KEYS_MAX * 2 * VALUE_BYTES_MAX;
 /// An entry that the store refused would end the tenure, and all its work with it. The
 /// rest is for the runs before this one, and for what the entry had already.
 const RUN_BYTES_MAX: usize = ENTRY_BYTES_MAX - (8 << 20);
+
+/// No more of a part's runs start once its answers are this large.
+const ANSWERED_BYTES_MAX: usize = 4 << 20;
 
 /// Workflows that one executor runs back to back.
 #[derive(Debug)]
@@ -184,6 +187,7 @@ impl Part {
         let (mut journaled_bytes, setting) = (0, (self.tenure, &*self.view));
         let (mut neighbours, mut chain) = (Neighbours::default(), Chain::new());
         let (store_time, keeps) = (runner.store_time(), self.keeps_before_images);
+        let mut answered_bytes = 0;
         for run in &mut self.runs {
             let indexes = &self.cell_indexes[run.cells.clone()];
             let record_bytes = indexes.iter().map(|index| self.cells[*index].record_bytes as usize);
@@ -243,7 +247,10 @@ impl Part {
             };
             let must_wait = match &run.end {
                 _ if run.has_passed_a_limit => true,
-                RunEnd::Answered(_) => false,
+                RunEnd::Answered(answer) => {
+                    answered_bytes += answer_bytes(answer);
+                    answered_bytes >= ANSWERED_BYTES_MAX
+                }
                 _ if sequence_among(&self.cells, &indexes).is_some() => {
                     chain.push((run, indexes.into_owned()));
                     false

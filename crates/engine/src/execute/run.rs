@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use leaseflow_protocol::request::Answer;
+use leaseflow_protocol::request::{Answer, Outcome};
 
 use crate::ids::JobId;
 use crate::layers::counters::Owner;
@@ -34,4 +34,13 @@ pub(crate) enum RunEnd {
     Missed(Vec<Want>),
     /// The same, but it will touch these only if the runs on its sequence keep their order.
     Reconnoitred(Vec<Want>),
+}
+
+/// The size of the part of it that can be large.
+pub(crate) fn answer_bytes(answer: &Answer) -> usize {
+    match answer {
+        Answer::Found(Some(value))
+        | Answer::Decided { outcome: Outcome::Committed { result: value }, .. } => value.len(),
+        _ => 0,
+    }
 }

@@ -14,7 +14,7 @@ use leaseflow_protocol::{Key, Space};
 use smallvec::SmallVec;
 
 use super::line::{Lease, User};
-use super::table::{Event, Leases, LockRequest, Need, Stage};
+use super::table::{Event, Fetch, Leases, LockRequest, Need, Stage};
 use crate::context::Context;
 use crate::ids::{JobId, LineId};
 use crate::peers::Task;
@@ -40,6 +40,7 @@ impl Leases {
     /// Starts a round, which ends in an [`Event`].
     pub(crate) fn gather(&mut self, cx: &mut Context, job: JobId, wanted: GatherRequest<'_>) {
         let GatherRequest { task, only, hottest, patience_ms } = wanted;
+        let fetched = self.jobs.get(job).map_or((0, 0), |request| request.fetched);
         let has_asked = self.let_go(job);
         let passed_over = self.passed_over(cx, task);
         let wants = task.wants(&cx.placement).enumerate();
@@ -59,6 +60,7 @@ impl Leases {
             round_began_ms,
             round_ms: 0,
             has_asked,
+            fetched,
         };
         let (mut awaited, is_replay) = (0, self.is_replay(&request));
         for Need { line, exclusive } in request.needs.iter().copied().filter(|_| !is_replay) {
@@ -141,6 +143,7 @@ impl Leases {
     pub(super) fn announce(&mut self, cx: &Context, line: LineId, has_asked: bool) {
         let cached = &mut self.cache[line];
         let (is_writable, is_decided) = (cached.is_writable(), cached.is_decided_id());
+        let mut bytes = cached.record.value_bytes() as u32;
         let mut complete = SmallVec::<[JobId; 4]>::new();
         for user in
             cached.users_mut().filter(|user| user.awaiting && (is_writable || !user.exclusive))
@@ -148,6 +151,9 @@ impl Leases {
             user.awaiting = false;
             let request = &mut self.jobs[user.job];
             request.has_asked |= has_asked;
+            let (keys, earlier_bytes) = request.fetched;
+            request.fetched =
+                (keys.saturating_add(1), earlier_bytes.saturating_add(mem::take(&mut bytes)));
             let Stage::Gathering { awaited, .. } = &mut request.stage else {
                 unreachable!("only a gathering job awaits a key");
             };
@@ -200,6 +206,12 @@ impl Leases {
     pub(crate) fn round(&self, job: JobId) -> (u64, u64) {
         let request = &self.jobs[job];
         (request.round_began_ms, request.round_ms)
+    }
+
+    pub(crate) fn fetch_of(&self, job: JobId) -> Fetch {
+        let LockRequest { stage, fetched: (keys, bytes), .. } = self.jobs[job];
+        let awaited = if let Stage::Gathering { awaited, .. } = stage { awaited } else { 0 };
+        Fetch { keys: keys as usize, bytes: bytes as usize, awaited }
     }
 
     /// Takes the job off its keys' lists, if it is on them. Says whether it has asked for any.

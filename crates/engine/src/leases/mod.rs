@@ -51,4 +51,4 @@ mod watched;
 
 pub(crate) use self::claims::ClaimCall;
 pub(crate) use self::gather::GatherRequest;
-pub(crate) use self::table::{Event, Leases, Stage};
+pub(crate) use self::table::{Event, Fetch, Leases, Stage};

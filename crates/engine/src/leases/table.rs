@@ -59,6 +59,18 @@ pub(super) struct LockRequest {
     pub round_ms: u64,
     /// It has waited for another worker's key.
     pub has_asked: bool,
+    /// How many keys have come for it, in this round and those before, and what they held.
+    pub fetched: (u32, u32),
+}
+
+/// What a job has brought into the cache.
+#[derive(Clone, Copy)]
+pub(crate) struct Fetch {
+    pub keys: usize,
+    /// A value that several jobs awaited counts for the first.
+    pub bytes: usize,
+    /// Keys that have yet to come.
+    pub awaited: usize,
 }
 
 #[derive(Clone, Copy, Debug)]

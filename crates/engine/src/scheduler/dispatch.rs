@@ -33,6 +33,8 @@ const SERIAL_JOBS_MAX: usize = 96;
 const FOLLOWING_JOBS_MIN: usize = 8;
 /// A chain loses nothing by short parts. Its answers, and any job that shares a key with it, wait less.
 const FOLLOWING_MS_MAX: f32 = 1.0;
+/// Nothing runs while this much waits for the journal. A read's answer adds nothing to that.
+const ANSWER_BYTES_MAX: usize = 128 << 20;
 
 pub(crate) struct Scheduler {
     queue: Queue,
@@ -49,6 +51,8 @@ pub(crate) struct Scheduler {
     graph: Graph,
     runaways: Runaways,
     pub held: Held,
+    /// Of the answers that wait for the journal.
+    pub answer_bytes: usize,
     parts: Vec<Part>,
 }
 
@@ -68,6 +72,7 @@ impl Scheduler {
             graph,
             runaways,
             held: Held::default(),
+            answer_bytes: 0,
             parts,
         }
     }
@@ -150,7 +155,7 @@ impl Scheduler {
 
     /// Dispatches all that should run now.
     pub(crate) fn poll(&mut self, cx: &mut Context, leases: &mut Leases, jobs: &Jobs) {
-        if cx.commit.journal.is_full() {
+        if cx.commit.journal.is_full() || self.answer_bytes >= ANSWER_BYTES_MAX {
             return;
         }
         self.start_confirmed(cx);

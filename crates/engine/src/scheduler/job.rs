@@ -32,6 +32,8 @@ pub(crate) struct Job {
     pub tag: Option<u64>,
     /// What its runs have taken under that tag.
     pub turn_ms: f32,
+    /// Of the answer that waits for the journal, once it has one.
+    pub answer_bytes: u32,
     /// For how long into a round of gathering it keeps its keys from younger jobs.
     pub patience_ms: u64,
     /// It has had a hot key, and so has its flow for good.

@@ -45,6 +45,7 @@ mod snapshots;
 mod split_values;
 mod timers;
 mod watches;
+mod wide_reads;
 mod workflows;
 mod world;
 mod write_back;

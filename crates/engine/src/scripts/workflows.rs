@@ -59,7 +59,9 @@ impl Runner for Workflows {
                 sums.map(|sums| sums[1..].to_vec())
             }
             "chase" => chase(transaction, &keys[0]).map(|link| vec![link]),
-            "read" | "read_query" => keys.iter().map(|key| read(transaction, key)).collect(),
+            "read" | "read_query" | "read_undeclared" => {
+                keys.iter().map(|key| read(transaction, key)).collect()
+            }
             "issue" => issue(transaction, &keys[0]).map(|number| vec![number]),
             "issue_counter" => issue_counter(transaction, &keys[0]).map(|number| vec![number]),
             "pop" => pop(transaction, &keys[0]).map(|item| vec![item]),

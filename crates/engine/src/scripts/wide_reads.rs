@@ -1,0 +1,47 @@
+//! Jobs that fetch or answer much take bounded memory, and leave room for others.
+
+use leaseflow_protocol::limits::VALUE_BYTES_MAX;
+use leaseflow_protocol::request::{Answer, Operation};
+
+use super::packet::Kind;
+use super::world::World;
+use super::{A, B, FAILOVER_MS};
+
+#[test]
+fn a_burst_of_wide_reads_fetches_a_few_at_a_time() {
+    for workflow in ["read_query", "read_undeclared"] {
+        let mut world = World::with(|config| config.fetched_bytes_max = 1 << 20);
+        let names = Vec::from_iter((0..1600).map(|number| format!("map:{number}")));
+        let names = Vec::from_iter(names.iter().map(String::as_str));
+        names.chunks(16).for_each(|keys| drop(world.run(B, "bloat", keys)));
+        world.replace(B, "fresh");
+        world.wait(FAILOVER_MS);
+        world.hold(A, Kind::Results);
+        let reads = Vec::from_iter(names.chunks(16).map(|it| world.submit(A, workflow, it, None)));
+        let payment = world.start(A, "add", &["wallet"]);
+        while world.is_in_flight(A, Kind::Results) {
+            let done = reads.iter().filter(|read| world.answer(**read).is_some()).count();
+            let fetched = world.gauges(A).cached_bytes / (20 * VALUE_BYTES_MAX);
+            assert!(fetched <= done + 20, "{workflow}: {fetched} have their values, {done} ran");
+            assert!(done < 50 || world.answer(payment).is_some());
+            world.let_through(A, Kind::Results);
+        }
+        assert!(reads.into_iter().all(|read| world.result(read) == [1; 16]));
+    }
+}
+
+#[test]
+fn large_answers_do_not_pile_up_behind_a_journal_that_has_stalled() {
+    let mut world = World::with(|config| config.cluster_jobs_min = 1 << 14);
+    world.run(A, "bloat", &["map"]);
+    world.run(A, "read", &["map"]);
+    world.hold(A, Kind::Append);
+    let get = || Operation::Get { key: "map".into() };
+    let reads = Vec::from_iter((0..3000).map(|_| world.submit_operation(A, get())));
+    world.wait(50);
+    let ran = world.count(crate::Counter::Finished) as usize;
+    assert!(ran * VALUE_BYTES_MAX < 140 << 20, "{ran} answers wait");
+    world.release(A, Kind::Append);
+    world.wait(50);
+    assert!(reads.into_iter().all(|it| matches!(world.answer(it), Some(Answer::Found(Some(_))))));
+}
