@@ -9,4 +9,4 @@ In that seed the window was four jobs, and requests for other keys stood in its 
 **The fix.** A ready job that waits for a key of a held batch is excused, as a straggler is. The script
 `jobs_that_wait_behind_a_held_batch_leave_the_window_to_others` failed without that.
 
-**Left open.** A job that waits only behind such a job, on another key, still keeps its place.
+A job that waits only behind such a job, on another key, was [excused later](r2-50-unconfirmed-batch-holds-others.md).

@@ -5,16 +5,22 @@
 //! that comes back while it still has them. It takes effect at the moment that it got them, which was
 //! before the client last spoke. So a confirmation that is late does no harm, and no clock matters.
 //!
-//! A batch that turns out to need more keys is held again, under a new nonce.
+//! A batch that turns out to need more keys is held again, under a new nonce. Its client chooses
+//! its timeout, so that alone does not bound how long others wait.
 
 use std::mem;
 
 use leaseflow_protocol::request::{Answer, Code, Nonce, Problem};
 
 use super::state::Coordinator;
-use crate::scheduler::{Job, Origin};
+use crate::execute::Run;
+use crate::ids::Set;
+use crate::leases::Stage;
+use crate::scheduler::{HeldPart, Job, Origin};
 
 pub(super) const UNCONFIRMED: &str = "the batch was not confirmed while it had its keys";
+/// A batch that has been unconfirmed for this long gives way to anything that waits for it.
+const HOLD_MS_MAX: u64 = 2000;
 
 impl Coordinator {
     pub(super) fn ask_for_confirmations(&mut self) {
@@ -35,13 +41,42 @@ impl Coordinator {
         self.jobs[id].origin = origin;
     }
 
-    /// Frees the keys of batches that are out of time, or whose credential is revoked, since a
-    /// revocation would wait for as long as they asked. Confirmed ones that were with them start over.
+    /// Jobs that wait for a held batch, or for a job that does, would fill the window meanwhile.
+    pub(super) fn excuse_those_behind_held(&mut self) {
+        if self.scheduler.held.is_empty() {
+            return;
+        }
+        let (leases, mut promised) = (&self.leases, Set::default());
+        let is_ready = |id| matches!(leases.stage(id), Some(Stage::Ready { .. }));
+        let mut ready = Vec::from_iter(self.jobs.iter_mut().filter(|(id, _)| is_ready(*id)));
+        ready.sort_unstable_by_key(|(id, job)| (job.tag, job.priority(), *id));
+        for (id, job) in ready {
+            let lines = || leases.keys_of(id).filter(|key| key.is_writable).map(|key| key.line);
+            if self.scheduler.held.blocks(leases, id) || lines().any(|it| promised.contains(&it)) {
+                promised.extend(lines());
+                self.admission.excuse(&mut job.seat);
+            }
+        }
+    }
+
+    /// Frees the keys of batches that are out of time, that have kept others waiting too long, or
+    /// whose credential is revoked. Confirmed ones that were with them start over.
     pub(super) fn review_held(&mut self) {
-        while let Some(mut held) = self.scheduler.held.pop_late(|id| {
-            let Job { deadline_ms, task, .. } = &self.jobs[id];
-            self.cx.now_ms >= *deadline_ms
-                || self.access.check(task.submission.bearer.as_ref()).is_err()
+        while let Some(mut held) = self.scheduler.held.pop_if(|HeldPart { part, unconfirmed }| {
+            let is_late = |run: &Run| {
+                let Job { deadline_ms, task, .. } = &self.jobs[run.job];
+                self.cx.now_ms >= *deadline_ms
+                    || self.access.check(task.submission.bearer.as_ref()).is_err()
+            };
+            let is_awaited = || {
+                part.snapshot < self.cx.snapshots.entered()
+                    || part.deployment < self.cx.deployments.entered()
+                    || self.cx.view.is_closed()
+                    || part.cells.iter().any(|cell| self.leases.is_awaited(cell.line))
+            };
+            let is_overdue =
+                !unconfirmed.is_empty() && self.cx.now_ms >= part.began_ms + HOLD_MS_MAX;
+            part.runs.iter().any(is_late) || is_overdue && is_awaited()
         }) {
             for (id, _) in held.unconfirmed {
                 held.part.runs.retain(|run| run.job != id);

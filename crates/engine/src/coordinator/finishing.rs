@@ -203,14 +203,11 @@ impl Coordinator {
                         self.admission.wait(&mut job.seat);
                     }
                 }
-                // The batch's client may be gone, and then they would fill the window until its timeout.
-                (_, Some(Stage::Ready { .. })) if self.scheduler.held.blocks(&self.leases, id) => {
-                    self.admission.excuse(&mut self.jobs[id].seat);
-                }
                 (Phase::Forwarded { .. }, _) => self.review_forward(id),
                 _ => {}
             }
         }
+        self.excuse_those_behind_held();
         let bearers = self.jobs.values().filter_map(|job| job.task.submission.bearer.as_ref());
         let enforced = self.access.enforced();
         self.access.review(bearers);

@@ -61,6 +61,14 @@ impl Leases {
         self.cache.get(line).is_some_and(|cached| cached.running > 0)
     }
 
+    /// Whether another worker, or a job that is not running, wants a key that is checked out.
+    pub(crate) fn is_awaited(&self, line: LineId) -> bool {
+        self.cache.get(line).filter(|cached| cached.running > 0).is_some_and(|cached| {
+            !cached.requests().is_empty()
+                || cached.users().any(|user| self.jobs[user.job].stage != Stage::Running)
+        })
+    }
+
     /// Adds the job's keys to a part's `cells` unless they are there, and their places to `indexes`.
     pub(crate) fn check_out(
         &mut self,

@@ -56,10 +56,8 @@ impl Held {
         Some(self.parts.remove(place).part)
     }
 
-    /// A part with a batch that `is_late`.
-    pub(crate) fn pop_late(&mut self, is_late: impl Fn(JobId) -> bool) -> Option<HeldPart> {
-        let has_late = |held: &HeldPart| held.part.runs.iter().any(|run| is_late(run.job));
-        let place = self.parts.iter().position(has_late)?;
+    pub(crate) fn pop_if(&mut self, suits: impl Fn(&HeldPart) -> bool) -> Option<HeldPart> {
+        let place = self.parts.iter().position(suits)?;
         Some(self.parts.remove(place))
     }
 
@@ -68,7 +66,7 @@ impl Held {
         !self.is_empty() && leases.keys_of(job).any(|key| key.executor == Some(NO_EXECUTOR))
     }
 
-    pub(super) fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.parts.is_empty()
     }
 }

@@ -22,4 +22,5 @@ mod queue;
 mod runaways;
 
 pub(crate) use self::dispatch::Scheduler;
+pub(crate) use self::held::HeldPart;
 pub(crate) use self::job::{Job, Jobs, Origin, Phase};

@@ -1,5 +1,6 @@
 //! A batch of an import or a restore takes effect only while its client is there to confirm it.
 
+use leaseflow_protocol::membership::SnapshotStatus;
 use leaseflow_protocol::request::{Answer, Nonce, Operation};
 
 use super::packet::Kind;
@@ -134,4 +135,56 @@ fn a_batch_does_not_overtake_a_payment_that_waits_for_the_same_key() {
     world.submit_operation(A, Operation::Import { id: "next".into(), pairs });
     world.wait(PAST_TIMEOUT_MS);
     assert_eq!(world.result(payment), [1]);
+}
+
+#[test]
+fn a_batch_whose_client_has_stopped_gives_way_however_long_its_timeout() {
+    for payer in [A, B] {
+        let mut world = World::new();
+        let nonce = world.hold_batch(A, import_of("wallet"), u32::MAX);
+        let payment = world.start(payer, "add", &["wallet"]);
+        world.wait(2500);
+        assert_eq!(world.result(payment), [1]);
+        let late = world.confirm(A, nonce);
+        assert!(matches!(world.answer(late), Some(Answer::Unknown(_))));
+        assert_eq!(world.run(C, "read", &["wallet"]), [1]);
+    }
+}
+
+#[test]
+fn nor_does_a_deploy_or_a_snapshot_wait_for_it() {
+    let mut world = World::new();
+    world.deploy(None);
+    world.hold_batch(A, import_of("one"), u32::MAX);
+    world.deploy(None);
+    world.wait(3000);
+    assert!(!world.is_deploying());
+    world.hold_batch(A, import_of("two"), u32::MAX);
+    for _ in 0..6 {
+        world.hold_snapshot(1);
+        world.wait(500);
+    }
+    assert!(matches!(world.hold_snapshot(1), SnapshotStatus::Entered(_)));
+}
+
+#[test]
+fn a_slow_client_has_all_its_time_if_nothing_waits() {
+    let mut world = World::new();
+    let nonce = world.hold_batch(A, import_of("wallet"), 60_000);
+    world.wait(20_000);
+    world.confirm(A, nonce);
+    assert_eq!(world.run(A, "read", &["wallet"]), [7]);
+}
+
+#[test]
+fn jobs_two_steps_behind_a_held_batch_leave_the_window_too() {
+    let mut world = World::with(|config| config.window_jobs = 4);
+    world.hold_batch(A, import_of("wallet"), u32::MAX);
+    world.start(A, "add", &["wallet", "shop"]);
+    for _ in 0..4 {
+        world.submit(A, "add", &["shop"], None);
+    }
+    let bystander = world.start(A, "add", &["other"]);
+    world.wait(1000);
+    assert_eq!(world.result(bystander), [1]);
 }

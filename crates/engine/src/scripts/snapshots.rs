@@ -14,7 +14,7 @@ use crate::Counter;
 const RENEWAL_MS: u64 = 400;
 
 impl World {
-    fn hold_snapshot(&mut self, nonce: u64) -> SnapshotStatus {
+    pub(super) fn hold_snapshot(&mut self, nonce: u64) -> SnapshotStatus {
         match self.ask(Request::Meta(MetaRequest::HoldSnapshot { nonce, is_stalled: false })) {
             Reply::Snapshot(standing) => standing,
             other => panic!("holding a snapshot got {other:?}"),
