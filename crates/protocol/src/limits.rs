@@ -19,8 +19,9 @@ pub const WORKFLOW_KEYS_CEILING: usize = 256;
 pub const VALUE_BYTES_CEILING: usize = 256 << 10;
 /// The same for those two multiplied, since all its writes go in one journal entry.
 pub const WORKFLOW_BYTES_CEILING: usize = 16 << 20;
-/// The length of a journal entry that every store takes.
-pub const ENTRY_BYTES_MAX: usize = 96 << 20;
+/// The length of a journal entry that every store takes. Any workflow's writes fit, with the
+/// before-images of its keys and pages.
+pub const ENTRY_BYTES_MAX: usize = 224 << 20;
 /// Keys that one claim or read at the store may name. It bounds the memory that its reply takes.
 pub const CALL_KEYS_MAX: usize = 1024;
 /// The length of a client's id.

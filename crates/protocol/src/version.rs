@@ -47,6 +47,10 @@ impl ClusterVersion {
     pub const REPORTED_PORTIONS: Self = Self(23);
     /// An archive has a [head](crate::archive::claim), and what it is found to lack becomes a gap.
     pub const AUDITS: Self = Self(23);
+    /// A reader asks each worker to write its journal back, and does not redo that itself.
+    pub const HURRIED_WRITE_BACKS: Self = Self(24);
+    /// A journal entry may be over [96 MiB](crate::limits::ENTRY_BYTES_MAX), for its before-images.
+    pub const LONG_ENTRIES: Self = Self(24);
     /// A deployment may have queries, and workers send those on with no id.
     pub const QUERIES: Self = Self(22);
     /// A query may be watched. Workers send such runs on, and share cold keys for them.

@@ -37,7 +37,9 @@ const IMPORT_RECORD_BYTES_MAX: usize = WORKFLOW_KEYS_MAX * 2 * VALUE_BYTES_MAX;
 
 /// An entry that the store refused would end the tenure, and all its work with it. The
 /// rest is for the runs before this one, and for what the entry had already.
-const RUN_BYTES_MAX: usize = ENTRY_BYTES_MAX - (8 << 20);
+const KEPT_RUN_BYTES_MAX: usize = ENTRY_BYTES_MAX - (8 << 20);
+/// The same without before-images, or with them before [`ClusterVersion::LONG_ENTRIES`].
+const RUN_BYTES_MAX: usize = 88 << 20;
 
 /// No more of a part's runs start once its answers are this large.
 const ANSWERED_BYTES_MAX: usize = 4 << 20;
@@ -308,7 +310,13 @@ fn refuse_commit(
     view: &View,
     keeps_before_images: bool,
 ) -> Option<Answer> {
-    if transaction.image_bytes(keeps_before_images) > RUN_BYTES_MAX {
+    let bytes = transaction.image_bytes(keeps_before_images);
+    let has_room_to_keep = || {
+        view.version >= ClusterVersion::LONG_ENTRIES
+            && bytes <= KEPT_RUN_BYTES_MAX
+            && transaction.image_bytes(false) <= RUN_BYTES_MAX
+    };
+    if bytes > RUN_BYTES_MAX && !has_room_to_keep() {
         return Some(too_large(submission, transaction));
     }
     full_disks::refusal(submission, view, transaction)

@@ -169,3 +169,17 @@ fn a_reader_that_has_stalled_keeps_its_snapshot_until_another_wants_one() {
     assert_eq!(world.hold_snapshot(2), SnapshotStatus::Entering(SnapshotEpoch(2)));
     assert_eq!(world.hold_snapshot(1), SnapshotStatus::Queued);
 }
+
+#[test]
+fn a_workflow_that_fits_in_an_entry_still_does_with_the_most_before_images() {
+    let mut world = World::new();
+    let names = Vec::from_iter((0..64).map(|number| number.to_string()));
+    let keys = Vec::from_iter(names.iter().map(String::as_str));
+    world.run(A, "flood", &keys);
+    world.hold_snapshot(1);
+    world.wait(RENEWAL_MS);
+    let rewrite = world.start(A, "flood", &keys);
+    world.wait(RENEWAL_MS);
+    assert_eq!(world.result(rewrite), [1; 64]);
+    assert!(world.largest_entry_bytes > 128 << 20);
+}
