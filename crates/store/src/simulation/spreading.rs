@@ -398,7 +398,6 @@ fn either_group_frees_a_dead_tenures_keys_while_the_other_is_out() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_parent_frees_a_dead_tenures_keys_while_a_child_that_it_is_filling_is_out() {
     let mut world = amid_a_handover();
     world.kill(&[1]);
@@ -411,7 +410,7 @@ fn a_parent_frees_a_dead_tenures_keys_while_a_child_that_it_is_filling_is_out() 
         freed.set(holder_of(&client, &kept).await.is_none());
     });
     await_end(&mut world, recovery);
-    assert!(is_freed.get(), "known issue: its child would inherit the retirement");
+    assert!(is_freed.get());
 }
 
 /// A page takes its parent's retirements along.
