@@ -1143,6 +1143,7 @@ components:
           $ref: "#/components/schemas/Names"
           description: The last few workers that it saw go within the hour, and not come back.
         hot_keys: { type: array, items: { $ref: "#/components/schemas/HotKey" } }
+        store_progress: { type: integer, description: Changes while long messages are crossing between it and the store. }
     View:
       type: object
       required:

@@ -19,7 +19,7 @@ Both commands now get through when their own link goes to 2 Mbit/s. An import do
 ## What is left
 
 With each store node's link at 2 or 3 Mbit/s, both still failed, after 160 to 280 s. Workers were fenced meanwhile, up to 15 times, and the links stayed full for longer than the batches earned.
-The command hears only timeouts, as from a store that is down, so a longer wait would be paid in every outage. Workers would have to tell it of their progress, which has not been tried. It says that it failed, and may be run again.
+The command hears only timeouts, as from a store that is down, so a longer wait would be paid in every outage. Workers would have to tell it of their progress, which [they now do](r2-50-import-gives-up-while-draining.md). It says that it failed, and may be run again.
 At 3 Mbit/s, an import gave up after 259 s, and a small one got through 78 s later.
 
 ## Test

@@ -161,6 +161,10 @@ impl Store for PostgresStore {
         self.shards.iter().map(|pools| pools.link.append_progress.load(Ordering::Relaxed)).sum()
     }
 
+    fn progress(&self) -> u64 {
+        self.shards.iter().map(|pools| pools.link.progress.load(Ordering::Relaxed)).sum()
+    }
+
     fn has_durable_claims(&self) -> bool {
         true
     }

@@ -127,6 +127,9 @@ pub struct Status {
     pub departed: Vec<String>,
     /// The hottest keys that it holds, hottest first.
     pub hot_keys: Vec<HotKey>,
+    /// Changes while long messages are crossing between it and the store.
+    #[serde(default)]
+    pub store_progress: u64,
 }
 
 /// A key that many workflows use.

@@ -90,6 +90,10 @@ impl Store for Gate {
         self.store.call_interval_ms()
     }
 
+    fn progress(&self) -> u64 {
+        self.store.progress()
+    }
+
     fn journal_progress(&self) -> u64 {
         self.store.journal_progress()
     }

@@ -36,6 +36,8 @@ pub(crate) struct Link {
     statement: Allowance,
     /// Rises while more of a long append is moving.
     pub append_progress: AtomicU64,
+    /// The same for calls of any kind.
+    pub progress: AtomicU64,
 }
 
 /// A timeout that has been raised, and when.
@@ -101,8 +103,9 @@ impl Meter {
                 }
                 return result;
             }
-            if mem::replace(&mut seen_bytes, bytes) < bytes && is_long && is_append {
-                self.link.append_progress.fetch_add(1, Ordering::Relaxed);
+            if mem::replace(&mut seen_bytes, bytes) < bytes && is_long {
+                self.link.progress.fetch_add(1, Ordering::Relaxed);
+                self.link.append_progress.fetch_add(is_append.into(), Ordering::Relaxed);
             }
             let patience = if is_long { earned } else { REPLY_TIMEOUT };
             if moved_at.elapsed() >= patience {

@@ -61,6 +61,11 @@ pub trait Store: Send + Sync + 'static {
         0
     }
 
+    /// The same, for calls of any kind.
+    fn progress(&self) -> u64 {
+        0
+    }
+
     /// Sends `request` now, whether or not the future is polled, and fails
     /// rather than wait long. Requests to one shard normally arrive in the
     /// order of these calls, which is what lets appends be pipelined.

@@ -175,6 +175,10 @@ impl Store for Client {
         self.directory.detector.call_interval_ms()
     }
 
+    fn progress(&self) -> u64 {
+        self.journal_progress() + self.router.other_progress.load(Ordering::Relaxed)
+    }
+
     fn journal_progress(&self) -> u64 {
         self.router.journal_progress.load(Ordering::Relaxed)
     }

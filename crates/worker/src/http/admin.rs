@@ -227,6 +227,7 @@ pub(super) async fn status(call: Call) -> Reply<Status> {
         view: view.unwrap_or_else(|| (*standing.view).clone()),
         departed: standing.departed(),
         hot_keys,
+        store_progress: shell.store.progress(),
     }))
 }
 

@@ -84,7 +84,8 @@ pub(crate) async fn run(args: Args) -> Result<()> {
         expired.update(|expired| expired + batch.len() - live);
         progress.set_message(HumanCount(imported.get()).to_string());
     };
-    let (window, interrupted) = (Window::new(args.remote.timeout()), stop_requested()?);
+    let each = (0..args.remote.urls.len()).map(|place| client.shifted(place)).collect();
+    let (window, interrupted) = (Window::through(each, args.remote.timeout()), stop_requested()?);
     let sends = (queues.into_iter().enumerate())
         .map(|(partition, queue)| send(client.shifted(partition), queue, &window, report));
     let sent = tokio::select! {

@@ -104,8 +104,10 @@ impl Target {
         if !self.with_tokens {
             source.settings.drop_stale_tokens();
         }
-        let (window, progress) =
-            (Window::new(self.remote.timeout()), progress_bar("loading", source.part_count));
+        let (window, progress) = (
+            Window::through(clients.clone(), self.remote.timeout()),
+            progress_bar("loading", source.part_count),
+        );
         let loading = Loading { clients, target: self, load, window };
         let restored = loading.go_on(source.parts, source.settings, &progress).await;
         progress.finish_and_clear();

@@ -58,6 +58,8 @@ pub(crate) struct Router {
     key_ranges: Mutex<Arc<KeyRanges>>,
     /// Rises whenever more of a long message to or from a journal has crossed.
     pub journal_progress: Arc<AtomicU64>,
+    /// The same for all other groups.
+    pub(super) other_progress: Arc<AtomicU64>,
 }
 
 impl Router {
@@ -74,6 +76,7 @@ impl Router {
             code_session,
             key_ranges,
             journal_progress,
+            other_progress: Arc::default(),
         }
     }
 
@@ -108,7 +111,8 @@ impl Router {
     fn open(&self, group: Group, finishes_answers: bool) -> Session {
         let _within = self.runtime.enter();
         let is_journals = matches!(group, Group::Journals(_));
-        let progress = if is_journals { self.journal_progress.clone() } else { Arc::default() };
+        let progress =
+            if is_journals { &self.journal_progress } else { &self.other_progress }.clone();
         Session::new(&self.directory, self.search.clone(), group, progress, finishes_answers)
     }
 
