@@ -279,3 +279,13 @@ fn watches_are_bounded_in_number_memory_and_rate() {
     assert_eq!(world.refusal_of(ticket), Some(Code::Overloaded));
     assert!(crowd(&mut world, |_| "z".into()).1 > 2900);
 }
+
+#[test]
+fn watches_that_there_is_no_room_to_run_are_told_later() {
+    let mut world = World::with(|config| config.job_bytes_max = 1);
+    let tickets = ["x", "y", "z"]
+        .map(|key| world.submit_at(A, watch_of("read_query", &[key], ""), world.now_ms, WAIT_MS));
+    world.wait(3000);
+    assert!(world.count(Counter::Overloaded) > 0);
+    assert!(tickets.into_iter().all(|ticket| world.told(ticket).0 == [0]));
+}

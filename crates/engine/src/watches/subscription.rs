@@ -159,6 +159,11 @@ impl Subscription {
 
     pub(super) fn end_run(&mut self, answer: Answer, now_ms: u64) {
         let ran_for = self.running_for.take().expect("a job is answered once");
+        // Its waiters would only ask again, and add to the load.
+        if answer.is_overloaded() {
+            (self.stale_ms, self.allowed_ms) = (now_ms, now_ms + UNCHANGED_INTERVAL_MS);
+            return;
+        }
         let (answer, digest) = with_digest(answer);
         let is_change = self.latest.as_ref().is_some_and(|last| last.digest != digest);
         let same = self.latest.take().filter(|last| last.digest == digest && digest.is_some());
