@@ -38,5 +38,5 @@ The watching worker took about 200 MB. With 100 watchers for each key the p99s w
 
 ## What is left
 
-- A key with no value that two workers have watched keeps a record, which names the sharer, until it is written.
+- A key with no value that two workers have watched keeps a record [if its holder ends first](bugs/r2-60-watched-absent-keys-fill-the-disk.md).
 - The simulation sends queries as watches, but only `verify` has watches that wait. That has none in a run with an upgrade, since the earlier version takes no query.

@@ -70,6 +70,11 @@ impl Leases {
         if cx.commit.write_back.is_stuck(cx.groups.group_of(&self.cache[line].key)) {
             return;
         }
+        // A record that names a sharer is never dropped. Once they have let go, it is released as useless.
+        let Line { lease, record, .. } = &self.cache[line];
+        if *lease == Lease::Held && record.value.is_none() && !record.sharers().is_empty() {
+            return self.begin_revocation(cx, line);
+        }
         cx.stats.count(Counter::Evictions);
         if self.cache[line].lease == Lease::Held {
             self.release(cx, line);

@@ -1,5 +1,6 @@
 //! A watch is told of every last change, never goes back, and costs little while it waits.
 
+use leaseflow_protocol::Key;
 use leaseflow_protocol::access::{Bearer, GoodTokens};
 use leaseflow_protocol::expiry::StoreTime;
 use leaseflow_protocol::request::{Answer, Code, Mode, Operation, Outcome};
@@ -288,4 +289,17 @@ fn watches_that_there_is_no_room_to_run_are_told_later() {
     world.wait(3000);
     assert!(world.count(Counter::Overloaded) > 0);
     assert!(tickets.into_iter().all(|ticket| world.told(ticket).0 == [0]));
+}
+
+#[test]
+fn an_absent_key_that_two_have_watched_leaves_nothing_once_it_is_idle() {
+    let mut world = World::with(|config| config.idle_timeout_ms = 1000);
+    let [one, other] = [A, B].map(|watcher| world.watch(watcher, &["absent"]));
+    let [first, lasting] = [A, B].map(|watcher| world.watch(watcher, &["coming"]));
+    [(A, one), (B, other), (A, first)].into_iter().for_each(|(at, it)| world.abandon(at, it));
+    world.wait(6000);
+    let record = world.record(Key::user("absent"));
+    assert_eq!((record.holder, record.sharers()), (None, &[][..]));
+    world.run(C, "add", &["coming"]);
+    assert_eq!(world.told(lasting).0, [1]);
 }
