@@ -1,4 +1,3 @@
-
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
