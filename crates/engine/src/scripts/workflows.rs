@@ -97,13 +97,7 @@ impl Runner for Workflows {
                 let bloat = |key| transaction.set(key, Some(count.clone().into())).map(|()| 1);
                 keys.iter().map(String::as_str).map(bloat).collect()
             }
-            "flood" => {
-                transaction.set_limits(usize::MAX, usize::MAX, usize::MAX);
-                let value = Value::from(" ".repeat(1 << 20) + "1");
-                keys.iter()
-                    .map(|key| transaction.set(key, Some(value.clone())).map(|()| 1))
-                    .collect()
-            }
+            "flood" => flood(transaction, &keys),
             "sprawl" => {
                 (0..).map(|number| transaction.set(&number.to_string(), None).map(|()| 0)).collect()
             }
@@ -115,6 +109,12 @@ impl Runner for Workflows {
             })
         })
     }
+}
+
+fn flood(transaction: &mut dyn Transaction, keys: &[String]) -> Result<Vec<u64>, Stop> {
+    transaction.set_limits(usize::MAX, usize::MAX, usize::MAX);
+    let value = Value::from(" ".repeat(1 << 20) + "1");
+    keys.iter().map(|key| transaction.set(key, Some(value.clone())).map(|()| 1)).collect()
 }
 
 fn read(transaction: &mut dyn Transaction, key: &str) -> Result<u64, Stop> {
