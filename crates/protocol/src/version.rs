@@ -91,6 +91,8 @@ impl ClusterVersion {
     pub const MARKER_NOTES: Self = Self(24);
     /// The store remembers that a node which was removed has been added again.
     pub const READMISSIONS: Self = Self(24);
+    /// Store nodes tell workers when their reserve of disk is nearly spent.
+    pub const SPENT_RESERVES: Self = Self(24);
     /// The last of these.
     pub const NEWEST: Self = Self(24);
 

@@ -201,7 +201,7 @@ impl MetaRequest {
             Self::Archive(request) => request.version(),
             Self::ReplaceLoad { .. } => ClusterVersion::ARCHIVE,
             Self::Heartbeat(_) => ClusterVersion::HEARTBEATS,
-            Self::ReportReserveSpent => ClusterVersion::STEADY_DATES,
+            Self::ReportReserveSpent => ClusterVersion::SPENT_RESERVES,
             Self::Clocks(_) => ClusterVersion::TIME_BOUNDS,
             Self::BeginAmong(..) => ClusterVersion::ZONES,
             Self::NoteQueuesChecked => ClusterVersion::SALTS,
