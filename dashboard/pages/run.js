@@ -104,20 +104,26 @@ class RunPage {
   /** What the form asks for. With no id, it takes that of the same request. @returns {Run} */
   read() {
     const [workflow, args, id] = [this.workflow.value, this.args.value, this.id.value];
-    const isSame = (run) => (id ? run.id === id : run.workflow === workflow && run.args === args);
-    const known = [this.last ?? [], unsettledRuns()].flat().find(isSame);
+    const isAsked = (run) => isSameRequest(run, { workflow, args });
+    const runs = [this.last ?? [], unsettledRuns()].flat();
+    const known = runs.find((run) => (id ? run.id === id : isAsked(run)));
+    if (known && isAsked(known)) return known;
     const fresh = { id: id || newId(), firstSentMs: Date.now(), isTyped: id !== "" };
     return { ...(known ?? fresh), workflow, args };
   }
 
   async run() {
     const run = this.read();
-    const isFirstTry = unsettledRuns().every(({ id }) => id !== run.id);
+    const earlier = unsettledRuns().find(({ id }) => id === run.id);
+    if (earlier && !isSameRequest(earlier, run)) {
+      this.listUnsettled();
+      const why = "that is the id of another request, which may have committed";
+      return this.holdBack(`${why}. Clear the Id field to run this one.`);
+    }
     try {
       remember(run);
     } catch (error) {
-      const problem = `Nothing was sent, since the browser cannot keep its id: ${error.message}`;
-      return this.result.replaceChildren(padded(notice("bad", problem)));
+      return this.holdBack(`the browser cannot keep its id: ${error.message}`);
     }
     [this.last, this.id.value] = [run, run.id];
     this.result.replaceChildren(empty("Running…"));
@@ -126,10 +132,16 @@ class RunPage {
     // Whoever has left the page has not seen this answer.
     if (!this.result.isConnected) return;
     // A refusal says nothing of an earlier try under the same id, which may have committed.
-    if (isDecided(answer) || (isFirstTry && answer.body.status === "refused")) forget(run);
+    if (isDecided(answer) || (!earlier && answer.body.status === "refused")) forget(run);
+    if (answer.body.code === "id_reused") this.last = undefined;
     if (isDecided(answer) && !run.isTyped && this.id.value === run.id) this.id.value = "";
     this.listUnsettled();
     this.show(run, answer, `${milliseconds(performance.now() - started)} ms`);
+  }
+
+  /** @param {string} why */
+  holdBack(why) {
+    this.result.replaceChildren(padded(notice("bad", `Nothing was sent, since ${why}`)));
   }
 
   /** @param {Run} run @param {import("../api.js").Answer} answer @param {string} took */
@@ -151,6 +163,13 @@ class RunPage {
     );
   }
 }
+
+/** @param {string} json */
+const compact = (json) => json.match(/"(?:[^"\\]|\\.)*"|[\w.+-]+|\S/g)?.join(" ");
+
+/** @param {Run} one @param {Pick<Run, "workflow" | "args">} other */
+const isSameRequest = (one, other) =>
+  one.workflow === other.workflow && compact(one.args) === compact(other.args);
 
 /** @param {Run} run */
 const outcomeLink = ({ id }) => link("outcomes", { id }, code(id));

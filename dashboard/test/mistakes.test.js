@@ -84,6 +84,26 @@ for (const [key, comeBack] of Object.entries(RETURNS)) {
   });
 }
 
+pageTest("another request does not take the id of an unknown outcome", PAY, async (page) => {
+  const pay = async (args, id, answer) => {
+    await page.getByLabel("Arguments").fill(args);
+    await page.getByLabel("Id").fill(id);
+    await press(page, "Run");
+    await see(page, "Answer", answer);
+  };
+  await seeWorkflows(page);
+  await page.route(RUNS, loseAnswer, { times: 1 });
+  await pay('{"keys":["first"]}', "", "It may have committed");
+  const id = await page.getByLabel("Id").inputValue();
+  await pay('{"keys":["second"]}', id, /Nothing was sent|id_reused/);
+  assert.match(await page.evaluate(() => Object.values(localStorage).join()), /"first\\"/);
+  await pay('{"keys":["second"]}', "", "Use a new id");
+  await pay('{ "keys": ["first"] }\n', "", "replayed");
+  await pay('{"keys":["third"]}', id, "id_reused");
+  await pay('{"keys":["third"]}', "", "Use a new id");
+  assert.deepEqual(await Promise.all(["first", "second", "third"].map(balance)), [1, 1, 1]);
+});
+
 pageTest("an answer that comes once the page is left settles nothing", PAY, async (page) => {
   await fillIn(page, "unseen");
   let hold;
