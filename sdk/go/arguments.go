@@ -3,22 +3,23 @@
 package leaseflow
 
 import (
-	"bytes"
 	"encoding"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"reflect"
+	"strings"
+	"sync"
 	"unicode/utf8"
 )
 
 var errBrokenText = errors.New("the arguments have a string that is not UTF-8; convert it, or send it as []byte")
 
 // encodeArguments refuses what encoding/json would change. That puts U+FFFD for each stray byte, so
-// two accounts' names could arrive as one, and it makes {} of a struct whose fields are unexported.
+// two accounts' names could arrive as one. It also leaves out fields that are unexported or share a name.
 func encodeArguments(args any) ([]byte, error) {
 	encoded, err := json.Marshal(args)
-	if err == nil && (bytes.Contains(encoded, []byte(`\ufffd`)) || bytes.Contains(encoded, []byte("{}"))) {
+	if err == nil {
 		err = findLoss(reflect.ValueOf(args))
 	}
 	return encoded, err
@@ -44,6 +45,9 @@ func findLoss(value reflect.Value) (loss error) {
 	case reflect.Pointer:
 		return findLoss(value.Elem())
 	case reflect.Slice, reflect.Array:
+		if value.Type().Elem() == reflect.TypeOf(byte(0)) {
+			return nil
+		}
 		for index := 0; loss == nil && index < value.Len(); index++ {
 			loss = findLoss(value.Index(index))
 		}
@@ -65,25 +69,85 @@ func findLoss(value reflect.Value) (loss error) {
 }
 
 func findLossInFields(value reflect.Value) error {
-	hasExported, hasUnexported := false, false
-	for _, field := range flatFields(value.Type(), map[reflect.Type]bool{}) {
-		if field.Tag.Get("json") == "-" || field.Name == "_" {
-			continue
-		} else if !field.IsExported() && !embedsStruct(field) {
-			hasUnexported = true
-			continue
-		}
-		hasExported = true
-		// It is invalid if an embedded pointer is nil.
+	layout := layoutOf(value.Type())
+	// A member is invalid if an embedded pointer is nil.
+	isSet := func(field reflect.StructField) bool {
+		member, _ := value.FieldByIndexErr(field.Index)
+		return member.IsValid() && !member.IsZero()
+	}
+	for _, field := range layout.written {
 		member, _ := value.FieldByIndexErr(field.Index)
 		if loss := findLoss(member); loss != nil {
 			return loss
 		}
 	}
-	if hasUnexported && !hasExported {
-		return fmt.Errorf("JSON would make {} of a %v; export its fields, or give it MarshalJSON", value.Type())
+	for _, field := range layout.ambiguous {
+		if isSet(field) {
+			return fmt.Errorf("JSON would leave %s out of a %v, since two fields have its name; tag each with its own", field.Name, value.Type())
+		}
+	}
+	for _, field := range layout.unexported {
+		if len(layout.written) == 0 || isSet(field) && !layout.isMessage && isWrittenEmpty(value) {
+			return fmt.Errorf("JSON would make {} of a %v; export its fields, or give it MarshalJSON", value.Type())
+		}
 	}
 	return nil
+}
+
+func isWrittenEmpty(value reflect.Value) bool {
+	encoded, _ := json.Marshal(encoderOf(value))
+	return string(encoded) == "{}"
+}
+
+// A layout says what encoding/json does with a struct's fields.
+type layout struct {
+	written, ambiguous, unexported []reflect.StructField
+	// It is of Protocol Buffers, whose unexported fields are only bookkeeping.
+	isMessage bool
+}
+
+var layouts sync.Map
+
+func layoutOf(kind reflect.Type) *layout {
+	if known, isKnown := layouts.Load(kind); isKnown {
+		return known.(*layout)
+	}
+	made, best := &layout{}, map[string][]reflect.StructField{}
+	_, made.isMessage = reflect.PointerTo(kind).MethodByName("ProtoMessage")
+	for _, field := range flatFields(kind, map[reflect.Type]bool{}) {
+		if field.Tag.Get("json") == "-" || field.Name == "_" {
+			continue
+		} else if !field.IsExported() && !embedsStruct(field) {
+			made.unexported = append(made.unexported, field)
+			continue
+		}
+		name, rank := nameAndRank(field)
+		if len(best[name]) > 0 {
+			if _, rival := nameAndRank(best[name][0]); rank > rival {
+				continue
+			} else if rank < rival {
+				best[name] = nil
+			}
+		}
+		best[name] = append(best[name], field)
+	}
+	for _, fields := range best {
+		if len(fields) == 1 {
+			made.written = append(made.written, fields...)
+		} else {
+			made.ambiguous = append(made.ambiguous, fields...)
+		}
+	}
+	layouts.Store(kind, made)
+	return made
+}
+
+// nameAndRank ranks lower the field that overrides others of its name: the outermost, or else the tagged.
+func nameAndRank(field reflect.StructField) (string, int) {
+	if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "" {
+		return name, 2 * len(field.Index)
+	}
+	return field.Name, 2*len(field.Index) + 1
 }
 
 // flatFields includes those of embedded structs, even if they share a name in Go, since JSON goes by

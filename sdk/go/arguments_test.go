@@ -46,3 +46,29 @@ func TestArgumentsThatJSONWouldChangeAreAnError(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestFieldsThatJSONWouldLeaveOutAreAnError(t *testing.T) {
+	type from struct{ ID string }
+	type to struct{ ID string }
+	type transfer struct {
+		from
+		to
+		Cents int
+	}
+	type noted struct {
+		cents int
+		Memo  string `json:",omitempty"`
+	}
+	for _, args := range []any{transfer{from{"a"}, to{"b"}, 5}, []any{&noted{cents: 250}}} {
+		if encoded, err := encodeArguments(args); err == nil {
+			t.Errorf("%#v became %s", args, encoded)
+		}
+	}
+	type overriding struct {
+		transfer
+		ID string
+	}
+	if _, err := encodeArguments([]any{noted{}, overriding{transfer{from: from{"a"}}, "c"}}); err != nil {
+		t.Error(err)
+	}
+}

@@ -23,8 +23,9 @@ func trusting(caFile string) (*tls.Config, error) {
 		return nil, fmt.Errorf("leaseflow: cannot read the CA file: %w", err)
 	}
 	authorities := x509.NewCertPool()
-	if !authorities.AppendCertsFromPEM(text) {
-		return nil, fmt.Errorf("leaseflow: %s has no certificate in PEM", caFile)
+	// Files that were joined may each have had a byte order mark.
+	if !authorities.AppendCertsFromPEM(bytes.ReplaceAll(text, []byte("\ufeff"), nil)) {
+		return nil, fmt.Errorf("leaseflow: %s has no certificate in PEM, or is not UTF-8", caFile)
 	}
 	list := filepath.Join(filepath.Dir(caFile), "revoked.pem")
 	verify := func(state tls.ConnectionState) error { return checkNotRevoked(state.PeerCertificates[0], list) }

@@ -2,8 +2,11 @@ package leaseflow_test
 
 import (
 	"bytes"
+	"encoding/pem"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"leaseflow"
@@ -27,5 +30,18 @@ func TestAClientDoesNotBelieveARevokedCertificate(t *testing.T) {
 		join(revoked, "revoked.pem")
 		_, err := connect(t, leaseflow.Config{URLs: c.urls, CAFile: filepath.Join(dir, "ca.pem")}).Get(ctx, "a", nil)
 		equal(t, refusal(t, err), code)
+	}
+}
+
+func TestACAFileMayHaveAByteOrderMark(t *testing.T) {
+	server, file := httptest.NewTLSServer(nil), filepath.Join(t.TempDir(), "ca.pem")
+	defer server.Close()
+	config := leaseflow.Config{URLs: []string{server.URL}, CAFile: file}
+	text := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
+	ok(t, os.WriteFile(file, append([]byte("\ufeff"), text...), 0o600))
+	connect(t, config)
+	ok(t, os.WriteFile(file, bytes.Join(bytes.Split(text, nil), []byte{0}), 0o600))
+	if _, err := leaseflow.New(config); err == nil || !strings.Contains(err.Error(), "UTF-8") {
+		t.Errorf("UTF-16 gave %v", err)
 	}
 }

@@ -5,7 +5,7 @@ import json
 import os
 import re
 import time
-from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Coroutine, Iterable
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Coroutine, Iterable, Mapping
 from dataclasses import dataclass
 from typing import Any, TypeVar
 from urllib.parse import urlencode
@@ -322,8 +322,8 @@ def watch_of(name: str, args: Any) -> Operation:
 
 
 def listed_ids(ids: Iterable[str]) -> list[str]:
-    """One id is iterable too, and each of its letters would pass for an unknown id."""
-    if isinstance(ids, str):
+    """An id or a dict is iterable too, and each letter or key would pass for an unknown id."""
+    if isinstance(ids, (str, bytes, Mapping)):
         raise RefusedError("bad_request", "ids must be a list; for one event, pass [event.id]")
     return list(ids)
 

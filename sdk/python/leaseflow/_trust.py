@@ -13,7 +13,12 @@ class Trust:
         self.read()
 
     def read(self) -> None:
-        self.context = ssl.create_default_context(cafile=self._file)
+        try:
+            # Given no text at all, it would trust the system's.
+            text = _read_pem(Path(self._file)) + "\n" if self._file else None
+            self.context = ssl.create_default_context(cadata=text)
+        except (ValueError, ssl.SSLError) as error:
+            raise ssl.SSLError(0, f"{self._file} is not PEM in UTF-8") from error
 
     def check(self, shown: bytes) -> None:
         """Raises `OSError` if this certificate is revoked, or if that cannot be told."""
@@ -27,9 +32,17 @@ class Trust:
                 raise ConnectionError("its certificate is revoked")
 
 
+def _read_pem(file: Path) -> str:
+    """All that is not ASCII is a byte order mark, or is in a comment."""
+    text = file.read_text(encoding="ascii", errors="ignore")
+    if "\0" in text:
+        raise ValueError("it is not text")
+    return text
+
+
 def _certificates(file: Path) -> list[bytes]:
     begin, end = "-----BEGIN CERTIFICATE-----", "-----END CERTIFICATE-----"
-    blocks = file.read_text(encoding="utf-8").split(begin)[1:]
+    blocks = _read_pem(file).split(begin)[1:]
     return [ssl.PEM_cert_to_DER_cert(begin + it[: it.index(end)] + end) for it in blocks]
 
 

@@ -7,7 +7,7 @@ from contextlib import suppress
 import pytest
 from conftest import PROGRAM, Cluster
 
-from leaseflow import AddressError, RefusedError
+from leaseflow import AddressError, Client, RefusedError
 
 
 @pytest.fixture(scope="module")
@@ -67,3 +67,24 @@ def test_a_client_does_not_believe_a_revoked_certificate(connect, cluster, tmp_p
         refused = refusal(lambda: connect(cluster.urls, ca_file=ca_file).get("a"))
         assert refused.code == code
     assert "revoked" in str(refused)
+
+
+def test_files_of_certificates_may_have_a_mark_and_are_named_if_in_utf_16(cluster, tmp_path):
+    text, own = (cluster.dir / "certs/ca.pem").read_text(), tmp_path / "ca.pem"
+    own.write_text(text, "utf-16")
+    with pytest.raises(OSError, match=r"ca\.pem is not PEM in UTF-8"):
+        Client(cluster.urls, ca_file=own)
+    own.write_text(text, "utf-8-sig")
+    with Client(cluster.urls, ca_file=own, timeout_s=60) as client:
+        assert refusal(lambda: client.get("a")).code == "unauthenticated"
+    (tmp_path / "revoked.pem").write_text(text, "utf-16-le")
+    with (
+        Client(cluster.urls, ca_file=own, timeout_s=60) as client,
+        pytest.raises(AddressError, match="UTF-8"),
+    ):
+        client.get("a")
+
+
+def test_the_keys_of_a_dict_are_not_sent_as_ids(cluster):
+    with Client(cluster.urls, ca_file=cluster.dir / "certs/ca.pem") as client:
+        assert refusal(lambda: client.ack("mail", {"id": "1", "value": 2})).code == "bad_request"

@@ -69,15 +69,17 @@ function checkId(id) {
 
 /**
  * An id under another name, or in the options' place, would be left out, and a retry would run again.
- * @param {unknown} options @param {string[]} known
+ * @param {unknown} options @param {string[]} known @param {unknown[]} surplus what came after them
  */
-function checkOptions(options, known) {
-  const fault = faultInOptions(options, known);
+function checkOptions(options, known, surplus = []) {
+  const fault = faultInOptions(options, known, surplus);
   if (fault) throw new RefusedError("bad_request", fault);
 }
 
-/** @param {any} options @param {string[]} known */
-function faultInOptions(options, known) {
+/** @param {any} options @param {string[]} known @param {unknown[]} surplus */
+function faultInOptions(options, known, surplus = []) {
+  const extra = surplus.find((it) => it !== undefined);
+  if (extra !== undefined) return `all options go in one object, and ${inspect(extra)} is after it`;
   // An error that has an id, or a copy of one, may stand for that id.
   const isError = known.includes("id") && options?.id && /Error$/.test(options.name);
   const tag = Object.prototype.toString.call(options);

@@ -36,12 +36,16 @@ class Client {
   #workers;
   #timeoutMs;
 
-  /** @param {import("../client.js").ClientOptions} options */
-  constructor(options = {}) {
+  /** @param {import("../client.js").ClientOptions} options @param {unknown[]} surplus */
+  constructor(options = {}, ...surplus) {
     if (typeof options !== "object" || Array.isArray(options) || options instanceof URL) {
       throw new TypeError("a client takes options, such as { urls }");
     }
-    const fault = faultInOptions(options, ["urls", "token", "caFile", "timeoutMs", "batching"]);
+    const fault = faultInOptions(
+      options,
+      ["urls", "token", "caFile", "timeoutMs", "batching"],
+      surplus,
+    );
     if (fault) throw new TypeError(fault);
     const {
       urls = process.env.LEASEFLOW_URL || URL_DEFAULT,
@@ -58,9 +62,9 @@ class Client {
     this.#timeoutMs = timeoutMs;
   }
 
-  /** @param {string} name @param {unknown} args @param {import("../client.js").RunOptions} options */
-  async run(name, args, options = {}) {
-    checkOptions(options, RUN_OPTIONS);
+  /** @param {string} name @param {unknown} args @param {import("../client.js").RunOptions} options @param {unknown[]} surplus */
+  async run(name, args, options = {}, ...surplus) {
+    checkOptions(options, RUN_OPTIONS, surplus);
     const { id = randomUUID(), firstSentMs = Date.now(), timeoutMs = this.#timeoutMs } = options;
     checkName("a workflow's name", name);
     checkId(id);
@@ -69,9 +73,9 @@ class Client {
     return resultOf(await this.#workers.settle(run, timeoutMs), id);
   }
 
-  /** @param {string} name @param {unknown} args @param {import("../client.js").WatchOptions} options */
-  async *watch(name, args, options = {}) {
-    checkOptions(options, ["signal"]);
+  /** @param {string} name @param {unknown} args @param {import("../client.js").WatchOptions} options @param {unknown[]} surplus */
+  async *watch(name, args, options = {}, ...surplus) {
+    checkOptions(options, ["signal"], surplus);
     const { signal } = options;
     checkName("a query's name", name);
     const watch = { verb: "watch", subject: name, args: toJson(args), seen: "" };
@@ -90,29 +94,33 @@ class Client {
     }
   }
 
-  /** @param {string} key @param {CallOptions} options */
-  async get(key, options = {}) {
-    checkOptions(options, ["timeoutMs"]);
+  /** @param {string} key @param {CallOptions} options @param {unknown[]} surplus */
+  async get(key, options = {}, ...surplus) {
+    checkOptions(options, ["timeoutMs"], surplus);
     const { timeoutMs = this.#timeoutMs } = options;
     checkName("a key", key);
     return (await this.#workers.settle({ verb: "get", subject: key }, timeoutMs)).value;
   }
 
-  /** @param {string} prefix @param {ListOptions} options */
-  async *keys(prefix = "", options = {}) {
-    for await (const page of this.#pages({ prefix }, options)) yield* page.keys;
+  /** @param {string} prefix @param {ListOptions} options @param {unknown[]} surplus */
+  async *keys(prefix = "", options = {}, ...surplus) {
+    for await (const page of this.#pages({ prefix }, options, surplus)) yield* page.keys;
   }
 
-  /** @param {string} prefix @param {ListOptions} options */
-  async *entries(prefix = "", options = {}) {
-    for await (const { keys, values } of this.#pages({ prefix, values: "true" }, options)) {
+  /** @param {string} prefix @param {ListOptions} options @param {unknown[]} surplus */
+  async *entries(prefix = "", options = {}, ...surplus) {
+    for await (const { keys, values } of this.#pages(
+      { prefix, values: "true" },
+      options,
+      surplus,
+    )) {
       for (const [index, key] of keys.entries()) yield [key, values[index]];
     }
   }
 
-  /** @param {Record<string, string>} listing @param {ListOptions} options */
-  async *#pages(listing, options) {
-    checkOptions(options, ["start", "reverse", "limit", "timeoutMs"]);
+  /** @param {Record<string, string>} listing @param {ListOptions} options @param {unknown[]} surplus */
+  async *#pages(listing, options, surplus) {
+    checkOptions(options, ["start", "reverse", "limit", "timeoutMs"], surplus);
     let { start, reverse, limit = Infinity, timeoutMs = this.#timeoutMs } = options;
     checkName("a prefix", listing.prefix);
     if (start !== undefined) checkName("start", start);
@@ -129,26 +137,26 @@ class Client {
     }
   }
 
-  /** @param {string} id @param {IdOptions} [options] */
-  async outcome(id, options) {
-    const body = await this.#callId("outcome", id, options);
+  /** @param {string} id @param {IdOptions} [options] @param {unknown[]} surplus */
+  async outcome(id, options, ...surplus) {
+    const body = await this.#callId("outcome", id, options, surplus);
     return body.status ? body : undefined;
   }
 
-  /** @param {string} id @param {IdOptions} [options] */
-  async cancel(id, options) {
-    return this.#callId("cancel", id, options);
+  /** @param {string} id @param {IdOptions} [options] @param {unknown[]} surplus */
+  async cancel(id, options, ...surplus) {
+    return this.#callId("cancel", id, options, surplus);
   }
 
-  /** @param {import("../client.js").ChangesOptions} options */
-  async *changes(options = {}) {
-    checkOptions(options, ["after", "prefix", "share", "follow", "signal", "timeoutMs"]);
+  /** @param {import("../client.js").ChangesOptions} options @param {unknown[]} surplus */
+  async *changes(options = {}, ...surplus) {
+    checkOptions(options, ["after", "prefix", "share", "follow", "signal", "timeoutMs"], surplus);
     yield* readFeed(this.#workers, options.timeoutMs ?? this.#timeoutMs, options);
   }
 
-  /** @param {string} topic @param {import("../client.js").EventsOptions} options */
-  async *events(topic, options = {}) {
-    checkOptions(options, [...RECEIVE_OPTIONS, "signal"]);
+  /** @param {string} topic @param {import("../client.js").EventsOptions} options @param {unknown[]} surplus */
+  async *events(topic, options = {}, ...surplus) {
+    checkOptions(options, [...RECEIVE_OPTIONS, "signal"], surplus);
     const { signal, timeoutMs } = options;
     /** Those that the loop has gone past, until a worker has confirmed that. @type {string[]} */
     let ids = [];
@@ -173,9 +181,9 @@ class Client {
     }
   }
 
-  /** @param {string} topic @param {import("../client.js").ReceiveOptions} options */
-  async receive(topic, options = {}) {
-    checkOptions(options, RECEIVE_OPTIONS);
+  /** @param {string} topic @param {import("../client.js").ReceiveOptions} options @param {unknown[]} surplus */
+  async receive(topic, options = {}, ...surplus) {
+    checkOptions(options, RECEIVE_OPTIONS, surplus);
     return this.#receive(topic, options);
   }
 
@@ -185,9 +193,9 @@ class Client {
     return (await this.#callTopic(topic, "receive", body, timeoutMs, signal)).events;
   }
 
-  /** @param {string} topic @param {readonly string[]} ids @param {CallOptions} options */
-  async ack(topic, ids, options = {}) {
-    checkOptions(options, ["timeoutMs"]);
+  /** @param {string} topic @param {readonly string[]} ids @param {CallOptions} options @param {unknown[]} surplus */
+  async ack(topic, ids, options = {}, ...surplus) {
+    checkOptions(options, ["timeoutMs"], surplus);
     await this.#callTopic(topic, "ack", { ids }, options.timeoutMs);
   }
 
@@ -201,10 +209,10 @@ class Client {
     return this.#workers.settle(request, timeoutMs);
   }
 
-  /** @param {string} verb @param {string} id @param {IdOptions} options */
-  #callId(verb, id, options = {}) {
+  /** @param {string} verb @param {string} id @param {IdOptions} options @param {unknown[]} surplus */
+  #callId(verb, id, options = {}, surplus) {
     // They may be the run's own.
-    checkOptions(options, RUN_OPTIONS);
+    checkOptions(options, RUN_OPTIONS, surplus);
     const { firstSentMs = 0, timeoutMs = this.#timeoutMs } = options;
     checkName("an id", id);
     if ("id" in options && (options.id ?? id) !== id) {

@@ -4,6 +4,7 @@
 
 const { randomUUID } = require("node:crypto");
 const { inspect, types } = require("node:util");
+const { hasPrivateField } = require("./privacy.js");
 
 /** JSON would leave out what these hold. */
 const OPAQUE_KINDS = [
@@ -17,11 +18,6 @@ const OPAQUE_KINDS = [
 ];
 /** JSON sees all that these hold, even if they have no members. */
 const PLAIN_TAGS = ["Object", "Array", "String", "Boolean"].map((kind) => `[object ${kind}]`);
-const PRIVATE_USE = /(?<=[\p{ID_Continue}$)\]?]\.#)[\p{ID_Continue}$]+/gu;
-/** Declares a private method, accessor or static member, none of which is an instance's state. */
-const STATELESS = /(?<=\bstatic\s*#)[\p{ID_Continue}$]+|(?<=[^.]#)[\p{ID_Continue}$]+(?=\s*\()/gu;
-/** @type {WeakMap<object, boolean>} */
-const privacyByPrototype = new WeakMap();
 
 /**
  * `JSON.stringify`, but what it would silently turn into something else is an error.
@@ -81,20 +77,6 @@ function prototypesOf(object) {
   return prototype && Object.getPrototypeOf(prototype)
     ? [prototype, ...prototypesOf(prototype)]
     : [];
-}
-
-/** Only a class's source shows that. @param {object} prototype */
-function hasPrivateField(prototype) {
-  if (!privacyByPrototype.has(prototype)) {
-    const source = String(prototype.constructor);
-    const stateless = new Set(source.match(STATELESS));
-    const used = source.match(PRIVATE_USE) ?? [];
-    privacyByPrototype.set(
-      prototype,
-      used.some((name) => !stateless.has(name)),
-    );
-  }
-  return privacyByPrototype.get(prototype);
 }
 
 /**

@@ -1,4 +1,4 @@
-// Turning away a server whose key is in the `revoked.pem` beside the file of authorities.
+// Reading the file of authorities, and turning away a server whose key is in `revoked.pem` beside it.
 
 "use strict";
 
@@ -30,10 +30,16 @@ function checkUnlessRevoked(caFile) {
  */
 function isListed(shown, list) {
   const { publicKey } = new X509Certificate(shown);
-  const text = readFileSync(list, "utf8");
-  if (text.includes("\0")) throw new Error("it is not text");
-  const blocks = text.split(BEGIN).slice(1);
+  const blocks = readPem(list).split(BEGIN).slice(1);
   return blocks.some((rest) => new X509Certificate(BEGIN + rest).publicKey.equals(publicKey));
 }
 
-module.exports = { checkUnlessRevoked };
+/** @param {string} file @returns {string} */
+function readPem(file) {
+  const text = readFileSync(file, "utf8");
+  if (text.includes("\0")) throw new Error(`${file} is not PEM in UTF-8`);
+  // Files that were joined may each have had a byte order mark.
+  return text.replaceAll("\ufeff", "");
+}
+
+module.exports = { checkUnlessRevoked, readPem };

@@ -56,9 +56,9 @@ class Testbed {
     resultOf(await this.#change({ put: { values: Object.fromEntries(pairs) } }));
   }
 
-  /** @param {string} workflow @param {unknown} args @param {{ id?: string }} options */
-  async run(workflow, args, options = {}) {
-    checkOptions(options, RUN_OPTIONS);
+  /** @param {string} workflow @param {unknown} args @param {{ id?: string }} options @param {unknown[]} surplus */
+  async run(workflow, args, options = {}, ...surplus) {
+    checkOptions(options, RUN_OPTIONS, surplus);
     const { id = `testbed-${++this.#idsMade}` } = options;
     checkName("a workflow's name", workflow);
     checkId(id);
@@ -66,9 +66,9 @@ class Testbed {
     return JSON.parse(resultOf(await this.#change({ run }), id));
   }
 
-  /** @param {string} workflow @param {unknown} args @param {{ signal?: AbortSignal }} options */
-  async *watch(workflow, args, options = {}) {
-    checkOptions(options, ["signal"]);
+  /** @param {string} workflow @param {unknown} args @param {{ signal?: AbortSignal }} options @param {unknown[]} surplus */
+  async *watch(workflow, args, options = {}, ...surplus) {
+    checkOptions(options, ["signal"], surplus);
     const { signal } = options;
     checkName("a query's name", workflow);
     const call = { workflow, arguments: toJson(args) };
@@ -99,17 +99,20 @@ class Testbed {
     return body.status ? resultOf(body) : body.value && fromJson(body.value);
   }
 
-  async *keys(prefix = "", options = {}) {
-    for await (const [key] of this.#read(prefix, options)) yield key;
+  /** @param {string} prefix @param {object} options @param {unknown[]} surplus */
+  async *keys(prefix = "", options = {}, ...surplus) {
+    for await (const [key] of this.#read(prefix, options, surplus)) yield key;
   }
 
-  async *entries(prefix = "", options = {}) {
-    for await (const [key, value] of this.#read(prefix, options)) yield [key, fromJson(value)];
+  /** @param {string} prefix @param {object} options @param {unknown[]} surplus */
+  async *entries(prefix = "", options = {}, ...surplus) {
+    for await (const [key, value] of this.#read(prefix, options, surplus))
+      yield [key, fromJson(value)];
   }
 
-  /** Only a collection refuses to be read. @param {string} prefix @param {object} options */
-  async *#read(prefix, options) {
-    checkOptions(options, []);
+  /** Only a collection refuses to be read. @param {string} prefix @param {object} options @param {unknown[]} surplus */
+  async *#read(prefix, options, surplus) {
+    checkOptions(options, [], surplus);
     checkName("a prefix", prefix);
     for (const key of (await this.#ask({ list: { prefix } })).keys) {
       const { status, value } = await this.#ask({ get: { key, now: Math.floor(this.now) } });

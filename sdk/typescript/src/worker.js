@@ -8,14 +8,13 @@
 
 "use strict";
 
-const { readFileSync } = require("node:fs");
 const http = require("node:http");
 const https = require("node:https");
 const { AddressError, silence } = require("./answers.js");
 const { Connection } = require("./connection.js");
 const { UPGRADE, fitsFrame } = require("./frames.js");
 const { fromJson } = require("./json.js");
-const { checkUnlessRevoked } = require("./revoked.js");
+const { checkUnlessRevoked, readPem } = require("./revoked.js");
 
 /** Shorter than a worker keeps an idle connection, so that it never closes one under us. */
 const IDLE_TIMEOUT_MS = 60_000;
@@ -78,7 +77,7 @@ class Worker {
       timeout: IDLE_TIMEOUT_MS,
       // A session that is resumed shows no certificate.
       maxCachedSessions: 0,
-      ...(caFile && { ca: readFileSync(caFile), checkServerIdentity: checkUnlessRevoked(caFile) }),
+      ...(caFile && { ca: readPem(caFile), checkServerIdentity: checkUnlessRevoked(caFile) }),
     });
     // Only a secured worker takes a token, so one sent in the clear could only be stolen.
     this.#headers = token && this.#transport === https ? { authorization: `Bearer ${token}` } : {};
@@ -218,7 +217,7 @@ class Worker {
   #readAuthoritiesAgain() {
     if (!this.#caFile || !(this.#agent instanceof https.Agent)) return;
     try {
-      this.#agent.options.ca = readFileSync(this.#caFile);
+      this.#agent.options.ca = readPem(this.#caFile);
     } catch {
       // It is being replaced just now, and the next attempt reads it.
     }

@@ -181,3 +181,30 @@ test("a large counter is read exactly, however it was spelled", async () => {
   const read = await Promise.all(spellings.map((_, index) => client.get(`large:${index}`)));
   assert.deepEqual(read, [12345678901234567891n, -12345678901234567891n, 10n ** 16n, 6.02e23]);
 });
+
+test("options after the options are refused", async (context) => {
+  const bed = new Testbed(WORKFLOWS);
+  context.after(() => bed.close());
+  for (const it of /** @type {any[]} */ ([connect(), bed])) {
+    await assert.rejects(it.run("increment", { keys: ["late"] }, {}, { id: "late" }), refused);
+    await assert.rejects(it.keys("", {}, { limit: 1 }).next(), refused);
+    assert.deepEqual(await it.run("increment", { keys: ["late"] }, {}, undefined), [1]);
+  }
+});
+
+test("a private field is found however its class is written, and only in code", async () => {
+  const put = (/** @type {string} */ body) => {
+    const value = runInNewContext(
+      `const _Money_cents = new WeakMap(); new class { unit = 1; ${body} }`,
+    );
+    return connect().run("put", { key: "spelled", value });
+  };
+  for (const body of [
+    "// #cents (a whole number)\n #cents = 5; get cents() { return this.#cents }",
+    "#cents = 5; get cents() { return this\n  .#cents }",
+    "constructor({ cents } = {}) { if (cents) {} _Money_cents.set(this, 5) }",
+  ]) {
+    await assert.rejects(put(body), /JSON cannot carry/, body);
+  }
+  await put("link() { return 'docs.#a' } // Rounds.\n #round() {} show() { this.#round() }");
+});

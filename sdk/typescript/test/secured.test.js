@@ -71,3 +71,12 @@ test("a client does not believe a revoked certificate", async () => {
     await assert.rejects(connect({ caFile: own }).get("a"), refusal);
   }
 });
+
+test("a file of authorities may have a byte order mark, and one in UTF-16 is named", async () => {
+  const own = join(cluster.dir, "marked.pem");
+  const text = `\ufeff${rootCertificates[0]}\n\ufeff${await readFile(caFile)}`;
+  await writeFile(own, text);
+  await assert.rejects(connect({ caFile: own }).get("a"), refused("unauthenticated"));
+  await writeFile(own, text, "utf16le");
+  assert.throws(() => connect({ caFile: own }), /marked.pem is not PEM in UTF-8/);
+});
