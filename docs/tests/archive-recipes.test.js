@@ -13,6 +13,7 @@ import {
   PATIENCE_MS,
   PROGRAM,
   WORKFLOWS,
+  startCluster,
   startDev,
 } from "../../sdk/typescript/test/cluster.js";
 
@@ -171,6 +172,19 @@ describe("the archive's recipes", { concurrency: true, timeout: 3 * PATIENCE_MS 
     while (Number(await fresh.client.get("ann")) <= Number(had)) await sleep(50);
     await assert.rejects(follow({ GOOD: "2", BAD: "3" }), /open already/);
     await assert.rejects(read("earlier"), { code: "ENOENT" });
+  });
+
+  it("Undo a bad deploy: the new cluster has a token and an authority of its own", async (t) => {
+    const { old, follow, lines, commit, archiveThrough } = await prepare(t);
+    const secured = await startCluster({ isSecured: true });
+    t.after(secured.stop);
+    await archiveThrough();
+    await old.operate("deploy", WORKFLOWS);
+    await commit(["put", "ann", -1]);
+    const NEW_TOKEN = (await readFile(join(secured.dir, "admin.token"), "utf8")).trim();
+    const NEW_CA = join(secured.dir, "certs/ca.pem");
+    await follow({ ...UNDO, NEW: secured.urls[0], NEW_TOKEN, NEW_CA });
+    assert.deepEqual(await lines("earlier"), ['{"key":"ann","value":5}']);
   });
 
   it("Undo a bad deploy: a gap that may hide harm, or a failed command, fails it", async (t) => {
