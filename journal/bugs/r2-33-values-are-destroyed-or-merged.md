@@ -12,7 +12,7 @@ Each library replaces or leaves out what it cannot carry, and our checks had gap
 
 ## Fix
 
-- An instance with a private field, or one with members that would become `{}`, throws, in the client and in workflows. The client can tell a private field only from its class's source, so it misses one that was compiled to a `WeakMap` beside public fields. So does a workflow. Traces leave any such instance to the interpreter. A plain object costs two more reads of a prototype.
+- An instance with a private field, or one with members that would become `{}`, throws, in the client and in workflows. The client can tell a private field only from its class's source. Traces leave any such instance to the interpreter. A plain object costs two more reads of a prototype.
 - A deadline before 2001 is a bad line, since no export has one. A later one that has passed must still load, and is counted apart.
 - Reading stops where UTF-16 is malformed. The decoder has no strict mode, so a filter before it checks the pairs.
 - The SDKs read a whole number beyond 2^53 exactly in any spelling. Refusing it at import would have left stored ones rounded, and kept their exports from loading.

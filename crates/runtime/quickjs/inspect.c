@@ -403,3 +403,16 @@ int JS_MatchPattern(const uint8_t *bytecode, const uint8_t *text, int len, int s
         lre_realloc(NULL, s.stack_buf, 0);
     return ret;
 }
+
+/* Whether some WeakMap has a value for this object, other than undefined or a function. */
+bool JS_HasWeakValue(JSContext *ctx, JSValueConst object)
+{
+    for (JSWeakRefRecord *it = JS_VALUE_GET_OBJ(object)->first_weak_ref; it; it = it->next_weak_ref) {
+        if (it->kind != JS_WEAK_REF_KIND_MAP)
+            continue;
+        JSValueConst value = it->u.map_record->value;
+        if (!JS_IsUndefined(value) && !JS_IsFunction(ctx, value))
+            return true;
+    }
+    return false;
+}

@@ -11,6 +11,16 @@ const ID_REUSED: &CStr =
     c"id_reused: this timer's id was first used with another workflow or other \
     arguments, so it would never run; give it another id, or none";
 
+pub(crate) const NOT_UNIX_MS: &CStr = c"a time must be Unix milliseconds, from 1e12, or 0 for \
+    at once; multiply Unix seconds by 1000, and add tx.now to a length of time";
+/// In 2001.
+const UNIX_MS_MIN: u64 = 1_000_000_000_000;
+
+/// Whether a time is neither in seconds nor a length. A testbed's clock may be as small as those.
+pub(crate) fn is_unix_ms(at_ms: u64, now_unix_ms: u64) -> bool {
+    at_ms == 0 || at_ms >= UNIX_MS_MIN || now_unix_ms <= UNIX_MS_MIN
+}
+
 /// Gives the timer's id, or the rule that it breaks.
 ///
 /// The prelude has checked the options, and joined them as "TIME ID WORKFLOW". ID may be empty.
@@ -29,6 +39,9 @@ pub(crate) fn schedule(
     let (Some(at_ms), true, Some(workflow)) = (at_ms, id.is_none_or(is_id), options.next()) else {
         return Ok(Err(c"a timer may be at most ten years ahead; its time is in milliseconds"));
     };
+    if !is_delay && !is_unix_ms(at_ms, now_unix_ms) {
+        return Ok(Err(NOT_UNIX_MS));
+    }
     // It would only replay this run's outcome. But a timer may repeat itself.
     let is_own = id.zip(transaction.id()).is_some_and(|(id, own)| unquoted(id) == unquoted(own));
     if is_own && !transaction.is_timer()? {

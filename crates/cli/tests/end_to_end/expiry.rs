@@ -52,7 +52,7 @@ async fn keys_expire(postgres_shards: Option<u8>) {
         (json!(["expire", "plain", null]), json!(null)),
         (json!(["expire", "missing", later]), json!(null)),
         (json!(["put", "past", 1]), json!(null)),
-        (json!(["expire", "past", 1]), json!(null)),
+        (json!(["expire", "past", 1e12]), json!(null)),
         (json!(["get", "past"]), json!(null)),
         (json!(["put", "n", 0, {"ttlMs": -1}]), json!("TypeError")),
         (json!(["put", "n", 0, {"ttlMs": "5"}]), json!("TypeError")),

@@ -240,12 +240,13 @@ async fn a_dry_run_says_what_it_would_do_and_does_none_of_it() {
     deploy(&test, "a.cents");
     let dry_run = |arguments| test.worker(0).command(&["run", "pay", arguments, "--dry-run"]);
     let effects: Value =
-        serde_json::from_str(&dry_run(r#"{"cents": 2, "atMs": 5}"#).succeeds()).unwrap();
+        serde_json::from_str(&dry_run(r#"{"cents": 2, "atMs": 1000000000005}"#).succeeds())
+            .unwrap();
     let expected = json!({
         "status": "dry_run", "would": "commit", "result": "paid",
         "writes": [{"key": "due", "deleted": true}, {"key": "paid", "value": 42}],
         "events": [{"topic": "receipts", "value": 2}],
-        "timers": [{"workflow": "pay", "arguments": {"cents": 0}, "atMs": 5, "id": null}],
+        "timers": [{"workflow": "pay", "arguments": {"cents": 0}, "atMs": 1_000_000_000_005_u64, "id": null}],
     });
     assert_eq!(effects, expected);
     let failed = dry_run("null");

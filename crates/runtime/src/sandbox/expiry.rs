@@ -6,6 +6,7 @@ use leaseflow_protocol::workflow::Deadline;
 use super::access::{Arguments, access, access_with};
 use super::call::Call;
 use super::quickjs::{Context, Handle, Kind, Thrown};
+use crate::timers::{NOT_UNIX_MS, is_unix_ms};
 
 /// The prelude gives the value, a number of milliseconds, and whether those count from now.
 pub(super) fn put(
@@ -13,10 +14,10 @@ pub(super) fn put(
     context: Context,
     [key, rest]: Arguments<'_>,
 ) -> Result<Handle, Thrown> {
-    let number_ms = milliseconds_of(context, &rest.item(1)?)?;
+    let number = rest.item(1)?;
     let deadline = match rest.item(2)?.kind() {
-        Kind::Boolean(true) => Deadline::After { ttl_ms: number_ms },
-        _ => Deadline::At { unix_ms: number_ms },
+        Kind::Boolean(true) => Deadline::After { ttl_ms: milliseconds_of(context, &number)? },
+        _ => Deadline::At { unix_ms: time_of(call, context, &number)? },
     };
     access_with(call, context, [key, &rest.item(0)?], |transaction, key, value| {
         transaction.set_expiring(key, value, deadline)
@@ -29,7 +30,7 @@ pub(super) fn expire(
     context: Context,
     [key, at]: Arguments<'_>,
 ) -> Result<Handle, Thrown> {
-    let at_ms = (at.kind() != Kind::Null).then(|| milliseconds_of(context, at)).transpose()?;
+    let at_ms = (at.kind() != Kind::Null).then(|| time_of(call, context, at)).transpose()?;
     access(call, context, key, |transaction, key, _| match (transaction.get(key)?, at_ms) {
         (Some(value), Some(unix_ms)) => {
             transaction.set_expiring(key, value, Deadline::At { unix_ms })
@@ -47,6 +48,13 @@ pub(super) fn expires_at(
 ) -> Result<Handle, Thrown> {
     let at_ms = access(call, context, key, |transaction, key, _| transaction.expires_at(key))?;
     Ok(at_ms.map_or(context.undefined(), |at_ms| context.number(at_ms as f64)))
+}
+
+fn time_of(call: &Call<'_>, context: Context, number: &Handle) -> Result<u64, Thrown> {
+    match milliseconds_of(context, number)? {
+        at_ms if is_unix_ms(at_ms, call.now_unix_ms) => Ok(at_ms),
+        _ => Err(context.throw_type_error(NOT_UNIX_MS)),
+    }
 }
 
 fn milliseconds_of(context: Context, number: &Handle) -> Result<u64, Thrown> {

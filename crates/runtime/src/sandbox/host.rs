@@ -15,7 +15,7 @@ use rquickjs_sys as sys;
 use super::access::{Arguments, access, access_with, read_value};
 use super::call::{Call, Failure};
 use super::quickjs::{Context, Handle, Kind, Text, Thrown, quickjs};
-use super::{collections, expiry, locale, web};
+use super::{collections, expiry, locale, surplus, web};
 use crate::limits::{Limit, MESSAGE_BYTES_MAX, NAME_BYTES_MAX};
 use crate::timers;
 
@@ -52,6 +52,9 @@ const FUNCTIONS: &[(&CStr, Function)] = &[
     (c"parseDateAsUpstream", |_, context, [text, ..]| {
         super::patched::parse_date_as_upstream(context, text)
     }),
+    (c"isAccepted", |call, context, _| Ok(context.boolean(call.limits.is_accepted))),
+    // Past `checkCallback`, and the function that it checks.
+    (c"isCalledBack", |_, context, _| Ok(context.boolean(surplus::is_built_in(context, 3)))),
     (c"now", |call, context, _| Ok(context.number(call.now(context)))),
     (c"random", |call, context, _| Ok(context.number(call.random(context)))),
     (c"isLogging", |call, context, _| Ok(context.number(u8::from(is_logging(call)).into()))),
@@ -94,21 +97,19 @@ unsafe extern "C" fn dispatch(
     function: c_int,
 ) -> sys::JSValue {
     let context = Context(context);
-    let [first, second, third] = array::from_fn(|index| {
+    let argument = |index: usize| {
         // SAFETY: QuickJS passes `count` values.
         let given = (index < count as usize).then(|| unsafe { values.add(index).read_volatile() });
         context.borrow(given.unwrap_or(sys::JS_UNDEFINED))
-    });
+    };
+    let [first, second, third] = array::from_fn(argument);
     // SAFETY: this returns before the guest does.
     let call = unsafe { Call::attached(context) };
     let (name, function) = FUNCTIONS[function as usize];
-    // An array is what `forEach` adds.
-    let has_options = count > 2 && third.kind() != Kind::Undefined && !third.is_array();
-    let result = if has_options && [c"add", c"take", c"emit", c"expire"].contains(&name) {
-        Err(context.throw_type_error(c"tx.add, take, emit and expire have no options"))
-    } else {
-        function(call, context, [&first, &second])
-    };
+    let is_given = |index: &usize| argument(*index).kind() != Kind::Undefined;
+    let result = ((1..count as usize).rfind(is_given))
+        .map_or(Ok(()), |last| surplus::check(call, context, name, last + 1, [&second, &third]))
+        .and_then(|()| function(call, context, [&first, &second]));
     result.map_or(sys::JS_EXCEPTION, Handle::into_raw)
 }
 

@@ -19,6 +19,7 @@ use crate::limits::{Limit, Limits, MESSAGE_BYTES_MAX};
 
 const PRELUDE: &str = concat!(
     include_str!("prelude.js"),
+    include_str!("surplus.js"),
     include_str!("schemas.js"),
     include_str!("collections.js"),
     include_str!("date.js"),

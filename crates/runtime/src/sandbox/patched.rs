@@ -5,7 +5,7 @@ use std::ffi::{CStr, c_char, c_void};
 use rquickjs_sys::{JSContext, JSRuntime, JSValue, size_t};
 
 use super::memory;
-use super::quickjs::{Context, Handle, Thrown};
+use super::quickjs::{Context, Handle, Kind, Thrown};
 
 unsafe extern "C" {
     fn JS_SealRuntime(runtime: *mut JSRuntime);
@@ -16,6 +16,7 @@ unsafe extern "C" {
     fn JS_BoundGarbage(runtime: *mut JSRuntime);
     fn JS_GetMended(runtime: *mut JSRuntime) -> *const c_char;
     fn JS_ParseDateAsUpstream(context: *mut JSContext, text: JSValue) -> JSValue;
+    fn JS_HasWeakValue(context: *mut JSContext, object: JSValue) -> bool;
 }
 
 /// Makes all that exists immortal.
@@ -46,4 +47,10 @@ pub(super) fn mended(context: Context) -> Option<&'static str> {
 pub(super) fn parse_date_as_upstream(context: Context, text: &Handle) -> Result<Handle, Thrown> {
     // SAFETY: both are the running guest's, and it only borrows the text.
     context.adopt(unsafe { JS_ParseDateAsUpstream(context.0, text.raw()) })
+}
+
+/// Whether some `WeakMap` has a value for `key`, other than `undefined` or a function.
+pub(super) fn has_weak_value(context: Context, key: &Handle) -> bool {
+    // SAFETY: it only reads an object of the running guest's.
+    key.kind() == Kind::Object && unsafe { JS_HasWeakValue(context.0, key.raw()) }
 }

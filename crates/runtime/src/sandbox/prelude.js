@@ -11,7 +11,7 @@ let isLenient = host.isLenient();
 
 const definitions = new WeakSet();
 
-export function workflow(definition) {
+function register(definition) {
   if (typeof definition?.run !== "function") {
     throw new TypeError("a workflow needs a run function: workflow({ run(tx, args) { ... } })");
   }
@@ -25,12 +25,23 @@ export function workflow(definition) {
   return definition;
 }
 
+export function workflow(definition, surplus, all) {
+  register(definition);
+  if (host.isAccepted()) return definition;
+  if (surplus !== undefined) checkCallback("workflow(definition)", surplus, all);
+  checkMembers(definition);
+  return definition;
+}
+
 const queries = new WeakSet();
 
-export function query(definition) {
+export function query(definition, surplus, all) {
   // A copy, so that a workflow that is made of the same definition stays one.
-  const own = workflow(Object.assign(Object.create(Object(definition)), definition));
+  const own = register(Object.assign(Object.create(Object(definition)), definition));
   queries.add(own);
+  if (host.isAccepted()) return own;
+  if (surplus !== undefined) checkCallback("query(definition)", surplus, all);
+  checkMembers(definition);
   return own;
 }
 
@@ -58,7 +69,8 @@ host.listWorkflows = (module) => {
 const ID = /^[!-~]{1,256}$/;
 const isTimerOption = (name) => name === "afterMs" || name === "atMs" || name === "id";
 
-function schedule(name, args, options) {
+function schedule(name, args, options, surplus) {
+  if (surplus !== undefined) refuseSurplus("tx.schedule(name, args, options)");
   const { afterMs, atMs, id } = options ?? {};
   const target = workflowsByName.get(name);
   if (!target) {
@@ -93,7 +105,8 @@ function schedule(name, args, options) {
 
 const { put: putPlain, putExpiring } = host;
 
-function put(key, value, options) {
+function put(key, value, options, surplus) {
+  if (surplus !== undefined) refuseSurplus("tx.put(key, value, options)");
   if (options === undefined) return putPlain(key, value);
   const { ttlMs, expiresAtMs } = options ?? {};
   const isKnown = (name) => name === "ttlMs" || name === "expiresAtMs";

@@ -131,7 +131,10 @@ impl Replay {
             Op::PutExpiring { key, json, milliseconds, is_ttl } => {
                 let deadline = match usual(whole_ms(registers.number(milliseconds)))? {
                     ttl_ms if is_ttl => Deadline::After { ttl_ms },
-                    unix_ms => Deadline::At { unix_ms },
+                    at_ms => {
+                        let is_time = timers::is_unix_ms(at_ms, host.invocation.now_unix_ms);
+                        Deadline::At { unix_ms: usual(is_time.then_some(at_ms))? }
+                    }
                 };
                 let value = usual(registers.within(json, limits.value_bytes))?.into();
                 let name = usual(registers.string(key, KEY_BYTES_MAX))?;

@@ -45,15 +45,66 @@ fn what_json_cannot_carry_is_an_error_as_a_value_and_as_a_result() {
 
 /// This is what `#cents` is compiled to for an older target.
 #[test]
-#[should_panic(expected = "known issue")]
 fn an_instance_is_not_written_without_the_fields_that_it_keeps_in_a_weak_map() {
+    let with = |constructor: &str| {
+        run_body(&format!(
+            "const cents = new WeakMap();
+            class Money {{ constructor() {{ this.unit = 'EUR'; {constructor} }} note() {{ cents.set(this, 5) }} }}
+            const money = new (class extends Money {{}})();
+            money.note();
+            return money"
+        ))
+    };
+    assert!(aborted_saying(&with("cents.set(this, void 0)"), "exception", "JSON cannot carry"));
+    assert_eq!(with(""), committed(r#"{"unit":"EUR"}"#));
+}
+
+#[test]
+fn a_time_in_seconds_or_a_length_is_no_deadline() {
+    for call in [
+        "put('k', 1, { expiresAtMs: tx.now / 1000 + 60 })",
+        "expire('k', 60_000)",
+        "schedule('main', {}, { atMs: tx.now / 1000 + 60 })",
+    ] {
+        let mut sandbox = load(&main_with(&format!("tx.{call}")));
+        let ending = run(&mut sandbox, "main");
+        assert!(aborted_saying(&ending, "exception", "Unix milliseconds"), "{call}: {ending:?}");
+    }
+    assert_eq!(run_body("tx.expire('k', 0); tx.expire('k', tx.now - 1)"), committed("null"));
+    let mut early = invocation("main", "null");
+    early.now_unix_ms = 1000;
+    let ending = load(&main_with("tx.expire('k', 60_000)")).run(early, &mut Keys::default());
+    assert_eq!(ending, committed("null"));
+}
+
+#[test]
+fn what_a_callback_is_given_besides_its_item_is_no_mistake() {
     let ending = run_body(
-        "const cents = new WeakMap();
-        class Money { unit = 'EUR'; constructor() { cents.set(this, 5) } }
-        tx.put('k', new Money());
-        return tx.get('k')",
+        "const keys = ['a', 'b'];
+        for (const key of keys) tx.put(key, 1, undefined, undefined);
+        const seen = [keys.map(tx.get), Array.from(keys, tx.get), tx.get('a', undefined)];
+        new Set(keys).forEach(tx.delete);
+        return [seen, tx.get('b') ?? 0]",
     );
-    assert_ne!(ending, committed(r#"{"unit":"EUR"}"#), "known issue: its cents are lost");
+    assert_eq!(ending, committed("[[[1,1],[1,1],1],0]"));
+}
+
+#[test]
+fn a_member_that_a_workflow_would_ignore_fails_only_a_new_deploy() {
+    use leaseflow_runtime::{Limits, Sandbox};
+    for made in [
+        "workflow({ schema: {}, run() {} })",
+        "query({ limit: {}, run() {} })",
+        "workflow({ run() {} }, { limits: {} })",
+    ] {
+        let bundle =
+            bundle(&format!("import {{ query }} from 'leaseflow'; export const it = {made}"));
+        let error = Sandbox::load(&bundle, Limits::default()).err().expect(made);
+        assert!(error.to_string().contains("option"), "{error}");
+        Sandbox::load(&bundle, Limits { is_accepted: true, ..Limits::default() }).unwrap();
+    }
+    let sound = "export const [main] = Array.from([{ about: 'it', fee: 5, run() { return this.fee } }], workflow)";
+    assert_eq!(run(&mut load(sound), "main"), committed("5"));
 }
 
 #[test]
@@ -63,6 +114,14 @@ fn an_option_that_tx_would_ignore_is_an_error() {
         "take('k', 1, { min: 0 })",
         "emit('mail', 1, { afterMs: 5 })",
         "expire('k', 5, 'NX')",
+        "get('k', 0)",
+        "delete('a', 'b', 'c')",
+        "emit('mail', 'paid', [1, 2])",
+        "add('k', 1, undefined, { ttlMs: 5 })",
+        "step('s', () => 1, { retries: 2 })",
+        "put('k', 1, {}, { ttlMs: 5 })",
+        "sorted('holds', 'ann')",
+        "schedule('main', {}, { afterMs: 5 }, { id: 'once' })",
         "put('k', 1, new Map([['ttlMs', 5]]))",
         "schedule('main', {}, { afterMs: 5, idempotencyKey: 'once' })",
     ] {

@@ -142,7 +142,7 @@ impl Writer<'_, '_> {
         if to_json.is_function() {
             return self.value(&to_json.call(object, [])?, Some(&nesting));
         }
-        if hides_state(object)? {
+        if hides_state(self.program.context, object)? {
             return self.reject(object, false);
         }
         self.object(&nesting)
