@@ -6,8 +6,8 @@
 
 **Cause.** The stand-in listed every export.
 
-**Fix.** Where `tsc` makes CommonJS, an erased enum is not enumerable. It cannot be left out, since `fees.Kind.Ride` is read from the same object. So `"Kind" in fees` is still true, and the namespace of an ES module, which has no stand-in, still lists it.
+**Fix.** A namespace that is used as a whole has no such member, whatever `tsc` would make of its file. A proxy still gives the enum to whoever names it, since `fees.Kind.Ride` is read from the same object. So `fees[name]` finds it too, if `name` is `"Kind"`.
 
-**Cost.** None.
+**Cost.** Traces leave such a namespace to the interpreter.
 
-**Tests.** `a_namespace_lists_no_const_enum_that_tsc_erases`, and `an_erased_const_enum_is_not_found_by_its_name`, which is expected to fail.
+**Tests.** `a_namespace_lists_no_const_enum_that_tsc_erases` and `an_erased_const_enum_is_not_found_by_its_name`. `an_erased_const_enum_is_not_read_by_a_computed_name` is expected to fail.

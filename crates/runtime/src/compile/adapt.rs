@@ -31,10 +31,10 @@ impl Adapted {
 pub(super) fn adapt<'a>(
     allocator: &'a Allocator,
     program: &mut Program<'a>,
-    is_commonjs: &dyn Fn(&str) -> bool,
+    is_made: &dyn Fn(&str, bool) -> bool,
 ) -> Adapted {
     for statement in &mut program.body {
-        name_namespace(allocator, statement, is_commonjs);
+        name_namespace(allocator, statement, is_made);
     }
     Adapter(AstBuilder::new(allocator), program.source_text).visit_program(program);
     let mut masker = Masker { allocator, has_masks: false };
@@ -43,11 +43,12 @@ pub(super) fn adapt<'a>(
 }
 
 /// A true namespace has only names that are known before anything runs. So `* as name` of a
-/// CommonJS file is made to ask its facade for an object that has them all.
+/// CommonJS file is made to ask its facade for an object that has them all. `is_made` says
+/// which namespaces are asked for so, from the specifier and whether it has attributes.
 fn name_namespace<'a>(
     allocator: &'a Allocator,
     statement: &mut Statement<'a>,
-    is_commonjs: &dyn Fn(&str) -> bool,
+    is_made: &dyn Fn(&str, bool) -> bool,
 ) {
     let (ast, kind) = (AstBuilder::new(allocator), ImportOrExportKind::Value);
     let namespace = |span| ModuleExportName::new_identifier_name(span, NAMESPACE, &ast);
@@ -57,10 +58,10 @@ fn name_namespace<'a>(
     };
     match statement {
         Statement::ImportDeclaration(import) => {
-            let ImportDeclaration { specifiers, source, .. } = &mut **import;
+            let ImportDeclaration { specifiers, source, with_clause, .. } = &mut **import;
             if let Some(last) = specifiers.iter_mut().flatten().last()
                 && let ImportDeclarationSpecifier::ImportNamespaceSpecifier(all) = last
-                && is_commonjs(&source.value)
+                && is_made(&source.value, with_clause.is_some())
             {
                 let (span, local) = (all.span, all.local.clone_in(allocator));
                 *last = ImportDeclarationSpecifier::new_import_specifier(
@@ -75,7 +76,7 @@ fn name_namespace<'a>(
         }
         Statement::ExportAllDeclaration(all) => {
             if let Some(exported) = &all.exported
-                && is_commonjs(&all.source.value)
+                && is_made(&all.source.value, all.with_clause.is_some())
             {
                 let (span, exported) = (all.span, exported.clone_in(allocator));
                 let named = ExportSpecifier::new(span, namespace(span), exported, kind, &ast);

@@ -11,6 +11,7 @@
 //! As in Node, an import is a copy of the value that the name had once the file had run. The file's
 //! `__import` takes those copies once, so that no importer sees what an earlier one has changed.
 //! Facades only pass them on, so a name that `export *` meets by two routes is one variable.
+//! Where `tsc` would make CommonJS of the importer too, `live` reads past the copies.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,12 +23,17 @@ use crate::bundle::{BUILT_IN_MODULE, COMMONJS_BODY, Module, PACKAGES};
 
 /// The export of a facade that stands for the file's namespace.
 pub(super) const NAMESPACE: &str = "__namespace";
+/// The one that is its `module.exports`.
+pub(super) const EXPORTS: &str = "__moduleExports";
 /// Ends the specifier that asks for it. So it has a facade of its own, which no `export *` shows.
 pub(super) const NAMESPACE_SUFFIX: &str = "?namespace";
 
+/// Stands for it among the copied names, where it is as `tsc`'s CommonJS makes it.
+const LIVE_NAMESPACE: &str = "__namespaceLive";
+
 /// Declares a function that gives `object` a getter for each of `names` that it lacks, in order.
 const MIRROR: &str = "function __mirror(object, all, names, read) {
-  for (const name of names.sort()) if (!Object.hasOwn(object, name)) {
+  for (const name of names) if (!Object.hasOwn(object, name)) {
     const enumerable = name === 'default' || name !== '__esModule' && {}.propertyIsEnumerable.call(all, name);
     Object.defineProperty(object, name, { get: () => read(name), enumerable });
   }
@@ -72,6 +78,10 @@ fn copied_names<'a>(units: &'a [Unit], by_name: &Units<'a>) -> BTreeMap<&'a str,
                 continue;
             }
             let mut wanted = importer.usage.wanted[specifier].clone();
+            wanted.remove(EXPORTS);
+            if importer.loading.is_in_place && wanted.remove(NAMESPACE) {
+                wanted.insert(LIVE_NAMESPACE.to_owned());
+            }
             if wanted.remove(EVERY_NAME) || wanted.contains(NAMESPACE) {
                 wanted.extend(exported_names(imported, by_name));
             }
@@ -94,10 +104,12 @@ fn import_function(unit: &Unit, names: &BTreeSet<String>) -> String {
     let bundled = if may_have_been_module { "Bundled" } else { "Node" };
     let mut exports = format!(
         "__defaultNode, __default{bundled} as __defaultBundled, \
-         __namespaceNode, __namespace{bundled} as __namespaceBundled"
+         __namespaceNode, __namespace{bundled} as __namespaceBundled, __namespaceLive"
     );
     let (mut variables, mut steps) = (String::new(), String::new());
-    for (number, name) in names.iter().filter(|name| *name != NAMESPACE).enumerate() {
+    for (number, name) in
+        names.iter().filter(|name| *name != NAMESPACE && *name != LIVE_NAMESPACE).enumerate()
+    {
         variables += &format!(", __copy{number}");
         exports += &format!(", __copy{number} as {}", copy_of(name));
         let name = Json::from(name.as_str());
@@ -109,13 +121,20 @@ fn import_function(unit: &Unit, names: &BTreeSet<String>) -> String {
   const namespace = (chosen) => __mirror(
     Object.create(inherited === Object.prototype ? null : inherited),
     Object(all),
-    Object.getOwnPropertyNames(Object(all)).concat(!all?.__esModule || 'default' in all ? 'default' : []),
+    Object.getOwnPropertyNames(Object(all)).concat(!all?.__esModule || 'default' in all ? 'default' : []).sort(),
     (name) => name === 'default' ? chosen : read(name));
   __namespaceNode = namespace(all);
   __namespaceBundled = __defaultBundled === all ? __namespaceNode : namespace(__defaultBundled);";
     }
+    if names.contains(LIVE_NAMESPACE) {
+        steps += "__namespaceLive = all?.__esModule ? all : __mirror(
+    {},
+    Object(all),
+    Object.getOwnPropertyNames(Object(all)).filter((name) => name !== 'default').concat('default'),
+    (name) => name === 'default' ? all : all[name]);";
+    }
     format!(
-        "var __imported, __defaultNode, __defaultBundled, __namespaceNode, __namespaceBundled{variables};
+        "var __imported, __defaultNode, __defaultBundled, __namespaceNode, __namespaceBundled, __namespaceLive{variables};
 export {{ {exports} }};
 export function __import() {{
   if (__imported) return __imported;
@@ -131,7 +150,9 @@ export function __import() {{
 fn wrap(unit: &Unit, by_name: &Units<'_>) -> Module {
     let mut module = unit.module.clone();
     let (mut imports, mut cases) = (String::new(), String::new());
-    for (number, specifier) in unit.usage.wanted.keys().enumerate() {
+    let mut seen = BTreeSet::new();
+    let specifiers = unit.usage.specifiers.iter().map(|it| &it.0).filter(|it| seen.insert(*it));
+    for (number, specifier) in specifiers.enumerate() {
         let exports = match module.imports.get(specifier).map(|it| by_name[it.as_str()].format) {
             Some(Format::CommonJs) => format!("__{number}.__load()"),
             Some(Format::Json) => format!("__{number}.default"),
@@ -150,7 +171,7 @@ fn wrap(unit: &Unit, by_name: &Units<'_>) -> Module {
         // As in Node, so that code which was compiled from `import` finds the default export.
         imports += "function __mark(all) {
   const marked = Object.create(null, { __esModule: { value: true } });
-  return 'default' in all ? __mirror(marked, all, Object.getOwnPropertyNames(all), (name) => all[name]) : all;
+  return 'default' in all ? __mirror(marked, all, Object.getOwnPropertyNames(all).sort(), (name) => all[name]) : all;
 }";
     }
     module.origins.iter_mut().for_each(|origin| origin.line += 1);
@@ -203,8 +224,16 @@ fn facade(
         "import {{ __import }} from 'file'; export {{ __default{rules} as default }} from 'file';
 const {{ all, read }} = __import();"
     );
+    if names.remove(EXPORTS) {
+        code += &format!("export {{ __defaultNode as {EXPORTS} }} from 'file';");
+    }
     if wants_namespace {
-        code += &format!("export {{ __namespace{rules} as {NAMESPACE} }} from 'file';");
+        let namespace = match &importer.loading {
+            loading if loading.has_bare_namespaces => "__defaultNode".to_owned(),
+            loading if loading.is_in_place => LIVE_NAMESPACE.to_owned(),
+            _ => format!("__namespace{rules}"),
+        };
+        code += &format!("export {{ {namespace} as {NAMESPACE} }} from 'file';");
     }
     if wants_every_name {
         let known =
@@ -223,6 +252,7 @@ if (missed) throw new Error({what} + ` would leave out ${{missed}}; export them 
         // A package may have been written for bundlers, which let it look for what is not there.
         let importer = &importer.module.name;
         if !spelled_out.contains(name) && !importer.contains(PACKAGES) {
+            let specifier = specifier.trim_end_matches(NAMESPACE_SUFFIX);
             let lack = format!(
                 "\"{specifier}\" has no export named {name}, which {importer} imports; if it is a \
                  type, write `import type` or `export type`"

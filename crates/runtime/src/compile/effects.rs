@@ -12,7 +12,7 @@ use oxc::ast::ast::{
     IdentifierReference, Program, PropertyDefinition, Statement, UnaryOperator,
 };
 use oxc::ast_visit::{Visit, walk};
-use oxc::semantic::{ScopeFlags, Scoping, SymbolId};
+use oxc::semantic::{IsGlobalReference, ScopeFlags, Scoping, SymbolId};
 use oxc::span::GetSpan;
 
 use crate::bundle::BUILT_IN_MODULE;
@@ -200,8 +200,18 @@ struct Finder<'a> {
 }
 
 impl Finder<'_> {
+    /// What CommonJS sets there is only its exports.
+    fn is_own_module(&self, name: &IdentifierReference<'_>) -> bool {
+        (name.name == "module" || name.name == "exports")
+            && name.is_global_reference(self.owners.scoping)
+    }
+
     fn change(&mut self, object: Option<&Expression<'_>>) {
-        if object.is_some_and(|it| self.owners.of_chain(it) != Owner::File) {
+        let is_own = |object: &Expression<'_>| {
+            object.is_specific_member_access("module", "exports")
+                || matches!(object, Expression::Identifier(name) if self.is_own_module(name))
+        };
+        if object.is_some_and(|it| !is_own(it) && self.owners.of_chain(it) != Owner::File) {
             self.effect = Some(Effect::Changes);
         }
     }
@@ -211,6 +221,8 @@ impl Finder<'_> {
         let method = callee.get_member_expr().and_then(|it| it.static_property_name());
         match (self.owners.of_chain(callee), method) {
             (Owner::Leaseflow | Owner::Package, _) => return,
+            // The other file has effects of its own.
+            _ if callee.is_specific_id("require") => return,
             (Owner::Shared, _) => self.effect = Some(Effect::Changes),
             (Owner::Language, Some(method)) if CHANGERS.contains(&method) => {
                 self.change(arguments.clone().next());
@@ -235,7 +247,7 @@ impl Finder<'_> {
 impl<'a> Visit<'a> for Finder<'_> {
     fn enter_node(&mut self, node: AstKind<'a>) {
         match node {
-            AstKind::IdentifierReference(name) => {
+            AstKind::IdentifierReference(name) if !self.is_own_module(name) => {
                 let is_shared = matches!(self.owners.of_name(name), Owner::Package | Owner::Shared);
                 self.effect = self.effect.max(is_shared.then_some(Effect::Reads));
             }

@@ -12,8 +12,11 @@ mod flaw;
 mod ids;
 mod imports;
 mod inlining;
+mod live;
+mod lookup;
 mod namespaces;
 mod order;
+mod requires;
 mod resolve;
 mod settings;
 mod transpile;
@@ -32,6 +35,7 @@ use leaseflow_protocol::limits::DEPLOYMENT_BYTES_MAX;
 use self::commonjs::NAMESPACE_SUFFIX;
 pub use self::flaw::CompileError;
 use self::flaw::Flaw;
+use self::lookup::{Builds, Rules};
 use self::resolve::Resolver;
 use self::settings::Settings;
 use self::transpile::Imported;
@@ -40,19 +44,17 @@ use crate::bundle::{BUILT_IN_MODULE, Bundle, Module, PACKAGES};
 use crate::panics::catching;
 
 const ARGUMENTS_PER_CALL_MAX: usize = 1000;
-const MISPLACED: &str = "this runs as its file loads, and by tsconfig.json tsc's output would run it \
-    at another time, or never. Move imports above other code, and make a const enum a plain \
-    one. Or set \"module\" to \"preserve\", and \"isolatedModules\"";
 
 /// Compiles a TypeScript or JavaScript module with the files and packages that it imports.
 pub fn compile(entry: &Path) -> Result<Bundle, CompileError> {
-    let unreadable = |error| Flaw::from(error).in_file(entry, &[entry.to_owned()]);
-    let mut sources = vec![entry.canonicalize().map_err(unreadable)?];
-    let (resolver, mut units) = (Resolver::new(), Vec::new());
-    while let Some(file) = sources.get(units.len()).cloned() {
-        let unit = catching_panics(|| compile_file(&file, &resolver, &mut sources));
-        let files_read = || [sources.clone(), resolver.tsconfigs()].concat();
-        units.push(unit.map_err(|flaw| flaw.in_file(&file, &files_read()))?);
+    let (resolver, mut builds) = (Resolver::new(), Builds::default());
+    let (mut sources, mut units) = compile_files(entry, &resolver, &mut builds)?;
+    let is_commonjs = |file: &Path| {
+        iter::zip(&sources, &units).any(|(it, unit)| unit.format == Format::CommonJs && it == file)
+    };
+    if builds.has_double(is_commonjs) {
+        builds.are_nodes = true;
+        (sources, units) = compile_files(entry, &resolver, &mut builds)?;
     }
     sources.extend(resolver.tsconfigs());
     let (dropped, enums) = inlining::inline(&units);
@@ -60,7 +62,7 @@ pub fn compile(entry: &Path) -> Result<Bundle, CompileError> {
         let added = catching_panics(|| add_stand_in(&stand_in, &mut units));
         added.map_err(|flaw| flaw.in_file(&sources[stand_in.importer], &sources))?;
     }
-    let misplaced = order::misplaced(&units, &dropped).map(|place| (place, MISPLACED.to_owned()));
+    let misplaced = order::misplaced(&units, &dropped).map(|(place, why)| (place, why.to_owned()));
     if let Some(((number, offset), message)) = misplaced.or_else(|| ids::repeating(&units)) {
         let line = read(&sources[number]).ok().map(|text| transpile::line_at(&text, offset));
         return Err(Flaw { line, message }.in_file(&sources[number], &sources));
@@ -70,6 +72,23 @@ pub fn compile(entry: &Path) -> Result<Bundle, CompileError> {
         return Err(Flaw::too_large().in_file(entry, &bundle.sources));
     }
     Ok(bundle)
+}
+
+/// The entry and all that it leads to, each with its unit.
+fn compile_files(
+    entry: &Path,
+    resolver: &Resolver,
+    builds: &mut Builds,
+) -> Result<(Vec<PathBuf>, Vec<Unit>), CompileError> {
+    let unreadable = |error| Flaw::from(error).in_file(entry, &[entry.to_owned()]);
+    let mut sources = vec![entry.canonicalize().map_err(unreadable)?];
+    let mut units = Vec::new();
+    while let Some(file) = sources.get(units.len()).cloned() {
+        let unit = catching_panics(|| compile_file(&file, resolver, builds, &mut sources));
+        let files_read = || [sources.clone(), resolver.tsconfigs()].concat();
+        units.push(unit.map_err(|flaw| flaw.in_file(&file, &files_read()))?);
+    }
+    Ok((sources, units))
 }
 
 fn add_stand_in(stand_in: &StandIn, units: &mut Vec<Unit>) -> Result<(), Flaw> {
@@ -118,23 +137,31 @@ fn read(file: &Path) -> Result<String, Flaw> {
 fn compile_file(
     file: &Path,
     resolver: &Resolver,
+    builds: &mut Builds,
     sources: &mut Vec<PathBuf>,
 ) -> Result<Unit, Flaw> {
     let text = &read(file)?;
+    let unclear = |why| Flaw { line: None, message: format!("cannot tell what it means: {why}") };
+    let (settings, doubt) = resolver.settings(file).map_err(unclear)?;
+    let are_nodes = builds.are_nodes;
+    let resolve = |specifier: &str, format, is_nodes: bool| {
+        let by = |rules| resolver.resolve(file, specifier, rules);
+        match format {
+            Format::CommonJs => by(Rules::Require),
+            _ if !is_nodes || lookup::is_path(specifier) => by(Rules::Bundler),
+            _ if settings.emits_commonjs => by(Rules::Require).or_else(|_| by(Rules::Bundler)),
+            _ => by(Rules::Import).or_else(|_| by(Rules::Bundler)),
+        }
+    };
     // Whatever is wrong with the other file is reported when its turn comes.
     let other = |specifier: &str| {
-        resolver
-            .resolve(file, specifier, Format::Module)
-            .ok()
-            .filter(|_| specifier != BUILT_IN_MODULE)
+        resolve(specifier, Format::Module, are_nodes).ok().filter(|_| specifier != BUILT_IN_MODULE)
     };
     let imported = Imported {
         format: &|it| other(it).and_then(|it| transpile::format_of(&it, &read(&it).ok()?).ok()),
         is_package: &|it| other(it).is_none_or(|it| is_in_package(&it)),
     };
     let transpile = |settings| transpile::transpile(file, text, settings, imported);
-    let unclear = |why| Flaw { line: None, message: format!("cannot tell what it means: {why}") };
-    let (settings, doubt) = resolver.settings(file).map_err(unclear)?;
     let output = transpile(settings)?;
     let agrees = |other| transpile(other).is_ok_and(|it| it.does_the_same_as(&output));
     if let Some(doubt) = doubt.filter(|it| !it.extremes.into_iter().all(agrees)) {
@@ -144,6 +171,8 @@ fn compile_file(
     // What a package does as it loads is taken to be its own affair.
     if is_in_package(file) {
         loading.effects = <_>::default();
+    } else if let Some((offset, message)) = loading.requires.unmet {
+        return Err(Flaw { line: Some(transpile::line_at(text, offset)), message: message.into() });
     }
 
     let mut imports = BTreeMap::new();
@@ -154,12 +183,21 @@ fn compile_file(
         let plain = specifier.strip_suffix(NAMESPACE_SUFFIX).unwrap_or(specifier);
         let flaw = |message| Flaw { line: Some(transpile::line_at(text, *offset)), message };
         resolver.check_tsconfig(file, plain).map_err(flaw)?;
-        let imported = match resolver.resolve(file, plain, format) {
+        let imported = match resolve(plain, format, are_nodes) {
             Ok(imported) => imported,
             // Packages try for Node's modules and do without, so `require` throws only if called.
             Err(_) if format == Format::CommonJs => continue,
             Err(message) => return Err(flaw(message)),
         };
+        let is_json = imported.extension().is_some_and(|it| it == "json");
+        if is_json && usage.wanted[specifier].contains(usage::EVERY_NAME) {
+            return Err(flaw(
+                "`export *` would pass on nothing of JSON; export its default".into(),
+            ));
+        }
+        if !lookup::is_path(plain) {
+            builds.taken.extend(resolve(plain, format, true).map(|it| [imported.clone(), it]));
+        }
         imports.insert(specifier.clone(), name(&imported, &sources[0]));
         if !sources.contains(&imported) {
             resolver.adopt(file, plain, &imported).map_err(flaw)?;

@@ -1,4 +1,4 @@
-//! Giving a namespace the order that it has where `tsc` makes CommonJS.
+//! Giving a namespace the members that it has in `tsc`'s output, in their order.
 //!
 //! A true namespace is sorted. So one that is used as a whole is asked of a stand-in, as that of a
 //! CommonJS file is of its facade.
@@ -78,9 +78,13 @@ impl Exports {
     }
 }
 
-fn names_in_order<'a>(units: &Units<'a>, unit: &'a Unit) -> Vec<&'a String> {
+fn names_in_order<'a>(
+    units: &Units<'a>,
+    unit: &'a Unit,
+    counts: fn(&Unit) -> bool,
+) -> Vec<&'a String> {
     let exports_of = |unit: &'a Unit| {
-        let exports = unit.loading.exports.0.iter().filter(|_| unit.loading.is_in_place);
+        let exports = unit.loading.exports.0.iter().filter(move |_| counts(unit));
         exports.rev().map(move |it| (unit, it))
     };
     let (mut names, mut seen) = (Vec::new(), BTreeSet::new());
@@ -104,39 +108,59 @@ pub(super) fn stand_ins(units: &[Unit]) -> Vec<StandIn> {
     for (importer, unit) in units.iter().enumerate() {
         for (specifier, file) in &unit.module.imports {
             let imported = all[file.as_str()];
-            if specifier.ends_with(NAMESPACE_SUFFIX) && imported.format == Format::Module {
-                let names = names_in_order(&all, imported);
-                // They are only unlisted, since `all.Kind.Card` is still read from the object.
-                let erased = names.iter().filter(|name| {
-                    imported.loading.erases_enums
-                        && inlining::find(&all, unit, specifier, name).is_some()
-                });
-                let erased = Json::from_iter(erased.map(|it| it.as_str()));
-                let order = Json::from_iter(names.iter().map(|it| it.as_str()));
-                let shared = format!(
-                    "import * as all from 'file';
-var made;
-export function make() {{
-  if (made) return made;
-  made = {{}};
-  const left = new Set(Object.getOwnPropertyNames(all));
-  for (const name of [...{order}, ...left]) if (left.delete(name)) {{
-    Object.defineProperty(made, name, {{ get: () => all[name], enumerable: !{erased}.includes(name) }});
-  }}
-  return made;
-}}"
-                );
-                let own =
-                    format!("import {{ make }} from 'file'; export const {NAMESPACE} = make();");
-                for (mut text, is_shared) in [(shared, true), (own, false)] {
-                    if imported.loading.exports.has_own("default") {
-                        text += "export { default } from 'file';";
-                    }
-                    let specifier = specifier.clone();
-                    stand_ins.push(StandIn { importer, specifier, text, is_shared });
+            if !specifier.ends_with(NAMESPACE_SUFFIX) {
+                continue;
+            }
+            let own = format!("import {{ make }} from 'file'; export const {NAMESPACE} = make();");
+            let texts = match imported.format {
+                Format::CommonJs => continue,
+                Format::Json if unit.loading.has_bare_namespaces => {
+                    vec![(format!("export {{ default as {NAMESPACE} }} from 'file';"), false)]
                 }
+                Format::Json => vec![(JSON_MAKER.to_owned(), true), (own, false)],
+                Format::Module => vec![(maker(&all, unit, specifier), true), (own, false)],
+            };
+            for (mut text, is_shared) in texts {
+                if imported.format == Format::Json || imported.loading.exports.has_own("default") {
+                    text += "export { default } from 'file';";
+                }
+                stand_ins.push(StandIn { importer, specifier: specifier.clone(), text, is_shared });
             }
         }
     }
     stand_ins
+}
+
+const JSON_MAKER: &str = "import all from 'file';
+var made;
+export function make() {
+  return made ??= Object.assign(Object.defineProperties({}, Object.getOwnPropertyDescriptors(Object(all))), { default: all });
+}";
+
+/// An erased enum is no member, but is still given, since `all.Kind.Card` reads the same object.
+fn maker<'a>(units: &Units<'a>, importer: &'a Unit, specifier: &'a String) -> String {
+    let imported = units[importer.module.imports[specifier].as_str()];
+    let erased = names_in_order(units, imported, |_| true).into_iter().filter(|name| {
+        imported.loading.erases_enums && inlining::find(units, importer, specifier, name).is_some()
+    });
+    let erased = Json::from_iter(erased.map(String::as_str));
+    let order = names_in_order(units, imported, |it| it.loading.is_in_place);
+    let order = Json::from_iter(order.into_iter().map(String::as_str));
+    let is_true = !imported.loading.is_in_place;
+    format!(
+        "import * as all from 'file';
+var made;
+export function make() {{
+  if (made) return made;
+  const erased = {erased};
+  if ({is_true} && !erased.length) return all;
+  made = {is_true} ? Object.create(null, {{ [Symbol.toStringTag]: {{ value: 'Module' }} }}) : {{}};
+  const left = new Set(Object.getOwnPropertyNames(all));
+  for (const name of [...{order}, ...left]) if (left.delete(name) && !erased.includes(name)) {{
+    Object.defineProperty(made, name, {{ get: () => all[name], enumerable: true }});
+  }}
+  const get = (object, name) => (erased.includes(name) ? all : object)[name];
+  return made = erased.length ? new Proxy(made, {{ get }}) : made;
+}}"
+    )
 }

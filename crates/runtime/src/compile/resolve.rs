@@ -1,19 +1,17 @@
-//! Finding the file that an import means, as a bundler would, and as its `tsconfig.json` says.
+//! Finding the `tsconfig.json` that says what a file and its imports mean.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use oxc_resolver::{
-    Resolution, ResolveError, ResolveOptions, TsConfig, TsconfigDiscovery, TsconfigOptions,
-    TsconfigReferences,
+    ResolveError, ResolveOptions, TsConfig, TsconfigDiscovery, TsconfigOptions, TsconfigReferences,
 };
 
 use super::is_in_package;
+use super::lookup::{self, Rules, is_path};
 use super::settings::{Settings, Surroundings};
-use super::unit::Format;
 
 /// Why a file's settings are not certain, and how far apart they could be.
 pub(super) struct Doubt {
@@ -21,10 +19,8 @@ pub(super) struct Doubt {
     pub extremes: [Settings; 2],
 }
 
-/// A package may give `import` and `require` different files.
 pub(super) struct Resolver {
     imports: oxc_resolver::Resolver,
-    requires: oxc_resolver::Resolver,
     tsconfigs: RefCell<BTreeSet<PathBuf>>,
     /// The project that compiles each file, where that comes from its importer.
     adopted: RefCell<BTreeMap<PathBuf, Arc<TsConfig>>>,
@@ -35,25 +31,9 @@ pub(super) struct Resolver {
 impl Resolver {
     /// It remembers what it finds, so it is good for one compilation.
     pub(super) fn new() -> Self {
-        let strings = |words: &[&str]| words.iter().map(|word| word.to_string()).collect();
-        let options = |condition, main_fields| ResolveOptions {
-            // Of a package's builds, these are the least likely to need Node.
-            condition_names: strings(&["worker", "browser", condition]),
-            main_fields: strings(main_fields),
-            extensions: strings(&[".ts", ".mts", ".js", ".mjs", ".cjs", ".json"]),
-            extension_alias: vec![
-                (".js".into(), strings(&[".ts", ".js"])),
-                (".mjs".into(), strings(&[".mts", ".mjs"])),
-            ],
-            builtin_modules: true,
-            node_path: false,
-            tsconfig: Some(TsconfigDiscovery::Auto),
-            ..ResolveOptions::default()
-        };
-        let imports = oxc_resolver::Resolver::new(options("import", &["module", "main"]));
-        let requires = imports.clone_with_options(options("require", &["main"]));
+        let imports = oxc_resolver::Resolver::new(lookup::options(Rules::Bundler, lookup::SOURCES));
         let (tsconfigs, adopted, projects) = Default::default();
-        Self { imports, requires, tsconfigs, adopted, projects }
+        Self { imports, tsconfigs, adopted, projects }
     }
 
     /// Those that it has read, or tried to.
@@ -138,13 +118,14 @@ impl Resolver {
             return Ok(Default::default());
         }
         let version =
-            manifest_field(tsconfig.path(), "node_modules/typescript/package.json", "version");
+            manifest_field(tsconfig.path(), "node_modules/typescript/package.json", "version")?;
         let mut numbers = version.iter().flat_map(|it| it.split('.')).flat_map(str::parse);
         let around = Surroundings {
             typescript: numbers.next().zip(numbers.next()),
-            is_in_module_package: manifest_field(file, "package.json", "type").as_deref()
+            is_in_module_package: manifest_field(file, "package.json", "type")?.as_deref()
                 == Some("module"),
             isolates_modules: is_on(&tsconfig, "isolatedModules"),
+            has_interop: is_on(&tsconfig, "esModuleInterop"),
             preserves_enums: is_on(&tsconfig, "preserveConstEnums"),
             has_module_extension: extension == "mts" || extension == "mjs",
         };
@@ -157,29 +138,9 @@ impl Resolver {
         &self,
         importer: &Path,
         specifier: &str,
-        format: Format,
+        rules: Rules,
     ) -> Result<PathBuf, String> {
-        let resolver = if format == Format::CommonJs { &self.requires } else { &self.imports };
-        let found = match resolver.resolve_file(importer, specifier) {
-            // `paths` also gives types to packages that have none. The code is still the package's.
-            Ok(found) if is_declaration(found.path()) && !is_path(specifier) => {
-                resolver.resolve(importer.parent().unwrap_or(importer), specifier).or(Ok(found))
-            }
-            found => found,
-        };
-        found.map(Resolution::into_path_buf).map_err(|error| match error {
-            ResolveError::Builtin { .. } => {
-                format!("cannot import \"{specifier}\"; workflows have none of Node's modules")
-            }
-            ResolveError::NotFound(_) | ResolveError::ExtensionAlias(..) => {
-                let advice = match is_path(specifier) {
-                    true => "check the path",
-                    false => "install it with npm, or check `paths` in tsconfig.json",
-                };
-                format!("cannot find \"{specifier}\"; {advice}")
-            }
-            other => format!("cannot import \"{specifier}\": {other}"),
-        })
+        lookup::find(&self.imports, importer, specifier, rules)
     }
 }
 
@@ -192,9 +153,12 @@ fn nearest_tsconfig(importer: &Path) -> Option<PathBuf> {
     nearest(importer, "tsconfig.json").filter(|_| !is_in_package(importer))
 }
 
-fn manifest_field(file: &Path, manifest: &str, field: &str) -> Option<String> {
-    let text = fs::read(nearest(file, manifest)?).ok()?;
-    serde_json::from_slice::<serde_json::Value>(&text).ok()?[field].as_str().map(String::from)
+fn manifest_field(file: &Path, manifest: &str, field: &str) -> Result<Option<String>, String> {
+    let Some(manifest) = nearest(file, manifest) else { return Ok(None) };
+    let text = super::read(&manifest).map_err(|it| lookup::not_json(&manifest, &it.message))?;
+    let json: serde_json::Value =
+        serde_json::from_str(&text).map_err(|it| lookup::not_json(&manifest, &it.to_string()))?;
+    Ok(json[field].as_str().map(String::from))
 }
 
 fn files_of(tsconfig: &TsConfig) -> impl Iterator<Item = PathBuf> {
@@ -216,14 +180,6 @@ fn is_on(tsconfig: &TsConfig, option: &str) -> bool {
 fn missing_base(tsconfig: &TsConfig) -> Option<String> {
     let flaw = tsconfig.diagnostics().first().filter(|_| tsconfig.extends.is_some())?;
     Some(explain_tsconfig(&flaw.path, &flaw.error))
-}
-
-fn is_path(specifier: &str) -> bool {
-    specifier.starts_with(['.', '/'])
-}
-
-fn is_declaration(file: &Path) -> bool {
-    [".d.ts", ".d.mts", ".d.cts"].iter().any(|ending| file.to_string_lossy().ends_with(ending))
 }
 
 fn explain_tsconfig(file: &Path, error: &ResolveError) -> String {

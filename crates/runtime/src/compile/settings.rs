@@ -27,6 +27,8 @@ pub(super) struct Settings {
     pub keeps_loads: bool,
     /// `tsc` would make calls of `require`, or the like, of the imports.
     pub emits_commonjs: bool,
+    /// And `import *` would be just what that gives.
+    pub has_bare_namespaces: bool,
     /// `tsc` would copy the values of another file's `const enum`, and drop their import.
     pub inlines_enums: bool,
     /// But not if the file exports it again.
@@ -43,6 +45,7 @@ pub(super) struct Surroundings {
     pub is_in_module_package: bool,
     pub has_module_extension: bool,
     pub isolates_modules: bool,
+    pub has_interop: bool,
     pub preserves_enums: bool,
 }
 
@@ -88,6 +91,9 @@ impl Settings {
             Some(module) => !module.starts_with("es") && module != "preserve",
             None => year < 2015,
         };
+        let has_interop = around.has_interop
+            || !is_before((6, 0))
+            || module.is_some_and(|it| it.starts_with("node"));
         let keeps_imports = options.verbatim_module_syntax == Some(true);
         let inlines_enums = !keeps_imports && !keeps_loads && !around.isolates_modules;
         let preserves_enums = around.preserves_enums;
@@ -97,6 +103,7 @@ impl Settings {
             keeps_imports,
             keeps_loads,
             emits_commonjs,
+            has_bare_namespaces: emits_commonjs && !has_interop,
             inlines_enums,
             preserves_enums,
             erases_enums,

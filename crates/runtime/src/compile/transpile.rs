@@ -1,5 +1,6 @@
 //! From one TypeScript, JavaScript or JSON file to one JavaScript module.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 
@@ -14,7 +15,7 @@ use oxc::span::SourceType;
 use oxc::transformer::{Module, Transformer};
 use oxc::transformer_plugins::{ReplaceGlobalDefines, ReplaceGlobalDefinesConfig};
 
-use super::adapt::adapt;
+use super::adapt::{Adapted, adapt};
 use super::constants::Uses;
 use super::effects::Effects;
 use super::flaw::Flaw;
@@ -22,10 +23,11 @@ use super::ids::Ids;
 use super::imports::Needs;
 use super::inlining::Enums;
 use super::namespaces::Exports;
+use super::requires::Requires;
 use super::settings::{Fields, Settings};
 use super::unit::{Format, Loading};
 use super::usage::Usage;
-use super::{classes, imports, typescript};
+use super::{classes, imports, live, typescript};
 use crate::bundle::{BUILT_IN_MODULE, Origin};
 use crate::isolate::Stack;
 
@@ -187,7 +189,14 @@ fn script_module(
         let is_preserved = settings.preserves_enums && names.iter().any(|it| enums.passes_on(it));
         settings.inlines_enums && language.is_typescript() && !is_preserved
     });
+    let is_lost = |name: &str| format == Format::Module && (imported.format)(name).is_some();
+    let requires = match format == Format::CommonJs || settings.emits_commonjs {
+        true => Requires::of(&program, &scoping, &is_lost),
+        false => Requires::default(),
+    };
     let loading = Loading {
+        requires,
+        has_bare_namespaces: settings.has_bare_namespaces,
         is_in_place: settings.emits_commonjs,
         droppable,
         erases_enums: settings.erases_enums,
@@ -198,17 +207,34 @@ fn script_module(
     let defines = ReplaceGlobalDefinesConfig::new(&DEFINES).expect("they are well formed");
     let _ = ReplaceGlobalDefines::new(&allocator, defines).build(scoping, &mut program);
     typescript::mend_enums(&allocator, &mut program);
-    let is_commonjs = |specifier: &str| match (imported.format)(specifier) {
-        Some(Format::Module) if settings.emits_commonjs => {
-            wholes.contains(specifier) && !(imported.is_package)(specifier)
-        }
-        format => format == Some(Format::CommonJs),
-    };
-    let adapted = adapt(&allocator, &mut program, &is_commonjs);
+    let adapted = respell(&allocator, &mut program, settings, imported, &wholes);
 
     let (code, origins) = print(file, &program);
     let usage = Usage::of(&program, format == Format::CommonJs);
     Ok(Output { code: adapted.finish(code), origins, format, usage, loading, ids })
+}
+
+/// `wholes` are the specifiers whose namespace is used as a whole.
+fn respell<'a>(
+    allocator: &'a Allocator,
+    program: &mut Program<'a>,
+    settings: Settings,
+    imported: Imported<'_>,
+    wholes: &BTreeSet<String>,
+) -> Adapted {
+    if settings.emits_commonjs {
+        let is_commonjs = |it: &str| (imported.format)(it) == Some(Format::CommonJs);
+        live::respell(allocator, program, &is_commonjs);
+    }
+    let is_made = |specifier: &str, has_attributes: bool| match (imported.format)(specifier) {
+        // Only with those does Node import it, and give it nothing but a default.
+        Some(Format::Json) => !has_attributes,
+        Some(Format::Module) if settings.emits_commonjs || settings.erases_enums => {
+            wholes.contains(specifier) && !(imported.is_package)(specifier)
+        }
+        format => format == Some(Format::CommonJs),
+    };
+    adapt(allocator, program, &is_made)
 }
 
 fn print(file: &Path, program: &Program<'_>) -> (String, Vec<Origin>) {

@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::commonjs::NAMESPACE_SUFFIX;
 use super::effects::Effects;
 use super::ids::Ids;
 use super::inlining::Enums;
 use super::namespaces::Exports;
+use super::requires::Requires;
 use super::usage::Usage;
 use crate::bundle::Module;
 
@@ -25,11 +27,21 @@ pub(super) struct Unit {
     pub ids: Ids,
 }
 
+impl Unit {
+    /// The file that a specifier means, as the source spelled it.
+    pub(super) fn file_of(&self, specifier: &str) -> Option<&String> {
+        let imports = &self.module.imports;
+        imports.get(specifier).or_else(|| imports.get(&format!("{specifier}{NAMESPACE_SUFFIX}")))
+    }
+}
+
 /// How `tsc`'s output would load a file, and what the file does then.
 #[derive(Default)]
 pub(super) struct Loading {
     /// It would be CommonJS, so each import would load its file where it stands.
     pub is_in_place: bool,
+    /// Its `import *` of CommonJS or JSON would be just what `require` gives.
+    pub has_bare_namespaces: bool,
     /// By its specifier's offset, each import that is dropped if these names are all `const enum`s.
     pub droppable: BTreeMap<u32, BTreeSet<String>>,
     /// It would not export its `const enum`s.
@@ -37,6 +49,7 @@ pub(super) struct Loading {
     pub enums: Enums,
     pub exports: Exports,
     pub effects: Effects,
+    pub requires: Requires,
 }
 
 /// A module that an importer gets in place of a file.

@@ -10,6 +10,7 @@ mod isolation;
 mod language;
 mod limits;
 mod locales;
+mod lookup;
 mod mended;
 mod node;
 mod packages;

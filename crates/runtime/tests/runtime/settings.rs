@@ -46,13 +46,13 @@ const FILES: [(&str, &str); 9] = [
     ("base.json", r#"{"compilerOptions": {"target": "es2019", "verbatimModuleSyntax": true}}"#),
 ];
 
-fn project(files: &[(&str, &str)]) -> Project {
+pub(crate) fn project(files: &[(&str, &str)]) -> Project {
     let project = Project::new();
     files.iter().for_each(|(name, text)| project.write(name, text));
     project
 }
 
-fn tsconfig(options: &str) -> String {
+pub(crate) fn tsconfig(options: &str) -> String {
     format!(r#"{{"compilerOptions": {{"allowJs": true, {options}}}}}"#)
 }
 

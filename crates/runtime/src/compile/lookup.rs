@@ -1,0 +1,122 @@
+//! Finding the file that a specifier means. A package may have several builds, and its source too.
+
+use std::path::{Path, PathBuf};
+
+use oxc_resolver::{Resolution, ResolveError, ResolveOptions, Resolver, TsconfigDiscovery};
+
+use super::is_in_package;
+use crate::bundle::{PACKAGES, owner_of};
+
+/// Which of a package's builds is taken.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Rules {
+    /// Its ES module, even one that only bundlers know of. That is the least likely to need Node.
+    Bundler,
+    Import,
+    Require,
+}
+
+pub(super) const SOURCES: &[&str] = &[".ts", ".mts", ".js", ".mjs", ".cjs", ".json"];
+/// Those that Node's `require` would find, once `tsc` had run.
+const REQUIRED_SOURCES: &[&str] = &[".ts", ".js", ".json"];
+const BUILT: &[&str] = &[".js", ".json"];
+
+pub(super) fn options(rules: Rules, extensions: &[&str]) -> ResolveOptions {
+    let strings = |words: &[&str]| words.iter().map(|word| word.to_string()).collect();
+    let condition = if rules == Rules::Require { "require" } else { "import" };
+    let aliases = [[".ts", ".js"], [".mts", ".mjs"]].iter().filter(|_| extensions != BUILT);
+    ResolveOptions {
+        condition_names: strings(&["worker", "browser", condition]),
+        main_fields: strings(if rules == Rules::Bundler { &["module", "main"] } else { &["main"] }),
+        extensions: strings(extensions),
+        extension_alias: aliases.map(|it| (it[1].into(), strings(it))).collect(),
+        builtin_modules: true,
+        node_path: false,
+        tsconfig: Some(TsconfigDiscovery::Auto),
+        ..ResolveOptions::default()
+    }
+}
+
+/// It uses only the cache of `resolver`.
+pub(super) fn find(
+    resolver: &Resolver,
+    importer: &Path,
+    specifier: &str,
+    rules: Rules,
+) -> Result<PathBuf, String> {
+    let among = |extensions| {
+        let resolver = resolver.clone_with_options(options(rules, extensions));
+        match resolver.resolve_file(importer, specifier) {
+            // `paths` also gives types to packages that have none. The code is still the package's.
+            Ok(found) if is_declaration(found.path()) && !is_path(specifier) => {
+                resolver.resolve(importer.parent().unwrap_or(importer), specifier).or(Ok(found))
+            }
+            found => found,
+        }
+        .map(Resolution::into_path_buf)
+        .map_err(|error| explain(specifier, error))
+    };
+    match among(SOURCES)? {
+        // Its source was compiled by settings that no longer apply.
+        found if is_in_package(&found) => among(BUILT).or(Ok(found)),
+        found if rules == Rules::Require => among(REQUIRED_SOURCES).or(Ok(found)),
+        found => Ok(found),
+    }
+}
+
+fn explain(specifier: &str, error: ResolveError) -> String {
+    match error {
+        ResolveError::Builtin { .. } => {
+            format!("cannot import \"{specifier}\"; workflows have none of Node's modules")
+        }
+        ResolveError::NotFound(_) | ResolveError::ExtensionAlias(..) => {
+            let advice = match is_path(specifier) {
+                true => "check the path",
+                false => "install it with npm, or check `paths` in tsconfig.json",
+            };
+            format!("cannot find \"{specifier}\"; {advice}")
+        }
+        ResolveError::Json(json) => not_json(&json.path, &json.message),
+        other => format!("cannot import \"{specifier}\": {other}"),
+    }
+}
+
+pub(super) fn not_json(file: &Path, why: &str) -> String {
+    format!("{} is not JSON in UTF-8: {why}", file.display())
+}
+
+pub(super) fn is_path(specifier: &str) -> bool {
+    specifier.starts_with(['.', '/'])
+}
+
+fn is_declaration(file: &Path) -> bool {
+    [".d.ts", ".d.mts", ".d.cts"].iter().any(|ending| file.to_string_lossy().ends_with(ending))
+}
+
+/// Which builds of packages a compilation takes, and which it has taken.
+#[derive(Default)]
+pub(super) struct Builds {
+    /// It takes those that Node would, and not those that a bundler would.
+    pub are_nodes: bool,
+    /// For each specifier that is no path, the file that was taken, and the one that Node would take.
+    pub taken: Vec<[PathBuf; 2]>,
+}
+
+impl Builds {
+    /// Whether a package is there both as Node's build and as another, each with its own state.
+    pub(super) fn has_double(&self, is_commonjs: impl Fn(&Path) -> bool) -> bool {
+        let (same, other): (Vec<_>, Vec<_>) = self.taken.iter().partition(|it| it[0] == it[1]);
+        other.iter().any(|[_, nodes]| {
+            let package = package_of(nodes);
+            let is_beside = |file| package.is_some() && package_of(file) == package;
+            same.iter().any(|[file, _]| file == nodes || is_beside(file) && is_commonjs(file))
+        })
+    }
+}
+
+/// Where it is installed, and its name.
+fn package_of(file: &Path) -> Option<(&str, &str)> {
+    let file = file.to_str()?;
+    let (folder, rest) = file.split_at(file.rfind(PACKAGES)?);
+    Some((folder, owner_of(rest)))
+}

@@ -1,0 +1,111 @@
+//! `import` and `require` load the files that Node would, when it would, or the deploy fails.
+
+use serde_json::{Value as Json, json};
+
+use crate::settings::{COMMONJS, assert_as_tsc, project, tsconfig};
+
+fn result_of(options: &str, files: &[(&str, &str)]) -> Result<Json, String> {
+    let project = project(files);
+    project.write("tsconfig.json", &tsconfig(options));
+    project.in_sandbox(files[0].0)
+}
+
+#[test]
+fn a_byte_order_mark_hides_nothing_of_a_package_json() {
+    let files = [
+        ("main.ts", "import * as all from './all.js'; export const result = Object.keys(all)"),
+        ("all.ts", "export const wallet = 1, promo = 2"),
+        ("package.json", "\u{feff}{\"type\": \"module\"}"),
+    ];
+    assert_eq!(result_of(r#""module": "nodenext""#, &files), Ok(json!(["promo", "wallet"])));
+}
+
+#[test]
+fn a_package_is_taken_as_it_was_built() {
+    let files = [
+        ("node_modules/it/package.json", r#"{"main": "index.js"}"#),
+        ("node_modules/it/index.js", "exports.all = [require('./a.js'), require('./b')]"),
+        ("node_modules/it/index.ts", "export const all = 'source'"),
+        ("node_modules/it/a.js", "module.exports = 1"),
+        ("node_modules/it/a.ts", "export default 'source'"),
+        ("node_modules/it/b.json", "2"),
+        ("node_modules/it/b.mjs", "export default 'module'"),
+    ];
+    assert_as_tsc(COMMONJS, &files, &["export { all as result } from 'it'"]);
+}
+
+#[test]
+fn a_package_that_is_imported_and_required_has_one_state() {
+    let (old, new) = ("exports.settings = { fee: 0 }", "export const settings = { fee: 0 }");
+    let main = "import { settings } from 'it'; import { fee } from './helper.cjs';
+        settings.fee = 30; export const result = fee()";
+    for manifest in [
+        r#"{"main": "old.js", "module": "new.mjs"}"#,
+        r#"{"exports": {"require": "./old.js", "import": "./new.mjs"}}"#,
+    ] {
+        let files = [
+            ("node_modules/it/package.json", manifest),
+            ("node_modules/it/old.js", old),
+            ("node_modules/it/new.mjs", new),
+            ("helper.cjs", "exports.fee = () => require('it').settings.fee"),
+        ];
+        for options in [COMMONJS, r#""module": "nodenext""#] {
+            assert_as_tsc(options, &files, &[main]);
+        }
+    }
+}
+
+const RATES: [(&str, &str); 4] = [
+    ("rates.js", "exports.rates = { fee: 1 }"),
+    ("waive.ts", "import { rates } from './rates'; rates.fee = 0"),
+    ("tariff.ts", "import { rates } from './rates'; export const fee = rates.fee"),
+    ("pure.ts", "export const double = (n: number) => 2 * n"),
+];
+
+fn assert_refused(name: &str, text: &str, reason: &str) {
+    let result = result_of(COMMONJS, &[&[(name, text)], &RATES[..]].concat());
+    assert!(result.as_ref().is_err_and(|it| it.contains(reason)), "{text}: {result:?}");
+}
+
+#[test]
+fn a_required_module_runs_when_node_would_run_it_or_fails_the_deploy() {
+    for text in [
+        "if (process.env.NODE_ENV === 'test') require('./waive'); exports.result = 1",
+        "require('./rates').rates.fee = 30; exports.result = require('./tariff').fee",
+        "const fee = () => require('./tariff').fee; require('./waive'); exports.result = fee()",
+    ] {
+        assert_refused("setup.js", text, "at another time, or never");
+    }
+    let sound = "require('./waive'); const { fee } = require('./tariff');
+        exports.fees = () => [fee, require('./pure').double(2)]";
+    let main = "import { fees } from './setup'; export const result = fees()";
+    assert_as_tsc(COMMONJS, &[&[("setup.js", sound)], &RATES[..]].concat(), &[main]);
+}
+
+#[test]
+fn a_call_into_commonjs_above_an_import_fails_the_deploy() {
+    let text = "import { rates } from './rates'; const was = rates.set(30);
+        import { fee } from './tariff'; export const result = fee";
+    assert_refused("setup.ts", text, "at another time, or never");
+}
+
+const CAUGHT: &str = "let found = 0; try { found = require('./rat' + 'es').rates.fee } catch {}
+    exports.result = found";
+
+#[test]
+fn a_require_that_could_only_throw_fails_the_deploy() {
+    assert_refused("setup.js", CAUGHT, "needs a name in quotes");
+    let in_module = "export let result = 0; try { result = require('./rates') } catch {}";
+    assert_refused("setup.ts", in_module, "use `import`");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_package_does_not_do_without_a_file_whose_name_it_computes() {
+    let files = [
+        ("main.ts", "export { result } from 'it'"),
+        ("node_modules/it/index.js", CAUGHT),
+        ("node_modules/it/rates.js", RATES[0].1),
+    ];
+    assert_ne!(result_of(COMMONJS, &files), Ok(json!(0)), "known issue");
+}

@@ -1,0 +1,13 @@
+# Imports of JSON and CommonJS were not as in `tsc`'s output
+
+**Found by** an independent check of the clients and the language.
+
+**How it showed.** `import * as fees` of JSON had only `default`, so a fee was 0. A name from CommonJS kept its first value.
+
+**Cause.** Both followed Node's rules for ES modules, even where `tsc` makes CommonJS.
+
+**Fix.** A namespace of JSON has its members, and `export *` of it fails the deploy. Where `tsc` makes CommonJS, each use of an imported name reads `module.exports`, and a namespace follows `esModuleInterop`. A name that `export … from` passes on is still a copy, since an ES module can export only variables.
+
+**Cost.** One more read of a property for each such use.
+
+**Tests.** `a_namespace_of_json_has_its_members` and `an_import_from_commonjs_is_read_at_each_use_where_tsc_would`. `a_name_of_commonjs_that_is_exported_again_is_read_at_each_use` is expected to fail.
