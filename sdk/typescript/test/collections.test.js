@@ -64,8 +64,8 @@ inBoth("pages are full, and go on from `next` in either direction", async (lease
 inBoth("a collection is a key with no value, while it has entries", async (leaseflow) => {
   await leaseflow.run("file", { key: "kind:sorted", count: 1 });
   await leaseflow.run("put", { key: "kind:plain", value: 1 });
-  for (const method of ["get", "put", "delete", "add", "take"]) {
-    const calls = [[method, "kind:sorted", 1]];
+  for (const [method, ...rest] of [["get"], ["put", 1], ["delete"], ["add", 1], ["take", 1]]) {
+    const calls = [[method, "kind:sorted", ...rest]];
     assert.match((await leaseflow.run("calls", calls))[0], /^TypeError: .*is a sorted collection/);
     await assert.rejects(leaseflow.run("regret", calls), /is a sorted collection/);
   }
@@ -113,7 +113,8 @@ inBoth("a bad call says what is wrong, and has no effects", async (leaseflow) =>
 
 inBoth("a query only reads, and leaves its id unused", async (leaseflow) => {
   const writes = [
-    ...["put", "delete", "add", "take", "emit"].map((method) => [method, "seen", 1]),
+    ...["put", "add", "take", "emit"].map((method) => [method, "seen", 1]),
+    ["delete", "seen"],
     ["sorted.put", "seen", [1], 1],
     ["sorted.delete", "seen", [1]],
     ["schedule", "put", null, { afterMs: 0 }],
