@@ -276,7 +276,7 @@ mod tests {
     fn what_the_snapshot_shares_is_not_copied_for_each_use() {
         let code = "import { workflow } from 'leaseflow';
             const text = 'x'.repeat(5000), row = (_, n) => ({ suffix: text.slice(n), pattern: /x/ });
-            export const main = workflow({ rows: Array.from(text, row), run() {} });";
+            export const main = workflow({ rows: Array.from(text, row), run() { this.rows } });";
         let (name, imports) = ("main.js".into(), BTreeMap::new());
         let modules = vec![Module { name, code: code.into(), imports, origins: Vec::new() }];
         let sandbox = Sandbox::load(&Bundle { modules, sources: Vec::new() }, Limits::default());
