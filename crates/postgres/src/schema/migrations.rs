@@ -15,9 +15,10 @@ use crate::session::Session;
 pub(crate) const FIRST_SCHEMA: i32 = 13;
 /// From here on it is the cluster's version that shuts programs out.
 pub(crate) const VERSIONED_SCHEMA: i32 = 14;
-const MIGRATIONS: [(i32, &str); 2] = [
+const MIGRATIONS: [(i32, &str); 3] = [
     (14, include_str!("../../sql/migrations/14.sql")),
     (15, include_str!("../../sql/migrations/15.sql")),
+    (16, include_str!("../../sql/migrations/16.sql")),
 ];
 
 /// By way of JSON, since the first schema lacks the columns.

@@ -9,9 +9,13 @@ use leaseflow_contract::records::put;
 use leaseflow_postgres::{Config, Durability, Error, PostgresStore};
 use leaseflow_protocol::Key;
 use leaseflow_protocol::Tenure;
+use leaseflow_protocol::expiry::sheltered;
 use leaseflow_protocol::store::{MetaRequest, Request};
 
 use crate::servers::{Servers, append, claim, open, until};
+
+const ALL_VALUES: &str =
+    "select string_agg(concat(key, '=', value), ' ' order by key) from leaseflow.lagging_values";
 
 pub(crate) async fn assert_refused(config: &Config, reason: &str) {
     let refusal = open(config).await.err().expect("it should have been refused");
@@ -190,9 +194,8 @@ async fn sql_readers_see_users_values_and_nothing_else() {
     put(&store, &Key::id("ride"), "not JSON".into()).await;
     insist(&store, claim(1, &[Key::user("unwritten")])).await;
 
-    let all = "select string_agg(concat(key, '=', value), ' ' order by key) from leaseflow.lagging_values";
     let expected = r#"split= wallet/é={"cents":5} zero\000="\ufffd""#;
-    assert_eq!(servers.primary().sql(all).await.unwrap().unwrap(), expected);
+    assert_eq!(servers.primary().sql(ALL_VALUES).await.unwrap().unwrap(), expected);
 }
 
 #[tokio::test]
@@ -207,4 +210,15 @@ async fn a_zero_character_in_one_value_does_not_break_a_report() {
         from leaseflow.lagging_values where key like 'wallet/%'";
     let expected = "12 \\u0000 \\\u{fffd}\u{fffd}";
     assert_eq!(servers.primary().sql(report).await.unwrap().unwrap(), expected);
+}
+
+#[tokio::test]
+async fn sql_readers_see_a_value_until_its_deadline_though_it_is_sheltered() {
+    let servers = Servers::start().await;
+    let store = servers.open().await;
+    for (name, horizon_ms) in [("plain", 0), ("sheltered", 1 << 51)] {
+        put(&store, &Key::user(name), sheltered("5".into(), 1 << 50, horizon_ms)).await;
+        put(&store, &Key::user(&format!("{name}/old")), sheltered("7".into(), 1, horizon_ms)).await;
+    }
+    assert_eq!(servers.primary().sql(ALL_VALUES).await.unwrap().unwrap(), "plain=5 sheltered=5");
 }
