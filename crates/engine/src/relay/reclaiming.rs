@@ -23,10 +23,12 @@ impl Queues {
     /// While this worker is the sweeper, has the store drop expired keys, and [recalls](super::recalling)
     /// timers if the time has gone back. It runs for ever.
     pub async fn reclaim(&self, host: &impl Host) {
-        // It is a pass old, since records lag. Before this worker began, the time may have been any.
+        // Before this worker began, the time may have been any.
         let mut peak_ms = u64::MAX;
         loop {
             sleep(host, PASS_PAUSE_MS).await;
+            let recent_peak_ms = self.clock.take_peak_ms();
+            peak_ms = peak_ms.max(recent_peak_ms);
             let is_its_job = || {
                 let state = self.state();
                 state.view.version >= ClusterVersion::EXPIRY && state.departures().is_some()
@@ -36,10 +38,10 @@ impl Queues {
                 let now = self.store_time(host.unix_ms(), host.steady_ms());
                 let has_gone_back = now.latest.is_some_and(|it| it.after_ms(0) < peak_ms);
                 if has_gone_back && self.recall_timers(host).await.is_some() {
-                    peak_ms = 0;
+                    // Records lag, so the next pass looks again.
+                    peak_ms = recent_peak_ms;
                 }
             }
-            peak_ms = peak_ms.max(self.clock.take_peak_ms());
         }
     }
 
