@@ -25,9 +25,4 @@ With one log hung, a leader was made to give way only if a majority reported wit
 
 ## What is left
 
-It is open. A leader would have to slow its clients for a newcomer, or give a vote to one that is far behind. Either lets one bad disk hold up a group that was serving, and neither was built.
-Nothing is lost, and the group keeps its old voters.
-
-## Test
-
-`a_move_ends_though_the_load_keeps_every_disk_busy` and `a_hung_node_is_replaced_though_another_cannot_keep_up`, in `crates/store/src/simulation/operators.rs`, are expected to fail.
+The first has [been fixed since](r2-50-move-never-ends-on-busy-disks.md). The case with a hung log is open.

@@ -211,8 +211,18 @@ impl Directory {
         index: NodeIndex,
         purpose: Purpose,
     ) -> io::Result<T> {
+        self.ask_within(index, purpose, DIAL_TIMEOUT).await
+    }
+
+    /// The same, with the `usual` time for the answer.
+    pub(crate) async fn ask_within<T: DeserializeOwned>(
+        &self,
+        index: NodeIndex,
+        purpose: Purpose,
+        usual: Duration,
+    ) -> io::Result<T> {
         let mut connection = self.dial(index, purpose).await?;
-        within(self.patience(index, DIAL_TIMEOUT), connection.receive()).await
+        within(self.patience(index, usual), connection.receive()).await
     }
 
     /// For the purposes that take one message, and give one.

@@ -209,13 +209,12 @@ fn no_leader_gives_way_to_one_whose_log_is_as_slow() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_move_ends_though_the_load_keeps_every_disk_busy() {
     let mut run = Run::start(THREE_REPLICAS, JOINERS);
     run.world.run_for(3000);
     run.world.nodes.iter().for_each(|node| node.disk.state().entry_ms = 700);
     let replace = async |client: Client| client.rearrange(&[3], &[0], drop).await;
-    assert!(ends_within(&mut run.world, 300, replace), "known issue: the newcomer stays behind");
+    assert!(ends_within(&mut run.world, 300, replace), "the newcomer stays behind");
 }
 
 #[test]

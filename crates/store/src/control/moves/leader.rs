@@ -21,7 +21,7 @@ use crate::consensus::LogId;
 use crate::control::desired::DesiredPlacement;
 use crate::control::placement::PlacementMap;
 use crate::membership::{Membership, Nodes};
-use crate::net::{Connection, Purpose, Service};
+use crate::net::{Connection, DIAL_TIMEOUT, Purpose, Service};
 use crate::raft::replica::Replica;
 use crate::raft::{Raft, leader_in_touch};
 use crate::rollback::startup::Report;
@@ -141,6 +141,9 @@ impl Replica {
             }
             Membership { outgoing: Nodes::new(), ..now }
         } else if now.learners != newcomers {
+            if !newcomers.is_empty() {
+                self.shorten_busy_log(&now.voters, &target, raft).await?;
+            }
             Membership { learners: newcomers, ..now }
         } else if newcomers.is_empty() {
             return Ok(now);
@@ -172,7 +175,10 @@ impl Replica {
         target: &Nodes,
         raft: &Raft,
     ) -> io::Result<()> {
-        self.context.exchange_placements(&now.learners).await?;
+        let untold = self.context.exchange_placements(&now.learners).await?;
+        if untold.is_empty() && self.keep_pace(now, target, raft).await {
+            return Ok(());
+        }
         let (reports, end) = (self.ask_for_reports(target).await, self.log.header().last);
         for &node in &now.learners {
             let unfit = |why| Err(io::Error::other(format!("store node {node} {why}")));
@@ -252,12 +258,20 @@ impl Replica {
 
     /// Of those of `nodes` that answer.
     pub(crate) async fn ask_for_reports(&self, nodes: &Nodes) -> BTreeMap<NodeIndex, Report> {
+        self.ask_for_reports_within(nodes, DIAL_TIMEOUT).await
+    }
+
+    pub(crate) async fn ask_for_reports_within(
+        &self,
+        nodes: &Nodes,
+        usual: Duration,
+    ) -> BTreeMap<NodeIndex, Report> {
         let asking = nodes.iter().map(async |&node| {
             let report = if node == self.context.identity.index {
                 self.report().await
             } else {
                 let purpose = Purpose::Replica(self.group, Service::Report);
-                self.context.directory.ask(node, purpose).await
+                self.context.directory.ask_within(node, purpose, usual).await
             };
             Some((node, report.inspect_err(|error| tracing::debug!(%error, "no report")).ok()?))
         });
@@ -266,6 +280,6 @@ impl Replica {
 }
 
 /// How much of this leader's log `node` is known to have.
-fn matched(raft: &Raft, node: NodeIndex) -> Option<LogId> {
+pub(super) fn matched(raft: &Raft, node: NodeIndex) -> Option<LogId> {
     *raft.metrics().borrow_watched().replication.as_ref()?.get(&node)?
 }

@@ -2,6 +2,7 @@
 //!
 //! An [`operator`] says where they are to be, and the group's [`leader`] takes each step.
 
+mod busy;
 mod leader;
 pub(crate) mod operator;
 mod zones;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use leaseflow_net::fan_out::all_or_first_error;
 use openraft::async_runtime::{WatchReceiver, WatchSender};
 use openraft::storage::RaftLogStorageExt;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::client::Client;
 use crate::command::{Command, SplitStep};
@@ -49,7 +49,7 @@ impl Replica {
         self.context.directory.placement().founding_of(self.group).is_none_or(|membership| {
             let founded = reports.iter().filter(|(_, report)| report.hard_state.position.is_some());
             let founded = founded.map(|(node, _)| *node).collect();
-            let waited = self.standing.founding_since.get_or_init(Instant::now).elapsed();
+            let waited = self.standing.waited();
             membership.voters.is_subset(&founded)
                 || membership.is_quorum(&founded) && waited >= FOUNDING_WAIT
         })

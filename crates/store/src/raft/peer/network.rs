@@ -28,6 +28,7 @@ use crate::state_machine::{Contents, Snapshot};
 
 /// Short, since no heartbeat is sent to a peer while another is unanswered.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(500);
+const DOUBLINGS_MAX: u32 = 4;
 
 type Outcome<T> = Result<T, RPCError<Types>>;
 
@@ -36,6 +37,9 @@ pub(crate) struct Peer {
     peers: Peers,
     target: NodeIndex,
     append_timeout: Duration,
+    /// How often in a row it was too slow over entries, and yet took the next connection. It would be
+    /// sent them again with more, and never be heard to have any.
+    doublings: u32,
     pipeline: Option<Pipeline>,
     transfer: Transfer,
 }
@@ -64,7 +68,14 @@ impl RaftNetworkFactory<Types> for Peers {
 
     async fn new_client(&mut self, target: NodeIndex, _: &EmptyNode) -> Peer {
         let (pipeline, transfer) = Default::default();
-        Peer { peers: self.clone(), target, append_timeout: DISK_TIMEOUT, pipeline, transfer }
+        Peer {
+            peers: self.clone(),
+            target,
+            append_timeout: DISK_TIMEOUT,
+            doublings: 0,
+            pipeline,
+            transfer,
+        }
     }
 
     async fn new_heartbeat_client(&mut self, target: NodeIndex, node: &EmptyNode) -> Peer {
@@ -94,14 +105,20 @@ impl RaftNetworkV2<Types> for Peer {
     {
         async move {
             self.peers.fork.check().map_err(unreachable)?;
+            let has_timed_out = self.pipeline.as_ref().is_some_and(|it| it.has_timed_out);
             let pipeline = match self.pipeline.take().filter(Pipeline::is_idle) {
                 Some(pipeline) => pipeline,
                 None => {
                     self.transfer.record_hang_up();
-                    self.open_pipeline().await.map_err(unreachable)?
+                    let doublings = std::mem::take(&mut self.doublings);
+                    let pipeline = self.open_pipeline().await.map_err(unreachable)?;
+                    if has_timed_out {
+                        self.doublings = DOUBLINGS_MAX.min(doublings + 1);
+                    }
+                    pipeline
                 }
             };
-            let timeout = self.patience(self.append_timeout);
+            let timeout = self.patience(self.append_timeout * (1 << self.doublings));
             let (peers, mut least_lag) = (&self.peers, u64::MAX);
             let committed = || peers.metrics.get()?.borrow_watched().local_committed;
             let watch = Watch {

@@ -2,6 +2,7 @@
 
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -24,8 +25,8 @@ pub(crate) struct Standing {
     pub(super) has_drawn: AtomicBool,
     /// Set if it trusts its disk though some voter is silent. See [`witnesses`](crate::rollback::witnesses).
     pub follows_from: OnceLock<Instant>,
-    /// When it first waited for the other replicas of a new group.
-    pub founding_since: OnceLock<Instant>,
+    /// When it first waited for its peers, as a learner or in a new group.
+    waiting_since: OnceLock<Instant>,
 }
 
 impl Standing {
@@ -44,7 +45,12 @@ impl Standing {
             given_up_before,
             has_drawn: false.into(),
             follows_from: OnceLock::new(),
-            founding_since: OnceLock::new(),
+            waiting_since: OnceLock::new(),
         }
+    }
+
+    /// Since this was first called.
+    pub(crate) fn waited(&self) -> Duration {
+        self.waiting_since.get_or_init(Instant::now).elapsed()
     }
 }

@@ -9,6 +9,7 @@ use tokio::time::sleep;
 
 use crate::consensus::{self};
 use crate::membership::Nodes;
+use crate::net::{DIAL_TIMEOUT, PATIENCE_MAX};
 use crate::raft::Raft;
 use crate::raft::peer::validator::lone_far_term;
 use crate::raft::replica::Replica;
@@ -202,7 +203,9 @@ impl Replica {
         while let unasked = &startup::witnesses(&reports) - &asked
             && !unasked.is_empty()
         {
-            for (node, report) in self.ask_for_reports(&unasked).await {
+            for (node, report) in
+                self.ask_for_reports_within(&unasked, self.report_patience()).await
+            {
                 self.deposits.lock().hear(me, node, &report);
                 reports.insert(node, report);
             }
@@ -212,6 +215,15 @@ impl Replica {
             reports.remove(&node);
         }
         Ok(reports)
+    }
+
+    /// Reports wait for busy logs. No group waits for a learner, so it can afford ever more time.
+    fn report_patience(&self) -> Duration {
+        let learners = self.context.directory.membership(self.group).learners;
+        if !learners.contains(&self.context.identity.index) {
+            return DIAL_TIMEOUT;
+        }
+        self.standing.waited().clamp(DIAL_TIMEOUT, PATIENCE_MAX)
     }
 
     /// Returns the nodes that may not have heard of it, other than the `abandoned`.
