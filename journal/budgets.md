@@ -20,6 +20,8 @@ Each interface counted some of its own buffers. An independent stress test found
 
 A small call takes one atomic addition and no lock. A search goes through every loan, so it frees a thirty-second more than is needed, and one that fails is not repeated for 10 ms.
 
+On a busy machine, with lightly optimized builds of both, a batched query took 7.9 and 8.0 µs of a worker's CPU before, and 7.4 and 7.5 after. An HTTP call off the fast path took 8.0 and 9.0, and then 10.0 and 10.5. A secured benchmark there was too noisy to tell anything.
+
 Streams are not loans of the answers' budget. A slow reader drains the kernel's buffer in bursts that are seconds apart, so it would look stalled, and an export would be lost to another client's flood. Their permits bound them, and losing the permit closes the connection.
 
 ## What is left

@@ -24,6 +24,11 @@ export const look = query({ keys: (it) => [`rider:${it.k1}`], run: (tx, it) => i
 export const fill = workflow({ limits: { cpuMs: 500 }, run(tx, first) {
   for (let n = first; n < first + 100; n++) tx.sorted("rides").put([n], "x".repeat(1000));
 } });
+const names = (set) => Array.from({ length: 32 }, (_, n) => `k${(set * 32 + n) % 1500}`);
+export const wide = query({ keys: names, run: (tx, set) => names(set).filter((it) => tx.get(it)).length });
+export const page = query({ keys: () => ["rides"], run(tx) {
+  for (let page; !page || page.next; ) page = tx.sorted("rides").range({ limit: 10, after: page?.next });
+} });
 "#;
 const LARGE_BYTES: usize = 1_040_000;
 
@@ -42,6 +47,12 @@ async fn start() -> TestCluster {
         test.worker(0).run("fill", json!(first)).await.result();
     }
     test
+}
+
+async fn import(node: &Node, keys: usize) {
+    let client = Client::connect([&node.url]).await.unwrap().with_timeout(PATIENCE);
+    let value = format!("{:?}", "x".repeat(60_000));
+    client.import((0..keys).map(|it| (format!("k{it}"), value.clone().into()))).await.unwrap();
 }
 
 fn memory_mib(node: &Node, field: &str) -> usize {
@@ -125,16 +136,14 @@ async fn pay(link: &mut Link) -> bool {
 
 #[tokio::test]
 async fn under_every_load_at_once_a_worker_keeps_to_its_memory_and_payments_go_on() {
-    /// Requests, answers, 16 readers of the feed, the connections, and what the allocator keeps.
-    const GROWTH_MIB_MAX: usize = 256 + 256 + 16 * 20 + 2000 / 8 + 128;
+    /// Requests, jobs, answers, 16 readers of the feed, the connections, and the allocator's.
+    const GROWTH_MIB_MAX: usize = 3 * 256 + 16 * 20 + 2000 / 8 + 128;
     let test = start().await;
     let worker = test.cluster.node("worker-0").unwrap();
     let folder = tempfile::tempdir().unwrap();
     let url = format!("file://{}", folder.path().display());
     test.worker(0).command(&["archive", "start", &url]).succeeds();
-    let client = Client::connect([&worker.url]).await.unwrap().with_timeout(PATIENCE);
-    let value = format!("{:?}", "x".repeat(60_000));
-    client.import((0..1500).map(|it| (format!("k{it}"), value.clone().into()))).await.unwrap();
+    import(worker, 1500).await;
     let (before, is_over) = (memory_mib(worker, "VmHWM"), Cell::new(false));
 
     let body = post("/v1/workflows/pay", &" ".repeat(LARGE_BYTES));
@@ -144,6 +153,10 @@ async fn under_every_load_at_once_a_worker_keeps_to_its_memory_and_payments_go_o
         (&mut link).take(8 << 20).read_to_end(&mut Vec::new()).await.ok();
         link
     };
+    let reads =
+        (0..500).flat_map(|it| frame(it, ["wide", "page"][it as usize % 2], it.to_string()));
+    let reads = Vec::from_iter(reads);
+    let listing = b"GET /v1/keys?values=true HTTP/1.1\r\n\r\n";
     let loading = async {
         let links = tokio::join!(
             in_turn(500, async || send(worker, &body[..body.len() - 1]).await),
@@ -154,6 +167,8 @@ async fn under_every_load_at_once_a_worker_keeps_to_its_memory_and_payments_go_o
                 link
             }),
             in_turn(50, async || batched(worker, &slow).await),
+            batched(worker, &reads),
+            in_turn(64, async || send(worker, listing).await),
             join_all((0..16).map(|_| follow())),
         );
         is_over.set(true);
@@ -193,6 +208,23 @@ async fn an_idle_connection_keeps_nothing_of_its_largest_call_or_answer() {
     .await;
     let is_freed = || memory_mib(worker, "VmRSS") < before + EACH * 2 / 3;
     eventually("their buffers to be freed", async || is_freed().then_some(())).await;
+}
+
+#[tokio::test]
+async fn an_export_that_has_given_way_is_dropped_though_it_is_never_read() {
+    let test = start().await;
+    let worker = test.cluster.node("worker-0").unwrap();
+    // More than the kernel could take, or the export would end.
+    import(worker, 400).await;
+    let mut unread =
+        send(worker, b"GET /v1/export HTTP/1.1\r\nLeaseflow-Timeout-Ms: 60000\r\n\r\n").await;
+    assert!(response(&mut unread).await.starts_with("HTTP/1.1 200"));
+    // Only a write shows that the other end has closed, while there is more to read.
+    eventually("its connection to be closed", async || {
+        test.worker(0).command(&["export", "--prefix", "none"]);
+        unread.write_all(b"\r\n").await.err()
+    })
+    .await;
 }
 
 #[tokio::test]
