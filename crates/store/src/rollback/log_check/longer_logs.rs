@@ -38,8 +38,8 @@ impl Replica {
         loop {
             sleep(CHECK_INTERVAL).await;
             // A leader dates each answer from its question, so it is a round trip old when it comes.
-            let silence_max = self.leading().map_or(CHECK_INTERVAL, |_| QUORUM_SILENCE_MAX);
-            if leader_in_touch(raft, silence_max).is_some() {
+            let age_max = self.leading().map_or(Duration::ZERO, |_| QUORUM_SILENCE_MAX);
+            if leader_in_touch(raft, age_max + CHECK_INTERVAL).is_some() {
                 log_check.record_leader();
             } else if self.startup() == Startup::Voting
                 && let Some(node) = log_check.awaited_for(ELECTION_WAIT, self.log.header().last)
