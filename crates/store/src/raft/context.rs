@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use crate::control::healing::state::HealingState;
 use crate::control::placement::Boot;
+use crate::health::failover::backoff::HandBacks;
 use crate::membership::Nodes;
 use crate::metrics::Metrics;
 use crate::net::directory::Directory;
@@ -51,6 +52,7 @@ pub(crate) struct Context {
     pub refusals: parking_lot::Mutex<BTreeMap<NodeIndex, String>>,
     pub is_stopping: AtomicBool,
     pub healing: HealingState,
+    pub hand_backs: HandBacks,
 }
 
 /// What a node knows of its present boot.

@@ -1,4 +1,5 @@
 //! Two races of soft claims that are too narrow for seeded faults. Either would give a key two holders.
+//! And how clients hear that a grace period is over.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -13,6 +14,7 @@ use tokio::time::sleep;
 
 use super::scripts::{SHAPE, leads_all};
 use super::world::World;
+use crate::net::{Notice, Purpose};
 use crate::shape::Shape;
 
 const FIRST: Tenure = Tenure(1);
@@ -49,8 +51,8 @@ fn add_rival(world: &mut World) -> Rc<Cell<Option<Tenure>>> {
     holder
 }
 
-#[test]
-fn s01_a_leader_that_restarts_begins_a_new_epoch_and_awaits_its_grants() {
+/// Its leader has granted "key" and restarted, and the taker is cut off from it.
+fn in_grace() -> World {
     // With one replica, nobody else can lead in between.
     let (mut world, holder) = (settled(1), Rc::new(Cell::new(None)));
     let told = holder.clone();
@@ -63,12 +65,35 @@ fn s01_a_leader_that_restarts_begins_a_new_epoch_and_awaits_its_grants() {
     world.cut(taker, 0);
     world.start(0);
     world.run_until("led again", |world| world.is_ready() && leads_all(world, 0));
+    world
+}
+
+#[test]
+fn s01_a_leader_that_restarts_begins_a_new_epoch_and_awaits_its_grants() {
+    let mut world = in_grace();
     let holder = add_rival(&mut world);
     world.run_for(1000);
     assert_eq!(holder.get(), None, "only the taker knows of the grant");
     world.heal();
     world.run_until("ended its grace period", |_| holder.get().is_some());
     assert_eq!(holder.get(), Some(FIRST));
+}
+
+#[test]
+fn a_leader_announces_its_epoch_again_once_it_grants() {
+    let (mut world, announcements) = (in_grace(), Rc::new(Cell::new(0)));
+    let heard = announcements.clone();
+    world.add_client(async move |client| {
+        let mut link = client.directory.dial(0, Purpose::Claims).await.unwrap();
+        while let Ok(notice) = link.receive().await {
+            let leads = matches!(notice, Notice::Epochs(led) if !led.is_empty());
+            heard.set(heard.get() + u32::from(leads));
+        }
+    });
+    world.run_for(1000);
+    assert_eq!(announcements.get(), 1);
+    world.heal();
+    world.run_until("announced the end of its grace period", |_| announcements.get() == 2);
 }
 
 #[test]

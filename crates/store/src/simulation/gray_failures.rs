@@ -21,6 +21,7 @@ use super::scripts::{SHAPE, leads_all};
 use super::seeds;
 use super::soft_claims::add_crowd;
 use super::world::World;
+use crate::shape::Shape;
 use crate::status::link_advice;
 
 const SEEDS: Range<u64> = 0..2;
@@ -199,6 +200,33 @@ fn with_any_one_link_between_zones_cut_every_client_is_served_again_and_leaders_
         bad_links::heal();
         world.run_until("led again", |world| leads_all(world, 0));
     }
+}
+
+#[test]
+fn a_leader_that_hears_part_of_a_zone_return_waits_for_the_rest_but_not_for_ever() {
+    let (survivors, zone, client) = (0..3, 3..5, 5);
+    bad_links::enable(0);
+    let mut world = World::new(0, Shape { nodes: 5, replicas: 5, ..SHAPE }, 1 << 20);
+    world.run_until("settled", |world| world.is_ready() && leads_all(world, 0));
+    for _ in CLIENTS {
+        world.add_client(async |client| {
+            loop {
+                call_both(client.clone(), Waits::default()).await;
+                sleep(CALL_INTERVAL).await;
+            }
+        });
+    }
+    world.run_for(1000);
+    let before = terms(&world);
+    zone.for_each(|node| harm_links(&world, node, survivors.clone(), Harm::Silent));
+    harm_links(&world, 0, iter::once(client), Harm::Silent);
+    world.run_for(REACTION_MS);
+
+    bad_links::heal();
+    harm_links(&world, 0, [4, client].into_iter(), Harm::Silent);
+    world.run_for(REACTION_MS + 1000);
+    assert_eq!(terms(&world), before);
+    world.run_until("handed over", |world| terms(world) != before);
 }
 
 #[test]

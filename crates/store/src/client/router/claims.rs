@@ -12,7 +12,7 @@ use leaseflow_protocol::store::{
     Claimed, PendingReply, RecordRequest, Reply, Request, Shard, Unavailable,
 };
 use leaseflow_protocol::{Key, Record};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::{DETOURS_MAX, Router, misfit};
 use crate::client::search::CALL_TIMEOUT;
@@ -20,6 +20,7 @@ use crate::command::{ClaimOutcome, Command, Outcome};
 use crate::shape::Group;
 
 /// The pause before a claim is tried again doubles up to this. News of a leader ends it early.
+/// A crowd's grows faster and further, or its retries would bury the node that they are waiting for.
 const PAUSE_MAX: Duration = Duration::from_millis(16);
 const PAUSE_MIN: Duration = Duration::from_millis(1);
 
@@ -34,7 +35,7 @@ impl Router {
         let (router, mut may_use_gateway) = (self.clone(), true);
         let mut sent = self.send_claim(group, &claim, may_use_gateway);
         Box::pin(async move {
-            let (mut deadline, mut pause) = (None, PAUSE_MIN);
+            let (mut deadline, mut pause, mut news) = (None, PAUSE_MIN, None);
             let answers = loop {
                 let outcome = match sent {
                     Some(answered) => answered.await.unwrap_or(ClaimOutcome::NotNow),
@@ -60,9 +61,17 @@ impl Router {
                     router.ask_descendants(group);
                     return Err(Unavailable(format!("no leader of {group} granted in time")));
                 }
-                timeout(pause, router.links.news.notified()).await.ok();
-                (sent, pause) =
-                    (router.send_claim(group, &claim, may_use_gateway), PAUSE_MAX.min(2 * pause));
+                let detector = &router.directory.detector;
+                tokio::select! {
+                    biased;
+                    () = news.unwrap_or_else(|| router.links.news.notified()) => {}
+                    () = detector.pause(pause) => {}
+                }
+                // From now, since news may overtake a refusal that comes by a gateway.
+                news = Some(router.links.news.notified());
+                sent = router.send_claim(group, &claim, may_use_gateway);
+                let crowding = detector.call_interval_ms() as u32;
+                pause = (PAUSE_MAX * (1 + crowding)).min(pause * (2 + crowding));
             };
             let mut claimed: Vec<_> = answers.into_iter().map(settled).collect();
             if claimed.contains(&None) {

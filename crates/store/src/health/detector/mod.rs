@@ -48,6 +48,10 @@ const LATE_MARGIN: Duration = Duration::from_millis(40);
 /// to this many medians, up to a limit.
 const LOAD_MARGIN_MEDIANS: u32 = 20;
 const LOAD_MARGIN_MAX: Duration = Duration::from_millis(500);
+/// A crowd takes seconds to get over a change of leader, whose successor is then the busiest node,
+/// and would go the same way. So the least margin grows by this for each ms of the call interval
+/// beyond the first.
+const CROWD_MARGIN: Duration = Duration::from_millis(360);
 /// A node is suspected once it has been late in so many of the last 20 rounds.
 const LATE_ROUNDS_MIN: u32 = 5;
 const SUSPECTING_ROUNDS: u32 = 20;
@@ -184,6 +188,12 @@ impl State {
         self.fixed_call_interval_ms.unwrap_or(usual_ms)
     }
 
+    /// The longest that any node asks for.
+    fn call_interval_ms(&self) -> u64 {
+        let asked = self.links.values().map(|link| link.call_interval_ms);
+        asked.fold(self.own_call_interval_ms(), u64::max).min(crowd::CALL_INTERVAL_MS_MAX)
+    }
+
     fn end_round(&mut self) {
         self.opinions.retain(|_, opinion| opinion.heard_at.elapsed() < OPINION_LIFETIME);
         // With one node of three dead, the median would otherwise be the slower of the other two.
@@ -192,7 +202,8 @@ impl State {
         let mut delays: Vec<_> = compared.map(Link::delay).collect();
         delays.sort_unstable();
         let Some(median) = delays.get(delays.len().saturating_sub(1) / 2) else { return };
-        let margin = LATE_MARGIN.max(LOAD_MARGIN_MAX.min(LOAD_MARGIN_MEDIANS * *median));
+        let least = LATE_MARGIN + CROWD_MARGIN * self.call_interval_ms().saturating_sub(1) as u32;
+        let margin = LOAD_MARGIN_MAX.min(least.max(LOAD_MARGIN_MEDIANS * *median));
         for (node, link) in &mut self.links {
             let was_suspect = link.is_suspect;
             link.end_round(link.delay() > 2 * *median + margin);
@@ -217,9 +228,7 @@ impl Detector {
         let mut state = self.lock();
         state.end_round();
         state.clocks.step(Instant::now());
-        let asked = state.links.values().map(|link| link.call_interval_ms);
-        let longest = asked.fold(state.own_call_interval_ms(), u64::max);
-        self.call_interval_ms.store(longest.min(crowd::CALL_INTERVAL_MS_MAX), Ordering::Relaxed);
+        self.call_interval_ms.store(state.call_interval_ms(), Ordering::Relaxed);
     }
 
     /// The store's time, at one of `nodes` nodes whose own clock reads `own_ms`.
@@ -331,7 +340,15 @@ mod tests {
     use super::*;
 
     fn suspects(round_trips_ms: [u64; 3]) -> Vec<NodeIndex> {
-        let link = |ms| Link { round_trip: Duration::from_millis(ms), ..Link::default() };
+        suspects_at(0, round_trips_ms)
+    }
+
+    fn suspects_at(call_interval_ms: u64, round_trips_ms: [u64; 3]) -> Vec<NodeIndex> {
+        let link = |ms| Link {
+            round_trip: Duration::from_millis(ms),
+            call_interval_ms,
+            ..Link::default()
+        };
         let links = (0..).zip(round_trips_ms.map(link)).collect();
         let mut state = State { links, ..State::default() };
         (0..SUSPECTING_ROUNDS).for_each(|_| state.end_round());
@@ -355,5 +372,11 @@ mod tests {
         assert!(suspects([10, 15, 200]).is_empty());
         assert_eq!(suspects([1, 1, 50]), [2]);
         assert_eq!(suspects([100, 100, 800]), [2]);
+    }
+
+    #[test]
+    fn a_crowds_busy_leader_is_not_suspected_beside_idle_nodes_but_a_very_slow_one_is() {
+        assert!(suspects_at(2, [1, 1, 300]).is_empty());
+        assert_eq!(suspects_at(8, [1, 1, 600]), [2]);
     }
 }

@@ -7,16 +7,19 @@
 //! quorum of its followers agree, they stop taking its entries, and so it is as good as gone.
 //! Only if they are no quorum without it, and it is clients that it fails, do they ask.
 
+pub(crate) mod backoff;
+mod hand_back;
 mod hold_down;
 mod partial_cuts;
 mod replace;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 
 use self::hold_down::HoldDown;
-use crate::consensus::Vote;
+use crate::consensus::{Leadership, Vote};
 
 #[derive(Default)]
 pub(crate) struct Failover {
@@ -25,4 +28,8 @@ pub(crate) struct Failover {
     /// When it last had a leader.
     led_at: Mutex<Option<tokio::time::Instant>>,
     hold_down: Mutex<HoldDown>,
+    /// Whether it is this replica's turn to be handed its group back.
+    pub has_turn: AtomicBool,
+    /// The last leadership that it tried to hand over, and when.
+    pub offered: Mutex<Option<(Leadership, tokio::time::Instant)>>,
 }

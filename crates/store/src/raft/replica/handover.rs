@@ -102,6 +102,7 @@ impl Replica {
         timeout(DRAIN_TIMEOUT, drained).await.ok();
         let drain_ms = began.elapsed().as_millis();
         let _election = self.handovers.election.write().await;
+        *self.failover.offered.lock() = self.leading().map(|it| (it, Instant::now()));
         raft.trigger().transfer_leader(successor).await.ok();
         let followed = async {
             while leader_in_touch(raft, TRANSFER_TIMEOUT).is_none_or(|node| node == *raft.node_id())

@@ -15,6 +15,7 @@ use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Replica;
+use super::resend_wave::ResendWave;
 use crate::client::Client;
 use crate::codec::encode;
 use crate::command::Command;
@@ -24,6 +25,7 @@ use crate::shape::Group;
 
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
+const GRACE_POLL_INTERVAL: Duration = Duration::from_millis(4);
 /// Longer than a healthy client takes to resend.
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -70,7 +72,23 @@ impl Replica {
             sleep(POLL_INTERVAL).await;
         }
         self.context.epochs.set(self.group, Some(epoch));
-        futures::join!(self.keep_up(raft), self.shorten_grace(raft)).0
+        futures::join!(self.keep_up(raft), self.shorten_grace(raft), self.announce_grants(epoch)).0
+    }
+
+    /// Announces the epoch again as its grace period ends, which has clients retry their claims.
+    async fn announce_grants(&self, epoch: LeaderEpoch) {
+        let is_in_grace =
+            || self.machine.with_grants(|_, records| records.awaited().is_empty()) == Some(false);
+        if !is_in_grace() {
+            return;
+        }
+        let began = Instant::now();
+        while is_in_grace() {
+            sleep(GRACE_POLL_INTERVAL).await;
+        }
+        self.context.epochs.set(self.group, Some(epoch));
+        let (group, within_ms) = (self.group, began.elapsed().as_millis());
+        tracing::info!(%group, within_ms, "every worker has resent or been recovered");
     }
 
     async fn keep_up(&self, raft: &Raft) -> Infallible {
@@ -123,23 +141,23 @@ impl Replica {
         let awaited = || {
             self.machine.with_grants(|_, records| {
                 let awaited: Vec<Tenure> = records.awaited().iter().copied().collect();
-                (awaited.len() > records.registered().len(), awaited)
+                (records.registered().len(), awaited)
             })
         };
         let (mut client, mut stragglers_since, mut count) = (None, Instant::now(), 0);
-        let began = stragglers_since;
+        let mut wave = ResendWave::default();
         loop {
             sleep(REPORT_INTERVAL).await;
-            let Some((is_most, tenures)) = awaited().filter(|(_, all)| !all.is_empty()) else {
-                if count > 0 {
-                    let (group, within_ms) = (self.group, began.elapsed().as_millis());
-                    tracing::info!(%group, within_ms, "every worker has resent or been recovered");
-                }
+            let Some((resent, tenures)) = awaited().filter(|(_, all)| !all.is_empty()) else {
                 return;
             };
             // While resends keep being applied, the rest may only be waiting their turn here.
-            if mem::replace(&mut count, tenures.len()) > tenures.len() || is_most {
+            let is_coming = mem::replace(&mut count, tenures.len()) > count || count > resent;
+            if is_coming {
                 stragglers_since = Instant::now();
+            }
+            if !wave.has_passed(count + resent, is_coming) {
+                continue;
             }
             let waited_ms = stragglers_since.elapsed().as_millis() as u64;
             let client = client.get_or_insert_with(|| Client::over(self.context.directory.copy()));

@@ -74,6 +74,8 @@ impl Replica {
                 self.call_the_roll(raft).boxed(),
                 self.shorten_backlogs(raft).boxed(),
                 self.yield_to_wider_reach(raft).boxed(),
+                self.take_back_in_turn(raft).boxed(),
+                self.watch_own_pace(raft).boxed(),
                 self.log.save_commits_when_idle().boxed(),
             ]);
         }

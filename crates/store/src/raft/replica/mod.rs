@@ -6,6 +6,7 @@ mod leading;
 mod life;
 pub(crate) mod proposer;
 mod requests;
+mod resend_wave;
 mod status;
 mod submissions;
 mod upkeep;
@@ -165,6 +166,11 @@ impl Replica {
 
     pub(crate) fn is_member(&self, node: NodeIndex) -> bool {
         self.context.directory.membership(self.group).nodes().contains(&node)
+    }
+
+    /// Whether it could lead at once, and without reading its table for every claim.
+    pub(crate) fn is_warm(&self) -> bool {
+        self.machine.is_cache_warm() && self.keeps_up.load(Ordering::Relaxed)
     }
 
     pub(crate) fn is_stopping(&self) -> bool {

@@ -148,12 +148,12 @@ impl Replica {
             let is_crossing = self.crossings().is_any_under_way();
             // The preferred leader would be slowed in the same way, and is given no time.
             let is_held = is_crossing && self.context.directory.detector.is_impaired(me);
-            steady_checks = if keeps_up && !is_held && self.may_hand_back_to(preferred).await {
-                steady_checks + 1
-            } else {
-                0
-            };
-            if steady_checks >= if is_crossing { CROSSING_STEADY_CHECKS } else { STEADY_CHECKS } {
+            let asked = Nodes::from_iter((keeps_up && !is_held).then_some(preferred));
+            let report = self.ask_for_reports(&asked).await.remove(&preferred);
+            let fit = report.filter(|report| self.may_hand_back_to(report));
+            steady_checks = if fit.is_some() { steady_checks + 1 } else { 0 };
+            let needed_checks = if is_crossing { CROSSING_STEADY_CHECKS } else { STEADY_CHECKS };
+            if steady_checks >= needed_checks && fit.is_some_and(|report| !report.awaits_turn) {
                 self.transfer_to(preferred, raft).await;
                 steady_checks = 0;
             }

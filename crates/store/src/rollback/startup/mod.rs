@@ -69,6 +69,9 @@ pub(crate) struct Report {
     /// Its node's, unless that is too old to say.
     #[serde(default)]
     pub reach: Option<Reach>,
+    /// Whether its node would rather not be handed this group back just yet.
+    #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
+    pub awaits_turn: bool,
 }
 
 leaseflow_protocol::self_describing!(Report);

@@ -39,7 +39,7 @@ enum Hop {
 #[derive(Default)]
 pub(super) struct Links {
     state: Mutex<State>,
-    /// Told when a group has a new leader, or a link has come up.
+    /// Told when a group has a new leader, a grace period has ended, or a link has come up.
     pub news: Notify,
 }
 
