@@ -36,7 +36,8 @@ No job that has its answer is run again for this, and one that took a quarter of
 
 ## What is left
 
-The window goes by the past, and what is in the journal cannot be refused when the link then slows. No fix for that has been tried: a smaller window would only make it rarer. With 20 Mbit/s for all store nodes together, write-backs take much of the link, and the store replaces leaders that seem slow. In half of such bursts, 11 to 29 of the 1,000 still timed out.
+The window goes by the past, and what is in the journal cannot be refused when the link then slows. No window can prevent that: a link may slow by any factor, and what has been sent may commit, so `unknown` is the only true answer.
+We tried a window of a quarter of a second. The script whose link slows twentyfold then passed, but on a steady slow link only 260 of the burst committed, where 401 had. So it was taken out again. With 20 Mbit/s for all store nodes together, write-backs take much of the link, and the store replaces leaders that seem slow. In half of such bursts, 11 to 29 of the 1,000 still timed out.
 Now and then no append moves for a whole lease. The worker is then fenced as stalled, and answers `unavailable`, as `unknown` if the request had run.
 
 ## Test
