@@ -114,7 +114,10 @@ async fn a_job_that_deletes_a_few_large_keys_from_a_full_disk_ends_and_frees_the
     })
     .await;
 
-    api.command(&["each", "ride:", "--run", "purge", "--id", "purge"]).succeeds();
+    api.spawn(&folder, &["each", "ride:", "--run", "purge", "--id", "purge"])
+        .finished()
+        .await
+        .succeeds();
     eventually("their room", async || (bytes() < 750_000).then_some(())).await;
     assert_eq!(
         api.command(&["export"]).succeeds().lines().count(),
