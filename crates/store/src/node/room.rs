@@ -45,6 +45,7 @@ impl Trend {
 
 pub(super) async fn watch(volume: Arc<Volume>, context: &Context) -> Infallible {
     tokio::select! {
+        biased;
         never = measure(&volume, context) => never,
         never = report(&volume, context) => never,
     }
