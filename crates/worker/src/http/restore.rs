@@ -83,7 +83,8 @@ async fn await_service(shell: &Shell, workers: usize) -> Result<(), Problem> {
     loop {
         let view = shell.current_view().await?;
         let is_live = shell.standing.borrow().tenure.is_some_and(|own| !view.has_ended(own));
-        let have_all_joined = view.live().count() >= workers.max(view.members.len());
+        let have_all_joined = view.live().count() >= workers.max(view.members.len())
+            && view.live().all(|member| member.serving >= view.deployment);
         if is_live && shell.reason_not_ready().is_none() && have_all_joined
             || Instant::now() > deadline
         {

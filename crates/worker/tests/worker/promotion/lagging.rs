@@ -5,6 +5,7 @@ use leaseflow_protocol::standby::{Followed, StandbyRequest};
 use leaseflow_protocol::version::ClusterVersion;
 
 use super::*;
+use crate::queues::Failing;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_primary_with_a_backlog_stops_at_once_and_is_waited_for_until_it_has_uploaded_all() {
@@ -181,4 +182,18 @@ async fn a_primary_that_cannot_write_a_new_timeline_still_stops() {
     pair.old.node = join(&pair.old.store, config("again")).await;
     claim(pair.folder.path(), &pair.new.store).await;
     eventually(async || is_refused(&pair.old.node, "/readyz").await).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_promotion_waits_a_while_for_every_worker_to_load_the_code() {
+    let pair = Pair::start().await;
+    let is_for_code = |request: &Request| matches!(request, Request::Meta(MetaRequest::Code(_)));
+    let _slow =
+        Node::start(config("slow"), Arc::new(Failing(pair.new.store.clone(), is_for_code))).await;
+    promote(&pair.new.node).await;
+    let members = || pair.new.store.memory.lock().meta().view().members;
+    eventually(async || members().iter().map(|it| it.expiry_reason).eq([None, None])).await;
+    let began = std::time::Instant::now();
+    pair.new.node.client.promote().await.unwrap();
+    assert!(began.elapsed().as_secs() >= 2);
 }
