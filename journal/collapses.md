@@ -16,7 +16,7 @@ To find them, a throwaway patch had each worker log its counters ten times a sec
 All were on an idle 32-core machine, with `--tls --answers-only`, so answers were checked and the books were not. Six workers are at `--scale 0.1` unless it says otherwise. 102 workers have six store nodes and `--scale 0.02`.
 In `overload`, a request that is still refused after 2 s counts as unanswered.
 
-**With the fixes of advice and of limits.** The machine's host took 15 to 30% of the CPU that was asked for, but for the two runs with hot keys.
+**With the fixes of advice and of limits.** The machine's host took 14 to 32% of the CPU that was asked for, but for the two runs with hot keys.
 
 | Run | Seconds | Unanswered | p99 ms | Seen |
 |---|---|---|---|---|
@@ -52,8 +52,20 @@ In `overload`, a request that is still refused after 2 s counts as unanswered.
 | 102 workers, `overload` from 25,000 to 75,000 for 5 s, twice | 10 | 0, 0 | 383, 227 | No leader was replaced. Waits were normal after 1 s. |
 | From 25,000 to 150,000 for 9 s | 18 | 351,386 | | 103,000 a second, and 4 jobs timed out. Normal after 2 s. |
 
+**The same program,** while the host took 4 to 8%.
+
+| Run | Seconds | Unanswered | p99 ms | Seen |
+|---|---|---|---|---|
+| `mixed` at 100,000 | 60 | 0 | 14 | |
+| `steady` at 200,000 | 60 | 0 | 141 | Commits slowed and write-backs fell behind for 3 s. One second's p99 was 967. |
+| 102 workers, `lost-zone-killed --zone-rtt-ms 0` at 50,000 | 24 | 0 | 2,687 | Some waited for seconds before the kill too, and for 7 s after the return. |
+| 102 workers, `overload` from 50,000 to 150,000 for 5 s | 10 | 438,376 | | Work was refused before it began. 62,000 a second, no leader replaced, and 550 jobs timed out. 4 s later p99 was still 713. |
+
+So 102 workers sustain about 50,000 a second here, and more only while the host is quiet.
+
 ## What is left
 
-- `steady --archive` at 200,000 is at the limit of one or two of six workers, and has waits of seconds. We did not find which of their threads is full, nor why write-backs once fell behind.
+- `steady --archive` at 200,000 is at the limit of one or two of six workers, and has waits of seconds. We did not find which of their threads is full.
+- At 200,000, with or without the archive, the store now and then falls behind with write-backs for 3 s. We did not find why.
 - One `steady` run in ten had a second with a p99 of 1.3 s. It passed by itself, and its cause is not known.
 - Nothing here was run on many machines.
