@@ -5,12 +5,12 @@
 const { Script } = require("node:vm");
 
 const PRIVATE_NAME = /#[\p{ID_Continue}$]+/gu;
-/** How a field is kept in a `WeakMap`: by `tsc`, by other compilers, and by hand. */
+/** How a field is kept in a `WeakMap`: by `tsc`, and by other compilers. */
 const WEAK_FIELDS = [
   /(?<![.\w$])_[\w$]+_[\w$]+\.set\(this,/,
   /\b(__privateGet|_classPrivateFieldInitSpec|_class_private_field_init)\(this,/,
-  /\bconstructor\s*\([^)]*\)\s*\{[^}]*\.set\(this,/,
 ];
+const CONSTRUCTOR = /\bconstructor\s*\([^)]*\)\s*\{[^}]*/;
 /** @type {WeakMap<object, boolean>} */
 const privacyByPrototype = new WeakMap();
 
@@ -18,10 +18,19 @@ const privacyByPrototype = new WeakMap();
 function hasPrivateField(prototype) {
   if (!privacyByPrototype.has(prototype)) {
     const source = String(prototype.constructor).replaceAll("import.meta", "meta");
-    const hasOne = WEAK_FIELDS.some((it) => it.test(source)) || usesPrivateField(source);
+    const hasOne = usesWeakField(source) || usesPrivateField(source);
     privacyByPrototype.set(prototype, hasOne);
   }
   return privacyByPrototype.get(prototype);
+}
+
+/** @param {string} source */
+function usesWeakField(source) {
+  const [constructor = ""] = source.match(CONSTRUCTOR) ?? [];
+  // `Reflect.set` and its like are called so too, but only a map is read by `this` alone.
+  const maps = [...constructor.matchAll(/([\w$]+)\.set\(this,/g)];
+  const isByHand = maps.some(([, name]) => source.includes(`${name}.get(this)`));
+  return isByHand || WEAK_FIELDS.some((it) => it.test(source));
 }
 
 /** A private method, accessor or static member is not an instance's state. @param {string} source */

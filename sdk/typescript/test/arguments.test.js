@@ -195,7 +195,7 @@ test("options after the options are refused", async (context) => {
 test("a private field is found however its class is written, and only in code", async () => {
   const put = (/** @type {string} */ body) => {
     const value = runInNewContext(
-      `const _Money_cents = new WeakMap(); new class { unit = 1; ${body} }`,
+      `const _Money_cents = new WeakMap(), cents = new WeakMap(); new class { unit = 1; ${body} }`,
     );
     return connect().run("put", { key: "spelled", value });
   };
@@ -203,8 +203,10 @@ test("a private field is found however its class is written, and only in code", 
     "// #cents (a whole number)\n #cents = 5; get cents() { return this.#cents }",
     "#cents = 5; get cents() { return this\n  .#cents }",
     "constructor({ cents } = {}) { if (cents) {} _Money_cents.set(this, 5) }",
+    "constructor() { cents.set(this, 5) } get cents() { return cents.get(this) }",
   ]) {
     await assert.rejects(put(body), /JSON cannot carry/, body);
   }
+  await put("constructor() { Reflect.set(this, 'a', 5) } a() { Reflect.get(this, 'a') }");
   await put("link() { return 'docs.#a' } // Rounds.\n #round() {} show() { this.#round() }");
 });
