@@ -9,14 +9,14 @@
 //! Values come from the records, so that no lease moves. Each was committed, but a page is no
 //! snapshot.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::atomic::Ordering;
 
 use leaseflow_engine::{Host, Split};
 use leaseflow_net::fan_out::all_or_first_error;
 use leaseflow_protocol::admin::{KeyPage, KeyQuery};
-use leaseflow_protocol::expiry::split_deadline;
+use leaseflow_protocol::expiry::{is_unexpired, split_deadline};
 use leaseflow_protocol::limits::{TIMEOUT_MS_DEFAULT, VALUE_BYTES_MAX};
 use leaseflow_protocol::request::{Answer, Operation, Problem};
 use leaseflow_protocol::store::{Listing, RecordRequest, Reply, Request};
@@ -44,13 +44,41 @@ pub(crate) async fn page(shell: &Shell, query: KeyQuery) -> Result<KeyPage, Prob
     let listing = Listing { prefix, start, limit: limit.unwrap_or(KEYS_DEFAULT) };
     let expired = shell.queues.expired(&shell.host()).await;
     let page_by = |now_ms| current_page(shell, (&listing, reverse), is_first, now_ms);
-    let page = page_by(expired.map(|it| it.through_ms)).await?;
-    if let Some(expired) = expired.filter(|it| it.pending_ms.is_some())
-        && page != list(shell, &listing, reverse, expired.pending_ms).await?
-    {
-        return page_by(Some(shell.queues.settle(&shell.host(), expired).await)).await;
+    let mut page = page_by(expired.map(|it| it.through_ms)).await?;
+    let Some((expired, pending_ms)) = expired.and_then(|it| Some((it, it.pending_ms?))) else {
+        return Ok(page);
+    };
+    // A write between the two reads also makes them differ, so only a record can tell.
+    let later = BTreeSet::from_iter(list(shell, &listing, reverse, Some(pending_ms)).await?.keys);
+    let missing = Vec::from_iter(page.keys.iter().filter(|it| !later.contains(*it)).cloned());
+    for names in missing.chunks(READ_KEYS_MAX) {
+        if has_expiring(&mut page, names, &read_records(shell, names).await?, pending_ms) {
+            return page_by(Some(shell.queues.settle(&shell.host(), expired).await)).await;
+        }
     }
     Ok(page)
+}
+
+/// Whether one of `names` expires by `at_ms`. `page` loses those that are gone, as they may have.
+fn has_expiring(
+    page: &mut KeyPage,
+    names: &[String],
+    stored: &BTreeMap<Key, Value>,
+    at_ms: u64,
+) -> bool {
+    let value_of = |name: &String| stored.get(&Key::user(name));
+    page.keys.retain(|name| !names.contains(name) || value_of(name).is_some());
+    names.iter().filter_map(value_of).any(|value| !is_unexpired(value, at_ms))
+}
+
+async fn read_records(shell: &Shell, names: &[String]) -> Result<BTreeMap<Key, Value>, Problem> {
+    let size = |read: &Result<BTreeMap<Key, Record>, Problem>| {
+        read.iter().flat_map(BTreeMap::values).map(Record::value_bytes).sum()
+    };
+    let keys = Vec::from_iter(names.iter().map(|name| Key::user(name)));
+    let reading = records::read_all(shell.store.as_ref(), &keys);
+    let stored = shell.limits.reads.values.take(reading, size).await?;
+    Ok(stored.into_iter().filter_map(|(key, record)| Some((key, record.value?))).collect())
 }
 
 async fn current_page(
@@ -101,24 +129,19 @@ async fn list(
 pub(crate) async fn values(shell: &Shell, page: &mut KeyPage) -> Result<Vec<Value>, Problem> {
     let (mut values, mut bytes) = (Vec::new(), 0);
     let (names, mut read) = (mem::take(&mut page.keys), 0);
-    let size = |read: &Result<BTreeMap<Key, Record>, Problem>| {
-        read.iter().flat_map(BTreeMap::values).map(Record::value_bytes).sum()
-    };
     while read < names.len() {
         // About as many as will fill the page, if the rest are like those so far.
         let value_bytes = usize::checked_div(bytes, read).unwrap_or(VALUE_BYTES_MAX).max(1);
         let count = VALUES_BYTES_MAX.saturating_sub(bytes).div_ceil(value_bytes);
         let names = &names[read..names.len().min(read + count.clamp(1, READ_KEYS_MAX))];
         read += names.len();
-        let keys = Vec::from_iter(names.iter().map(|name| Key::user(name)));
-        let reading = records::read_all(shell.store.as_ref(), &keys);
-        let mut stored = shell.limits.reads.values.take(reading, size).await?;
+        let mut stored = read_records(shell, names).await?;
         for name in names {
             if bytes >= VALUES_BYTES_MAX {
                 page.next = Some(name.clone());
                 return Ok(values);
             }
-            let value = stored.remove(&Key::user(name)).and_then(|record| record.value);
+            let value = stored.remove(&Key::user(name));
             let value = match value.as_deref().and_then(Split::decode) {
                 Some(split) => gather(shell, name, &split).await?,
                 None => value,
@@ -144,5 +167,25 @@ async fn gather(shell: &Shell, name: &str, split: &Split) -> Result<Option<Value
         Some(Answer::Found(value)) => Ok(value),
         Some(Answer::Refused(problem) | Answer::Unknown(problem)) => Err(problem),
         _ => Err(misfit()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use leaseflow_protocol::expiry::with_deadline;
+
+    use super::*;
+
+    #[test]
+    fn a_listing_waits_only_for_a_key_whose_deadline_is_in_doubt() {
+        let names = ["deleted", "held", "plain"].map(String::from);
+        let stored = BTreeMap::from([
+            (Key::user("held"), with_deadline(2000, b"1")),
+            (Key::user("plain"), Value::from(&b"1"[..])),
+        ]);
+        let mut page = KeyPage { keys: names.to_vec(), next: None };
+        assert!(!has_expiring(&mut page, &names, &stored, 1000));
+        assert_eq!(page.keys, ["held", "plain"]);
+        assert!(has_expiring(&mut page, &names, &stored, 3000));
     }
 }
