@@ -6,7 +6,7 @@
 
 **Cause.** One order of extensions served sources and packages alike, an import always took a bundler's build, and an error in parsing the manifest was dropped.
 
-**Fix.** A package's `.js` comes first, and `require` tries Node's extensions first. A manifest is read as any source is, and one that cannot be parsed fails the deploy. If a package turns up in two builds where Node has one, all is compiled again with Node's builds. Taking those always would change deployments that work, since they are likelier to need Node's modules.
+**Fix.** A package's `.js` comes first, and `require` tries Node's extensions first. A manifest is read as any source is, and one that cannot be parsed fails the deploy. If a package turns up in two builds where Node has one, all is compiled again with Node's build of that package. Taking Node's builds always would change deployments that work, since they are likelier to need Node's modules.
 
 **Cost.** Such a deploy compiles twice.
 

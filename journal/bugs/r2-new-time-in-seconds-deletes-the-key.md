@@ -6,8 +6,8 @@
 
 **Cause.** Only `import` had a floor.
 
-**Fix.** A time below 1e12 throws, in the interpreter and in traces, unless it is 0 or the clock is that small too, as a testbed's may be.
+**Fix.** A time throws, in the interpreter and in traces, if as seconds it would be in the next ten years, unless it is whole minutes or the clock is before 2001, as a testbed's may be. A fixed length in `tx.expire` fails a new deploy. A plain floor [hit sound code](r2-new-checks-hit-sound-code.md).
 
-**Cost.** Code that spells "at once" as 1 must say 0.
+**Cost.** A length that comes in a variable still counts as a time that has passed.
 
 **Tests.** `a_time_in_seconds_or_a_length_is_no_deadline`.

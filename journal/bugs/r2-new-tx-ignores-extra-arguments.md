@@ -6,7 +6,7 @@
 
 **Cause.** Only a third argument of four methods was looked at.
 
-**Fix.** Every method refuses a surplus, but for what a callback is given: an index and a collection, or an index alone from a built-in such as `Array.from`. An unknown member fails a new deploy, unless it is a string or is used through `this`. A stored deployment loads as before.
+**Fix.** Every method refuses a surplus, unless it is [called back](r2-new-checks-hit-sound-code.md). An unknown member fails a new deploy, unless it is a string or is used through `this`. A stored deployment loads as before.
 
 **Cost.** A stored workflow with such a call now throws.
 

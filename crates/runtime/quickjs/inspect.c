@@ -416,3 +416,18 @@ bool JS_HasWeakValue(JSContext *ctx, JSValueConst object)
     }
     return false;
 }
+
+/* Whether the function this many calls up the stack was called as `it.name(a, b)`, or with `...`. */
+bool JS_IsMethodCall(JSContext *ctx, int levels_up, bool may_spread)
+{
+    JSStackFrame *caller = ctx->rt->current_stack_frame;
+    for (int level = 0; caller && level <= levels_up; level++)
+        caller = caller->prev_frame;
+    JSFunctionBytecode *code = caller ? JS_GetFunctionBytecode(caller->cur_func) : NULL;
+    if (!code || !caller->cur_pc || caller->cur_pc < code->byte_code_buf + 3)
+        return false;
+    /* Each of these has a small operand of 16 bits. No shorter call ends with 0. */
+    const uint8_t *call = caller->cur_pc - 3;
+    return call[2] == 0 &&
+           (*call == OP_call_method || *call == OP_tail_call_method || (may_spread && *call == OP_apply));
+}

@@ -11,14 +11,19 @@ const ID_REUSED: &CStr =
     c"id_reused: this timer's id was first used with another workflow or other \
     arguments, so it would never run; give it another id, or none";
 
-pub(crate) const NOT_UNIX_MS: &CStr = c"a time must be Unix milliseconds, from 1e12, or 0 for \
-    at once; multiply Unix seconds by 1000, and add tx.now to a length of time";
-/// In 2001.
-const UNIX_MS_MIN: u64 = 1_000_000_000_000;
+pub(crate) const NOT_UNIX_MS: &CStr =
+    c"a time must be Unix milliseconds, and this is in Unix seconds; multiply it by 1000";
+/// In 2001. A testbed's clock may be earlier.
+pub(crate) const UNIX_MS_MIN: u64 = 1_000_000_000_000;
 
-/// Whether a time is neither in seconds nor a length. A testbed's clock may be as small as those.
+/// Any time is, unless as Unix seconds it would be in the next ten years.
+///
+/// Whole minutes are rather a length after 0, as in `(last ?? 0) + 21 * DAY`, which means at once.
 pub(crate) fn is_unix_ms(at_ms: u64, now_unix_ms: u64) -> bool {
-    at_ms == 0 || at_ms >= UNIX_MS_MIN || now_unix_ms <= UNIX_MS_MIN
+    let ahead = now_unix_ms..now_unix_ms.saturating_add(TIMER_DELAY_MS_MAX);
+    !ahead.contains(&at_ms.saturating_mul(1000))
+        || at_ms.is_multiple_of(60_000)
+        || now_unix_ms <= UNIX_MS_MIN
 }
 
 /// Gives the timer's id, or the rule that it breaks.

@@ -128,7 +128,7 @@ fn import_function(unit: &Unit, names: &BTreeSet<String>) -> String {
     }
     if names.contains(LIVE_NAMESPACE) {
         steps += "__namespaceLive = all?.__esModule ? all : __mirror(
-    {},
+    Object.create(Object.getPrototypeOf(Object(all))),
     Object(all),
     Object.getOwnPropertyNames(Object(all)).filter((name) => name !== 'default').concat('default'),
     (name) => name === 'default' ? all : all[name]);";

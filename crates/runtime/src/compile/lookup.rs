@@ -1,5 +1,7 @@
 //! Finding the file that a specifier means. A package may have several builds, and its source too.
 
+use std::collections::BTreeSet;
+use std::mem;
 use std::path::{Path, PathBuf};
 
 use oxc_resolver::{Resolution, ResolveError, ResolveOptions, Resolver, TsconfigDiscovery};
@@ -58,7 +60,13 @@ pub(super) fn find(
     };
     match among(SOURCES)? {
         // Its source was compiled by settings that no longer apply.
-        found if is_in_package(&found) => among(BUILT).or(Ok(found)),
+        found if is_in_package(&found) => {
+            let is_meant = |it: &PathBuf| {
+                rules == Rules::Require
+                    || ["js", "mjs"].iter().any(|end| *it == found.with_extension(end))
+            };
+            Ok(among(BUILT).ok().filter(is_meant).unwrap_or(found))
+        }
         found if rules == Rules::Require => among(REQUIRED_SOURCES).or(Ok(found)),
         found => Ok(found),
     }
@@ -96,27 +104,31 @@ fn is_declaration(file: &Path) -> bool {
 /// Which builds of packages a compilation takes, and which it has taken.
 #[derive(Default)]
 pub(super) struct Builds {
-    /// It takes those that Node would, and not those that a bundler would.
-    pub are_nodes: bool,
+    /// Of these it takes the build that Node would, and not the one that a bundler would.
+    pub doubled: BTreeSet<PathBuf>,
     /// For each specifier that is no path, the file that was taken, and the one that Node would take.
     pub taken: Vec<[PathBuf; 2]>,
 }
 
 impl Builds {
-    /// Whether a package is there both as Node's build and as another, each with its own state.
-    pub(super) fn has_double(&self, is_commonjs: impl Fn(&Path) -> bool) -> bool {
-        let (same, other): (Vec<_>, Vec<_>) = self.taken.iter().partition(|it| it[0] == it[1]);
-        other.iter().any(|[_, nodes]| {
-            let package = package_of(nodes);
-            let is_beside = |file| package.is_some() && package_of(file) == package;
-            same.iter().any(|[file, _]| file == nodes || is_beside(file) && is_commonjs(file))
-        })
+    /// Notes each package that is there both as Node's build and as another, each with its own
+    /// state. Says whether any is new.
+    pub(super) fn note_doubles(&mut self, is_commonjs: impl Fn(&Path) -> bool) -> bool {
+        let (taken, known) = (mem::take(&mut self.taken), self.doubled.len());
+        let (same, other): (Vec<_>, Vec<_>) = taken.iter().partition(|it| it[0] == it[1]);
+        for [usual, nodes] in other {
+            let is_beside = |file| package_of(file) == package_of(nodes);
+            if same.iter().any(|[file, _]| file == nodes || is_beside(file) && is_commonjs(file)) {
+                self.doubled.insert(package_of(usual));
+            }
+        }
+        self.doubled.len() > known
     }
 }
 
-/// Where it is installed, and its name.
-fn package_of(file: &Path) -> Option<(&str, &str)> {
-    let file = file.to_str()?;
-    let (folder, rest) = file.split_at(file.rfind(PACKAGES)?);
-    Some((folder, owner_of(rest)))
+/// Its folder. A file of a package that is only linked to stands for itself.
+pub(super) fn package_of(file: &Path) -> PathBuf {
+    let text = file.to_string_lossy();
+    let Some(start) = text.rfind(PACKAGES) else { return file.to_owned() };
+    [&text[..start], PACKAGES, owner_of(&text[start..])].concat().into()
 }

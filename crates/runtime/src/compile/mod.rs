@@ -7,6 +7,8 @@ mod adapt;
 mod classes;
 mod commonjs;
 mod constants;
+mod deadlines;
+mod defaults;
 mod effects;
 mod flaw;
 mod ids;
@@ -48,14 +50,16 @@ const ARGUMENTS_PER_CALL_MAX: usize = 1000;
 /// Compiles a TypeScript or JavaScript module with the files and packages that it imports.
 pub fn compile(entry: &Path) -> Result<Bundle, CompileError> {
     let (resolver, mut builds) = (Resolver::new(), Builds::default());
-    let (mut sources, mut units) = compile_files(entry, &resolver, &mut builds)?;
-    let is_commonjs = |file: &Path| {
-        iter::zip(&sources, &units).any(|(it, unit)| unit.format == Format::CommonJs && it == file)
+    let (mut sources, mut units) = loop {
+        let (sources, units) = compile_files(entry, &resolver, &mut builds)?;
+        let is_commonjs = |file: &Path| {
+            iter::zip(&sources, &units)
+                .any(|(it, unit)| unit.format == Format::CommonJs && it == file)
+        };
+        if !builds.note_doubles(is_commonjs) {
+            break (sources, units);
+        }
     };
-    if builds.has_double(is_commonjs) {
-        builds.are_nodes = true;
-        (sources, units) = compile_files(entry, &resolver, &mut builds)?;
-    }
     sources.extend(resolver.tsconfigs());
     let (dropped, enums) = inlining::inline(&units);
     for stand_in in enums.into_iter().chain(namespaces::stand_ins(&units)) {
@@ -143,7 +147,6 @@ fn compile_file(
     let text = &read(file)?;
     let unclear = |why| Flaw { line: None, message: format!("cannot tell what it means: {why}") };
     let (settings, doubt) = resolver.settings(file).map_err(unclear)?;
-    let are_nodes = builds.are_nodes;
     let resolve = |specifier: &str, format, is_nodes: bool| {
         let by = |rules| resolver.resolve(file, specifier, rules);
         match format {
@@ -153,9 +156,16 @@ fn compile_file(
             _ => by(Rules::Import).or_else(|_| by(Rules::Bundler)),
         }
     };
+    let choose = |specifier: &str, format| {
+        let usual = resolve(specifier, format, false)?;
+        match builds.doubled.contains(&lookup::package_of(&usual)) {
+            true => resolve(specifier, format, true),
+            false => Ok(usual),
+        }
+    };
     // Whatever is wrong with the other file is reported when its turn comes.
     let other = |specifier: &str| {
-        resolve(specifier, Format::Module, are_nodes).ok().filter(|_| specifier != BUILT_IN_MODULE)
+        choose(specifier, Format::Module).ok().filter(|_| specifier != BUILT_IN_MODULE)
     };
     let imported = Imported {
         format: &|it| other(it).and_then(|it| transpile::format_of(&it, &read(&it).ok()?).ok()),
@@ -183,7 +193,7 @@ fn compile_file(
         let plain = specifier.strip_suffix(NAMESPACE_SUFFIX).unwrap_or(specifier);
         let flaw = |message| Flaw { line: Some(transpile::line_at(text, *offset)), message };
         resolver.check_tsconfig(file, plain).map_err(flaw)?;
-        let imported = match resolve(plain, format, are_nodes) {
+        let imported = match choose(plain, format) {
             Ok(imported) => imported,
             // Packages try for Node's modules and do without, so `require` throws only if called.
             Err(_) if format == Format::CommonJs => continue,

@@ -27,7 +27,7 @@ use super::requires::Requires;
 use super::settings::{Fields, Settings};
 use super::unit::{Format, Loading};
 use super::usage::Usage;
-use super::{classes, imports, live, typescript};
+use super::{classes, deadlines, defaults, imports, is_in_package, live, typescript};
 use crate::bundle::{BUILT_IN_MODULE, Origin};
 use crate::isolate::Stack;
 
@@ -155,6 +155,9 @@ fn script_module(
     check(text, &constants.flaws)?;
 
     check(text, &classes::check(&program, &scoping, settings.fields))?;
+    if !is_in_package(file) {
+        check(text, &deadlines::check(&program, &scoping))?;
+    }
 
     let (enums, effects) =
         (Enums::of(&program), Effects::of(&program, &scoping, imported.is_package));
@@ -196,7 +199,7 @@ fn script_module(
     };
     let loading = Loading {
         requires,
-        has_bare_namespaces: settings.has_bare_namespaces,
+        has_bare_namespaces: settings.has_bare_namespaces && !defaults::is_read(&program),
         is_in_place: settings.emits_commonjs,
         droppable,
         erases_enums: settings.erases_enums,

@@ -14,6 +14,7 @@ use rquickjs_sys as sys;
 
 use super::access::{Arguments, access, access_with, read_value};
 use super::call::{Call, Failure};
+use super::patched::is_method_call;
 use super::quickjs::{Context, Handle, Kind, Text, Thrown, quickjs};
 use super::{collections, expiry, locale, surplus, web};
 use crate::limits::{Limit, MESSAGE_BYTES_MAX, NAME_BYTES_MAX};
@@ -53,8 +54,8 @@ const FUNCTIONS: &[(&CStr, Function)] = &[
         super::patched::parse_date_as_upstream(context, text)
     }),
     (c"isAccepted", |call, context, _| Ok(context.boolean(call.limits.is_accepted))),
-    // Past `checkCallback`, and the function that it checks.
-    (c"isCalledBack", |_, context, _| Ok(context.boolean(surplus::is_built_in(context, 3)))),
+    // Past itself and `checkSurplus`.
+    (c"isMethodCall", |_, context, _| Ok(context.boolean(is_method_call(context, 2, false)))),
     (c"now", |call, context, _| Ok(context.number(call.now(context)))),
     (c"random", |call, context, _| Ok(context.number(call.random(context)))),
     (c"isLogging", |call, context, _| Ok(context.number(u8::from(is_logging(call)).into()))),
@@ -91,7 +92,7 @@ pub(super) fn name_of(address: usize, index: c_int) -> Option<&'static str> {
 #[inline(never)]
 unsafe extern "C" fn dispatch(
     context: *mut sys::JSContext,
-    _this: sys::JSValue,
+    this: sys::JSValue,
     count: c_int,
     values: *mut sys::JSValue,
     function: c_int,
@@ -102,13 +103,13 @@ unsafe extern "C" fn dispatch(
         let given = (index < count as usize).then(|| unsafe { values.add(index).read_volatile() });
         context.borrow(given.unwrap_or(sys::JS_UNDEFINED))
     };
-    let [first, second, third] = array::from_fn(argument);
+    let ([first, second, third], this) = (array::from_fn(argument), context.borrow(this));
     // SAFETY: this returns before the guest does.
     let call = unsafe { Call::attached(context) };
     let (name, function) = FUNCTIONS[function as usize];
     let is_given = |index: &usize| argument(*index).kind() != Kind::Undefined;
     let result = ((1..count as usize).rfind(is_given))
-        .map_or(Ok(()), |last| surplus::check(call, context, name, last + 1, [&second, &third]))
+        .map_or(Ok(()), |last| surplus::check(call, context, name, last + 1, [&this, &third]))
         .and_then(|()| function(call, context, [&first, &second]));
     result.map_or(sys::JS_EXCEPTION, Handle::into_raw)
 }

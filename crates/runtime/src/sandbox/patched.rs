@@ -1,6 +1,6 @@
 //! What our patches add to QuickJS's interface.
 
-use std::ffi::{CStr, c_char, c_void};
+use std::ffi::{CStr, c_char, c_int, c_void};
 
 use rquickjs_sys::{JSContext, JSRuntime, JSValue, size_t};
 
@@ -17,6 +17,7 @@ unsafe extern "C" {
     fn JS_GetMended(runtime: *mut JSRuntime) -> *const c_char;
     fn JS_ParseDateAsUpstream(context: *mut JSContext, text: JSValue) -> JSValue;
     fn JS_HasWeakValue(context: *mut JSContext, object: JSValue) -> bool;
+    fn JS_IsMethodCall(context: *mut JSContext, levels_up: c_int, may_spread: bool) -> bool;
 }
 
 /// Makes all that exists immortal.
@@ -53,4 +54,10 @@ pub(super) fn parse_date_as_upstream(context: Context, text: &Handle) -> Result<
 pub(super) fn has_weak_value(context: Context, key: &Handle) -> bool {
     // SAFETY: it only reads an object of the running guest's.
     key.kind() == Kind::Object && unsafe { JS_HasWeakValue(context.0, key.raw()) }
+}
+
+/// Whether the function this many calls up the stack was called as `it.name(a, b)`, or with `...`.
+pub(super) fn is_method_call(context: Context, levels_up: c_int, may_spread: bool) -> bool {
+    // SAFETY: the context is live, and this only reads its stack.
+    unsafe { JS_IsMethodCall(context.0, levels_up, may_spread) }
 }

@@ -27,9 +27,7 @@ function register(definition) {
 
 export function workflow(definition, surplus, all) {
   register(definition);
-  if (host.isAccepted()) return definition;
-  if (surplus !== undefined) checkCallback("workflow(definition)", surplus, all);
-  checkMembers(definition);
+  if (!host.isAccepted()) checkDefinition(definition, surplus, all);
   return definition;
 }
 
@@ -39,9 +37,7 @@ export function query(definition, surplus, all) {
   // A copy, so that a workflow that is made of the same definition stays one.
   const own = register(Object.assign(Object.create(Object(definition)), definition));
   queries.add(own);
-  if (host.isAccepted()) return own;
-  if (surplus !== undefined) checkCallback("query(definition)", surplus, all);
-  checkMembers(definition);
+  if (!host.isAccepted()) checkDefinition(definition, surplus, all);
   return own;
 }
 
@@ -70,7 +66,7 @@ const ID = /^[!-~]{1,256}$/;
 const isTimerOption = (name) => name === "afterMs" || name === "atMs" || name === "id";
 
 function schedule(name, args, options, surplus) {
-  if (surplus !== undefined) refuseSurplus("tx.schedule(name, args, options)");
+  if (surplus !== undefined) checkSurplus("tx.schedule(name, args, options)");
   const { afterMs, atMs, id } = options ?? {};
   const target = workflowsByName.get(name);
   if (!target) {
@@ -106,7 +102,7 @@ function schedule(name, args, options, surplus) {
 const { put: putPlain, putExpiring } = host;
 
 function put(key, value, options, surplus) {
-  if (surplus !== undefined) refuseSurplus("tx.put(key, value, options)");
+  if (surplus !== undefined) checkSurplus("tx.put(key, value, options)");
   if (options === undefined) return putPlain(key, value);
   const { ttlMs, expiresAtMs } = options ?? {};
   const isKnown = (name) => name === "ttlMs" || name === "expiresAtMs";

@@ -1,19 +1,18 @@
 // Refusing the arguments and members that the prelude's functions would ignore. See `surplus.rs`.
 
-function refuseSurplus(usage) {
+// For a method that got more than it takes. That is no mistake in a callback.
+function checkSurplus(usage) {
+  if (!host.isMethodCall()) return;
   throw new TypeError(`too many arguments for ${usage}, which has no other options`);
-}
-
-// For a function of one argument that got a second, as it does from `map` or `Array.from`.
-function checkCallback(usage, index, all) {
-  if (typeof all === "object" || (typeof index === "number" && host.isCalledBack())) return;
-  refuseSurplus(usage);
 }
 
 const DEFINITION_MEMBERS = ["run", "keys", "args", "limits"];
 
 // A string is only a label, and the definition's own functions may use a member through `this`.
-function checkMembers(definition) {
+function checkDefinition(definition, surplus, all) {
+  if (surplus && typeof surplus === "object" && all === undefined) {
+    throw new TypeError("all of a workflow's options go in one object");
+  }
   if (Object.getPrototypeOf(definition) !== Object.prototype) return;
   const members = Object.entries(Object.getOwnPropertyDescriptors(definition));
   const sources = members.map(([, { value, get }]) => get ?? value).filter((it) => typeof it === "function");

@@ -109,3 +109,51 @@ fn a_package_does_not_do_without_a_file_whose_name_it_computes() {
     ];
     assert_ne!(result_of(COMMONJS, &files), Ok(json!(0)), "known issue");
 }
+
+#[test]
+fn an_import_in_a_package_takes_a_module_before_json_of_its_name() {
+    for module in ["node_modules/it/rates.ts", "node_modules/it/rates.mjs"] {
+        let files = [
+            ("main.ts", "export { default as result } from 'it/rates'"),
+            (module, "import dollars from './rates.json'; export default dollars * 100"),
+            ("node_modules/it/rates.json", "3"),
+        ];
+        assert_eq!(result_of(COMMONJS, &files), Ok(json!(300)), "{module}");
+    }
+}
+
+#[test]
+fn a_namespace_has_its_default_and_what_it_inherits_by_any_settings() {
+    for main in [
+        "import * as all from './tariff.cjs'; export const result = all.fee",
+        "import * as all from './tariff.cjs'; export const result = all['default'].fee",
+        "import * as all from './fees.json'; export const result = (all as any).default?.fee",
+        "import * as all from './fees.json'; const { default: it } = all; export const result = it.fee",
+    ] {
+        let files = [
+            ("main.ts", main),
+            ("tariff.cjs", "module.exports = new class { get fee() { return 30 } }"),
+            ("fees.json", r#"{"fee": 30}"#),
+        ];
+        for interop in [true, false] {
+            let options = format!(r#"{COMMONJS}, "esModuleInterop": {interop}"#);
+            assert_eq!(result_of(&options, &files), Ok(json!(30)), "{main}, {interop}");
+        }
+    }
+}
+
+#[test]
+fn a_package_that_would_be_doubled_changes_the_build_of_no_other() {
+    let manifest = r#"{"main": "old.js", "module": "new.mjs"}"#;
+    let files = [
+        ("main.ts", "import 'it'; import './helper.cjs'; export { result } from 'other'"),
+        ("helper.cjs", "require('it')"),
+        ("node_modules/it/package.json", manifest),
+        ("node_modules/it/old.js", "exports.fee = 0"),
+        ("node_modules/it/new.mjs", "export const fee = 0"),
+        ("node_modules/other/package.json", manifest),
+        ("node_modules/other/old.js", "exports.result = 'node'"),
+        ("node_modules/other/new.mjs", "export const result = 'web'"),
+    ];
+    assert_eq!(result_of(COMMONJS, &files), Ok(json!("web")));
+}

@@ -62,9 +62,9 @@ fn an_instance_is_not_written_without_the_fields_that_it_keeps_in_a_weak_map() {
 #[test]
 fn a_time_in_seconds_or_a_length_is_no_deadline() {
     for call in [
-        "put('k', 1, { expiresAtMs: tx.now / 1000 + 60 })",
-        "expire('k', 60_000)",
-        "schedule('main', {}, { atMs: tx.now / 1000 + 60 })",
+        "put('k', 1, { expiresAtMs: tx.now / 1000 + 61 })",
+        "expire('k', tx.now / 1000 + 86_461)",
+        "schedule('main', {}, { atMs: tx.now / 1000 + 61 })",
     ] {
         let mut sandbox = load(&main_with(&format!("tx.{call}")));
         let ending = run(&mut sandbox, "main");
@@ -73,8 +73,36 @@ fn a_time_in_seconds_or_a_length_is_no_deadline() {
     assert_eq!(run_body("tx.expire('k', 0); tx.expire('k', tx.now - 1)"), committed("null"));
     let mut early = invocation("main", "null");
     early.now_unix_ms = 1000;
-    let ending = load(&main_with("tx.expire('k', 60_000)")).run(early, &mut Keys::default());
+    let ending = load(&main_with("tx.expire('k', tx.now + 5)")).run(early, &mut Keys::default());
     assert_eq!(ending, committed("null"));
+    let slip = "export const hold = (tx) => tx.expire('k', 60 * 1000), result = 0";
+    let error = crate::settings::project(&[("main.ts", slip)]).in_sandbox("main.ts").unwrap_err();
+    assert!(error.contains("Unix milliseconds"), "{error}");
+}
+
+#[test]
+fn a_length_after_time_zero_means_at_once() {
+    for length in ["1", "3_600_000", "21 * 86_400_000", "365 * 86_400_000"] {
+        let ending = run_body(&format!("tx.expire('k', (tx.get('paid') ?? 0) + {length})"));
+        assert_eq!(ending, committed("null"), "{length}");
+    }
+}
+
+#[test]
+fn a_method_of_tx_may_be_called_back_by_anything() {
+    for body in [
+        "[...new Set(['a']).values().map(tx.get)]",
+        "for (const it of ['a'].values().map(tx.get.bind(tx)));",
+        "each(tx.get); each(tx.delete.bind(tx)); each(tx.put.bind(tx, 'k', 1, undefined))",
+        "({ read: tx.get }).read('a', 'name')",
+        "'ab'.replace(/./g, tx.get)",
+        "['a'].map((...all) => tx.get(...all))",
+        "[5, 6].forEach(tx.add.bind(tx, 'sum'))",
+    ] {
+        let ending = run_body(&format!("const each = (f) => f('a', 'name'); {body}"));
+        assert_eq!(ending, committed("null"), "{body}");
+    }
+    load("export const main = ((make) => make({ run() {} }, 'name'))(workflow)");
 }
 
 #[test]
@@ -116,6 +144,7 @@ fn an_option_that_tx_would_ignore_is_an_error() {
         "expire('k', 5, 'NX')",
         "get('k', 0)",
         "delete('a', 'b', 'c')",
+        "delete(...['a', 'b'])",
         "emit('mail', 'paid', [1, 2])",
         "add('k', 1, undefined, { ttlMs: 5 })",
         "step('s', () => 1, { retries: 2 })",
