@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use oxc_resolver::{Resolution, ResolveError, ResolveOptions, Resolver, TsconfigDiscovery};
 
 use super::is_in_package;
+use super::unit::Format;
 use crate::bundle::{PACKAGES, owner_of};
 
 /// Which of a package's builds is taken.
@@ -110,7 +111,39 @@ pub(super) struct Builds {
     pub taken: Vec<[PathBuf; 2]>,
 }
 
+/// Of several builds, a module gets the one that `rules` give, if there is one.
+pub(super) fn resolve(
+    resolver: &super::Resolver,
+    (file, format): (&Path, Format),
+    specifier: &str,
+    rules: Rules,
+) -> Result<PathBuf, String> {
+    let by = |rules| resolver.resolve(file, specifier, rules);
+    match format {
+        Format::CommonJs => by(Rules::Require),
+        _ if rules == Rules::Bundler || is_path(specifier) => by(Rules::Bundler),
+        _ => by(rules).or_else(|_| by(Rules::Bundler)),
+    }
+}
+
 impl Builds {
+    /// The file to take, for an importer that Node would serve by `nodes`.
+    pub(super) fn choose(
+        &self,
+        resolver: &super::Resolver,
+        importer: (&Path, Format),
+        specifier: &str,
+        nodes: Rules,
+    ) -> Result<PathBuf, String> {
+        let usual = resolve(resolver, importer, specifier, Rules::Bundler)?;
+        if !self.doubled.contains(&package_of(&usual)) {
+            return Ok(usual);
+        }
+        // Another package's ES module stands for the CommonJS that Node would have taken.
+        let rules = if is_in_package(importer.0) { Rules::Require } else { nodes };
+        resolve(resolver, importer, specifier, rules)
+    }
+
     /// Notes each package that is there both as Node's build and as another, each with its own
     /// state. Says whether any is new.
     pub(super) fn note_doubles(&mut self, is_commonjs: impl Fn(&Path) -> bool) -> bool {

@@ -147,22 +147,8 @@ fn compile_file(
     let text = &read(file)?;
     let unclear = |why| Flaw { line: None, message: format!("cannot tell what it means: {why}") };
     let (settings, doubt) = resolver.settings(file).map_err(unclear)?;
-    let resolve = |specifier: &str, format, is_nodes: bool| {
-        let by = |rules| resolver.resolve(file, specifier, rules);
-        match format {
-            Format::CommonJs => by(Rules::Require),
-            _ if !is_nodes || lookup::is_path(specifier) => by(Rules::Bundler),
-            _ if settings.emits_commonjs => by(Rules::Require).or_else(|_| by(Rules::Bundler)),
-            _ => by(Rules::Import).or_else(|_| by(Rules::Bundler)),
-        }
-    };
-    let choose = |specifier: &str, format| {
-        let usual = resolve(specifier, format, false)?;
-        match builds.doubled.contains(&lookup::package_of(&usual)) {
-            true => resolve(specifier, format, true),
-            false => Ok(usual),
-        }
-    };
+    let nodes = if settings.emits_commonjs { Rules::Require } else { Rules::Import };
+    let choose = |it: &str, format| builds.choose(resolver, (file, format), it, nodes);
     // Whatever is wrong with the other file is reported when its turn comes.
     let other = |specifier: &str| {
         choose(specifier, Format::Module).ok().filter(|_| specifier != BUILT_IN_MODULE)
@@ -185,7 +171,7 @@ fn compile_file(
         return Err(Flaw { line: Some(transpile::line_at(text, offset)), message: message.into() });
     }
 
-    let mut imports = BTreeMap::new();
+    let (mut imports, mut taken) = (BTreeMap::new(), Vec::new());
     for (specifier, offset) in &usage.specifiers {
         if specifier == BUILT_IN_MODULE {
             continue;
@@ -206,7 +192,8 @@ fn compile_file(
             ));
         }
         if !lookup::is_path(plain) {
-            builds.taken.extend(resolve(plain, format, true).map(|it| [imported.clone(), it]));
+            let by_node = lookup::resolve(resolver, (file, format), plain, nodes);
+            taken.extend(by_node.map(|it| [imported.clone(), it]));
         }
         imports.insert(specifier.clone(), name(&imported, &sources[0]));
         if !sources.contains(&imported) {
@@ -214,6 +201,7 @@ fn compile_file(
             sources.push(imported);
         }
     }
+    builds.taken.extend(taken);
     let name = name(file, &sources[0]);
     if !name.contains(PACKAGES) {
         // So that the sandbox can warm any that are schemas.

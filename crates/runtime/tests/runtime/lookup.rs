@@ -146,14 +146,20 @@ fn a_namespace_has_its_default_and_what_it_inherits_by_any_settings() {
 fn a_package_that_would_be_doubled_changes_the_build_of_no_other() {
     let manifest = r#"{"main": "old.js", "module": "new.mjs"}"#;
     let files = [
-        ("main.ts", "import 'it'; import './helper.cjs'; export { result } from 'other'"),
+        ("main.ts", "import './helper.cjs'; import 'it'; export { result } from 'other'"),
         ("helper.cjs", "require('it')"),
-        ("node_modules/it/package.json", manifest),
-        ("node_modules/it/old.js", "exports.fee = 0"),
+        (
+            "node_modules/it/package.json",
+            r#"{"exports": {"require": "./old.js", "import": "./new.mjs"}}"#,
+        ),
+        ("node_modules/it/old.js", "exports.fee = 30"),
         ("node_modules/it/new.mjs", "export const fee = 0"),
         ("node_modules/other/package.json", manifest),
         ("node_modules/other/old.js", "exports.result = 'node'"),
-        ("node_modules/other/new.mjs", "export const result = 'web'"),
+        (
+            "node_modules/other/new.mjs",
+            "import { fee } from 'it'; export const result = ['web', fee]",
+        ),
     ];
-    assert_eq!(result_of(COMMONJS, &files), Ok(json!("web")));
+    assert_eq!(result_of(COMMONJS, &files), Ok(json!(["web", 30])));
 }

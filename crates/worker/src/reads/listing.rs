@@ -180,7 +180,7 @@ mod tests {
     fn a_listing_waits_only_for_a_key_whose_deadline_is_in_doubt() {
         let names = ["deleted", "held", "plain"].map(String::from);
         let stored = BTreeMap::from([
-            (Key::user("held"), with_deadline(2000, b"1")),
+            (Key::user("held"), with_deadline(Value::from(&b"1"[..]), Some(2000))),
             (Key::user("plain"), Value::from(&b"1"[..])),
         ]);
         let mut page = KeyPage { keys: names.to_vec(), next: None };
