@@ -253,52 +253,109 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [During a roll, an older worker dropped a deadline or used up an id](r2-36-older-worker-misreads-code.md)
 - [Ids from a counter in a variable replaced each other's records](r2-37-ids-from-a-counter-repeat.md)
 - [A proxy could change a name unnoticed](r2-37-proxy-changes-a-name.md)
+- [A restore made revoked tokens good again](r2-38-restore-revives-tokens.md)
 - [A token outlived its revocation at a standby](r2-38-tokens-outlive-a-revocation-at-a-standby.md)
+- [A revocation succeeded, and the credential stayed good](r2-39-revoked-credentials-stayed-good.md)
+- [A secured worker talked to PostgreSQL in the clear](r2-40-postgres-in-the-clear.md)
 - [Every user could read the archive](r2-41-every-user-can-read-the-archive.md)
+- [First pages of listings held up payments](r2-42-first-pages-hold-up-payments.md)
 - [`localeCompare` on a long name ran for minutes](r2-42-long-name-hangs-a-worker.md)
+- [Paging through a collection took squared time](r2-42-paging-takes-squared-time.md)
+- [One client could stop everybody's payments](r2-42-stalled-clients-stop-payments.md)
+- [A burst of wide reads passed every bound](r2-42-wide-reads-pass-every-bound.md)
+- [An advisory matches `protobuf` 2.28](r2-43-protobuf-advisory.md)
+- [A key that all requests read drew their work to one worker](r2-44-shared-key-draws-all-work.md)
+- [One flow's limit refused other work, and hot keys piled up](r2-45-limits-refuse-the-wrong-work.md)
+- [An overload unseated the store's leaders, one after another](r2-45-overload-unseats-leaders.md)
+- [Answers, idle connections and cuts had no bound](r2-46-memory-had-no-bound.md)
+- [A restart of either end lost a deposit](r2-47-deposit-is-lost-in-a-restart.md)
+- [A new group waited for a node that died in its first second](r2-47-new-group-waits-for-a-dead-node.md)
+- [A clean reboot beside a hung disk stopped the store](r2-47-reboot-beside-a-hung-disk.md)
+- [A full disk stopped nodes, and deleting keys did not cure it](r2-48-full-disks-stop-nodes-and-stay-full.md)
+- [Healing stopped, or did harm](r2-49-healing-stops.md)
+- [Store nodes that were 200 ms apart committed nothing](r2-50-far-nodes-commit-nothing.md)
+- [Founders turned each other away for good](r2-50-founders-turn-each-other-away.md)
+- [`import` and `restore` gave up while the workers were making progress](r2-50-import-gives-up-while-draining.md)
+- [The loser of a race between two standbys stayed `promoting`](r2-50-losing-standby-stays-promoting.md)
+- [A move never ended while the load kept every disk busy](r2-50-move-never-ends-on-busy-disks.md)
+- [A dead worker's keys in a healthy group waited for its child](r2-50-parent-waits-for-its-child.md)
+- [A batch whose client had stopped held others for as long as it had asked](r2-50-unconfirmed-batch-holds-others.md)
+- [A slip with certificates stopped the cluster](r2-51-slips-with-certificates.md)
+- [An upgrade stopped the cluster](r2-52-upgrades-stop-the-cluster.md)
 - [A restore failed though all that it needed was there](r2-53-a-whole-archive-cannot-be-restored.md)
 - [Readers waited for good](r2-54-reader-hangs.md)
+- [The image and the systemd unit could not reach an archive](r2-55-packages-cannot-reach-an-archive.md)
 - [A bucket that refused deletes got no new base](r2-55-refused-deletes-stop-new-bases.md)
 - [Event loops dropped their acknowledgements](r2-56-loops-drop-acknowledgements.md)
+- [A backup left its tokens out in silence, and a newer one was called damaged](r2-57-backups-said-too-little.md)
+- [A legal workflow was turned away during a backup](r2-58-large-workflow-during-a-backup.md)
+- [A range over HTTP read its options otherwise than a workflow's](r2-58-range-over-http-differs.md)
+- [Watches crowded out payments, and 101 headers got no JSON](r2-58-watches-and-headers.md)
 - [The dashboard left things out, and took a deploy for a fault](r2-59-the-dashboard-left-things-out.md)
-- [A copy can still get the archive (open)](r2-new-a-copy-can-still-get-the-archive.md)
+- [Watching absent keys filled the disk](r2-60-watched-absent-keys-fill-the-disk.md)
+- [A copy could still get the archive](r2-new-a-copy-can-still-get-the-archive.md)
 - [A late `restore --abandon` stopped a later restore](r2-new-a-late-abandon-stops-a-later-restore.md)
 - [A late `archive start` or `stop` undid a later one](r2-new-a-late-archive-command-undoes-a-later-one.md)
+- [A load that began again overwrote what clients had written](r2-new-a-load-that-begins-again-overwrites-clients.md)
 - [`archive start` needs `--keep` on workers of the previous release](r2-new-archive-start-needs-keep-during-an-upgrade.md)
 - [`archive stop` dropped the backlog of a primary that was yielding](r2-new-archive-stop-drops-a-yielding-backlog.md)
 - [A memoized read was taken for a counter](r2-new-cache-is-taken-for-a-counter.md)
 - [Classes made in a loop shared a field's name](r2-new-classes-share-a-field-name.md)
+- [The clients dropped or misreported more of their input](r2-new-clients-drop-or-misreport-input.md)
 - [`cluster up` gave replicas back to a removed node](r2-new-cluster-up-refills-a-removed-node.md)
 - [A lowered memory limit made a run five times slower](r2-new-collection-walks-the-snapshot.md)
 - [A `const enum` showed in its namespace](r2-new-const-enum-shows-in-a-namespace.md)
+- [A copy of a standby was promoted beside it](r2-new-copy-of-a-promoted-standby.md)
+- [The dashboard replaced an unsettled run, and paid it twice](r2-new-dashboard-replaces-an-unsettled-run.md)
 - [A default beside a namespace failed the deploy](r2-new-default-beside-a-namespace.md)
 - [A deposed leader had its successor apply an entry that it lacked](r2-new-deposed-leaders-commit-is-applied.md)
 - [`each` skipped keys on a cluster that was about to open](r2-new-each-skips-keys-while-opening.md)
+- [With every clock right, an export had a key that had expired long before](r2-new-export-has-expired-keys-after-a-move.md)
+- [A far leader gave up writes on an operator's old word](r2-new-far-leader-keeps-an-operators-word.md)
+- [One boot with a fast clock dropped history that was to be kept](r2-new-fast-clock-prunes-the-archive.md)
 - [An old primary served after a start, because its archive was slow](r2-new-first-look-gives-up-on-a-slow-archive.md)
+- [Imports of JSON and CommonJS were not as in `tsc`'s output](r2-new-imports-of-json-and-commonjs.md)
 - [One replica that could not be compared held up all balancing and splitting](r2-new-kept-replica-blocks-balancing.md)
 - [A late batch changed keys after a restore was abandoned](r2-new-late-batch-lands-after-abandon.md)
-- [A late head turns the archive off, and one loss hides earlier damage (open)](r2-new-late-head-and-hidden-damage.md)
+- [A late head turned the archive off, and one loss hid earlier damage](r2-new-late-head-and-hidden-damage.md)
+- [After a stall, a worker's next lease of events was far too long](r2-new-lease-after-a-stall.md)
 - [A load went on after its store had gone back](r2-new-load-goes-on-after-the-store-went-back.md)
 - [Event loops starved on a slow store](r2-new-loops-starve-on-a-slow-store.md)
 - [The store's machine booted ahead, and keys and timers went at once](r2-new-machine-boots-ahead.md)
 - [Fields that moved into the constructor changed their meaning](r2-new-moved-fields-change-meaning.md)
 - [A namespace was another object in each file](r2-new-namespace-differs-in-each-file.md)
-- [A standby of an earlier release is promoted with code that it runs wrongly](r2-new-older-standby-is-promoted-with-newer-code.md)
+- [A standby of an earlier release was promoted with code that it ran wrongly](r2-new-older-standby-is-promoted-with-newer-code.md)
 - [One fast clock added its lead to every life](r2-new-one-fast-clock-lengthens-lives.md)
 - [A machine with three store nodes outvoted a right worker](r2-new-one-machine-outvotes-a-right-worker.md)
 - [The operator's clock ended the life of ids](r2-new-operators-clock-shortens-the-id-window.md)
+- [A deploy took other files than Node does](r2-new-other-files-than-nodes.md)
 - [A restart of PostgreSQL ran events' leases down](r2-new-postgres-restart-runs-leases-down.md)
-- [A primary that has read the claim serves briefly when its store is back](r2-new-primary-serves-when-its-store-is-back.md)
+- [A primary that had read the claim served briefly when its store was back](r2-new-primary-serves-when-its-store-is-back.md)
+- [Private fields in a `WeakMap` were left out of a value](r2-new-private-fields-in-a-weak-map.md)
 - [A promoted standby that went back was closed for good](r2-new-promoted-standby-forgets-its-promotion.md)
 - [A proxy could change which workflow a client ran](r2-new-proxy-changes-a-runs-name.md)
+- [A primary that could only read its archive never stopped, after a gap](r2-new-read-only-primary-after-a-gap.md)
 - [A redo took the dead letters of another cluster's deployment](r2-new-redo-takes-a-namesakes-letters.md)
+- [`require` ran a module early, or fell back in silence](r2-new-require-runs-early-or-falls-back.md)
+- [A standby behind a gap could not be promoted after its store restarted](r2-new-restart-behind-a-gap-bars-promotion.md)
 - [`restore --to` stopped at cuts that were dated ahead](r2-new-restore-stops-at-a-clock-that-was-ahead.md)
 - [Running clients did not learn of a new authority](r2-new-sdks-keep-an-old-authority.md)
 - [A file beside the project got other settings than `tsc`'s](r2-new-shared-file-gets-another-tsconfig.md)
+- [After a boot with a slow clock, a restore to an earlier time gave later data](r2-new-slow-clock-spoils-earlier-restores.md)
 - [On a very slow cluster, no consumer got any event](r2-new-slow-consumers-starve.md)
+- [A store with a slow clock stalled, and right workers cut lives short](r2-new-slow-store-that-stalls.md)
+- [A slow worker refused the retry of a commit, and misdated dead letters](r2-new-slow-worker-refuses-a-retry.md)
 - [Projects that ran rightly were refused](r2-new-sound-projects-are-refused.md)
+- [Once clocks had been ahead, PostgreSQL's view had null for keys with deadlines](r2-new-sql-view-hides-sheltered-values.md)
+- [After the primary's clock was ahead, a stuck standby showed no lag](r2-new-standby-hides-its-lag.md)
+- [A copy's timeline with no base held up a promotion](r2-new-stray-timeline-bars-promotion.md)
 - [The archive went wrong after the first shard was restored](r2-new-the-archive-after-the-first-shard-goes-back.md)
 - [The feed lacked the first second after the archive was started over HTTP](r2-new-the-feed-lacks-its-first-second.md)
+- [A time in seconds deleted a key, or ran a timer at once](r2-new-time-in-seconds-deletes-the-key.md)
 - [A timer that was tried while every clock was ahead waits for that time](r2-new-timer-leased-while-ahead.md)
 - [A late keeper replaced a base with another list of pages](r2-new-two-bases-under-one-name.md)
+- [`tx` ignored extra arguments, and `workflow` unknown members](r2-new-tx-ignores-extra-arguments.md)
+- [The recipe to undo a deploy failed on secured clusters](r2-new-undo-recipe-has-one-token.md)
+- [Watches of a slow query were refused far below their limits](r2-new-wide-watches-are-refused.md)
+- [Three ways round the other workers, for a machine that booted with a wrong clock](r2-new-wrong-clock-at-a-boot.md)
 - [What these fixes cost together](r2-what-the-fixes-cost.md)

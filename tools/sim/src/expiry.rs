@@ -59,9 +59,9 @@ impl World {
         let tenure_of = |worker: &Worker| worker.engine().and_then(Engine::tenure);
         let tenures = Vec::from_iter(self.workers.iter().map(tenure_of));
         self.suffer()?;
-        // A clock that was wrong when its tenure began leaves the time unknown, until it is set.
+        // A worker that begins a tenure some seconds behind gives no key a life, until it is set.
         for (worker, before) in self.workers.iter_mut().zip(tenures) {
-            if tenure_of(worker) != before && worker.wall_clock_error_ms.abs() > 50 {
+            if tenure_of(worker) != before && worker.wall_clock_error_ms < -1900 {
                 worker.wall_clock_error_ms = 0;
             }
         }

@@ -370,6 +370,22 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue")]
+    async fn a_token_stays_revoked_when_the_store_goes_back_and_every_node_restarts() {
+        with_root(async |store, _, hash| {
+            let (list, mut earlier) =
+                (tokens::read(store).await, MemoryStore::new(Layout::even(1)));
+            let list = TokenList { revision: 0, ..list };
+            earlier.apply(Request::Meta(MetaRequest::ReplaceTokens(list)), 0).unwrap();
+            tokens::revoke(store, "root", None).await.unwrap();
+            let restarted = Keyring::default();
+            restarted.ask(&Reachable(Layout::even(1), Some(earlier).into())).await;
+            assert!(!restarted.rights(&hash).allow(Need::Read), "known issue");
+        })
+        .await;
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_node_whose_clock_stood_still_does_not_trust_a_token_that_was_revoked_meanwhile() {
         with_root(async |store, keyring, hash| {
             // The answer to this question is on its way all the while.

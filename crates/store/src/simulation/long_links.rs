@@ -54,6 +54,15 @@ fn status_says_so_while_a_leader_is_too_far_to_commit() {
 }
 
 #[test]
+fn at_no_distance_is_a_store_ready_that_cannot_commit() {
+    for round_trip_ms in [1400, 1800, 2000] {
+        let mut world = far_apart(0);
+        set_links(&world, Harm::Takes(round_trip_ms / 2));
+        assert!(commits(&mut world) || !world.is_ready(), "at {round_trip_ms} ms");
+    }
+}
+
+#[test]
 fn nodes_that_are_150_ms_apart_elect_commit_and_move() {
     let mut world = far_apart(150);
     assert!(commits(&mut world));
