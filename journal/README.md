@@ -14,6 +14,8 @@ Older entries use older words, which [one entry](words.md) translates.
 - [No locality, the flood, and slow seconds](storms.md): what placement costs where it cannot help
 - [Contended work](contention.md): ending a fight over keys by moving the work
 - [A backlog on a hot key](backlogs.md): lines, loans, and keys that are named after a number
+- [Collapses that feed themselves](collapses.md)
+- [One budget for what clients make a worker hold](budgets.md)
 - [Soft claims](soft-claims.md): one durable write for each settle, and [the fast path](fast-path.md) step by step
 - [Forecasts](new-keys.md), which soft claims replaced
 - [Sorted collections](collections.md): ranges with no phantoms, and queries

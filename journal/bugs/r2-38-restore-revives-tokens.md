@@ -17,7 +17,17 @@ Having `revoke` write the archive itself would let a copy of the cluster write i
 
 **Cost.** A restore needs a flag to keep its programs' tokens. With the archive on, `revoke` takes up to one more cut, and is `unknown` while the archive is down.
 
+An independent check of that fix found more:
+
+| It found | Now |
+|---|---|
+| A promotion took a stopped archive's tokens. | It leaves them out, and `promote` names the tokens that are good. |
+| `revoke` at a replaced primary succeeded, though the token paid at the new one. | It fails, and says where to go. |
+| With the archive down, a mistyped name was said to be able to do nothing more. | It says that nothing was revoked. |
+
 **Left.** If the store goes back and every node has restarted, nothing remembers the revocation.
+And an archive that looks like a lost cluster's gives its tokens unasked, though that cluster may have gone on: by an earlier restore, or by a stop while the archive was out of reach.
+Asking for `--with-tokens` always would end that. It would also break the plain restore after a disaster, which is promised to bring the tokens, so it was not done.
 
 **Tests.** `tokens_are_restored_unasked_only_from_a_source_that_has_every_revocation`, `a_token_stays_revoked_when_the_store_goes_back`.
 `tokens_come_back_with_a_backup_and_none_that_was_revoked_with_an_archive` now passes the flag.

@@ -16,3 +16,5 @@ One rule covers the slips that no command sees, such as copying the wrong file: 
 
 **Tests.** Those in `crates/net/src/tls/mistakes.rs`, and `issuing_says_when_it_has_made_an_authority_and_makes_none_for_a_bad_host`.
 The test of a rotation now removes the record of the certificate that it leaves behind, and the probe of certificates renews the operator's too, since `retire` would refuse.
+
+An independent check then put back a node's own earlier folder, which passed that rule. A node now also keeps its files against a key that it knows to be revoked, and against an older certificate whose `ca.pem` does not vouch for its present one.

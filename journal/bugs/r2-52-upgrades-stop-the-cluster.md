@@ -16,3 +16,5 @@ A worker of `09bb36ff` cannot restore into a database that a later one has migra
 
 **Tests.** `a_migration_gives_way_to_a_long_reader_and_names_it`, `migrations_add_nothing_that_an_earlier_dump_would_leave_behind`,
 `a_stored_deployment_loads_though_only_the_earlier_interpreter_took_its_date_or_its_sort`.
+
+An independent check found that replacing the view for reports reset its options, so row security stopped applying. Migrations now put them back: `a_migration_keeps_the_options_of_the_view_for_reports`.

@@ -177,11 +177,10 @@ impl Archive {
         Err(Error::Refused("the archive has no cut".to_owned()))
     }
 
-    /// Whether its cluster, or a standby, may have gone on without it, and revoked tokens.
-    pub async fn was_left(&self) -> Result<bool, Error> {
+    /// Whether its cluster has gone on without it, and so may have revoked tokens.
+    pub async fn was_stopped(&self) -> Result<bool, Error> {
         let Some(last) = self.timelines().await?.pop() else { return Ok(false) };
-        let was_stopped = unless_lost(self.check(last, Name::End).await)?.is_some();
-        Ok(was_stopped || self.promoted().await?.is_some())
+        Ok(unless_lost(self.check(last, Name::End).await)?.is_some())
     }
 
     /// A cut of an earlier base that is dated nearer to `limit_ms`, as when `found` was dated by a

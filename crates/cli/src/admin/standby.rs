@@ -78,7 +78,12 @@ async fn promote(remote: &Remote) -> Result<StandbyStatus> {
     }
     // This time it waits until the workers serve.
     let status = client.promote().await.unwrap_or(status);
-    for TokenSpec { name, .. } in client.tokens().await.unwrap_or_default() {
+    let tokens = client.tokens().await.unwrap_or_default();
+    let names: Vec<_> = tokens.into_iter().map(|TokenSpec { name, .. }| name).collect();
+    if !names.is_empty() {
+        eprintln!("these tokens are good here: {}", printable(&names.join(", ")));
+    }
+    for name in names {
         if let Some(theirs) = name.strip_suffix(STANDBY_SUFFIX) {
             let (theirs, own) = (printable(theirs), printable(&name));
             eprintln!("the token {theirs} is now the primary's, and this cluster's own is {own}");

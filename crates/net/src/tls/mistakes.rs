@@ -137,6 +137,19 @@ fn a_running_node_forgets_no_revocation_when_an_old_folder_is_put_back() {
     assert!(!lets_in(&trust, &thief) && lets_in(&trust, &own));
 }
 
+#[test]
+fn a_running_node_does_not_go_back_to_its_folder_from_before_a_revocation_or_a_rotation() {
+    for rotates in [false, true] {
+        let (authority, _dir) = authority();
+        let old = Files::read(&issue(&authority, "own"));
+        if rotates { authority.rotate() } else { authority.revoke("own") }.unwrap();
+        // Certificates are dated to the second.
+        std::thread::sleep(std::time::Duration::from_millis(1100));
+        let trust = Trust::new(&Files::read(&issue(&authority, "own"))).unwrap();
+        assert!(trust.updated(&old).1.unwrap_err().to_string().contains("from before"));
+    }
+}
+
 #[tokio::test]
 async fn a_running_client_does_not_believe_the_thief_of_a_revoked_key() {
     let (authority, dir) = authority();

@@ -102,6 +102,16 @@ impl Trust {
                           another cluster's; if it is right, restart the node";
             return Err(Error::new(&files.authorities.clone()?.path, reason));
         }
+        let is_revoked =
+            |trust: &Self| key_hash(&trust.chain[0]).is_ok_and(|it| self.revoked.contains(&it));
+        let is_older = issued_seconds(&next.chain[0]) < issued_seconds(&self.chain[0]);
+        if is_revoked(&next) && !is_revoked(self)
+            || is_older && next.vouch_for(&self.chain).is_err()
+        {
+            let reason =
+                "it is from before a revocation or a rotation; if it is right, restart the node";
+            return Err(Error::new(&files.node.clone()?.path, reason));
+        }
         match (self.vouch_for(&self.chain), next.vouch_for(&next.chain)) {
             (Ok(()), Err(error)) => {
                 let reason = format!("the {AUTHORITIES_FILE} beside it turns it away: {error}");
@@ -142,6 +152,11 @@ pub(crate) fn key_hash(certificate: &CertificateDer<'_>) -> Result<[u8; 32], rus
 /// When the first certificate of `chain` to expire does so, in Unix seconds.
 pub(crate) fn first_expiry_seconds(chain: &[CertificateDer<'_>]) -> Option<u64> {
     chain.iter().filter_map(expiry_seconds).min()
+}
+
+fn issued_seconds(certificate: &CertificateDer<'_>) -> Option<u64> {
+    let validity = Certificate::from_der(certificate).ok()?.tbs_certificate.validity;
+    Some(validity.not_before.to_unix_duration().as_secs())
 }
 
 fn expiry_seconds(certificate: &CertificateDer<'_>) -> Option<u64> {

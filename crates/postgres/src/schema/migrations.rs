@@ -38,6 +38,10 @@ const GIVE_WAY: &str = "perform pg_sleep(0.9);
             and relation in (select oid from pg_class where relnamespace = 'leaseflow'::regnamespace)
     ), 'busy workers');";
 
+/// Replacing the view resets these, such as `security_invoker`.
+const VIEW_OPTIONS: &str = "select array_to_string(reloptions, ',') from pg_class \
+    where oid = to_regclass('leaseflow.lagging_values')";
+
 /// Workers may race to do this. A shard that had no cluster version is given the `first`.
 pub(crate) async fn apply(session: &mut Session, first: ClusterVersion) -> Result<(), Error> {
     let steps = MIGRATIONS.map(|(number, sql)| {
@@ -53,7 +57,11 @@ pub(crate) async fn apply(session: &mut Session, first: ClusterVersion) -> Resul
     let script = format!(
         "select pg_advisory_xact_lock(hashtext('leaseflow'));
         set local lock_timeout = '{LOCK_TIMEOUT}';
-        do $once$ begin {} exception when lock_not_available then {GIVE_WAY} end $once$;",
+        do $once$ declare view_options text := ({VIEW_OPTIONS}); begin {}
+            if view_options <> '' then
+                execute format('alter view leaseflow.lagging_values set (%s)', view_options);
+            end if;
+        exception when lock_not_available then {GIVE_WAY} end $once$;",
         steps.concat()
     );
     session.run_script(&script).await

@@ -120,3 +120,15 @@ async fn migrations_add_nothing_that_an_earlier_dump_would_leave_behind() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_migration_keeps_the_options_of_the_view_for_reports() {
+    let servers = Servers::start().await;
+    version(&servers.open().await).await;
+    let as_before = "alter view leaseflow.lagging_values set (security_barrier = true); \
+        update leaseflow.meta_checkpoint set migrated_through = 15";
+    servers.primary().sql(as_before).await.unwrap();
+    servers.open().await;
+    let options = "select reloptions[1] from pg_class where relname = 'lagging_values'";
+    assert_eq!(servers.primary().sql(options).await.unwrap().unwrap(), "security_barrier=true");
+}

@@ -43,6 +43,10 @@ const TOKENS_ARE_LATE: &str =
     "the store did not answer in time; list the tokens to see what it did";
 const ARCHIVE_IS_LATE: &str = "the token can do nothing more here, but the archive has yet to hear \
     of that, so a restore or a promotion would bring it back; see `leaseflow archive status`";
+const NO_TOKEN_AND_ARCHIVE_IS_LATE: &str = "nothing was revoked now, since that name is not in \
+    `leaseflow tokens list`. If it was revoked earlier, the archive may have yet to hear of that";
+const REVOKE_AT_THE_STANDBY: &str = "this cluster now has no such token, but it has been replaced; \
+    revoke it at the promoted standby too";
 const REVOCATION_IS_LATE: &str = "the token is off the list, but some worker has yet to confirm \
                                   that it can do nothing there; check the status, and revoke it again";
 const CODE_IS_LATE: &str = "this worker has not loaded the current deployment, so it cannot tell \
@@ -196,7 +200,11 @@ pub(super) async fn revoke_token(mut call: Call) -> Reply<TokenSpecs> {
         enforced.map_err(Failure::Unknown)?;
         call.ask(orders::check_stays_revoked(&call.shell, &name)).await?;
         let archived = revocations::until_archived(&call.shell).map(Ok);
-        call.within(ARCHIVE_IS_LATE, archived).await.map_err(Failure::Unknown)?;
+        let late = if left.is_ok() { ARCHIVE_IS_LATE } else { NO_TOKEN_AND_ARCHIVE_IS_LATE };
+        call.within(late, archived).await.map_err(Failure::Unknown)?;
+        if call.ask(call.shell.current_view()).await?.is_replaced() {
+            return Err(Failure::Refused(Problem::new(Code::BadRequest, REVOKE_AT_THE_STANDBY)));
+        }
     }
     left.map(Json)
 }

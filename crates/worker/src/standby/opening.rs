@@ -36,7 +36,13 @@ pub(super) async fn open(source: &Source<'_>, parts: u64) -> Result<(), Problem>
     if let Some(code) = archive.code(followed.timeline, cut.deployment).await? {
         deploy(shell, code).await?;
     }
-    let theirs = archive.tokens().await?;
+    let mut theirs = archive.tokens().await?;
+    if archive.was_stopped().await? {
+        tracing::warn!(
+            "leaving out the primary's tokens, which a stopped archive cannot vouch for"
+        );
+        theirs.tokens.clear();
+    }
     if shell.current_view().await?.is_standby() {
         tokens::make_way_for(&*shell.store, &theirs).await;
     }

@@ -79,7 +79,7 @@ async fn settings_of(archive: &Archive, moment: &Moment) -> Result<Settings> {
     let cut = &moment.cut.cut;
     let code = archive.code(moment.timeline, cut.deployment).await?;
     let tokens = archive.tokens().await?.tokens;
-    let are_tokens_current = !archive.was_left().await?;
+    let are_tokens_current = !archive.was_stopped().await? && archive.promoted().await?.is_none();
     Ok(Settings {
         unix_ms: cut.unix_ms,
         code,

@@ -124,7 +124,10 @@ impl Target {
         match self.insist(async || client.end_load(step).await).await? {
             Some(names) if names.is_empty() => {}
             Some(names) => {
-                eprintln!("these tokens are good here too: {}", printable(&names.join(", ")))
+                eprintln!(
+                    "these tokens are good here too: {}\nrevoke again any that you have revoked since",
+                    printable(&names.join(", "))
+                )
             }
             None => eprintln!("see `leaseflow tokens list` for the tokens that are good here"),
         }

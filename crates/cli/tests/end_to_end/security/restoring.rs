@@ -6,7 +6,7 @@ use leaseflow_cluster::Spec;
 use reqwest::Method;
 
 use super::Secured;
-use crate::harness::{BINARY, Place, leaseflow};
+use crate::harness::{BINARY, Place, eventually, leaseflow};
 
 impl Secured {
     async fn small(place: Place, name: &str, flags: &[&str]) -> Self {
@@ -58,6 +58,37 @@ async fn tokens_are_restored_unasked_only_from_a_source_that_has_every_revocatio
         assert_eq!(said.contains("leaving out these tokens"), !is_current, "{said}");
         assert_eq!([at.takes(&kept).await, at.takes(&leaked).await], [is_current, false]);
     }
+}
+
+#[tokio::test]
+async fn a_promotion_takes_no_token_from_an_archive_that_was_stopped() {
+    let old = Secured::small(Place::new().await, "old", &[]).await;
+    let (leaked, url) = (old.token("leaked", "read"), old.archive("archive"));
+    old.says(&["archive", "start", &url]);
+    old.says(&["archive", "stop"]);
+    old.says(&["tokens", "revoke", "leaked"]);
+    let new = old.replaced_by("new").await;
+    new.says(&["standby", "follow", &url]);
+    eventually("the standby", async || {
+        new.operate(&["standby", "status"]).succeeds().find("following")
+    })
+    .await;
+    assert!(!new.says(&["standby", "promote"]).contains("leaked"));
+    assert!(!new.takes(&leaked).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_second_restore_revives_no_token_that_was_revoked_after_the_first() {
+    let lost = Secured::small(Place::new().await, "lost", &[]).await;
+    let (leaked, url) = (lost.token("leaked", "read"), lost.archive("archive"));
+    lost.says(&["archive", "start", &url]);
+    let first = lost.replaced_by("first").await;
+    first.says(&["restore", &url]);
+    first.says(&["tokens", "revoke", "leaked"]);
+    let second = first.replaced_by("second").await;
+    second.says(&["restore", &url]);
+    assert!(!second.takes(&leaked).await, "known issue");
 }
 
 #[tokio::test]

@@ -30,6 +30,11 @@ async fn a_revocation_at_a_standby_is_never_said_to_be_complete_while_the_token_
     new.operate(&["tokens", "revoke", "checkout"]).fails_saying("revoke it there");
 
     new.operate(&["standby", "promote"]).succeeds();
+    eventually("the primary to stop", async || at_old(&["standby", "status"]).find("has stopped"))
+        .await;
+    let at_the_replaced =
+        ["tokens", "revoke", "checkout", "--url", &old_url, "--tls-dir", &old_dir];
+    leaseflow(&new.place.path(""), &at_the_replaced).fails_saying("at the promoted standby too");
     new.operate(&["tokens", "revoke", "ann"]).succeeds();
     let request = new.api("worker-0", Some(&in_use)).request(reqwest::Method::GET, "/v1/tokens");
     assert_eq!(request.send().await.unwrap().status(), 401);
