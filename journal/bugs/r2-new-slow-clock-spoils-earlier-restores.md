@@ -7,7 +7,7 @@
 **Cause.** The boot made a base, which that clock dated. A restore took the latest base that was dated early enough.
 
 **Fix.** From cluster version 24, a store whose clock is behind its latest cut dates cuts by its workers' clocks, unless those are behind it too.
-And a restore that finds no cut within 2 s of its time looks for a nearer one among the earlier bases.
+And a restore that finds no cut within 2 s of its time looks for a nearer one among the earlier bases, and [is refused](r2-new-restore-takes-a-cut-dated-ahead.md) if there is one.
 If every clock goes back and stays so, two cuts have each date. The later is taken, which is right if the clocks had been ahead.
 
 **Cost.** Such a restore reads the ends of every stretch.

@@ -183,10 +183,10 @@ impl Archive {
         Ok(unless_lost(self.check(last, Name::End).await)?.is_some())
     }
 
-    /// A cut of an earlier base that is dated nearer to `limit_ms`, as when `found` was dated by a
-    /// clock that was behind.
+    /// Fails if a cut of an earlier base is dated nearer to `limit_ms`. One of the two was then dated
+    /// by a wrong clock, and nothing says which. So that cut is given only for its very date.
     async fn nearer_before(&self, found: &Moment, limit_ms: u64) -> Result<Option<Moment>, Error> {
-        let (mut nearest, mut nearest_ms) = (Ok(None), found.cut.cut.unix_ms);
+        let (mut nearest, mut nearest_ms) = (None, found.cut.cut.unix_ms);
         for stretch in self.stretches(Timeline(0)).await?.into_iter().rev() {
             let Stretch { timeline, base, last, last_ms } = stretch;
             let is_earlier = (timeline, base.after) < (found.timeline, found.base.after);
@@ -196,11 +196,13 @@ impl Archive {
             let moment = self.last_by(timeline, base, last, limit_ms).await?;
             if moment.cut.cut.unix_ms > nearest_ms {
                 nearest_ms = moment.cut.cut.unix_ms;
-                let is_gap = moment.tick == last && limit_ms >= nearest_ms + TICK_MS;
-                nearest = if is_gap { Err(beyond(nearest_ms, true)) } else { Ok(Some(moment)) };
+                nearest = Some(moment);
             }
         }
-        nearest
+        if nearest.is_some() && nearest_ms != limit_ms {
+            return Err(ambiguous(nearest_ms, found.cut.cut.unix_ms));
+        }
+        Ok(nearest)
     }
 
     async fn last_by(
@@ -220,6 +222,15 @@ impl Archive {
             None => Ok(Moment { timeline, base, tick, cut }),
         }
     }
+}
+
+fn ambiguous(before_ms: u64, after_ms: u64) -> Error {
+    Error::Refused(format!(
+        "the archive's clock went back, so it cannot tell which cut that time had; for one from \
+         before the clock did, pass --to {}, and for one from after, --to {}",
+        time(before_ms),
+        time(after_ms)
+    ))
 }
 
 fn beyond(last_ms: u64, is_gap: bool) -> Error {
