@@ -57,7 +57,7 @@ pub(crate) struct Shell {
     pub(crate) metrics: Metrics,
     pub(crate) uploads: Uploads,
     pub(crate) holder: Holder,
-    pub(crate) looks: Looks,
+    pub(crate) looks: Arc<Looks>,
     pub(crate) queues: Arc<Queues>,
     /// What is waiting in them, if this is the worker that watches that.
     pub(crate) queued: Mutex<Option<overview::Backlog>>,

@@ -95,9 +95,8 @@ impl Worker {
         let handles = intake.iter().map(Thread::handle).collect();
         let offload = Arc::new(Offload::new(engine.handle(), handles, nap, connections.clone()));
         let is_drained = watch::Sender::default();
-        let keyring = config.transport.is_secured().then(Keyring::default);
         let shell =
-            start_shell(config, store, keyring, &offload, &profile, &peer_listener, &is_drained)?;
+            start_shell(config, store, None, &offload, &profile, &peer_listener, &is_drained)?;
         let (router, routers) = watch::channel(http::guarded_router(&shell));
         connections.spawn(http::serve(transport, offload, routers, is_drained, http_listener));
         Ok(Self { shell, profile, router, connections, peer_listener, _threads: (engine, intake) })
@@ -110,7 +109,7 @@ impl Worker {
         let fresh = start_shell(
             config.clone(),
             store,
-            self.shell.keyring.as_deref().map(Keyring::successor),
+            Some(&self.shell),
             offload,
             &self.profile,
             &self.peer_listener,
@@ -198,7 +197,7 @@ impl Drop for Worker {
 fn start_shell(
     config: Config,
     store: Arc<dyn Store>,
-    keyring: Option<Keyring>,
+    former: Option<&Shell>,
     offload: &Offload,
     profile: &Profile,
     peer_listener: &std::net::TcpListener,
@@ -208,6 +207,10 @@ fn start_shell(
     let (inputs, inbox) = mpsc::unbounded_channel();
     let (tasks, gate) = (Tasks::default(), Arc::new(Gate::new(store)));
     let queues = Arc::new(Queues::new(gate.layout().clone()));
+    let keyring = match former {
+        Some(former) => former.keyring.as_deref().map(Keyring::successor),
+        None => config.transport.is_secured().then(Keyring::default),
+    };
     let shell = Arc::new(Shell {
         offload: Arc::new(offload.for_tasks(tasks.clone())),
         sandboxes: Arc::new(Sandboxes::new(config.intake_threads() + 2, config.executors, &queues)),
@@ -215,7 +218,7 @@ fn start_shell(
         queued: Default::default(),
         uploads: Uploads::new(gate.clone(), config.is_drill),
         holder: Holder::new(),
-        looks: Default::default(),
+        looks: former.map(|it| it.looks.clone()).unwrap_or_default(),
         queue_news: Default::default(),
         keyring: keyring.map(Arc::new),
         config,

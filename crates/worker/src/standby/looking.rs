@@ -20,12 +20,13 @@ use crate::shell::{Shell, ask, current_view};
 const CALLS_AT_ONCE_MAX: usize = 32;
 const START_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
+/// They go on from one incarnation of the store to the next.
 #[derive(Default)]
 pub(crate) struct Looks {
     lookout: Mutex<Lookout>,
     is_claimed: watch::Sender<bool>,
-    /// Where to look until the engine has a view.
-    first: Mutex<Option<Box<Archiving>>>,
+    /// Where it was last told to look, which holds until the engine has a view.
+    place: Mutex<Option<Box<Archiving>>>,
     /// The last URL that was seen to have this cluster's archive.
     owned: Mutex<String>,
 }
@@ -59,8 +60,10 @@ pub(crate) async fn keep(shell: Arc<Shell>) {
 
 /// If it finds a claim, the store knows before any tenure begins.
 pub(crate) async fn before_serving(shell: &Shell, store: &dyn Store, archiving: Box<Archiving>) {
-    *shell.looks.first.lock() = Some(archiving);
-    shell.looks.lookout.lock().handle_start(steady_ms());
+    let url = archiving.url.clone();
+    if shell.looks.place.lock().replace(archiving).is_none_or(|before| before.url != url) {
+        shell.looks.lookout.lock().handle_start(steady_ms());
+    }
     let wait = async {
         while shell.looks.service() == Service::Waiting {
             sleep(START_POLL_INTERVAL).await;
@@ -79,7 +82,10 @@ async fn look(shell: &Shell) -> Result<(), Error> {
     let (looks, began_ms, view) = (&shell.looks, steady_ms(), shell.standing.borrow().view.clone());
     looks.lookout.lock().handle_tick(began_ms);
     let has_view = view.revision > 0;
-    let archiving = if has_view { view.archive.clone() } else { looks.first.lock().clone() };
+    if has_view {
+        looks.place.lock().clone_from(&view.archive);
+    }
+    let archiving = looks.place.lock().clone();
     let is_claimed = match archiving {
         _ if view.is_replaced() => true,
         Some(archiving) if !shell.config.is_drill => has_claim(shell, &archiving).await?,

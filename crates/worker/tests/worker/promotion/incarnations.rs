@@ -32,9 +32,16 @@ impl Store for Incarnate {
     }
 }
 
+pub(super) fn incarnation_of(
+    store: &Arc<TestStore>,
+    number: u128,
+    forgets: bool,
+) -> Arc<dyn Store> {
+    Arc::new(Incarnate { store: store.clone(), number, forgets })
+}
+
 pub(super) async fn incarnate(store: &Arc<TestStore>, number: u128, forgets: bool) -> Node {
-    let store = Arc::new(Incarnate { store: store.clone(), number, forgets });
-    let node = Node::start(config("again"), store).await;
+    let node = Node::start(config("again"), incarnation_of(store, number, forgets)).await;
     node.worker.ready().await;
     node
 }

@@ -1,5 +1,6 @@
 //! A primary and its standby, and the ways to harm them.
 
+mod failovers;
 mod incarnations;
 mod lagging;
 mod reopening;

@@ -1,0 +1,36 @@
+//! A primary's worker that starts afresh while its archive is out of reach.
+
+use std::time::{Duration, Instant};
+
+use super::incarnations::incarnation_of;
+use super::*;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_worker_that_has_read_the_claim_remembers_it_after_a_failover() {
+    let Pair { mut old, new, folder } = Pair::start().await;
+    old.store.down.store(true, SeqCst);
+    claim(folder.path(), &new.store).await;
+    eventually(async || is_refused(&old.node, "/readyz").await).await;
+    fs::remove_file(folder.path().join("promoted")).unwrap();
+    let successor = TestStore::new();
+    *successor.memory.lock() = old.store.memory.lock().clone();
+    old.node.worker.start_afresh(incarnation_of(&successor, 1, false)).unwrap();
+    eventually(async || successor.memory.lock().meta().view().is_replaced()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_failover_does_not_wait_for_an_archive_that_is_out_of_reach() {
+    let Pair { mut old, folder, .. } = Pair::start().await;
+    // A link to itself fails every read.
+    std::os::unix::fs::symlink("promoted", folder.path().join("promoted")).unwrap();
+    // A wait for the archive would hold up every one, and a busy machine does not.
+    for number in 1..=3 {
+        let began = Instant::now();
+        old.node.worker.start_afresh(incarnation_of(&old.store, number, false)).unwrap();
+        old.node.worker.ready().await;
+        if began.elapsed() < Duration::from_secs(9) {
+            return;
+        }
+    }
+    panic!("each failover waited");
+}
