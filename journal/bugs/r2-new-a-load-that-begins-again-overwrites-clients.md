@@ -6,8 +6,8 @@
 
 **Cause.** Only the membership service knew that the load had ended. It took a token above every shard's, at once or by crossing a gap.
 
-**Fix.** A shard says whether its load has ended, and then no token is raised. A restore runs again with its old one.
-A standby opens again by itself, at the cut that it noted in the archive when it first did. If that is lost, it opens at the last that it had released.
+**Fix.** A shard says whether its load has ended. A restore then runs again with its old token, and a standby [writes nothing to that shard](r2-new-reopened-standby-overwrites-an-intact-shard.md).
+It opens again by itself, at the cut that it noted in the archive when it first did.
 
 **Cost.** One small object for each promotion, which earlier releases ignore. `BeginLoad` has a second reply, which a worker of an earlier release takes for an error.
 

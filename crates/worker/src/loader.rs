@@ -3,7 +3,7 @@
 //! Any worker may take any step, at the same time as any other. Each moves the load on by a
 //! compare-and-set, and only once what that stage asks for is done.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
@@ -16,12 +16,14 @@ use leaseflow_protocol::expiry::resheltered;
 use leaseflow_protocol::load::{Load, LoadBatch, LoadStage, LoadStep};
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Code, Problem};
+use leaseflow_protocol::standby::Followed;
 use leaseflow_protocol::store::{Layout, MetaRequest, RecordRequest, Reply, Request, Shard};
 use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{AfterImage, FencingToken, Key, Packer, Record, Space, Value, Version};
 use tokio::time::sleep;
 
 use crate::admin::deployments::off_the_runtime;
+use crate::archive::progress;
 use crate::reads::records::write_back_every_journal;
 use crate::shell::{Shell, misfit};
 
@@ -82,12 +84,19 @@ impl Loader<'_> {
                 (LoadStep::Begin(source), _)
                     if load.is_in_doubt() && load.source == *source && !load.is_standby() =>
                 {
-                    let token =
-                        load.token.max(begin_at_every_shard(self.shell).await?.unwrap_or_default());
+                    let Begun { token, ended } = begin_at_every_shard(self.shell).await?;
+                    let token = if ended.is_empty() { load.token.max(token) } else { load.token };
                     self.replace(Load { parts: 0, token, ..load }, 0).await?;
                 }
                 (LoadStep::Begin(source), Loading) if is_unchanged && !load.is_standby() => {
                     self.replace(own(load, source)?, 0).await?;
+                }
+                (LoadStep::Abandon | LoadStep::AbandonAt(_), Loading)
+                    if load.is_standby()
+                        && load.is_in_doubt()
+                        && !matches!(step, LoadStep::AbandonAt(seen) if seen != load.revision) =>
+                {
+                    self.abandon_reopening(load).await?;
                 }
                 (LoadStep::Abandon | LoadStep::AbandonAt(_) | LoadStep::End { .. }, Loading)
                     if load.is_standby() =>
@@ -132,6 +141,16 @@ impl Loader<'_> {
         if reply == Reply::Revoked { Err(wrong_or_revoked()) } else { Ok(()) }
     }
 
+    /// Only a standby that was open before may open without its archive.
+    async fn abandon_reopening(&self, load: Load) -> Result<(), Problem> {
+        let was_open = !begin_at_every_shard(self.shell).await?.ended.is_empty();
+        let followed = Followed::of(&load).filter(|_| was_open);
+        let followed = followed.ok_or_else(|| refusal(load.why_closed()))?;
+        let released = progress::current(self.shell).await?.standby.released;
+        let token = followed.token_of(released, load.token);
+        self.replace(Load { stage: LoadStage::Abandoning, token, ..load }, 0).await
+    }
+
     /// It looks first, so that a cluster in use is not even disturbed.
     async fn close(&self, load: Load, source: &str) -> Result<(), Problem> {
         write_back_every_journal(self.shell.store.as_ref()).await?;
@@ -169,11 +188,12 @@ impl Loader<'_> {
             };
         }
         write(self.shell, write_backs(self.shell.store.layout(), leftovers)).await?;
-        let Some(token) = begin_at_every_shard(self.shell).await? else {
+        let Begun { token, ended } = begin_at_every_shard(self.shell).await?;
+        if !ended.is_empty() {
             let is_current = current(self.shell).await? == load;
             self.replace(Load { stage: LoadStage::Unbegun, ..load }, 0).await?;
             return if is_current { Err(refusal(WAS_LOADED)) } else { Ok(()) };
-        };
+        }
         self.replace(
             Load { stage: LoadStage::Loading, source: source.to_owned(), token, ..load },
             0,
@@ -206,21 +226,28 @@ impl Loader<'_> {
     }
 }
 
-/// Gives a token that every shard takes, and that is above every deletion's.
-///
-/// `None` if the load has ended at any, though the membership service may have gone back to before
-/// that. Clients may have written there since, and a higher token would overwrite that.
-pub(crate) async fn begin_at_every_shard(shell: &Shell) -> Result<Option<FencingToken>, Problem> {
+pub(crate) struct Begun {
+    /// The shards whose load has ended, though the membership service may have gone back to before
+    /// that. Clients may have written there since, and a higher token would overwrite that.
+    pub(crate) ended: BTreeSet<Shard>,
+    /// One that every other shard takes, and that is above every deletion's there.
+    pub(crate) token: FencingToken,
+}
+
+pub(crate) async fn begin_at_every_shard(shell: &Shell) -> Result<Begun, Problem> {
     let begin_at = async |shard| match shell
         .ask_store(Request::Records(shard, RecordRequest::BeginLoad))
         .await
     {
-        Reply::Token(token) => Ok(Some(token)),
-        Reply::Done => Ok(None),
+        Reply::Token(token) => Ok((token, None)),
+        Reply::Done => Ok((FencingToken(0), Some(shard))),
         _ => Err(misfit()),
     };
-    let tokens = all_or_first_error(shell.store.layout().shards().map(begin_at)).await?;
-    Ok(tokens.into_iter().try_fold(FencingToken(1), |highest, token| Some(highest.max(token?))))
+    let replies = all_or_first_error(shell.store.layout().shards().map(begin_at)).await?;
+    Ok(Begun {
+        ended: replies.iter().filter_map(|(_, ended)| *ended).collect(),
+        token: replies.iter().map(|(token, _)| *token).fold(FencingToken(1), Ord::max),
+    })
 }
 
 /// Each try first asks whether the load goes on, since it would still change an abandoned one's rows.

@@ -10,17 +10,17 @@ use std::time::Duration;
 
 use futures::future;
 use leaseflow_archive::{Base, Error, Name, Stretch};
-use leaseflow_protocol::load::Load;
 use leaseflow_protocol::request::Problem;
-use leaseflow_protocol::standby::{Following, LANES, StandbyRequest};
+use leaseflow_protocol::standby::{Followed, Following, LANES, StandbyRequest};
 use leaseflow_protocol::time::{Tick, Timeline};
 use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{AfterImage, FencingToken, Space};
 use tokio::time::sleep;
 
-use super::opening;
+use super::reopening;
 use super::source::Source;
-use crate::loader::begin_at_every_shard;
+use crate::loader::{Begun, begin_at_every_shard};
+use crate::shell::Shell;
 
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) const NO_BASE_YET: &str =
@@ -104,7 +104,7 @@ async fn cross(source: &Source<'_>, base: (Timeline, Tick)) -> Result<(), Proble
     if at_rest(source).await?.is_none() {
         return Ok(());
     }
-    let to = checked(source, base).await?;
+    let to = checked(source, base).await?.source();
     if let Some(Following { released, .. }) = at_rest(source).await? {
         source.tell(StandbyRequest::Cross { released, to, token: source.token }).await;
     }
@@ -112,16 +112,35 @@ async fn cross(source: &Source<'_>, base: (Timeline, Tick)) -> Result<(), Proble
 }
 
 /// Loads everything anew, once the standby's own store may have gone back. No lane runs meanwhile.
-pub(super) async fn begin_again(source: &Source<'_>, load: &Load) -> Result<(), Problem> {
-    let Following { released, .. } = source.following().await;
-    let Some(lowest) = begin_at_every_shard(source.shell).await? else {
-        return opening::conclude_again(source, load, released).await;
+pub(super) async fn begin_again(
+    shell: &Shell,
+    followed: &Followed,
+    token: FencingToken,
+) -> Result<(), Problem> {
+    let Begun { token: lowest, ended } = begin_at_every_shard(shell).await?;
+    let was_open = !ended.is_empty();
+    let crossed = async {
+        cross_again(&Source::open(shell, followed, token).await?.sparing(ended), lowest).await
     };
+    crossed
+        .await
+        .map_err(|problem| if was_open { reopening::with_advice(problem) } else { problem })
+}
+
+async fn cross_again(source: &Source<'_>, lowest: FencingToken) -> Result<(), Problem> {
+    let Following { released, .. } = source.following().await;
     // Even one that is behind a gap, since the primary may never make another.
-    let latest = source.archive.stretches(source.followed.timeline).await?.pop();
+    let mut stretches = source.archive.stretches(source.followed.timeline).await?;
+    if !source.spared.is_empty() {
+        reopening::drop_later(source, &mut stretches).await?;
+    }
     let no_base = || Error::Unavailable("it has no base from which to load again".to_owned());
-    let Stretch { timeline, base, .. } = latest.ok_or_else(no_base)?;
-    let to = checked(source, (timeline, base.after)).await?;
+    let Stretch { timeline, base, .. } = stretches.pop().ok_or_else(no_base)?;
+    let next = checked(source, (timeline, base.after)).await?;
+    if !source.spared.is_empty() {
+        reopening::check(&Source::open(source.shell, &next, source.token).await?).await?;
+        source.tell(StandbyRequest::Promote(None)).await;
+    }
     // The membership service may have gone back further than the records.
     let above = AtomicU64::new(lowest.0);
     let note = |images: Vec<AfterImage>| {
@@ -133,21 +152,21 @@ pub(super) async fn begin_again(source: &Source<'_>, load: &Load) -> Result<(), 
         source.scan((space, ""), note).await?;
     }
     let token = FencingToken(above.into_inner());
-    source.tell(StandbyRequest::Cross { released, to, token }).await;
+    source.tell(StandbyRequest::Cross { released, to: next.source(), token }).await;
     Ok(())
 }
 
-/// The source that names a base, if all is whole through the first cut that it serves.
+/// What it would follow from a base, if all is whole through the first cut that it serves.
 async fn checked(
     source: &Source<'_>,
     (timeline, after): (Timeline, Tick),
-) -> Result<String, Error> {
+) -> Result<Followed, Error> {
     let Base { pages, good_from, .. } = source.archive.get(timeline, Name::Base(after)).await?;
     let next = source.followed.next(timeline, after..good_from, pages.len() as u64);
     let beyond = Source::open(source.shell, &next, source.token).await?;
     beyond.check(next.first_part..next.parts_through(good_from)).await?;
     tracing::info!("the standby goes on from base {after} of timeline {timeline}");
-    Ok(next.source())
+    Ok(next)
 }
 
 /// Deletes every key that the base's pages, which are all loaded, have not written.

@@ -7,14 +7,14 @@ use std::time::Duration;
 use leaseflow_protocol::archive::{ArchiveRequest, Status};
 use leaseflow_protocol::load::{Load, LoadStage};
 use leaseflow_protocol::request::Problem;
-use leaseflow_protocol::standby::{Followed, LANES, StandbyRequest};
+use leaseflow_protocol::standby::{Followed, LANES, Promotion, StandbyRequest};
 use tokio::time::sleep;
 
 use super::source::Source;
 use super::{crossing, lanes, leading, orders, seat};
 use crate::archive::progress::tell;
 use crate::inbox::Standing;
-use crate::loader::Loader;
+use crate::loader::{Loader, begin_at_every_shard};
 use crate::shell::Shell;
 
 const PAUSE: Duration = Duration::from_secs(1);
@@ -55,15 +55,19 @@ async fn do_duties(shell: &Shell) {
 
 async fn perform(shell: &Shell, duty: &Duty) -> Result<Infallible, Problem> {
     let (Duty { load, followed, lanes }, leads) = (duty, duty.lanes[0] == 0);
-    if load.stage == LoadStage::Loading {
-        let source = &Source::open(shell, followed, load.token).await?;
-        if !load.is_in_doubt() {
-            tokio::select! {
-                () = lanes::load(source, lanes) => {}
-                () = leading::lead(source), if leads => {}
-            }
-        } else if leads {
-            crossing::begin_again(source, load).await?;
+    if load.is_in_doubt() {
+        if leads {
+            crossing::begin_again(shell, followed, load.token).await?;
+        }
+    } else if load.stage == LoadStage::Loading {
+        let mut source = Source::open(shell, followed, load.token).await?;
+        // One that opens again has asked for its promotion while it was in doubt.
+        if source.following().await.promotion > Promotion::Unasked {
+            source = source.sparing(begin_at_every_shard(shell).await?.ended);
+        }
+        tokio::select! {
+            () = lanes::load(&source, lanes) => {}
+            () = leading::lead(&source), if leads => {}
         }
     } else if leads {
         Loader { shell, by: None }.open(load.clone(), LoadStage::Ended).await?;

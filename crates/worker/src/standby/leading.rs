@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use super::duties::insist;
 use super::source::Source;
-use super::{crossing, opening, seat, takeover};
+use super::{crossing, opening, reopening, seat, takeover};
 use crate::archive::progress::POLL_INTERVAL;
 
 /// So many cuts are asked for by name. Beyond them a listing is cheaper.
@@ -26,6 +26,17 @@ const REVIEW_INTERVAL: Duration = Duration::from_secs(2);
 const HORIZON_STEPS_PER_WINDOW: u64 = 8;
 
 pub(super) async fn lead(source: &Source<'_>) {
+    if source.spared.is_empty() {
+        follow_until_concluded(source).await;
+    } else {
+        insist(source.shell, || reopening::conclude(source)).await;
+    }
+    let following = until(source, |following| following.loaded() >= following.released).await;
+    assert!(following.promotion > Promotion::Asked, "rule 22: no more parts are released");
+    insist(source.shell, || opening::open(source, following.released)).await;
+}
+
+async fn follow_until_concluded(source: &Source<'_>) {
     let shell = source.shell;
     // Long before any claim, so that a store which goes back still knows that claim for its own.
     let name = ArchiveRequest::Name(format!("{:032x}", rand::random::<u128>()));
@@ -41,9 +52,6 @@ pub(super) async fn lead(source: &Source<'_>) {
         _ = insist(shell, || crossing::watch(source)) => {}
         _ = seat::keep(source), if !shell.config.is_drill => {}
     }
-    let following = until(source, |following| following.loaded() >= following.released).await;
-    assert!(following.promotion > Promotion::Asked, "rule 22: no more parts are released");
-    insist(shell, || opening::open(source, following.released)).await;
 }
 
 async fn until(source: &Source<'_>, condition: fn(&Following) -> bool) -> Following {

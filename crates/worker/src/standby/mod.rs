@@ -11,6 +11,7 @@
 //! | `takeover` | Driving the standby's side of a promotion |
 //! | `seat` | Showing that this is the standby, and no copy of it |
 //! | `opening` | Making the queues and the settings, once every part is loaded |
+//! | `reopening` | Opening again, once some shards have gone back to before the promotion |
 //! | `source` | What those have in common |
 //! | `yielding` | Driving the primary's side |
 //! | `looking` | Each worker's looks for a claim |
@@ -22,6 +23,7 @@ mod leading;
 pub(crate) mod looking;
 mod opening;
 pub(crate) mod orders;
+mod reopening;
 mod seat;
 mod source;
 mod takeover;

@@ -4,7 +4,7 @@
 //! the same stamps, and each setting is a compare-and-set against a view of a closed cluster.
 
 use futures::future;
-use leaseflow_archive::{Name, Part, unless_lost};
+use leaseflow_archive::{Name, Part};
 use leaseflow_engine::Requeue;
 use leaseflow_net::access::tokens;
 use leaseflow_protocol::load::{Load, LoadStage};
@@ -54,27 +54,6 @@ pub(super) async fn open(source: &Source<'_>, parts: u64) -> Result<(), Problem>
         Loader { shell, by: None }.replace(ending, tenures).await?;
     }
     Ok(())
-}
-
-/// For a store that has gone back, in part, to before it was opened. It loads no part that it had not
-/// loaded then, since the token of a later one may outrank what clients have written.
-pub(super) async fn conclude_again(
-    source: &Source<'_>,
-    load: &Load,
-    released: u64,
-) -> Result<(), Problem> {
-    let Source { shell, archive, followed, .. } = source;
-    let mut conclusion = StandbyRequest::Conclude { parts: released, is_whole: false };
-    if let Some((last, is_whole)) = unless_lost(archive.get(followed.timeline, Name::Opened).await)?
-    {
-        let parts = followed.parts_through(last);
-        if unless_lost(source.check(released..parts).await)?.is_some() {
-            conclusion = StandbyRequest::Conclude { parts, is_whole };
-        }
-    }
-    source.tell(StandbyRequest::Promote(None)).await;
-    source.tell(conclusion).await;
-    Loader { shell, by: None }.replace(Load { parts: 0, ..load.clone() }, 0).await
 }
 
 /// It sets it at least once, so that no earlier setting that is still on its way can follow.

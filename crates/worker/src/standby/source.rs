@@ -1,5 +1,6 @@
 //! The archive that a standby follows, and its own store.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -8,7 +9,7 @@ use leaseflow_net::fan_out::all_or_first_error;
 use leaseflow_protocol::archive::{ArchiveRequest, Cut, Progress};
 use leaseflow_protocol::request::Problem;
 use leaseflow_protocol::standby::{Followed, Following, PartOf, StandbyRequest};
-use leaseflow_protocol::store::{RecordRequest, Reply, Request};
+use leaseflow_protocol::store::{RecordRequest, Reply, Request, Shard};
 use leaseflow_protocol::time::Tick;
 use leaseflow_protocol::{AfterImage, FencingToken, Key, Space, Value};
 use tokio::sync::OnceCell;
@@ -27,6 +28,8 @@ pub(super) struct Source<'a> {
     pub(super) followed: &'a Followed,
     /// That of the first part.
     pub(super) token: FencingToken,
+    /// The shards that clients have written, since their load had ended.
+    pub(super) spared: BTreeSet<Shard>,
     /// Read only if needed, since the archive drops a base that is old.
     base: OnceCell<Base>,
 }
@@ -38,7 +41,12 @@ impl<'a> Source<'a> {
         token: FencingToken,
     ) -> Result<Self, Error> {
         let archive = Archive::open_as(&followed.url, &followed.owner).await?;
-        Ok(Self { shell, archive, followed, token, base: OnceCell::new() })
+        Ok(Self { shell, archive, followed, token, spared: BTreeSet::new(), base: OnceCell::new() })
+    }
+
+    /// The same, but it writes nothing to these shards.
+    pub(super) fn sparing(self, spared: BTreeSet<Shard>) -> Self {
+        Self { spared, ..self }
     }
 
     pub(super) async fn following(&self) -> Following {
@@ -98,7 +106,10 @@ impl<'a> Source<'a> {
         (part, version): (u64, u32),
         writes: impl Iterator<Item = Result<(Key, Option<Value>), Problem>> + Send + 'static,
     ) -> Result<(), Problem> {
-        let requests = loader::prepare(self.shell, (self.token_of(part), version), writes).await?;
+        let mut requests =
+            loader::prepare(self.shell, (self.token_of(part), version), writes).await?;
+        requests
+            .retain(|it| !matches!(it, Request::Records(shard, _) if self.spared.contains(shard)));
         loader::write(self.shell, requests).await
     }
 

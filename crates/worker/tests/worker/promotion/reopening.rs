@@ -80,3 +80,63 @@ async fn a_copy_from_before_the_promotion_is_not_promoted_while_that_standby_ser
     let refusal = node.client.promote().await.unwrap_err();
     assert!(refusal.to_string().contains("a standby that still runs"), "{refusal}");
 }
+
+/// It crosses a gap and is promoted. Then the shard of the key that is given goes back to before both.
+async fn gone_back_across_a_gap() -> (Arc<TestStore>, String, PathBuf, TempDir) {
+    let pair = Pair::start().await;
+    let (earlier, lost) =
+        (pair.new.store.memory.lock().clone(), in_another_shard_than("a", &pair.new.store));
+    let left = pair.timeline().await;
+    pair.begin_a_gap().await;
+    pair.old.node.add(&["a", &lost]).await;
+    pair.old.store.scans_stuck.store(false, SeqCst);
+    pair.catch_up().await;
+    promote(&pair.new.node).await;
+    assert_eq!(pair.new.node.add(&["a"]).await, [2]);
+    pair.old.node.worker.shutdown().await;
+    pair.new.node.worker.shutdown().await;
+    put_back(&pair.new.store, earlier, &lost);
+    (pair.new.store, lost, left, pair.folder)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_promoted_standby_opens_again_though_the_cut_that_it_went_back_to_was_dropped() {
+    let (store, lost, left, _folder) = gone_back_across_a_gap().await;
+    fs::remove_dir_all(left).unwrap();
+    let node = incarnate(&store, 1, false).await;
+    assert!(promote(&node).await);
+    assert_eq!(node.add(&["a", &lost]).await, [3, 2]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_promoted_standby_that_goes_back_in_part_can_be_opened_without_the_archive() {
+    let (store, _, _, folder) = gone_back_across_a_gap().await;
+    drop(folder);
+    let node = incarnate(&store, 1, false).await;
+    let advises = |trouble: String| trouble.contains("restore --abandon");
+    eventually(async || node.client.standby().await.unwrap().trouble.is_some_and(advises)).await;
+    node.client.take_load_step(&LoadStep::Abandon).await.unwrap();
+    deploy_workflows(&node).await;
+    assert_eq!(node.add(&["a"]).await, [3]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standby_that_opens_again_leaves_an_intact_shard_alone_whatever_its_token() {
+    let (pair, earlier) = (Pair::start().await, TestStore::new());
+    *earlier.memory.lock() = pair.new.store.memory.lock().clone();
+    // As if it had since skipped many cuts, each of which raises the token.
+    let mut load = earlier.memory.lock().meta().view().load.unwrap();
+    (load.revision, load.token.0) = (load.revision + 1, load.token.0 + 1000);
+    let raise = MetaRequest::ReplaceLoad { load: load.clone(), tenures: 0, by: None };
+    earlier.call(Request::Meta(raise)).await.unwrap();
+    assert_eq!(earlier.memory.lock().meta().view().load, Some(load));
+    let lost = in_another_shard_than("a", &earlier);
+    pair.old.node.add(&["a", &lost]).await;
+    promote(&pair.new.node).await;
+    assert_eq!(pair.new.node.add(&["a"]).await, [2]);
+    pair.new.node.worker.shutdown().await;
+    put_back(&pair.new.store, earlier.memory.lock().clone(), &lost);
+    let node = incarnate(&pair.new.store, 1, false).await;
+    promote(&node).await;
+    assert_eq!(node.add(&["a", &lost]).await, [3, 2]);
+}

@@ -1,0 +1,71 @@
+//! Opening a promoted standby again, once some of its shards have gone back to before the promotion.
+//!
+//! Those are loaded anew from a base. The others have what clients wrote, and
+//! [are left alone](Source::sparing), so it does not matter which token the load has.
+
+use leaseflow_archive::{Error, Name, Stretch, unless_lost};
+use leaseflow_protocol::request::{Code, Problem};
+use leaseflow_protocol::standby::StandbyRequest;
+use leaseflow_protocol::time::{Tick, Timeline};
+use leaseflow_protocol::version::ClusterVersion;
+
+use super::source::Source;
+use super::takeover;
+
+/// The cut at which it first opened, if that was in this timeline, and whether it had every commit.
+async fn opened(source: &Source<'_>, timeline: Timeline) -> Result<Option<(Tick, bool)>, Error> {
+    unless_lost(source.archive.get(timeline, Name::Opened).await)
+}
+
+/// If a stretch serves the cut at which it first opened, this drops the later ones. They may have
+/// commits that the other shards never had.
+pub(super) async fn drop_later(
+    source: &Source<'_>,
+    stretches: &mut Vec<Stretch>,
+) -> Result<(), Error> {
+    for (place, Stretch { timeline, base, .. }) in stretches.iter().enumerate().rev() {
+        if opened(source, *timeline).await?.is_some_and(|(last, _)| last >= base.good_from) {
+            stretches.truncate(place + 1);
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// The cut at which it first opened, or else the timeline's last, and whether that has every commit.
+async fn end(source: &Source<'_>) -> Result<(Tick, bool), Error> {
+    let timeline = source.followed.timeline;
+    match opened(source, timeline).await? {
+        Some((last, is_whole)) => Ok((last.max(source.followed.good_from), is_whole)),
+        None => Ok((source.archive.last_tick(timeline).await?.unwrap_or_default(), false)),
+    }
+}
+
+/// Fails unless it could open from `next`. Once it has crossed to that, it cannot be abandoned.
+pub(super) async fn check(next: &Source<'_>) -> Result<(), Problem> {
+    let view = next.shell.current_view().await?;
+    // Their lanes would spare no shard.
+    if view.live().any(|it| it.profile.program.versions.newest < ClusterVersion::VERSIONED_ARCHIVES)
+    {
+        return Err(Problem::new(
+            Code::UpgradePending,
+            "a worker runs an earlier release; upgrade it",
+        ));
+    }
+    let (followed, (last, _)) = (next.followed, end(next).await?);
+    next.check(followed.parts_through(followed.good_from)..followed.parts_through(last)).await?;
+    takeover::check_can_open(next, last).await
+}
+
+pub(super) async fn conclude(source: &Source<'_>) -> Result<(), Problem> {
+    let (last, is_whole) = end(source).await?;
+    let parts = source.followed.parts_through(last);
+    source.tell(StandbyRequest::Conclude { parts, is_whole }).await;
+    Ok(())
+}
+
+pub(super) fn with_advice(Problem { code, message, .. }: Problem) -> Problem {
+    let advice = "some shards have gone back to before the promotion; to open with just what they \
+                  have, run `leaseflow restore --abandon`, and deploy";
+    Problem::new(code, format!("{message} ({advice})"))
+}
