@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -28,6 +29,8 @@ use crate::place::Download;
 /// Hundreds of workers' segments must come from S3 within a tick.
 pub(crate) const OBJECTS_AT_ONCE: usize = 64;
 const CHECKED_BYTES_MAX: usize = 64 << 20;
+/// A cut may have thousands of blocks, and one that fails has its reader begin them all again.
+const BLOCK_PATIENCE_MIN: Duration = Duration::from_secs(20);
 
 /// Bounds the bytes of the blocks that are being checked. None waits for a client.
 static CHECKING: Semaphore = Semaphore::const_new(CHECKED_BYTES_MAX);
@@ -82,7 +85,10 @@ impl Archive {
         let url = || format!("{}/{path}", self.url);
         let bytes = match kept {
             Some(kept) => Some(kept),
-            None => self.patiently(|it| it.get((*path).clone(), Some(range.clone()))).await?,
+            None => {
+                let patient = self.clone().with_patience(self.patience.max(BLOCK_PATIENCE_MIN));
+                patient.patiently(|it| it.get((*path).clone(), Some(range.clone()))).await?
+            }
         };
         let bytes = bytes.ok_or_else(|| Error::Missing(url()))?;
         let read = move || {
@@ -140,4 +146,37 @@ async fn scan<Note: Send + 'static>(
     let mut stated = Vec::new();
     download.fill(&mut stated, CHECKSUM_BYTES).await?;
     Ok((stated == checksum.digest().to_le_bytes()).then_some(blocks))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::os::unix::fs::symlink;
+    use std::pin::pin;
+
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_block_that_cannot_be_fetched_is_tried_again_by_itself() {
+        let folder = tempfile::tempdir().unwrap();
+        let url = format!("file://{}", folder.path().display());
+        let archive = Archive::create(&url, "a").await.unwrap();
+        let (timeline, name) = (Timeline(1), Name::Segment(Tick(1), Tenure(1)));
+        let (time, snapshot, workflow, writes, explained) = Default::default();
+        let transaction = Transaction { time, snapshot, workflow, writes, explained };
+        archive.put(timeline, name, [transaction]).await.unwrap();
+        let blocks = archive.blocks((timeline, Tick(1)), [Tenure(1)].into(), 0, |_| Some(()));
+        let (block, ()) = blocks.await.unwrap().remove(0);
+
+        // A link to itself cannot be opened.
+        let [segment, aside] =
+            [name.path(timeline).as_ref(), "aside"].map(|it| folder.path().join(it));
+        fs::rename(&segment, &aside).and_then(|()| symlink(&segment, &segment)).unwrap();
+        let mut read = pin!(archive.fold_block(block, 0, |count, _| *count += 1));
+        assert!(timeout(Duration::from_millis(300), &mut read).await.is_err());
+        fs::rename(aside, segment).unwrap();
+        assert_eq!(read.await, Ok(1));
+    }
 }

@@ -41,7 +41,7 @@ pub struct Archive {
     pub(crate) url: Arc<str>,
     pub(crate) place: Arc<Place>,
     pub(crate) owner: Arc<str>,
-    patience: Duration,
+    pub(crate) patience: Duration,
 }
 
 fn threads() -> Result<&'static Runtime, Error> {
