@@ -246,9 +246,18 @@ async fn a_frame_that_made_way_is_turned_away_and_its_connection_goes_on() {
 
 #[tokio::test]
 async fn a_payment_overtakes_arguments_that_are_slow_to_parse() {
+    overtakes("{}".into()).await;
+}
+
+#[tokio::test]
+async fn a_large_payment_overtakes_another_workflows_smaller_requests() {
+    overtakes(" ".repeat(LARGE_BYTES) + "{}").await;
+}
+
+async fn overtakes(arguments: String) {
     const SLOW: usize = 40;
     let test = start().await;
-    let calls = [slow_frame().repeat(SLOW), frame(2, "pay", "{}".into())].concat();
+    let calls = [slow_frame().repeat(SLOW), frame(2, "pay", arguments)].concat();
     eventually("a payment that is not the last", async || {
         let link = batched(test.cluster.node("worker-0").unwrap(), &calls).await;
         let (mut returns, mut numbers) = (Reader::new(link, FRAME_BYTES_MAX), Vec::new());

@@ -15,7 +15,7 @@ use crate::clock::steady_ms;
 
 /// A credential, or on an open cluster an address.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) struct Client(u64);
+pub(super) struct Client(pub(super) u64);
 
 impl Client {
     /// All whose connections have had no call let in.

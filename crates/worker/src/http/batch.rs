@@ -147,7 +147,7 @@ fn submit_group(
                     may_read,
                     timing: None,
                 };
-                let small = shell.large_requests.offer(operation.into(), responder);
+                let small = shell.large_requests.offer(connection, operation.into(), responder);
                 if let Some((command, responder)) = small {
                     intake.submit(command, responder);
                 }

@@ -183,7 +183,9 @@ async fn perform_timed(
     let caller = call.caller.clone();
     let responder =
         Responder { reply_to, received, timeout_ms, reservation, caller, may_read, timing };
-    if let Some((command, responder)) = call.shell.large_requests.offer(command, responder) {
+    if let Some((command, responder)) =
+        call.shell.large_requests.offer(&call.connection, command, responder)
+    {
         Intake::new(&call.shell).submit(command, responder);
     }
     Ok(or_stopped(receiver.await))
