@@ -11,7 +11,7 @@ use super::codel::{BACKLOG_JOBS_MAX, Codel, INTERVAL_MS};
 use super::quotas::{
     Classifier, KEY_IS_FULL, MEMORY_IS_FULL, Quota, Quotas, TOO_SLOW, WORKER_IS_FULL,
 };
-use super::values::{Account, Values};
+use super::values::{Account, Charge, Values};
 use super::window::Window;
 use crate::config::Config;
 use crate::ids::{JobId, Map};
@@ -46,7 +46,7 @@ pub(crate) struct Seat {
     flow: usize,
     entry: Tenure,
     bytes: usize,
-    value_bytes: usize,
+    charge: Charge,
     admitted_ms: u64,
     state: State,
 }
@@ -192,7 +192,7 @@ impl Admission {
             flow: index,
             entry,
             bytes,
-            value_bytes: 0,
+            charge: Charge::default(),
             admitted_ms: now_ms,
             state: State::Excused,
         };
@@ -278,12 +278,12 @@ impl Admission {
 
     fn has_room_in_window(&self, flow: &Flow) -> bool {
         flow.started < self.window.flow_jobs_max(self.started, self.committing)
-            && self.values.has_room(&flow.account, 0)
+            && self.values.has_room(&flow.account, &Charge::default())
     }
 
     /// Whether a job that has started may go on to gather more.
     pub(crate) fn has_room_for_values(&self, seat: &Seat) -> bool {
-        self.values.has_room(&self.flows[seat.flow].account, seat.value_bytes)
+        self.values.has_room(&self.flows[seat.flow].account, &seat.charge)
     }
 
     /// Notes how far a job has got with its keys.
@@ -294,7 +294,12 @@ impl Admission {
 
     /// Notes that a job now keeps so much in memory, besides its request.
     pub(crate) fn charge(&mut self, seat: &mut Seat, bytes: usize) {
-        self.values.recharge(&mut self.flows[seat.flow].account, &mut seat.value_bytes, bytes);
+        self.values.recharge(&mut self.flows[seat.flow].account, &mut seat.charge, bytes);
+    }
+
+    /// Takes a job's charge off its flow until it is next charged, unless too many are stranded.
+    pub(crate) fn try_strand(&mut self, seat: &mut Seat) -> bool {
+        self.values.strand(&mut self.flows[seat.flow].account, &mut seat.charge)
     }
 
     /// Whether a new job may start at once. If not, it is queued until [`Self::poll`] gives it.

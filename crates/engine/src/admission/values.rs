@@ -4,17 +4,29 @@
 //! and are journaled when they are. So each is charged for what it has and for what it still expects,
 //! and a flow starts no more while its charges pass what is free. A job that has started is never
 //! held back for this, so none waits for another while it has keys.
+//!
+//! A job is *stranded* while it waits for a lost group or a worker that does not answer. Those are
+//! charged to an allowance of their own while it lasts, so that they hold up no others of their flow.
 
 use crate::leases::Fetch;
 
 /// What a flow may be charged whatever the others have, as a part of the whole.
 const SPARSE_SHARE: usize = 32;
+/// Stranded jobs may have this many times the whole, besides.
+const STRANDED_MULTIPLE: usize = 4;
 /// A value is taken to be this large until its flow has fetched some.
 const UNSEEN_VALUE_BYTES: usize = 8 << 10;
 /// So is each of a job's beyond this many, at least, since a wrong guess about those costs most.
 const USUAL_KEYS_MAX: usize = 8;
 /// A flow's usual size is an average over about this many jobs.
 const JOBS_AVERAGED: usize = 8;
+
+/// One job's.
+#[derive(Debug, Default)]
+pub(super) struct Charge {
+    bytes: usize,
+    stranded_bytes: usize,
+}
 
 /// One flow's.
 #[derive(Default)]
@@ -24,8 +36,8 @@ pub(super) struct Account {
 }
 
 impl Account {
-    /// Learns from what a job has fetched, and gives what it will probably have in the end. Nothing
-    /// is presumed of one that `is_late`, or a lost worker's keys would hold up its whole flow.
+    /// Learns from what a job has fetched, and gives what it will probably have in the end. Less
+    /// is presumed of one that `is_late`, since many of those may gather.
     pub(super) fn expect(&mut self, Fetch { keys, bytes, awaited }: Fetch, is_late: bool) -> usize {
         if let Some(seen) = bytes.checked_div(keys) {
             let usual = self.usual_value_bytes.unwrap_or(seen);
@@ -47,6 +59,7 @@ impl Account {
 pub(crate) struct Values {
     bytes_max: usize,
     bytes: usize,
+    stranded_bytes: usize,
     /// What is not written back. It counts too, or evictions would fill the journal for everybody.
     pub journal_bytes: usize,
 }
@@ -56,15 +69,28 @@ impl Values {
         Self { bytes_max, ..Self::default() }
     }
 
-    /// For a job that is charged `own_bytes` already.
-    pub(super) fn has_room(&self, account: &Account, own_bytes: usize) -> bool {
-        let free = self.bytes_max.saturating_sub(self.bytes - own_bytes + self.journal_bytes);
-        account.bytes - own_bytes <= free.max(self.bytes_max / SPARSE_SHARE)
+    /// For a job that is charged `own` already.
+    pub(super) fn has_room(&self, account: &Account, own: &Charge) -> bool {
+        let free = self.bytes_max.saturating_sub(self.bytes - own.bytes + self.journal_bytes);
+        account.bytes - own.bytes <= free.max(self.bytes_max / SPARSE_SHARE)
     }
 
-    pub(super) fn recharge(&mut self, account: &mut Account, charged: &mut usize, bytes: usize) {
-        account.bytes = account.bytes + bytes - *charged;
-        self.bytes = self.bytes + bytes - *charged;
-        *charged = bytes;
+    pub(super) fn recharge(&mut self, account: &mut Account, charge: &mut Charge, bytes: usize) {
+        account.bytes = account.bytes + bytes - charge.bytes;
+        self.bytes = self.bytes + bytes - charge.bytes;
+        self.stranded_bytes -= charge.stranded_bytes;
+        *charge = Charge { bytes, stranded_bytes: 0 };
+    }
+
+    /// Moves a charge from its flow to the stranded jobs' allowance. Says whether it fitted.
+    pub(super) fn strand(&mut self, account: &mut Account, charge: &mut Charge) -> bool {
+        let fits = self.stranded_bytes + charge.bytes <= STRANDED_MULTIPLE * self.bytes_max;
+        if fits {
+            let bytes = charge.bytes + charge.stranded_bytes;
+            self.recharge(account, charge, 0);
+            charge.stranded_bytes = bytes;
+            self.stranded_bytes += bytes;
+        }
+        fits
     }
 }

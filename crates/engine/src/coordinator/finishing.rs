@@ -26,6 +26,8 @@ pub(super) const LAST_SHARE: u32 = 4;
 const LAGS_MIN: u64 = 2;
 /// How often deadlines are looked at.
 const REVIEW_INTERVAL_MS: u64 = 40;
+const TOO_MANY_STRANDED: &str =
+    "too many requests wait for a group of the store that is out of reach; try again later";
 
 impl Coordinator {
     pub(super) fn take_back(&mut self, part: Part) {
@@ -180,6 +182,13 @@ impl Coordinator {
                 let fetch = self.leases.fetch_of(id);
                 self.admission.record_fetch(&mut self.jobs[id].seat, fetch, is_late);
                 self.suspect_recovery(id);
+                let needs_lost_group = self.awaits_lost_group(id);
+                let is_one_too_many = (needs_lost_group || self.awaits_late_holder(id))
+                    && !self.admission.try_strand(&mut self.jobs[id].seat);
+                if is_one_too_many && needs_lost_group && !self.should_divert(id) {
+                    self.give_up(id, Code::Unavailable, TOO_MANY_STRANDED);
+                    continue;
+                }
             }
             let job = &self.jobs[id];
             match (&job.phase, stage) {

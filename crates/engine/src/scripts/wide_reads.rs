@@ -2,7 +2,9 @@
 
 use leaseflow_protocol::limits::VALUE_BYTES_MAX;
 use leaseflow_protocol::request::{Answer, Operation};
+use leaseflow_protocol::store::Shard;
 
+use super::lost_shard::names_in;
 use super::packet::Kind;
 use super::world::World;
 use super::{A, B, FAILOVER_MS};
@@ -44,4 +46,41 @@ fn large_answers_do_not_pile_up_behind_a_journal_that_has_stalled() {
     world.release(A, Kind::Append);
     world.wait(50);
     assert!(reads.into_iter().all(|it| matches!(world.answer(it), Some(Answer::Found(Some(_))))));
+}
+
+/// B holds 40 large values in each shard. A has read the last of the second's, so it knows their size.
+fn with_large_values() -> (World, [Vec<String>; 2]) {
+    let mut world = World::with(|config| config.fetched_bytes_max = 1 << 20);
+    let names = [0, 1].map(|shard| Vec::from_iter(names_in(Shard(shard)).take(40)));
+    names.iter().flatten().for_each(|key| drop(world.run(B, "bloat", &[key])));
+    world.wait(500);
+    world.run(A, "read_query", &[&names[1][39]]);
+    (world, names)
+}
+
+#[test]
+fn jobs_that_wait_for_a_lost_group_are_bounded_and_hold_up_no_others_of_their_flow() {
+    let (mut world, [lost, sound]) = with_large_values();
+    world.replace(B, "fresh");
+    world.wait(FAILOVER_MS);
+    world.lost_shard = Some(Shard(0));
+    let start = |it: usize| world.start(A, "read_query", &[&lost[it], &sound[it]]);
+    let mut reads = Vec::from_iter((0..38).map(start));
+    world.wait(3000);
+    assert_eq!(world.run(A, "read_query", &[&sound[38]]), [1]);
+    reads.retain(|read| world.answer(*read).is_none());
+    assert!((24..=32).contains(&reads.len()), "{} wait", reads.len());
+    world.lost_shard = None;
+    world.wait(1000);
+    assert!(reads.into_iter().all(|read| world.result(read) == [1, 1]));
+}
+
+#[test]
+fn jobs_that_wait_for_a_paused_worker_hold_up_no_others_of_their_flow() {
+    let (mut world, [held, _]) = with_large_values();
+    world.pause(B);
+    let reads = Vec::from_iter(held[..12].iter().map(|it| world.start(A, "read_query", &[it])));
+    world.wait(700);
+    assert_eq!(world.run(A, "read_query", &["free"]), [0]);
+    assert!(reads.into_iter().all(|read| world.answer(read).is_none()));
 }
