@@ -286,6 +286,13 @@ impl Admission {
         self.values.has_room(&self.flows[seat.flow].account, &seat.charge)
     }
 
+    /// Whether others of a job's flow wait for memory that it has, or will soon be refused for it.
+    pub(crate) fn is_in_the_way(&self, seat: &Seat) -> bool {
+        let flow = &self.flows[seat.flow];
+        2 * flow.bytes >= self.bytes_max.saturating_sub(self.bytes)
+            || flow.is_listed && self.values.is_in_the_way(&flow.account, &seat.charge)
+    }
+
     /// Notes how far a job has got with its keys.
     pub(crate) fn record_fetch(&mut self, seat: &mut Seat, fetch: Fetch, is_late: bool) {
         let bytes = self.flows[seat.flow].account.expect(fetch, is_late);

@@ -75,6 +75,10 @@ impl Values {
         account.bytes - own.bytes <= free.max(self.bytes_max / SPARSE_SHARE)
     }
 
+    pub(super) fn is_in_the_way(&self, account: &Account, charge: &Charge) -> bool {
+        charge.bytes > 0 && !self.has_room(account, &Charge::default())
+    }
+
     pub(super) fn recharge(&mut self, account: &mut Account, charge: &mut Charge, bytes: usize) {
         account.bytes = account.bytes + bytes - charge.bytes;
         self.bytes = self.bytes + bytes - charge.bytes;

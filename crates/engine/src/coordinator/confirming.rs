@@ -73,6 +73,10 @@ impl Coordinator {
                     || part.deployment < self.cx.deployments.entered()
                     || self.cx.view.is_closed()
                     || part.cells.iter().any(|cell| self.leases.is_awaited(cell.line))
+                    || part
+                        .runs
+                        .iter()
+                        .any(|it| self.admission.is_in_the_way(&self.jobs[it.job].seat))
             };
             let is_overdue =
                 !unconfirmed.is_empty() && self.cx.now_ms >= part.began_ms + HOLD_MS_MAX;

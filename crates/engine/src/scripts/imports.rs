@@ -188,3 +188,28 @@ fn jobs_two_steps_behind_a_held_batch_leave_the_window_too() {
     world.wait(1000);
     assert_eq!(world.result(bystander), [1]);
 }
+
+#[test]
+fn batches_whose_client_has_stopped_give_up_the_memory_that_others_need() {
+    let mut world = World::with(|config| config.job_bytes_max = 16 << 10);
+    world.confirms = false;
+    for number in 0..200 {
+        world.submit_at(A, import_of(&format!("left:{number}")), world.now_ms, u32::MAX);
+        world.settle();
+    }
+    world.wait(2500);
+    let nonce = world.hold_batch(A, import_of("wallet"), 1000);
+    world.confirm(A, nonce);
+    assert_eq!(world.run(A, "read", &["wallet"]), [7]);
+}
+
+#[test]
+fn and_so_do_those_that_have_fetched_large_values() {
+    let mut world = World::with(|config| config.fetched_bytes_max = 64 << 10);
+    world.run(B, "bloat", &["map"]);
+    world.hold_batch(A, import_of("map"), u32::MAX);
+    world.confirms = true;
+    world.submit_operation(A, import_of("wallet"));
+    world.wait(2500);
+    assert_eq!(world.run(A, "read", &["wallet"]), [7]);
+}
