@@ -19,7 +19,8 @@ pub use self::merge::{Lines, Rest};
 use crate::error::Error;
 use crate::history::time;
 use crate::layout::StoredCut;
-use crate::objects::{Archive, aside};
+use crate::objects::Archive;
+use crate::threads::aside;
 
 /// One is checked while the last is sent.
 const CUTS_AT_ONCE: usize = 2;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::Error;
 use crate::layout::TIMELINES;
-use crate::objects::{Archive, aside, compute};
+use crate::objects::Archive;
 
 const IDENTITY: &str = "archive.json";
 /// Rises with any change to what an object holds.
@@ -74,8 +74,10 @@ impl Archive {
     /// Makes the archive if its place has none. Gives the identity that it then has.
     pub async fn create_as(&self, identity: Identity) -> Result<Identity, Error> {
         if let Some(folder) = self.place.folder.clone() {
-            let made =
-                compute(move || DirBuilder::new().recursive(true).mode(0o700).create(folder));
+            let made = self
+                .place
+                .threads
+                .compute(move || DirBuilder::new().recursive(true).mode(0o700).create(folder));
             let refused = |error| Error::Refused(format!("cannot make {}: {error}", self.url));
             made.await?.map_err(refused)?;
         }
@@ -95,7 +97,7 @@ impl Archive {
             Ok(mode) => fs::set_permissions(&data, Permissions::from_mode(mode & !OTHER_USERS)),
             Err(_) => DirBuilder::new().mode(0o777 & !OTHER_USERS).create(&data),
         };
-        compute(shut).await.map(drop)
+        self.place.threads.compute(shut).await.map(drop)
     }
 
     /// Names the cluster that writes it.
@@ -162,15 +164,21 @@ impl Archive {
         // If the folder is unmounted at any step, what is below its mount point is not made an archive.
         let draft = format!("{IDENTITY}.{:x}", RandomState::new().hash_one(0));
         self.check_owner().await?;
-        aside(self.place.clone().put(draft.as_str().into(), json)).await??;
+        self.place.threads.aside(self.place.clone().put(draft.as_str().into(), json)).await??;
         self.check_owner().await?;
-        let renamed =
-            compute(move || fs::rename(folder.join(draft), folder.join(IDENTITY))).await?;
+        let renamed = self
+            .place
+            .threads
+            .compute(move || fs::rename(folder.join(draft), folder.join(IDENTITY)))
+            .await?;
         renamed.map_err(|error| Error::Unavailable(format!("{}: {error}", self.url)))
     }
 
     /// Replaces it, whatever is there. The caller must have seen that this is its archive.
     pub async fn put_identity(&self, identity: Identity) -> Result<(), Error> {
-        aside(self.place.clone().put(IDENTITY.into(), self.json(identity))).await?
+        self.place
+            .threads
+            .aside(self.place.clone().put(IDENTITY.into(), self.json(identity)))
+            .await?
     }
 }

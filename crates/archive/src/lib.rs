@@ -13,7 +13,8 @@
 //! | `head` | Who writes it, and where it ends |
 //! | `totals` | What the feed needs at each cut, to add up values that are split |
 //! | `layout` | Each kind of object, and its name |
-//! | `objects` | Putting and getting them, on threads of the archive's own |
+//! | `objects` | Putting and getting them |
+//! | `threads` | The archive's own, which do that |
 //! | `location` | Which folder or bucket a URL stands for |
 //! | `place` | Moving bytes to and from that, however slow the link |
 //! | `packing` | An object's bytes |
@@ -38,6 +39,7 @@ mod place;
 mod promotion;
 mod pruning;
 mod survey;
+mod threads;
 mod totals;
 
 pub use self::error::{Error, unless_lost};

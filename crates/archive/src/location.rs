@@ -12,6 +12,7 @@ use url::Url;
 
 use crate::error::Error;
 use crate::place::Place;
+use crate::threads::Threads;
 
 /// Callers try again themselves, and say that they are failing.
 const RETRIES_MAX: usize = 3;
@@ -39,7 +40,8 @@ pub(crate) fn connect(text: &str) -> Result<Place, Error> {
             // The library's own prefix would follow links now, and never again.
             let store = LocalFileSystem::new().with_fsync(true).with_automatic_cleanup(true);
             let path = Path::from_absolute_path(&folder).map_err(|_| malformed())?;
-            Ok(Place { folder: Some(folder), ..Place::of(Arc::new(PrefixStore::new(store, path))) })
+            let place = Place::of(Arc::new(PrefixStore::new(store, path)));
+            Ok(Place { threads: Threads::of(&folder)?, folder: Some(folder), ..place })
         }
         ("s3", Some(bucket)) => {
             let prefix = Path::from_url_path(url.path()).map_err(|_| malformed())?;

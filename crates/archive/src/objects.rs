@@ -1,10 +1,7 @@
 //! Putting and getting objects.
-//!
-//! All the work is done on threads of the archive's own: encoding, compressing, signing, TLS and
-//! waiting for a disk. A process has none until it opens an archive.
 
 use std::num::NonZero;
-use std::sync::{Arc, LazyLock, OnceLock};
+use std::sync::{Arc, LazyLock};
 use std::thread::available_parallelism;
 use std::time::{Duration, Instant};
 
@@ -15,20 +12,17 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::runtime::{self, Runtime};
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
-use tokio_util::task::AbortOnDropHandle;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::error::Error;
 use crate::layout::{Base, DISOWNED, Name, TIMELINES};
 use crate::place::Place;
+use crate::threads::{aside, compute};
 use crate::{location, packing};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
-const NETWORK_THREADS: usize = 2;
-const BLOCKING_THREADS_MAX: usize = 64;
 
 /// Many objects are fetched at once, but half the cores are left to whatever else the process does.
 static READERS: LazyLock<Semaphore> =
@@ -44,31 +38,7 @@ pub struct Archive {
     pub(crate) patience: Duration,
 }
 
-fn threads() -> Result<&'static Runtime, Error> {
-    static THREADS: OnceLock<Runtime> = OnceLock::new();
-    if THREADS.get().is_none() {
-        let mut builder = runtime::Builder::new_multi_thread();
-        builder.worker_threads(NETWORK_THREADS).max_blocking_threads(BLOCKING_THREADS_MAX);
-        let built = builder.thread_name("archive").enable_all().build();
-        let built = built.map_err(|error| Error::Unavailable(error.to_string()))?;
-        THREADS.set(built).unwrap_or_else(Runtime::shutdown_background);
-    }
-    Ok(THREADS.get().expect("it has been set"))
-}
-
-pub(crate) async fn aside<T: Send + 'static>(
-    work: impl Future<Output = T> + Send + 'static,
-) -> Result<T, Error> {
-    Ok(AbortOnDropHandle::new(threads()?.spawn(work)).await.expect("a panic stops the process"))
-}
-
-pub(crate) async fn compute<T: Send + 'static>(
-    work: impl FnOnce() -> T + Send + 'static,
-) -> Result<T, Error> {
-    Ok(threads()?.spawn_blocking(work).await.expect("a panic stops the process"))
-}
-
-/// The same for reading what was fetched, which takes turns.
+/// Reading what was fetched takes turns.
 pub(crate) async fn decode<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> Result<T, Error> {
@@ -106,7 +76,7 @@ impl Archive {
     {
         let mut failed = None;
         loop {
-            match aside(read(self.place.clone())).await? {
+            match self.place.threads.aside(read(self.place.clone())).await? {
                 Err(Error::Unavailable(_))
                     if failed.get_or_insert_with(Instant::now).elapsed() < self.patience =>
                 {
@@ -125,7 +95,7 @@ impl Archive {
     ) -> Result<bool, Error> {
         let (store, path) = (self.store.clone(), path.into());
         let put = async move { store.put_opts(&path, bytes.into(), PutMode::Create.into()).await };
-        match aside(put).await? {
+        match self.place.threads.aside(put).await? {
             Ok(_) => Ok(true),
             Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
             Err(error) => Err(error.into()),
@@ -158,7 +128,7 @@ impl Archive {
         let seed = self.seed(&path);
         let object = compute(move || packing::pack(items, seed)).await?;
         self.check_is_mounted().await?;
-        aside(self.place.clone().put(path, object)).await??;
+        self.place.threads.aside(self.place.clone().put(path, object)).await??;
         self.check_is_mounted().await
     }
 
@@ -274,7 +244,12 @@ impl Archive {
 
     pub(crate) async fn delete(&self, timeline: Timeline, name: Name) -> Result<(), Error> {
         let store = self.store.clone();
-        match aside(async move { store.delete(&name.path(timeline)).await }).await? {
+        match self
+            .place
+            .threads
+            .aside(async move { store.delete(&name.path(timeline)).await })
+            .await?
+        {
             Err(object_store::Error::NotFound { .. }) => Ok(()),
             deleted => Ok(deleted?),
         }
@@ -293,7 +268,7 @@ impl Archive {
                 .try_filter(move |path| future::ready(path.filename().is_some_and(&is_unwanted)));
             store.delete_stream(paths.boxed()).try_for_each(|_| future::ok(())).await
         };
-        Ok(aside(delete).await??)
+        Ok(self.place.threads.aside(delete).await??)
     }
 }
 

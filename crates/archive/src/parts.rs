@@ -14,7 +14,8 @@ use leaseflow_protocol::{Key, Space, Value, Version};
 use crate::blocks::{Block, OBJECTS_AT_ONCE, grouped};
 use crate::error::Error;
 use crate::layout::Name;
-use crate::objects::{Archive, aside, compute};
+use crate::objects::Archive;
+use crate::threads::{aside, compute};
 
 /// A larger cut is read twice: for its keys, and then a piece at a time.
 const PIECE_BYTES: usize = 32 << 20;

@@ -20,7 +20,7 @@ use object_store::{GetOptions, GetResultPayload, ObjectStore, ObjectStoreExt};
 use tokio::time::timeout;
 
 use crate::error::Error;
-use crate::objects::compute;
+use crate::threads::Threads;
 
 const SILENCE_MAX: Duration = Duration::from_secs(30);
 /// An upload is first given time for this rate, which eight have that share a little over 1 Mbit/s.
@@ -37,6 +37,8 @@ pub(crate) struct Place {
     /// The same with no such limit, for objects of any size.
     pub(crate) untimed: Arc<dyn ObjectStore>,
     pub(crate) folder: Option<PathBuf>,
+    /// They make every call to it.
+    pub(crate) threads: Threads,
     /// An upload's progress cannot be seen, so its time is doubled whenever that runs out.
     pub(crate) upload_seconds: AtomicU64,
 }
@@ -77,14 +79,18 @@ impl Download {
 }
 
 /// The library would take a thread's turn for each 8 KiB.
-fn chunks_of(file: fs::File, range: Range<u64>) -> BoxStream<'static, Result<Bytes, Error>> {
+fn chunks_of(
+    threads: Threads,
+    file: fs::File,
+    range: Range<u64>,
+) -> BoxStream<'static, Result<Bytes, Error>> {
     let (file, end) = (Arc::new(file), range.end);
     let read = move |start: u64| {
-        let file = file.clone();
+        let (threads, file) = (threads.clone(), file.clone());
         async move {
             let mut chunk = vec![0; FILE_CHUNK_BYTES.min((end - start) as usize)];
-            let read =
-                compute(move || file.read_exact_at(&mut chunk, start).map(|()| chunk.into()));
+            let read = threads
+                .compute(move || file.read_exact_at(&mut chunk, start).map(|()| chunk.into()));
             read.await?.map_err(|error| Error::Unavailable(error.to_string()))
         }
     };
@@ -94,7 +100,13 @@ fn chunks_of(file: fs::File, range: Range<u64>) -> BoxStream<'static, Result<Byt
 impl Place {
     pub(crate) fn of(store: Arc<dyn ObjectStore>) -> Self {
         let upload_seconds = SILENCE_MAX.as_secs().into();
-        Self { untimed: store.clone(), store, folder: None, upload_seconds }
+        Self {
+            untimed: store.clone(),
+            store,
+            folder: None,
+            threads: Threads::default(),
+            upload_seconds,
+        }
     }
 
     pub(crate) async fn get(
@@ -121,7 +133,7 @@ impl Place {
         };
         let size_bytes = found.range.end - found.range.start;
         let chunks = match found.payload {
-            GetResultPayload::File(file, _) => chunks_of(file, found.range),
+            GetResultPayload::File(file, _) => chunks_of(self.threads.clone(), file, found.range),
             GetResultPayload::Stream(chunks) => chunks.err_into().boxed(),
         };
         Ok(Some(Download { size_bytes, path, chunks, chunk: Bytes::new() }))
@@ -149,16 +161,17 @@ impl Place {
         };
         // The library leaves out any entry that it fails to `stat`.
         let folder = root.join(folder.as_ref());
-        compute(move || {
-            let name =
-                |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().display().to_string());
-            let names = match fs::read_dir(&folder) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
-                entries => entries.and_then(|entries| entries.map(name).collect()),
-            };
-            names.map_err(|error| Error::Unavailable(format!("{}: {error}", folder.display())))
-        })
-        .await?
+        self.threads
+            .compute(move || {
+                let name =
+                    |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().display().to_string());
+                let names = match fs::read_dir(&folder) {
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+                    entries => entries.and_then(|entries| entries.map(name).collect()),
+                };
+                names.map_err(|error| Error::Unavailable(format!("{}: {error}", folder.display())))
+            })
+            .await?
     }
 }
 

@@ -12,7 +12,7 @@ use object_store::ObjectStoreExt;
 use object_store::path::Path;
 
 use crate::error::Error;
-use crate::objects::{Archive, aside};
+use crate::objects::Archive;
 
 const PROMOTED: &str = "promoted";
 const PROBE: &str = "standbys/probe";
@@ -66,6 +66,11 @@ impl Archive {
     pub async fn put_seat(&self, cluster: &str, entry: String) -> Result<(), Error> {
         self.check_owner().await?;
         let (store, path) = (self.store.clone(), seat_of(cluster));
-        Ok(aside(async move { store.put(&path, entry.into()).await }).await?.map(drop)?)
+        Ok(self
+            .place
+            .threads
+            .aside(async move { store.put(&path, entry.into()).await })
+            .await?
+            .map(drop)?)
     }
 }

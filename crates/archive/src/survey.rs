@@ -15,7 +15,8 @@ use tokio::time::sleep;
 
 use crate::error::{Error, unless_lost};
 use crate::layout::{Base, Name, PERIOD_TICKS, StoredCut, within};
-use crate::objects::{Archive, compute};
+use crate::objects::Archive;
+use crate::threads::compute;
 
 const RESTS: u32 = 9;
 /// A request that hung says nothing of the load.

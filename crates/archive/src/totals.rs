@@ -18,8 +18,9 @@ use leaseflow_protocol::{Tenure, Value};
 
 use crate::error::Error;
 use crate::layout::Name;
-use crate::objects::{Archive, aside};
+use crate::objects::Archive;
 use crate::packing;
+use crate::threads::aside;
 
 const OBJECTS_AT_ONCE: usize = 256;
 const REPORTED_BYTES_MAX: usize = 16 << 10;

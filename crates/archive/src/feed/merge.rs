@@ -17,8 +17,9 @@ use crate::blocks::{Block, OBJECTS_AT_ONCE, grouped};
 use crate::error::Error;
 use crate::history::time;
 use crate::layout::{Name, StoredCut};
-use crate::objects::{Archive, aside, compute};
+use crate::objects::Archive;
 use crate::packing;
+use crate::threads::{aside, compute};
 
 /// Of one cut's blocks, as they are compressed.
 const KEPT_BYTES_MAX: usize = 4 << 20;

@@ -71,3 +71,17 @@ async fn a_base_is_not_replaced_by_a_server_that_takes_every_conditional_put() {
     assert_eq!(archive.put_base(Timeline(1), base(2)).await, Ok(base(1)));
     assert_eq!(taken.list(None).count().await, 0);
 }
+
+#[tokio::test]
+async fn a_folder_that_hangs_holds_up_no_other_archive() {
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [hung, sound] = folders.each_ref().map(|it| format!("file://{}", it.path().display()));
+    // A pipe holds its readers up until it has a writer.
+    let pipe = folders[0].path().join("archive.json");
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let reads = future::join_all((0..200).map(|_| Archive::open(&hung)));
+    assert!(timeout(Duration::from_secs(1), reads).await.is_err());
+    let created = timeout(Duration::from_secs(60), Archive::create(&sound, "a")).await;
+    std::mem::forget(fs::File::options().read(true).write(true).open(&pipe).unwrap());
+    created.unwrap().unwrap();
+}
