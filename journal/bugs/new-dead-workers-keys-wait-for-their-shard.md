@@ -26,7 +26,7 @@ If the child is out by then, and a worker dies with writes for it, that worker's
 `a_parent_frees_a_dead_tenures_keys_while_a_child_that_it_is_filling_is_out` shows it.
 
 Counting only the parent's own range was tried. It frees those keys, but the child then inherits the retirement, and frees keys whose writes it lacks. The last two tests below caught that.
-A parent would need a second set of retired tenures, which no child inherits. That was [built later](r2-50-parent-waits-for-its-child.md).
+A parent would need a second set of retired tenures, which no child inherits. That was [built, and taken out again](r2-50-parent-waits-for-its-child.md).
 
 ## Test
 

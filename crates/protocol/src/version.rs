@@ -53,8 +53,6 @@ impl ClusterVersion {
     pub const LONG_ENTRIES: Self = Self(24);
     /// A deployment may have queries, and workers send those on with no id.
     pub const QUERIES: Self = Self(22);
-    /// A group that is filling a child may retire a tenure for its own keys alone.
-    pub const LOCAL_RETIREMENTS: Self = Self(24);
     /// A query may be watched. Workers send such runs on, and share cold keys for them.
     pub const WATCHES: Self = Self(22);
     /// The answer to a forwarded request says where its time went.

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use leaseflow_machines::{Records, Resend, SoftReply};
+use leaseflow_protocol::AfterImage;
 use leaseflow_protocol::compat::decode_as;
 use leaseflow_protocol::store::{Listing, RecordRequest, Reply, Request};
 use leaseflow_protocol::version::ClusterVersion;
-use leaseflow_protocol::{AfterImage, Tenure};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::decode;
@@ -32,8 +32,6 @@ pub(crate) enum Command {
     /// From a leader: these members have so much of its log. See `state_machine::backlogs`.
     /// → [`Reply::Done`]
     Confirm(BTreeMap<NodeIndex, LogId>),
-    /// See [`Records::retire_locally`]. → [`Reply::Done`]
-    RetireLocally(Tenure),
 }
 
 impl Command {
@@ -53,7 +51,6 @@ impl Command {
             Self::Step(_) | Self::Resend(_) => ClusterVersion::UNVERSIONED,
             Self::Attendance(..) => ClusterVersion::BASE,
             Self::Confirm(_) => ClusterVersion::BACKLOGS,
-            Self::RetireLocally(_) => ClusterVersion::LOCAL_RETIREMENTS,
         }
     }
 

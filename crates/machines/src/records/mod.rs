@@ -99,9 +99,6 @@ pub struct Records {
     expired_before_ms: u64,
     #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
     load: Loaded,
-    /// Those of `retired` that may have writes left for a child's slots, so that no child inherits them.
-    #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
-    retired_locally: BTreeSet<Tenure>,
 }
 
 leaseflow_protocol::self_describing!(Records);
@@ -129,7 +126,6 @@ impl Records {
             }
             RecordRequest::Retire(tenure) => {
                 self.retired.insert(tenure.0);
-                self.retired_locally.remove(tenure);
                 self.drop_retired();
             }
             RecordRequest::BeginLoad => self.load = self.load.max(Loaded::Partly),
@@ -144,7 +140,6 @@ impl Records {
             }
             RecordRequest::RetireThrough(tenure) => {
                 self.retired.insert_range(1..=tenure.0);
-                self.retired_locally.retain(|later| later > tenure);
                 self.drop_retired();
             }
             RecordRequest::ForgetIds { before_ms, .. } => {
@@ -160,14 +155,6 @@ impl Records {
             | RecordRequest::List(_)
             | RecordRequest::ListReverse(_)
             | RecordRequest::ListUnexpired { .. } => {}
-        }
-    }
-
-    /// Retires a tenure that is written back as far as this group's own keys go.
-    pub fn retire_locally(&mut self, tenure: Tenure) {
-        if self.retired.insert(tenure.0) {
-            self.retired_locally.insert(tenure);
-            self.drop_retired();
         }
     }
 
@@ -206,10 +193,7 @@ impl Records {
     /// The low-water mark of `former` must stand still from the first such call to the last, or it
     /// could pass a grant that was made here in between (S10).
     pub fn inherit(&mut self, former: &Self) {
-        let local = RoaringBitmap::from_iter(former.retired_locally.iter().map(|tenure| tenure.0));
-        let inherited = &former.retired - local;
-        self.retired_locally.retain(|tenure| !inherited.contains(tenure.0));
-        self.retired |= &inherited;
+        self.retired |= &former.retired;
         self.drop_retired();
         self.low_water_mark = self.low_water_mark.max(former.low_water_mark);
         self.load = self.load.max(former.load);

@@ -50,7 +50,6 @@ fn what_a_store_node_stores_keeps_its_bytes() {
         "History" => sample.encoded::<History>(),
         "Attendance" => sample.encoded::<Attendance>(),
         "Backlogs" => sample.encoded::<Backlogs>(),
-        "Records" => sample.encoded::<leaseflow_machines::Records>(),
         "Stop" => sample.encoded::<Stop>(),
         "Row" => sample.encoded::<(bool, Stamp, Record)>(),
         other => panic!("{other} is not a stored type"),

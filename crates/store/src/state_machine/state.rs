@@ -112,10 +112,6 @@ impl State {
                 records.apply_resend(sink, &resend);
                 Outcome::Reply(Reply::Done)
             }
-            (Command::RetireLocally(tenure), Shard::Records(records)) => {
-                records.retire_locally(*tenure);
-                Outcome::Reply(Reply::Done)
-            }
             (
                 Command::Serve(Request::Journal(tenure, request @ JournalRequest::SealThrough)),
                 Shard::Journals(journals),

@@ -27,7 +27,6 @@ use leaseflow_protocol::admin::KeyPage;
 use leaseflow_protocol::store::{
     JournalRequest, MetaRequest, PendingReply, RecordRequest, Reply, Request, Shard, Unavailable,
 };
-use leaseflow_protocol::version::ClusterVersion;
 use tokio::runtime::Handle;
 use tokio::time::sleep;
 
@@ -272,18 +271,10 @@ impl Router {
                         .slots_at_stake(shape, group)
                         .all(|it| slots.binary_search(&it).is_ok())
                 };
-                let key_range = match router.known().get(&group).filter(|it| may_retire(it)) {
-                    Some(known) => known.clone(),
-                    None => router.show(group).await?,
-                };
-                let mut own_slots = key_range.own_slots(shape, group);
-                if may_retire(&key_range) {
+                let is_known_to = router.known().get(&group).is_some_and(may_retire);
+                if is_known_to || may_retire(&router.show(group).await?) {
                     let retire = Request::Records(shard, RecordRequest::Retire(tenure));
                     router.ask(group, &Command::Serve(retire)).await?;
-                } else if own_slots.all(|own| slots.binary_search(&own).is_ok())
-                    && router.has_reached(ClusterVersion::LOCAL_RETIREMENTS).await
-                {
-                    router.ask(group, &Command::RetireLocally(tenure)).await?;
                 }
                 Ok(())
             }
@@ -292,14 +283,6 @@ impl Router {
         let groups = groups.filter(|group| shape.root_of(*group) == Group::Records(shard));
         let outcomes = join_all(groups.map(retire_at));
         outcomes.map(|all| all.into_iter().try_for_each(identity).map(|()| Reply::Done)).boxed()
-    }
-
-    /// A client may not have heard of the store's latest upgrade.
-    async fn has_reached(&self, version: ClusterVersion) -> bool {
-        if self.directory.placement().version() < version {
-            self.directory.survey().await;
-        }
-        self.directory.placement().version() >= version
     }
 
     fn send_to_all(self: &Arc<Self>, root: Group, request: Request) -> PendingReply {

@@ -199,11 +199,6 @@ impl KeyRange {
         slots.filter(move |slot| shape.group_of_slot(*slot) == shape.root_of(group))
     }
 
-    /// Those of them that it has not wholly released. These too only get fewer.
-    pub(crate) fn own_slots(&self, shape: Shape, group: Group) -> impl Iterator<Item = u16> {
-        self.slots_at_stake(shape, group).filter(|slot| *slot >= self.places.start.slot)
-    }
-
     pub(crate) fn set_desired(&mut self, desired: &DesiredPlacement) {
         if self.desired < *desired {
             self.desired = desired.clone();
