@@ -7,7 +7,7 @@ use leaseflow_protocol::store::Shard;
 use super::lost_shard::names_in;
 use super::packet::Kind;
 use super::world::World;
-use super::{A, B, FAILOVER_MS};
+use super::{A, B, C, FAILOVER_MS};
 
 #[test]
 fn a_burst_of_wide_reads_fetches_a_few_at_a_time() {
@@ -48,13 +48,15 @@ fn large_answers_do_not_pile_up_behind_a_journal_that_has_stalled() {
     assert!(reads.into_iter().all(|it| matches!(world.answer(it), Some(Answer::Found(Some(_))))));
 }
 
-/// B holds 40 large values in each shard. A has read the last of the second's, so it knows their size.
+/// B holds 40 large values in each shard. A has fetched one like them, so it knows their size.
 fn with_large_values() -> (World, [Vec<String>; 2]) {
     let mut world = World::with(|config| config.fetched_bytes_max = 1 << 20);
     let names = [0, 1].map(|shard| Vec::from_iter(names_in(Shard(shard)).take(40)));
     names.iter().flatten().for_each(|key| drop(world.run(B, "bloat", &[key])));
-    world.wait(500);
-    world.run(A, "read_query", &[&names[1][39]]);
+    world.run(C, "bloat", &["sample"]);
+    world.replace(C, "other");
+    world.wait(FAILOVER_MS);
+    world.run(A, "read_query", &["sample"]);
     (world, names)
 }
 
@@ -80,7 +82,24 @@ fn jobs_that_wait_for_a_paused_worker_hold_up_no_others_of_their_flow() {
     let (mut world, [held, _]) = with_large_values();
     world.pause(B);
     let reads = Vec::from_iter(held[..12].iter().map(|it| world.start(A, "read_query", &[it])));
+    assert_ne!(world.count(crate::Counter::Queued), 0);
     world.wait(700);
     assert_eq!(world.run(A, "read_query", &["free"]), [0]);
     assert!(reads.into_iter().all(|read| world.answer(read).is_none()));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn nor_do_those_that_wait_for_a_group_that_is_not_yet_known_to_be_lost() {
+    let (mut world, [lost, _]) = with_large_values();
+    world.replace(B, "fresh");
+    world.wait(FAILOVER_MS);
+    world.run(A, "read_query", &[&lost[39]]);
+    world.lost_shard = Some(Shard(0));
+    for key in &lost[..12] {
+        world.start(A, "read_query", &[key]);
+    }
+    let cached = world.start(A, "read_query", &[&lost[39]]);
+    world.wait(700);
+    assert!(world.answer(cached).is_some(), "known issue: it waits until the group counts as lost");
 }
