@@ -13,7 +13,7 @@ one timeout to share the link in. Each was also sent again to another worker aft
 ## Fix
 
 The store's calls fail only when they stop making progress, so a snapshot bounds [how long they have been failing](../../crates/worker/src/reads/outage.rs). If the write-back
-is still under way at the timeout, the answer begins, and heartbeats fill the wait. Batches have [a congestion window](../../crates/cli/src/data/window.rs), and a first try that
+is still under way at the timeout, the answer begins, and heartbeats fill the wait. Batches have [a congestion window](../../crates/cli/src/data/window/mod.rs), and a first try that
 is longer by their size. That import now takes 39 s, and a restore of all of it 59 s and 466 MB.
 
 At first that try was 9 s for a megabyte on any link, and doubled. An import then failed if three of four workers froze under it, where it had taken 8 s. So

@@ -43,6 +43,8 @@ const FILES: &[(&str, &str)] = &[
     sdk_file!("src/feed.js"),
     sdk_file!("src/frames.js"),
     sdk_file!("src/json.js"),
+    sdk_file!("src/privacy.js"),
+    sdk_file!("src/revoked.js"),
     sdk_file!("src/routes.js"),
     sdk_file!("src/testing.js"),
     sdk_file!("src/worker.js"),
@@ -76,4 +78,16 @@ fn write(dir: &Path) -> io::Result<()> {
     fs::create_dir_all(dir.join("node_modules/.bin"))?;
     symlink("../vendor/leaseflow", dir.join("node_modules/leaseflow"))?;
     symlink(env::current_exe()?, dir.join("node_modules/.bin/leaseflow"))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_new_project_gets_every_source_of_the_sdk() {
+        let sources = concat!(env!("CARGO_MANIFEST_DIR"), "/../../sdk/typescript/src");
+        for file in std::fs::read_dir(sources).unwrap() {
+            let name = format!("/src/{}", file.unwrap().file_name().display());
+            assert!(super::FILES.iter().any(|(it, _)| it.ends_with(&name)), "{name}");
+        }
+    }
 }
