@@ -278,7 +278,7 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [`import` and `restore` gave up while the workers were making progress](r2-50-import-gives-up-while-draining.md)
 - [The loser of a race between two standbys stayed `promoting`](r2-50-losing-standby-stays-promoting.md)
 - [A move never ended while the load kept every disk busy](r2-50-move-never-ends-on-busy-disks.md)
-- [A dead worker's keys in a healthy group waited for its child](r2-50-parent-waits-for-its-child.md)
+- [A dead worker's keys in a healthy group wait for its child (open)](r2-50-parent-waits-for-its-child.md)
 - [A batch whose client had stopped held others for as long as it had asked](r2-50-unconfirmed-batch-holds-others.md)
 - [A slip with certificates stopped the cluster](r2-51-slips-with-certificates.md)
 - [An upgrade stopped the cluster](r2-52-upgrades-stop-the-cluster.md)
@@ -297,9 +297,13 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A late `restore --abandon` stopped a later restore](r2-new-a-late-abandon-stops-a-later-restore.md)
 - [A late `archive start` or `stop` undid a later one](r2-new-a-late-archive-command-undoes-a-later-one.md)
 - [A load that began again overwrote what clients had written](r2-new-a-load-that-begins-again-overwrites-clients.md)
+- [A test trusted the size of the kernel's buffers](r2-new-a-test-trusted-the-size-of-buffers.md)
+- [Abandoned batches barred every other import](r2-new-abandoned-batches-bar-imports.md)
 - [`archive start` needs `--keep` on workers of the previous release](r2-new-archive-start-needs-keep-during-an-upgrade.md)
 - [`archive stop` dropped the backlog of a primary that was yielding](r2-new-archive-stop-drops-a-yielding-backlog.md)
 - [A memoized read was taken for a counter](r2-new-cache-is-taken-for-a-counter.md)
+- [A long call interval keeps a slow leader](r2-new-call-interval-keeps-a-slow-leader.md)
+- [New checks of the language hit sound code](r2-new-checks-hit-sound-code.md)
 - [Classes made in a loop shared a field's name](r2-new-classes-share-a-field-name.md)
 - [The clients dropped or misreported more of their input](r2-new-clients-drop-or-misreport-input.md)
 - [`cluster up` gave replicas back to a removed node](r2-new-cluster-up-refills-a-removed-node.md)
@@ -311,20 +315,27 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A deposed leader had its successor apply an entry that it lacked](r2-new-deposed-leaders-commit-is-applied.md)
 - [`each` skipped keys on a cluster that was about to open](r2-new-each-skips-keys-while-opening.md)
 - [With every clock right, an export had a key that had expired long before](r2-new-export-has-expired-keys-after-a-move.md)
+- [With the archive down, each failover took 10 s longer](r2-new-failover-waits-for-the-archive.md)
 - [A far leader gave up writes on an operator's old word](r2-new-far-leader-keeps-an-operators-word.md)
 - [One boot with a fast clock dropped history that was to be kept](r2-new-fast-clock-prunes-the-archive.md)
 - [An old primary served after a start, because its archive was slow](r2-new-first-look-gives-up-on-a-slow-archive.md)
+- [A folder that hung kept every other archive from being started](r2-new-hung-folder-bars-other-archives.md)
 - [Imports of JSON and CommonJS were not as in `tsc`'s output](r2-new-imports-of-json-and-commonjs.md)
+- [A new project's copy of the SDK did not load](r2-new-init-leaves-out-files.md)
 - [One replica that could not be compared held up all balancing and splitting](r2-new-kept-replica-blocks-balancing.md)
 - [A late batch changed keys after a restore was abandoned](r2-new-late-batch-lands-after-abandon.md)
 - [A late head turned the archive off, and one loss hid earlier damage](r2-new-late-head-and-hidden-damage.md)
 - [After a stall, a worker's next lease of events was far too long](r2-new-lease-after-a-stall.md)
+- [After an outage, a listing waited 10 s though no key had a deadline](r2-new-listing-waits-for-no-deadline.md)
 - [A load went on after its store had gone back](r2-new-load-goes-on-after-the-store-went-back.md)
+- [A retirement in the parent alone lost confirmed writes](r2-new-local-retirement-loses-writes.md)
 - [Event loops starved on a slow store](r2-new-loops-starve-on-a-slow-store.md)
+- [Requests that waited for a lost group stopped the rest of their flow](r2-new-lost-group-stops-its-flow.md)
 - [The store's machine booted ahead, and keys and timers went at once](r2-new-machine-boots-ahead.md)
 - [Fields that moved into the constructor changed their meaning](r2-new-moved-fields-change-meaning.md)
 - [A namespace was another object in each file](r2-new-namespace-differs-in-each-file.md)
 - [A standby of an earlier release was promoted with code that it ran wrongly](r2-new-older-standby-is-promoted-with-newer-code.md)
+- [One failed block began a large cut again](r2-new-one-failed-block-restarts-a-cut.md)
 - [One fast clock added its lead to every life](r2-new-one-fast-clock-lengthens-lives.md)
 - [A machine with three store nodes outvoted a right worker](r2-new-one-machine-outvotes-a-right-worker.md)
 - [The operator's clock ended the life of ids](r2-new-operators-clock-shortens-the-id-window.md)
@@ -332,19 +343,26 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A restart of PostgreSQL ran events' leases down](r2-new-postgres-restart-runs-leases-down.md)
 - [A primary that had read the claim served briefly when its store was back](r2-new-primary-serves-when-its-store-is-back.md)
 - [Private fields in a `WeakMap` were left out of a value](r2-new-private-fields-in-a-weak-map.md)
+- [`standby promote` ended before every worker had the code](r2-new-promote-ends-before-workers-have-code.md)
 - [A promoted standby that went back was closed for good](r2-new-promoted-standby-forgets-its-promotion.md)
 - [A proxy could change which workflow a client ran](r2-new-proxy-changes-a-runs-name.md)
 - [A primary that could only read its archive never stopped, after a gap](r2-new-read-only-primary-after-a-gap.md)
 - [A redo took the dead letters of another cluster's deployment](r2-new-redo-takes-a-namesakes-letters.md)
+- [A standby that opened again still overwrote an intact shard](r2-new-reopened-standby-overwrites-an-intact-shard.md)
+- [A standby opened again with old code, and without archived payments](r2-new-reopened-standby-runs-old-code.md)
+- [A standby could not open again once the archive had dropped its cut](r2-new-reopened-standby-stays-closed.md)
 - [`require` ran a module early, or fell back in silence](r2-new-require-runs-early-or-falls-back.md)
 - [A standby behind a gap could not be promoted after its store restarted](r2-new-restart-behind-a-gap-bars-promotion.md)
 - [`restore --to` stopped at cuts that were dated ahead](r2-new-restore-stops-at-a-clock-that-was-ahead.md)
+- [A restore took a cut from before a fast clock was put right](r2-new-restore-takes-a-cut-dated-ahead.md)
 - [Running clients did not learn of a new authority](r2-new-sdks-keep-an-old-authority.md)
 - [A file beside the project got other settings than `tsc`'s](r2-new-shared-file-gets-another-tsconfig.md)
 - [After a boot with a slow clock, a restore to an earlier time gave later data](r2-new-slow-clock-spoils-earlier-restores.md)
 - [On a very slow cluster, no consumer got any event](r2-new-slow-consumers-starve.md)
+- [On a slow S3, a planned promotion leaves neither cluster serving for minutes](r2-new-slow-s3-prolongs-a-promotion.md)
 - [A store with a slow clock stalled, and right workers cut lives short](r2-new-slow-store-that-stalls.md)
 - [A slow worker refused the retry of a commit, and misdated dead letters](r2-new-slow-worker-refuses-a-retry.md)
+- [A stream of smaller requests kept every larger one from being parsed](r2-new-smaller-requests-starve-larger.md)
 - [Projects that ran rightly were refused](r2-new-sound-projects-are-refused.md)
 - [Once clocks had been ahead, PostgreSQL's view had null for keys with deadlines](r2-new-sql-view-hides-sheltered-values.md)
 - [After the primary's clock was ahead, a stuck standby showed no lag](r2-new-standby-hides-its-lag.md)
@@ -357,5 +375,6 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [`tx` ignored extra arguments, and `workflow` unknown members](r2-new-tx-ignores-extra-arguments.md)
 - [The recipe to undo a deploy failed on secured clusters](r2-new-undo-recipe-has-one-token.md)
 - [Watches of a slow query were refused far below their limits](r2-new-wide-watches-are-refused.md)
+- [A worker forgot a standby's claim at a failover](r2-new-worker-forgets-the-claim.md)
 - [Three ways round the other workers, for a machine that booted with a wrong clock](r2-new-wrong-clock-at-a-boot.md)
 - [What these fixes cost together](r2-what-the-fixes-cost.md)

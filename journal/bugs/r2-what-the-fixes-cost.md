@@ -14,3 +14,24 @@ No request went unanswered, and the books balanced in every run. The CPU of a co
 At 200,000 with the archive on, both programs sometimes stall for seconds: one run of three before, and two of three after, with 75,000 to 103,000 requests resent. Three runs cannot tell whether that has become more likely.
 
 Later fixes were not timed. One of them takes a lock once more for each append that a follower receives.
+
+## The fixes for leaks, crashes and hangs
+
+An independent run timed `7eaf9fcf` against `df6d9859`, three times each in turn, on 32 idle cores: `bench steady --tls --scale 0.1 --warm-up 4 --seconds 10`.
+Nothing went unanswered, and the books balanced. The fixes of regressions that followed were not timed against it.
+
+| Rate | Archive | p99 ms before | After | Workers' µs a commit before | After |
+|---|---|---|---|---|---|
+| 100,000 | Off | 8.6, 7.4, 7.7 | 8.0, 8.3, 8.8 | 70 to 72 | 71 to 73 |
+| 200,000 | Off | 391, 10.7, 14.3 | 42.5, 11.8, 11.0 | 38 to 40 | 38 to 40 |
+| 100,000 | On | 11.2, 10.4, 10.1 | 10.7, 10.3, 10.5 | 75 | 76 |
+| 200,000 | On | 22.9, 27.8, 24.6 | 28.3, 31.7, 383 | 43 | 43 to 44 |
+
+## Tests that still need tightening
+
+An independent reading of the changed tests left these:
+
+- `a_timer_that_was_tried_while_every_clock_was_ahead…` calls the recall itself, so nothing tests what sets that off.
+- In the simulator's `deadlines.rs`, `corrected_ms` never falls. Once the store was ahead, any key may expire 100 ms early unseen.
+- The planted bug `scan-walks-a-page-twice` went with its guard, and has no successor.
+- Five planted bugs about forks also turn backlogs off. Nobody has shown that their tests pass with that edit alone.

@@ -216,6 +216,8 @@ async fn begin_long_answer(node: &Node) -> TcpStream {
     let value = Value::from(format!("\"{}\"", "v".repeat(60_000)));
     node.client.import((0..16).map(|key| (key.to_string(), value.clone()))).await.unwrap();
     let socket = TcpSocket::new_v4().unwrap();
+    // Linux gives larger buffers for an address at which it has seen packets out of order.
+    socket.bind(([127, 2, rand::random(), 1], 0).into()).unwrap();
     socket2::SockRef::from(&socket).set_tcp_mss(1400).unwrap();
     let address = node.worker.url()["http://".len()..].parse().unwrap();
     let mut stream = socket.connect(address).await.unwrap();
