@@ -35,7 +35,7 @@ use crate::config::{Error, NodeConfig};
 use crate::control::healing::state::HealingState;
 use crate::metrics::Metrics;
 use crate::net::directory::Directory;
-use crate::net::{Connection, Purpose, tuned};
+use crate::net::{Connection, DIAL_TIMEOUT, Purpose, tuned};
 use crate::raft::context::{Context, OwnBoot};
 use crate::scheduling::be_prompt;
 use crate::shape::Tier;
@@ -107,10 +107,19 @@ impl Node {
     /// election, and then stops. Takes a few seconds at most.
     pub async fn shutdown(self) {
         let Some(host) = self.watch.current.lock().0.upgrade() else { return };
-        if tokio::time::timeout(HAND_OVER_TIMEOUT, host.hand_over()).await.is_err() {
+        let (began, round_trip) = (tokio::time::Instant::now(), host.round_trip());
+        let whole = HAND_OVER_TIMEOUT + DEPOSIT_TIMEOUT;
+        // A handover only saves an election, so it gives way to a far node's dial and deposit.
+        let reserved = DEPOSIT_TIMEOUT.max(DIAL_TIMEOUT + 4 * round_trip);
+        if tokio::time::timeout(whole.saturating_sub(reserved), host.hand_over()).await.is_err() {
             tracing::warn!("stopping while still a leader; the others will elect a new one");
         }
-        tokio::time::timeout(DEPOSIT_TIMEOUT, host.leave_deposits()).await.ok();
+        let left = whole.saturating_sub(began.elapsed()).max(DEPOSIT_TIMEOUT);
+        // It may have to dial for reports too.
+        let patience = left.min(DEPOSIT_TIMEOUT + 7 * round_trip);
+        if tokio::time::timeout(patience, host.leave_deposits()).await.is_err() {
+            tracing::warn!("out of time to stop, so no peer may vouch for this disk");
+        }
     }
 
     /// How the node stands now.

@@ -39,6 +39,14 @@ impl Stretch {
         self.0.load(Relaxed)
     }
 
+    /// What it was fitted to, rounded up. That of near nodes counts as nothing.
+    pub(crate) fn round_trip(&self) -> Duration {
+        match self.get() {
+            1 => Duration::ZERO,
+            far => Duration::from_millis(ROUND_TRIP_MS_PER_STRETCH as u64) * far,
+        }
+    }
+
     pub(crate) fn fit(&self, round_trip: Duration) {
         let far = round_trip.as_millis().div_ceil(ROUND_TRIP_MS_PER_STRETCH) as u32;
         self.0.store(if round_trip < NEAR { 1 } else { far }, Relaxed);

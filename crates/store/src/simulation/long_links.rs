@@ -7,6 +7,7 @@ use leaseflow_protocol::Tenure;
 use leaseflow_protocol::store::{JournalRequest, Request, Sequence, Store};
 
 use super::bad_links::{self, Harm};
+use super::deposits::reboot;
 use super::gray_failures::harm_links;
 use super::moves::rearrange;
 use super::operators::ends_within;
@@ -124,4 +125,33 @@ fn timeouts_grow_with_the_distance_and_shrink_again() {
     world.cut_power(&[first.into()]);
     world.run_for(2000);
     assert!(leader(&world, usize::from(first + 1) % 3).is_some_and(|next| next != first));
+}
+
+#[test]
+fn a_far_node_can_be_rebooted_beside_a_dead_one() {
+    for round_trip_ms in [600, 1200] {
+        let mut world = far_apart(0);
+        set_links(&world, Harm::Takes(round_trip_ms / 2));
+        world.cut_power(&[2]);
+        world.run_for(30_000);
+        assert!(commits(&mut world));
+        world.stop_cleanly(1);
+        bad_links::heal();
+        reboot(&mut world, 1);
+        assert!(commits(&mut world), "it left no deposit at {round_trip_ms} ms");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_far_node_hands_its_groups_over_in_the_time_that_it_has() {
+    let mut world = far_apart(0);
+    set_links(&world, Harm::Takes(300));
+    assert!(commits(&mut world));
+    let leader = world.status(0).unwrap().groups[1].leader.unwrap();
+    world.nodes[usize::from(leader)].stopping.notify_waiters();
+    world.run_for(5500);
+    let groups = world.statuses().flat_map(|status| status.groups);
+    let leaders = Vec::from_iter(groups.map(|group| group.leader));
+    assert!(leaders.iter().all(|it| it.is_some_and(|it| it != leader)), "known issue: {leaders:?}");
 }

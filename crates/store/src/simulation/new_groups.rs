@@ -73,3 +73,17 @@ fn a_disk_from_before_a_group_does_not_pass_for_new_to_it() {
     world.run_for(10_000);
     assert_eq!(child_at(&world, 1).unwrap().phase, Phase::Waiting);
 }
+
+#[test]
+fn a_node_can_be_rebooted_while_a_new_group_waits_for_a_dead_founder() {
+    for ms in [500, 1500, 2500, 3500] {
+        let mut world = settled();
+        world.kill(&[2]);
+        add_child(&mut world);
+        world.run_until("began a founding", |world| child_at(world, 1).is_some());
+        world.run_for(ms);
+        world.stop_cleanly(1);
+        reboot(&mut world, 1);
+        await_service(&mut world, [0, 1]);
+    }
+}

@@ -233,6 +233,7 @@ impl Replica {
     /// For a node that is about to stop. Returns once this replica does not lead, or must.
     /// Its groups take `turns`, since each pause would be longer beside the others.
     pub(crate) async fn hand_over(&self, turns: &Mutex<()>) {
+        self.see_founding_out().await;
         let Some(raft) = self.raft.get() else { return };
         raft.runtime_config().elect(false);
         while self.leading().is_some() {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use leaseflow_net::fan_out::all_or_first_error;
 use openraft::async_runtime::{WatchReceiver, WatchSender};
 use openraft::storage::RaftLogStorageExt;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::client::Client;
 use crate::command::{Command, SplitStep};
@@ -17,12 +17,14 @@ use crate::control::splits::key_range::{Child, Copies, KeyRange, Stage};
 use crate::net::{Purpose, Service};
 use crate::raft::Raft;
 use crate::raft::replica::Replica;
-use crate::rollback::startup::{self, Reports};
+use crate::rollback::startup::{self, Reports, Startup};
 use crate::shape::Group;
 use crate::storage::Header;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const FOUNDING_WAIT: Duration = Duration::from_secs(3);
+/// The same, and the round of reports that ends it.
+const FOUNDING_TIMEOUT: Duration = Duration::from_secs(5);
 const COPIES_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Replica {
@@ -53,6 +55,21 @@ impl Replica {
             membership.voters.is_subset(&founded)
                 || membership.is_quorum(&founded) && waited >= FOUNDING_WAIT
         })
+    }
+
+    /// For a node that is about to stop, since only a replica that votes leaves a deposit.
+    pub(crate) async fn see_founding_out(&self) {
+        let founding = self.context.directory.placement().founding_of(self.group);
+        let is_founder = founding.is_some_and(|it| it.gives_a_vote(self.context.identity.index));
+        // Another founder may have just ended it.
+        let is_new = self.context.directory.placement().added.contains_key(&self.group)
+            && self.log.header().last.is_some_and(|last| last.index == 0);
+        let voting = async {
+            while (is_founder || is_new) && self.startup() != Startup::Voting {
+                sleep(CHECK_INTERVAL).await;
+            }
+        };
+        timeout(FOUNDING_TIMEOUT, voting).await.ok();
     }
 
     /// Call it before the replica first votes. So a child that has taken anything is known of on its own

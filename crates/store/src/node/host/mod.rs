@@ -215,6 +215,11 @@ impl Host {
         join_all(self.replicas().iter().map(|replica| replica.hand_over(&turns))).await;
     }
 
+    /// To the furthest of its replicas' quorums.
+    pub(crate) fn round_trip(&self) -> Duration {
+        self.replicas().iter().map(|it| it.stretch.round_trip()).max().unwrap_or_default()
+    }
+
     /// The last thing that a node does before it exits.
     pub(crate) async fn leave_deposits(&self) {
         let leaving = self.replicas().into_iter().map(|replica| async move {

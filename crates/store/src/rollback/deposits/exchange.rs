@@ -31,9 +31,11 @@ impl Replica {
         self.log.hard_state().await?;
         let (me, membership) = (self.context.identity.index, self.membership().await?);
         let others = &(&membership.voters | &membership.outgoing) - &[me].into();
-        let asking = others.iter().map(async |&node| {
-            Some((node, within(DIAL_TIMEOUT, self.ask_for_room(node)).await.ok()?))
-        });
+        // One round trip each for TCP, TLS and the greeting.
+        let patience = DIAL_TIMEOUT + 3 * self.stretch.round_trip();
+        let asking = others
+            .iter()
+            .map(async |&node| Some((node, within(patience, self.ask_for_room(node)).await.ok()?)));
         let mut rooms: BTreeMap<_, _> = join_all(asking).await.into_iter().flatten().collect();
         let answering = rooms.keys().copied().collect();
         if membership.is_quorum(&answering) {
@@ -50,9 +52,10 @@ impl Replica {
         }
 
         let hard_state = self.log.close().await?;
-        // A move may have taken a step meanwhile, and its last may yet be undone.
+        // A move may have taken a step meanwhile, and its last may yet be undone. A founding cannot be.
         let [before, membership] = self.last_two_memberships().await?;
-        if !before.is_quorum(&running) || !membership.is_quorum(&running) {
+        let was_quorum = before.since.is_none() || before.is_quorum(&running);
+        if !was_quorum || !membership.is_quorum(&running) {
             return Ok(());
         }
         let deposit = Deposit { hard_state, membership: membership.since, holders, nonce: nonce() };
