@@ -317,6 +317,8 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [With every clock right, an export had a key that had expired long before](r2-new-export-has-expired-keys-after-a-move.md)
 - [With the archive down, each failover took 10 s longer](r2-new-failover-waits-for-the-archive.md)
 - [A far leader gave up writes on an operator's old word](r2-new-far-leader-keeps-an-operators-word.md)
+- [A far node stops before it has handed its groups over (open)](r2-new-far-node-hands-nothing-over.md)
+- [A far node that stopped beside a dead one left no deposit](r2-new-far-node-leaves-no-deposit.md)
 - [One boot with a fast clock dropped history that was to be kept](r2-new-fast-clock-prunes-the-archive.md)
 - [An old primary served after a start, because its archive was slow](r2-new-first-look-gives-up-on-a-slow-archive.md)
 - [A folder that hung kept every other archive from being started](r2-new-hung-folder-bars-other-archives.md)
@@ -347,6 +349,7 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A promoted standby that went back was closed for good](r2-new-promoted-standby-forgets-its-promotion.md)
 - [A proxy could change which workflow a client ran](r2-new-proxy-changes-a-runs-name.md)
 - [A primary that could only read its archive never stopped, after a gap](r2-new-read-only-primary-after-a-gap.md)
+- [A reboot during a founding stranded the new group](r2-new-reboot-during-a-founding.md)
 - [A redo took the dead letters of another cluster's deployment](r2-new-redo-takes-a-namesakes-letters.md)
 - [A standby that opened again still overwrote an intact shard](r2-new-reopened-standby-overwrites-an-intact-shard.md)
 - [A standby opened again with old code, and without archived payments](r2-new-reopened-standby-runs-old-code.md)
