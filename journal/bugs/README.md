@@ -327,6 +327,7 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [One replica that could not be compared held up all balancing and splitting](r2-new-kept-replica-blocks-balancing.md)
 - [A late batch changed keys after a restore was abandoned](r2-new-late-batch-lands-after-abandon.md)
 - [A late head turned the archive off, and one loss hid earlier damage](r2-new-late-head-and-hidden-damage.md)
+- [A promoted standby does not load a later shard again](r2-new-later-shard-is-not-loaded-again.md)
 - [After a stall, a worker's next lease of events was far too long](r2-new-lease-after-a-stall.md)
 - [After an outage, a listing waited 10 s though no key had a deadline](r2-new-listing-waits-for-no-deadline.md)
 - [A load went on after its store had gone back](r2-new-load-goes-on-after-the-store-went-back.md)
@@ -336,6 +337,7 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [The store's machine booted ahead, and keys and timers went at once](r2-new-machine-boots-ahead.md)
 - [Fields that moved into the constructor changed their meaning](r2-new-moved-fields-change-meaning.md)
 - [A namespace was another object in each file](r2-new-namespace-differs-in-each-file.md)
+- [A replaced primary's worker marks a new store as replaced](r2-new-old-worker-marks-a-new-store.md)
 - [A standby of an earlier release was promoted with code that it ran wrongly](r2-new-older-standby-is-promoted-with-newer-code.md)
 - [One failed block began a large cut again](r2-new-one-failed-block-restarts-a-cut.md)
 - [One fast clock added its lead to every life](r2-new-one-fast-clock-lengthens-lives.md)
@@ -366,6 +368,7 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A store with a slow clock stalled, and right workers cut lives short](r2-new-slow-store-that-stalls.md)
 - [A slow worker refused the retry of a commit, and misdated dead letters](r2-new-slow-worker-refuses-a-retry.md)
 - [A stream of smaller requests kept every larger one from being parsed](r2-new-smaller-requests-starve-larger.md)
+- [Some slips with times still pass](r2-new-some-slips-with-times-pass.md)
 - [Projects that ran rightly were refused](r2-new-sound-projects-are-refused.md)
 - [Once clocks had been ahead, PostgreSQL's view had null for keys with deadlines](r2-new-sql-view-hides-sheltered-values.md)
 - [After the primary's clock was ahead, a stuck standby showed no lag](r2-new-standby-hides-its-lag.md)

@@ -1,0 +1,9 @@
+# A replaced primary's worker marks a new store as replaced
+
+**Found by** an independent check of the fixes for promotion. The old region's store was emptied and created again beneath a running worker, and then refused `standby follow` for good. Nothing was lost.
+
+**Cause.** A worker [keeps the claim through a failover](r2-new-worker-forgets-the-claim.md), and cannot tell a new store from its own that has gone back.
+
+**Open.** It could drop the claim for a store that has never had a tenure. That has not been tried. The fix that caused it stays, since two clusters that take payments are worse.
+
+**Test.** `a_store_that_is_created_again_is_not_marked_as_replaced` is expected to fail.
