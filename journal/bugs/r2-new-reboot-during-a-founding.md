@@ -9,3 +9,5 @@
 **Cost.** A stop during a founding may take 5 s, out of the time for its handovers.
 
 **Test.** `a_node_can_be_rebooted_while_a_new_group_waits_for_a_dead_founder`.
+
+**Left.** An independent check found no lost write, but two ways that still strand the group. The wait of 5 s runs out if the dead node is silent and round trips are 150 ms or more. And a node that stops before it has the new replica does not wait at all.
