@@ -63,6 +63,20 @@ In `overload`, a request that is still refused after 2 s counts as unanswered.
 
 So 102 workers sustain about 50,000 a second here, and more only while the host is quiet.
 
+## An independent check at full length
+
+Ten runs of each at `85fdbb11`, secured, at scale 0.1, with the default 60 s. The books balanced in all.
+
+| Load | Unanswered | p99 ms |
+|---|---|---|
+| `mixed` at 100,000 | None | 12.9, 16.9, 9.9, 9.9, 9.9, 12.7, 13.8, 10.6, 9.8, 9.7 |
+| `steady` at 200,000 | 7,367 in the second, and 3,139 in the eighth | 91.6, 2,556, 18.7, 25.7, 25.0, 15.7, 18.9, 2,359, 23.0, 12.9 |
+
+So the short runs above had hidden a stall. The fifth had waits of 5 s too, and in it and the eighth the host took under 0.5%.
+In the two that failed, an engine thread was 83% busy, against 60 to 69%. The earlier program was not run at this length.
+
+With 102 workers at 25,000 a second, a killed zone and 5 s at 75,000 each left nothing unanswered, and passed within a second.
+
 ## What is left
 
 - `steady --archive` at 200,000 is at the limit of one or two of six workers, and has waits of seconds. We did not find which of their threads is full.
