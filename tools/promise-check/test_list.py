@@ -20,6 +20,11 @@ def test_every_row_names_checks_and_all_of_them_exist():
     assert missing == [], "rename these in docs/promise-list.md too"
 
 
+def test_a_row_with_a_part_that_nothing_checks_holds_only_in_part():
+    row = rows.Row("P1", "", ["a"], unchecked="the 10 s")
+    assert report.judge(row, [Result("a", HELD, "commit")])[0] == report.IN_PART
+
+
 def test_every_part_is_named_by_a_row():
     assert PARTS.keys() - {check for row in ROWS for check in row.checks} == set()
 

@@ -1,7 +1,7 @@
 """Finds and runs those of the project's own tests that the list names.
 
-A name is a Rust test's function, a pytest function of the Python SDK, or the path of a file of
-Node.js tests. They test this source tree, whatever LEASEFLOW_BIN says.
+A name is a Rust test's function, a test function of the Python or Go SDK, or the path of a file
+of other tests. They test this source tree, whatever LEASEFLOW_BIN says.
 """
 
 import functools
@@ -15,6 +15,12 @@ from .results import BROKEN, HELD, KNOWN_ISSUE, UNCLEAR
 
 ATTRIBUTES = r"((?:^ *#\[.*\]\n)+) *(?:async )?fn (\w+)"
 DECORATORS = r"((?:^@.*\n(?:^[ )].*\n)*)*)^def (test_\w+)"
+NODE_FOLDERS = ["sdk/typescript/test", "docs/tests", "dashboard/test", "examples/*"]
+# Files of tests that have a command of their own.
+COMMANDS = {
+    "sdk/typescript/test/types.ts": "npx tsc",
+    "packaging/test": "make dist-test PROGRAM=target/release/leaseflow",
+}
 
 
 class Test(NamedTuple):
@@ -37,9 +43,11 @@ def find():
             tests[name] = Test("rust", "known issue" in attributes)
     for decorators, name in matches(DECORATORS, "sdk/python/tests/*.py"):
         tests[name] = Test("python", "xfail" in decorators)
-    for path in *ROOT.glob("sdk/typescript/test/*.test.js"), *ROOT.glob("docs/tests/*.test.js"):
-        tests[str(path.relative_to(ROOT))] = Test("node")
-    return tests
+    for name in matches(r"^func (Test\w+)\(t ", "sdk/go/*_test.go"):
+        tests[name] = Test("go")
+    for path in (path for folder in NODE_FOLDERS for path in ROOT.glob(f"{folder}/*.test.js")):
+        tests[str(path.relative_to(ROOT))] = Test("node", path.name == "known-issues.test.js")
+    return tests | {name: Test("command") for name in COMMANDS if (ROOT / name).exists()}
 
 
 def passed_in_rust(names, log):
@@ -59,10 +67,15 @@ def passed_alone(name, language, log):
     if language == "python":
         words = [SDK_PYTHON, "-B", "-m", "pytest", "-p", "no:cacheprovider", "-k", name]
         folder = ROOT / "sdk/python"
+    elif language == "go":
+        words, folder = ["go", "test", "-count=1", "-run", f"^{name}$", "."], ROOT / "sdk/go"
+    elif language == "command":
+        words, folder = COMMANDS[name].split(), ROOT
     else:
         words, folder = ["node", "--test", name], ROOT
     done = subprocess.run(words, cwd=folder, env=env, stdout=log, stderr=log, check=False)
-    return {0: True, 1: False}.get(done.returncode)
+    failure = 2 if language == "command" else 1
+    return {0: True, 1: False, failure: False}.get(done.returncode)
 
 
 def run(names, log):

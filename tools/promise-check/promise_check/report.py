@@ -24,13 +24,13 @@ def judge(row, results):
             return verdict, by_verdict[verdict]
     if HELD not in by_verdict:
         return NOT_CHECKED, []
-    return (IN_PART, by_verdict[None]) if None in by_verdict else (HELD, [])
+    return (IN_PART, by_verdict[None]) if None in by_verdict or row.unchecked else (HELD, [])
 
 
 def explain(verdict, checks):
     names = ", ".join(f"`{check}`" for check in checks[:3])
     more = f" and {len(checks) - 3} more" if len(checks) > 3 else ""
-    return ("not run: " if verdict == IN_PART else "") + names + more
+    return ("not run: " if verdict == IN_PART and checks else "") + names + more
 
 
 def summary(rows, results):
