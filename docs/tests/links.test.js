@@ -1,30 +1,42 @@
 // Every link between the pages and into the code leads somewhere, and to the function that it names.
 
 import assert from "node:assert/strict";
-import { existsSync, readdirSync, readFileSync } from "node:fs";
+import { existsSync, readFileSync } from "node:fs";
 import { dirname, join } from "node:path";
 import { test } from "node:test";
-import { fileURLToPath } from "node:url";
+import { CLONE } from "../../sdk/typescript/test/cluster.js";
+import { MANUAL, pagesIn, read } from "./pages.js";
 
-const ROOT = fileURLToPath(new URL("../..", import.meta.url));
-
-const pages = ["docs", "journal"]
-  .flatMap((folder) =>
-    readdirSync(join(ROOT, folder), { recursive: true, encoding: "utf8" }).map((name) =>
-      join(folder, name),
-    ),
-  )
-  .filter((page) => page.endsWith(".md"));
-
-const links = ["README.md", ...pages].flatMap((page) =>
-  [...readFileSync(join(ROOT, page), "utf8").matchAll(/\[([^\]]*)\]\(([^)#:]+)[)#]/g)].map(
-    ([, text = "", target = ""]) => ({ page, text, path: join(ROOT, dirname(page), target) }),
+const links = [...MANUAL, ...pagesIn("journal")].flatMap((page) =>
+  Array.from(
+    read(page).matchAll(/\[([^\]]*)\]\(([^)#:]*)(?:#([^)]*))?\)/g),
+    ([, text, target, anchor]) => ({
+      page,
+      text,
+      anchor,
+      path: join(CLONE, target ? join(dirname(page), target) : page),
+    }),
   ),
 );
 
 test("every link leads to a file", () => {
   assert.deepEqual(
     links.filter(({ path }) => !existsSync(path)),
+    [],
+  );
+});
+
+test("every link in the manual leads to the heading that it names", () => {
+  const anchorsOf = (/** @type {string} */ path) =>
+    Array.from(readFileSync(path, "utf8").matchAll(/^#+ (.*)/gm), ([, heading]) =>
+      heading
+        .toLowerCase()
+        .replace(/[^\w -]/g, "")
+        .replaceAll(" ", "-"),
+    );
+  const named = links.filter(({ page, anchor }) => anchor && MANUAL.includes(page));
+  assert.deepEqual(
+    named.filter(({ path, anchor }) => !anchorsOf(path).includes(anchor)),
     [],
   );
 });
