@@ -292,7 +292,7 @@ paths:
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200":
-          description: The token rises with each change of holder.
+          description: Each new holder's token is higher than any before. A key with neither a value nor a holder shows 0.
           content: { application/json: { schema: { $ref: "#/components/schemas/Lease" } } }
         default: { $ref: "#/components/responses/NoOutcome" }
 
@@ -352,6 +352,7 @@ paths:
       operationId: export
       x-scope: read
       summary: Every user key, with its value at one consistent snapshot
+      description: A standby or an unfinished restore has no snapshot yet, and gives what it has loaded.
       parameters:
         - { name: prefix, in: query, schema: { type: string, default: "" } }
         - name: cursor
@@ -559,7 +560,7 @@ paths:
         content: { application/json: { schema: { $ref: "#/components/schemas/IdWindow" } } }
       responses:
         "200":
-          description: The window as it now stands. Each worker follows within a renewal.
+          description: The window as it now stands. Every worker enforces it.
           content: { application/json: { schema: { $ref: "#/components/schemas/IdWindow" } } }
         default: { $ref: "#/components/responses/NoOutcome" }
 
@@ -1016,7 +1017,7 @@ components:
         status: { const: aborted }
         code:
           type: string
-          description: The workflow's own, or `exception`, `limit_exceeded` or `cancelled`.
+          description: The workflow's own, or `exception`, `limit_exceeded` or `cancelled`. It is `invalid_arguments` if a check that read the clock or drew a random number failed.
         message: { type: string }
     Refused:
       type: object
