@@ -93,7 +93,7 @@ One run each, on a shared and busy 32-core machine, with 2 workers, 3 store node
 
 So whatever else it costs is below that machine's noise.
 
-[On an idle machine](../docs/operations/archive.md#what-it-costs) it is 4 to 5 µs in the workers at 100,000 a second, of which 3.2 are on the archive's threads, which decode each entry and encode it again.
+[On an idle machine](runs-headlines.md#the-archives-cost) it is 4 to 5 µs in the workers at 100,000 a second, of which 3.2 are on the archive's threads, which decode each entry and encode it again.
 That leaves 93% of the peak by the means of three runs, though the pairs gave 105, 82 and 95%. The p99 is 8% higher by the medians, and 12% by the means, so the goal of a tenth is neither clearly met nor missed.
 Uploading entries as they are would save most of the 3.2 µs, and is untried. With one base scanned after another, the p99 was 11.2 ms, beside 11.1 with none.
 

@@ -1,7 +1,7 @@
 # The fast path, step by step
 
 [Soft claims](soft-claims.md) has the problem and the prototypes. This is what each step then gave, what we tried that gave nothing,
-and where the time still goes. [The results](../docs/results/one-machine.md) have the runs that follow the rules. Those here are single runs
+and where the time still goes. [The results](runs-one-machine.md) have the runs that follow the rules. Those here are single runs
 of 8 to 30 s on a quiet 32-core virtual machine, with the generator and three synced replicas on it. CPU is µs a settle, as workers + store.
 
 ## The steps

@@ -41,7 +41,7 @@ gives the connection to hyper, for good, at anything else. That includes `tracep
 
 ## On an idle machine
 
-`679eb3a4` and then `fee8e42e`, in three alternate runs by [the performance page's method](../docs/performance.md#with-tls-and-tokens). Each had its own generator.
+`679eb3a4` and then `fee8e42e`, in three alternate runs by [the performance page's method](runs-headlines.md#with-tls-and-tokens). Each had its own generator.
 Over 70 commits lie between them, [the store's](store-tail.md#on-an-idle-machine) among them, so no row is one change's own gain.
 
 | Load | Done a second | p99 ms | Workers' µs | Store's | Generator's |

@@ -39,7 +39,7 @@ For the same reason we kept 2 ms, though 4 suits these tunnels better.
 
 A thin worker's CPU goes by its turns more than by its calls. At 240,000, spacing them by 1.5 ms took it from 173 µs to 149, and by 3 ms to 136.
 
-Admission and the store's cache changed in the same hours, so [the results](../docs/results/many-machines.md) are not this change's alone.
+Admission and the store's cache changed in the same hours, so [the results](runs-many-machines.md) are not this change's alone.
 
 ## A bad gateway
 

@@ -1,6 +1,6 @@
 # Generations at size
 
-[Generations](generations.md) were built, and measured only on a few million keys. [The results](../docs/results/large-tables.md) have 125 million on a node. This is what had to change.
+[Generations](generations.md) were built, and measured only on a few million keys. [The results](runs-large-tables.md) have 125 million on a node. This is what had to change.
 
 ## Loading billions of keys
 

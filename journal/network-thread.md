@@ -1,7 +1,7 @@
 # From 100,000 a second towards 200,000
 
 [The fast path](fast-path.md) stopped at about half its goal, with a flat profile and a list of guesses. This is what we then measured, in the order that
-we found it. [The store's share](store-cpu.md) was worked on beside it. [The results](../docs/results/one-machine.md) have the runs that follow the rules.
+we found it. [The store's share](store-cpu.md) was worked on beside it. [The results](runs-one-machine.md) have the runs that follow the rules.
 
 Figures are **single runs** of 4 to 30 s on one 32-core Intel virtual machine, with six workers, three synced replicas and the generator on it. Books were not read.
 Two runs of one program differ by a third at p99, so only large differences mean anything. CPU is µs a settle.

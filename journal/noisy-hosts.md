@@ -1,7 +1,7 @@
 # The last third, and what the host does to it
 
 One machine held [140,000 settles a second](network-thread.md), against a goal of 200,000. This is the workers' side of closing that gap, and
-[the store's](store-cpu.md) mattered more. [The results](../docs/results/one-machine.md) have the runs that follow the rules. Those here are single runs of 4 to 30 s
+[the store's](store-cpu.md) mattered more. [The results](runs-one-machine.md) have the runs that follow the rules. Those here are single runs of 4 to 30 s
 on a 32-core AMD virtual machine, with books unread. CPU is µs a settle.
 
 ## The host is the largest term

@@ -80,7 +80,7 @@ busy machine. So **`--cache-mib` bounds what grows with the data, and not the wh
 ## Thirty minutes
 
 The run was repeated at `88da7a1`, at 14,000 a second, and nothing crept. It is in
-[the results](../docs/performance.md#half-an-hour).
+[the results](runs-headlines.md#half-an-hour).
 
 ## Trials
 

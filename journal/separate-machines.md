@@ -1,7 +1,7 @@
 # Separate machines
 
 One machine cannot lose power under a single node, drop packets, or hold 300 workers. So we
-rented virtual machines, three times, all before [soft claims](soft-claims.md). [The results](../docs/results/many-machines.md)
+rented virtual machines, three times, all before [soft claims](soft-claims.md). [The results](runs-many-machines.md)
 are from [a later run](hundreds-of-workers.md#on-46-machines).
 
 The first had machines of 8 cores and 32 GiB unless we say otherwise. In short: **no wrong

@@ -64,6 +64,6 @@ A bound on a call's age alone was ruled out on paper: it acts a second late, and
 
 ## After the fixes
 
-[Three runs of each](../docs/results/secured.md) at `240a58f2`, of which only one had a quiet host. Their rates differ from those above, and the old program was not run beside them.
+[Three runs of each](runs-secured.md) at `240a58f2`, of which only one had a quiet host. Their rates differ from those above, and the old program was not run beside them.
 At 100,000 a second, the store's part of a rolling upgrade had a worst second of 37 to 124 ms, where it had 610 at 50,000. Both ends of that upgrade were the new program. The workers' part had 71 to 537.
 Five times 250,000 left a goodput of 170,000 and 178,000, and 134,000 on a starved host.

@@ -43,7 +43,7 @@ against 10 and 5.5 times for the old program just before and after. That is one 
 
 ## On an idle machine
 
-`679eb3a4` and then `fee8e42e`, which has [the workers' changes](full-machine.md#on-an-idle-machine) too, in three alternate runs by [the performance page's method](../docs/performance.md#with-tls-and-tokens). Times are in ms.
+`679eb3a4` and then `fee8e42e`, which has [the workers' changes](full-machine.md#on-an-idle-machine) too, in three alternate runs by [the performance page's method](runs-headlines.md#with-tls-and-tokens). Times are in ms.
 
 | `steady` | Mean commit stage | p50 | p99 | The store's µs |
 |---|---|---|---|---|

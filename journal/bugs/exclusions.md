@@ -51,7 +51,7 @@ What can be kept is kept: a retry has the same first-sent time, as the API requi
 ## X7. Scale that was never run
 
 This is only stated. A few hundred workers took 12 s to over 20 s to recover from a deep overload. `hot-promo` on 40 workers gave bystanders a p99 of 1.3 s, and `storm-flood` was not run again.
-Two billion keys at 400,000 a second have never been run. None of [these](../../docs/performance.md) has been measured since the fixes here, and [38](38-one-record-group-stops-every-key.md) may or may not bear on the first.
+Two billion keys at 400,000 a second [have since been run](../whole-target.md), and missed their goals. None of [the others](../runs-headlines.md) has been measured since the fixes here, and [38](38-one-record-group-stops-every-key.md) may or may not bear on the first.
 
 ## X8. `go-on-without` loses what only that node had
 

@@ -49,8 +49,8 @@ When the meta group stops answering, those calls wait for half a second, once. I
 
 Calls that change tokens, code or the id window take up to 50 ms and a few round trips longer. They are refused as `unavailable` if the store does not answer within 5 s.
 
-## What is left
+## What that fix left
 
 A node that wakes and gets no answer from the store within half a second trusts its copy, for what is left of 5 s by its clock. It has heard the same, at the same readings of that clock, as a node
 that was never suspended and whose meta group is electing a leader. So it must let both calls in or refuse both, and to refuse would make every such election an outage of all keys.
-The test is `nor_does_one_that_wakes_to_find_the_store_out_of_reach`, in `crates/net/src/access/keyring.rs`, and is expected to fail.
+Its test, `nor_does_one_that_wakes_to_find_the_store_out_of_reach`, was expected to fail until [the later design](../revocation.md).

@@ -1,8 +1,10 @@
 # Overload, hot keys, storms and rival designs
 
-[The scenarios](../reference/benchmarks.md#scenarios) of `leaseflow bench`, at `ed6626e` unless we say otherwise. One 32-core AMD EPYC virtual machine held six workers, three store nodes and the generator.
+A record of past runs. [The performance page](../docs/performance.md) has the latest of each kind.
 
-**These runs are shorter and fewer than [the rules](../reference/benchmarks.md#how-it-is-measured) ask.** Each figure is one run, and its length is given. Every answer was checked and
+[The scenarios](../docs/reference/benchmarks.md#scenarios) of `leaseflow bench`, at `ed6626e` unless we say otherwise. One 32-core AMD EPYC virtual machine held six workers, three store nodes and the generator.
+
+**These runs are shorter and fewer than [the rules](../docs/reference/benchmarks.md#how-it-is-measured) ask.** Each figure is one run, and its length is given. Every answer was checked and
 none was wrong, but the books were not read. Waits are in ms.
 
 | Goal | Measured | |
@@ -36,7 +38,7 @@ leaseflow bench overload --scale 0.1 --answers-only --warm-up 2 --rate 216017 --
 
 The generator shares the cores, and at a million a second it could not keep time. Memory had not levelled off in a run this short, where the store's caches are still filling.
 Started cold at 198,700 a second, with no warm-up, three runs of 14 s kept up from the start, at a p99 of 20, 35 and 25 ms.
-[The journal](../../journal/metastable-overload.md) has the design, and [many machines](many-machines.md) has hundreds of workers.
+[The journal](metastable-overload.md) has the design, and [many machines](runs-many-machines.md) has hundreds of workers.
 
 ## One key with too much work
 
@@ -86,7 +88,7 @@ when the last wait over 250 ms ended, in seconds. That counts any later hiccup t
 
 ## Rivals
 
-At `c6a857d`, with switches that were not committed, on 4.2 million accounts. [The journal](../../journal/placement.md#each-heuristic-against-its-absence) has the smaller choices.
+At `c6a857d`, with switches that were not committed, on 4.2 million accounts. [The journal](placement.md#each-heuristic-against-its-absence) has the smaller choices.
 
 | | This design | No caching | Pinned by hash | Each batch run serially |
 |---|---|---|---|---|
@@ -96,4 +98,4 @@ At `c6a857d`, with switches that were not committed, on 4.2 million accounts. [T
 | `uniform` at 330,000 for 5 s, p99 | 34.6, 19.7 | 18.0, 16.9 | | |
 
 Pinning is a quick imitation, which left some requests unanswered, so part of its loss may be its own faults. For a settle, the precedence graph gains no more than the noise. It
-[pays for heavy workflows](../../journal/engine-thread.md#the-graph).
+[pays for heavy workflows](engine-thread.md#the-graph).

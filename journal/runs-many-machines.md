@@ -1,9 +1,11 @@
 # On many machines
 
+A record of past runs. [The performance page](../docs/performance.md) has the latest of each kind.
+
 ## Secured, on 2 billion keys
 
 **The whole target is not met.** These are single runs of `95fba7b3` with the unchanged `settle.ts`, TLS and tokens: 300 workers on 30 virtual machines of 6 cores, and 30 store nodes on as many.
-The round trip was 2 ms at p50 and 4 at p99, and a sync took 0.2 ms. p99 is that of the slowest of ten generators. [The journal](../../journal/whole-target.md) has the flags, every run and the causes.
+The round trip was 2 ms at p50 and 4 at p99, and a sync took 0.2 ms. p99 is that of the slowest of ten generators. [The journal](whole-target.md) has the flags, every run and the causes.
 
 | Goal | Found | Met |
 |---|---|---|
@@ -43,7 +45,7 @@ or a lost write. But p99 is above its goal, and recovery from a deep overload is
 | Generators | 7 | The batched protocol, with no learned routes and no TLS |
 
 Each had 6 cores. **They are poor for timing.** Every packet passes through a tunnel, which has one thread on each machine, and hosts took up to half of a machine's CPU.
-We rented 56, timed a loop on each, gave back the slowest seven, and gave the fastest to the store. [Two earlier sets](../../journal/gateways.md#on-worse-machines), which we did not choose so, could not hold 400,000 with an earlier admission controller.
+We rented 56, timed a loop on each, gave back the slowest seven, and gave the fastest to the store. [Two earlier sets](gateways.md#on-worse-machines), which we did not choose so, could not hold 400,000 with an earlier admission controller.
 
 ```sh
 leaseflow bench steady --url http://a:7400 --store-urls … --counters --books main --scale 1 \
@@ -67,7 +69,7 @@ Every answer was checked, but **the books were read only where we say so**.
 In the first, **the books balanced**, with 31.5 million receipts, and the worst second's p99 was 145 ms. When idle, the round trip was 1.2 ms at p50 and 3.3 at p99, and fdatasync took 0.11 and 0.25 ms.
 In the third, generators gathered requests for 1.8 and 3 ms by turns. The store merged few tables in these runs. While it does, it [cannot keep up](#overload) with the higher rates.
 
-p50 is nine round trips under load. p99 presumably belongs to the one settle in twenty that needs a key from another worker. Before [beats and gateways](../../journal/gateways.md),
+p50 is nine round trips under load. p99 presumably belongs to the one settle in twenty that needs a key from another worker. Before [beats and gateways](gateways.md),
 300 workers on other such machines served 329,000 a second at p99 369 ms and 191 µs.
 
 ### From 8 workers to 300
@@ -114,7 +116,7 @@ The first two rows came before we knew it, and take 400,000. One machine of work
 Nobody was fenced. At five times the peak the generators sent up to 1.7 s late, at p99. Memory includes the store's caches and its filters as they fill, so **no bound is shown**.
 
 **Afterwards, 300 workers left about 7% of the load unserved until they recovered, and 100 workers over half of it.** The store takes commits faster than it can write them back while it merges tables, and
-[the backlog outlasts the overload](../../journal/gateways.md#what-is-still-wrong).
+[the backlog outlasts the overload](gateways.md#what-is-still-wrong).
 
 ## Faults
 
@@ -156,13 +158,13 @@ One run at 200,000 settles a second, where a second's p99 was otherwise 60 to 14
 | The node that leads a journal group, a record group and the membership service is killed | 1,761 (2,703) | 122 (131) | |
 
 Every request was answered, within 8.6 s at most. With lost packets, the second that ended 3.4 s into the fault still had a p99 of 1.7 s, and one worker was fenced. With delays, one generator's p99 stayed
-high for 7 s, as it would if one or two of its 43 workers were stuck. In an earlier run, a killed leader took 2 s to pass, and [lost packets did far more harm](../../journal/gateways.md#a-bad-gateway).
+high for 7 s, as it would if one or two of its 43 workers were stuck. In an earlier run, a killed leader took 2 s to pass, and [lost packets did far more harm](gateways.md#a-bad-gateway).
 
 ## Not run
 
 - Three runs of anything but the peak.
-- Hot keys, spikes and storms, which were run [on one machine](scenarios.md).
-- More than 42 million accounts, or more than 105 s. An older design, at `59b55cc`, was run with [1.49 billion keys](../../journal/separate-machines.md#149-billion-keys),
-  and under [power losses that were shown to catch a missing sync](../../journal/separate-machines.md#power-loss-and-partitions).
+- Hot keys, spikes and storms, which were run [on one machine](runs-scenarios.md).
+- More than 42 million accounts, or more than 105 s. An older design, at `59b55cc`, was run with [1.49 billion keys](separate-machines.md#149-billion-keys),
+  and under [power losses that were shown to catch a missing sync](separate-machines.md#power-loss-and-partitions).
 
-[PostgreSQL from one shard to four](postgresql.md#on-separate-machines) has its own page. Nothing here is extrapolated.
+[PostgreSQL from one shard to four](runs-postgresql.md#on-separate-machines) has its own page. Nothing here is extrapolated.

@@ -1,10 +1,12 @@
 # Leaseflow on PostgreSQL
 
-**Apart from its first section, this page was measured on the old design, from before [soft claims](../../journal/soft-claims.md).** Only `steady` on one shard
-[has been run again](one-machine.md#with-postgresql-as-the-store), and its throughput was no lower.
+A record of past runs. [The performance page](../docs/performance.md) has the latest of each kind.
+
+**Apart from its first section, this page was measured on the old design, from before [soft claims](soft-claims.md).** Only `steady` on one shard
+[has been run again](runs-one-machine.md#with-postgresql-as-the-store), and its throughput was no lower.
 
 Measured at `59b55cc`, with PostgreSQL 15. Each shard is a primary and two standbys. **Every promise was kept, and
-neither goal for speed is met.** [Which store to choose](../operations/postgresql.md#which-store).
+neither goal for speed is met.** [Which store to choose](../docs/operations/postgresql.md#which-store).
 
 ## On separate machines
 
@@ -29,7 +31,7 @@ about 3 ms at p50 and 13 ms at p99. Fees are counters, and there were 841,000 ac
 | | | 100,000 | 98,656 | 23 | 8,028 | 8,761 unanswered. One worker's host took 38% of its CPU. |
 
 So three of these machines running the built-in store did the work of twelve running PostgreSQL, at a fifth of the median wait. Three shards were not run.
-Runs this short hide checkpoints and vacuum, so PostgreSQL's figures are generous. The servers had the benchmark's [usual settings](../../tools/bench/src/postgres_tuning.rs), and 4 GB of buffers.
+Runs this short hide checkpoints and vacuum, so PostgreSQL's figures are generous. The servers had the benchmark's [usual settings](../tools/bench/src/postgres_tuning.rs), and 4 GB of buffers.
 
 ## On 8 cores
 
@@ -113,7 +115,7 @@ host sends a search down, so these are rough: the serializable function also pas
 | Steal | 15 | 15 | 3 | 2 | 1 |
 
 A second shard gains little here, since it shares the same cores and disk.
-[The journal](../../journal/postgresql-store.md#where-the-rest-goes) says where the time goes.
+[The journal](postgresql-store.md#where-the-rest-goes) says where the time goes.
 
 ## On 32 cores
 
@@ -148,3 +150,22 @@ leaseflow bench steady --postgres 1 --workers 6 --scale 0.05 --rate 50000 --seco
 | Leaseflow, built-in store | 50,000 | 49,838 | 9.09 | 26.5 | 165 + 208 | 4 |
 
 Both runs on two shards were past their limit, with six servers on one disk. With the promo, 2,720 rides went unanswered.
+
+## Earlier runs on 8 cores
+
+On one 8-core
+machine, with everything on it:
+
+| Most rides a second | As usual | A fifth on one promo |
+|---|---|---|
+| A serializable stored function | 6,000 to 9,000 | 2,400 |
+| The same, [pipelined by hand](../docs/reference/benchmarks.md#against-postgresql-and-redis) under read committed | 28,000 to 32,000 | 23,000 to 30,000 |
+| Leaseflow on PostgreSQL | 19,000 to 27,000 | 14,000 to 19,000 |
+| Leaseflow on its own store | 40,000 to 44,000 | About 30,000 |
+
+Those are a few short runs on a noisy host, with a p99 of tens of milliseconds for the first, and up to
+seconds for the rest. At 10 ms the order changes: there Leaseflow on
+PostgreSQL did about 3,000, and both functions at least 8,000. [Later runs](#on-8-cores), on a busier host, were lower for all.
+
+[On separate machines](runs-postgresql.md#on-separate-machines) of 4 cores, one, two and four shards served 15,000, 30,000 and 61,000 rides a second,
+with a median wait of about 100 ms. The built-in store served 60,000 on three such machines instead of twelve, at 23 ms.

@@ -1,5 +1,7 @@
 # Large tables
 
+A record of past runs. [The performance page](../docs/performance.md) has the latest of each kind.
+
 **Ten times the old rides cost the store about the same, but thirty times cost half as much again.** Disk stays level with expiry, and a restart takes seconds.
 
 ## On an idle machine
@@ -37,7 +39,7 @@ The largest store also served the run with faults before its second, and the hos
 | `import` of 10 million small keys | 1 million a second | 1.01 to 1.05 million | Yes |
 | Restoring 120 million keys of real size | 1 million a second | 1.15 million | Yes |
 | A listing's first page | | 100 ms in the smallest store, and 131 in the largest | |
-| Settles beside 64 clients that only list | Not starved | A median wait of 1.4 to 6.5 s. That has since been [mended in part](../../journal/generations-at-size.md#listings-starved-payments). | **No** |
+| Settles beside 64 clients that only list | Not starved | A median wait of 1.4 to 6.5 s. That has since been [mended in part](generations-at-size.md#listings-starved-payments). | **No** |
 
 ## On a busy machine
 
@@ -48,5 +50,5 @@ These are single runs with no TLS, beside other work. Trust the bytes, and not t
 - **A ride that is settled** takes about 116 bytes once it is sealed.
 - **A page** of 100 names among 11 million keys took 142 ms, and 366 ms of the store's CPU. With `cab0d3a5` it took 139 and 364.
 - **A node is now filled with one write at a time.** At 20,000 settles a second that ran at 133 MB a second, where `dd` wrote 245, and p99 was no higher than before.
-- **Power cuts.** [`scripts/power-cuts`](../../scripts/power-cuts) cut a whole cluster four times in a migration, four in a split and its cleaning, and twice in an expiry.
+- **Power cuts.** [`scripts/power-cuts`](../scripts/power-cuts) cut a whole cluster four times in a migration, four in a split and its cleaning, and twice in an expiry.
   No key was lost and none came back. `verify` ran through the split, and kept all five promises.

@@ -1,6 +1,8 @@
 # Faults and overload, secured
 
-A plain build of `240a58f2`, with the machine and the cluster of [the performance page](../performance.md#with-tls-and-tokens). Each scenario ran three times.
+A record of past runs. [The performance page](../docs/performance.md) has the latest of each kind.
+
+A plain build of `240a58f2`, with the machine and the cluster of [the performance page](runs-headlines.md#with-tls-and-tokens). Each scenario ran three times.
 **The host took 0.1%, 5% and 38% as much CPU as the runs used**, and each cell is in that order, so its last figure says little. No answer was wrong, and outside the overload every request was answered.
 The books were read, and balanced, after the upgrade and in the last two rows.
 
@@ -8,7 +10,7 @@ The books were read, and balanced, after the upgrade and in the last two rows.
 leaseflow bench rolling-upgrade --tls --scale 0.1 --warm-up 5 --seconds 24 --rate 100000
 ```
 
-| [Scenario](../reference/benchmarks.md#scenarios) | `--rate` | `--seconds` | Figure | Runs | Goal |
+| [Scenario](../docs/reference/benchmarks.md#scenarios) | `--rate` | `--seconds` | Figure | Runs | Goal |
 |---|---|---|---|---|---|
 | `rolling-upgrade`, from this program held to the version before | 100,000 | 24 | Worst second's p99, ms | 131, 639, 127 | 100: **missed** |
 | `restarted-store` | 100,000 | 10 | The same | 38, 31, 206 | 50: met in two |

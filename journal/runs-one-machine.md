@@ -1,9 +1,11 @@
 # One machine
 
+A record of past runs. [The performance page](../docs/performance.md) has the latest of each kind.
+
 Commit `f4e7619` on a 32-core AMD EPYC virtual machine, with six workers, three store nodes and the load generator all on it.
 Settings are the defaults, and the protocol is the batched one unless we say otherwise. **No answer was wrong, and the books balanced whenever they were read.**
 
-[A later, secured cluster](secured.md) has its own figures for faults and overload.
+[A later, secured cluster](runs-secured.md) has its own figures for faults and overload.
 
 | Goal | Measured | |
 |---|---|---|
@@ -16,19 +18,19 @@ Settings are the defaults, and the protocol is the batched one unless we say oth
 | p99 ≤ 4 ms at 15,000 and at 60,000 | 2.5 and 3.4 ms | Met |
 | At 500 a second, the store takes under half a core | 0.56 cores | **Missed** |
 | Plain HTTP carries 100,000 at p99 ≤ 10 ms | 6.8 ms | Met |
-| Ten minutes with 300 million old receipts | [Only 41 million fit the disk](../../journal/store-memory.md#ten-minutes-on-large-tables). At 98,000 a second, p99 was 9 to 50 ms. | **Missed** |
+| Ten minutes with 300 million old receipts | [Only 41 million fit the disk](store-memory.md#ten-minutes-on-large-tables). At 98,000 a second, p99 was 9 to 50 ms. | **Missed** |
 | Stalled store nodes end no tenure | None | Met |
 | Normal waits 1 s after a store leader is killed, or 1.5 s with a worker | 0.9 s, and 1.0 s | Met, but not in every run |
 | A planned restart keeps each second's p99 under 50 ms | 81 ms, on a busy host | **Missed** |
 | On PostgreSQL, no less throughput than the old design | 65,381 against 62,103, both overloaded, at `ddd1481` | Met |
 
-Only the first table below follows [the rules](../reference/benchmarks.md#how-it-is-measured) for length and size. **Every other row is one short run**, which does
+Only the first table below follows [the rules](../docs/reference/benchmarks.md#how-it-is-measured) for length and size. **Every other row is one short run**, which does
 not include compaction. Each run had a new seed and a new cluster. Waits are in ms, and CPU is in µs a settle, as workers + store.
 
-At p50 and p99, fdatasync took 0.10 to 0.14 and 0.20 to 0.30 ms, and a round trip 0.14 to 0.19 and 0.21 to 0.85 ms. The machine shared its host, [which mattered more than any setting](../../journal/noisy-hosts.md).
+At p50 and p99, fdatasync took 0.10 to 0.14 and 0.20 to 0.30 ms, and a round trip 0.14 to 0.19 and 0.21 to 0.85 ms. The machine shared its host, [which mattered more than any setting](noisy-hosts.md).
 *Steal* is the seconds of CPU that the host took during a command, set-up included. One core for the whole of a long run would be 115.
 
-![p99 against settles a second, for Leaseflow and PostgreSQL](../images/one-machine.svg)
+![p99 against settles a second, for Leaseflow and PostgreSQL](runs-one-machine.svg)
 
 ## 42 million accounts
 
@@ -36,7 +38,7 @@ At p50 and p99, fdatasync took 0.10 to 0.14 and 0.20 to 0.30 ms, and a round tri
 leaseflow bench steady --scale 1 --rate 200000
 ```
 
-These are all the runs of 60 s that were made, in order, and the books balanced after each. The first two are of `896cf6b`, whose [merges all came at once](../../journal/noisy-hosts.md#merges-came-together).
+These are all the runs of 60 s that were made, in order, and the books balanced after each. The first two are of `896cf6b`, whose [merges all came at once](noisy-hosts.md#merges-came-together).
 
 | | Offered | Done | Unanswered | p50 | p99 | p99.9 | Worst second's p99 | CPU | Steal | Seed |
 |---|---|---|---|---|---|---|---|---|---|---|
@@ -51,7 +53,7 @@ These are all the runs of 60 s that were made, in order, and the books balanced 
 | The same, `--counters` | 240,000 | 239,675 | 0 | 4.70 | 18.6 | 210 | 934 | 43 + 40 | 5 | 3086101595 |
 
 At 200,000 that is about 10,600 a second for each busy core. **Merges begin only in the last third of a run**, so a minute flatters the store, and 200,000 has not been held for longer.
-The [prototype](../../journal/soft-claims.md) ran for 30 s, between the first two rows.
+The [prototype](soft-claims.md) ran for 30 s, between the first two rows.
 
 ## Rate against waits
 
@@ -80,13 +82,13 @@ leaseflow bench steady --systems postgres-pipelined --scale 0.1 --seconds 8 --wa
 
 | System | Offered | p50 | p99 | CPU | Steal |
 |---|---|---|---|---|---|
-| [Pipelined PostgreSQL](../reference/benchmarks.md#against-postgresql-and-redis) | 20,000 | 1.98 | 3.36 | 388 | 0 |
+| [Pipelined PostgreSQL](../docs/reference/benchmarks.md#against-postgresql-and-redis) | 20,000 | 1.98 | 3.36 | 388 | 0 |
 | | **28,000** | 2.40 | 5.31 | 346 | 2 |
 | | 40,000 | 7.87 | 25.2 | 262 | 37 |
 | With `--global-promo 0.2` | **20,000** | 2.04 | 3.89 | 401 | 0 |
 | | 32,000 | 3.46 | 84.5 | 313 | 14 |
-| The design before [soft claims](../../journal/soft-claims.md), `eb77ac0`, on four workers | **30,000** | 2.75 | 9.66 | 165 + 313 | 0 |
-| [The baseline](../../journal/baseline.md), `d4bd2ee`, on four workers and 0.8 million accounts | **8,000** | 3.68 | 7.46 | 517 + ? | 1 |
+| The design before [soft claims](soft-claims.md), `eb77ac0`, on four workers | **30,000** | 2.75 | 9.66 | 165 + 313 | 0 |
+| [The baseline](baseline.md), `d4bd2ee`, on four workers and 0.8 million accounts | **8,000** | 3.68 | 7.46 | 517 + ? | 1 |
 
 So 185,000 is about 6 times `eb77ac0`, and at most 23 times the baseline. Redis, with every write synced, did not reach 7,000 within 10 ms on a slower machine, and was not run here.
 
@@ -118,7 +120,7 @@ A settle took the workers 85.8 µs with them (83.8 to 86.6), and 85.0 without (8
 
 Another 32-core AMD machine takes half as much CPU again for each settle. There `896cf6b` had a p99 of 10.2 ms at 100,000 a second and 27 at 140,000, and fell behind at 200,000, in runs of 6 s on 4.2 million accounts.
 
-At 70,000 a second on 42 million accounts, it was **no better than `c17ab39`**, from before [the store's new cache](../../journal/store-memory.md). In three alternate pairs of 30 s, its p99 was 8.7, 9.7 and 7.2 ms against 8.5, 6.8 and 6.9,
+At 70,000 a second on 42 million accounts, it was **no better than `c17ab39`**, from before [the store's new cache](store-memory.md). In three alternate pairs of 30 s, its p99 was 8.7, 9.7 and 7.2 ms against 8.5, 6.8 and 6.9,
 for the same CPU, though the host took more from its runs. The two were not compared there at a higher rate.
 
 ## With PostgreSQL as the store
