@@ -292,6 +292,11 @@ async fn a_cluster_of_d617ce4c_that_was_killed_in_a_split_opens_whole() {
     open_cluster("d617ce4c/cluster", 23, false).await;
 }
 
+#[tokio::test]
+async fn a_cluster_of_8b5f9a87_that_was_killed_in_a_split_opens_whole() {
+    open_cluster("8b5f9a87/cluster", 24, false).await;
+}
+
 async fn open_postgres(name: &str, version: u32) {
     let fixture = Fixture::unpack(name).await;
     // PostgreSQL may run as another user, who must be able to reach its folder.
@@ -334,6 +339,11 @@ async fn a_postgres_database_of_d617ce4c_opens_whole() {
     open_postgres("d617ce4c/postgres", 23).await;
 }
 
+#[tokio::test]
+async fn a_postgres_database_of_8b5f9a87_opens_whole() {
+    open_postgres("8b5f9a87/postgres", 24).await;
+}
+
 async fn open_dev(name: &str) {
     let fixture = Fixture::unpack(name).await;
     let address = format!("127.0.0.1:{}", fixture.place.base_port);
@@ -366,6 +376,11 @@ async fn a_dev_folder_of_d617ce4c_opens_whole() {
     open_dev("d617ce4c/dev").await;
 }
 
+#[tokio::test]
+async fn a_dev_folder_of_8b5f9a87_opens_whole() {
+    open_dev("8b5f9a87/dev").await;
+}
+
 async fn restore(name: &str) {
     restore_from(&Fixture::unpack(name).await, "backup").await;
 }
@@ -388,6 +403,11 @@ async fn an_archive_of_d617ce4c_is_restored_whole() {
     restore_archive("d617ce4c/archive").await;
 }
 
+#[tokio::test]
+async fn an_archive_of_8b5f9a87_is_restored_whole() {
+    restore_archive("8b5f9a87/archive").await;
+}
+
 async fn restore_archive(name: &str) {
     let mut fixture = Fixture::unpack(name).await;
     fixture.expected.answers.truncate(fixture.expected.archived);
@@ -402,6 +422,11 @@ async fn a_primary_and_a_standby_of_09bb36ff_go_on_with_their_archive() {
 #[tokio::test]
 async fn a_primary_and_a_standby_of_d617ce4c_go_on_with_their_archive() {
     go_on_with_archive("d617ce4c/archive").await;
+}
+
+#[tokio::test]
+async fn a_primary_and_a_standby_of_8b5f9a87_go_on_with_their_archive() {
+    go_on_with_archive("8b5f9a87/archive").await;
 }
 
 async fn go_on_with_archive(name: &str) {
@@ -428,6 +453,11 @@ async fn a_backup_of_09bb36ff_is_restored_whole() {
 #[tokio::test]
 async fn a_backup_of_d617ce4c_is_restored_whole() {
     restore("d617ce4c/backup").await;
+}
+
+#[tokio::test]
+async fn a_backup_of_8b5f9a87_is_restored_whole() {
+    restore("8b5f9a87/backup").await;
 }
 
 #[tokio::test]
