@@ -420,14 +420,21 @@ bool JS_HasWeakValue(JSContext *ctx, JSValueConst object)
 /* Whether the function this many calls up the stack was called as `it.name(a, b)`, or with `...`. */
 bool JS_IsMethodCall(JSContext *ctx, int levels_up, bool may_spread)
 {
-    JSStackFrame *caller = ctx->rt->current_stack_frame;
-    for (int level = 0; caller && level <= levels_up; level++)
-        caller = caller->prev_frame;
+    JSStackFrame *callee = ctx->rt->current_stack_frame;
+    for (int level = 0; callee && level < levels_up; level++)
+        callee = callee->prev_frame;
+    JSStackFrame *caller = callee ? callee->prev_frame : NULL;
     JSFunctionBytecode *code = caller ? JS_GetFunctionBytecode(caller->cur_func) : NULL;
     if (!code || !caller->cur_pc || caller->cur_pc < code->byte_code_buf + 3)
         return false;
     /* Each of these has a small operand of 16 bits. No shorter call ends with 0. */
     const uint8_t *call = caller->cur_pc - 3;
-    return call[2] == 0 &&
-           (*call == OP_call_method || *call == OP_tail_call_method || (may_spread && *call == OP_apply));
+    if (call[2] != 0)
+        return false;
+    if (*call == OP_apply)
+        return may_spread;
+    /* A bound function passes a copy of the arguments, which is not on the caller's stack. */
+    uintptr_t offset = (uintptr_t)callee->arg_buf - (uintptr_t)caller->var_buf;
+    return (*call == OP_call_method || *call == OP_tail_call_method) &&
+           offset < (code->var_count + code->stack_size) * sizeof(JSValue);
 }

@@ -18,11 +18,11 @@ pub(crate) const UNIX_MS_MIN: u64 = 1_000_000_000_000;
 
 /// Any time is, unless as Unix seconds it would be in the next ten years.
 ///
-/// Whole minutes are rather a length after 0, as in `(last ?? 0) + 21 * DAY`, which means at once.
+/// Whole days are rather a length after 0, as in `(last ?? 0) + 21 * DAY`, which means at once.
 pub(crate) fn is_unix_ms(at_ms: u64, now_unix_ms: u64) -> bool {
     let ahead = now_unix_ms..now_unix_ms.saturating_add(TIMER_DELAY_MS_MAX);
     !ahead.contains(&at_ms.saturating_mul(1000))
-        || at_ms.is_multiple_of(60_000)
+        || at_ms.is_multiple_of(86_400_000)
         || now_unix_ms <= UNIX_MS_MIN
 }
 

@@ -3,9 +3,10 @@
 function sorted(name, surplus) {
   if (surplus !== undefined) checkSurplus("tx.sorted(key)");
   host.openSorted(name);
+  // A method that was moved to another object is a callback there, and may get a surplus.
   return {
     get(key, surplus) {
-      if (surplus !== undefined) checkSurplus("get(sortKey)");
+      if (surplus !== undefined && this?.range) checkSurplus("get(sortKey)");
       return host.getEntry(name, key ?? null);
     },
     put(key, value, options) {
@@ -13,11 +14,11 @@ function sorted(name, surplus) {
       throw new TypeError("an entry of a collection cannot expire, so its put takes no options");
     },
     delete(key, surplus) {
-      if (surplus !== undefined) checkSurplus("delete(sortKey)");
+      if (surplus !== undefined && this?.range) checkSurplus("delete(sortKey)");
       return host.deleteEntry(name, key ?? null);
     },
     range(options, surplus) {
-      if (surplus !== undefined) checkSurplus("range(options)");
+      if (surplus !== undefined && this?.range) checkSurplus("range(options)");
       return host.range(name, options ?? {});
     },
   };

@@ -109,7 +109,9 @@ unsafe extern "C" fn dispatch(
     let (name, function) = FUNCTIONS[function as usize];
     let is_given = |index: &usize| argument(*index).kind() != Kind::Undefined;
     let result = ((1..count as usize).rfind(is_given))
-        .map_or(Ok(()), |last| surplus::check(call, context, name, last + 1, [&this, &third]))
+        .map_or(Ok(()), |last| {
+            surplus::check(call, context, name, last + 1, [&this, &second, &third])
+        })
         .and_then(|()| function(call, context, [&first, &second]));
     result.map_or(sys::JS_EXCEPTION, Handle::into_raw)
 }

@@ -15,19 +15,22 @@ pub(super) fn check(
     context: Context,
     function: &CStr,
     given: usize,
-    [this, third]: [&Handle; 2],
+    [this, second, third]: [&Handle; 3],
 ) -> Result<(), Thrown> {
     let has_object = given == 3 && third.kind() == Kind::Object;
     // A callback may pass on, with `...`, the index and the collection that it was given.
-    let is_written_out = || {
-        call.program.is_some_and(|it| this.is(&it.tx)) && is_method_call(context, 0, !has_object)
+    let is_written_out = |has_index: bool| {
+        call.program.is_some_and(|it| this.is(&it.tx))
+            && is_method_call(context, 0, !has_index && !has_object)
     };
     let rule = match (function.to_bytes(), given) {
-        (b"get" | b"delete" | b"expiresAt", 2..) if is_written_out() => {
+        (b"get" | b"delete" | b"expiresAt", 2..)
+            if is_written_out(matches!(second.kind(), Kind::Number(_))) =>
+        {
             c"tx.get, delete and expiresAt take one key, and no default or options"
         }
         (b"add" | b"take" | b"emit" | b"expire" | b"step", 3..)
-            if is_written_out() || has_object && !third.is_array() =>
+            if is_written_out(false) || has_object && !third.is_array() =>
         {
             c"tx.add, take, emit, expire and step take two arguments, and have no options"
         }

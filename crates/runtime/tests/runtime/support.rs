@@ -5,6 +5,7 @@ use std::fs;
 
 use leaseflow_protocol::Value;
 use leaseflow_protocol::request::Outcome;
+use leaseflow_protocol::workflow::SortedCall;
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Secret, Stop, Transaction};
 use leaseflow_runtime::{Bundle, CompileError, Limits, Sandbox, compile};
 
@@ -17,6 +18,11 @@ pub(crate) const NOT_HELD: &str = "not held";
 pub(crate) struct Keys(pub BTreeMap<String, Value>);
 
 impl Transaction for Keys {
+    /// Every collection is empty.
+    fn sorted(&mut self, _: &str, _: SortedCall) -> Result<Option<Value>, Stop> {
+        Ok(None)
+    }
+
     fn get(&mut self, key: &str) -> Result<Option<Value>, Stop> {
         if key == NOT_HELD { Err(Stop) } else { Ok(self.0.get(key).cloned()) }
     }

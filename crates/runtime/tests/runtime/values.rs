@@ -75,9 +75,60 @@ fn a_time_in_seconds_or_a_length_is_no_deadline() {
     early.now_unix_ms = 1000;
     let ending = load(&main_with("tx.expire('k', tx.now + 5)")).run(early, &mut Keys::default());
     assert_eq!(ending, committed("null"));
-    let slip = "export const hold = (tx) => tx.expire('k', 60 * 1000), result = 0";
-    let error = crate::settings::project(&[("main.ts", slip)]).in_sandbox("main.ts").unwrap_err();
-    assert!(error.contains("Unix milliseconds"), "{error}");
+}
+
+#[test]
+fn a_midnight_in_seconds_is_no_deadline() {
+    // Every 25th divides by 60,000, and every 1,000th is a whole number of days as a length too.
+    let ending = run_body(
+        "const today = Math.ceil(tx.now / 86_400_000);
+        let passed = 0;
+        for (let day = today + 1; day <= today + 1000; day++) {
+            try { tx.expire('k', day * 86_400); passed++ } catch {}
+        }
+        return passed",
+    );
+    assert_eq!(ending, committed("1"));
+}
+
+#[test]
+fn a_fixed_length_in_place_of_a_time_fails_the_deploy() {
+    let deploy = |hold: &str| {
+        let text = format!(
+            "const workflow = (it) => it; export const hold = {hold}, result = 0;
+            const MINUTE = 60 * 1000, HOLD = 5 * MINUTE + 500"
+        );
+        crate::settings::project(&[("main.ts", &text)]).in_sandbox("main.ts")
+    };
+    for slip in [
+        "(tx) => tx.expire('k', 60 * 1000)",
+        "(tx) => tx.expire('k', HOLD)",
+        "(tx) => tx.put('k', 1, { expiresAtMs: 60_000 })",
+        "(tx) => { const atMs = HOLD / 2; tx.schedule('hold', {}, { atMs, id: 'a' }) }",
+        "workflow((txn) => txn.expire('k', 60_000))",
+        "workflow({ run(t) { t.schedule('hold', {}, { atMs: MINUTE }) } })",
+    ] {
+        let error = deploy(slip).expect_err(slip);
+        assert!(error.contains("Unix milliseconds"), "{slip}: {error}");
+    }
+    for sound in [
+        "(tx) => tx.put('k', { expiresAtMs: HOLD }, { ttlMs: HOLD })",
+        "(tx) => tx.put('k', 1, { expiresAtMs: tx.now + HOLD })",
+        "(tx, last) => tx.schedule('hold', { atMs: HOLD }, { atMs: (last ?? 0) + HOLD })",
+        "(tx, options) => tx.schedule('hold', {}, { atMs: HOLD, ...options })",
+        "(tx, HOLD) => tx.expire('k', HOLD)",
+        "(tx) => { let at = HOLD; at += tx.now; tx.expire('k', at) }",
+        "(cache) => cache.expire('k', 60)",
+    ] {
+        deploy(sound).expect(sound);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_length_that_is_known_only_at_run_time_is_no_deadline() {
+    let ending = run_body("tx.expire('k', JSON.parse('60000'))");
+    assert!(aborted_saying(&ending, "exception", "Unix milliseconds"), "known issue: {ending:?}");
 }
 
 #[test]
@@ -97,10 +148,17 @@ fn a_method_of_tx_may_be_called_back_by_anything() {
         "({ read: tx.get }).read('a', 'name')",
         "'ab'.replace(/./g, tx.get)",
         "['a'].map((...all) => tx.get(...all))",
+        "({ read: tx.get.bind(tx) }).read('a', 0)",
+        "({ read: tx.sorted('s').get }).read('a', 0)",
+        "const s = tx.sorted('s'); ({ read: s.get.bind(s) }).read('a', 0)",
+        "Array.from(new Set(['a']), (...all) => tx.get(...all))",
         "[5, 6].forEach(tx.add.bind(tx, 'sum'))",
     ] {
         let ending = run_body(&format!("const each = (f) => f('a', 'name'); {body}"));
         assert_eq!(ending, committed("null"), "{body}");
+    }
+    for slip in ["tx.sorted('s').get('a', 0)", "tx.get('a', 0)", "tx.delete(...['a', 'b'])"] {
+        assert!(aborted_saying(&run_body(slip), "exception", "options"), "{slip}");
     }
     load("export const main = ((make) => make({ run() {} }, 'name'))(workflow)");
 }

@@ -1,0 +1,13 @@
+# Some callbacks into `tx` aborted after an upgrade
+
+**Found by** an independent check of the refusal of surplus arguments, which caused it.
+
+**How it showed.** A helper called `options.load(key, index)`, where `load` was `tx.get.bind(tx)` or a collection's `get`. That threw a `TypeError`, and so did `Array.from(set, (...all) => tx.get(...all))`. All three committed on `09bb36ff`.
+
+**Cause.** The interpreter took any method call whose `this` was `tx` for one that was written out, and a bound function supplies that `this`. Collections did not look at `this` at all.
+
+**Fix.** A call counts as written out only if its arguments lie on the caller's own stack, which a bound function's do not. Collections look at `this`. A spread whose second item is a number passes an index on.
+
+**Cost.** `tx.get(...[key, 0])` is not refused.
+
+**Test.** `a_method_of_tx_may_be_called_back_by_anything`.
