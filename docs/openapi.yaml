@@ -416,6 +416,8 @@ paths:
       operationId: restoreStep
       x-scope: admin
       summary: Take one step of a restore. It is for `leaseflow restore`, and may change.
+      parameters:
+        - { name: incarnation, in: query, schema: { type: string }, description: The store's when this run began. }
       requestBody:
         required: true
         content: { application/json: { schema: {} } }

@@ -4,7 +4,7 @@
 //! and then as of a moment before that. None takes effect after its call has ended.
 
 use bytes::Bytes;
-use leaseflow_protocol::load::{Load, LoadStep};
+use leaseflow_protocol::load::{Load, LoadStep, Stepped};
 use leaseflow_protocol::request::import_batches;
 use reqwest::Method;
 
@@ -32,18 +32,18 @@ impl Client {
 
     /// Takes one step of a restore, and gives how that then stands. It may be repeated.
     pub async fn take_load_step(&self, step: &LoadStep) -> Result<Load, Error> {
-        let body = serde_json::to_vec(step).expect("a step is plain data");
-        self.call(Method::POST, "/v1/restore", body).await
+        Ok(self.take_load_step_in(None, step).await?.load)
     }
 
-    /// Takes the last step. Gives what its tokens that are good are now called, if the worker says.
-    pub async fn end_load(&self, step: &LoadStep) -> Result<Option<Vec<String>>, Error> {
-        #[derive(serde::Deserialize)]
-        struct Ended {
-            token_names: Option<Vec<String>>,
-        }
+    /// The same, but it is refused unless the store is still the incarnation that a step has named.
+    pub async fn take_load_step_in(
+        &self,
+        incarnation: Option<&str>,
+        step: &LoadStep,
+    ) -> Result<Stepped, Error> {
+        let query = incarnation.map(|it| format!("?incarnation={it}")).unwrap_or_default();
         let body = serde_json::to_vec(step).expect("a step is plain data");
-        Ok(self.call::<Ended>(Method::POST, "/v1/restore", body).await?.token_names)
+        self.call(Method::POST, &format!("/v1/restore{query}"), body).await
     }
 
     /// Loads an encoded [batch](leaseflow_protocol::load::LoadBatch). It may be repeated.

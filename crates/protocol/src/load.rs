@@ -108,7 +108,7 @@ impl LoadStage {
     }
 }
 
-/// What `POST /v1/restore` takes. Each may be repeated, and is answered with the [`Load`].
+/// What `POST /v1/restore` takes. Each may be repeated, and is answered with [`Stepped`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum LoadStep {
@@ -129,6 +129,18 @@ pub enum LoadStep {
     Abandon,
     /// The same, if the load still has this revision. So one that comes late stops no later run.
     AbandonAt(u64),
+}
+
+/// How a load stands after a [`LoadStep`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stepped {
+    /// The load.
+    #[serde(flatten)]
+    pub load: Load,
+    /// What the tokens in the step are called here, if they are good. Earlier releases do not say.
+    pub token_names: Option<Vec<String>>,
+    /// A run gives this with its later steps, since what it has loaded may be in no other.
+    pub store_incarnation: Option<String>,
 }
 
 /// What `POST /v1/restore/batches` takes, in postcard.

@@ -30,7 +30,7 @@ use crate::shell::{Shell, misfit};
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const HAS_DATA: &str = "this cluster has data: keys, ids, events or timers; restore into a new one";
 const WAS_LOADED: &str = "this cluster has had a restore; restore into a new one";
-const IN_DOUBT: &str =
+pub(crate) const IN_DOUBT: &str =
     "the store was restarted or restored, and may have lost some of this restore; run it again";
 /// So many lead to billions of messages. Tenures' numbers must not be used up.
 const TENURES_MAX: u32 = 1 << 20;

@@ -128,6 +128,11 @@ impl Shell {
         self.store.incarnation().map_or(cluster_id.clone(), |it| format!("{cluster_id} ({it})"))
     }
 
+    /// As clients are told it.
+    pub(crate) fn store_incarnation(&self) -> Option<String> {
+        self.store.incarnation().map(|it| format!("{:x}", it.0))
+    }
+
     /// What it offers in a greeting.
     pub(crate) fn spoken(&self) -> Versions {
         Versions::own().from_floor(self.standing.borrow().view.version_floor)

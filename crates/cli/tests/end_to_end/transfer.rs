@@ -1,10 +1,14 @@
 //! `import` and `export`.
 
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::Write;
 use std::ops::Range;
+use std::process::Command;
 use std::thread;
 
 use futures::future::join_all;
+use leaseflow_cluster::Role;
 use reqwest::Method;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -213,4 +217,33 @@ async fn a_batch_that_is_held_up_is_written_only_if_its_import_is_still_running(
         }
         assert_eq!(worker.get("wallet").await, Some(json!(if is_killed { 600 } else { 500 })));
     }
+}
+
+#[tokio::test]
+async fn an_import_fails_if_the_store_may_have_gone_back_beneath_it() {
+    let test = TestCluster::start().await;
+    let (api, pipe) = (test.worker(0), test.place.path("lines"));
+    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let import = api.spawn(&test.place.path(""), &["import", "lines", "--parallel=1"]);
+    let mut lines = File::create(pipe).unwrap();
+    lines.write_all(numbered_lines(0..50_000).as_bytes()).unwrap();
+    eventually("a batch to be imported", async || api.get("key-0").await).await;
+
+    let stores = Vec::from_iter(test.cluster.with_role(Role::Store));
+    for node in &stores {
+        node.kill().unwrap();
+        node.forget_marker().unwrap();
+    }
+    for node in &stores[..2] {
+        node.start().await.unwrap();
+    }
+    let address = stores[0].peer_address.to_string();
+    eventually("the store to go on", async || {
+        let go_on = ["go-on-without", "2", "--stores", &address, "--accept-data-loss"];
+        (api.command(&go_on).code == Some(0)).then_some(())
+    })
+    .await;
+    api.put("later", json!(1)).await;
+    drop(lines);
+    import.finished().await.fails_saying("may have lost some of it");
 }

@@ -164,8 +164,7 @@ pub(crate) async fn publish(
 pub(crate) async fn list(shell: &Shell) -> Result<Deployments, Problem> {
     match shell.ask_store(Request::Meta(MetaRequest::Deployments)).await {
         Reply::Deployments(deployments) => {
-            let store_incarnation = shell.store.incarnation().map(|it| format!("{:x}", it.0));
-            Ok(Deployments { deployments, store_incarnation })
+            Ok(Deployments { deployments, store_incarnation: shell.store_incarnation() })
         }
         _ => Err(misfit()),
     }

@@ -5,16 +5,16 @@ use std::time::Duration;
 use axum::Json;
 use axum::body::Body;
 use leaseflow_net::access::tokens;
-use leaseflow_protocol::load::{Load, LoadBatch, LoadStage, LoadStep};
+use leaseflow_protocol::load::{LoadBatch, LoadStage, LoadStep, Stepped};
 use leaseflow_protocol::request::Problem;
 use leaseflow_protocol::standby::{Follow, Stage, StandbyStatus};
-use serde::Serialize;
+use serde::Deserialize;
 use tokio::time::{Instant, sleep};
 
 use super::call::{Call, malformed};
 use super::spelling::Failure;
 use crate::admin::deployments::off_the_runtime;
-use crate::loader::{Loader, load_batch};
+use crate::loader::{IN_DOUBT, Loader, load_batch};
 use crate::shell::Shell;
 use crate::standby::orders;
 
@@ -26,17 +26,19 @@ const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// Workers that have not begun a new tenure by then may be dead.
 const REJOINING_MAX: Duration = Duration::from_secs(2);
 
-#[derive(Serialize)]
-pub(super) struct Stepped {
-    #[serde(flatten)]
-    load: Load,
-    /// What the tokens in the step are called here, if they are good.
-    token_names: Vec<String>,
+#[derive(Deserialize)]
+struct StepQuery {
+    incarnation: Option<String>,
 }
 
 pub(super) async fn step(call: Call, body: Body) -> Result<Json<Stepped>, Failure> {
     let (step, _reservation) = call.reserved_json(body, BODY_BYTES_MAX).await?;
     let shell = &*call.shell;
+    // Another run may have begun the load again since, so that it is no longer in doubt.
+    let (StepQuery { incarnation }, store_incarnation) = (call.query()?, shell.store_incarnation());
+    if incarnation.is_some() && incarnation != store_incarnation {
+        return Err(malformed(IN_DOUBT).into());
+    }
     let sent = match &step {
         LoadStep::End { tokens, .. } => tokens.iter().map(|(hash, _)| *hash).collect(),
         _ => Vec::new(),
@@ -50,7 +52,8 @@ pub(super) async fn step(call: Call, body: Body) -> Result<Json<Stepped>, Failur
         let good =
             if sent.is_empty() { Vec::new() } else { tokens::read(&*shell.store).await.tokens };
         let restored = good.into_iter().filter(|(hash, _)| sent.contains(hash));
-        Ok(Stepped { load, token_names: restored.map(|(_, spec)| spec.name).collect() })
+        let token_names = Some(restored.map(|(_, spec)| spec.name).collect());
+        Ok(Stepped { load, token_names, store_incarnation })
     };
     call.change("the store did not answer in time", taking).await.map(Json)
 }

@@ -78,6 +78,7 @@ fn known_parameters(method: &Method, call: &str) -> Option<&'static [&'static st
         _ if call.starts_with("deployments") && method == Method::POST => None,
         "archive" if method == Method::DELETE => Some(&["revision"]),
         _ if call.starts_with("by-name/") => Some(&["name"]),
+        "restore" => Some(&["incarnation"]),
         "status" => Some(&["current"]),
         _ => Some(&[]),
     }

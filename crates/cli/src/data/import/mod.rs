@@ -65,6 +65,8 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     let first = new_id();
     let empty = Operation::Import { id: first.clone(), pairs: Vec::new() };
     client.load(empty).await.context("nothing was imported")?;
+    let incarnation = async || client.deployments().await.map(|it| it.store_incarnation);
+    let first_incarnation = incarnation().await.context("nothing was imported")?;
     let partition_count =
         args.parallel.map_or(PARTITIONS_PER_WORKER * args.remote.urls.len(), usize::from);
 
@@ -97,6 +99,10 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     sent.context(INCOMPLETE)?;
     let is_same_cluster = client.outcome(first).await != Ok(None);
     ensure!(is_same_cluster, "{INCOMPLETE}: another cluster now answers there");
+    ensure!(
+        incarnation().await.context(INCOMPLETE)? == first_incarnation,
+        "{INCOMPLETE}: the store was restarted or restored meanwhile, and may have lost some of it"
+    );
     dealt.await??;
     eprintln!("imported {} keys in {:.1?}", imported.get(), progress.elapsed());
     if let expired @ 1.. = expired.get() {

@@ -12,7 +12,7 @@ use leaseflow_archive::Part;
 use leaseflow_client::{Client, Error};
 use leaseflow_engine::{Requeue, is_backed_up, is_outbox};
 use leaseflow_protocol::Value;
-use leaseflow_protocol::load::{Load, LoadStage, LoadStep};
+use leaseflow_protocol::load::{Load, LoadStage, LoadStep, Stepped};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -83,6 +83,8 @@ struct Loading {
     target: Target,
     /// As it was when this run began.
     load: Load,
+    /// That of the store, then.
+    incarnation: Option<String>,
     window: Window,
 }
 
@@ -93,13 +95,14 @@ impl Target {
     ) -> Result<()> {
         let clients = self.remote.connect_to_each().await?;
         let begin = LoadStep::Begin(source.name);
-        let load = self.insist(async || clients[0].take_load_step(&begin).await).await?;
+        let Stepped { load, store_incarnation: incarnation, .. } =
+            self.insist(async || clients[0].take_load_step_in(None, &begin).await).await?;
         if load.stage == LoadStage::Ended {
             ensure!(!self.keep_closed, "this cluster is open already; restore into a new one");
             eprintln!("this backup has been restored here already; nothing was changed");
             let end =
                 LoadStep::End { source: load.source, tenures: 0, tokens: source.settings.tokens };
-            return self.end(&clients[0], &end).await;
+            return self.end(&clients[0], incarnation.as_deref(), &end).await;
         }
         if !self.with_tokens {
             source.settings.drop_stale_tokens();
@@ -108,7 +111,7 @@ impl Target {
             Window::through(clients.clone(), self.remote.timeout()),
             progress_bar("loading", source.part_count),
         );
-        let loading = Loading { clients, target: self, load, window };
+        let loading = Loading { clients, target: self, load, incarnation, window };
         let restored = loading.go_on(source.parts, source.settings, &progress).await;
         progress.finish_and_clear();
         restored.context("the restore is incomplete; run it again to go on")?;
@@ -120,8 +123,9 @@ impl Target {
     }
 
     /// Takes the last step, and names its tokens as the cluster does.
-    async fn end(&self, client: &Client, step: &LoadStep) -> Result<()> {
-        match self.insist(async || client.end_load(step).await).await? {
+    async fn end(&self, client: &Client, incarnation: Option<&str>, step: &LoadStep) -> Result<()> {
+        let ended = self.insist(async || client.take_load_step_in(incarnation, step).await).await?;
+        match ended.token_names {
             Some(names) if names.is_empty() => {}
             Some(names) => {
                 eprintln!(
@@ -174,7 +178,7 @@ impl Loading {
         settings.deploy(client, self.load.deployment).await?;
         let end =
             LoadStep::End { source: self.load.source.clone(), tenures, tokens: settings.tokens };
-        self.target.end(client, &end).await
+        self.target.end(client, self.incarnation.as_deref(), &end).await
     }
 
     /// Passes over the first few parts, and tells `loaded` how many are done.
@@ -217,7 +221,7 @@ impl Loading {
     async fn keep_advancing(&self, mut loaded: watch::Receiver<u64>) {
         while loaded.changed().await.is_ok() {
             let advance = LoadStep::Advance(self.load.source.clone(), *loaded.borrow());
-            drop(self.clients[0].take_load_step(&advance).await);
+            drop(self.clients[0].take_load_step_in(self.incarnation.as_deref(), &advance).await);
             sleep(ADVANCE_PAUSE).await;
         }
     }

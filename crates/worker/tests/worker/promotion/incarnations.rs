@@ -78,6 +78,27 @@ async fn a_restore_whose_store_has_gone_back_does_not_end_until_it_has_begun_aga
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_run_from_before_the_store_went_back_cannot_end_the_restore_that_began_again() {
+    let (store, source) = (TestStore::new(), || "backup".to_owned());
+    let begin = async |node: &Node| {
+        let begun = node.client.take_load_step_in(None, &LoadStep::Begin(source())).await;
+        begun.unwrap().store_incarnation
+    };
+    let node = incarnate(&store, 1, false).await;
+    let first = begin(&node).await;
+    node.worker.shutdown().await;
+    let node = incarnate(&store, 2, false).await;
+    let second = begin(&node).await;
+    let end = LoadStep::End { source: source(), tenures: 0, tokens: Vec::new() };
+    for step in [&LoadStep::Advance(source(), 6), &end] {
+        let refusal = node.client.take_load_step_in(first.as_deref(), step).await.unwrap_err();
+        assert!(refusal.to_string().contains("run it again"), "{refusal}");
+    }
+    let load = node.client.take_load_step_in(second.as_deref(), &end).await.unwrap().load;
+    assert_eq!((load.stage, load.parts), (LoadStage::Ended, 0));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_copy_of_a_standby_is_not_promoted_marked_or_not_and_the_standby_still_is() {
     let pair = Pair::start().await;
     let (store, url) = (TestStore::new(), format!("file://{}", pair.folder.path().display()));
