@@ -149,8 +149,8 @@ fn a_method_of_tx_may_be_called_back_by_anything() {
         "'ab'.replace(/./g, tx.get)",
         "['a'].map((...all) => tx.get(...all))",
         "({ read: tx.get.bind(tx) }).read('a', 0)",
-        "({ read: tx.sorted('s').get }).read('a', 0)",
-        "const s = tx.sorted('s'); ({ read: s.get.bind(s) }).read('a', 0)",
+        "({ read: tx.sorted('s').get }).read(['a'], 0)",
+        "const s = tx.sorted('s'); ({ read: s.get.bind(s) }).read(['a'], 0)",
         "Array.from(new Set(['a']), (...all) => tx.get(...all))",
         "[5, 6].forEach(tx.add.bind(tx, 'sum'))",
     ] {
