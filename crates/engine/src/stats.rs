@@ -62,6 +62,7 @@ counters! {
     ReadLeases "read_leases" "Read leases given",
     Revocations "revocations" "Times that a key's read leases were revoked",
     Splits "splits" "Times that a counter was split over workers",
+    ValueSplits "value_splits" "Those of them in which it was a plain value",
     Escrows "escrows" "Escrows of split counters that were opened",
     Merges "merges" "Times that a split counter was made whole again",
     Appends "appends" "Appends sent to the journal",

@@ -279,9 +279,7 @@ impl Leases {
     ) {
         let (line, value) = (cell.line, cell.value.take());
         let cached = &self.cache[line];
-        if let Some(event) =
-            Split::event(&cell.key, cached.record.value.as_deref(), value.as_deref())
-        {
+        for &event in Split::events(&cell.key, cached.record.value.as_deref(), value.as_deref()) {
             cx.stats.count(event);
         }
         if let Some((escrow_owner, offer)) =

@@ -125,16 +125,23 @@ impl Split {
     }
 
     /// What a write did to a counter, if it did more than count.
-    pub(crate) fn event(key: &Key, before: Option<&[u8]>, after: Option<&[u8]>) -> Option<Counter> {
+    pub(crate) fn events(
+        key: &Key,
+        before: Option<&[u8]>,
+        after: Option<&[u8]>,
+    ) -> &'static [Counter] {
         if key.space() == Space::Id {
-            return None;
+            return &[];
         }
         let [was_split, is_split] = [before, after].map(|value| value.is_some_and(Self::is_split));
         match (key.space(), was_split, is_split) {
-            (Space::User, false, true) => Some(Counter::Splits),
-            (Space::User, true, false) => Some(Counter::Merges),
-            (Space::Escrow, ..) if before.is_none() && after.is_some() => Some(Counter::Escrows),
-            _ => None,
+            (Space::User, false, true) if after.and_then(|it| Tag::Portion.strip(it)).is_some() => {
+                &[Counter::Splits, Counter::ValueSplits]
+            }
+            (Space::User, false, true) => &[Counter::Splits],
+            (Space::User, true, false) => &[Counter::Merges],
+            (Space::Escrow, ..) if before.is_none() && after.is_some() => &[Counter::Escrows],
+            _ => &[],
         }
     }
 }
