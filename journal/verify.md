@@ -234,3 +234,66 @@ Neither roll split a key or released one early before it was finalized. With eve
 - The first roll on PostgreSQL shows nothing: by the checker's mistake it swapped the servers' program too.
 
 Not covered: high rates, a loss of power, wrong clocks, zones, S3, faults of the standby itself, a promotion with the primary dead, sorted collections, the SDKs, and `make promises`.
+
+## `outside-check` on 15 machines
+
+In the program of `c17ab39` it catches two real bugs that have since been fixed: a timer that was dropped for the form of its id,
+and two deploys at once that dropped a workflow.
+
+**At `896cf6b` it found no broken promise.** Four clusters shared 15 separate machines, five for the stores, six for workers and four for
+clients. They met 68 faults, in two runs of about five minutes:
+
+| Store | Workers | Jobs | A store node's `cache-mib` |
+|---|---|---|---|
+| Three replicas | 4 | 2,324,000 | 8, then 128 |
+| Five replicas, with TLS and tokens | 4 | 1,160,000 | 600, then 16 |
+| Three replicas, with claims [through gateways](../docs/internals/soft-claims.md#gateways) | 48 | 1,470,000 | 32, then 8 |
+| PostgreSQL 15 with two standbys, with TLS and tokens at the workers | 4 | 603,000 | |
+
+Workers had caches of 2 to 64 MiB, so that keys went back to the store. Each cluster had an id window in one of its runs.
+Each met partitions of two and three sides, one-way cuts, lossy and slow links, pauses of up to 14 s, and kills.
+Each lost power: on a minority, on all while a minority lagged, again during the restart, and on every node. The built-in store also met empty disks,
+and old ones beside replicas that had missed writes, with the only good copy paused. Its groups were split under faults.
+A PostgreSQL standby was twice promoted while the old primary lived on. Every run had counters, cancels, events, timers, rival deploys,
+dead letters, dry runs, overload, exports and backups, of which 16 were restored. No node panicked or ended by itself.
+
+In the first run, the two machines whose folders had been copied without a sync came back from a loss of power with no identity file. Their nodes set
+their data aside and copied it from their peers, and five replicas took 12 s to serve again. With the copies synced, that did not recur.
+
+**The simulator failed 2 of 100,000 new seeds** at that commit, from 7,310,000,000 on. Neither had a wrong answer, and both pass now.
+In one [the check was wrong](bugs/t08-simulator-wanted-more-than-a-window-allows.md), and in the other
+[a request timed out](bugs/t07-a-long-burst-times-out-with-no-fault.md) where it should have been turned away.
+
+What it did not cover:
+
+- **A missing `fsync` of the built-in store's log.** The loss of power was emulated. It dropped unsynced writes from the page cache, but the log is written past that.
+- High rates. Each cluster was offered 600 to 4,000 jobs a second, with bursts of up to eight times that.
+- The retries of the Rust client and the SDKs, since the check makes its own calls.
+- Wrong clocks, full disks, damage within a file, adding or removing store nodes, several PostgreSQL shards, and TLS to PostgreSQL.
+- Any commit after `896cf6b`.
+
+## Counting features, and judging copies
+
+[A review](bugs/r2-62-verify-passed-with-features-unused.md) found that `verify` passed with features unused, and read nothing back from its archive.
+
+| Question | Chosen | Passed over |
+|---|---|---|
+| Which runs fail for an unused feature? | Only a full one, at the default rate or more, with no flags for workers | Every run. One of 30 s split a plain value five times, so some would split none. |
+| What counts? | Uses since the upgrade was finalized, which half of the faults follow | The whole run, which would hide a feature that the newest version breaks |
+| How is a split of a plain value seen? | A counter of its own | `leaseflow_splits_total`, which the load's two counters raise by themselves |
+| How do rows reach generations? | A `cache-mib` of 16 | The default share of memory, with which none had after 20 s |
+| What is a copy compared with? | The whole history again, with the copy's reads as the final ones, and also the primary's export | The export alone. It has no ids, and shares code with the archive's bases. |
+| Must the standby have every commit? | Those from before its promotion always, and later ones if it says so | Always. A busy machine can silence the primary for 4 s. |
+
+Bugs were planted by hand, to see each comparison fail on real processes:
+
+| The bug | What `verify` said |
+|---|---|
+| A load drops one id in a hundred | `ForgottenOutcome`, 30 times at the restore and 30 at the standby |
+| A load drops a warm list | `LostWrite` at both, and that their exports differ |
+| A load drops a timer's key, which no recorded job reads | The restore's export differs |
+| A load drops the writes during the promotion | "It claims every commit, and has 0 of the last 184" |
+| The feed leaves out one id in a hundred | `LostWrite` at the feed, 44 times |
+| The feed raises small additions to a counter | `WrongBooks` at the feed, and that it differs from the export |
+
+Two earlier plants showed nothing, since no job wrote that cold key or added that amount.

@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use std::thread::available_parallelism;
 
 use clap::Parser;
-use leaseflow_verify::{Args, Impact, Promise, Report, examine};
+use leaseflow_verify::{Args, Feature, Impact, Mirror, Promise, Report, examine};
 use tempfile::TempDir;
 use tokio::sync::Semaphore;
 
@@ -73,6 +73,18 @@ async fn one_fault_happens_and_no_more_if_the_time_is_up_at_once() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_copy_that_is_kept_by_the_feed_stays_right_across_faults() {
     others_take_over_in("kill-leader-and-worker,pause-worker", "--archive").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standby_a_restore_and_the_feed_agree_with_the_history_across_a_reboot_of_everything() {
+    let flags = "--archive --tls --reboots always";
+    let (report, _evidence) = promises_hold_across("restart-all,isolate-worker", flags).await;
+    for mirror in [Mirror::Feed, Mirror::Restore, Mirror::Standby] {
+        assert!(report.agrees_with(mirror), "{mirror}");
+    }
+    for feature in [Feature::Watches, Feature::Archive, Feature::StandbyFaults, Feature::Standby] {
+        assert!(report.usage.count(feature) > 0, "no {feature}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -4,17 +4,23 @@
 //! times come from the one clock of the process that recorded it. It holds only
 //! what a client can see, so it can be checked anywhere, any time later.
 
+use std::collections::BTreeMap;
+use std::fmt;
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
 use leaseflow_judge::Findings;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinHandle;
 
+use crate::Feature;
 use crate::workload::{Job, Number};
 
 /// Events waiting for the disk. When it is full, the load waits.
@@ -24,7 +30,16 @@ const QUEUED_EVENTS_MAX: usize = 16 << 10;
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Event {
     Call(Call),
+    /// A final read of a copy of the cluster.
+    CallAt(Mirror, Call),
+    Fed(Fed),
     Fault(Episode),
+    /// The features that the run must use.
+    Demanded(Vec<Feature>),
+    /// An upgrade was finalized, after so many uses of each feature.
+    Upgraded(BTreeMap<Feature, u64>),
+    /// Those of the whole run.
+    Used(BTreeMap<Feature, u64>),
     /// How many jobs of the bulk load committed in one second.
     Bulk {
         from_us: u64,
@@ -39,6 +54,36 @@ pub(crate) enum Event {
     },
     /// Nothing is in flight. Without this, a value may have a writer that was never recorded.
     End,
+}
+
+/// A copy of the cluster's data, made from its archive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Mirror {
+    /// What a reader of the change feed has kept.
+    Feed,
+    /// A new cluster that the archive was restored to.
+    Restore,
+    /// One that followed the archive, and was promoted.
+    Standby,
+}
+
+impl fmt::Display for Mirror {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str(match self {
+            Self::Feed => "the feed",
+            Self::Restore => "the restored archive",
+            Self::Standby => "the standby",
+        })
+    }
+}
+
+/// A stretch of the change feed that has no gap.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Fed {
+    pub ids: Vec<Number>,
+    /// It must have each write that was both sent and acknowledged within this time.
+    pub whole_us: Range<u64>,
 }
 
 /// One request and its answer.
@@ -147,6 +192,7 @@ pub(crate) struct Recorder {
     began: Instant,
     events: mpsc::Sender<Event>,
     has_committed: watch::Sender<bool>,
+    counts: Arc<Mutex<BTreeMap<Feature, u64>>>,
 }
 
 impl Recorder {
@@ -166,10 +212,16 @@ impl Recorder {
             }
             Ok(file.flush()?)
         });
-        Ok((
-            Self { began: Instant::now(), events, has_committed: watch::Sender::new(false) },
-            writing,
-        ))
+        let (has_committed, counts) = (watch::Sender::new(false), Arc::default());
+        Ok((Self { began: Instant::now(), events, has_committed, counts }, writing))
+    }
+
+    pub(crate) fn count(&self, feature: Feature, uses: u64) {
+        *self.counts.lock().entry(feature).or_default() += uses;
+    }
+
+    pub(crate) fn counts(&self) -> BTreeMap<Feature, u64> {
+        self.counts.lock().clone()
     }
 
     pub(crate) fn now_us(&self) -> u64 {

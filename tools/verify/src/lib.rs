@@ -10,8 +10,10 @@
 //! `docs/promises.md` says what is promised, and what would be seen if it failed.
 
 mod check;
+mod copies;
 mod deploy;
 mod faults;
+mod features;
 mod history;
 mod load;
 mod report;
@@ -27,9 +29,12 @@ use leaseflow_cluster::StoreKind;
 
 pub use check::Promise;
 pub use faults::Fault;
-pub use history::Episode;
-pub use report::{Impact, Report};
+pub use features::Feature;
+pub use history::{Episode, Mirror};
+pub use report::{Impact, Report, Usage};
 pub use run::examine;
+
+const DEFAULT_RATE: u32 = 1000;
 
 /// The command line of `leaseflow verify`.
 #[derive(Clone, Debug, clap::Parser)]
@@ -52,7 +57,7 @@ pub struct Args {
     #[arg(long)]
     seed: Option<u64>,
     /// Jobs started each second
-    #[arg(long, default_value_t = 1000, value_parser = value_parser!(u32).range(1..=1_000_000))]
+    #[arg(long, default_value_t = DEFAULT_RATE, value_parser = value_parser!(u32).range(1..=1_000_000))]
     rate: u32,
     /// Further jobs each second, on cold keys. They are checked as they are answered, and
     /// not recorded, so they may be many and go on for hours
@@ -76,7 +81,8 @@ pub struct Args {
     /// Secure the cluster, and keep making tokens and revoking them while they are in use
     #[arg(long, conflicts_with = "url")]
     tls: bool,
-    /// Turn the archive on, and keep a copy of the keys by its change feed, which is checked too
+    /// Turn the archive on, and check its feed, a restore of it and a standby [default: on, unless
+    /// --seconds or --faults is given]
     #[arg(long, conflicts_with = "url")]
     archive: bool,
     /// Added to each worker's command, such as "--lease-timeout-ms 200 --cache-mib 1"
@@ -117,6 +123,24 @@ impl Args {
     fn faults(&self) -> Vec<Fault> {
         let all = Fault::value_variants().iter().copied();
         self.faults.clone().unwrap_or_else(|| all.filter(|fault| self.allows(*fault)).collect())
+    }
+
+    /// Whether it goes through every fault, on a cluster of its own.
+    fn is_full(&self) -> bool {
+        self.seconds.is_none() && self.faults.is_none() && self.url.is_empty()
+    }
+
+    fn archives(&self) -> bool {
+        self.archive || self.is_full()
+    }
+
+    /// A shorter or lighter run may miss a feature by chance, and workers' flags may turn one off.
+    fn demanded_features(&self) -> Vec<Feature> {
+        if !self.is_full() || self.rate < DEFAULT_RATE || !self.worker_flags.is_empty() {
+            return Vec::new();
+        }
+        let all = Feature::value_variants().iter().copied();
+        all.filter(|feature| *feature != Feature::Generations || self.postgres.is_none()).collect()
     }
 
     fn upgrades(&self) -> bool {

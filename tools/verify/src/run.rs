@@ -20,15 +20,19 @@ use rand::rngs::StdRng;
 use rustix::process::{Resource, getrlimit};
 use tokio::time::sleep;
 
+use crate::copies::Copies;
 use crate::deploy::Deployer;
 use crate::faults::{Fault, Nemesis, Testbed};
 use crate::history::{Event, Recorder};
 use crate::load::{Bulk, Deadlines, Follower, Guests, Load, Posts, Watchers};
 use crate::workload::Mix;
-use crate::{Args, Report};
+use crate::{Args, Report, features};
 
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 const TASKS_PER_SORTED_TASK: u32 = 10;
+/// Rows reach generations only when a store node's buffers fill.
+const SMALL_CACHE_MIB: u32 = 16;
+const BULK_RATE_PER_CACHE_MIB: u32 = 200;
 const FILE_COUNT_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Loads a cluster, harms it if it is our own, and checks what it answered.
@@ -49,11 +53,13 @@ pub async fn examine(args: &Args) -> Result<Report> {
     let history = dir.join("history.jsonl");
     let (recorder, writing) = Recorder::create(&history)?;
     let recording = async {
+        recorder.record(Event::Demanded(args.demanded_features())).await;
         tokio::select! {
             recorded = record(args, seed, &dir, &recorder) => recorded?,
             shortage = shortage_of_files() => return Err(shortage),
             _ = tokio::signal::ctrl_c() => bail!("interrupted"),
         }
+        recorder.record(Event::Used(recorder.counts())).await;
         recorder.record(Event::End).await;
         Ok(())
     };
@@ -97,6 +103,10 @@ async fn start_unless_given(args: &Args, binary: &Path, dir: &Path) -> Result<Op
     }
     if args.faults().contains(&Fault::LoseStoreNode) {
         spec.store_flags.push("--replace-after=3s".into());
+    }
+    if args.is_full() && args.postgres.is_none() {
+        let cache_mib = SMALL_CACHE_MIB + args.bulk_rate / BULK_RATE_PER_CACHE_MIB;
+        spec.store_flags.push(format!("--cache-mib={cache_mib}"));
     }
     let release = if args.upgrades() { Release::before(binary) } else { Release::of(binary) };
     Ok(Some(Testbed::start(spec.run_by(&release)).await?))
@@ -143,6 +153,19 @@ fn nemesis<'a>(
     }
 }
 
+/// With no cluster of our own, this only lets the time pass.
+async fn harm(
+    args: &Args,
+    nemesis: Option<&mut Nemesis<'_>>,
+    copies: Option<&mut Copies<'_>>,
+) -> Result<()> {
+    match (nemesis, copies) {
+        (Some(nemesis), Some(copies)) => copies.harm_during(nemesis.run()).await,
+        (Some(nemesis), None) => nemesis.run().await,
+        (None, _) => sleep(args.duration()).map(Ok).await,
+    }
+}
+
 async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Result<()> {
     let binary = args.binary.clone().map_or_else(std::env::current_exe, Ok)?;
     let testbed = start_unless_given(args, &binary, dir).await?;
@@ -161,14 +184,12 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
     let watchers = Watchers::new(&urls, credentials)?;
     let watching = has_watches.then(|| watchers.start(recorder));
     let guests = Guests::new(&urls, own.as_ref(), recorder).await?;
-    let mut follower = Follower::new(args, &urls, credentials, dir, load.full_name("")).await?;
+    let mut follower = Follower::new(args, &urls, credentials, dir, load).await?;
+    let mut copies = Copies::start(args, testbed.as_ref(), dir, recorder, seed).await?;
 
     let [mut mix, mut sorted] = [Mix::new, Mix::sorted].map(|mix| mix(seed, urls.len()));
     let mut nemesis = testbed.as_ref().map(|it| nemesis(it, load, recorder, deployer, args, seed));
-    let faults = async {
-        let Some(nemesis) = &mut nemesis else { return sleep(args.duration()).map(Ok).await };
-        nemesis.run().await
-    };
+    let faults = harm(args, nemesis.as_mut(), copies.as_mut());
     let from = |version| await_version(version, &urls, credentials);
     let on_collections = load.generate(&mut sorted, args.rate.div_ceil(TASKS_PER_SORTED_TASK));
     let harmed = tokio::select! {
@@ -178,6 +199,7 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
         never = from(ClusterVersion::COLLECTIONS).then(|()| on_collections) => never,
         never = from(ClusterVersion::EXPIRY).then(|()| deadlines.generate(recorder)) => never,
         never = watchers.generate(), if has_watches => never,
+        never = features::scrape(testbed.as_ref(), recorder) => never,
         never = posts.generate() => never,
         never = guests.generate() => never,
         never = follower.follow(recorder) => never,
@@ -203,6 +225,10 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
         recorder.note(posts.drain().await).await;
         recorder.note(guests.check_counts().await).await;
         recorder.note(follower.compare().await).await;
+        follower.record_copy(load, [&mix, &sorted]).await;
+        if let Some(copies) = copies {
+            recorder.note(copies.compare(load, [&mix, &sorted]).await).await;
+        }
     }
     if let Some(nemesis) = nemesis.filter(|_| is_up) {
         nemesis.report_crashes(&[]).await;

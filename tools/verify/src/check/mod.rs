@@ -3,11 +3,12 @@
 //! Calls are taken one at a time and in any order, and each is reduced to a few
 //! words, so that hours of history fit in memory.
 
+mod feed;
 mod posts;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 pub use leaseflow_judge::Promise;
@@ -22,7 +23,7 @@ use leaseflow_judge::{Fate, Jobs};
 use serde::Deserialize;
 
 pub(crate) use self::posts::{Notice, PostLedger};
-use crate::history::{Call, Outcome, Purpose, Reply, Request};
+use crate::history::{Call, Fed, Outcome, Purpose, Reply, Request};
 use crate::workload::{BANK_CENTS, ListTail, Number, ON_PURPOSE, Testimony};
 
 const CANCELLED: &str = "cancelled";
@@ -37,6 +38,9 @@ pub(crate) struct Checker {
     lists: Lists,
     books: Books,
     counters: Counters,
+    /// The jobs that have an id, and committed a write.
+    writers: BTreeSet<Number>,
+    fed: Vec<Fed>,
     findings: Findings,
 }
 
@@ -81,6 +85,9 @@ impl Checker {
         let told = Decision { outcome: (digest.finish(), fate), author, known: call.answered_us };
         let is_news = self.ids.observe_outcome(id, (ask, telling), told, &mut self.findings);
         if is_news && let Some(testimony) = testimony {
+            if fate == Fate::Committed && testimony.has_writes() {
+                self.writers.insert(testimony.number);
+            }
             self.hear(&testimony, fate, call);
         }
     }
@@ -176,6 +183,7 @@ impl Checker {
     pub(crate) fn finish(mut self) -> Findings {
         self.ids.check(|job| self.sent_under.get(&job).copied(), &mut self.findings);
         self.settle();
+        self.check_feed();
         let mut order = Order::new(&self.jobs);
         self.lists.check(&self.jobs, &mut order, &mut self.findings);
         self.books.check(&mut self.findings);

@@ -15,6 +15,7 @@ mod network;
 mod node_faults;
 mod operations;
 mod postgres;
+mod standby;
 mod testbed;
 mod upgrades;
 mod victims;
@@ -31,6 +32,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 pub use self::catalogue::Fault;
+pub(crate) use self::standby::harm;
 pub(crate) use self::testbed::Testbed;
 use crate::deploy::Deployer;
 use crate::history::{Episode, Event, Recorder};

@@ -4,10 +4,11 @@
 
 use std::collections::HashMap;
 use std::fmt;
+use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use leaseflow_client::{Credentials, Lease};
+use anyhow::{Context, Result, bail};
+use leaseflow_client::{Client, Credentials, Lease};
 use leaseflow_cluster::{Cluster, Guard, Node, Release, Role, Spec};
 use leaseflow_harness::Ports;
 use parking_lot::Mutex;
@@ -42,6 +43,8 @@ pub(crate) struct Testbed {
     /// What nodes are started with from now on, by name. Any other runs as it did at first.
     installed: Mutex<HashMap<String, Program>>,
     http: reqwest::Client,
+    /// The first after its own.
+    pub next_port: u16,
     _ports: Option<Ports>,
 }
 
@@ -52,14 +55,14 @@ impl Testbed {
         let port_count = node_ports + Network::port_count(spec.workers, spec.stores);
         let ports = (spec.base_port == 0).then(|| Ports::reserve(port_count)).transpose()?;
         spec.base_port = ports.as_ref().map_or(spec.base_port, Ports::base);
-        u16::try_from(usize::from(spec.base_port) + port_count)
+        let next_port = u16::try_from(usize::from(spec.base_port) + port_count)
             .with_context(|| format!("{port_count} ports do not fit; pass a lower --base-port"))?;
         let network = Network::default();
         spec.router = network.router(spec.base_port + node_ports as u16);
         let cluster = Cluster::up(&spec).await?.down_on_drop();
         let http = cluster.credentials().http(&cluster.worker_urls()[0])?;
         let http = http.timeout(QUESTION_TIMEOUT).build()?;
-        Ok(Self { cluster, network, installed: Mutex::default(), http, _ports: ports })
+        Ok(Self { cluster, network, installed: Mutex::default(), http, next_port, _ports: ports })
     }
 
     /// An administrator's, if the cluster is secured.
@@ -74,6 +77,14 @@ impl Testbed {
             command.env("LEASEFLOW_TLS_DIR", self.cluster.operator_dir());
         }
         command
+    }
+
+    pub(crate) fn binary(&self) -> &Path {
+        &self.cluster.spec.binary
+    }
+
+    pub(crate) async fn client(&self) -> Result<Client> {
+        Ok(Client::connect_with(self.worker_urls(), &self.credentials()).await?)
     }
 
     pub(crate) fn worker_urls(&self) -> Vec<String> {
@@ -108,7 +119,7 @@ impl Testbed {
         Ok(groups.map(String::from).collect())
     }
 
-    async fn metrics_of(&self, node: &Node) -> Result<String> {
+    pub(crate) async fn metrics_of(&self, node: &Node) -> Result<String> {
         Ok(self.http.get(format!("{}/metrics", node.url)).send().await?.text().await?)
     }
 
@@ -171,6 +182,11 @@ impl Testbed {
     pub(super) fn crashed(&self) -> impl Iterator<Item = &Node> {
         let nodes = self.cluster.nodes().iter();
         nodes.filter(|node| node.has_ended() && !self.network.is_marked_dead(&node.name))
+    }
+
+    pub(crate) fn ensure_no_crash(&self) -> Result<()> {
+        let Some(node) = self.crashed().next() else { return Ok(()) };
+        bail!("{} died by itself. {}", node.name, node.log_tail())
     }
 
     /// Ends every fault, and waits until every node is ready.

@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::testbed::Program;
 use super::{CALM, Damage, Nemesis, RECOVERY_TIMEOUT, disk};
+use crate::history::Event;
 
 /// Finalizing is given about this long, and twice as long after each crash, to be caught at every step.
 const FIRST_CRASH_AFTER: Duration = Duration::from_millis(4);
@@ -74,6 +75,7 @@ impl<'a> Nemesis<'a> {
             let after = client.upgrade().await?.version;
             ensure!(after > before, "finalizing left the cluster at version {after}");
             self.is_upgrading = false;
+            self.recorder.record(Event::Upgraded(self.recorder.counts())).await;
             steps.push("upgrade every node, undo that, do it again".to_owned());
             steps
                 .push(format!("finalize version {after} through crashes ({})", crashes.join(", ")));

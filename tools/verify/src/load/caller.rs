@@ -12,7 +12,8 @@ use reqwest::StatusCode;
 use serde::Deserialize;
 use tokio::sync::Semaphore;
 
-use crate::history::{Call, Event, Outcome, Purpose, Recorder, Reply, Request, Transport};
+use crate::Feature;
+use crate::history::{Call, Event, Mirror, Outcome, Purpose, Recorder, Reply, Request, Transport};
 use crate::workload::Number;
 
 /// Each takes a socket. Beyond this, calls go by the batched protocol.
@@ -34,7 +35,9 @@ pub(super) struct Caller {
     pub prefix: String,
     workers: Vec<Worker>,
     http: reqwest::Client,
-    recorder: Recorder,
+    pub recorder: Recorder,
+    /// What the workers belong to, if not to the cluster itself.
+    pub mirror: Option<Mirror>,
 }
 
 struct Worker {
@@ -59,6 +62,7 @@ impl Caller {
             workers: urls.iter().map(worker).collect::<Result<_>>()?,
             http: http.timeout(HTTP_PATIENCE).build()?,
             recorder,
+            mirror: None,
         })
     }
 
@@ -80,10 +84,20 @@ impl Caller {
             (Transport::Batched, reply_of(answer))
         };
         let (answered_us, is_final) = (self.recorder.now_us(), reply.is_final());
+        if let Reply::Decided { outcome: Outcome::Committed { .. }, replayed: false } = reply
+            && matches!(request, Request::Run { job, .. } if job.is_on_collections())
+            && purpose != Purpose::Final
+        {
+            self.recorder.count(Feature::Collections, 1);
+        }
         let request = request.clone();
         let call =
             Call { number, purpose, worker, transport, sent_us, answered_us, request, reply };
-        self.recorder.record(Event::Call(call)).await;
+        let event = match self.mirror {
+            Some(mirror) => Event::CallAt(mirror, call),
+            None => Event::Call(call),
+        };
+        self.recorder.record(event).await;
         is_final
     }
 

@@ -15,6 +15,7 @@ use serde_json::json;
 use tokio::time::sleep;
 
 use super::CALL_TIMEOUT;
+use crate::Feature;
 use crate::history::{Event, Recorder};
 
 const PAUSE: Duration = Duration::from_millis(10);
@@ -70,6 +71,7 @@ impl Deadlines {
         let (lives, findings) = &mut *self.judged.lock();
         match serde_json::from_slice::<Option<Sighting>>(testimony) {
             Ok(Some(seen)) => {
+                recorder.count(Feature::Expiry, seen.found.is_none().into());
                 lives.observe(seen, [sent_us, recorder.now_us()], own_ms + TOLERANCE_MS, findings);
             }
             Ok(None) => {}

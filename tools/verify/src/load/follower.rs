@@ -1,10 +1,11 @@
 //! A reader of the change feed, which keeps a copy of the load's keys as a warehouse would.
 //!
 //! No id may come twice, no list may skip an append, and every bank must balance at every cut. In
-//! the end the copy must equal an export. A breach is recorded as trouble.
+//! the end the copy must equal an export. A breach is recorded as trouble. The ids and the copy
+//! also go into the history, to be judged against what the clients were told.
 
-use std::collections::{BTreeMap, HashSet};
-use std::path::{self, Path};
+use std::collections::HashSet;
+use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::TryStreamExt;
@@ -15,10 +16,12 @@ use serde::Deserialize;
 use serde_json::{Deserializer, Value};
 use tokio::time::{sleep, timeout};
 
-use super::{RETRY_PAUSE_MAX, STALL_TIMEOUT};
-use crate::Args;
-use crate::history::Recorder;
-use crate::workload::{BANK_CENTS, BANK_COUNT};
+use super::values::{self, Change, Values};
+use super::{Load, RETRY_PAUSE_MAX, STALL_TIMEOUT};
+use crate::copies::archive_url;
+use crate::history::{Event, Fed, Mirror, Recorder};
+use crate::workload::{BANK_CENTS, BANK_COUNT, Mix};
+use crate::{Args, Feature};
 
 const KEEP_MS: u64 = 60 * 60 * 1000;
 /// A job that nobody waited for may still commit between the feed's end and the export.
@@ -29,15 +32,17 @@ pub(crate) struct Follower(Option<Reader>);
 
 struct Reader {
     client: Client,
-    /// Until the archive is on, which an upgrade puts off.
+    /// Until the archive is on.
     setting: Option<Setting>,
     prefix: String,
     /// `None` at first, and after a gap.
     cursor: Option<String>,
-    /// By key, and then by sort key.
-    copy: BTreeMap<(String, String), Value>,
+    copy: Values,
+    /// When the copy was last exported.
+    exported_us: u64,
+    /// Those since then.
     ids: HashSet<String>,
-    transactions: u64,
+    recorder: Recorder,
     cuts: u64,
     gaps: u64,
 }
@@ -52,43 +57,31 @@ struct Line {
     gap: Option<Value>,
 }
 
-/// Or a line of an export.
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-struct Change {
-    key: String,
-    #[serde(default)]
-    sort_key: Value,
-    value: Option<Value>,
-    add: Option<i64>,
-}
-
 impl Follower {
     pub(crate) async fn new(
         args: &Args,
         urls: &[String],
         credentials: &Credentials,
         dir: &Path,
-        prefix: String,
+        load: &Load,
     ) -> Result<Self> {
-        if !args.archive {
+        if !args.archives() {
             return Ok(Self(None));
         }
-        let url = format!("file://{}", path::absolute(dir.join("archive"))?.display());
+        let url = archive_url(dir)?;
         let mut reader = Reader {
             client: Client::connect_with(urls, credentials).await?,
             setting: Some(Setting { url, keep_ms: KEEP_MS }),
-            prefix,
+            prefix: load.full_name(""),
             cursor: None,
-            copy: BTreeMap::new(),
+            copy: Values::new(),
+            exported_us: 0,
             ids: HashSet::new(),
-            transactions: 0,
+            recorder: load.caller.recorder.clone(),
             cuts: 0,
             gaps: 0,
         };
-        if !args.upgrades() {
-            reader.catch_up().await?;
-        }
+        reader.catch_up().await?;
         Ok(Self(Some(reader)))
     }
 
@@ -103,24 +96,36 @@ impl Follower {
     /// Reads the feed to its end, and fails unless the copy is then what the cluster has.
     pub(crate) async fn compare(&mut self) -> Result<()> {
         let Some(reader) = &mut self.0 else { return Ok(()) };
-        let mut complaint = String::new();
+        let (asked_us, mut compared) = (reader.recorder.now_us(), Ok(()));
         for _ in 0..COMPARISONS_MAX {
             reader.catch_up().await?;
-            let (exported, _) = reader.export().await?;
-            let mut names = exported.keys().chain(reader.copy.keys());
-            let Some(name) = names.find(|name| exported.get(name) != reader.copy.get(name)) else {
-                let Reader { transactions, cuts, gaps, .. } = reader;
-                eprintln!("the feed has had {transactions} commits, {cuts} cuts and {gaps} gaps");
-                return Ok(());
-            };
-            let (fed, stored) = (reader.copy.get(name), exported.get(name));
-            complaint = format!("by the feed {name:?} is {fed:?}, but it is {stored:?}");
+            compared = values::ensure_same(&reader.copy, &reader.export().await?.0);
+            if compared.is_ok() {
+                break;
+            }
         }
-        bail!(complaint)
+        eprintln!("the feed has had {} cuts and {} gaps", reader.cuts, reader.gaps);
+        reader.record_ids(asked_us).await;
+        compared.context(Mirror::Feed)
+    }
+
+    /// Puts the copy in the history.
+    pub(crate) async fn record_copy(&self, load: &Load, mixes: [&Mix; 2]) {
+        if let Some(reader) = &self.0 {
+            load.read_out(&reader.copy, mixes).await;
+        }
     }
 }
 
 impl Reader {
+    /// They must include every write since the export that was acknowledged by `until_us`.
+    async fn record_ids(&self, until_us: u64) {
+        // No job has the number 0, so the checker objects to it.
+        let number = |id: &String| id.strip_prefix(&self.prefix)?.parse().ok();
+        let ids = self.ids.iter().map(|id| number(id).unwrap_or(0)).collect();
+        self.recorder.record(Event::Fed(Fed { ids, whole_us: self.exported_us..until_us })).await;
+    }
+
     async fn catch_up(&mut self) -> Result<()> {
         timeout(STALL_TIMEOUT, self.insist(false)).await.context("the feed is stuck")?
     }
@@ -143,6 +148,9 @@ impl Reader {
         'afresh: loop {
             if self.cursor.is_none() {
                 let (copy, cursor) = self.export().await?;
+                // Nothing says which commits a gap has taken.
+                self.record_ids(self.exported_us).await;
+                self.exported_us = self.recorder.now_us();
                 (self.copy, self.cursor, self.ids) = (copy, Some(cursor), HashSet::new());
             }
             let (after, prefix) = (self.cursor.clone(), self.prefix.clone());
@@ -159,24 +167,19 @@ impl Reader {
         }
     }
 
-    async fn export(&self) -> Result<(BTreeMap<(String, String), Value>, String)> {
+    async fn export(&self) -> Result<(Values, String)> {
         let (chunks, cursor) = self.client.export_with_cursor(&self.prefix).await?;
-        let (lines, mut values) = (chunks.try_collect::<Vec<_>>().await?.concat(), BTreeMap::new());
-        for line in Deserializer::from_slice(&lines).into_iter() {
-            let Change { key, sort_key, value, .. } = line?;
-            values.insert((key, sort_key.to_string()), value.unwrap_or_default());
-        }
-        Ok((values, cursor))
+        Ok((values::read(chunks).await?, cursor))
     }
 
     fn apply(&mut self, Line { cursor, id, changes, resolved, gap }: Line) -> Result<()> {
         self.cursor = gap.is_none().then_some(cursor);
         self.gaps += u64::from(gap.is_some());
-        self.transactions += u64::from(!changes.is_empty());
+        self.recorder.count(Feature::Feed, u64::from(!changes.is_empty()));
         if let Some(id) = id.and_then(|id| self.ids.replace(id)) {
             bail!("the feed has {id} twice");
         }
-        for Change { key, sort_key, value, add } in changes {
+        for Change { key, sort_key, value, add, .. } in changes {
             let name = (key, sort_key.to_string());
             let old = self.copy.remove(&name).unwrap_or_default();
             let sum = add.map(|add| (old.as_i64().unwrap_or(0) + add).into());

@@ -10,6 +10,8 @@ mod deadlines;
 mod follower;
 mod guests;
 mod posts;
+mod readout;
+pub(crate) mod values;
 mod watchers;
 
 use std::sync::Arc;
@@ -32,7 +34,7 @@ pub(crate) use self::follower::Follower;
 pub(crate) use self::guests::Guests;
 pub(crate) use self::posts::Posts;
 pub(crate) use self::watchers::Watchers;
-use crate::history::{Purpose, Recorder, Request};
+use crate::history::{Mirror, Purpose, Recorder, Request};
 use crate::workload::{BANK_COUNT, HOT_KEYS, Job, Manner, Mix, Number, Step, Task};
 
 /// Tasks under way. At the bound the load waits, and so stops being an open loop.
@@ -72,6 +74,24 @@ impl Load {
             ids: Mutex::default(),
             has_given_up: AtomicBool::new(false),
         }))
+    }
+
+    /// The same load, for the final reads of a copy of the cluster.
+    pub(crate) fn at(
+        &self,
+        mirror: Mirror,
+        urls: &[String],
+        credentials: &Credentials,
+    ) -> Result<Self> {
+        let mut caller = Caller::new(urls, credentials, self.caller.recorder.clone())?;
+        (caller.prefix, caller.mirror) = (self.full_name(""), Some(mirror));
+        Ok(Self {
+            caller,
+            tasks: self.tasks.clone(),
+            last_number: self.last_number.load(Ordering::Relaxed).into(),
+            ids: self.ids.lock().clone().into(),
+            has_given_up: AtomicBool::new(false),
+        })
     }
 
     /// The cluster's name for one of the workload's keys.
@@ -123,7 +143,7 @@ impl Load {
 
     /// Reads every list and counter, audits every bank, and looks up every id ever sent.
     pub(crate) async fn read_everything(&self, mixes: [&Mix; 2]) -> Result<()> {
-        let lookups = std::mem::take(&mut *self.ids.lock()).into_iter().map(|id| {
+        let lookups = self.ids.lock().clone().into_iter().map(|id| {
             let envelope = self.envelope(Purpose::Final, id as usize);
             (Envelope { number: id, ..envelope }, Request::Outcome { id })
         });

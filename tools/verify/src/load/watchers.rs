@@ -18,6 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::{CALL_TIMEOUT, STALL_TIMEOUT};
+use crate::Feature;
 use crate::history::Recorder;
 
 const KEY_COUNT: usize = 16;
@@ -57,7 +58,7 @@ impl Watchers {
     pub(crate) fn start(self: &Arc<Self>, recorder: &Recorder) -> JoinSet<bool> {
         JoinSet::from_iter((0..WATCHER_COUNT).map(|watcher| {
             let (watchers, recorder) = (self.clone(), recorder.clone());
-            async move { recorder.note(watchers.watch(watcher).await).await }
+            async move { recorder.note(watchers.watch(watcher, &recorder).await).await }
         }))
     }
 
@@ -87,7 +88,7 @@ impl Watchers {
         timeout(STALL_TIMEOUT, all).await.map(drop).with_context(missed)
     }
 
-    async fn watch(&self, watcher: usize) -> Result<()> {
+    async fn watch(&self, watcher: usize, recorder: &Recorder) -> Result<()> {
         let (key, mut seen) = (watcher % KEY_COUNT, String::new());
         loop {
             let (workflow, arguments) = ("verify_watched".into(), self.arguments(key));
@@ -100,6 +101,7 @@ impl Watchers {
                     ensure!(result >= known, "a watch of {key} went back from {known} to {result}");
                     self.known[key].fetch_max(result, SeqCst);
                     self.told[watcher].store(result, SeqCst);
+                    recorder.count(Feature::Watches, 1);
                     seen = digest;
                 }
                 Answer::Refused(_) | Answer::Unknown(_) => sleep(RETRY_PAUSE).await,

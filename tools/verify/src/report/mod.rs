@@ -2,6 +2,10 @@
 //!
 //! A report is made from the history's file alone, so a saved one gives the same report.
 
+#[cfg(test)]
+mod tests;
+mod usage;
+mod verdict;
 mod waits;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,15 +14,14 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 
+pub use self::usage::Usage;
+use self::verdict::Verdict;
 pub use self::waits::Impact;
 use self::waits::{Stretch, Waits};
-use crate::check::{Checker, Findings, Promise};
-use crate::history::{self, Call, Event, Outcome, Reply};
-use crate::workload::Number;
+use crate::check::{Checker, Promise};
+use crate::history::{self, Event, Mirror, Outcome, Reply};
 
 const TIMELINE_ROWS_MAX: u64 = 60;
-/// The history has the rest, under the same job numbers.
-const CALLS_PER_JOB_MAX: usize = 6;
 const SECOND_US: u64 = 1_000_000;
 
 /// The result of checking one history. Print it for the whole story.
@@ -27,10 +30,12 @@ pub struct Report {
     pub impacts: Vec<Impact>,
     /// How many calls got each kind of answer, such as `committed` or `replayed`.
     pub answers: BTreeMap<String, u64>,
+    /// How much of each feature was used.
+    pub usage: Usage,
     troubles: Vec<(u64, String)>,
-    findings: Findings,
-    /// The calls of each job that a finding names.
-    evidence: BTreeMap<Number, Vec<Call>>,
+    verdict: Verdict,
+    /// The same history again, as if it had ended with the final reads of each copy.
+    copies: BTreeMap<Mirror, Verdict>,
     timeline: Vec<Stretch>,
     /// When each second of the bulk load began, and how many of its jobs committed.
     bulk: Vec<(u64, u64)>,
@@ -43,6 +48,7 @@ impl Report {
         let (mut checker, mut waits) = (Checker::default(), Waits::default());
         let (mut episodes, mut troubles, mut answers) = (Vec::new(), Vec::new(), BTreeMap::new());
         let (mut bulk, mut is_complete) = (Vec::new(), false);
+        let (mut usage, mut copies) = (Usage::default(), BTreeSet::new());
         for event in history::read(path)? {
             match event? {
                 Event::Call(call) => {
@@ -50,6 +56,11 @@ impl Report {
                     waits.observe(&call);
                     *answers.entry(kind_of(&call.reply)).or_default() += 1;
                 }
+                Event::CallAt(mirror, _) => _ = copies.insert(mirror),
+                Event::Fed(_) => {}
+                Event::Demanded(features) => usage.demanded = features,
+                Event::Upgraded(counts) => usage.observe_upgrade(counts),
+                Event::Used(counts) => usage.observe(counts),
                 Event::Fault(episode) => episodes.push(episode),
                 Event::Bulk { from_us, committed } => {
                     bulk.push((from_us, committed));
@@ -61,14 +72,16 @@ impl Report {
             }
         }
         ensure!(is_complete, "{} was cut short, so it proves nothing; run again", path.display());
-        let findings = checker.finish();
+        let verdict = Verdict::new(path, None, checker)?;
+        let judge = |mirror| Ok((mirror, Verdict::on_copy(path, mirror)?));
         let stretch_us = (waits.last_sent_us() / SECOND_US / TIMELINE_ROWS_MAX + 1) * SECOND_US;
         Ok(Self {
             impacts: waits.impacts(&episodes),
             answers,
             troubles,
-            evidence: gather_evidence(path, &findings)?,
-            findings,
+            usage,
+            verdict,
+            copies: copies.into_iter().map(judge).collect::<Result<_>>()?,
             timeline: waits.timeline(stretch_us),
             bulk,
             stretch_us,
@@ -77,12 +90,21 @@ impl Report {
 
     /// Whether nothing in the history speaks against `promise`.
     pub fn kept(&self, promise: Promise) -> bool {
-        self.findings.against(promise).next().is_none()
+        self.verdict.findings.against(promise).next().is_none()
     }
 
-    /// Whether every promise was kept, no node crashed by itself, and nothing hung.
+    /// Whether that copy was read, and had just what the history says that it must.
+    pub fn agrees_with(&self, mirror: Mirror) -> bool {
+        self.copies.get(&mirror).is_some_and(|verdict| verdict.findings.0.is_empty())
+    }
+
+    /// Whether every promise was kept, by each copy too, no node crashed by itself, nothing hung,
+    /// and each feature was used that had to be.
     pub fn passed(&self) -> bool {
-        self.troubles.is_empty() && Promise::ALL.into_iter().all(|promise| self.kept(promise))
+        self.troubles.is_empty()
+            && Promise::ALL.into_iter().all(|promise| self.kept(promise))
+            && self.copies.keys().all(|mirror| self.agrees_with(*mirror))
+            && self.usage.unused().is_empty()
     }
 
     fn write_timeline(&self, out: &mut Formatter<'_>) -> fmt::Result {
@@ -132,15 +154,28 @@ impl Report {
         for (at_us, message) in &self.troubles {
             writeln!(out, "\nTrouble at {}: {message}", Seconds(*at_us))?;
         }
-        for (anomaly, finding) in &self.findings.0 {
-            writeln!(out, "\n{anomaly:?}: {} found", finding.count)?;
-            for example in &finding.examples {
-                writeln!(out, "  {}", example.explanation)?;
-                let jobs: BTreeSet<_> = example.jobs.iter().collect();
-                for call in jobs.into_iter().filter_map(|job| self.evidence.get(job)).flatten() {
-                    write_call(out, call)?;
-                }
-            }
+        write!(out, "{}", self.verdict)?;
+        for (mirror, verdict) in self.copies.iter().filter(|(it, _)| !self.agrees_with(**it)) {
+            write!(
+                out,
+                "
+With the final reads of {mirror}:
+{verdict}"
+            )?;
+        }
+        if !self.copies.is_empty() {
+            writeln!(
+                out,
+                "
+Copies, against the history"
+            )?;
+        }
+        for &mirror in self.copies.keys() {
+            writeln!(
+                out,
+                "  {}   {mirror}",
+                if self.agrees_with(mirror) { "right" } else { "WRONG" }
+            )?;
         }
         Ok(())
     }
@@ -156,63 +191,19 @@ impl fmt::Display for Report {
         for (kind, count) in &self.answers {
             writeln!(out, "{count:10}  {kind}")?;
         }
+        write!(out, "{}", self.usage)?;
         self.write_findings(out)?;
         writeln!(out, "\nPromises")?;
         for promise in Promise::ALL {
             if self.kept(promise) {
                 writeln!(out, "  kept    {promise}")?;
             } else {
-                let anomalies: Vec<_> = self.findings.against(promise).collect();
+                let anomalies: Vec<_> = self.verdict.findings.against(promise).collect();
                 writeln!(out, "  BROKEN  {promise}: {anomalies:?}")?;
             }
         }
         Ok(())
     }
-}
-
-/// Reads the history again, rather than keep every call in memory for the few that matter.
-fn gather_evidence(path: &Path, findings: &Findings) -> Result<BTreeMap<Number, Vec<Call>>> {
-    let examples = findings.0.values().flat_map(|finding| &finding.examples);
-    let jobs = examples.flat_map(|example| &example.jobs);
-    let mut evidence: BTreeMap<_, Vec<Call>> = jobs.map(|&job| (job, Vec::new())).collect();
-    if evidence.is_empty() {
-        return Ok(evidence);
-    }
-    for event in history::read(path)? {
-        let Event::Call(call) = event? else { continue };
-        let mut jobs = [Some(call.number), call.request.id()].into_iter().flatten();
-        let job = jobs.find(|job| evidence.contains_key(job));
-        if let Some(calls) = job.and_then(|job| evidence.get_mut(&job)) {
-            add_if_news(calls, call);
-        }
-    }
-    Ok(evidence)
-}
-
-/// Retries and replays mostly say what has been said already.
-fn add_if_news(calls: &mut Vec<Call>, call: Call) {
-    let repeats = |earlier: &Call| match (&earlier.reply, &call.reply) {
-        (Reply::Decided { outcome, .. }, Reply::Decided { outcome: again, replayed }) => {
-            *replayed && outcome == again
-        }
-        (_, Reply::Unknown(_)) => earlier.number == call.number && earlier.sent_us <= call.sent_us,
-        (Reply::IdReused(_), Reply::IdReused(_)) => true,
-        _ => false,
-    };
-    if calls.len() < CALLS_PER_JOB_MAX && !calls.iter().any(repeats) {
-        calls.push(call);
-    }
-}
-
-fn write_call(out: &mut Formatter<'_>, call: &Call) -> fmt::Result {
-    let Call { number, worker, transport, request, reply, .. } = call;
-    let [sent_s, answered_s] = [call.sent_us, call.answered_us].map(|us| us as f64 / 1e6);
-    writeln!(
-        out,
-        "    job {number}, {sent_s:.6} to {answered_s:.6} s, worker {worker}, {transport:?}"
-    )?;
-    writeln!(out, "      > {}", serde_json::json!(request))?;
-    writeln!(out, "      < {}", serde_json::json!(reply))
 }
 
 fn kind_of(reply: &Reply) -> String {

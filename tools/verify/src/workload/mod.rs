@@ -94,6 +94,10 @@ impl Job {
         serde_json::to_string(&Arguments { prefix, number, job: self }).expect("a job is JSON")
     }
 
+    pub(crate) fn is_on_collections(&self) -> bool {
+        matches!(self, Self::Lists { steps, .. } if steps.iter().any(|it| it.key.starts_with("sorted/")))
+    }
+
     /// How many list elements it writes if it commits.
     pub(crate) fn append_count(&self) -> usize {
         match self {
@@ -145,6 +149,15 @@ pub(crate) struct Testimony {
     pub balances: Option<BTreeMap<String, i32>>,
     #[serde(default)]
     pub counts: BTreeMap<String, Count>,
+}
+
+impl Testimony {
+    /// Whether the job wrote anything, if it committed.
+    pub(crate) fn has_writes(&self) -> bool {
+        !self.changes.is_empty()
+            || self.lists.values().any(|list| list.appended > 0)
+            || self.counts.values().any(|count| count.change != 0)
+    }
 }
 
 /// What a job did to a counter.
