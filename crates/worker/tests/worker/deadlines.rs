@@ -9,6 +9,7 @@ use leaseflow_protocol::load::{LoadStep, LoadWrites};
 use leaseflow_protocol::store::{Layout, MetaRequest, PendingReply, RecordRequest, Request, Store};
 use reqwest::Method;
 use serde_json::json;
+use tokio::sync::watch;
 
 use crate::fixture::{Node, TestStore, bundle, config, eventually};
 
@@ -19,6 +20,14 @@ export const lend = workflow({
   run(tx, [key, ttlMs]) {
     tx.put(key, 1, { ttlMs });
     return tx.now + ttlMs;
+  },
+});
+export const renew = workflow({
+  keys: ([key]) => [key, "gate"],
+  run(tx, [key]) {
+    tx.get("gate");
+    tx.expire(key, tx.now + 3600000);
+    return tx.get(key) !== undefined;
   },
 });
 export const plan = workflow({
@@ -66,6 +75,58 @@ impl Timely {
     }
 }
 
+/// Holds back the calls that it `picks`, until it is opened.
+struct Gated {
+    store: Arc<Timely>,
+    picks: fn(&Request) -> bool,
+    gate: watch::Sender<Gate>,
+}
+
+#[derive(PartialEq)]
+enum Gate {
+    Shut,
+    Reached,
+    Open,
+}
+
+impl Store for Gated {
+    fn layout(&self) -> &Layout {
+        self.store.layout()
+    }
+
+    fn call(&self, request: Request) -> PendingReply {
+        if !(self.picks)(&request) {
+            return self.store.call(request);
+        }
+        self.gate.send_modify(|gate| {
+            if *gate == Gate::Shut {
+                *gate = Gate::Reached;
+            }
+        });
+        let (store, mut gate) = (self.store.clone(), self.gate.subscribe());
+        Box::pin(async move {
+            drop(gate.wait_for(|it| *it == Gate::Open).await);
+            store.call(request).await
+        })
+    }
+}
+
+async fn start_gated(picks: fn(&Request) -> bool) -> (Node, watch::Sender<Gate>) {
+    let (store, gate) = (Arc::new(Timely::on(&TestStore::new())), watch::Sender::new(Gate::Open));
+    let gated = Gated { store, picks, gate: gate.clone() };
+    let node = Node::start(config("gated"), Arc::new(gated)).await;
+    node.worker.ready().await;
+    node.client.deploy(bundle(WORKFLOWS), &Default::default()).await.unwrap();
+    gate.send_replace(Gate::Shut);
+    (node, gate)
+}
+
+async fn shows_hold(node: &Node, path: &str) -> bool {
+    let reply = node.get(path).await;
+    assert_eq!(reply.status, 200);
+    reply.text.contains("hold")
+}
+
 /// Gives its deadline.
 async fn lend(node: &Node, key: &str, ttl_ms: u64) -> u64 {
     let (id, arguments) = (format!("{key}-{ttl_ms}"), json!([key, ttl_ms]).to_string());
@@ -87,6 +148,56 @@ async fn a_later_page_has_a_key_whose_deadline_was_put_off_only_in_a_journal() {
     let has_lasted = rest().await.len() == 2;
     eventually(async || !rest().await.contains(&"spent".to_owned())).await;
     assert!(rest().await == ["renewed"] || !has_lasted);
+}
+
+/// Either may come first, but a key that was left out must stay gone.
+async fn agrees_with_a_waiting_renewal(path: &str) {
+    let names_gate = |it: &Request| {
+        matches!(it, Request::Records(..))
+            && format!("{it:?}").contains(&format!("{:?}", Key::user("gate")))
+    };
+    let (node, gate) = start_gated(names_gate).await;
+    let deadline_ms = lend(&node, "hold", 1000).await;
+    let reading = async {
+        eventually(async || unix_ms() > deadline_ms + 300).await;
+        shows_hold(&node, path).await
+    };
+    // A reader that waits for the renewal is right too.
+    let opening = async {
+        eventually(async || unix_ms() > deadline_ms + 1500).await;
+        gate.send_replace(Gate::Open);
+    };
+    let (renewal, is_shown, ()) =
+        tokio::join!(node.run("renew", "r", r#"["hold"]"#), reading, opening);
+    assert_eq!(renewal.json()["result"], is_shown);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_listing_leaves_out_no_key_that_a_waiting_run_then_renews() {
+    agrees_with_a_waiting_renewal("/v1/keys").await;
+    agrees_with_a_waiting_renewal("/v1/keys?start=z&reverse=true&values=true").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_export_leaves_out_no_key_that_a_waiting_run_then_renews() {
+    agrees_with_a_waiting_renewal("/v1/export").await;
+    agrees_with_a_waiting_renewal("/v1/export?share=1/1").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue")]
+async fn an_export_leaves_out_an_expired_key_that_is_made_anew_while_it_is_read() {
+    let is_scan = |it: &Request| matches!(it, Request::Records(_, RecordRequest::Scan { prefix, .. }) if prefix == "ho");
+    let (node, gate) = start_gated(is_scan).await;
+    let deadline_ms = lend(&node, "hold", 1000).await;
+    eventually(async || unix_ms() > deadline_ms + 300).await;
+    let writing = async {
+        drop(gate.subscribe().wait_for(|it| *it == Gate::Reached).await);
+        lend(&node, "hold", HOUR_MS).await;
+        gate.send_replace(Gate::Open);
+    };
+    let (is_shown, ()) = tokio::join!(shows_hold(&node, "/v1/export?prefix=ho"), writing);
+    assert!(!is_shown, "known issue: it cannot be told from a key that was renewed");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
