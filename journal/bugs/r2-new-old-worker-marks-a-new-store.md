@@ -4,6 +4,6 @@
 
 **Cause.** A worker [keeps the claim through a failover](r2-new-worker-forgets-the-claim.md), and cannot tell a new store from its own that has gone back.
 
-**Open.** It could drop the claim for a store that has never had a tenure. That has not been tried. The fix that caused it stays, since two clusters that take payments are worse.
+**Fix.** Before it uses a store that has no archive, and had no tenure before this incarnation, it forgets the claim. One that has only gone back has had tenures. It costs nothing.
 
-**Test.** `a_store_that_is_created_again_is_not_marked_as_replaced` is expected to fail.
+**Test.** `a_store_that_is_created_again_is_not_marked_as_replaced`.

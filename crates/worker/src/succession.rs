@@ -52,14 +52,18 @@ impl Gate {
     pub(crate) async fn keep(self: Arc<Self>, shell: Arc<Shell>) {
         let Some(incarnation) = self.store.incarnation() else { return };
         loop {
-            tokio::select! {
-                () = succeed(self.store.as_ref(), incarnation) => {}
-                () = keep_warning() => {}
-            }
+            let earlier = tokio::select! {
+                earlier = succeed(self.store.as_ref(), incarnation) => earlier,
+                () = keep_warning() => continue,
+            };
             if !*self.is_open.borrow()
-                && let Ok(View { archive: Some(it), .. }) = current_view(self.store.as_ref()).await
+                && let Ok(View { archive, .. }) = current_view(self.store.as_ref()).await
             {
-                looking::before_serving(&shell, self.store.as_ref(), it).await;
+                match archive {
+                    Some(it) => looking::before_serving(&shell, self.store.as_ref(), it).await,
+                    None if earlier == Tenure(0) => shell.looks.forget(),
+                    None => {}
+                }
             }
             self.is_open.send_replace(true);
             // A worker that loses its tenure may have lost it to another incarnation's succession,
@@ -133,7 +137,8 @@ async fn keep_warning() {
     }
 }
 
-async fn succeed(store: &dyn Store, incarnation: Incarnation) {
+/// Gives the last tenure of earlier incarnations, which is zero for a store that was just created.
+async fn succeed(store: &dyn Store, incarnation: Incarnation) -> Tenure {
     loop {
         let Reply::Succession(known) = ask(store, Request::Meta(MetaRequest::Succession)).await
         else {
@@ -141,7 +146,7 @@ async fn succeed(store: &dyn Store, incarnation: Incarnation) {
             continue;
         };
         let next = match known.filter(|known| known.incarnation == incarnation) {
-            Some(known) if known.is_complete => return,
+            Some(known) if known.is_complete => return known.earlier,
             Some(known) => {
                 end_tenures_through(store, known.earlier).await;
                 MetaRequest::CompleteSuccession(known)

@@ -40,6 +40,17 @@ impl Looks {
         *self.is_claimed.borrow()
     }
 
+    /// A store that was created anew is another cluster's, of which the old archive says nothing.
+    pub(crate) fn forget(&self) {
+        let mut place = self.place.lock();
+        *place = None;
+        let mut lookout = Lookout::default();
+        lookout.handle_tick(steady_ms());
+        *self.lookout.lock() = lookout;
+        self.owned.lock().clear();
+        self.is_claimed.send_replace(false);
+    }
+
     pub(super) async fn until_claimed(&self) {
         self.is_claimed.subscribe().wait_for(|it| *it).await.ok();
     }
@@ -52,8 +63,11 @@ pub(crate) async fn keep(shell: Arc<Shell>) {
         Ok(())
     };
     let stop = async {
-        shell.looks.until_claimed().await;
-        tell_of_claim(shell.store.as_ref()).await;
+        loop {
+            shell.looks.until_claimed().await;
+            tell_of_claim(&shell.looks, shell.store.as_ref()).await;
+            shell.looks.is_claimed.subscribe().wait_for(|it| !*it).await.ok();
+        }
     };
     tokio::join!(every(shell, TICK_MS, tick), every(shell, TICK_MS, || look(shell)), stop);
 }
@@ -74,7 +88,7 @@ pub(crate) async fn before_serving(shell: &Shell, store: &dyn Store, archiving: 
         () = wait => {}
     }
     if shell.looks.is_claimed() {
-        tell_of_claim(store).await;
+        tell_of_claim(&shell.looks, store).await;
     }
 }
 
@@ -86,12 +100,17 @@ async fn look(shell: &Shell) -> Result<(), Error> {
         looks.place.lock().clone_from(&view.archive);
     }
     let archiving = looks.place.lock().clone();
-    let is_claimed = match archiving {
+    let is_claimed = match &archiving {
         _ if view.is_replaced() => true,
-        Some(archiving) if !shell.config.is_drill => has_claim(shell, &archiving).await?,
+        Some(archiving) if !shell.config.is_drill => has_claim(shell, archiving).await?,
         None if !has_view => return Ok(()),
         _ => false,
     };
+    // It is held to the end, so that a claim which was forgotten meanwhile does not come back.
+    let place = looks.place.lock();
+    if !has_view && place.is_none() {
+        return Ok(());
+    }
     if is_claimed {
         looks.is_claimed.send_replace(true);
     }
@@ -112,9 +131,10 @@ async fn has_claim(shell: &Shell, archiving: &Archiving) -> Result<bool, Error> 
     Ok(tokio::try_join!(archive.promoted(), check_owner)?.0.is_some())
 }
 
-async fn tell_of_claim(store: &dyn Store) {
+async fn tell_of_claim(looks: &Looks, store: &dyn Store) {
     while let Ok(view) = current_view(store).await
         && !view.is_replaced()
+        && looks.is_claimed()
     {
         replace(store, view.load.unwrap_or_default().yielding()).await;
     }

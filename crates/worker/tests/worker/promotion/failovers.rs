@@ -36,16 +36,15 @@ async fn a_failover_does_not_wait_for_an_archive_that_is_out_of_reach() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue")]
 async fn a_store_that_is_created_again_is_not_marked_as_replaced() {
     let Pair { mut old, new, folder } = Pair::start().await;
     claim(folder.path(), &new.store).await;
     eventually(async || is_refused(&old.node, "/readyz").await).await;
     let empty = TestStore::new();
     old.node.worker.start_afresh(incarnation_of(&empty, 1, false)).unwrap();
-    let (began, is_replaced) = (Instant::now(), || empty.memory.lock().meta().view().is_replaced());
-    while !is_replaced() && began.elapsed() < Duration::from_secs(60) {
-        tokio::time::sleep(Duration::from_millis(20)).await;
-    }
-    assert!(!is_replaced(), "known issue");
+    old.node.worker.ready().await;
+    assert!(!is_refused(&old.node, "/readyz").await);
+    crate::fixture::deploy_workflows(&old.node).await;
+    assert_eq!(old.node.add(&["a"]).await, [1]);
+    assert!(!empty.memory.lock().meta().view().is_replaced());
 }
