@@ -4,4 +4,4 @@
 
 **Cause.** The load's stage is on the first shard, and stays ended. Nothing asks whether another shard's load has.
 
-**Open.** A new incarnation could put the load back in doubt if any shard's has not ended. That has not been tried.
+**Open.** A new incarnation could put the load back in doubt if any shard's has not ended. That has not been tried. By reading, it is not enough: opening again would bring back the old primary's code, id window and tokens over later changes. It would also overwrite what clients have written to a shard that has already served in this state.

@@ -18,10 +18,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use leaseflow_engine::Redo;
 use leaseflow_protocol::Tenure;
+use leaseflow_protocol::load::{Load, LoadStage};
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::store::{
     Groups, Incarnation, JournalRequest, Layout, MetaRequest, PendingHealth, PendingRaise,
-    PendingReply, RecordRequest, Reply, Request, Store, Traces, Unavailable,
+    PendingReply, RecordRequest, Reply, Request, Store, Succession, Traces, Unavailable,
 };
 use leaseflow_protocol::version::ClusterVersion;
 use rand::seq::IteratorRandom;
@@ -149,6 +150,7 @@ async fn succeed(store: &dyn Store, incarnation: Incarnation) -> Tenure {
             Some(known) if known.is_complete => return known.earlier,
             Some(known) => {
                 end_tenures_through(store, known.earlier).await;
+                doubt_an_ending_load(store, known).await;
                 MetaRequest::CompleteSuccession(known)
             }
             // No tenure has that number, so this only asks.
@@ -158,6 +160,24 @@ async fn succeed(store: &dyn Store, incarnation: Incarnation) -> Tenure {
             },
         };
         ask(store, Request::Meta(next)).await;
+    }
+}
+
+/// A shard may have lost some of it. The end of the succession doubts only one that is loading.
+async fn doubt_an_ending_load(store: &dyn Store, succession: Succession) {
+    let view = loop {
+        match current_view(store).await {
+            Ok(view) => break view,
+            Err(_) => sleep(CHECK_INTERVAL).await,
+        }
+    };
+    let Some(load) = view.load.filter(|it| it.stage == LoadStage::Ending) else { return };
+    // Asked after the view, so that a worker which is late doubts no later end.
+    let now = ask(store, Request::Meta(MetaRequest::Succession)).await;
+    if view.version >= ClusterVersion::HANDSHAKE && now == Reply::Succession(Some(succession)) {
+        let load =
+            Box::new(Load { revision: load.revision + 1, stage: LoadStage::Loading, ..*load });
+        ask(store, Request::Meta(MetaRequest::ReplaceLoad { load, tenures: 0, by: None })).await;
     }
 }
 

@@ -140,3 +140,24 @@ async fn a_standby_that_opens_again_leaves_an_intact_shard_alone_whatever_its_to
     promote(&node).await;
     assert_eq!(node.add(&["a", &lost]).await, [3, 2]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standby_that_was_ending_loads_a_shard_again_that_has_gone_back() {
+    let pair = Pair::start().await;
+    let store = &pair.new.store;
+    let (earlier, lost) = (store.memory.lock().clone(), in_another_shard_than("a", store));
+    pair.old.node.add(&["a", &lost]).await;
+    promote(&pair.new.node).await;
+    pair.new.node.worker.shutdown().await;
+    let mut load = store.memory.lock().meta().view().load.unwrap();
+    (load.revision, load.stage) = (load.revision + 1, LoadStage::Ending);
+    let ending = MetaRequest::ReplaceLoad { load, tenures: 0, by: None };
+    store.call(Request::Meta(ending)).await.unwrap();
+    let shard = store.layout().shard_of(&Key::user(&lost));
+    let mut is_lost =
+        [false, false].into_iter().chain(store.layout().shards().map(|it| it == shard));
+    store.memory.lock().go_back(earlier, || is_lost.next().unwrap());
+    let node = incarnate(store, 1, false).await;
+    promote(&node).await;
+    assert_eq!(node.add(&["a", &lost]).await, [2, 2]);
+}
