@@ -297,3 +297,11 @@ Bugs were planted by hand, to see each comparison fail on real processes:
 | The feed raises small additions to a counter | `WrongBooks` at the feed, and that it differs from the export |
 
 Two earlier plants showed nothing, since no job wrote that cold key or added that amount.
+
+The first full runs found no bug in the product. They shared 32 cores with a load of 60 to 170. Counts are since the upgrade.
+
+| Run | Watches | Traced runs | Split values | Early releases | Rows in generations | Commits in the feed | Faults of the standby | Values in each copy |
+|---|---|---|---|---|---|---|---|---|
+| `verify` | 14,808 | 144,479 | 63 | 4,555 | 479,143 | 54,899 | 60 | 59,251 |
+| `--postgres 1` | 3,957 | 47,020 | 20 | 1,503 | | 16,382 | 13 | 21,031 |
+| `--postgres 2 --tls` | 5,588 | 74,227 | 21 | 1,701 | | 27,415 | 15 | 26,838 |
