@@ -77,7 +77,9 @@ func findLossInFields(value reflect.Value) error {
 	}
 	for _, field := range layout.written {
 		member, _ := value.FieldByIndexErr(field.Index)
-		if loss := findLoss(member); loss != nil {
+		if !member.IsValid() || isOmittedAsZero(field, member) {
+			continue
+		} else if loss := findLoss(member); loss != nil {
 			return loss
 		}
 	}
@@ -92,6 +94,29 @@ func findLossInFields(value reflect.Value) error {
 		}
 	}
 	return nil
+}
+
+// heedsOmitZero is so from Go 1.24.
+var heedsOmitZero = isWrittenEmpty(reflect.ValueOf(struct {
+	Field int `json:",omitzero"`
+}{}))
+
+type zeroer interface{ IsZero() bool }
+
+func isOmittedAsZero(field reflect.StructField, member reflect.Value) bool {
+	if !heedsOmitZero || !strings.Contains(field.Tag.Get("json")+",", ",omitzero,") {
+		return false
+	}
+	asked := reflect.TypeOf((*zeroer)(nil)).Elem()
+	if member.CanInterface() && field.Type.Implements(asked) {
+		held := reflect.ValueOf(member.Interface())
+		return !held.IsValid() || held.Kind() == reflect.Pointer && held.IsNil() || held.Interface().(zeroer).IsZero()
+	} else if member.CanInterface() && reflect.PointerTo(field.Type).Implements(asked) {
+		copied := reflect.New(field.Type)
+		copied.Elem().Set(member)
+		return copied.Interface().(zeroer).IsZero()
+	}
+	return member.IsZero()
 }
 
 func isWrittenEmpty(value reflect.Value) bool {

@@ -1,6 +1,7 @@
 package leaseflow
 
 import (
+	"encoding/json"
 	"errors"
 	"math/big"
 	"testing"
@@ -70,5 +71,24 @@ func TestFieldsThatJSONWouldLeaveOutAreAnError(t *testing.T) {
 	}
 	if _, err := encodeArguments([]any{noted{}, overriding{transfer{from: from{"a"}}, "c"}}); err != nil {
 		t.Error(err)
+	}
+}
+
+type unset struct{ cents int }
+
+func (u *unset) IsZero() bool { return u.cents < 0 }
+
+func TestAFieldThatIsOmittedAsZeroLosesNothing(t *testing.T) {
+	type order struct {
+		Tip  money  `json:",omitzero"`
+		Fee  unset  `json:"fee,omitzero"`
+		Duty *unset `json:",omitzero,omitempty"`
+	}
+	none := unset{-1}
+	for _, args := range []order{{Fee: none}, {Fee: none, Duty: &none}, {}, {Fee: none, Tip: money{5}}} {
+		written, _ := json.Marshal(args)
+		if _, err := encodeArguments(args); (err == nil) != (string(written) == "{}") {
+			t.Errorf("%#v is written as %s, and gave %v", args, written, err)
+		}
 	}
 }
