@@ -70,7 +70,10 @@ func New(config Config) (*Client, error) {
 	if !isVisibleASCII(config.Token) {
 		return nil, errors.New("leaseflow: a token is made of visible ASCII characters, with no line break")
 	}
-	caFile := or(config.CAFile, os.Getenv("LEASEFLOW_CA"))
+	caFile, err := anchored(or(config.CAFile, os.Getenv("LEASEFLOW_CA")))
+	if err != nil {
+		return nil, err
+	}
 	trust, err := trusting(caFile)
 	if err != nil {
 		return nil, err

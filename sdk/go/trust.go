@@ -6,13 +6,31 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/asn1"
 	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
+	"syscall"
 )
+
+// anchored gives a path that means the same after a change of directory. Links stay, since they may
+// be swapped, and so must "..", which filepath.Abs drops with the link before it, as only Windows does.
+func anchored(file string) (string, error) {
+	if file == "" || filepath.IsAbs(file) {
+		return file, nil
+	} else if runtime.GOOS == "windows" {
+		return filepath.Abs(file)
+	}
+	dir, err := syscall.Getwd()
+	if err != nil {
+		return "", fmt.Errorf("leaseflow: cannot find the CA file: %w", err)
+	}
+	return dir + "/" + file, nil
+}
 
 func trusting(caFile string) (*tls.Config, error) {
 	if caFile == "" {
@@ -24,12 +42,47 @@ func trusting(caFile string) (*tls.Config, error) {
 	}
 	authorities := x509.NewCertPool()
 	// Files that were joined may each have had a byte order mark.
-	if !authorities.AppendCertsFromPEM(bytes.ReplaceAll(text, []byte("\ufeff"), nil)) {
+	if !authorities.AppendCertsFromPEM(plainPEM(bytes.ReplaceAll(text, []byte("\ufeff"), nil))) {
 		return nil, fmt.Errorf("leaseflow: %s has no certificate in PEM, or is not UTF-8", caFile)
 	}
-	list := filepath.Join(filepath.Dir(caFile), "revoked.pem")
+	dir, _ := filepath.Split(caFile)
+	list := dir + "revoked.pem"
 	verify := func(state tls.ConnectionState) error { return checkNotRevoked(state.PeerCertificates[0], list) }
 	return &tls.Config{RootCAs: authorities, VerifyConnection: verify}, nil
+}
+
+// plainPEM respells each of OpenSSL's trusted certificates that may vouch for a server.
+func plainPEM(text []byte) (plain []byte) {
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		var certificate asn1.RawValue
+		settings, err := asn1.Unmarshal(block.Bytes, &certificate)
+		if block.Type == "TRUSTED CERTIFICATE" && err == nil && isForServers(settings) {
+			block = &pem.Block{Type: "CERTIFICATE", Bytes: certificate.FullBytes}
+		}
+		plain = append(plain, pem.EncodeToMemory(block)...)
+	}
+	return plain
+}
+
+func isForServers(settings []byte) bool {
+	var uses struct {
+		Trusted  []asn1.ObjectIdentifier `asn1:"optional"`
+		Rejected []asn1.ObjectIdentifier `asn1:"optional,tag:0"`
+	}
+	if _, err := asn1.Unmarshal(settings, &uses); err != nil {
+		return len(settings) == 0
+	}
+	return !coversServers(uses.Rejected) && (uses.Trusted == nil || coversServers(uses.Trusted))
+}
+
+func coversServers(uses []asn1.ObjectIdentifier) bool {
+	const serverAuth, anyUse = "1.3.6.1.5.5.7.3.1", "2.5.29.37.0"
+	for _, use := range uses {
+		if use.String() == serverAuth || use.String() == anyUse {
+			return true
+		}
+	}
+	return false
 }
 
 // checkNotRevoked compares keys, since anybody can respell an ECDSA signature.

@@ -3,6 +3,7 @@ package leaseflow_test
 import (
 	"bytes"
 	"encoding/pem"
+	"fmt"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -43,5 +44,36 @@ func TestACAFileMayHaveAByteOrderMark(t *testing.T) {
 	ok(t, os.WriteFile(file, bytes.Join(bytes.Split(text, nil), []byte{0}), 0o600))
 	if _, err := leaseflow.New(config); err == nil || !strings.Contains(err.Error(), "UTF-8") {
 		t.Errorf("UTF-16 gave %v", err)
+	}
+}
+
+func TestARevocationIsHeededAfterAChangeOfDirectory(t *testing.T) {
+	server, dir := httptest.NewTLSServer(nil), t.TempDir()
+	defer server.Close()
+	text := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
+	ok(t, os.WriteFile(filepath.Join(dir, "ca.pem"), text, 0o600))
+	ok(t, os.WriteFile(filepath.Join(dir, "revoked.pem"), text, 0o600))
+	home, err := os.Getwd()
+	ok(t, err)
+	ok(t, os.Chdir(dir))
+	client := connect(t, leaseflow.Config{URLs: []string{server.URL}, CAFile: "ca.pem"})
+	ok(t, os.Chdir(home))
+	if _, err = client.Get(ctx, "a", nil); !strings.Contains(fmt.Sprint(err), "is revoked") {
+		t.Errorf("it gave %v", err)
+	}
+}
+
+func TestACAFileMayHaveTrustSettings(t *testing.T) {
+	server, file := httptest.NewTLSServer(nil), filepath.Join(t.TempDir(), "ca.pem")
+	defer server.Close()
+	const trust, reject, use = "\x30\x0c\x30\x0a", "\x30\x0c\xa0\x0a", "\x06\x08\x2b\x06\x01\x05\x05\x07\x03"
+	const servers, clients = use + "\x01", use + "\x02"
+	for settings, isTaken := range map[string]bool{
+		"": true, trust + servers: true, reject + clients: true, trust + clients: false, reject + servers: false,
+	} {
+		block := pem.Block{Type: "TRUSTED CERTIFICATE", Bytes: []byte(string(server.Certificate().Raw) + settings)}
+		ok(t, os.WriteFile(file, pem.EncodeToMemory(&block), 0o600))
+		_, err := leaseflow.New(leaseflow.Config{URLs: []string{server.URL}, CAFile: file})
+		equal(t, err == nil, isTaken)
 	}
 }

@@ -9,20 +9,25 @@ class Trust:
     """The authorities in a file, less what `revoked.pem` beside it has. Or the system's."""
 
     def __init__(self, file: str | os.PathLike[str] | None) -> None:
-        self._file = file
+        # The program may change its directory. Links stay, since they may be swapped.
+        self._file = Path(file).absolute() if file else None
         self.read()
 
     def read(self) -> None:
         try:
             # Given no text at all, it would trust the system's.
-            text = _read_pem(Path(self._file)) + "\n" if self._file else None
-            self.context = ssl.create_default_context(cadata=text)
+            text = _read_pem(self._file) + "\n" if self._file else None
+            if text and "-----BEGIN TRUSTED CERTIFICATE-----" in text:
+                # OpenSSL reads these only from a file.
+                self.context = ssl.create_default_context(cafile=self._file)
+            else:
+                self.context = ssl.create_default_context(cadata=text)
         except (ValueError, ssl.SSLError) as error:
             raise ssl.SSLError(0, f"{self._file} is not PEM in UTF-8") from error
 
     def check(self, shown: bytes) -> None:
         """Raises `OSError` if this certificate is revoked, or if that cannot be told."""
-        revoked = Path(self._file).with_name("revoked.pem") if self._file else None
+        revoked = self._file.with_name("revoked.pem") if self._file else None
         if revoked and revoked.exists():
             try:
                 is_listed = any(_signed_part(it) in shown for it in _certificates(revoked))

@@ -69,6 +69,23 @@ def test_a_client_does_not_believe_a_revoked_certificate(connect, cluster, tmp_p
     assert "revoked" in str(refused)
 
 
+def test_a_revocation_is_heeded_after_a_change_of_directory(cluster, tmp_path, monkeypatch):
+    shutil.copy(cluster.dir / "certs/ca.pem", tmp_path)
+    issued = (cluster.dir / "certs/issued").iterdir()
+    (tmp_path / "revoked.pem").write_text("".join(it.read_text() for it in issued))
+    monkeypatch.chdir(tmp_path)
+    with Client(cluster.urls, ca_file="ca.pem", timeout_s=60) as client:
+        monkeypatch.undo()
+        assert "is revoked" in str(refusal(lambda: client.get("a")))
+
+
+def test_an_authority_may_be_in_the_trusted_form(cluster, tmp_path):
+    text, own = (cluster.dir / "certs/ca.pem").read_text(), tmp_path / "ca.pem"
+    own.write_text(text.replace(" CERTIFICATE-", " TRUSTED CERTIFICATE-"))
+    with Client(cluster.urls, ca_file=own, timeout_s=60) as client:
+        assert refusal(lambda: client.get("a")).code == "unauthenticated"
+
+
 def test_files_of_certificates_may_have_a_mark_and_are_named_if_in_utf_16(cluster, tmp_path):
     text, own = (cluster.dir / "certs/ca.pem").read_text(), tmp_path / "ca.pem"
     own.write_text(text, "utf-16")

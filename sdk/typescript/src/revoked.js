@@ -4,14 +4,24 @@
 
 const { X509Certificate } = require("node:crypto");
 const { existsSync, readFileSync } = require("node:fs");
-const { dirname, join } = require("node:path");
+const { dirname, isAbsolute, resolve } = require("node:path");
 const { checkServerIdentity } = require("node:tls");
 
 const BEGIN = "-----BEGIN CERTIFICATE-----";
 
+/**
+ * A path that means the same after a change of directory. Links stay, since they may be swapped,
+ * and so must "..", which `resolve` drops with the link before it, as only Windows does.
+ * @param {string} file @returns {string}
+ */
+function anchored(file) {
+  if (process.platform === "win32") return resolve(file);
+  return isAbsolute(file) ? file : `${process.cwd()}/${file}`;
+}
+
 /** @param {string} caFile @returns {typeof checkServerIdentity} */
 function checkUnlessRevoked(caFile) {
-  const list = join(dirname(caFile), "revoked.pem");
+  const list = `${dirname(caFile)}/revoked.pem`;
   return (host, shown) => {
     try {
       if (existsSync(list) && isListed(shown.raw, list)) {
@@ -42,4 +52,4 @@ function readPem(file) {
   return text.replaceAll("\ufeff", "");
 }
 
-module.exports = { checkUnlessRevoked, readPem };
+module.exports = { anchored, checkUnlessRevoked, readPem };

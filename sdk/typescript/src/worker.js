@@ -14,7 +14,7 @@ const { AddressError, silence } = require("./answers.js");
 const { Connection } = require("./connection.js");
 const { UPGRADE, fitsFrame } = require("./frames.js");
 const { fromJson } = require("./json.js");
-const { checkUnlessRevoked, readPem } = require("./revoked.js");
+const { anchored, checkUnlessRevoked, readPem } = require("./revoked.js");
 
 /** Shorter than a worker keeps an idle connection, so that it never closes one under us. */
 const IDLE_TIMEOUT_MS = 60_000;
@@ -71,6 +71,7 @@ class Worker {
     this.url = this.#url.href.replace(/\/$/, "");
     this.#retryAt = batching ? undefined : Infinity;
     this.#transport = this.#url.protocol === "https:" ? https : http;
+    caFile &&= anchored(caFile);
     this.#caFile = caFile;
     this.#agent = new this.#transport.Agent({
       keepAlive: true,

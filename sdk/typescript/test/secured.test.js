@@ -80,3 +80,22 @@ test("a file of authorities may have a byte order mark, and one in UTF-16 is nam
   await writeFile(own, text, "utf16le");
   assert.throws(() => connect({ caFile: own }), /marked.pem is not PEM in UTF-8/);
 });
+
+test("a revocation is heeded after a change of directory", async () => {
+  const [own, issued] = [join(cluster.dir, "left"), join(cluster.dir, "certs/issued")];
+  await cp(caFile, join(own, "ca.pem"));
+  for (const name of await readdir(issued)) {
+    await appendFile(join(own, "revoked.pem"), await readFile(join(issued, name)));
+  }
+  const home = process.cwd();
+  process.chdir(own);
+  const client = connect({ caFile: "ca.pem" });
+  process.chdir(home);
+  await assert.rejects(client.get("a"), /is revoked/);
+});
+
+test("an authority may be in the trusted form", async () => {
+  const [own, text] = [join(cluster.dir, "trusted.pem"), await readFile(caFile, "utf8")];
+  await writeFile(own, text.replaceAll(" CERTIFICATE-", " TRUSTED CERTIFICATE-"));
+  await assert.rejects(connect({ caFile: own }).get("a"), refused("unauthenticated"));
+});
