@@ -7,12 +7,8 @@ import (
 	"time"
 )
 
-const (
-	// receiveWait is within the time that a worker is given to answer.
-	receiveWait = 500 * time.Millisecond
-	// partingAckTimeout is how long Consume may outlast its context.
-	partingAckTimeout = time.Second
-)
+// receiveWait is within the time that a worker is given to answer.
+const receiveWait = 500 * time.Millisecond
 
 // Event is one delivery of what a workflow emitted.
 type Event struct {
@@ -33,29 +29,24 @@ type ReceiveOptions struct {
 // each one for which it gives nil. It goes on until ctx ends, a call is refused for good, or
 // handle gives an error, and gives that error. The event in hand is then offered again.
 func (c *Client) Consume(ctx context.Context, topic string, options ReceiveOptions, handle func(context.Context, Event) error) error {
-	// These have been handled, and no worker has confirmed that yet.
-	var done []string
-	defer func() {
-		if len(done) > 0 {
-			// If this is lost, they are only offered again.
-			_ = c.ackBeforeLeaving(ctx, topic, done)
-		}
-	}()
+	acks := newAcks(ctx, c, topic)
+	defer acks.sendLast(ctx)
 	for ctx.Err() == nil {
 		var events []Event
-		var err error
-		if len(done) == 0 {
+		err := acks.send()
+		if err == nil {
 			events, err = c.Receive(ctx, topic, options)
-		} else if err = c.Ack(ctx, topic, done...); err == nil {
-			done = nil
 		}
+		handled := acks.unconfirmedIDs()
 		for _, event := range events {
 			if ctx.Err() != nil {
 				break
+			} else if handled[event.ID] {
+				continue
 			} else if failure := handle(ctx, event); failure != nil {
 				return failure
 			}
-			done = append(done, event.ID)
+			acks.unsent = append(acks.unsent, event.ID)
 		}
 		if err != nil && ctx.Err() == nil && !willPass(err) {
 			return err
@@ -64,15 +55,6 @@ func (c *Client) Consume(ctx context.Context, topic string, options ReceiveOptio
 		}
 	}
 	return ctx.Err()
-}
-
-func (c *Client) ackBeforeLeaving(ctx context.Context, topic string, ids []string) error {
-	if err := c.Ack(ctx, topic, ids...); err == nil || ctx.Err() == nil {
-		return err
-	}
-	parting, cancel := context.WithTimeout(context.Background(), partingAckTimeout)
-	defer cancel()
-	return c.Ack(parting, topic, ids...)
 }
 
 func willPass(err error) bool {

@@ -12,6 +12,7 @@ import (
 	"path"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -68,6 +69,38 @@ func TestALoopReceivesNoMoreUntilItsAcknowledgementIsThrough(t *testing.T) {
 		return nil
 	})
 	equal(t, []any{err, topic.isAcknowledged.Load()}, []any{io.EOF, true})
+}
+
+func TestALoopGoesOnBesideAnAcknowledgementThatIsStuck(t *testing.T) {
+	var receives atomic.Int32
+	var isBack, isAcknowledged atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if verb := path.Base(r.URL.Path); verb == "receive" {
+			fmt.Fprintf(w, `{"events":[{"id":"stuck","value":1},{"id":"%d","value":1}]}`, receives.Add(1))
+			return
+		} else if verb == "ack" {
+			body, _ := io.ReadAll(r.Body)
+			if isStuck := strings.Contains(string(body), "stuck"); !isStuck || isBack.Load() {
+				isAcknowledged.CompareAndSwap(false, isStuck)
+				fmt.Fprint(w, `{"status":"committed"}`)
+				return
+			}
+		}
+		http.Error(w, `{"status":"refused","code":"timeout"}`, http.StatusServiceUnavailable)
+	}))
+	defer server.Close()
+	patient, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	client, handled := connect(t, leaseflow.Config{URLs: []string{server.URL}}), 0
+	err := client.Consume(patient, "mail", leaseflow.ReceiveOptions{}, func(_ context.Context, event leaseflow.Event) error {
+		if handled++; isAcknowledged.Load() {
+			return io.EOF
+		}
+		equal(t, event.ID == "stuck", handled == 1)
+		isBack.Store(handled > 40)
+		return nil
+	})
+	equal(t, err, io.EOF)
 }
 
 func TestAReceiveBeginsWithThePatienceThatTheOneBeforeItNeeded(t *testing.T) {

@@ -257,10 +257,10 @@ class AsyncClient:
         )
 
     async def _next_events(self, passed: Passed, max: int, lease_s: float) -> list[Event]:
-        await self._acks.send(passed)
+        handled = await self._acks.send(passed)
         events = await self.receive(passed.topic, max=max, lease_s=lease_s)
         await self._acks.keep(passed)
-        return events
+        return [event for event in events if event.id not in handled]
 
     async def _next_result(self, watch: Operation) -> tuple[Any, Operation]:
         """Waits for one that `watch` has not seen. Also gives the watch that has."""

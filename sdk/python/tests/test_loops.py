@@ -1,13 +1,14 @@
 """An event loop at a scripted worker, which is slow or turns acknowledgements away."""
 
 import asyncio
+import itertools
 import json
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
-from leaseflow import AsyncClient
+from leaseflow import AsyncClient, Event, RefusedError, UnknownError
 
 LATE = {"status": "refused", "code": "timeout", "message": ""}
 EVENTS = [{"id": "first", "value": 1}, {"id": "second", "value": 2}]
@@ -77,3 +78,64 @@ def test_a_loop_receives_no_more_until_its_acknowledgement_is_through(connect, w
 def test_a_receive_begins_with_the_patience_that_the_one_before_it_needed(connect, worker):
     worker.needs_ms, client = 1500, connect(worker.url)
     assert client.receive("mail") or client.receive("mail")
+
+
+class Offering(AsyncClient):
+    """Each receive gives one event again, and a new one."""
+
+    numbers = itertools.count()
+
+    async def receive(self, topic, **_):
+        return [Event("stuck", 1), Event(str(next(self.numbers)), 1)]
+
+
+def test_a_loop_goes_on_beside_an_acknowledgement_that_is_stuck():
+    handled, acknowledged = [], set()
+
+    class PartlyOut(Offering):
+        async def ack(self, topic, ids):
+            if "stuck" in ids and len(handled) < 40:
+                raise UnknownError("timeout", "")
+            acknowledged.update(ids)
+
+    async def main():
+        async for event in PartlyOut().events("mail"):
+            if "stuck" in acknowledged:
+                break
+            handled.append(event.id)
+
+    asyncio.run(asyncio.wait_for(main(), 60))
+    assert sorted(handled) == sorted(acknowledged)
+
+
+def test_a_loop_ends_when_an_acknowledgement_is_refused_for_good():
+    class Forbidden(Offering):
+        async def ack(self, topic, ids):
+            raise RefusedError("forbidden", "")
+
+    async def main():
+        async for _ in Forbidden().events("mail"):
+            pass
+
+    with pytest.raises(RefusedError):
+        asyncio.run(asyncio.wait_for(main(), 60))
+
+
+def test_closing_sends_the_acknowledgements_of_all_loops_together():
+    topics = set()
+
+    class Waiting(Offering):
+        async def ack(self, topic, ids):
+            topics.add(topic)
+            while len(topics) < 2:
+                await asyncio.sleep(0.01)
+
+    async def main():
+        client = Waiting()
+        loops = [client.events("mail"), client.events("post")]
+        for events in loops * 2:
+            await anext(events)
+        await asyncio.wait_for(client.close(), 60)
+        assert topics == {"mail", "post"}
+
+    asyncio.run(main())

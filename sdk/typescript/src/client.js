@@ -5,15 +5,16 @@
 "use strict";
 
 const { randomUUID } = require("node:crypto");
-const { once, setMaxListeners } = require("node:events");
-const { setTimeout: sleep } = require("node:timers/promises");
+const { setMaxListeners } = require("node:events");
+const { Acks } = require("./acks.js");
 const { AbortedError, AddressError, GapError, LeaseflowError } = require("./answers.js");
 const { RefusedError, UnknownError, resultOf } = require("./answers.js");
 const { RUN_OPTIONS, checkId, checkName, checkOptions, faultInOptions } = require("./answers.js");
 const { readFeed } = require("./feed.js");
 const { toJson } = require("./json.js");
+const { outlast } = require("./outlast.js");
 const { Worker, target } = require("./worker.js");
-const { PASSING_CODES, Workers } = require("./workers.js");
+const { Workers } = require("./workers.js");
 
 const URL_DEFAULT = "http://127.0.0.1:7400";
 const TIMEOUT_MS_DEFAULT = 10_000;
@@ -22,8 +23,6 @@ const TRACEPARENT = /^[!-~]{1,256}$/;
 const PAGE_KEYS = 1000;
 /** Within the time that a worker is given to answer. */
 const RECEIVE_WAIT_MS = 500;
-/** How long a loop's last acknowledgement may outlast its signal. */
-const PARTING_ACK_MS = 750;
 /** How long each request of a watch waits, and so how long a frozen worker goes unnoticed. */
 const WATCH_WAIT_MS = 10_000;
 const RECEIVE_OPTIONS = ["max", "leaseMs", "timeoutMs"];
@@ -158,26 +157,24 @@ class Client {
   async *events(topic, options = {}, ...surplus) {
     checkOptions(options, [...RECEIVE_OPTIONS, "signal"], surplus);
     const { signal, timeoutMs } = options;
-    /** Those that the loop has gone past, until a worker has confirmed that. @type {string[]} */
-    let ids = [];
-    const ack = (/** @type {AbortSignal} */ stop) =>
-      this.#callTopic(topic, "ack", { ids }, timeoutMs, stop);
+    const acks = new Acks(
+      (ids, stop) => this.#callTopic(topic, "ack", { ids }, timeoutMs, stop),
+      signal,
+    );
     try {
       while (!signal?.aborted) {
-        if (ids.length > 0) {
-          if (await outlast(signal, 0, ack)) ids = [];
-          continue;
-        }
-        const events = await outlast(signal, 0, (stop) => this.#receive(topic, options, stop));
+        const handled = await acks.send();
+        if (signal?.aborted) break;
+        const events = await outlast(acks.signal, 0, (stop) => this.#receive(topic, options, stop));
         for (const event of events ?? []) {
           if (signal?.aborted) break;
+          if (handled.has(event.id)) continue;
           yield event;
-          ids.push(event.id);
+          acks.add(event.id);
         }
       }
     } finally {
-      // If this is lost, they are only offered again.
-      if (ids.length > 0) await outlast(signal, PARTING_ACK_MS, ack);
+      await acks.sendLast();
     }
   }
 
@@ -220,35 +217,6 @@ class Client {
     }
     const operation = { verb, subject: id, id, firstSentMs: firstSentMs || undefined };
     return this.#workers.settle(operation, timeoutMs);
-  }
-}
-
-/**
- * Makes a call, and gives it up `graceMs` after `signal`. It pauses after an error that will
- * pass, and throws any other.
- * @param {AbortSignal | undefined} signal @param {number} graceMs
- * @param {(stop: AbortSignal) => Promise<any>} call
- */
-async function outlast(signal, graceMs, call) {
-  const stop = new AbortController();
-  /** @type {NodeJS.Timeout | undefined} */
-  let timer;
-  const beginGrace = () => (timer = setTimeout(() => stop.abort(), graceMs));
-  const pause = (/** @type {any} */ error) => {
-    if (!(error instanceof UnknownError || PASSING_CODES.includes(error.code))) throw error;
-    return sleep(RECEIVE_WAIT_MS, undefined, { signal: stop.signal });
-  };
-  if (signal?.aborted) beginGrace();
-  signal?.addEventListener("abort", beginGrace);
-  try {
-    // The call may be waiting for a greeting, which others share and so cannot be stopped.
-    const stopped = once(stop.signal, "abort").then(() => {});
-    return await Promise.race([stopped, call(stop.signal).catch(pause)]);
-  } catch (error) {
-    if (!stop.signal.aborted) throw error;
-  } finally {
-    signal?.removeEventListener("abort", beginGrace);
-    clearTimeout(timer);
   }
 }
 
