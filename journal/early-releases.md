@@ -31,7 +31,7 @@ A base of the archive may see the raised version. So a tenure's clock now passes
 
 - Anybody may claim the key before the asker. So only a key that has been idle for 50 ms, and that nobody else wants, goes this way.
 - The simulator's ledger required every record in a claim to be durable. It now also takes the early release of a token's last durable state, and nothing else.
-- The scripts' keys are nearly all idle, so those about a handoff's races would have made no handoff. They run with `releases_early` off, and the simulator with it on.
+- The scripts' keys are nearly all idle, so those about a handoff's races would have made no handoff. Those run [both ways](bugs/r2-62-scripts-ran-with-other-settings.md), and the others with it on.
 
 ## An independent check
 
@@ -46,4 +46,4 @@ Nothing else broke:
 | The same with no archive, after a roll from `b160eb71` under load | None until it was finalized, and then 1,413 |
 | `verify`, with the archive, and on PostgreSQL with a promotion | Over 1,000 in each |
 
-With `releases_early` on, five of the other scripts do not pass. Two hold the asker's claims, one needs a slow handoff, and two have the store ignore what a claim brings, which no real one does.
+With `releases_early` on, five of the other scripts did not pass at first. Two hold the asker's claims, one needs a slow handoff, and two have the store ignore what a claim brings, which no real one does.

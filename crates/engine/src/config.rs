@@ -97,7 +97,8 @@ impl Config {
             batch_jobs_max: 256,
             entry_bytes_max: 1 << 20,
             appends_in_flight_max: 8,
-            call_keys_max: 128,
+            // A call costs the store about as much as a hundred of its after-images.
+            call_keys_max: 512,
             call_interval_ms: 0,
             write_back_delay_ms_max: 500,
             patience_ms: 20,

@@ -149,20 +149,24 @@ impl Leases {
         }
         self.mark_dirty(line);
         let can_be_asked = |holder| holder != cx.tenure && !cx.view.is_retired(holder);
-        match answer {
+        let knows_whom_to_ask = match answer {
             Some(Claimed::Record(record)) if record.holder.is_some_and(can_be_asked) => {
                 self.follow(line, record);
+                // The answer may be older than a release that is known here.
+                self.acquisition(line).last_known.holder.is_some_and(can_be_asked)
             }
             Some(Claimed::Hint { holder, token }) if can_be_asked(holder) => {
                 self.acquisition(line).hint = Some((holder, token));
+                true
             }
             // The store is granting nothing just now, or has not heard of a retirement, or shows
             // us under a token that we have handed away (rule 7).
-            _ => {
-                self.acquisition(line).state =
-                    AttemptState::ToClaim { at_ms: cx.now_ms + RETRY_PAUSE_MS };
-                return;
-            }
+            _ => false,
+        };
+        if !knows_whom_to_ask {
+            self.acquisition(line).state =
+                AttemptState::ToClaim { at_ms: cx.now_ms + RETRY_PAUSE_MS };
+            return;
         }
         self.acquisition(line).state = AttemptState::ToAsk;
         self.redirect_all_requests(cx, line);

@@ -90,11 +90,12 @@ fn so_does_a_key_that_was_only_read_until_writers_queued_for_it() {
 
 #[test]
 fn a_request_that_just_misses_a_key_goes_with_its_grant() {
-    let mut world = World::new();
-    world.place(A, "x");
-    world.hold(A, Kind::Append);
-    let adds = [B, C].map(|worker| world.start(worker, "add", &["x"]));
-    world.release(A, Kind::Append);
-    assert_eq!(adds.map(|add| world.result(add)[0]), [2, 3]);
-    assert_eq!(world.count(Counter::LeaseRequestsRedirected), 0);
+    for mut world in World::both_ways() {
+        world.place(A, "x");
+        world.hold(A, Kind::Append);
+        let adds = [B, C].map(|worker| world.start(worker, "add", &["x"]));
+        world.release(A, Kind::Append);
+        assert_eq!(adds.map(|add| world.result(add)[0]), [2, 3]);
+        assert_eq!(world.count(Counter::LeaseRequestsRedirected), 0);
+    }
 }

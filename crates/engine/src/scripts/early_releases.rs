@@ -9,7 +9,7 @@ use crate::Counter;
 
 /// A has kept x = 1 for a while, and nothing more that it appends gets through.
 fn with_an_idle_key() -> World {
-    let mut world = World::with(|config| config.releases_early = true);
+    let mut world = World::new();
     world.place(A, "x");
     world.wait(100);
     world.hold(A, Kind::Append);
@@ -75,4 +75,18 @@ fn rule_23_a_key_that_was_claimed_and_only_read_is_not_released_early() {
     world.wait(100);
     assert_eq!(world.run(C, "add", &["x"]), [2]);
     assert_eq!((world.count(Counter::Handoffs), world.count(Counter::EarlyReleases)), (2, 1));
+}
+
+#[test]
+fn a_store_that_ignores_a_release_is_not_asked_again_without_a_pause() {
+    let mut world = with_an_idle_key();
+    world.drops_leads = true;
+    let before = world.count(Counter::Claims);
+    let add = world.start(B, "add", &["x"]);
+    world.wait(200);
+    let claims = world.count(Counter::Claims) - before;
+    assert!(claims <= 25 && world.answer(add).is_none(), "it made {claims} claims");
+    world.drops_leads = false;
+    world.wait(100);
+    assert_eq!(world.result(add), [2]);
 }

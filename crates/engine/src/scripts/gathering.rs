@@ -33,23 +33,25 @@ fn of_two_crossed_copies_of_one_request_only_one_gives_way() {
 
 #[test]
 fn a_workflow_that_waits_for_a_paused_worker_lets_its_other_keys_go() {
-    let mut world = World::new();
-    world.place(A, "free");
-    world.place(C, "stuck");
-    world.pause(C);
-    let stuck = world.start(A, "add", &["free", "stuck"]);
-    assert_eq!(world.run(A, "add", &["free"]), [2]);
-    let elsewhere = world.start(B, "add", &["free"]);
-    world.wait(50);
-    assert_eq!(world.result(elsewhere), [3]);
-    world.resume(C);
-    world.settle();
-    assert_eq!(world.result(stuck), [4, 2]);
+    for mut world in World::both_ways() {
+        world.place(A, "free");
+        world.place(C, "stuck");
+        world.pause(C);
+        let stuck = world.start(A, "add", &["free", "stuck"]);
+        assert_eq!(world.run(A, "add", &["free"]), [2]);
+        let elsewhere = world.start(B, "add", &["free"]);
+        world.wait(50);
+        assert_eq!(world.result(elsewhere), [3]);
+        world.resume(C);
+        world.settle();
+        assert_eq!(world.result(stuck), [4, 2]);
+    }
 }
 
 #[test]
 fn a_workflow_that_lost_a_key_in_a_slow_round_keeps_its_keys_through_the_next() {
-    let mut world = World::new();
+    // A slow journal would not delay an early release.
+    let mut world = World::with(|config| config.releases_early = false);
     world.place(A, "x");
     world.place(B, "y");
     world.hold(B, Kind::Append);

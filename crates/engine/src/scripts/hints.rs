@@ -6,7 +6,7 @@ use leaseflow_protocol::store::{Claimed, RecordRequest, Reply, Request};
 use super::packet::{Body, Kind};
 use super::world::World;
 use super::{A, B, C};
-use crate::Ticket;
+use crate::{Counter, Ticket};
 
 /// B wants x, and the store hints that `holder` has it.
 fn hint(world: &mut World, holder: usize, token: u64) -> Ticket {
@@ -23,6 +23,8 @@ fn the_holder_that_a_hint_names_is_asked() {
     let mut world = World::new();
     world.place(A, "x");
     let add = hint(&mut world, A, 1);
+    assert_eq!(world.count(Counter::EarlyReleases), 1);
+    world.release(B, Kind::Claim);
     assert_eq!(world.result(add), [2]);
 }
 
@@ -39,5 +41,7 @@ fn a_hint_is_not_passed_on_and_does_not_hide_a_lead_with_a_lower_token() {
         Body::Call(_, Request::Records(_, RecordRequest::Claim { known, .. })) if known.is_empty()
     ));
     world.inject(claim);
+    assert_eq!(world.count(Counter::EarlyReleases), 1);
+    world.release(B, Kind::Claim);
     assert_eq!(world.result(add), [2]);
 }

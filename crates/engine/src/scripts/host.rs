@@ -2,6 +2,8 @@
 //! them, and the world moves on while they wait.
 
 use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::mem;
 use std::pin::pin;
 use std::task::{Context, Poll, Waker};
 
@@ -29,6 +31,8 @@ pub(super) struct Worker<'a> {
     pub step_key_ms: Cell<u64>,
     /// Its links take effect, but seem to have timed out.
     pub misses_link_replies: Cell<bool>,
+    /// A loop goes back to the script before a sleep of this length, so each poll is one pass.
+    pub yields_at_ms: Cell<u64>,
 }
 
 pub(super) fn workers(world: &RefCell<World>) -> [Worker<'_>; 3] {
@@ -42,6 +46,7 @@ pub(super) fn workers(world: &RefCell<World>) -> [Worker<'_>; 3] {
         step_keys_max: Cell::new(None),
         step_key_ms: Cell::new(0),
         misses_link_replies: Cell::new(false),
+        yields_at_ms: Cell::new(u64::MAX),
     })
 }
 
@@ -133,7 +138,10 @@ impl Host for Worker<'_> {
     }
 
     async fn wait(&self, timeout_ms: Option<u64>, _: impl Fn() -> bool) {
-        self.pass(timeout_ms.expect("no script runs a loop that never ends"));
+        let timeout_ms = timeout_ms.expect("no script waits for ever");
+        let mut yields = timeout_ms >= self.yields_at_ms.get();
+        poll_fn(|_| if mem::take(&mut yields) { Poll::Pending } else { Poll::Ready(()) }).await;
+        self.pass(timeout_ms);
     }
 
     fn wake(&self) {}

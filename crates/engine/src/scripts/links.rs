@@ -15,7 +15,7 @@ use crate::{Counter, Submission};
 #[test]
 fn keys_and_work_go_through_a_third_worker_until_the_link_is_mended() {
     for links in [vec![(A, B)], vec![(B, A)], vec![(A, B), (B, A)]] {
-        let mut world = World::with(|config| config.rebalances = false);
+        let mut world = World::with_hot_keys_staying();
         ["first", "cold", "later"].into_iter().for_each(|key| world.place(A, key));
         (0..200).for_each(|_| drop(world.run(A, "add", &["hot"])));
         world.broken_links = links;
@@ -53,7 +53,7 @@ fn work_for_a_worker_that_is_only_slow_is_not_sent_through_others() {
 
 #[test]
 fn a_forwarded_request_keeps_its_secret() {
-    let mut world = World::with(|config| config.rebalances = false);
+    let mut world = World::with_hot_keys_staying();
     (0..199).for_each(|_| drop(world.run(A, "add", &["hot"])));
     let ticket = world.start(B, "add_and_draw", &["hot"]);
     assert_eq!((world.result(ticket), world.count(Counter::Forwards)), (vec![ticket.0], 1));
@@ -62,7 +62,7 @@ fn a_forwarded_request_keeps_its_secret() {
 #[test]
 fn a_forward_that_is_lost_in_a_broken_link_does_not_wait_out_its_time() {
     for (link, count) in [((B, A), 201), ((A, B), 202)] {
-        let mut world = World::with(|config| config.rebalances = false);
+        let mut world = World::with_hot_keys_staying();
         (0..199).for_each(|_| drop(world.run(A, "add", &["hot"])));
         world.run(B, "add", &["hot"]);
         world.broken_links = vec![link];
@@ -82,7 +82,7 @@ fn a_forward_that_is_lost_in_a_broken_link_does_not_wait_out_its_time() {
 /// All that comes to A is 600 ms late. Its direct pongs to B are later still, so the relayed ones win.
 #[test]
 fn a_link_that_is_only_slow_is_not_taken_for_broken() {
-    let mut world = World::with(|config| config.rebalances = false);
+    let mut world = World::with_hot_keys_staying();
     (0..199).for_each(|_| drop(world.run(A, "add", &["hot"])));
     world.run(B, "add", &["hot"]);
     let delays = [
@@ -109,7 +109,7 @@ fn a_link_that_is_only_slow_is_not_taken_for_broken() {
 fn a_broken_link_is_got_round_though_the_way_through_the_third_is_slow() {
     // From about 600 ms, C takes B for silent too, and B is voted out.
     for delay_ms in [100, 300, 450] {
-        let mut world = World::with(|config| config.rebalances = false);
+        let mut world = World::with_hot_keys_staying();
         world.place(A, "x");
         world.broken_links = vec![(A, B), (B, A)];
         world.hold(B, Kind::Other);

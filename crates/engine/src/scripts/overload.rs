@@ -180,6 +180,7 @@ fn a_worker_that_takes_over_a_flooded_key_is_not_held_to_what_its_last_holder_co
 #[test]
 fn other_keys_go_before_image_a_backlog_though_there_is_only_one_executor() {
     let mut world = World::with(|config| {
+        // Only `A` is ever slow, so the keys must stay there.
         (config.executors, config.batch_jobs_max, config.rebalances) = (1, BATCH_JOBS / 2, false);
     });
     offer(&mut world, Kind::Results, 100, [(A, "hot", 2), (A, "warm", 1)]);
@@ -246,6 +247,7 @@ fn a_backlog_from_a_stall_of_the_store_is_served_in_full() {
 
 #[test]
 fn a_holder_that_was_full_for_a_moment_is_soon_sent_all_its_work_again() {
+    // The key must stay with the holder that was full.
     let mut world =
         World::with(|config| (config.job_bytes_max, config.rebalances) = (400_000, false));
     offer(&mut world, Kind::Results, 100, [(A, "hot", 2)]);
@@ -378,6 +380,7 @@ fn a_backlog_that_is_shrinking_turns_nothing_away_however_late_it_ends() {
 
 #[test]
 fn a_flood_that_waits_for_a_lost_worker_leaves_memory_for_other_keys() {
+    // The key must stay with the worker that will be lost.
     let mut world =
         World::with(|config| (config.job_bytes_max, config.rebalances) = (400_000, false));
     (0..20).for_each(|_| {
@@ -394,16 +397,26 @@ fn a_flood_that_waits_for_a_lost_worker_leaves_memory_for_other_keys() {
 
 #[test]
 fn a_burst_that_drains_too_slowly_is_refused_and_does_not_time_out() {
-    drain_too_slowly(1000, 1);
+    // A window that widens would serve all of these.
+    assert!(drain_slowly(1000, |config| config.window_widening_max = 1) > 0);
+}
+
+#[test]
+fn a_window_that_widens_serves_that_burst_in_time() {
+    assert_eq!(drain_slowly(1000, |_| {}), 0);
 }
 
 #[test]
 fn a_burst_that_is_too_much_for_the_widest_window_is_refused_too() {
-    drain_too_slowly(4000, 16);
+    assert!(drain_slowly(4000, |_| {}) > 0);
 }
 
-fn drain_too_slowly(jobs: usize, widening_max: usize) {
-    let mut world = World::with(|it| (it.window_jobs, it.window_widening_max) = (2, widening_max));
+/// Gives how many were refused. All the others must be served.
+fn drain_slowly(jobs: usize, adjust: fn(&mut crate::Config)) -> usize {
+    let mut world = World::with(|config| {
+        config.window_jobs = 2;
+        adjust(config);
+    });
     world.hold(A, Kind::ClaimReply);
     let burst: Vec<_> =
         (0..jobs).map(|index| world.submit(A, "add", &[&index.to_string()], None)).collect();
@@ -413,8 +426,9 @@ fn drain_too_slowly(jobs: usize, widening_max: usize) {
     }
     let (refused, served): (Vec<_>, Vec<_>) =
         burst.into_iter().partition(|it| world.answer(*it).is_some_and(Answer::is_overloaded));
-    assert!(!refused.is_empty() && served.len() >= 70, "{} were served", served.len());
+    assert!(served.len() >= 70, "{} were served", served.len());
     served.into_iter().for_each(|ticket| assert_eq!(world.result(ticket), [1]));
+    refused.len()
 }
 
 #[test]
@@ -503,8 +517,11 @@ fn large_writes_that_are_held_back_by_a_stall_of_the_store_are_served_in_full() 
 
 #[test]
 fn handoffs_share_entries_in_a_congested_journal_however_small_those_are_meant_to_be() {
-    let mut world =
-        World::with(|config| (config.entry_bytes_max, config.appends_in_flight_max) = (1, 1));
+    let mut world = World::with(|config| {
+        (config.entry_bytes_max, config.appends_in_flight_max) = (1, 1);
+        // An early release waits for no entry.
+        config.releases_early = false;
+    });
     let keys: Vec<_> = (0..200).map(|index| index.to_string()).collect();
     keys.iter().for_each(|key| world.place(A, key));
     world.hold(A, Kind::Append);

@@ -58,7 +58,7 @@ fn busy_workers_that_hold_each_others_hot_keys_swap_them() {
 
 #[test]
 fn with_no_optional_moves_the_work_goes_to_the_key() {
-    let mut world = World::with(|config| config.rebalances = false);
+    let mut world = World::with_hot_keys_staying();
     drive(&mut world, 3, &[(A, &["hot"])]);
     drive(&mut world, 6, &[(B, &["hot"])]);
     assert_eq!((world.holder("hot"), world.count(Counter::Forwards)), (Some(A), 600));
@@ -173,7 +173,7 @@ fn a_dead_workers_hot_key_does_not_bounce_among_those_who_wait_for_it() {
 
 #[test]
 fn a_worker_that_is_leaving_hands_over_even_its_hottest_key_and_is_not_missed() {
-    let mut world = World::with(|config| config.rebalances = false);
+    let mut world = World::with_hot_keys_staying();
     drive(&mut world, 2, &[(A, &["hot"]), (A, &["hot"]), (B, &["hot"]), (C, &["hot"])]);
     assert_eq!(world.holder("hot"), Some(A));
     let handoffs = world.count(Counter::Handoffs);

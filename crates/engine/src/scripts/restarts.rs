@@ -24,7 +24,7 @@ fn stop(world: &mut World, worker: usize) {
 /// Makes one world for each tick between two renewals.
 fn at_every_phase(prepare: impl Fn(&mut World)) -> impl Iterator<Item = World> {
     (0..200).step_by(TICK_MS as usize).map(move |phase_ms| {
-        let mut world = World::with(|config| config.rebalances = false);
+        let mut world = World::with_hot_keys_staying();
         prepare(&mut world);
         world.wait(phase_ms);
         world

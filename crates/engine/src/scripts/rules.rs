@@ -85,35 +85,38 @@ fn rule_05_a_write_back_carries_only_durable_images() {
 
 #[test]
 fn rule_05_a_write_back_applies_only_over_an_older_stamp() {
-    let mut world = World::new();
-    world.place(A, "x");
-    world.hold(A, Kind::WriteBack);
-    assert_eq!(world.run(B, "add", &["x"]), [2]);
-    world.wait(200);
-    world.release(A, Kind::WriteBack);
-    assert_eq!(world.stored("x"), 2);
+    for mut world in World::both_ways() {
+        world.place(A, "x");
+        world.hold(A, Kind::WriteBack);
+        assert_eq!(world.run(B, "add", &["x"]), [2]);
+        world.wait(200);
+        world.release(A, Kind::WriteBack);
+        assert_eq!(world.stored("x"), 2);
+    }
 }
 
 #[test]
 fn rule_06_a_grant_counts_only_for_the_attempt_in_progress() {
-    let mut world = World::new();
-    world.place(A, "x");
-    world.hold(B, Kind::Grant);
-    world.start(B, "add", &["x"]);
-    let grant = world.intercept(B, Kind::Grant);
-    world.inject(grant.clone());
-    assert_eq!(world.run(C, "add", &["x"]), [3]);
-    world.wait(200);
+    for mut world in World::both_ways() {
+        world.place(A, "x");
+        world.hold(B, Kind::Grant);
+        world.start(B, "add", &["x"]);
+        let grant = world.intercept(B, Kind::Grant);
+        world.inject(grant.clone());
+        assert_eq!(world.run(C, "add", &["x"]), [3]);
+        world.wait(200);
 
-    let add = world.start(B, "add", &["x"]);
-    world.inject(grant);
-    world.release(B, Kind::Grant);
-    assert_eq!(world.result(add), [4]);
+        let add = world.start(B, "add", &["x"]);
+        world.inject(grant);
+        world.release(B, Kind::Grant);
+        assert_eq!(world.result(add), [4]);
+    }
 }
 
 /// A has handed x to B, which made it 2. The record still names A, with a count of 1.
 fn with_a_handoff_not_written_back() -> World {
-    let mut world = World::new();
+    // After an early release, B's claim would bring the record up to date.
+    let mut world = World::with(|config| config.releases_early = false);
     world.place(A, "x");
     [A, B].into_iter().for_each(|worker| world.hold(worker, Kind::WriteBack));
     assert_eq!(world.run(B, "add", &["x"]), [2]);
@@ -208,11 +211,12 @@ fn rule_12_what_was_in_flight_under_the_old_tenure_is_unknown() {
 
 #[test]
 fn a_lost_grant_is_harmless() {
-    let mut world = World::new();
-    world.place(A, "x");
-    world.hold(A, Kind::WriteBack);
-    world.hold(B, Kind::Grant);
-    let add = world.start(B, "add", &["x"]);
-    world.wait(600);
-    assert_eq!(world.result(add), [2]);
+    for mut world in World::both_ways() {
+        world.place(A, "x");
+        world.hold(A, Kind::WriteBack);
+        world.hold(B, Kind::Grant);
+        let add = world.start(B, "add", &["x"]);
+        world.wait(600);
+        assert_eq!(world.result(add), [2]);
+    }
 }

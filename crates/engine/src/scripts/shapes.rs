@@ -69,7 +69,7 @@ fn a_job_that_has_gathered_many_keys_borrows_a_lukewarm_one_and_a_small_job_goes
 
 #[test]
 fn jobs_that_always_find_a_hot_key_elsewhere_go_there_before_they_run_until_its_home_dies() {
-    let mut world = World::with(|config| config.rebalances = false);
+    let mut world = World::with_hot_keys_staying();
     (0..200).for_each(|_| drop(world.run(A, "add", &["hot"])));
     let mut is_run_at_its_entry = || {
         world.hold(B, Kind::Results);

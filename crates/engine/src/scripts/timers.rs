@@ -1,6 +1,8 @@
 //! A timer runs once, under its id, whoever else uses that id and however long it is kept.
 
 use std::cell::RefCell;
+use std::pin::pin;
+use std::task::{Context, Waker};
 
 use leaseflow_protocol::id::{Posted, placeholder};
 use leaseflow_protocol::request::{Answer, Operation, Problem};
@@ -27,6 +29,13 @@ impl Worker<'_> {
 
     fn run_due_timers(&self) {
         finish(self.queues.run_due_timers(self)).unwrap();
+    }
+
+    /// Its clock and the store's. While they are ahead, no timer gets an outcome, for want of code.
+    fn set_ahead(&self, lead_ms: i64) {
+        self.clock_error_ms.set(lead_ms);
+        self.world.borrow_mut().store_clock_error_ms = lead_ms;
+        self.world.borrow_mut().lacks_code = lead_ms > 0;
     }
 
     /// How many timers each of the next batches tries.
@@ -309,14 +318,9 @@ fn a_timer_that_was_tried_while_every_clock_was_ahead_runs_once_they_are_right()
     a.schedule(0, "");
     a.schedule(a.unix_ms() + 60_000, "");
     a.pass(100);
-    let set_ahead = |lead_ms| {
-        fast.clock_error_ms.set(lead_ms);
-        world.borrow_mut().store_clock_error_ms = lead_ms;
-        world.borrow_mut().lacks_code = lead_ms > 0;
-    };
-    set_ahead(86_400_000);
+    fast.set_ahead(86_400_000);
     fast.run_due_timers();
-    set_ahead(0);
+    fast.set_ahead(0);
     a.pass(40_000);
     finish(a.queues.recall_timers(&a)).unwrap();
     a.run_due_timers();
@@ -324,4 +328,35 @@ fn a_timer_that_was_tried_while_every_clock_was_ahead_runs_once_they_are_right()
     a.pass(20_000);
     a.run_due_timers();
     assert_eq!(a.count(), 2);
+}
+
+#[test]
+fn the_sweeper_recalls_such_a_timer_whether_it_began_before_or_after() {
+    for earlier_passes in [0, 3] {
+        let world = RefCell::new(World::new());
+        let [a, ..] = workers(&world);
+        a.observe();
+        a.yields_at_ms.set(30_000);
+        let mut sweeping = pin!(a.queues.reclaim(&a));
+        let mut sweep = || _ = sweeping.as_mut().poll(&mut Context::from_waker(Waker::noop()));
+        (0..=earlier_passes).for_each(|_| sweep());
+        a.schedule(0, "");
+        a.pass(100);
+        // A sweeper that begins afterwards has never seen that time.
+        let [earlier_process, ..] = workers(&world);
+        let fast = if earlier_passes == 0 { &earlier_process } else { &a };
+        fast.set_ahead(86_400_000);
+        (0..earlier_passes).for_each(|_| sweep());
+        fast.run_due_timers();
+        fast.set_ahead(0);
+        // A worker keeps reading the clocks, and only several readings lower its upper bound.
+        for _ in 0..40 {
+            a.pass(1000);
+            a.run_due_timers();
+        }
+        assert_eq!(a.count(), 0, "after {earlier_passes} earlier passes");
+        sweep();
+        a.run_due_timers();
+        assert_eq!(a.count(), 1, "after {earlier_passes} earlier passes");
+    }
 }

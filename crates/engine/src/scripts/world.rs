@@ -24,6 +24,9 @@ use super::workflows::Workflows;
 use crate::config::TICK_MS;
 use crate::{Action, Config, Counter, Engine, Gauges, Quotas, Submission, Ticket};
 
+/// Far more than any script delivers while no time passes.
+const PACKETS_AT_ONCE_MAX: usize = 1_000_000;
+
 pub(super) struct World {
     /// Makes claims arrive without their *leads*: the `known` records, which are only a shortcut.
     pub drops_leads: bool,
@@ -77,6 +80,17 @@ impl World {
         Self::with(|_| {})
     }
 
+    /// For a script about handoffs. Its keys are idle, so as workers are set up they are released
+    /// early. Only the second world hands them off.
+    pub(super) fn both_ways() -> [Self; 2] {
+        [Self::new(), Self::with(|config| config.releases_early = false)]
+    }
+
+    /// For a script about work that goes to a hot key, which might otherwise come to the work.
+    pub(super) fn with_hot_keys_staying() -> Self {
+        Self::with(|config| config.rebalances = false)
+    }
+
     pub(super) fn with(adjust: impl Fn(&mut Config)) -> Self {
         Self::of(Layout::even(2), adjust)
     }
@@ -107,8 +121,6 @@ impl World {
             });
             // Scripts have too few keys to fill a call.
             config.write_back_delay_ms_max = 50;
-            // And theirs are idle, so those about a handoff's races would make none.
-            config.releases_early = false;
             adjust(&mut config);
             Engine::new(config, layout.clone(), index << 32)
         };
@@ -470,7 +482,7 @@ impl World {
     }
 
     pub(super) fn settle(&mut self) {
-        loop {
+        for _ in 0..PACKETS_AT_ONCE_MAX {
             for worker in 0..self.engines.len() {
                 while !self.paused.contains(&worker) && self.poll(worker) {}
             }
@@ -488,6 +500,7 @@ impl World {
             let packet = self.packets.remove(place);
             self.deliver(packet);
         }
+        panic!("packets are sent for ever, with no pause");
     }
 
     /// Says whether the worker did anything.

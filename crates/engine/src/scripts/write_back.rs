@@ -90,15 +90,24 @@ fn a_key_that_waits_for_its_interval_is_not_trimmed_meanwhile() {
 
 #[test]
 fn a_trickle_is_written_back_in_few_calls_and_a_stream_without_delay() {
-    let mut world = World::with(|config| config.write_back_delay_ms_max = 500);
+    trickle_and_stream(4000, |_| {});
+    // A shorter stream fills only smaller calls.
+    trickle_and_stream(1000, |config| config.call_keys_max = 128);
+}
+
+fn trickle_and_stream(streamed: usize, adjust: fn(&mut crate::Config)) {
+    let mut world = World::with(|config| {
+        config.write_back_delay_ms_max = 500;
+        adjust(config);
+    });
     world.hold(A, Kind::WriteBack);
     for number in 0..100 {
         world.run(A, "add", &[&format!("trickle/{number}")]);
         world.wait(10);
     }
     assert!(world.intercept_all(A, Kind::WriteBack).len() <= 4, "two for each shard");
-    (0..1000).for_each(|number| drop(world.run(B, "add", &[&format!("stream/{number}")])));
-    assert_eq!(world.stored("stream/500"), 1);
+    (0..streamed).for_each(|number| drop(world.run(B, "add", &[&format!("stream/{number}")])));
+    assert_eq!(world.stored(&format!("stream/{}", streamed / 2)), 1);
 }
 
 /// The store takes four calls a second, in the order that they came, and is offered five times that.

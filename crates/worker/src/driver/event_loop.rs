@@ -38,8 +38,6 @@ use crate::threads::stand_in::StandIn;
 const REPORTED_HOT_KEYS_MAX: usize = 20;
 const DURABLE_CLAIMS_WINDOW_FACTOR: usize = 4;
 
-/// A call costs the store about as much as a hundred of its after-images.
-const WRITE_BACK_KEYS: usize = 512;
 /// The memory of more requests than this would not stay in the core's cache until it was used.
 const PREFETCHED_MAX: usize = 32;
 /// How often requests are checked for clients that have hung up.
@@ -95,7 +93,6 @@ impl Driver {
     ) -> io::Result<Self> {
         let mut config = leaseflow_engine::Config {
             executors: shell.config.executors,
-            call_keys_max: WRITE_BACK_KEYS,
             cache_bytes_max: shell.config.cache_mib.saturating_mul(1 << 20),
             ..leaseflow_engine::Config::new(profile)
         };
