@@ -38,7 +38,7 @@ A batch no longer waits twice for the meta group, but takes a second round trip 
 
 - A client that stops between the nonce and its confirmation leaves that batch's keys held for the rest of the try's timeout, which is 1 s at first. A deploy, a snapshot or a revocation waits as long.
   A shorter bound was considered and dropped: on a slow link a confirmation queues behind the client's other batches, for nearly as long as they take.
-- The simulator showed this. With clients killed at every try and 10 s timeouts, several of its first few hundred seeds made no progress for 30 s. Its clients now time their tries as the real one does, and each is killed at most once.
+- The simulator showed this. With clients killed at every try and 10 s timeouts, several of its first few hundred seeds made no progress for 30 s. Its clients now time their tries as the real one does, and for a while each was killed at most once.
 - The simulator also found a confirmation refused, with no fault, by a worker that had yet to hear of the nonce's tenure. It is now forwarded unless that tenure has ended.
 
 The simulator checks that each import is ordered before everything that began after its last confirmation was sent. The planted bugs are `batch-runs-unconfirmed` and `old-nonce-confirms-a-batch-again`.
@@ -57,4 +57,4 @@ Confirmations now have a connection of their own, and a batch is timed with thos
 Ctrl-C on a fast link left up to 7% of the keys waiting, for 1.2 s at most. An import whose address passed to another cluster halfway said so, and one that moved to another worker succeeded.
 
 The simulator's stall under endless kills was partly real. A batch was held ahead of older jobs for its keys, so an import that was killed and begun again five times a second kept a payment waiting for all 12 s of that. Those jobs now go first.
-Seed 357 then showed that held batches filled the admission window, and so delayed other keys. They are now excused from it.
+Seed 357 then showed that held batches filled the admission window, and so delayed other keys. They are now excused from it. With both mended, the simulator may again kill a client at every try.

@@ -23,8 +23,6 @@ pub(crate) struct Clients {
     pub(crate) open: BTreeMap<usize, (usize, u64)>,
     /// The requests that are sent until they get a real answer, and how often each has failed.
     pub(crate) owed: BTreeMap<usize, u32>,
-    /// The imports whose clients have been killed. That is a fault, so it must end.
-    pub(crate) killed: BTreeSet<usize>,
     /// How many events on the agenda will send something.
     pub(crate) planned: usize,
 }
@@ -41,7 +39,6 @@ impl Clients {
             ended: 0,
             open: BTreeMap::new(),
             owed: BTreeMap::new(),
-            killed: BTreeSet::new(),
             planned: 0,
         }
     }

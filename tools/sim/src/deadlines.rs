@@ -1,8 +1,10 @@
 //! A workflow that looks at a key which expires, and may give it another life.
 
+use std::collections::BTreeMap;
+
 use leaseflow_judge::Number;
 use leaseflow_judge::expiry::{Sighting, TOLERANCE_MS};
-use leaseflow_protocol::expiry::{ClockLag, StoreTime};
+use leaseflow_protocol::expiry::StoreTime;
 use leaseflow_protocol::request::{Operation, Outcome};
 use leaseflow_protocol::workflow::{Deadline, Invocation, Stop, Transaction};
 use leaseflow_protocol::{Id, Value};
@@ -11,32 +13,39 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::dice::Dice;
+use crate::history::{History, Receipt, Run};
 
-const LOOK: &str = "look";
+pub(crate) const LOOK: &str = "look";
 
 /// What the simulator knows of the time, as a run begins.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Clocks {
     pub(crate) store_ms: u64,
     /// Of the worker that runs it.
     pub(crate) worker_ms: u64,
-    /// The latest time that has stood in for the `tx.now` of a worker that was behind the store.
-    pub(crate) corrected_ms: u64,
+    /// What stood in for the `tx.now` of each request that a worker took while behind the store.
+    corrected_ms: BTreeMap<usize, u64>,
     /// The latest time that has truly come, or on which a run's clock and the store's have agreed.
     pub(crate) passed_ms: u64,
 }
 
 impl Clocks {
-    /// For requests that a worker takes when its clock and the store's show these.
-    pub(crate) fn lag(&mut self, own_ms: u64, store_ms: u64) -> ClockLag {
+    /// A worker takes `request` when its clock and the store's show these.
+    pub(crate) fn note_request(&mut self, request: usize, own_ms: u64, store_ms: u64) {
         if store_ms > own_ms + TOLERANCE_MS {
-            self.corrected_ms = self.corrected_ms.max(store_ms);
+            let corrected_ms = self.corrected_ms.entry(request).or_default();
+            *corrected_ms = store_ms.max(*corrected_ms);
         }
-        ClockLag::between(own_ms, store_ms)
+    }
+
+    fn note_run(&mut self, request: usize, now_ms: u64) {
+        let agreed_ms = self.worker_ms.min(self.store_ms) + TOLERANCE_MS;
+        let taken_ms = self.corrected_ms.get(&request).map_or(now_ms, |it| now_ms.max(*it));
+        self.passed_ms = self.passed_ms.max(taken_ms.min(agreed_ms));
     }
 
     /// How a worker really finds these is simulated in `clocks`.
-    pub(crate) fn bounds(self) -> StoreTime {
+    pub(crate) fn bounds(&self) -> StoreTime {
         StoreTime::between(self.store_ms.min(self.worker_ms), self.store_ms)
     }
 }
@@ -81,14 +90,30 @@ impl Look {
         self.names().into_iter().filter(|_| self.is_declared).collect()
     }
 
+    /// The history gets the run, for the sake of its id, but not its keys, which change by themselves.
     pub(crate) fn run(
         &self,
         now_ms: u64,
-        clocks: &mut Clocks,
+        history: &mut History,
         keys: &mut dyn Transaction,
     ) -> Result<Outcome, Stop> {
-        let agreed_ms = clocks.worker_ms.min(clocks.store_ms) + TOLERANCE_MS;
-        clocks.passed_ms = clocks.passed_ms.max(now_ms.max(clocks.corrected_ms).min(agreed_ms));
+        let (request, at) = (self.number as usize, history.next_moment());
+        history.clocks.note_run(request, now_ms);
+        let receipt = Receipt { run: history.runs.len(), numbers: Vec::new() };
+        let ended = self.look(now_ms, &history.clocks, receipt, keys);
+        let (reads, writes, counts) = Default::default();
+        let outcome = ended.as_ref().ok().cloned();
+        history.runs.push(Run { request, at, reads, writes, counts, outcome });
+        ended
+    }
+
+    fn look(
+        &self,
+        now_ms: u64,
+        clocks: &Clocks,
+        receipt: Receipt,
+        keys: &mut dyn Transaction,
+    ) -> Result<Outcome, Stop> {
         let ([key, twin], now_ms) = (self.names(), now_ms.min(clocks.store_ms));
         let found = keys.get(&key)?.map(parse);
         let sighting = (keys.get(&twin)?.map(parse)).map(|(life, deadline_ms)| Sighting {
@@ -102,7 +127,8 @@ impl Look {
             let life = json!([self.number, keys.expires_at(&key)?]);
             keys.set(&twin, Some(life.to_string().into()))?;
         }
-        let testimony = json!([sighting, clocks.passed_ms]).to_string();
+        let testimony =
+            json!(Testimony { receipt, sighting, passed_ms: clocks.passed_ms }).to_string();
         Ok(match self.commits {
             true => Outcome::Committed { result: testimony.into() },
             false => Outcome::Aborted { code: "on_purpose".into(), message: testimony },
@@ -110,10 +136,35 @@ impl Look {
     }
 }
 
+#[derive(Serialize, Deserialize)]
+struct Testimony {
+    #[serde(flatten)]
+    receipt: Receipt,
+    sighting: Option<Sighting>,
+    passed_ms: u64,
+}
+
 /// What the run saw, if its key had ever lived, and [`Clocks::passed_ms`] at the time.
 pub(crate) fn testimony(outcome: &Outcome) -> Option<(Sighting, u64)> {
-    match outcome {
-        Outcome::Committed { result } => serde_json::from_slice(result).ok(),
-        Outcome::Aborted { message, .. } => serde_json::from_str(message).ok(),
+    let Testimony { sighting, passed_ms, .. } = match outcome {
+        Outcome::Committed { result } => serde_json::from_slice(result).ok()?,
+        Outcome::Aborted { message, .. } => serde_json::from_str(message).ok()?,
+    };
+    Some((sighting?, passed_ms))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_store_that_was_once_ahead_excuses_no_later_request() {
+        let mut clocks = Clocks { store_ms: 2000, worker_ms: 2000, ..Clocks::default() };
+        clocks.note_request(0, 1000, 9000);
+        clocks.note_request(1, 2000, 2000);
+        clocks.note_run(1, 2000);
+        assert_eq!(clocks.passed_ms, 2000);
+        clocks.note_run(0, 1000);
+        assert_eq!(clocks.passed_ms, 2000 + TOLERANCE_MS);
     }
 }

@@ -1,7 +1,8 @@
 //! A simulation of its own, in which keys expire while faults strike.
 //!
 //! No two workers' clocks quite agree. The faults come again a minute later, just as the store's
-//! horizon passes the deadlines that were set during the first.
+//! horizon passes the deadlines that were set during the first. Both the lives of keys and the
+//! whole history are judged.
 
 use leaseflow_engine::Engine;
 use leaseflow_judge::Findings;
@@ -11,19 +12,20 @@ use leaseflow_protocol::request::{Answer, Operation};
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Request};
 
 use crate::agenda::MS;
-use crate::check::verdict;
+use crate::check::{check, verdict};
 use crate::deadlines::testimony;
 use crate::tally::Tally;
 use crate::violation::{Checked, require};
 use crate::worker::Worker;
+use crate::workload::Workload;
 use crate::world::{Event, World};
 
 const HORIZON_LAG_US: u64 = 60_000 * MS;
 const PASS_INTERVAL_US: u64 = 200 * MS;
 
 impl World {
-    pub(crate) fn run_with_expiry(mut self) -> Checked<Tally> {
-        self.clients.workload.dwell_on_deadlines();
+    pub(crate) fn run_with_expiry(mut self, add_deadlines: fn(&mut Workload)) -> Checked<Tally> {
+        add_deadlines(&mut self.clients.workload);
         self.await_membership()?;
         let again_us = self.now_us() + HORIZON_LAG_US + self.dice.within(0..=3000 * MS);
         self.suffer_with_deadlines()?;
@@ -35,7 +37,6 @@ impl World {
         self.await_membership()?;
         self.suffer_with_deadlines()?;
         self.await_rest()?;
-        self.check_lives()?;
 
         self.reclaim()?;
         let horizon_ms = self.store.meta().view().expired_before_ms;
@@ -48,6 +49,12 @@ impl World {
             require!(kept.is_none(), Progress, "{kept:?} is kept behind {horizon_ms}");
             Ok(())
         })?;
+
+        self.clients.expect_service = false;
+        self.restart_everything()?;
+        self.read_everything()?;
+        self.check_lives()?;
+        check(&self.history)?;
         Ok(self.tally)
     }
 

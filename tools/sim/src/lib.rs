@@ -59,17 +59,23 @@ use std::panic;
 
 pub use tally::Tally;
 pub use violation::{Property, Violation};
+use workload::Workload;
 
 /// Runs one seed. One in eight is then run again, with work on sorted collections mixed in, another
-/// with keys that expire, and two with plain values that are split.
+/// with keys that expire, and two with plain values that are split. One in sixteen has keys that
+/// expire beside its usual work.
 /// Every event is logged through `tracing`, at the debug level.
 pub fn simulate(seed: u64) -> Result<Tally, Violation> {
     let mut tally = judge_twice(seed, world::World::new)?;
     if seed % 8 == 5 {
         judge(|| clocks::Cluster::new(seed).run().map(|()| Tally::default()))?;
-        let mut second = judge(|| world::World::new(seed).run_with_expiry())?;
+        let mut second =
+            judge(|| world::World::new(seed).run_with_expiry(Workload::dwell_on_deadlines))?;
         second.0.retain(|name, _| *name == "claims_of_expired_keys");
         tally.merge(&second);
+    }
+    if seed % 16 == 6 {
+        judge(|| world::World::new(seed).run_with_expiry(Workload::mix_in_deadlines))?;
     }
     Ok(tally)
 }

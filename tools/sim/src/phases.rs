@@ -134,7 +134,7 @@ impl World {
         self.restart_store()
     }
 
-    fn read_everything(&mut self) -> Checked {
+    pub(crate) fn read_everything(&mut self) -> Checked {
         self.await_membership()?;
         self.history.final_restart = Some(self.history.next_moment());
         let written = self.history.runs.iter().flat_map(|run| &run.writes);

@@ -131,7 +131,16 @@ fn with_the_archive_on_every_cut_is_whole_and_consistent() {
 #[test]
 fn keys_expire_once_and_on_time() {
     for seed in 0..40 {
-        World::new(seed).run_with_expiry().unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+        let ran = World::new(seed).run_with_expiry(Workload::dwell_on_deadlines);
+        ran.unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+    }
+}
+
+#[test]
+fn other_work_keeps_its_promises_beside_keys_that_expire() {
+    for seed in 0..40 {
+        let ran = World::new(seed).run_with_expiry(Workload::mix_in_deadlines);
+        ran.unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
     }
 }
 

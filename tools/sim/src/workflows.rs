@@ -206,7 +206,7 @@ impl Runner for History {
     fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending {
         let ended = posts::run(invocation, transaction);
         self.has_backtrace = ended.is_some();
-        let look = |look: Look| look.run(invocation.now_unix_ms, &mut self.clocks, transaction);
+        let look = |look: Look| look.run(invocation.now_unix_ms, self, transaction);
         if let Some(ended) = ended.or_else(|| Look::of(invocation).map(look)) {
             return ended.map_or(Ending::Stopped, Ending::Finished);
         }

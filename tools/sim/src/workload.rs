@@ -94,6 +94,11 @@ impl Workload {
         self.kinds = vec![Kind::Look];
     }
 
+    /// Half of all requests are then on keys that expire.
+    pub(crate) fn mix_in_deadlines(&mut self) {
+        self.kinds.resize(2 * self.kinds.len(), Kind::Look);
+    }
+
     pub(crate) fn has_shelves(&self) -> bool {
         matches!(self.kinds.last(), Some(Kind::Shelve))
     }

@@ -19,6 +19,7 @@ use leaseflow_judge::{Findings, Number};
 use leaseflow_protocol::request::{Answer, Operation};
 
 pub(crate) use self::verdict::verdict;
+use crate::deadlines::LOOK;
 use crate::history::{History, Receipt};
 use crate::violation::Checked;
 use crate::workflows::{Arguments, OPENING_BALANCE, Program};
@@ -39,7 +40,8 @@ pub(crate) fn check(history: &History) -> Checked {
 fn check_audits(history: &History) -> Checked {
     let mut findings = Findings::default();
     for (call, _, answer) in history.answers() {
-        if let Operation::Run { arguments, .. } = &history.requests[call.request]
+        if let Operation::Run { workflow, arguments, .. } = &history.requests[call.request]
+            && workflow != LOOK
             && let Answer::Decided { outcome, .. } = answer
             && let Program::Audit { accounts } = Arguments::parse(arguments).program
             && let Some(Receipt { numbers, .. }) = Receipt::of(outcome)

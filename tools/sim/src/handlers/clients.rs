@@ -145,9 +145,7 @@ impl World {
         if self.dice.chance(0.5) {
             worker = self.dice.below(self.workers.len());
         }
-        let is_killed = !self.clients.expect_service
-            && self.dice.chance(self.clients.mischief)
-            && self.clients.killed.insert(request);
+        let is_killed = !self.clients.expect_service && self.dice.chance(self.clients.mischief);
         if is_killed || self.workers[worker].engine().is_none() {
             self.tally.add("batch_unconfirmed", 1);
             return self.retry(request);

@@ -7,6 +7,7 @@ use std::mem;
 
 use leaseflow_engine::{Action, Engine, Envelope, Submission, Ticket};
 use leaseflow_protocol::Tenure;
+use leaseflow_protocol::expiry::ClockLag;
 use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 use leaseflow_protocol::request::Operation;
 use leaseflow_protocol::workflow::Secret;
@@ -109,11 +110,9 @@ impl World {
             return Ok(());
         }
         let now_ms = now_us / MS + worker.clock_lead_ms;
-        let unix_ms =
-            (EPOCH_UNIX_MS + now_us / MS).saturating_add_signed(worker.wall_clock_error_ms);
-        let store_ms =
-            (EPOCH_UNIX_MS + now_us / MS).saturating_add_signed(self.store_clock_error_ms);
-        let lag = self.history.clocks.lag(unix_ms, store_ms);
+        let [unix_ms, store_ms] = [worker.wall_clock_error_ms, self.store_clock_error_ms]
+            .map(|error_ms| (EPOCH_UNIX_MS + now_us / MS).saturating_add_signed(error_ms));
+        let lag = ClockLag::between(unix_ms, store_ms);
         let engine = &mut process.engine;
         if let Some(groups) = self.splits.news() {
             engine.set_groups(groups);
@@ -135,7 +134,9 @@ impl World {
             };
             match input {
                 Input::Request { call, timeout_ms } => {
-                    let operation = self.history.requests[self.history.calls[call].request].clone();
+                    let request = self.history.calls[call].request;
+                    self.history.clocks.note_request(request, unix_ms, store_ms);
+                    let operation = self.history.requests[request].clone();
                     let operation =
                         if self.watches_queries { watch_if_query(operation) } else { operation };
                     submit(call, operation, timeout_ms, &mut self.history);
