@@ -10,7 +10,7 @@ use super::scripts::{append, call};
 use super::world::World;
 use crate::consensus::LogId;
 use crate::control::placement::PlacementMap;
-use crate::storage::Disk;
+use crate::storage::{Disk, Stop};
 
 /// Well over what a replica is kept for once it is known to be spare.
 pub(super) const ERASURE_MS: u64 = 12_000;
@@ -79,6 +79,29 @@ fn a_replaced_node_erases_nothing_until_a_member_has_answered() {
     [0, 2, 3].into_iter().for_each(|node| world.start(node));
     world.run_until("erased it", |world| !world.nodes[1].disk.state().durable.has_a_log());
     assert_eq!(incarnation(&world), before);
+}
+
+/// Its log shows its move, and the group has all of that log. So only the stop keeps it.
+#[test]
+fn a_replica_that_stops_once_it_has_been_compared_is_not_erased() {
+    let mut world = with_a_bystander(1 << 20);
+    call(&mut world, &[0], append(1)).unwrap();
+    rearrange(&mut world, &[3], &[0]);
+    world.run_until("was compared", |world| {
+        world.status(0).is_some_and(|it| it.groups.is_empty() && it.uncompared.is_empty())
+    });
+    world.kill(&[0]);
+    let ends = log_ends(&world, 0);
+    assert!(ends.iter().any(Option::is_some));
+    let stop = Stop { reason: "a fork was found".into(), is_told: true };
+    for (group, _) in world.shape.groups().zip(&ends).filter(|(_, end)| end.is_some()) {
+        world.nodes[0].disk.save_stop(group, Some(&stop)).unwrap();
+    }
+    world.nodes[0].may_stop_a_replica.set(true);
+    world.start(0);
+    world.run_for(ERASURE_MS);
+    assert_eq!(log_ends(&world, 0), ends, "some of its history was erased");
+    assert!(has_stopped(&world, 0));
 }
 
 /// As the runbook has it: its placement map is deleted, and every other node is emptied.

@@ -39,6 +39,10 @@ fn play(world: &mut World, script: impl AsyncFnOnce(Client) + 'static) {
 
 fn with_keys(shape: Shape, joiners: NodeIndex) -> World {
     let mut world = World::with_joiners(0, shape, 1 << 10, joiners);
+    if shape.replicas == 1 {
+        // Balancing would move another group's only replica to the disk that is put back.
+        world = world.without_healing();
+    }
     play(&mut world, async |client| {
         join_all(keys().map(async |key| put(&client, &key, "old".into()).await)).await;
     });

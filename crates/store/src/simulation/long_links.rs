@@ -44,7 +44,11 @@ fn commits(world: &mut World) -> bool {
 
 #[test]
 fn status_says_so_while_a_leader_is_too_far_to_commit() {
-    let mut world = far_apart(0);
+    bad_links::enable(0);
+    // A follower counts as ready for a second after each message. Healing shifts when those come.
+    let mut world = World::with_joiners(0, SHAPE, 1 << 20, 1).without_healing();
+    set_links(&world, Harm::Takes(0));
+    world.run_until("became ready", World::is_ready);
     // No probe is waited for so long.
     set_links(&world, Harm::Takes(1400));
     assert!(!commits(&mut world));
@@ -52,6 +56,19 @@ fn status_says_so_while_a_leader_is_too_far_to_commit() {
     bad_links::heal();
     assert!(commits(&mut world));
     assert!(world.is_ready());
+}
+
+#[test]
+fn that_leader_is_not_ready_at_any_moment() {
+    let mut world = far_apart(0);
+    set_links(&world, Harm::Takes(1400));
+    assert!(!commits(&mut world));
+    for _ in 0..100 {
+        assert!(!world.status(0).unwrap().is_ready());
+        world.run_for(100);
+    }
+    bad_links::heal();
+    assert!(commits(&mut world));
 }
 
 #[test]

@@ -212,6 +212,7 @@ fn nodes_that_went_on_by_themselves_with_their_markers_make_workers_start_afresh
     world.run_for(3000);
     (3..6).for_each(|node| world.start(node));
     world.run_until("drew an incarnation", |world| incarnation(world) != before);
+    world.run_until("restarted", |world| world.nodes.iter().all(|it| !it.may_restart.get()));
 }
 
 #[test]

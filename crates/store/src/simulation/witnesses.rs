@@ -118,14 +118,19 @@ fn nobody_is_elected_without_an_entry_that_a_worker_has_witnessed() {
 /// Node 0 is cut off, and goes on leading. Nodes 1 and 2 elect another, and take a worker's write.
 /// Then both stop, and node 1 is put back as it was before the election. Gives the worker's machine.
 fn put_back_to_before_an_election() -> (World, usize) {
+    // Every group holds that election, and any that no worker had seen would truly fork.
+    let read = Request::Records(Shard(0), RecordRequest::Read(vec![Key::user("key")]));
+    put_back_after(vec![Request::Meta(MetaRequest::View), read, append(1)], 0)
+}
+
+/// The same, with what the worker asks for, and how long the nodes then run on.
+fn put_back_after(requests: Vec<Request>, idle_ms: u64) -> (World, usize) {
     let mut world = settled();
     world.run_for(1000);
     let image = image_of(&world, 1);
     isolate(&mut world, 0);
-    // Every group holds that election, and any that no worker had seen would truly fork.
-    let read = Request::Records(Shard(0), RecordRequest::Read(vec![Key::user("key")]));
-    let requests = vec![Request::Meta(MetaRequest::View), read, append(1)];
     let worker = call_as_a_worker(&mut world, &[0], requests);
+    world.run_for(idle_ms);
     world.kill(&[1, 2]);
     put_back(&world, 1, image);
     world.heal();
@@ -153,6 +158,26 @@ fn a_deposed_leader_commits_nothing_over_an_entry_that_a_worker_has_witnessed() 
         world.start(2);
         world.run_until("became ready", World::is_ready);
         assert_eq!((has_the_write(&mut world), incarnation(&world)), (Some(true), before));
+    }
+}
+
+#[test]
+fn a_witnessed_write_is_kept_though_groups_that_no_worker_saw_forget_their_elections() {
+    for told in [0, 1] {
+        let (mut world, worker) = put_back_after(vec![append(1)], 3000);
+        isolate(&mut world, 0);
+        world.cut(worker, 1 - told);
+        world.start(1);
+        world.run_for(5000);
+        let before = incarnation(&world);
+        world.heal();
+        world.run_for(10_000);
+        assert_eq!(has_the_write(&mut world), None);
+        world.nodes[2].may_stop_a_replica.set(true);
+        world.start(2);
+        world.run_for(10_000);
+        assert_eq!(has_the_write(&mut world), Some(true));
+        assert_eq!(has_stopped(&world, 2), incarnation(&world) != before);
     }
 }
 

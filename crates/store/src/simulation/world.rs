@@ -71,7 +71,7 @@ pub(super) struct SimulatedNode {
     pub addresses_given: Cell<NodeIndex>,
     /// What it is given at its next start.
     pub zone: Cell<Option<&'static str>>,
-    /// The same. At first it is off, so that replicas stay where a script puts them.
+    /// The same.
     pub healing: Cell<HealingConfig>,
     /// The newest cluster version of the program that it runs from its next start.
     pub newest: Cell<ClusterVersion>,
@@ -174,7 +174,7 @@ impl World {
             parting: Notify::new(),
             addresses_given: self.shape.nodes.max(index + 1).into(),
             zone: Cell::default(),
-            healing: HealingConfig { replace_after: None, ..Default::default() }.into(),
+            healing: Cell::default(),
             newest: ClusterVersion::NEWEST.into(),
             has_forked: Cell::new(false),
             may_stop_a_replica: Cell::new(false),
@@ -225,6 +225,13 @@ impl World {
                 std::future::pending().await
             }
         });
+    }
+
+    /// Turns healing off, as `--replace-after never` does. It must come before the nodes start.
+    pub(super) fn without_healing(self) -> Self {
+        let off = HealingConfig { replace_after: None, ..Default::default() };
+        self.nodes.iter().for_each(|node| node.healing.set(off));
+        self
     }
 
     /// Adds a machine that runs `work`, and returns its place in `names`.
