@@ -32,7 +32,7 @@ With real processes and a suspension of 6 s, the token listed the tokens in 3 tr
 Now none does. `nor_does_it_for_a_request_that_was_already_waiting_for_keys`, in `keyring.rs`, asks for the copy itself, so only the test in `held.rs` shows that an executor does.
 At first an executor that was left with a copy that was out of date, as after a pause, ran its calls unchecked. It now turns them away: `an_executor_whose_copy_is_out_of_date_runs_nothing_for_a_token`, in `revoking.rs`.
 At first the wait came on top of `Leaseflow-Timeout-Ms`: with the store 450 ms away, a call that allowed 100 ms took 560. `the_check_of_a_token_counts_against_the_calls_timeout`, in `held.rs`, shows that.
-It also came on top of a batched call's timeout, and the connection was not read meanwhile. `the_check_of_a_token_counts_against_a_batched_calls_timeout` shows both.
+It also came on top of a batched call's timeout, and the connection was not read meanwhile. `each_batched_call_keeps_its_own_timeout_while_a_secured_store_is_silent` shows both.
 So did the executor's wait, since a job that an executor had was never timed out: with the store stopped for 450 ms at a time, a call that allowed 500 ms took up to 1.9 s.
 Its client is now answered `unknown` in time, and the job goes on. The test is `a_call_whose_executor_is_kept_waiting_is_answered_in_its_time`, in `crates/engine/src/scripts/revoking.rs`.
 

@@ -59,13 +59,15 @@ function post(tx, job) {
   const timer = { job, dueMs: tx.now + (job % 3000), picky: !isBad && job % 7 === 0 };
   const id = tx.schedule("ring", timer, { atMs: timer.dueMs, id: job % 2 ? timerId(job) : undefined });
   if (job % 3 === 0) scheduleAgain(tx, { job, id });
-  if (job % 6 === 2) tx.schedule("later", { job, id }, { afterMs: 0 });
+  // A picky timer may end without ringing.
+  if (job % 6 === 2) tx.schedule("later", { job, id, mayBeForgotten: timer.picky }, { afterMs: 0 });
 }
 
-// This must change nothing. If it ran, it would count as early.
-function scheduleAgain(tx, { job, id }) {
+// This must throw, and change nothing. If it does not throw, or if it runs, that counts as early.
+function scheduleAgain(tx, { job, id, mayBeForgotten }) {
   try {
     tx.schedule("ring", { job, dueMs: 2 * tx.now }, { afterMs: 0, id });
+    if (!mayBeForgotten) count(tx, `rung/${job}`, job, 1000);
   } catch (error) {
     if (!error.message.includes("id_reused")) throw error;
   }

@@ -186,7 +186,7 @@ export const verify_post = workflow({
     tx.schedule("verify_timer", timer, { afterMs: job.afterMs, id });
     if (id) tx.schedule("verify_timer", timer, { afterMs: 0, id });
     // If this took the timer's place, that would count as early.
-    if (id) ignoreReuse(() => tx.schedule("verify_timer", { ...timer, atMs: 2 * tx.now }, { afterMs: 0, id }));
+    if (id) expectReuse(() => tx.schedule("verify_timer", { ...timer, atMs: 2 * tx.now }, { afterMs: 0, id }));
     if (job.number % 7 === 0) abort("on_purpose");
   },
 });
@@ -201,10 +201,12 @@ export const verify_timer = workflow({
   },
 });
 
-function ignoreReuse(schedule: () => string): void {
+function expectReuse(schedule: () => string): void {
   try {
     schedule();
   } catch (error) {
-    if (!String(error).includes("id_reused")) throw error;
+    if (String(error).includes("id_reused")) return;
+    throw error;
   }
+  throw new Error("a timer's id was taken again with other arguments");
 }

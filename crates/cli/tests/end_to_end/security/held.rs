@@ -223,10 +223,10 @@ async fn the_check_of_a_token_counts_against_the_calls_timeout() {
 
 /// A client would give up by itself, so this one sends its own frames.
 #[tokio::test(flavor = "multi_thread")]
-async fn the_check_of_a_token_counts_against_a_batched_calls_timeout() {
+async fn each_batched_call_keeps_its_own_timeout_while_a_secured_store_is_silent() {
     /// Less than a silent store is waited for. A slow machine only needs more tries.
     const SLACK: Duration = Duration::from_millis(300);
-    /// The last comes while the others are being checked.
+    /// The last comes while the others are waiting.
     const TIMEOUTS_MS: [u32; 3] = [20, 600, 20];
     let test = Secured::start().await;
     let api = test.api("worker-0", Some(&test.token("app", "admin")));
