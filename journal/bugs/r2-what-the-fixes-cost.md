@@ -27,11 +27,6 @@ Nothing went unanswered, and the books balanced. The fixes of regressions that f
 | 100,000 | On | 11.2, 10.4, 10.1 | 10.7, 10.3, 10.5 | 75 | 76 |
 | 200,000 | On | 22.9, 27.8, 24.6 | 28.3, 31.7, 383 | 43 | 43 to 44 |
 
-## Tests that still need tightening
+## Tests that needed tightening
 
-An independent reading of the changed tests left these:
-
-- `a_timer_that_was_tried_while_every_clock_was_ahead…` calls the recall itself, so nothing tests what sets that off.
-- In the simulator's `deadlines.rs`, `corrected_ms` never falls. Once the store was ahead, any key may expire 100 ms early unseen.
-- The planted bug `scan-walks-a-page-twice` went with its guard, and has no successor.
-- Five planted bugs about forks also turn backlogs off. Nobody has shown that their tests pass with that edit alone.
+An independent reading of the changed tests found four that proved too little. [They were tightened](r2-62-checks-that-proved-too-little.md).
