@@ -95,7 +95,7 @@ fn judge_twice(seed: u64, world: fn(u64) -> world::World) -> Result<Tally, Viola
     }
     if seed % 4 == 3 {
         let mut second = judge(|| Ok(world(seed).with_credits().run()?.1))?;
-        second.0.retain(|name, _| *name == "portions_fed");
+        second.0.retain(|name, _| ["portions_fed", "value_splits"].contains(name));
         tally.merge(&second);
     }
     Ok(tally)
