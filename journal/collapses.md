@@ -77,9 +77,53 @@ In the two that failed, an engine thread was 83% busy, against 60 to 69%. The ea
 
 With 102 workers at 25,000 a second, a killed zone and 5 s at 75,000 each left nothing unanswered, and passed within a second.
 
+## Looking for the stall at 200,000
+
+We expected a stall in the store, and requests that waited without being refused. We found neither: an engine's thread fills, and its worker refuses.
+A throwaway script read each node's metrics and each thread's CPU time every second, during `leaseflow bench steady --tls --scale 0.1 --rate 200000 --answers-only` at `a5a31331`, on 32 idle cores.
+The books were not read. "Host's delay" is how long all the cores together waited for the host, in a run that used 1,100 to 1,600 s of CPU.
+
+**The program as it is,** for 60 s.
+
+| Run | Host's delay, s | Unanswered | Resent | p99 ms | Longest ms |
+|---|---|---|---|---|---|
+| 1 | 10 | 0 | 201,959 | 28 | 7,537 |
+| 4 | 4 | 0 | 251,147 | 76 | 5,276 |
+| The other five | 1 to 15 | 0 | 0 | 12 to 17 | 42 to 95 |
+
+The worst spell of each of those two lasted 6 or 7 s, and passed by itself.
+
+- **The store kept up.** No journal was seen above about 2 MiB of its 32, in any run. In the spells a commit took 4 to 6 ms, no group had over 4 entries to apply, and compaction used next to no CPU.
+- **One worker's engine thread was 87 to 97% busy,** where about 65% is usual. Most of the rise was in the kernel: 23 to 31% of a core, against 1 to 5%. The machine had 8 or more idle cores, and no more page faults than usual.
+- **Work was refused,** up to 63,000 tries a second, and no job timed out. At least 197,000 a second went on finishing.
+
+**With a stall planted,** for 40 s. Every 15 s each worker spun for 5 ms in an inline run, which [sends its runs to the executors](one-thread.md). Every second run had the remedy below. The host was noisy at first.
+
+| Run | Remedy | Host's delay, s | Unanswered | Tries refused, with the warm-up | Jobs timed out | Largest journal, MiB |
+|---|---|---|---|---|---|---|
+| 1 | No | 292 | 232,422 | 2,161,760 | 0 | 7 |
+| 2 | Yes | 134 | 38,725 | 1,046,421 | 0 | 4 |
+| 3 | No | 71 | 0 | 313,801 | 0 | 3 |
+| 4 | Yes | 119 | 27 | 699,883 | 0 | 3 |
+| 5 | No | 7 | 0 | 0 | 0 | 2 |
+| 6 | Yes | 0.5 | 0 | 0 | 0 | 2 |
+
+These follow the host, and not the remedy. When it took 5 to 7 cores, a sync of the journals' log took 4 or 5 ms instead of under 1, and 145,000 to 198,000 a second finished. Runs 3 and 4 recovered under the full load. Runs 1 and 2 still had a backlog when they ended.
+
+**"Unanswered" includes "refused for 10 s".** The generator resends after `overloaded`, within a budget and with pauses of up to 1 s, and counts a request that has no outcome by then as unanswered. So it does one that it had no room to send, which we did not count apart.
+Its rate never eases, and a retry has no precedence over a new request. So a small shortfall gives some requests waits of seconds, which they spend in the client.
+In the bad seconds that we looked at, no worker had over about 4,000 jobs, a sixth of a second's work. We did not time the refusals themselves. The two failures of the independent check had a busy engine thread too, but were not traced.
+
+**A wrong guess:** that runs cost so much more at the executors that the rule which offloads them keeps them there. They took at most 0.28 of a core, about a third of the engine's work, and came back after a second or so.
+The remedy counted their cost there by half, and let no stall move runs off the engine's own thread. It did not even do that: after 25 of 39 stalls, the stall filled enough of a 20 ms window for the rule of load to move them.
+On a quiet host the planted stalls caused no refusal either way, so the remedy was dropped.
+
 ## What is left
 
 - `steady --archive` at 200,000 is at the limit of one or two of six workers, and has waits of seconds. We did not find which of their threads is full.
-- At 200,000, with or without the archive, the store now and then falls behind with write-backs for 3 s. We did not find why.
+- At 200,000, with or without the archive, the store now and then falls behind with write-backs for 3 s. We did not find why. It did not happen in the thirteen traced runs, so waits of seconds do not need it.
+- We did not find what an engine's thread does in the kernel in those spells. Next, count its system calls during one, beside `parts` and `parts_pipelined`.
+  One guess, from the code alone: an executor that has a part is also sent the next, whatever the rule of offloading says, so a backlog may keep the worker handing runs over.
+- The benchmark does not tell a request that was refused to the end from one that heard nothing.
 - One `steady` run in ten had a second with a p99 of 1.3 s. It passed by itself, and its cause is not known.
 - Nothing here was run on many machines.
