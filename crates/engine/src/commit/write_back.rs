@@ -66,8 +66,8 @@ struct Outbox {
     journaled_bytes: usize,
     /// All that the group has yet to acknowledge, here or in calls.
     lacked_bytes: usize,
-    /// When it last acknowledged a call, or had none.
-    heard_ms: u64,
+    /// When it last acknowledged a call, or had none. A new group has no such time yet.
+    heard_ms: Option<u64>,
     is_stuck: bool,
     /// What it has acknowledged, which counts for less as it ages.
     taken_bytes: f32,
@@ -276,9 +276,9 @@ impl WriteBack {
         self.stuck_bytes = 0;
         for (group, outbox) in (0..).map(RecordGroup).zip(&mut self.outboxes) {
             if self.calls.requests(Some(group)).next().is_none() {
-                outbox.heard_ms = now_ms;
+                outbox.heard_ms = Some(now_ms);
             }
-            outbox.is_stuck = now_ms >= outbox.heard_ms + STUCK_MS;
+            outbox.is_stuck = now_ms >= *outbox.heard_ms.get_or_insert(now_ms) + STUCK_MS;
             if outbox.is_stuck {
                 self.stuck_bytes += outbox.lacked_bytes;
                 // The checkpoint would never reach a carry that left this group out.
@@ -349,7 +349,7 @@ impl WriteBack {
             && let Some(((_, bytes, _), group)) = self.unacknowledged.remove(&call).zip(call.group)
         {
             let outbox = self.outbox(group);
-            (outbox.lacked_bytes, outbox.heard_ms) = (outbox.lacked_bytes - bytes, now_ms);
+            (outbox.lacked_bytes, outbox.heard_ms) = (outbox.lacked_bytes - bytes, Some(now_ms));
             outbox.taken_bytes += bytes as f32;
             if self.is_in_debt {
                 self.review_debts();
@@ -375,5 +375,23 @@ impl WriteBack {
         self.is_failing &= oldest == self.through.next();
         self.through = Sequence(oldest.0 - 1);
         self.tail.advance(&self.lacked, now_ms);
+    }
+}
+
+#[test]
+fn a_new_group_is_not_stuck_until_its_first_write_back_is_late() {
+    use leaseflow_protocol::membership::Profile;
+
+    let layout = leaseflow_protocol::store::Layout::even(1);
+    let (name, url, peer_address, program) = Default::default();
+    let config = Config::new(Profile { name, url, peer_address, lease_timeout_ms: 2000, program });
+    let mut write_back = WriteBack::new(Tenure(1), &config, &Groups::unsplit(&layout));
+    write_back.regroup(&Groups::new(&layout, |slot| RecordGroup(slot as u16 % 2)));
+    let image = AfterImage { key: Key::user("a"), record: Default::default() };
+    write_back.add(RecordGroup(1), image, Sequence(1));
+    write_back.flush(RecordGroup(1));
+    for (after_ms, is_stuck) in [(0, false), (STUCK_MS - 1, false), (STUCK_MS, true)] {
+        write_back.find_stuck(60_000 + after_ms);
+        assert_eq!(write_back.is_stuck(RecordGroup(1)), is_stuck, "{after_ms}");
     }
 }

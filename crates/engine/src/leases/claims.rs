@@ -43,7 +43,7 @@ struct Queue {
     keys_in_flight: usize,
     backoff: Backoff,
     /// When the group last answered, or owed us nothing.
-    heard_ms: u64,
+    heard_ms: Option<u64>,
     cut_off_until_ms: u64,
 }
 
@@ -102,10 +102,12 @@ impl Claims {
             let keys = queue.unsent.len() + queue.keys_in_flight;
             queue.failed_since_ms.take_if(|_| queue.unsent.is_empty());
             if keys == 0 {
-                queue.heard_ms = now_ms;
-            } else if now_ms >= queue.heard_ms + STALL_MS {
+                queue.heard_ms = Some(now_ms);
+            }
+            let heard_ms = *queue.heard_ms.get_or_insert(now_ms);
+            if now_ms >= heard_ms + STALL_MS {
                 self.stalled_keys += keys;
-                if now_ms >= queue.heard_ms + CUT_OFF_MS {
+                if now_ms >= heard_ms + CUT_OFF_MS {
                     queue.cut_off_until_ms = now_ms + CUT_OFF_MEMORY_MS;
                 }
             }
@@ -175,8 +177,18 @@ impl Claims {
             queue.failed_since_ms = Some(since_ms.min(queue.failed_since_ms.unwrap_or(since_ms)));
             return Vec::new();
         }
-        (queue.heard_ms, queue.cut_off_until_ms) = (now_ms, 0);
+        (queue.heard_ms, queue.cut_off_until_ms) = (Some(now_ms), 0);
         self.keys -= batch.len();
         batch
+    }
+}
+
+#[test]
+fn a_new_group_is_not_cut_off_until_its_first_claim_is_late() {
+    let mut claims = Claims::new(&Groups::unsplit(&leaseflow_protocol::store::Layout::even(1)));
+    claims.queue(RecordGroup(0)).keys_in_flight = 1;
+    for (after_ms, count) in [(0, 0), (CUT_OFF_MS - 1, 0), (CUT_OFF_MS, 1)] {
+        claims.tick(60_000 + after_ms);
+        assert_eq!(claims.cut_off_from(60_000 + after_ms).len(), count, "{after_ms}");
     }
 }
