@@ -29,8 +29,8 @@ use super::spelling::{self, Failure};
 use super::streams::{check_can_stream, hang_up_if, streamed, streamed_lines};
 use crate::archive::feed;
 use crate::clock::unix_ms;
+use crate::reads::records;
 use crate::reads::snapshot::{OUTAGE_MAX, Pairs, Reader, Snapshot, lost};
-use crate::reads::{expiring, records};
 use crate::shell::Shell;
 
 const QUEUED_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -115,9 +115,7 @@ fn export_of(
 ) -> Result<Response, Failure> {
     let (pages, shell) = (snapshot.clone().scan_with_leaves(&prefix), call.shell.clone());
     let settled = async move { shell.queues.settle(&shell.host(), expired).await }.boxed().shared();
-    let shell = call.shell.clone();
-    let pages =
-        pages.and_then(move |page| unexpired(shell.clone(), page, expired, settled.clone()));
+    let pages = pages.and_then(move |page| unexpired(page, expired, settled.clone()).map(Ok));
     json_lines(&call, snapshot, pages, move |name, value, lines| {
         if is_collection(value) {
             return entries_in(value)
@@ -129,23 +127,15 @@ fn export_of(
 }
 
 /// Waits for the time to be `settled` only if a key turns on that.
-async fn unexpired(
-    shell: Arc<Shell>,
-    mut page: Pairs,
-    Expired { mut through_ms, pending_ms, .. }: Expired,
-    settled: impl Future<Output = u64>,
-) -> Result<Pairs, Problem> {
-    let due_by = |at_ms| {
-        let due = page.iter().filter(|(_, value)| !is_unexpired(value, at_ms));
-        Vec::from_iter(due.map(|(name, _)| name.clone()))
-    };
-    if pending_ms.is_some_and(|at_ms| due_by(at_ms).len() > due_by(through_ms).len()) {
-        through_ms = settled.await;
+async fn unexpired(mut page: Pairs, expired: Expired, settled: impl Future<Output = u64>) -> Pairs {
+    page.retain(|(_, value)| is_unexpired(value, expired.through_ms));
+    if let Some(pending_ms) = expired.pending_ms
+        && !page.iter().all(|(_, value)| is_unexpired(value, pending_ms))
+    {
+        let through_ms = settled.await;
+        page.retain(|(_, value)| is_unexpired(value, through_ms));
     }
-    let expired = Expired { through_ms, ..Expired::default() };
-    let gone = expiring::gone(&shell, &due_by(through_ms), expired).await?;
-    page.retain(|(name, _)| !gone.contains(name));
-    Ok(page)
+    page
 }
 
 /// Unlike receiving them, this leases none, and gives each exactly once.

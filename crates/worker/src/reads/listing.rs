@@ -3,28 +3,28 @@
 //! Keys are hashed over the shards, so every shard has some of every page. Nothing
 //! is kept between pages, and any worker can give the next one.
 //!
-//! A page is cut from all the keys that have records, and then loses those that have
-//! [expired](super::expiring).
+//! A record lags its holder's journal, where its deadline may have been put off. So a key is left
+//! out only for a deadline that had passed before every journal was written back.
 //!
 //! Values come from the records, so that no lease moves. Each was committed, but a page is no
 //! snapshot.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
+use std::sync::atomic::Ordering;
 
 use leaseflow_engine::{Host, Split};
 use leaseflow_net::fan_out::all_or_first_error;
 use leaseflow_protocol::admin::{KeyPage, KeyQuery};
-use leaseflow_protocol::expiry::split_deadline;
+use leaseflow_protocol::expiry::{is_unexpired, split_deadline};
 use leaseflow_protocol::limits::{TIMEOUT_MS_DEFAULT, VALUE_BYTES_MAX};
 use leaseflow_protocol::request::{Answer, Operation, Problem};
 use leaseflow_protocol::store::{Listing, RecordRequest, Reply, Request};
-use leaseflow_protocol::{Key, Value};
+use leaseflow_protocol::{Key, Record, Value};
 
 use crate::clock::unix_ms;
 use crate::reads::catching_up::catch_up;
-use crate::reads::expiring;
-use crate::reads::records::{self, READ_KEYS_MAX};
+use crate::reads::records;
 use crate::shell::{Shell, misfit};
 
 const KEYS_DEFAULT: u16 = 100;
@@ -32,6 +32,8 @@ const KEYS_DEFAULT: u16 = 100;
 const SPARE_KEYS: u16 = 16;
 /// A page ends with the value that takes it past this.
 const VALUES_BYTES_MAX: usize = 1 << 20;
+/// Bounds the store's replies, whatever the values' sizes.
+const READ_KEYS_MAX: usize = 128;
 
 pub(crate) async fn page(shell: &Shell, query: KeyQuery) -> Result<KeyPage, Problem> {
     shell.check_is_not_replaced()?;
@@ -41,19 +43,63 @@ pub(crate) async fn page(shell: &Shell, query: KeyQuery) -> Result<KeyPage, Prob
     let start = start.or_else(|| reverse.then(|| Listing::end_of(&prefix))).unwrap_or_default();
     let listing = Listing { prefix, start, limit: limit.unwrap_or(KEYS_DEFAULT) };
     let expired = shell.queues.expired(&shell.host()).await;
-    // Records never go back, so a later page needs no write-back.
-    if is_first {
-        shell.limits.reads.catching_up.have_done(catch_up(shell, shell.store.as_ref())).await?;
-    }
-    let mut page = list(shell, &listing, reverse, expired.map(|_| 0)).await?;
-    let Some(expired) = expired.filter(|_| !page.keys.is_empty()) else { return Ok(page) };
+    let page_by = |now_ms| current_page(shell, (&listing, reverse), is_first, now_ms);
+    let mut page = page_by(expired.map(|it| it.through_ms)).await?;
+    let Some((expired, pending_ms)) = expired.and_then(|it| Some((it, it.pending_ms?))) else {
+        return Ok(page);
+    };
     // A write between the two reads also makes them differ, so only a record can tell.
-    let last_ms = expired.pending_ms.unwrap_or(0).max(expired.through_ms);
-    let lasting = BTreeSet::from_iter(list(shell, &listing, reverse, Some(last_ms)).await?.keys);
-    let missing = Vec::from_iter(page.keys.iter().filter(|it| !lasting.contains(*it)).cloned());
-    let gone = expiring::gone(shell, &missing, expired).await?;
-    page.keys.retain(|name| !gone.contains(name));
+    let later = BTreeSet::from_iter(list(shell, &listing, reverse, Some(pending_ms)).await?.keys);
+    let missing = Vec::from_iter(page.keys.iter().filter(|it| !later.contains(*it)).cloned());
+    for names in missing.chunks(READ_KEYS_MAX) {
+        if has_expiring(&mut page, names, &read_records(shell, names).await?, pending_ms) {
+            return page_by(Some(shell.queues.settle(&shell.host(), expired).await)).await;
+        }
+    }
     Ok(page)
+}
+
+/// Whether one of `names` expires by `at_ms`. `page` loses those that are gone, as they may have.
+fn has_expiring(
+    page: &mut KeyPage,
+    names: &[String],
+    stored: &BTreeMap<Key, Value>,
+    at_ms: u64,
+) -> bool {
+    let value_of = |name: &String| stored.get(&Key::user(name));
+    page.keys.retain(|name| !names.contains(name) || value_of(name).is_some());
+    names.iter().filter_map(value_of).any(|value| !is_unexpired(value, at_ms))
+}
+
+async fn read_records(shell: &Shell, names: &[String]) -> Result<BTreeMap<Key, Value>, Problem> {
+    let size = |read: &Result<BTreeMap<Key, Record>, Problem>| {
+        read.iter().flat_map(BTreeMap::values).map(Record::value_bytes).sum()
+    };
+    let keys = Vec::from_iter(names.iter().map(|name| Key::user(name)));
+    let reading = records::read_all(shell.store.as_ref(), &keys);
+    let stored = shell.limits.reads.values.take(reading, size).await?;
+    Ok(stored.into_iter().filter_map(|(key, record)| Some((key, record.value?))).collect())
+}
+
+async fn current_page(
+    shell: &Shell,
+    (listing, reverse): (&Listing, bool),
+    is_first: bool,
+    now_ms: Option<u64>,
+) -> Result<KeyPage, Problem> {
+    // Records never go back, so a later page needs no write-back unless a deadline in it is new.
+    if !is_first {
+        // One that is ahead was by clocks that have since been put back.
+        let caught_up_ms = shell.limits.reads.caught_up_ms.load(Ordering::Acquire);
+        let settled_ms = now_ms.map(|now_ms| if caught_up_ms <= now_ms { caught_up_ms } else { 0 });
+        let page = list(shell, listing, reverse, now_ms).await?;
+        if settled_ms == now_ms || page == list(shell, listing, reverse, settled_ms).await? {
+            return Ok(page);
+        }
+    }
+    shell.limits.reads.catching_up.have_done(catch_up(shell, shell.store.as_ref())).await?;
+    shell.limits.reads.caught_up_ms.store(now_ms.unwrap_or(0), Ordering::Release);
+    list(shell, listing, reverse, now_ms).await
 }
 
 /// A page as the records have it, less the keys whose deadlines are no later than `now_ms`.
@@ -89,13 +135,13 @@ pub(crate) async fn values(shell: &Shell, page: &mut KeyPage) -> Result<Vec<Valu
         let count = VALUES_BYTES_MAX.saturating_sub(bytes).div_ceil(value_bytes);
         let names = &names[read..names.len().min(read + count.clamp(1, READ_KEYS_MAX))];
         read += names.len();
-        let mut stored = records::read_named(shell, names).await?;
+        let mut stored = read_records(shell, names).await?;
         for name in names {
             if bytes >= VALUES_BYTES_MAX {
                 page.next = Some(name.clone());
                 return Ok(values);
             }
-            let value = stored.remove(&Key::user(name)).and_then(|record| record.value);
+            let value = stored.remove(&Key::user(name));
             let value = match value.as_deref().and_then(Split::decode) {
                 Some(split) => gather(shell, name, &split).await?,
                 None => value,
@@ -121,5 +167,25 @@ async fn gather(shell: &Shell, name: &str, split: &Split) -> Result<Option<Value
         Some(Answer::Found(value)) => Ok(value),
         Some(Answer::Refused(problem) | Answer::Unknown(problem)) => Err(problem),
         _ => Err(misfit()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use leaseflow_protocol::expiry::with_deadline;
+
+    use super::*;
+
+    #[test]
+    fn a_listing_waits_only_for_a_key_whose_deadline_is_in_doubt() {
+        let names = ["deleted", "held", "plain"].map(String::from);
+        let stored = BTreeMap::from([
+            (Key::user("held"), with_deadline(Value::from(&b"1"[..]), Some(2000))),
+            (Key::user("plain"), Value::from(&b"1"[..])),
+        ]);
+        let mut page = KeyPage { keys: names.to_vec(), next: None };
+        assert!(!has_expiring(&mut page, &names, &stored, 1000));
+        assert_eq!(page.keys, ["held", "plain"]);
+        assert!(has_expiring(&mut page, &names, &stored, 3000));
     }
 }

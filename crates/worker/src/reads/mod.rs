@@ -1,12 +1,13 @@
 //! Reading the store directly, with no lease: one record, a listing or a snapshot.
 
 pub(crate) mod catching_up;
-pub(crate) mod expiring;
 pub(crate) mod listing;
 pub(crate) mod outage;
 pub(crate) mod records;
 pub(crate) mod snapshot;
 mod turns;
+
+use std::sync::atomic::AtomicU64;
 
 use self::catching_up::Connections;
 use self::turns::Turns;
@@ -21,5 +22,7 @@ pub(crate) struct Reads {
     journals: Turns,
     /// Each first page needs it.
     catching_up: SharedChore,
+    /// The last deadline that had passed before that was last done.
+    caught_up_ms: AtomicU64,
     connections: Connections,
 }

@@ -18,8 +18,6 @@ use leaseflow_protocol::{Key, Record, Tenure, Value};
 
 use crate::shell::{Shell, ask, current_view, misfit};
 
-/// Bounds the store's replies, whatever the values' sizes.
-pub(super) const READ_KEYS_MAX: usize = 128;
 /// A key that moves faster than it can be followed is reported where it was last seen.
 const HANDOFFS_FOLLOWED_MAX: usize = 4;
 const REDOS_AT_ONCE_MAX: usize = 8;
@@ -76,18 +74,6 @@ pub(crate) async fn read_all(
         _ => Err(misfit()),
     };
     Ok(all_or_first_error(by_shard.into_iter().map(read)).await?.into_iter().flatten().collect())
-}
-
-/// The same for users' keys, in turn with this worker's other readers.
-pub(super) async fn read_named(
-    shell: &Shell,
-    names: &[String],
-) -> Result<BTreeMap<Key, Record>, Problem> {
-    let size = |read: &Result<BTreeMap<Key, Record>, Problem>| {
-        read.iter().flat_map(BTreeMap::values).map(Record::value_bytes).sum()
-    };
-    let keys = Vec::from_iter(names.iter().map(|name| Key::user(name)));
-    shell.limits.reads.values.take(read_all(shell.store.as_ref(), &keys), size).await
 }
 
 /// What a split key stands for, if its escrows have the values that `value_of` finds in their records.
