@@ -10,4 +10,6 @@
 
 **Cost.** `tx.get(...[key, 0])` is not refused.
 
+**Open.** A spread with a surplus string, as from `replace`, still aborts. It looks just like `tx.delete(...keys)`, which would delete only the first. `a_callback_may_spread_a_surplus_string_into_tx` is expected to fail.
+
 **Test.** `a_method_of_tx_may_be_called_back_by_anything`.

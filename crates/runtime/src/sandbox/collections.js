@@ -1,7 +1,7 @@
 // `tx.sorted`. The host checks every argument, but would only say that `undefined` is not JSON.
 
 function sorted(name, surplus) {
-  if (surplus !== undefined) checkSurplus("tx.sorted(key)");
+  if (surplus !== undefined && this?.sorted) checkSurplus("tx.sorted(key)");
   host.openSorted(name);
   // A method that was moved to another object is a callback there, and may get a surplus.
   return {

@@ -140,6 +140,13 @@ fn a_length_after_time_zero_means_at_once() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn a_callback_may_spread_a_surplus_string_into_tx() {
+    let ending = run_body("'ab'.replace(/.(.)/g, (...all) => tx.get(...all))");
+    assert_eq!(ending, committed("null"), "known issue");
+}
+
+#[test]
 fn a_method_of_tx_may_be_called_back_by_anything() {
     for body in [
         "[...new Set(['a']).values().map(tx.get)]",
@@ -151,6 +158,7 @@ fn a_method_of_tx_may_be_called_back_by_anything() {
         "({ read: tx.get.bind(tx) }).read('a', 0)",
         "({ read: tx.sorted('s').get }).read(['a'], 0)",
         "const s = tx.sorted('s'); ({ read: s.get.bind(s) }).read(['a'], 0)",
+        "({ open: tx.sorted }).open('a', 0)",
         "Array.from(new Set(['a']), (...all) => tx.get(...all))",
         "[5, 6].forEach(tx.add.bind(tx, 'sum'))",
     ] {
