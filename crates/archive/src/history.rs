@@ -130,10 +130,8 @@ impl Archive {
                 {
                     return Ok(nearer);
                 }
-                if moment.tick < last
-                    || limit_ms < cut_ms + TICK_MS
-                    || to_ms.is_none() && !has_later
-                {
+                let is_latest = !has_later && to_ms.is_none_or(|to_ms| to_ms < cut_ms + TICK_MS);
+                if moment.tick < last || limit_ms <= cut_ms || is_latest {
                     return Ok(moment);
                 }
                 return Err(lost_base.filter(|_| has_later).unwrap_or(beyond(cut_ms, has_later)));

@@ -7,6 +7,7 @@ import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
@@ -38,13 +39,24 @@ function isFree(port) {
   });
 }
 
+/** @param {() => Promise<any>} look */
+export async function eventually(look) {
+  for (; ; await sleep(20)) {
+    const found = await look();
+    if (found) return found;
+  }
+}
+
 /** Runs the program, and gives what it printed. @param {string[]} args */
 export async function leaseflow(...args) {
   return (await promisify(execFile)(PROGRAM, args)).stdout;
 }
 
 /** Three workers and three store nodes, which serve workflows.ts. */
-export async function startCluster({ isSecured = false } = {}) {
+export async function startCluster({
+  isSecured = false,
+  flags = /** @type {string[]} */ ([]),
+} = {}) {
   const dir = await mkdtemp(join(tmpdir(), "leaseflow-"));
   await leaseflow(
     "cluster",
@@ -56,6 +68,7 @@ export async function startCluster({ isSecured = false } = {}) {
     "--base-port",
     await freePorts(),
     ...(isSecured ? ["--tls"] : []),
+    ...flags,
   );
   /** @type {{ role: string, url: string, pid: number }[]} */
   const nodes = JSON.parse(await readFile(join(dir, "cluster.json"), "utf8")).nodes;

@@ -5,20 +5,12 @@ import { join } from "node:path";
 import test, { after } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client } from "leaseflow/client";
-import { CLONE, PATIENCE_MS, startCluster } from "./cluster.js";
+import { CLONE, PATIENCE_MS, eventually, startCluster } from "./cluster.js";
 
 const cluster = await startCluster();
 after(cluster.stop);
 const [one, other] = cluster.urls.map((url) => new Client({ urls: url, timeoutMs: PATIENCE_MS }));
 const patient = { timeout: 2 * PATIENCE_MS };
-
-/** @param {() => Promise<any>} look */
-async function eventually(look) {
-  for (; ; await sleep(20)) {
-    const found = await look();
-    if (found) return found;
-  }
-}
 
 /** @param {Client} client @param {string} topic @param {number} count @param {number} [leaseMs] */
 async function take(client, topic, count, leaseMs) {

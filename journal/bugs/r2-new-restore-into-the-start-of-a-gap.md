@@ -1,0 +1,11 @@
+# A restore took a time in the first half second of a gap
+
+**Found by** a new test of the promise that no time in a gap is restored.
+
+**How it showed.** After `archive stop`, a write and `archive start`, `restore --to` a time just after that write succeeded, with the cut before it.
+
+**Cause.** A time was allowed to be one tick past a timeline's last cut. That suits the end of a running archive, but was applied before a gap too.
+
+**Fix.** The allowance holds only if nothing later is in the archive. The refusal names the time to pass. It costs nothing else.
+
+**Test.** "a stop keeps the last commit, and no time in the gap after it is restored", in `docs/tests/archive.test.js`.
