@@ -288,6 +288,8 @@ impl Report {
     }
 }
 
+/// A text that was cut to a length may end in part of a character, which is left out.
 pub(super) fn lossy(bytes: &[u8]) -> String {
-    String::from_utf8_lossy(bytes).into_owned()
+    let cut = str::from_utf8(bytes).err().filter(|error| error.error_len().is_none());
+    String::from_utf8_lossy(cut.map_or(bytes, |cut| &bytes[..cut.valid_up_to()])).into_owned()
 }
