@@ -1,6 +1,6 @@
 """Every probe, by the name that follows `probe:`."""
 
-from . import bounds, bulk, events, inputs, operations, outcomes, sdks, security, upgrades
+from . import bounds, bulk, events, inputs, operations, outcomes, sdks, security, times, upgrades
 
 PROBES = {
     probe.__name__.replace("_", "-"): probe
@@ -13,6 +13,7 @@ PROBES = {
         *[bounds.memory, bounds.overload, bounds.ping_pong, bounds.descriptors],
         *[bounds.forgotten_ids, bounds.deleted_keys, bounds.reporting],
         *[security.access, security.certificates],
+        *[times.failovers, times.slow_follower, times.frozen_watch, times.cuts, times.revocations],
         *[sdks.sdks, sdks.routes],
         *[upgrades.formats, upgrades.old_backup],
     ]

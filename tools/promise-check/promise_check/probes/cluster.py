@@ -48,6 +48,9 @@ class Node:
     def is_ready(self):
         return call(self.url, "GET", "/readyz").status == 200
 
+    def metrics(self) -> str:
+        return call(self.url, "GET", "/metrics").body
+
     def log(self):
         return self.log_file.read_text(errors="replace")
 
