@@ -116,6 +116,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Separate machines](separate-machines.md): power loss, partitions and scale
 - [A machine that is short of CPU](starvation.md): a false alarm, and timeouts that grow
 - Past runs: [the headlines](runs-headlines.md), [one machine](runs-one-machine.md), [its scenarios](runs-scenarios.md), [secured](runs-secured.md), [large tables](runs-large-tables.md), [many machines](runs-many-machines.md) and [PostgreSQL](runs-postgresql.md)
+- [The limits that were argued to have no fix, checked again](limits-rechecked.md)
 - [The baseline](baseline.md) that later versions are measured against
 - [The load generator](load-generator.md) and its checks
 - [Writing the job for PostgreSQL and Redis](peers.md)

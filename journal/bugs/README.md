@@ -293,16 +293,24 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [Watches crowded out payments, and 101 headers got no JSON](r2-58-watches-and-headers.md)
 - [The dashboard left things out, and took a deploy for a fault](r2-59-the-dashboard-left-things-out.md)
 - [Watching absent keys filled the disk](r2-60-watched-absent-keys-fill-the-disk.md)
+- [The documents contradicted each other, and some examples did not run](r2-61-documents-contradict-each-other.md)
+- [A retry gets a query's result in place of its first outcome](r2-61-retry-meets-a-query.md)
+- [The list of promises lacked 91 of them, and weakened 49](r2-61-the-list-lacked-promises.md)
+- [Checks that proved less than they seemed to](r2-62-checks-that-proved-too-little.md)
+- [Scripts and simulations ran with settings that do not ship](r2-62-scripts-ran-with-other-settings.md)
+- [`verify` passed with features unused, and never read its archive back](r2-62-verify-passed-with-features-unused.md)
 - [A copy could still get the archive](r2-new-a-copy-can-still-get-the-archive.md)
 - [A late `restore --abandon` stopped a later restore](r2-new-a-late-abandon-stops-a-later-restore.md)
 - [A late `archive start` or `stop` undid a later one](r2-new-a-late-archive-command-undoes-a-later-one.md)
 - [A load that began again overwrote what clients had written](r2-new-a-load-that-begins-again-overwrites-clients.md)
 - [A test trusted the size of the kernel's buffers](r2-new-a-test-trusted-the-size-of-buffers.md)
 - [Abandoned batches barred every other import](r2-new-abandoned-batches-bar-imports.md)
+- [A long abort ended in a broken character](r2-new-abort-ends-in-half-a-character.md)
 - [`archive start` needs `--keep` on workers of the previous release](r2-new-archive-start-needs-keep-during-an-upgrade.md)
 - [`archive stop` dropped the backlog of a primary that was yielding](r2-new-archive-stop-drops-a-yielding-backlog.md)
 - [A memoized read was taken for a counter](r2-new-cache-is-taken-for-a-counter.md)
 - [A long call interval keeps a slow leader](r2-new-call-interval-keeps-a-slow-leader.md)
+- [Some callbacks into `tx` aborted after an upgrade](r2-new-callbacks-into-tx-abort.md)
 - [New checks of the language hit sound code](r2-new-checks-hit-sound-code.md)
 - [Classes made in a loop shared a field's name](r2-new-classes-share-a-field-name.md)
 - [The clients dropped or misreported more of their input](r2-new-clients-drop-or-misreport-input.md)
@@ -321,7 +329,9 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A far node that stopped beside a dead one left no deposit](r2-new-far-node-leaves-no-deposit.md)
 - [One boot with a fast clock dropped history that was to be kept](r2-new-fast-clock-prunes-the-archive.md)
 - [An old primary served after a start, because its archive was slow](r2-new-first-look-gives-up-on-a-slow-archive.md)
+- [Go refused arguments for a field that is not sent](r2-new-go-refuses-omitted-fields.md)
 - [A folder that hung kept every other archive from being started](r2-new-hung-folder-bars-other-archives.md)
+- [An import exited with 0 after the store had lost half of it](r2-new-import-outlasts-its-store.md)
 - [Imports of JSON and CommonJS were not as in `tsc`'s output](r2-new-imports-of-json-and-commonjs.md)
 - [A new project's copy of the SDK did not load](r2-new-init-leaves-out-files.md)
 - [One replica that could not be compared held up all balancing and splitting](r2-new-kept-replica-blocks-balancing.md)
@@ -331,12 +341,15 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [After a stall, a worker's next lease of events was far too long](r2-new-lease-after-a-stall.md)
 - [After an outage, a listing waited 10 s though no key had a deadline](r2-new-listing-waits-for-no-deadline.md)
 - [A load went on after its store had gone back](r2-new-load-goes-on-after-the-store-went-back.md)
+- [A load that was ending opened without what a shard had lost](r2-new-load-that-was-ending-opens-with-half.md)
 - [A retirement in the parent alone lost confirmed writes](r2-new-local-retirement-loses-writes.md)
 - [Event loops starved on a slow store](r2-new-loops-starve-on-a-slow-store.md)
+- [One lost record group stopped the event loops](r2-new-lost-group-stops-event-loops.md)
 - [Requests that waited for a lost group stopped the rest of their flow](r2-new-lost-group-stops-its-flow.md)
 - [The store's machine booted ahead, and keys and timers went at once](r2-new-machine-boots-ahead.md)
 - [Fields that moved into the constructor changed their meaning](r2-new-moved-fields-change-meaning.md)
 - [A namespace was another object in each file](r2-new-namespace-differs-in-each-file.md)
+- [A new group seemed out of reach until it first answered](r2-new-new-group-seems-stuck.md)
 - [A replaced primary's worker marks a new store as replaced](r2-new-old-worker-marks-a-new-store.md)
 - [A standby of an earlier release was promoted with code that it ran wrongly](r2-new-older-standby-is-promoted-with-newer-code.md)
 - [One failed block began a large cut again](r2-new-one-failed-block-restarts-a-cut.md)
@@ -344,12 +357,14 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A machine with three store nodes outvoted a right worker](r2-new-one-machine-outvotes-a-right-worker.md)
 - [The operator's clock ended the life of ids](r2-new-operators-clock-shortens-the-id-window.md)
 - [A deploy took other files than Node does](r2-new-other-files-than-nodes.md)
+- [A paused restore opened the cluster that a later run was still loading](r2-new-paused-restore-ends-a-later-one.md)
 - [A restart of PostgreSQL ran events' leases down](r2-new-postgres-restart-runs-leases-down.md)
 - [A primary that had read the claim served briefly when its store was back](r2-new-primary-serves-when-its-store-is-back.md)
 - [Private fields in a `WeakMap` were left out of a value](r2-new-private-fields-in-a-weak-map.md)
 - [`standby promote` ended before every worker had the code](r2-new-promote-ends-before-workers-have-code.md)
 - [A promoted standby that went back was closed for good](r2-new-promoted-standby-forgets-its-promotion.md)
 - [A proxy could change which workflow a client ran](r2-new-proxy-changes-a-runs-name.md)
+- [Closing a Python client took a timeout for each loop](r2-new-python-close-waits-for-each-loop.md)
 - [A primary that could only read its archive never stopped, after a gap](r2-new-read-only-primary-after-a-gap.md)
 - [A reboot during a founding stranded the new group](r2-new-reboot-during-a-founding.md)
 - [A redo took the dead letters of another cluster's deployment](r2-new-redo-takes-a-namesakes-letters.md)
@@ -358,8 +373,11 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A standby could not open again once the archive had dropped its cut](r2-new-reopened-standby-stays-closed.md)
 - [`require` ran a module early, or fell back in silence](r2-new-require-runs-early-or-falls-back.md)
 - [A standby behind a gap could not be promoted after its store restarted](r2-new-restart-behind-a-gap-bars-promotion.md)
+- [A restore took a time in the first half second of a gap](r2-new-restore-into-the-start-of-a-gap.md)
 - [`restore --to` stopped at cuts that were dated ahead](r2-new-restore-stops-at-a-clock-that-was-ahead.md)
 - [A restore took a cut from before a fast clock was put right](r2-new-restore-takes-a-cut-dated-ahead.md)
+- [A client that changed directory believed a revoked certificate](r2-new-revoked-after-a-change-of-directory.md)
+- [The SDKs passed over a revocation in the trusted form](r2-new-revoked-in-the-trusted-form.md)
 - [Running clients did not learn of a new authority](r2-new-sdks-keep-an-old-authority.md)
 - [A file beside the project got other settings than `tsc`'s](r2-new-shared-file-gets-another-tsconfig.md)
 - [After a boot with a slow clock, a restore to an earlier time gave later data](r2-new-slow-clock-spoils-earlier-restores.md)
@@ -377,9 +395,11 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [The feed lacked the first second after the archive was started over HTTP](r2-new-the-feed-lacks-its-first-second.md)
 - [A time in seconds deleted a key, or ran a timer at once](r2-new-time-in-seconds-deletes-the-key.md)
 - [A timer that was tried while every clock was ahead waits for that time](r2-new-timer-leased-while-ahead.md)
+- [Python refused an authority in the trusted form](r2-new-trusted-certificate-form-refused.md)
 - [A late keeper replaced a base with another list of pages](r2-new-two-bases-under-one-name.md)
 - [`tx` ignored extra arguments, and `workflow` unknown members](r2-new-tx-ignores-extra-arguments.md)
 - [The recipe to undo a deploy failed on secured clusters](r2-new-undo-recipe-has-one-token.md)
+- [Listings and exports left out keys whose renewal was still waiting](r2-new-waiting-renewal-hides-live-keys.md)
 - [Watches of a slow query were refused far below their limits](r2-new-wide-watches-are-refused.md)
 - [A worker forgot a standby's claim at a failover](r2-new-worker-forgets-the-claim.md)
 - [Three ways round the other workers, for a machine that booted with a wrong clock](r2-new-wrong-clock-at-a-boot.md)

@@ -7,3 +7,5 @@
 **Fix.** Before it uses a store that has no archive, and had no tenure before this incarnation, it forgets the claim. One that has only gone back has had tenures. It costs nothing.
 
 **Test.** `a_store_that_is_created_again_is_not_marked_as_replaced`.
+
+**Open.** A second check suspended such a worker until the new store had an archive of its own. It then marked that store, which was by then the live primary. The claim could be kept with the owner of the archive in which it was read. That has not been tried, and has no test.

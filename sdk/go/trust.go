@@ -99,12 +99,18 @@ func checkNotRevoked(shown *x509.Certificate, list string) error {
 	}
 	// By itself, pem.Decode passes over a block that it cannot read.
 	const begin = "-----BEGIN CERTIFICATE-----"
+	text = bytes.ReplaceAll(text, []byte(" TRUSTED "), []byte(" "))
 	for _, rest := range bytes.Split(text, []byte(begin))[1:] {
 		block, _ := pem.Decode(append([]byte(begin), rest...))
 		if block == nil {
 			return malformed
 		}
-		revoked, err := x509.ParseCertificate(block.Bytes)
+		// In the trusted form, settings follow it.
+		var first asn1.RawValue
+		if _, err := asn1.Unmarshal(block.Bytes, &first); err != nil {
+			return malformed
+		}
+		revoked, err := x509.ParseCertificate(first.FullBytes)
 		if err != nil {
 			return malformed
 		} else if bytes.Equal(revoked.RawSubjectPublicKeyInfo, shown.RawSubjectPublicKeyInfo) {

@@ -78,7 +78,7 @@ impl Load {
     }
 }
 
-/// Only [`Self::Closing`] is ever left for an earlier one.
+/// Only [`Self::Closing`] is left for an earlier one, and a restore's [`Self::Ending`] at a succession.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum LoadStage {

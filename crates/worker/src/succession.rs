@@ -164,6 +164,8 @@ async fn succeed(store: &dyn Store, incarnation: Incarnation) -> Tenure {
 }
 
 /// A shard may have lost some of it. The end of the succession doubts only one that is loading.
+///
+/// A standby's is left alone: it has used up its outboxes, so loading again would lose their messages.
 async fn doubt_an_ending_load(store: &dyn Store, succession: Succession) {
     let view = loop {
         match current_view(store).await {
@@ -171,7 +173,10 @@ async fn doubt_an_ending_load(store: &dyn Store, succession: Succession) {
             Err(_) => sleep(CHECK_INTERVAL).await,
         }
     };
-    let Some(load) = view.load.filter(|it| it.stage == LoadStage::Ending) else { return };
+    let Some(load) = view.load.filter(|it| it.stage == LoadStage::Ending && !it.is_standby())
+    else {
+        return;
+    };
     // Asked after the view, so that a worker which is late doubts no later end.
     let now = ask(store, Request::Meta(MetaRequest::Succession)).await;
     if view.version >= ClusterVersion::HANDSHAKE && now == Reply::Succession(Some(succession)) {

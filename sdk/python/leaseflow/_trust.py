@@ -3,6 +3,7 @@
 import os
 import ssl
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 
 class Trust:
@@ -19,7 +20,10 @@ class Trust:
             text = _read_pem(self._file) + "\n" if self._file else None
             if text and "-----BEGIN TRUSTED CERTIFICATE-----" in text:
                 # OpenSSL reads these only from a file.
-                self.context = ssl.create_default_context(cafile=self._file)
+                with TemporaryDirectory() as folder:
+                    clean = Path(folder, "ca.pem")
+                    clean.write_text(text)
+                    self.context = ssl.create_default_context(cafile=clean)
             else:
                 self.context = ssl.create_default_context(cadata=text)
         except (ValueError, ssl.SSLError) as error:
@@ -47,7 +51,7 @@ def _read_pem(file: Path) -> str:
 
 def _certificates(file: Path) -> list[bytes]:
     begin, end = "-----BEGIN CERTIFICATE-----", "-----END CERTIFICATE-----"
-    blocks = _read_pem(file).split(begin)[1:]
+    blocks = _read_pem(file).replace(" TRUSTED ", " ").split(begin)[1:]
     return [ssl.PEM_cert_to_DER_cert(begin + it[: it.index(end)] + end) for it in blocks]
 
 

@@ -81,9 +81,14 @@ def test_a_revocation_is_heeded_after_a_change_of_directory(cluster, tmp_path, m
 
 def test_an_authority_may_be_in_the_trusted_form(cluster, tmp_path):
     text, own = (cluster.dir / "certs/ca.pem").read_text(), tmp_path / "ca.pem"
-    own.write_text(text.replace(" CERTIFICATE-", " TRUSTED CERTIFICATE-"))
+    for start in ["", "\n\ufeff"]:
+        own.write_text(start + text.replace(" CERTIFICATE-", " TRUSTED CERTIFICATE-"), "utf-8")
+        with Client(cluster.urls, ca_file=own, timeout_s=60) as client:
+            assert refusal(lambda: client.get("a")).code == "unauthenticated"
+    issued = "".join(it.read_text() for it in (cluster.dir / "certs/issued").iterdir())
+    (tmp_path / "revoked.pem").write_text(issued.replace(" CERTIFICATE-", " TRUSTED CERTIFICATE-"))
     with Client(cluster.urls, ca_file=own, timeout_s=60) as client:
-        assert refusal(lambda: client.get("a")).code == "unauthenticated"
+        assert "is revoked" in str(refusal(lambda: client.get("a")))
 
 
 def test_files_of_certificates_may_have_a_mark_and_are_named_if_in_utf_16(cluster, tmp_path):

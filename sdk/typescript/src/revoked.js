@@ -40,7 +40,7 @@ function checkUnlessRevoked(caFile) {
  */
 function isListed(shown, list) {
   const { publicKey } = new X509Certificate(shown);
-  const blocks = readPem(list).split(BEGIN).slice(1);
+  const blocks = readPem(list).replaceAll(" TRUSTED ", " ").split(BEGIN).slice(1);
   return blocks.some((rest) => new X509Certificate(BEGIN + rest).publicKey.equals(publicKey));
 }
 
