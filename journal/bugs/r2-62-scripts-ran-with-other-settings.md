@@ -30,3 +30,5 @@ One exception is left. The engine's scripts write back after 50 ms, and workers 
 **Cost.** 20 ms, if the reply to a claim is overtaken by news of an early release.
 
 **Tests.** `a_store_that_ignores_a_release_is_not_asked_again_without_a_pause`, `a_window_that_widens_serves_that_burst_in_time` and `that_leader_is_not_ready_at_any_moment`.
+
+**An independent reading** found three places that now cover less. No script of hints ends in a grant, other scripts have lost their incidental handoffs, and larger write-backs are split less often. They have yet to be made up for.
