@@ -27,6 +27,17 @@ Nothing went unanswered, and the books balanced. The fixes of regressions that f
 | 100,000 | On | 11.2, 10.4, 10.1 | 10.7, 10.3, 10.5 | 75 | 76 |
 | 200,000 | On | 22.9, 27.8, 24.6 | 28.3, 31.7, 383 | 43 | 43 to 44 |
 
+## The fixes of the other promises and the checks
+
+`bench steady --tls --scale 0.1`, three alternate runs of 10 s, p99 in ms. CPU for each commit was within about 3%. The run with 2605 ms left three requests unanswered, and no other left any.
+
+| Rate, archive | `0df8881f` | `cd0fce39` |
+|---|---|---|
+| 100,000, off | 10.0, 7.4, 7.2 | 8.4, 7.6, 8.8 |
+| 200,000, off | 2605, 12.9, 11.8 | 147, 14.2, 12.1 |
+| 100,000, on | 40.7, 10.3, 10.2 | 12.5, 9.7, 11.8 |
+| 200,000, on | 29.6, 27.5, 32.3 | 39.4, 67.1, 569 |
+
 ## Tests that needed tightening
 
 An independent reading of the changed tests found four that proved too little. [They were tightened](r2-62-checks-that-proved-too-little.md).
