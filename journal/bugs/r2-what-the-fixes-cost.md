@@ -38,6 +38,8 @@ Nothing went unanswered, and the books balanced. The fixes of regressions that f
 | 100,000, on | 40.7, 10.3, 10.2 | 12.5, 9.7, 11.8 |
 | 200,000, on | 29.6, 27.5, 32.3 | 39.4, 67.1, 569 |
 
+The last row looked like a regression, but six more runs of each did not bear that out: 479, 27.8, 47.1, 279, 188 and 23.9 before, and 29.7, 24.2, 30.6, 2212, 24.7 and 25.2 after.
+
 ## Tests that needed tightening
 
 An independent reading of the changed tests found four that proved too little. [They were tightened](r2-62-checks-that-proved-too-little.md).
