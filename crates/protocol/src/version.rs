@@ -92,7 +92,7 @@ impl ClusterVersion {
     /// Store nodes tell workers when their reserve of disk is nearly spent.
     pub const SPENT_RESERVES: Self = Self(24);
     /// The last of these.
-    pub const NEWEST: Self = Self(24);
+    pub const NEWEST: Self = Self(25);
 
     /// Refuses `feature` unless this, the cluster's version, is the one `needed` or a later one.
     pub fn require(self, needed: Self, feature: &str) -> Result<(), Problem> {

@@ -118,6 +118,7 @@ fn the_first_tables_and_the_meta_shards_rules_in_each_version_never_change() {
         (22, "52c4ad4738cf62ba"),
         (23, "56b258167d537e35"),
         (24, "6d6d7f8946c027d9"),
+        (25, "7125af582aea54b2"),
     ];
     assert_eq!(ClusterVersion(digests[digests.len() - 1].0), ClusterVersion::NEWEST);
     assert_eq!(
