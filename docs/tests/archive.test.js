@@ -1,7 +1,8 @@
 // Checks what ../operations/archive.md and ../reference/changes.md promise of stops, gaps and order.
 
 import assert from "node:assert/strict";
-import { join } from "node:path";
+import { readdir, rename } from "node:fs/promises";
+import { basename, join } from "node:path";
 import test, { after } from "node:test";
 import { startCluster } from "../../sdk/typescript/test/cluster.js";
 import { call, parseLines, patient } from "./calls.js";
@@ -52,3 +53,31 @@ test(
     await assert.rejects(check("--to", justWithin), { code: 1, stderr: /gap/ });
   },
 );
+
+/** A millisecond after the archive's last cut. */
+async function justAfterTheEnd() {
+  const { stderr } = await check("--to", "2999-01-01T00:00:00Z").catch((error) => error);
+  return new Date(Date.parse(stderr.match(/pass --to (\S+)/)[1]) + 1).toISOString();
+}
+
+test("no time after a stop is restored, while the archive stays stopped", patient, async () => {
+  await operate("archive", "stop");
+  await assert.doesNotReject(check());
+  await assert.rejects(check("--to", await justAfterTheEnd()), { stderr: /nothing after/ });
+});
+
+test("a restore goes on, though its time has come to lie in a gap", patient, async (t) => {
+  const fresh = await startCluster({ isEmpty: true });
+  t.after(fresh.stop);
+  const restore = ["restore", archive, "--to", await justAfterTheEnd()];
+  // Without the last timeline's end, the archive is as it was just before its stop.
+  const names = await readdir(join(dir, "archive"), { recursive: true });
+  const ends = names.filter((name) => basename(name) === "end").sort();
+  const end = join(dir, "archive", ends[ends.length - 1]);
+  await rename(end, join(dir, "end"));
+  await fresh.operate(...restore, "--keep-closed");
+  await rename(join(dir, "end"), end);
+  await operate("archive", "start", archive);
+  await fresh.operate(...restore);
+  assert.equal((await call(fresh.urls[0], "GET /v1/keys/last")).value, 1);
+});

@@ -130,8 +130,10 @@ impl Archive {
                 {
                     return Ok(nearer);
                 }
-                let is_latest = !has_later && to_ms.is_none_or(|to_ms| to_ms < cut_ms + TICK_MS);
-                if moment.tick < last || limit_ms <= cut_ms || is_latest {
+                if moment.tick < last
+                    || limit_ms <= cut_ms
+                    || !has_later && self.ends_near(cut_ms, to_ms).await?
+                {
                     return Ok(moment);
                 }
                 return Err(lost_base.filter(|_| has_later).unwrap_or(beyond(cut_ms, has_later)));
@@ -142,6 +144,13 @@ impl Archive {
             Some(next_ms) => format!("the archive can restore nothing before {}", time(next_ms)),
             None => "the archive has no base, so nothing can be restored from it".to_owned(),
         })))
+    }
+
+    /// Whether the archive's last cut stands for a later time. No cut was due before then, unless
+    /// a stop began a gap.
+    async fn ends_near(&self, cut_ms: u64, to_ms: Option<u64>) -> Result<bool, Error> {
+        let Some(to_ms) = to_ms else { return Ok(true) };
+        Ok(to_ms < cut_ms + TICK_MS && !self.was_stopped().await?)
     }
 
     /// The code that a cut names, if it names any.

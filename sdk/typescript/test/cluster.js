@@ -52,9 +52,10 @@ export async function leaseflow(...args) {
   return (await promisify(execFile)(PROGRAM, args)).stdout;
 }
 
-/** Three workers and three store nodes, which serve workflows.ts. */
+/** Three workers and three store nodes, which serve workflows.ts unless `isEmpty`. */
 export async function startCluster({
   isSecured = false,
+  isEmpty = false,
   flags = /** @type {string[]} */ ([]),
 } = {}) {
   const dir = await mkdtemp(join(tmpdir(), "leaseflow-"));
@@ -76,7 +77,7 @@ export async function startCluster({
   const identity = isSecured ? ["--tls-dir", join(dir, "certs/nodes/operator")] : [];
   /** @param {string[]} args */
   const operate = (...args) => leaseflow(...args, "--url", workers[0].url, ...identity);
-  await operate("deploy", WORKFLOWS);
+  if (!isEmpty) await operate("deploy", WORKFLOWS);
   return {
     dir,
     operate,

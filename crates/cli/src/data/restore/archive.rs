@@ -29,10 +29,9 @@ pub(super) async fn restore(
 ) -> Result<()> {
     const UNFIT: &str = "the archive cannot be restored, and nothing was changed";
     let archive = Archive::open_with_patience(url, patience).await.context(UNFIT)?;
-    let mut moment = await_moment(&archive, to_ms).await.context(UNFIT)?;
-    // The archive may have grown since an earlier run began, and have a later base.
+    // An earlier run's choice stands, though the archive may since have a later base, or a gap.
     let asked = format!("archive {} to {} at", archive.owner(), to_ms.unwrap_or(u64::MAX));
-    if let Some(target) = &target
+    let moment = if let Some(target) = &target
         && let Some(load) = target.remote.connect().await?.view().await?.load
         && let Some(Ok((timeline, after, tick))) =
             load.source.strip_prefix(&asked).map(serde_json::from_str)
@@ -43,8 +42,10 @@ pub(super) async fn restore(
         )
         .await
         .context(UNFIT)?;
-        moment = Moment { timeline, base, tick, cut };
-    }
+        Moment { timeline, base, tick, cut }
+    } else {
+        await_moment(&archive, to_ms).await.context(UNFIT)?
+    };
     let Moment { timeline, ref base, tick, .. } = moment;
     let part_count = base.pages.len() as u64 + (tick.0 - base.after.0);
     let settings = settings_of(&archive, &moment).await.context(UNFIT)?;
