@@ -7,10 +7,7 @@ Most of the arguments give two histories that look alike. That shows that a prog
 
 ## These have a fix
 
-**`--create` on a founder that has lost its disk.** It had only a warning. The new log ends at the founding entry, and [`startup::target`](../crates/store/src/rollback/startup/mod.rs) takes a disk with no marker for empty only if it has no entry at all.
-So two such disks and a third that is behind go on without acknowledged writes, where two empty ones wait for an operator. Yet the node can tell: its peers' settled [creation](../crates/store/src/rollback/creation.rs) has another nonce for its index.
-On adopting that creation it should save that it was created twice, and count as empty until it has caught up, if any peer's log is past the founding entry. That last condition lets a founder still be created again before the store first serves.
-It needs a field on disk and in the report. If every founder is created again, it is a new store, as now.
+**`--create` on a founder that has lost its disk.** It had only a warning, though the node can tell: its peers' creation has another nonce for its index. [This has since been fixed](bugs/r2-create-vouches-for-a-lost-disk.md).
 
 **A copy under a PostgreSQL standby's name, with a URL that names no standbys.** [The copy does look like a replacement](bugs/new-copy-counts-as-a-standby.md#what-is-left). But the worker knows that it cannot tell: `names_all` is false in [`shortfall`](../crates/postgres/src/standbys/durability.rs).
 It should then refuse the primary without `--accept-weaker-durability`, as it does other weak settings, and should not count a name that no server of the URL has. The guessing by age and address could then go.

@@ -397,6 +397,7 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A time in seconds deleted a key, or ran a timer at once](r2-new-time-in-seconds-deletes-the-key.md)
 - [A timer that was tried while every clock was ahead waits for that time](r2-new-timer-leased-while-ahead.md)
 - [Python refused an authority in the trusted form](r2-new-trusted-certificate-form-refused.md)
+- [`--create` vouched for a lost disk](r2-create-vouches-for-a-lost-disk.md)
 - [A late keeper replaced a base with another list of pages](r2-new-two-bases-under-one-name.md)
 - [`tx` ignored extra arguments, and `workflow` unknown members](r2-new-tx-ignores-extra-arguments.md)
 - [The recipe to undo a deploy failed on secured clusters](r2-new-undo-recipe-has-one-token.md)

@@ -84,7 +84,7 @@ impl Context {
             return Ok(theirs);
         }
         let _saving = self.saving_placement.lock().await;
-        if self.directory.adopt_creation(node, &theirs) {
+        if self.directory.adopt_creation(Some(self.identity.index), node, &theirs) {
             return Err(io::ErrorKind::Interrupted.into());
         }
         Err(io::Error::other(format!("store node {node}: {}", creation::REFUSAL)))

@@ -90,6 +90,9 @@ pub(crate) struct PlacementMap {
     pub incarnation: Incarnation,
     /// Which store all of this is about.
     pub creation: Creation,
+    /// Founders that have ever found it settled on another nonce than their own.
+    #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
+    pub created_again: Nodes,
     /// The newest version that all the founders in `creation` spoke as they were created.
     #[serde(default = "before_versions")]
     pub founded_at: Option<ClusterVersion>,
@@ -151,6 +154,8 @@ impl PlacementMap {
         let mut is_news = std::mem::replace(&mut self.incarnation, incarnation) != incarnation;
         is_news |= self.merge_versions(&other);
         is_news |= self.creation.merge(other.creation);
+        is_news |= !other.created_again.is_subset(&self.created_again);
+        self.created_again.extend(other.created_again);
         is_news |= !other.dismissed.is_subset(&self.dismissed);
         self.dismissed.extend(other.dismissed);
         is_news |= keep_later(&mut self.admissions, other.admissions);

@@ -101,13 +101,21 @@ impl Directory {
 
     /// A founder that has been created again, while the others have not, gives way to them. It does
     /// not give way to a node that was added, which may be all that is left of an earlier store.
-    pub(crate) fn adopt_creation(&self, node: NodeIndex, theirs: &PlacementMap) -> bool {
+    /// A client does the same, with no `me`.
+    pub(crate) fn adopt_creation(
+        &self,
+        me: Option<NodeIndex>,
+        node: NodeIndex,
+        theirs: &PlacementMap,
+    ) -> bool {
         self.placement.send_if_modified(|own| {
             let gives_way = node < self.shape.nodes
                 && own.creation.id().is_none()
                 && theirs.creation.id().is_some();
             if gives_way {
                 let own = Arc::make_mut(own);
+                own.created_again
+                    .extend(me.filter(|me| own.creation.disputes(&theirs.creation, *me)));
                 (own.creation, own.founded_at) = (theirs.creation.clone(), theirs.founded_at);
             }
             gives_way
@@ -295,6 +303,9 @@ impl Directory {
             let ask = async |other| Some((other, self.ask::<Report>(other, purpose).await.ok()?));
             let reports = join_all(others.into_iter().map(ask)).await;
             let mut reports: Reports = reports.into_iter().flatten().collect();
+            // A founder that was created again may have only this node to tell it so.
+            let is_added = self.shape.parent_of(group).is_some();
+            reports.retain(|_, report| is_added || !report.is_as_created());
             // Only this node may know of a move.
             reports.retain(|_, report| {
                 report.hard_state.position.is_some()
@@ -317,7 +328,7 @@ impl Directory {
     pub(crate) async fn swap_with_all(&self) -> Nodes {
         let asking = self.nodes().into_iter().map(async |node| {
             let theirs = self.swap_placements(node, &self.placement()).await.ok()?;
-            self.adopt_creation(node, &theirs);
+            self.adopt_creation(None, node, &theirs);
             self.learn(theirs);
             Some(node)
         });

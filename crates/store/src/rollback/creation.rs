@@ -5,7 +5,10 @@
 //! nonces spread with the placement map. A creation is *settled* once it has them all, which is before
 //! any group first serves. Its nodes then turn away those of any other.
 //!
-//! A founder that is created twice can leave the rest settled on rivals, which share their nonces.
+//! A founder that is created again adopts the settled creation of the rest, and says so in the placement
+//! map. Its first disk may have had writes, so the [startup](super::startup) rule takes its logs for empty.
+//!
+//! A founder that is created twice can also leave the rest settled on rivals, which share their nonces.
 //! Neither can serve without the other's founders, so one that has never voted gives way to the greater.
 
 use std::io;
@@ -43,6 +46,12 @@ impl Creation {
     pub(crate) fn conflicts_with(&self, other: &Self) -> bool {
         let mut nonces = self.0.iter().zip(&other.0).filter_map(|(own, other)| own.zip(*other));
         self.id().or(other.id()).is_some() && nonces.any(|(own, other)| own != other)
+    }
+
+    /// Whether the two have different nonces for `founder`.
+    pub(crate) fn disputes(&self, other: &Self, founder: NodeIndex) -> bool {
+        let nonce = |creation: &Self| *creation.0.get(usize::from(founder))?;
+        nonce(self).zip(nonce(other)).is_some_and(|(own, other)| own != other)
     }
 
     /// Whether both are settled, some founder drew for both, and this is the one to keep.

@@ -277,6 +277,25 @@ async fn damaged_data_stays_in_its_place_while_it_may_be_the_only_copy() {
     assert_holds(&cluster.client().await, 5).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn founders_that_are_created_again_do_not_stand_in_for_damaged_data() {
+    let mut cluster = Cluster::up(3, |_| ()).await;
+    write(&cluster.client().await, 0..5).await;
+    cluster.stop(0..3);
+    (0..3).for_each(|node| cluster.lose_marker(node));
+    for node in [1, 2] {
+        cluster.wipe(node);
+        Node::create(&cluster.configs[node]).unwrap();
+    }
+    cluster.start([1, 2]).await;
+    cluster.until(|| (1..3).all(|node| cluster.status(node).awaiting() == [0].into())).await;
+    garble(cluster.directory(0), "identity.json", 30);
+    cluster.start([0]).await;
+    let is_kept = || cluster.status(0).fault.is_some_and(|it| it.contains("only copy"));
+    cluster.until(|| is_kept() || quarantined_copy(&cluster, 0).is_some()).await;
+    assert_eq!(quarantined_copy(&cluster, 0), None);
+}
+
 fn quarantined_copy(cluster: &Cluster, node: usize) -> Option<PathBuf> {
     let mut paths = fs::read_dir(cluster.directory(node)).unwrap().map(|it| it.unwrap().path());
     paths.find(|path| path.to_str().unwrap().contains("/damaged-"))

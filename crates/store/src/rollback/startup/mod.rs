@@ -76,6 +76,13 @@ pub(crate) struct Report {
 
 leaseflow_protocol::self_describing!(Report);
 
+impl Report {
+    /// Whether it has only the founding entry, and nothing shows that it never had more.
+    pub(crate) fn is_as_created(&self) -> bool {
+        self.hard_state.position == Some(FIRST_LOG_ID) && !self.open && self.lost.is_none()
+    }
+}
+
 pub(crate) type Reports = BTreeMap<NodeIndex, Report>;
 
 /// An upper bound on what a replica may have promised before it started.
@@ -157,9 +164,24 @@ pub(crate) fn highest(reports: &Reports) -> CatchUpTarget {
     CatchUpTarget { leadership, position, unanimous: true }
 }
 
+/// Those of the founders that were `created_again` whose founding entry may hide a lost log. There are
+/// none if a replica that was created only once, like all the rest, has seen no election: that is a retry.
+fn emptied(reports: &Reports, created_again: &Nodes) -> Nodes {
+    let logs = || reports.iter().filter(|(_, report)| report.hard_state.position.is_some());
+    let is_unused = |it: HardState| it.vote.is_none() && it.position <= Some(FIRST_LOG_ID);
+    let is_retry = logs().any(|(node, _)| !created_again.contains(node))
+        && reports.values().all(|report| is_unused(report.hard_state));
+    let new = logs().filter(|(_, report)| report.is_as_created() && !is_retry);
+    &new.map(|(node, _)| *node).collect() & created_again
+}
+
 /// Finds a target in `reports`, which include the asker's own. An operator has
 /// given up on whatever the `abandoned` nodes had.
-pub(crate) fn target(reports: &Reports, abandoned: &Nodes) -> Result<CatchUpTarget, Obstacle> {
+pub(crate) fn target(
+    reports: &Reports,
+    abandoned: &Nodes,
+    created_again: &Nodes,
+) -> Result<CatchUpTarget, Obstacle> {
     let (committed_membership, witnesses) = (committed_membership(reports), witnesses(reports));
     let heard = || reports.iter().filter(|(node, _)| witnesses.contains(node));
     let highest @ CatchUpTarget { leadership, position, .. } = highest(reports);
@@ -181,7 +203,9 @@ pub(crate) fn target(reports: &Reports, abandoned: &Nodes) -> Result<CatchUpTarg
         Some(_) => report.lost > position,
         None => report.hard_state.position.is_none() && position.is_some(),
     };
-    let empty: Nodes = needed().filter(|node| is_empty(&reports[node])).collect();
+    let emptied = emptied(reports, created_again);
+    let empty: Nodes =
+        needed().filter(|node| is_empty(&reports[node]) || emptied.contains(node)).collect();
     if committed_membership.is_quorum(&empty) {
         Err(Obstacle::Lost(empty.into_iter().collect()))
     } else if position.is_none() {
@@ -197,9 +221,15 @@ pub(crate) fn target(reports: &Reports, abandoned: &Nodes) -> Result<CatchUpTarg
 
 /// Whether a target with no leader behind it may be below what the group has acknowledged. Without
 /// an operator, that takes a majority of disks that nothing verifies: they may all be old copies.
-pub(crate) fn may_have_gone_back(reports: &Reports, abandoned: &Nodes) -> bool {
-    let is_new = |report: &Report| report.hard_state.position == Some(FIRST_LOG_ID);
-    let doubted = reports.iter().filter(|(_, report)| report.is_in_doubt && !is_new(report));
+pub(crate) fn may_have_gone_back(
+    reports: &Reports,
+    abandoned: &Nodes,
+    created_again: &Nodes,
+) -> bool {
+    let emptied = emptied(reports, created_again);
+    let is_new =
+        |node| reports[node].hard_state.position == Some(FIRST_LOG_ID) && !emptied.contains(node);
+    let doubted = reports.iter().filter(|(node, report)| report.is_in_doubt && !is_new(*node));
     !abandoned.is_empty()
         || committed_membership(reports).is_quorum(&doubted.map(|(node, _)| *node).collect())
 }
@@ -243,6 +273,11 @@ mod tests {
             ..report.clone()
         };
         (0..).zip(reports.iter().map(with_membership)).collect()
+    }
+
+    /// Where no founder was created again.
+    fn target(reports: &Reports, abandoned: &Nodes) -> Result<CatchUpTarget, Obstacle> {
+        super::target(reports, abandoned, &Nodes::new())
     }
 
     fn decide(replicas: &[NodeIndex], reports: &[Report]) -> Result<CatchUpTarget, Obstacle> {

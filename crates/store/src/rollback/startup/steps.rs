@@ -156,11 +156,15 @@ impl Replica {
         }
         let mut reports = self.gather_reports().await?;
         let abandoned = self.standing.abandoned.lock().clone();
+        // It is read afresh, since a founder that has been consulted has said so by then.
+        let created_again = || self.context.directory.placement().created_again.clone();
         // Not sooner, or a start that gets nowhere would use up its deposit.
-        if startup::target(&reports, &abandoned).is_ok() || self.is_verified() {
+        if startup::target(&reports, &abandoned, &created_again()).is_ok() || self.is_verified() {
             self.reclaim(&mut reports).await;
         }
-        if startup::target(&reports, &abandoned).is_ok_and(|target| target.unanimous) {
+        if startup::target(&reports, &abandoned, &created_again())
+            .is_ok_and(|target| target.unanimous)
+        {
             // With no leader to verify them, these may all be nodes that the group has left.
             let silent = &self.context.consult_everyone().await? - &abandoned;
             if !silent.is_empty() {
@@ -169,7 +173,7 @@ impl Replica {
             let committed_membership = self.context.directory.membership(self.group);
             reports.entry(me).and_modify(|own| own.committed_membership = committed_membership);
         }
-        let target = startup::target(&reports, &abandoned);
+        let target = startup::target(&reports, &abandoned, &created_again());
         if target.as_ref().is_ok_and(|target| self.may_lack_old_keys(target))
             && abandoned.is_empty()
         {
@@ -177,7 +181,7 @@ impl Replica {
             return Ok(Err(Obstacle::Lost(voters.into_iter().collect())));
         }
         if matches!(target, Ok(CatchUpTarget { unanimous: true, .. }))
-            && startup::may_have_gone_back(&reports, &abandoned)
+            && startup::may_have_gone_back(&reports, &abandoned, &created_again())
         {
             let untold = self.announce_incarnation(&abandoned).await?;
             if !untold.is_empty() {
