@@ -322,6 +322,7 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A default beside a namespace failed the deploy](r2-new-default-beside-a-namespace.md)
 - [A deposed leader had its successor apply an entry that it lacked](r2-new-deposed-leaders-commit-is-applied.md)
 - [`each` skipped keys on a cluster that was about to open](r2-new-each-skips-keys-while-opening.md)
+- [An enum's constants were not those of `tsc`](r2-new-enum-constants-differ.md)
 - [With every clock right, an export had a key that had expired long before](r2-new-export-has-expired-keys-after-a-move.md)
 - [With the archive down, each failover took 10 s longer](r2-new-failover-waits-for-the-archive.md)
 - [A far leader gave up writes on an operator's old word](r2-new-far-leader-keeps-an-operators-word.md)

@@ -10,6 +10,7 @@ mod constants;
 mod deadlines;
 mod defaults;
 mod effects;
+mod enums;
 mod flaw;
 mod ids;
 mod imports;

@@ -27,7 +27,7 @@ use super::requires::Requires;
 use super::settings::{Fields, Settings};
 use super::unit::{Format, Loading};
 use super::usage::Usage;
-use super::{classes, deadlines, defaults, imports, is_in_package, live, typescript};
+use super::{classes, deadlines, defaults, enums, imports, is_in_package, live, typescript};
 use crate::bundle::{BUILT_IN_MODULE, Origin};
 use crate::isolate::Stack;
 
@@ -146,10 +146,10 @@ fn script_module(
     let mut program = parsed.program;
     program.hashbang = None;
 
-    let analysis = SemanticBuilder::new_compiler().with_enum_eval(true);
-    let analysed = analysis.with_check_syntax_error(true).build(&program);
+    let analysed = SemanticBuilder::new_compiler().with_check_syntax_error(true).build(&program);
     check(text, &analysed.diagnostics)?;
     let scoping = analysed.semantic.into_scoping();
+    let scoping = enums::evaluate(&allocator, &mut program, scoping);
     check(text, &typescript::check(&program, &scoping))?;
     let constants = Uses::of(&program, &scoping);
     check(text, &constants.flaws)?;
@@ -209,7 +209,7 @@ fn script_module(
     };
     let defines = ReplaceGlobalDefinesConfig::new(&DEFINES).expect("they are well formed");
     let _ = ReplaceGlobalDefines::new(&allocator, defines).build(scoping, &mut program);
-    typescript::mend_enums(&allocator, &mut program);
+    enums::mend(&allocator, &mut program);
     let adapted = respell(&allocator, &mut program, settings, imported, &wholes);
 
     let (code, origins) = print(file, &program);

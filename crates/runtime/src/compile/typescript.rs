@@ -1,19 +1,16 @@
 //! Where oxc, without a warning, would give namespaces and enums another meaning than `tsc` does.
 //!
 //! oxc compiles each block of a namespace by itself, so the blocks do not see each other's exports.
-//! That is refused. And it knows a string member of an enum only by its literals. That is mended.
+//! That is refused. `enums` has what can be mended.
 
 use std::collections::BTreeSet;
 use std::mem;
 
-use oxc::allocator::{Allocator, CloneIn, TakeIn};
 use oxc::ast::ast::{
-    AssignmentTarget, BinaryOperator, Declaration, Expression, IdentifierReference,
-    LogicalOperator, Program, Statement, TSEnumDeclaration, TSNamespaceDeclaration,
-    TSNamespaceDeclarationBody, UnaryOperator,
+    Declaration, IdentifierReference, Program, Statement, TSEnumDeclaration, TSEnumMemberName,
+    TSNamespaceDeclaration, TSNamespaceDeclarationBody,
 };
-use oxc::ast::builder::AstBuilder;
-use oxc::ast_visit::{Visit, VisitMut, walk, walk_mut};
+use oxc::ast_visit::{Visit, walk};
 use oxc::diagnostics::{Diagnostics, OxcDiagnostic};
 use oxc::semantic::{Scoping, SymbolId};
 use oxc::span::Span;
@@ -132,6 +129,14 @@ impl<'a> Visit<'a> for Checker<'_> {
         }
     }
 
+    fn visit_ts_enum_member_name(&mut self, name: &TSEnumMemberName<'a>) {
+        if let TSEnumMemberName::String(name) | TSEnumMemberName::ComputedString(name) = name
+            && name.lone_surrogates
+        {
+            self.refuse(name.span, "this name has half of a surrogate pair; rename it".to_owned());
+        }
+    }
+
     fn visit_ts_enum_declaration(&mut self, declaration: &TSEnumDeclaration<'a>) {
         if declaration.declare && declaration.r#const {
             let references = self.scoping.get_resolved_references(declaration.id.symbol_id());
@@ -146,38 +151,5 @@ impl<'a> Visit<'a> for Checker<'_> {
         let outer = mem::replace(&mut self.hidden_member, is_hidden.then(|| name.to_owned()));
         walk::walk_ts_enum_declaration(self, declaration);
         self.hidden_member = outer;
-    }
-}
-
-/// For a program that has been transformed.
-pub(super) fn mend_enums<'a>(allocator: &'a Allocator, program: &mut Program<'a>) {
-    EnumMender(allocator).visit_program(program);
-}
-
-struct EnumMender<'a>(&'a Allocator);
-
-impl<'a> VisitMut<'a> for EnumMender<'a> {
-    /// `E[E["A"] = x] = "A"` becomes `typeof (E["A"] = x) != "string" && (E[E["A"]] = "A")`.
-    fn visit_expression(&mut self, expression: &mut Expression<'a>) {
-        walk_mut::walk_expression(self, expression);
-        let Expression::AssignmentExpression(reverse) = expression else { return };
-        let span = reverse.span;
-        let AssignmentTarget::ComputedMemberExpression(target) = &mut reverse.left else { return };
-        let Expression::AssignmentExpression(forward) = &target.expression else { return };
-        let AssignmentTarget::ComputedMemberExpression(member) = &forward.left else { return };
-        // Only in generated code do the two have one span.
-        if forward.span != span || forward.right.is_number_literal() {
-            return;
-        }
-        let (member, ast) = (member.clone_in(self.0), AstBuilder::new(self.0));
-        let forward =
-            mem::replace(&mut target.expression, Expression::ComputedMemberExpression(member));
-        let kind = Expression::new_unary_expression(span, UnaryOperator::Typeof, forward, &ast);
-        let string = Expression::new_string_literal(span, "string", None, &ast);
-        let is_other =
-            Expression::new_binary_expression(span, kind, BinaryOperator::Inequality, string, &ast);
-        let reverse = expression.take_in(&ast);
-        *expression =
-            Expression::new_logical_expression(span, is_other, LogicalOperator::And, reverse, &ast);
     }
 }

@@ -2,6 +2,7 @@
 
 use leaseflow_protocol::workflow::Ending;
 
+use crate::settings::{COMMONJS, assert_as_tsc};
 use crate::support::*;
 
 fn value_after(top: &str, value: &str) -> Ending {
@@ -35,6 +36,7 @@ fn what_would_be_compiled_to_something_else_is_an_error() {
         ),
         ("namespace A { export const { fee } = { fee: 1 },\ntip = fee }", "split it"),
         ("\ndeclare const enum Fee { Small = 1 } Fee.Small", "remove `declare`"),
+        ("enum Sign {\n'\\ud800' = 1 }", "half of a surrogate pair"),
     ] {
         let error = compile_files(&[("main.ts", source)]).err().map(|error| error.to_string());
         let says = |part| error.as_ref().is_some_and(|error| error.contains(part));
@@ -80,4 +82,29 @@ fn an_enums_members_may_be_computed() {
 fn a_string_member_has_no_reverse_mapping_however_it_is_spelled() {
     let top = "const paid = 'Open'; enum State { Open = 'open', Paid = paid, Due = `${paid}!` }";
     assert_eq!(value_after(top, "Object.values(State)"), committed(r#"["open","Open","Open!"]"#));
+}
+
+#[test]
+fn an_enums_constants_are_those_of_tsc() {
+    let mains = [
+        "enum T { Base = '250' } enum E { Fee = +T.Base, Refund = -T.Base, Mask = ~T['Base'] }",
+        "enum E { A = '2', B = +A + 1, C = -(A + 5), D = `${+`0${A}`}`, F = B * 2, G = - -'3' }",
+        "const enum T { Base = '250' } enum E { A = 1 } enum E { Fee = A + +T.Base }",
+        r"enum E { A = '\ud83d', B = A + '\ude00', C = `\ud800`, D = `${1}\udc00\ufffd`, F = (A) }",
+        "enum E { A = 1 ** (1 / 0), B = (-1) ** Infinity, C = 1 ** NaN, D = 2 ** 10, F, G = D | 1 }",
+        "enum E { A = (1 + 1) ** 2 * 3, B = (2 ** 3) ** 2, C = -(2 ** 2) }",
+        "enum E { A = 0x200000000000011, B = A / 2, C = 0x2000000000000100000001 }",
+        "enum E { None, Refund = -None, Product = 0 * -1, Literal = -0 }",
+        "enum T { A = 1 }
+        const E = (() => { const make = () => { enum E { A = T.A } return E }; enum T { A = 2 } return make() })()",
+        "declare enum D { A = 4 } enum E { A = -D.A, B, C = ~D.A << 1 }",
+        "const big = 5n; enum E { A = `${-big}`, B = Number(-big) }",
+    ]
+    .map(|top| {
+        format!(
+            "{top}; const show = (it) => typeof it === 'string' ? escape(it) : [`${{it}}`, 1 / it > 0];
+            export const result = Object.entries(E).map((it) => it.map(show))"
+        )
+    });
+    assert_as_tsc(COMMONJS, &[], &mains.each_ref().map(String::as_str));
 }
