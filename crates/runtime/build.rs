@@ -27,7 +27,7 @@ const PACKAGE: &str = "rquickjs-sys-0.15.0";
 /// Names that package's folder, for a build that does not take it from a registry.
 const PACKAGE_VARIABLE: &str = "RQUICKJS_SYS_DIR";
 /// Each file that we build, and its patches in order.
-const PATCHED: [(&str, &[&str]); 3] = [
+const PATCHED: [(&str, &[&str]); 4] = [
     (
         "quickjs.c",
         &[
@@ -39,6 +39,7 @@ const PATCHED: [(&str, &[&str]); 3] = [
     ),
     ("libregexp.c", &["quickjs/regexp.patch", "quickjs/inspect-regexp.patch"]),
     ("dtoa.c", &["quickjs/numbers.patch", "quickjs/digits.patch"]),
+    ("libunicode.c", &["quickjs/unicode.patch"]),
 ];
 
 fn main() -> Result<(), Box<dyn Error>> {

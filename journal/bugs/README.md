@@ -351,6 +351,7 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [Fields that moved into the constructor changed their meaning](r2-new-moved-fields-change-meaning.md)
 - [A namespace was another object in each file](r2-new-namespace-differs-in-each-file.md)
 - [A new group seemed out of reach until it first answered](r2-new-new-group-seems-stuck.md)
+- [`normalize` dropped a Hangul vowel](r2-new-normalize-drops-a-vowel.md)
 - [A replaced primary's worker marks a new store as replaced](r2-new-old-worker-marks-a-new-store.md)
 - [A standby of an earlier release was promoted with code that it ran wrongly](r2-new-older-standby-is-promoted-with-newer-code.md)
 - [One failed block began a large cut again](r2-new-one-failed-block-restarts-a-cut.md)

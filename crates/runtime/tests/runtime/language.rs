@@ -168,3 +168,13 @@ fn a_stored_deployment_loads_though_only_the_earlier_interpreter_took_its_date_o
         assert!(aborted_saying(&run(&mut stored, "later"), "exception", "Error"));
     }
 }
+
+#[test]
+fn only_a_final_consonant_joins_a_hangul_syllable() {
+    assert_as_in_node(
+        r"
+        ['NFC', 'NFKC', 'NFD'].map((form) => escape('\uac00\u11a7 \u1100\u1161\u11a7'.normalize(form)))
+        [...'\u11a6\u11a7\u11a8\u11c2\u11c3'].map((it) => escape(`\ud788${it}\u11a8`.normalize()))
+        ",
+    );
+}
