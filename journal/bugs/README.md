@@ -306,6 +306,7 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A test trusted the size of the kernel's buffers](r2-new-a-test-trusted-the-size-of-buffers.md)
 - [Abandoned batches barred every other import](r2-new-abandoned-batches-bar-imports.md)
 - [A long abort ended in a broken character](r2-new-abort-ends-in-half-a-character.md)
+- [An abort with half a surrogate pair passed its bounds](r2-new-abort-with-half-a-pair.md)
 - [`archive start` needs `--keep` on workers of the previous release](r2-new-archive-start-needs-keep-during-an-upgrade.md)
 - [`archive stop` dropped the backlog of a primary that was yielding](r2-new-archive-stop-drops-a-yielding-backlog.md)
 - [A memoized read was taken for a counter](r2-new-cache-is-taken-for-a-counter.md)

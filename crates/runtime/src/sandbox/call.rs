@@ -288,8 +288,14 @@ impl Report {
     }
 }
 
-/// A text that was cut to a length may end in part of a character, which is left out.
+/// Decodes a text of the guest's into no more bytes than it has. Half of a surrogate pair becomes
+/// one U+FFFD. If it was cut to a length, it may end in part of a character, which is left out.
 pub(super) fn lossy(bytes: &[u8]) -> String {
-    let cut = str::from_utf8(bytes).err().filter(|error| error.error_len().is_none());
-    String::from_utf8_lossy(cut.map_or(bytes, |cut| &bytes[..cut.valid_up_to()])).into_owned()
+    let mut bytes = bytes.to_vec();
+    for start in 0..bytes.len() {
+        if let Some(half @ [0xed, 0xa0..=0xbf, _]) = bytes.get_mut(start..start + 3) {
+            char::REPLACEMENT_CHARACTER.encode_utf8(half);
+        }
+    }
+    bytes.utf8_chunks().map(|chunk| chunk.valid()).collect()
 }

@@ -13,7 +13,7 @@ use leaseflow_protocol::workflow::{NotACounter, is_topic};
 use rquickjs_sys as sys;
 
 use super::access::{Arguments, access, access_with, read_value};
-use super::call::{Call, Failure};
+use super::call::{Call, Failure, lossy};
 use super::patched::is_method_call;
 use super::quickjs::{Context, Handle, Kind, Text, Thrown, quickjs};
 use super::{collections, expiry, locale, surplus, web};
@@ -107,10 +107,11 @@ unsafe extern "C" fn dispatch(
     // SAFETY: this returns before the guest does.
     let call = unsafe { Call::attached(context) };
     let (name, function) = FUNCTIONS[function as usize];
-    let is_given = |index: &usize| argument(*index).kind() != Kind::Undefined;
+    let kind_at = |index: usize| argument(index).kind();
+    let is_given = |index: &usize| kind_at(*index) != Kind::Undefined;
     let result = ((1..count as usize).rfind(is_given))
         .map_or(Ok(()), |last| {
-            surplus::check(call, context, name, last + 1, [&this, &second, &third])
+            surplus::check(call, context, name, last + 1, [&this, &second, &third], kind_at)
         })
         .and_then(|()| function(call, context, [&first, &second]));
     result.map_or(sys::JS_EXCEPTION, Handle::into_raw)
@@ -292,7 +293,7 @@ fn log(call: &Call<'_>, context: Context, [line, _]: Arguments<'_>) -> Result<Ha
     line.append_to(text, MESSAGE_BYTES_MAX);
     call.progress.lines_logged.update(|lines| lines.saturating_add(1));
     if let Some(console) = call.console.borrow_mut().as_mut() {
-        console(&String::from_utf8_lossy(text));
+        console(&lossy(text));
     }
     Ok(context.undefined())
 }

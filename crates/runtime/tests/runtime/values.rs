@@ -1,5 +1,7 @@
 //! What crosses between JavaScript and JSON.
 
+use leaseflow_protocol::request::Outcome;
+use leaseflow_protocol::workflow::Ending;
 use leaseflow_protocol::workflow::Runner;
 use leaseflow_runtime::{Limits, Sandbox};
 
@@ -140,9 +142,31 @@ fn a_length_after_time_zero_means_at_once() {
 }
 
 #[test]
+fn a_callback_may_spread_an_index_and_its_whole_into_tx() {
+    for body in [
+        "'ab'.replace(/.(.)/g, (...all) => tx.get(...all))",
+        "'ab'.replace(/(x)?(?<last>b)/, (...all) => tx.delete(...all))",
+        "'ab'.replace(/.(.)/g, (...all) => tx.add('found', 1, ...all))",
+        "[5, 6].forEach((...all) => tx.add('sum', ...all))",
+    ] {
+        assert_eq!(run_body(body), committed("null"), "{body}");
+    }
+    for slip in [
+        "tx.get('ab', 'b', 0, 'ab')",
+        "tx.delete(...['a', 'b', 'c', 'd'])",
+        "tx.add(...['k', 5, 'usd'])",
+        "tx.take(...['k', 5, 0])",
+        "tx.take(...['k', 5, { floor: 0 }])",
+    ] {
+        assert!(aborted_saying(&run_body(slip), "exception", "options"), "{slip}");
+    }
+}
+
+/// Nothing tells this from `tx.get(...keys)`.
+#[test]
 #[should_panic(expected = "known issue")]
 fn a_callback_may_spread_a_surplus_string_into_tx() {
-    let ending = run_body("'ab'.replace(/.(.)/g, (...all) => tx.get(...all))");
+    let ending = run_body("((f) => f('a', 'name'))((...all) => tx.get(...all))");
     assert_eq!(ending, committed("null"), "known issue");
 }
 
@@ -313,5 +337,21 @@ fn a_stored_number_is_never_rounded_on_its_way_to_a_workflow() {
         let mut keys = Keys([("k".into(), stored.into())].into());
         let ending = sandbox.run(invocation("main", "null"), &mut keys);
         assert!(aborted_saying(&ending, "exception", "rounded"), "{stored}: {ending:?}");
+    }
+}
+
+#[test]
+fn an_abort_with_half_a_pair_keeps_to_its_bounds() {
+    for (text, first, rest) in [
+        (r"'\ud83d' + '€'.repeat(5000)", "\u{fffd}", "€"),
+        (r"'\ude00' + '😀'.repeat(5000)", "\u{fffd}", "😀"),
+        (r"'\ud83d'.repeat(5000)", "", "\u{fffd}"),
+        (r"'ab' + '\ud83d'.repeat(5000)", "ab", "\u{fffd}"),
+        (r"'ab' + '\ud7a3'.repeat(5000)", "ab", "\u{d7a3}"),
+    ] {
+        let [code, message] = [256, 4096]
+            .map(|bytes| first.to_owned() + &rest.repeat((bytes - first.len()) / rest.len()));
+        let ending = run_body(&format!("abort({text}, {text})"));
+        assert!(ending == Ending::Finished(Outcome::Aborted { code, message }), "{text}");
     }
 }
