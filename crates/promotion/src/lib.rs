@@ -16,10 +16,12 @@
 //! | `yielding` | The primary's side |
 //! | `lookout` | Whether one of its workers may serve |
 //! | `takeover` | The standby's side |
+//! | `ending` | Ending its load, and loading a shard again that has gone back to before that |
 //! | `seat` | Telling a standby from a copy of it |
 //! | `flush` | Waiting until the archive has every commit, which a clean stop does too |
 //! | `silence` | For how long another cluster has shown no sign of life |
 
+mod ending;
 mod flush;
 mod lookout;
 mod seat;
@@ -27,6 +29,7 @@ mod silence;
 mod takeover;
 mod yielding;
 
+pub use self::ending::{after_going_back, ending};
 pub use self::flush::Flush;
 pub use self::lookout::{Lookout, Service};
 pub use self::seat::{Seat, Seating};

@@ -78,7 +78,7 @@ impl Load {
     }
 }
 
-/// Only [`Self::Closing`] is left for an earlier one, and a restore's [`Self::Ending`] at a succession.
+/// Only [`Self::Closing`] is left for an earlier one, unless a succession puts the load in doubt.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum LoadStage {

@@ -49,6 +49,27 @@ pub struct Followed {
     /// The number of its first page, which is zero until the standby has crossed a gap.
     #[serde(default, skip_serializing_if = "crate::is_default")]
     pub first_part: u64,
+    /// Set once it has all its records and the primary's settings, from cluster version 25.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub opening: Option<Opening>,
+}
+
+/// What a shard that goes back to before the promotion is to be loaded with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Opening {
+    /// What the others were.
+    At {
+        /// Their timeline,
+        timeline: Timeline,
+        /// their last cut,
+        cut: Tick,
+        /// and whether that has all that the primary ever committed.
+        is_whole: bool,
+    },
+    /// Nothing. One had gone back before any cut was noted here, so it may have served since, and a
+    /// load would overwrite what clients wrote.
+    Torn,
 }
 
 /// What one part is.

@@ -91,6 +91,8 @@ impl ClusterVersion {
     pub const READMISSIONS: Self = Self(24);
     /// Store nodes tell workers when their reserve of disk is nearly spent.
     pub const SPENT_RESERVES: Self = Self(24);
+    /// A standby notes its [opening](crate::standby::Opening), and loads any shard again that goes back.
+    pub const OPENINGS: Self = Self(25);
     /// The last of these.
     pub const NEWEST: Self = Self(25);
 

@@ -143,8 +143,8 @@ impl Loader<'_> {
 
     /// Only a standby that was open before may open without its archive.
     async fn abandon_reopening(&self, load: Load) -> Result<(), Problem> {
-        let was_open = !begin_at_every_shard(self.shell).await?.ended.is_empty();
-        let followed = Followed::of(&load).filter(|_| was_open);
+        let is_any_ended = !begin_at_every_shard(self.shell).await?.ended.is_empty();
+        let followed = Followed::of(&load).filter(|it| is_any_ended || it.opening.is_some());
         let followed = followed.ok_or_else(|| refusal(load.why_closed()))?;
         let released = progress::current(self.shell).await?.standby.released;
         let token = followed.token_of(released, load.token);

@@ -7,7 +7,8 @@
 //! 1. Have the membership service pick a number above every tenure that any shard knows of.
 //! 2. Seal every journal up to that, and recover those that have anything left in them.
 //! 3. Retire all those tenures at every record shard. No lease and no after-image is then left.
-//! 4. Tell the membership service, which begins tenures again.
+//! 4. Put a load in doubt, if a shard may have lost some of it.
+//! 5. Tell the membership service, which begins tenures again.
 //!
 //! Each step is idempotent, and every worker takes them. So it matters little who is interrupted.
 
@@ -17,8 +18,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use leaseflow_engine::Redo;
+use leaseflow_promotion::after_going_back;
 use leaseflow_protocol::Tenure;
-use leaseflow_protocol::load::{Load, LoadStage};
+use leaseflow_protocol::archive::ArchiveRequest;
+use leaseflow_protocol::load::Load;
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::store::{
     Groups, Incarnation, JournalRequest, Layout, MetaRequest, PendingHealth, PendingRaise,
@@ -150,7 +153,7 @@ async fn succeed(store: &dyn Store, incarnation: Incarnation) -> Tenure {
             Some(known) if known.is_complete => return known.earlier,
             Some(known) => {
                 end_tenures_through(store, known.earlier).await;
-                doubt_an_ending_load(store, known).await;
+                review_load(store, known).await;
                 MetaRequest::CompleteSuccession(known)
             }
             // No tenure has that number, so this only asks.
@@ -163,27 +166,39 @@ async fn succeed(store: &dyn Store, incarnation: Incarnation) -> Tenure {
     }
 }
 
-/// A shard may have lost some of it. The end of the succession doubts only one that is loading.
-///
-/// A standby's is left alone: it has used up its outboxes, so loading again would lose their messages.
-async fn doubt_an_ending_load(store: &dyn Store, succession: Succession) {
-    let view = loop {
-        match current_view(store).await {
-            Ok(view) => break view,
-            Err(_) => sleep(CHECK_INTERVAL).await,
+/// A shard may have lost some of it, even if it has ended.
+async fn review_load(store: &dyn Store, succession: Succession) {
+    loop {
+        let Ok(View { load, version, .. }) = current_view(store).await else {
+            sleep(CHECK_INTERVAL).await;
+            continue;
+        };
+        let Some(load) = load else { return };
+        let is_ended_everywhere = load.is_standby()
+            && version >= ClusterVersion::OPENINGS
+            && has_every_load_ended(store).await;
+        let status = Request::Meta(MetaRequest::Archive(ArchiveRequest::Status));
+        let Reply::Archive(progress) = ask(store, status).await else {
+            sleep(CHECK_INTERVAL).await;
+            continue;
+        };
+        let Some(next) = after_going_back(&load, is_ended_everywhere, &progress.standby, version)
+        else {
+            return;
+        };
+        // Asked after the view, so that a worker which is late doubts nothing that came later.
+        let now = ask(store, Request::Meta(MetaRequest::Succession)).await;
+        if now != Reply::Succession(Some(succession)) {
+            return;
         }
-    };
-    let Some(load) = view.load.filter(|it| it.stage == LoadStage::Ending && !it.is_standby())
-    else {
-        return;
-    };
-    // Asked after the view, so that a worker which is late doubts no later end.
-    let now = ask(store, Request::Meta(MetaRequest::Succession)).await;
-    if view.version >= ClusterVersion::HANDSHAKE && now == Reply::Succession(Some(succession)) {
-        let load =
-            Box::new(Load { revision: load.revision + 1, stage: LoadStage::Loading, ..*load });
+        let load = Box::new(Load { revision: load.revision + 1, ..next });
         ask(store, Request::Meta(MetaRequest::ReplaceLoad { load, tenures: 0, by: None })).await;
     }
+}
+
+async fn has_every_load_ended(store: &dyn Store) -> bool {
+    let begin = |shard| ask(store, Request::Records(shard, RecordRequest::BeginLoad));
+    join_all(store.layout().shards().map(begin)).await.iter().all(|reply| *reply == Reply::Done)
 }
 
 async fn end_tenures_through(store: &dyn Store, through: Tenure) -> Traces {

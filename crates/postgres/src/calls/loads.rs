@@ -17,10 +17,22 @@ const FIRST_TOKEN: &str = "
         (select load_stage = 2 from leaseflow.succession)
     from leaseflow.token_floor";
 
+/// An earlier incarnation's worker must not end a load that has begun again.
 const END: &str = "
-    with ended as (update leaseflow.succession set load_stage = 2 where load_stage < 2),
-        raised as (update leaseflow.token_floor set token = $1 where token < $1)
+    with ended as (
+            update leaseflow.succession set load_stage = 2
+            where load_stage < 2
+                and (current_setting('leaseflow.incarnation', true) <> incarnation) is not true
+            returning 1
+        ),
+        raised as (
+            update leaseflow.token_floor set token = $1
+            where token < $1
+                and (exists (select from ended) or (select load_stage = 2 from leaseflow.succession))
+        )
     select leaseflow.check_copy()";
+
+const HAS_ENDED: &str = "select load_stage = 2 from leaseflow.succession";
 
 /// Removes the vacant records of one page, and gives its last key.
 const SWEEP: &str = "
@@ -50,6 +62,9 @@ pub(super) async fn end(
 ) -> Result<Reply, Error> {
     let (token, after) = (bigint(token.0)?, cursor.unwrap_or_default());
     session.call(END, &[&token]).await?;
+    if !session.call_for_row(HAS_ENDED, &[]).await?.try_get::<_, bool>(0)? {
+        return Err(Error::Unavailable("the store is another incarnation".to_owned()));
+    }
     let row = session.call_for_row(SWEEP, &[&token, &&after[..]]).await?;
     let last: Option<&[u8]> = row.try_get(0)?;
     Ok(Reply::Page { images: Vec::new(), cursor: last.map(Value::from) })

@@ -4,7 +4,7 @@
 
 use leaseflow_contract::insist;
 use leaseflow_postgres::PostgresStore;
-use leaseflow_protocol::store::{JournalRequest, RecordRequest, Request, Shard, Store};
+use leaseflow_protocol::store::{JournalRequest, RecordRequest, Reply, Request, Shard, Store};
 use leaseflow_protocol::{AfterImage, Key, Record, Tenure};
 
 use crate::going_back::{as_worker, dump, restore};
@@ -59,4 +59,17 @@ async fn a_seal_that_comes_during_the_next_succession_stops_no_write_back() {
     let sealed = servers.primary().sql("select sealed_through from leaseflow.succession").await;
     assert_eq!(sealed.unwrap().as_deref(), Some("19"), "the next tenure must not be sealed");
     write_back(&worker).await;
+}
+
+#[tokio::test]
+async fn an_earlier_incarnation_does_not_end_a_load_that_the_next_has_begun_again() {
+    let (_servers, first, second) = two_shards().await;
+    let paused = paused_across_a_restore(&first, &second).await;
+    let worker = as_worker(&[&first, &second]).await;
+    succeed(&worker, Tenure(19)).await;
+    let begin = || insist(&worker, Request::Records(Shard(1), RecordRequest::BeginLoad));
+    let Reply::Token(token) = begin().await else { panic!("it has ended") };
+    let end = RecordRequest::EndLoad { token, cursor: None };
+    paused.call(Request::Records(Shard(1), end)).await.ok();
+    assert_eq!(begin().await, Reply::Token(token));
 }

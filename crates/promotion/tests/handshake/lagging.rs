@@ -9,7 +9,8 @@ use leaseflow_protocol::time::{Tick, Timeline};
 fn a_primary_is_not_stopped_while_its_cuts_fall_ever_further_behind() {
     let (url, owner, after, pages, good_from, first_part) = Default::default();
     let timeline = Timeline(1);
-    let followed = Followed { url, owner, timeline, after, pages, good_from, first_part };
+    let followed =
+        Followed { url, owner, timeline, after, pages, good_from, first_part, opening: None };
     let mut takeover = Takeover::default();
     for written in 20..200 {
         let now_ms = 1200 * written;

@@ -2,6 +2,7 @@
 //! they and the archive between them are harmed at random. A seed always gives the same run.
 
 mod archive;
+mod endings;
 mod lagging;
 mod primary;
 mod races;

@@ -10,9 +10,18 @@ use leaseflow_protocol::time::{Tick, Timeline};
 
 use crate::Site;
 
-fn followed() -> Followed {
+pub(crate) fn followed() -> Followed {
     let ((url, owner), timeline) = (Default::default(), Timeline(1));
-    Followed { url, owner, timeline, after: Tick(1), pages: 1, good_from: Tick(2), first_part: 0 }
+    Followed {
+        url,
+        owner,
+        timeline,
+        after: Tick(1),
+        pages: 1,
+        good_from: Tick(2),
+        first_part: 0,
+        opening: None,
+    }
 }
 
 #[test]

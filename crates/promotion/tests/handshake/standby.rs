@@ -65,8 +65,16 @@ impl Standby {
         let Some(load) = self.site.meta.view().load else {
             let (timeline, good_from) = world.archive.latest_base()?;
             let (after, (url, owner)) = (good_from.previous(), Default::default());
-            let followed =
-                Followed { url, owner, timeline, after, pages: PAGES, good_from, first_part: 0 };
+            let followed = Followed {
+                url,
+                owner,
+                timeline,
+                after,
+                pages: PAGES,
+                good_from,
+                first_part: 0,
+                opening: None,
+            };
             let (stage, source) = (LoadStage::Loading, followed.source());
             let load = Box::new(Load { revision: 1, stage, source, ..Load::default() });
             self.site.ask(MetaRequest::ReplaceLoad { load, tenures: 0, by: None });

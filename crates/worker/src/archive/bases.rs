@@ -126,6 +126,11 @@ async fn have_scanned(
             tell(shell, ArchiveRequest::Status).await;
         let (now, written) =
             archiving.filter(|now| now.timeline == timeline).zip(written).ok_or_else(ended)?;
+        // A shard is being loaded again, and no log will have those writes.
+        if shell.standing.borrow().view.is_standby() {
+            sleep(POLL_INTERVAL).await;
+            continue;
+        }
         if let Some(Scanning { after, .. }) = now.scanning {
             let shards = shell.store.layout().shards();
             if scanned_shards < shards.len() {

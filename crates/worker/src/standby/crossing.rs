@@ -118,7 +118,7 @@ pub(super) async fn begin_again(
     token: FencingToken,
 ) -> Result<(), Problem> {
     let Begun { token: lowest, ended } = begin_at_every_shard(shell).await?;
-    let was_open = !ended.is_empty();
+    let was_open = !ended.is_empty() || followed.opening.is_some();
     let crossed = async {
         cross_again(&Source::open(shell, followed, token).await?.sparing(ended), lowest).await
     };
@@ -131,13 +131,13 @@ async fn cross_again(source: &Source<'_>, lowest: FencingToken) -> Result<(), Pr
     let Following { released, .. } = source.following().await;
     // Even one that is behind a gap, since the primary may never make another.
     let mut stretches = source.archive.stretches(source.followed.timeline).await?;
-    if !source.spared.is_empty() {
+    if source.is_reopening() {
         reopening::drop_later(source, &mut stretches).await?;
     }
     let no_base = || Error::Unavailable("it has no base from which to load again".to_owned());
     let Stretch { timeline, base, .. } = stretches.pop().ok_or_else(no_base)?;
     let next = checked(source, (timeline, base.after)).await?;
-    if !source.spared.is_empty() {
+    if source.is_reopening() {
         reopening::check(&Source::open(source.shell, &next, source.token).await?).await?;
         source.tell(StandbyRequest::Promote(None)).await;
     }

@@ -26,10 +26,10 @@ const REVIEW_INTERVAL: Duration = Duration::from_secs(2);
 const HORIZON_STEPS_PER_WINDOW: u64 = 8;
 
 pub(super) async fn lead(source: &Source<'_>) {
-    if source.spared.is_empty() {
-        follow_until_concluded(source).await;
-    } else {
+    if source.is_reopening() {
         insist(source.shell, || reopening::conclude(source)).await;
+    } else {
+        follow_until_concluded(source).await;
     }
     let following = until(source, |following| following.loaded() >= following.released).await;
     assert!(following.promotion > Promotion::Asked, "rule 22: no more parts are released");

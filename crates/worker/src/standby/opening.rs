@@ -7,14 +7,16 @@ use futures::future;
 use leaseflow_archive::{Name, Part};
 use leaseflow_engine::Requeue;
 use leaseflow_net::access::tokens;
-use leaseflow_protocol::load::{Load, LoadStage};
-use leaseflow_protocol::membership::Note;
+use leaseflow_promotion::ending;
+use leaseflow_protocol::archive::Cut;
+use leaseflow_protocol::membership::{Note, View};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::standby::{Promotion, StandbyRequest};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 use leaseflow_protocol::{AfterImage, IdWindow, Key, Space, Value};
 use parking_lot::Mutex;
 
+use super::reopening;
 use super::source::{SET_ASIDE, Source};
 use crate::loader::Loader;
 use crate::shell::Shell;
@@ -25,13 +27,29 @@ pub(super) async fn open(source: &Source<'_>, parts: u64) -> Result<(), Problem>
     let Source { shell, archive, followed, .. } = source;
     let cut = source.cut(followed.cut_of(parts)).await?;
     source.tell(StandbyRequest::Reached(cut.unix_ms)).await;
-    let is_whole = source.following().await.promotion == Promotion::Concluded { is_whole: true };
+    let following = source.following().await;
+    let is_whole = following.promotion == Promotion::Concluded { is_whole: true };
     if let Err(error) =
         archive.put(followed.timeline, Name::Opened, [(followed.cut_of(parts), is_whole)]).await
     {
         tracing::warn!("the archive will not say where this standby opened: {error}");
     }
     let tenures = requeue(source, parts).await?;
+    // Otherwise it has had them, and they may have been changed since.
+    if followed.opening.is_none() {
+        take_settings(source, &cut).await?;
+    }
+    let loaded = (*followed, source.token_of(parts));
+    while let View { load: Some(load), version, .. } = shell.current_view().await?
+        && let Some(next) = ending(&load, loaded, &following, version)
+    {
+        Loader { shell, by: None }.replace(next, tenures).await?;
+    }
+    Ok(())
+}
+
+async fn take_settings(source: &Source<'_>, cut: &Cut) -> Result<(), Problem> {
+    let Source { shell, archive, followed, .. } = source;
     set_id_window(shell, cut.id_window).await?;
     if let Some(code) = archive.code(followed.timeline, cut.deployment).await? {
         deploy(shell, code).await?;
@@ -46,14 +64,7 @@ pub(super) async fn open(source: &Source<'_>, parts: u64) -> Result<(), Problem>
     if shell.current_view().await?.is_standby() {
         tokens::make_way_for(&*shell.store, &theirs).await;
     }
-    tokens::add_restored(&*shell.store, &theirs.tokens, None).await?;
-    while let Some(load) = shell.current_view().await?.load
-        && load.stage == LoadStage::Loading
-    {
-        let ending = Load { stage: LoadStage::Ending, token: source.token_of(parts), ..*load };
-        Loader { shell, by: None }.replace(ending, tenures).await?;
-    }
-    Ok(())
+    tokens::add_restored(&*shell.store, &theirs.tokens, None).await
 }
 
 /// It sets it at least once, so that no earlier setting that is still on its way can follow.
@@ -89,17 +100,26 @@ async fn deploy(shell: &Shell, code: Value) -> Result<(), Problem> {
 
 /// Gives how many tenures the queues name. Outboxes are read before chunks, and deleted only when
 /// they have become chunks, so whoever does this finds the same messages.
+///
+/// One that opens again links nothing, since an index that was spared would count a chunk twice. The
+/// check of the queues, which follows every load, links those that no index has.
 async fn requeue(source: &Source<'_>, parts: u64) -> Result<u32, Problem> {
     let damaged = || Problem::new(Code::BadRequest, "a queue is damaged");
-    let (mut outboxes, mut deletions, mut requeue) = (Vec::new(), Vec::new(), Requeue::default());
-    scan(source, SET_ASIDE, |key, value| {
-        outboxes.push((key.name()[SET_ASIDE.len()..].to_owned(), value));
-        deletions.push((key, None));
-    })
-    .await?;
-    scan(source, CHUNKS, |key, value| drop(requeue.chunk(key.name(), Some(&value)))).await?;
+    let (mut outboxes, mut requeue) = (Vec::new(), Requeue::default());
+    if source.is_reopening() {
+        outboxes = reopening::outboxes(source, parts).await?;
+    } else {
+        scan(source, SET_ASIDE, |key, value| {
+            outboxes.push((key.name()[SET_ASIDE.len()..].to_owned(), value));
+        })
+        .await?;
+        scan(source, CHUNKS, |key, value| drop(requeue.chunk(key.name(), Some(&value)))).await?;
+    }
+    let aside = outboxes.iter().map(|(name, _)| Key::joined(Space::Queue, [SET_ASIDE, name]));
+    let deletions = aside.map(|key| (key, None)).collect();
     let chunks = requeue.outboxes(outboxes).ok_or_else(damaged)?;
-    let (links, tenures) = requeue.finish();
+    let (links, tenures) =
+        if source.is_reopening() { Default::default() } else { requeue.finish() };
     // One above the last cut's.
     let version = (2 + source.followed.cut_of(parts).0 - source.followed.after.0) as u32;
     for writes in [chunks, links, deletions] {

@@ -8,7 +8,7 @@ use leaseflow_protocol::load::{Load, LoadStage, LoadStep};
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::standby::{
-    Followed, OUTRUN, Promotion, Stage, StandbyRequest, StandbyStatus,
+    Followed, OUTRUN, Opening, Promotion, Stage, StandbyRequest, StandbyStatus,
 };
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 
@@ -47,7 +47,9 @@ pub(crate) async fn status(shell: &Shell) -> Result<StandbyStatus, Problem> {
     let is_outrun = standby.trouble.as_ref().is_some_and(|(trouble, _)| trouble == OUTRUN);
     let (stage, has_every_commit) = match standby.promotion {
         Promotion::Asked if is_outrun => (Stage::Following, None),
-        Promotion::Concluded { is_whole } if !load.is_closed() => (Stage::Promoted, Some(is_whole)),
+        Promotion::Concluded { is_whole } if !load.is_closed() => {
+            (Stage::Promoted, Some(is_whole && followed.opening != Some(Opening::Torn)))
+        }
         Promotion::Concluded { .. } | Promotion::Asked => (Stage::Promoting, None),
         Promotion::Unasked if standby.latest_ms.is_some() => (Stage::Following, None),
         Promotion::Unasked => (Stage::Loading, None),
@@ -106,6 +108,7 @@ async fn latest_of(url: &str, own: IdWindow) -> Result<Followed, Error> {
         pages: base.pages.len() as u64,
         good_from: base.good_from,
         first_part: 0,
+        opening: None,
     })
 }
 

@@ -3,18 +3,30 @@
 //! Those are loaded anew from a base. The others have what clients wrote, and
 //! [are left alone](Source::sparing), so it does not matter which token the load has.
 
-use leaseflow_archive::{Error, Name, Stretch, unless_lost};
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use leaseflow_archive::{Error, Name, Part, Stretch, unless_lost};
+use leaseflow_engine::is_outbox;
 use leaseflow_protocol::request::{Code, Problem};
-use leaseflow_protocol::standby::StandbyRequest;
+use leaseflow_protocol::standby::{Opening, PartOf, StandbyRequest};
 use leaseflow_protocol::time::{Tick, Timeline};
 use leaseflow_protocol::version::ClusterVersion;
+use leaseflow_protocol::{Key, Value};
 
 use super::source::Source;
 use super::takeover;
 
+const PARTS_AT_ONCE: usize = 8;
+
 /// The cut at which it first opened, if that was in this timeline, and whether it had every commit.
 async fn opened(source: &Source<'_>, timeline: Timeline) -> Result<Option<(Tick, bool)>, Error> {
-    unless_lost(source.archive.get(timeline, Name::Opened).await)
+    match source.followed.opening {
+        Some(Opening::At { timeline: own, cut, is_whole }) => {
+            Ok((own == timeline).then_some((cut, is_whole)))
+        }
+        _ => unless_lost(source.archive.get(timeline, Name::Opened).await),
+    }
 }
 
 /// If a stretch serves the cut at which it first opened, this drops the later ones. They may have
@@ -64,8 +76,43 @@ pub(super) async fn conclude(source: &Source<'_>) -> Result<(), Problem> {
     Ok(())
 }
 
+/// The primary's outboxes after so many parts, by name. A shard that is spared has deleted those that
+/// it had, though some of their chunks belong in the others.
+pub(super) async fn outboxes(
+    source: &Source<'_>,
+    parts: u64,
+) -> Result<Vec<(String, Value)>, Error> {
+    let numbers = stream::iter(source.followed.first_part..parts);
+    let mut parts = numbers.map(|part| writes_to_outboxes(source, part)).buffered(PARTS_AT_ONCE);
+    let mut outboxes = BTreeMap::new();
+    while let Some(writes) = parts.try_next().await? {
+        outboxes.extend(writes.into_iter().map(|(key, value)| (key.name().to_owned(), value)));
+    }
+    Ok(outboxes.into_iter().filter_map(|(name, value)| Some((name, value?))).collect())
+}
+
+async fn writes_to_outboxes(
+    source: &Source<'_>,
+    part: u64,
+) -> Result<Vec<(Key, Option<Value>)>, Error> {
+    let (archive, timeline, after) =
+        (&source.archive, source.followed.timeline, source.followed.after);
+    let of =
+        |part: Part| Vec::from_iter(part.queued.into_iter().filter(|it| is_outbox(it.0.name())));
+    match source.followed.part(part) {
+        PartOf::Page(place) => {
+            archive.part_of_page(timeline, after, source.page(place).await?).await.map(of)
+        }
+        PartOf::Sweep => Ok(Vec::new()),
+        PartOf::Cut(tick) => {
+            let cut = (tick, source.cut(tick).await?);
+            archive.parts_of_cut(timeline, after, cut).await?.map_ok(of).try_concat().await
+        }
+    }
+}
+
 pub(super) fn with_advice(Problem { code, message, .. }: Problem) -> Problem {
     let advice = "some shards have gone back to before the promotion; to open with just what they \
-                  have, run `leaseflow restore --abandon`, and deploy";
+                  have, run `leaseflow restore --abandon`, and deploy if it has no code";
     Problem::new(code, format!("{message} ({advice})"))
 }

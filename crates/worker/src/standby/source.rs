@@ -49,6 +49,11 @@ impl<'a> Source<'a> {
         Self { spared, ..self }
     }
 
+    /// Whether a shard or the membership service knows that all was once loaded.
+    pub(super) fn is_reopening(&self) -> bool {
+        !self.spared.is_empty() || self.followed.opening.is_some()
+    }
+
     pub(super) async fn following(&self) -> Following {
         self.ask(ArchiveRequest::Status).await.standby
     }

@@ -20,7 +20,7 @@ use tokio::sync::watch;
 /// Long enough that only a hang reaches it.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
 
-const WORKFLOWS: &str = r#"
+pub(crate) const WORKFLOWS: &str = r#"
 import { workflow, abort } from "leaseflow";
 
 export const add = workflow({

@@ -3,6 +3,7 @@
 mod failovers;
 mod incarnations;
 mod lagging;
+mod later_shards;
 mod reopening;
 
 use std::fs;

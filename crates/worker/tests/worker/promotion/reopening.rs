@@ -142,7 +142,6 @@ async fn a_standby_that_opens_again_leaves_an_intact_shard_alone_whatever_its_to
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue")]
 async fn a_standby_that_was_ending_loads_a_shard_again_that_has_gone_back() {
     let pair = Pair::start().await;
     let store = &pair.new.store;
@@ -153,7 +152,7 @@ async fn a_standby_that_was_ending_loads_a_shard_again_that_has_gone_back() {
     put_back_while_ending(store, earlier, &lost).await;
     let node = incarnate(store, 1, false).await;
     promote(&node).await;
-    assert_eq!(node.add(&["a", &lost]).await, [2, 2], "known issue");
+    assert_eq!(node.add(&["a", &lost]).await, [2, 2]);
 }
 
 async fn put_back_while_ending(store: &TestStore, earlier: MemoryStore, lost: &str) {

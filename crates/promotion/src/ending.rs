@@ -1,0 +1,67 @@
+//! How a standby's load ends, and what becomes of any load once the store may have gone back.
+//!
+//! A shard notes the end of its load only when it has all of it. So one that lacks that note may lack
+//! anything, and one that has it may have clients' writes. No tenure serves while a shard lacks it.
+
+use leaseflow_protocol::FencingToken;
+use leaseflow_protocol::load::{Load, LoadStage};
+use leaseflow_protocol::standby::{Followed, Following, Opening, Promotion};
+use leaseflow_protocol::version::ClusterVersion;
+
+/// What replaces the load once all is loaded from `followed`. `None` if that no longer counts.
+pub fn ending(
+    load: &Load,
+    (followed, token): (&Followed, FencingToken),
+    following: &Following,
+    version: ClusterVersion,
+) -> Option<Load> {
+    let is_current = load.stage == LoadStage::Loading
+        && !load.is_in_doubt()
+        && Followed::of(load).as_ref() == Some(followed);
+    let source = if version >= ClusterVersion::OPENINGS {
+        source_with(followed, opening_of(followed, following))
+    } else {
+        load.source.clone()
+    };
+    is_current.then(|| Load { stage: LoadStage::Ending, source, token, ..load.clone() })
+}
+
+/// What must replace the load before a succession is completed, if anything.
+///
+/// `is_ended_everywhere` is whether every shard says so. It counts only for a standby.
+pub fn after_going_back(
+    load: &Load,
+    is_ended_everywhere: bool,
+    following: &Following,
+    version: ClusterVersion,
+) -> Option<Load> {
+    use LoadStage::{Ended, Ending, Loading};
+    let doubted =
+        |source| Some(Load { source, stage: Loading, parts: Load::PARTS_UNKNOWN, ..load.clone() });
+    let followed = match (load.stage, Followed::of(load)) {
+        _ if version < ClusterVersion::HANDSHAKE || load.is_in_doubt() => return None,
+        // Even one that is loading, since a worker of the last incarnation may be about to end it.
+        (Loading, _) | (Ending, None) => return doubted(load.source.clone()),
+        (Ending | Ended, Some(followed)) if version >= ClusterVersion::OPENINGS => followed,
+        _ => return None,
+    };
+    let opening = match followed.opening {
+        Some(Opening::At { .. }) if !is_ended_everywhere => return doubted(load.source.clone()),
+        Some(_) => return None,
+        None if load.stage == Ended && !is_ended_everywhere => Opening::Torn,
+        None => opening_of(&followed, following),
+    };
+    Some(Load { source: source_with(&followed, opening), ..load.clone() })
+}
+
+fn opening_of(followed: &Followed, following: &Following) -> Opening {
+    Opening::At {
+        timeline: followed.timeline,
+        cut: followed.cut_of(following.released),
+        is_whole: following.promotion == Promotion::Concluded { is_whole: true },
+    }
+}
+
+fn source_with(followed: &Followed, opening: Opening) -> String {
+    Followed { opening: Some(opening), ..followed.clone() }.source()
+}
