@@ -8,4 +8,6 @@
 
 **Test.** `a_store_that_is_created_again_is_not_marked_as_replaced`.
 
-**Open.** A second check suspended such a worker until the new store had an archive of its own. It then marked that store, which was by then the live primary. The claim could be kept with the owner of the archive in which it was read. That has not been tried, and has no test.
+**Again.** A second check suspended such a worker until the new store had an archive of its own. It then marked that store, which was by then the live primary. The claim is now kept with the owner of the archive in which it was read, and forgotten for a store whose archive has another. The test is `nor_is_one_that_has_an_archive_of_its_own_by_the_time_that_the_old_worker_wakes`.
+
+**Open.** A new store that has no archive, and is in a later incarnation, looks just like the old one gone back to before its archive began. Forgetting the claim there would let a replaced primary serve. Telling them apart needs the store to show workers which creation it is, which has not been tried. Expected to fail: `nor_is_one_that_has_no_archive_and_is_in_a_later_incarnation_by_then`.

@@ -29,6 +29,8 @@ pub(crate) struct Looks {
     place: Mutex<Option<Box<Archiving>>>,
     /// The last URL that was seen to have this cluster's archive.
     owned: Mutex<String>,
+    /// The owner of the archive in which it has read a claim.
+    claimed_from: Mutex<Option<String>>,
 }
 
 impl Looks {
@@ -48,6 +50,7 @@ impl Looks {
         lookout.handle_tick(steady_ms());
         *self.lookout.lock() = lookout;
         self.owned.lock().clear();
+        *self.claimed_from.lock() = None;
         self.is_claimed.send_replace(false);
     }
 
@@ -74,6 +77,10 @@ pub(crate) async fn keep(shell: Arc<Shell>) {
 
 /// If it finds a claim, the store knows before any tenure begins.
 pub(crate) async fn before_serving(shell: &Shell, store: &dyn Store, archiving: Box<Archiving>) {
+    let claimed_from = shell.looks.claimed_from.lock().clone();
+    if claimed_from.is_some_and(|owner| owner != archiving.owner) {
+        shell.looks.forget();
+    }
     let url = archiving.url.clone();
     if shell.looks.place.lock().replace(archiving).is_none_or(|before| before.url != url) {
         shell.looks.lookout.lock().handle_start(steady_ms());
@@ -108,10 +115,15 @@ async fn look(shell: &Shell) -> Result<(), Error> {
     };
     // It is held to the end, so that a claim which was forgotten meanwhile does not come back.
     let place = looks.place.lock();
-    if !has_view && place.is_none() {
+    let is_another_clusters =
+        place.as_ref().zip(archiving.as_ref()).is_some_and(|(now, then)| now.owner != then.owner);
+    if is_another_clusters || !has_view && place.is_none() {
         return Ok(());
     }
     if is_claimed {
+        if let Some(archiving) = archiving {
+            *looks.claimed_from.lock() = Some(archiving.owner);
+        }
         looks.is_claimed.send_replace(true);
     }
     looks.lookout.lock().handle_look(began_ms, is_claimed);

@@ -48,3 +48,27 @@ async fn a_store_that_is_created_again_is_not_marked_as_replaced() {
     assert_eq!(old.node.add(&["a"]).await, [1]);
     assert!(!empty.memory.lock().meta().view().is_replaced());
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_is_one_that_has_an_archive_of_its_own_by_the_time_that_the_old_worker_wakes() {
+    let (Pair { mut old, new, folder }, again) = tokio::join!(Pair::start(), Pair::start());
+    claim(folder.path(), &new.store).await;
+    eventually(async || is_refused(&old.node, "/readyz").await).await;
+    again.old.node.worker.shutdown().await;
+    old.node.worker.start_afresh(incarnation_of(&again.old.store, 1, false)).unwrap();
+    old.node.worker.ready().await;
+    assert!(!again.old.store.memory.lock().meta().view().is_replaced());
+    assert_eq!(old.node.add(&["a"]).await, [1]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue")]
+async fn nor_is_one_that_has_no_archive_and_is_in_a_later_incarnation_by_then() {
+    let (Pair { mut old, new, folder }, (again, [node])) = tokio::join!(Pair::start(), cluster());
+    claim(folder.path(), &new.store).await;
+    eventually(async || is_refused(&old.node, "/readyz").await).await;
+    node.worker.shutdown().await;
+    old.node.worker.start_afresh(incarnation_of(&again, 1, false)).unwrap();
+    old.node.worker.ready().await;
+    assert!(!is_refused(&old.node, "/readyz").await, "known issue: it has kept the claim");
+}
