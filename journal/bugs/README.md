@@ -382,6 +382,9 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A restore took a cut from before a fast clock was put right](r2-new-restore-takes-a-cut-dated-ahead.md)
 - [A client that changed directory believed a revoked certificate](r2-new-revoked-after-a-change-of-directory.md)
 - [The SDKs passed over a revocation in the trusted form](r2-new-revoked-in-the-trusted-form.md)
+- [One certificate with trust settings blocked every revocation](r2-new-trust-settings-block-revocations.md)
+- [Python sent its token to a revoked key](r2-new-python-believes-a-revoked-key.md)
+- [A CRL was taken, and revoked nothing](r2-new-crl-revokes-nothing.md)
 - [Running clients did not learn of a new authority](r2-new-sdks-keep-an-old-authority.md)
 - [A file beside the project got other settings than `tsc`'s](r2-new-shared-file-gets-another-tsconfig.md)
 - [After a boot with a slow clock, a restore to an earlier time gave later data](r2-new-slow-clock-spoils-earlier-restores.md)

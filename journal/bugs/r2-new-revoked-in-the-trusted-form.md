@@ -10,4 +10,4 @@
 
 **Cost.** For trusted authorities, Python needs a temporary folder.
 
-**Test.** Python's `test_an_authority_may_be_in_the_trusted_form`. Go and TypeScript have no test of the list in that form.
+**Test.** Python's `test_an_authority_may_be_in_the_trusted_form`, Go's `TestEachBlockIsUnderstoodOrNamed`, and TypeScript's "each block in a file of certificates is understood or named".

@@ -7,12 +7,14 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/asn1"
+	"encoding/base64"
 	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"syscall"
 )
@@ -40,9 +42,12 @@ func trusting(caFile string) (*tls.Config, error) {
 	if err != nil {
 		return nil, fmt.Errorf("leaseflow: cannot read the CA file: %w", err)
 	}
+	blocks, err := certificatesIn(caFile, text)
+	if err != nil {
+		return nil, fmt.Errorf("leaseflow: %w", err)
+	}
 	authorities := x509.NewCertPool()
-	// Files that were joined may each have had a byte order mark.
-	if !authorities.AppendCertsFromPEM(plainPEM(bytes.ReplaceAll(text, []byte("\ufeff"), nil))) {
+	if !authorities.AppendCertsFromPEM(plainPEM(blocks)) {
 		return nil, fmt.Errorf("leaseflow: %s has no certificate in PEM, or is not UTF-8", caFile)
 	}
 	dir, _ := filepath.Split(caFile)
@@ -51,15 +56,55 @@ func trusting(caFile string) (*tls.Config, error) {
 	return &tls.Config{RootCAs: authorities, VerifyConnection: verify}, nil
 }
 
-// plainPEM respells each of OpenSSL's trusted certificates that may vouch for a server.
-func plainPEM(text []byte) (plain []byte) {
-	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
-		var certificate asn1.RawValue
-		settings, err := asn1.Unmarshal(block.Bytes, &certificate)
-		if block.Type == "TRUSTED CERTIFICATE" && err == nil && isForServers(settings) {
-			block = &pem.Block{Type: "CERTIFICATE", Bytes: certificate.FullBytes}
+var (
+	// By itself, pem.Decode passes over a block that it cannot read.
+	pemBlock   = regexp.MustCompile(`(?s)-----BEGIN ([^-\n]+)-----(.*?)-----END ([^-\n]+)-----`)
+	knownLabel = regexp.MustCompile(`(CERTIFICATE|PRIVATE KEY|PARAMETERS)$`)
+)
+
+// certificatesIn gives each in DER. Any other block could be a revocation, unless it is of their keys.
+func certificatesIn(file string, text []byte) (found [][]byte, err error) {
+	blocks, malformed := pemBlock.FindAllSubmatch(text, -1), fmt.Errorf("%s is not PEM in UTF-8", file)
+	isInEach := func(mark string) bool { return bytes.Count(text, []byte(mark)) == len(blocks) }
+	if !isInEach("-BEGIN ") || !isInEach("-END ") || bytes.IndexByte(text, 0) >= 0 {
+		return nil, malformed
+	}
+	for _, block := range blocks {
+		label, body, endLabel := block[1], block[2], block[3]
+		if !bytes.Equal(label, endLabel) {
+			return nil, malformed
+		} else if bytes.HasSuffix(label, []byte("CERTIFICATE")) {
+			der, err := base64.StdEncoding.DecodeString(string(bytes.Join(bytes.Fields(body), nil)))
+			if err != nil {
+				return nil, malformed
+			}
+			found = append(found, der)
 		}
-		plain = append(plain, pem.EncodeToMemory(block)...)
+	}
+	for _, block := range blocks {
+		if label := block[1]; found == nil || !knownLabel.Match(label) {
+			return nil, fmt.Errorf("%s has a block of %s, and only certificates are read", file, label)
+		}
+	}
+	return found, nil
+}
+
+// splitSettings parts a certificate from what follows it in OpenSSL's trusted form.
+func splitSettings(der []byte) (certificate, settings []byte) {
+	var first asn1.RawValue
+	settings, err := asn1.Unmarshal(der, &first)
+	if err != nil {
+		return der, nil
+	}
+	return first.FullBytes, settings
+}
+
+// plainPEM spells each of the certificates that may vouch for a server.
+func plainPEM(blocks [][]byte) (plain []byte) {
+	for _, block := range blocks {
+		if certificate, settings := splitSettings(block); isForServers(settings) {
+			plain = append(plain, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})...)
+		}
 	}
 	return plain
 }
@@ -93,26 +138,15 @@ func checkNotRevoked(shown *x509.Certificate, list string) error {
 	} else if err != nil {
 		return err
 	}
-	malformed := fmt.Errorf("%s is not PEM in UTF-8", list)
-	if bytes.IndexByte(text, 0) >= 0 {
-		return malformed
+	blocks, err := certificatesIn(list, text)
+	if err != nil {
+		return err
 	}
-	// By itself, pem.Decode passes over a block that it cannot read.
-	const begin = "-----BEGIN CERTIFICATE-----"
-	text = bytes.ReplaceAll(text, []byte(" TRUSTED "), []byte(" "))
-	for _, rest := range bytes.Split(text, []byte(begin))[1:] {
-		block, _ := pem.Decode(append([]byte(begin), rest...))
-		if block == nil {
-			return malformed
-		}
-		// In the trusted form, settings follow it.
-		var first asn1.RawValue
-		if _, err := asn1.Unmarshal(block.Bytes, &first); err != nil {
-			return malformed
-		}
-		revoked, err := x509.ParseCertificate(first.FullBytes)
+	for index, block := range blocks {
+		certificate, _ := splitSettings(block)
+		revoked, err := x509.ParseCertificate(certificate)
 		if err != nil {
-			return malformed
+			return fmt.Errorf("in %s, certificate number %d cannot be read: %w", list, index+1, err)
 		} else if bytes.Equal(revoked.RawSubjectPublicKeyInfo, shown.RawSubjectPublicKeyInfo) {
 			return errors.New("its certificate is revoked")
 		}

@@ -77,3 +77,35 @@ func TestACAFileMayHaveTrustSettings(t *testing.T) {
 		equal(t, err == nil, isTaken)
 	}
 }
+
+func TestEachBlockIsUnderstoodOrNamed(t *testing.T) {
+	server := httptest.NewTLSServer(nil)
+	defer server.Close()
+	block := func(label, contents string) string {
+		return string(pem.EncodeToMemory(&pem.Block{Type: label, Bytes: []byte(contents)}))
+	}
+	const settings = "\x30\x0c\xa0\x0a\x06\x08\x2b\x06\x01\x05\x05\x07\x03\x02"
+	own, dir := string(server.Certificate().Raw), t.TempDir()
+	plain, key, crl := block("CERTIFICATE", own), block("PRIVATE KEY", "a"), block("X509 CRL", "a")
+	config := leaseflow.Config{URLs: []string{server.URL}, CAFile: filepath.Join(dir, "ca.pem")}
+	ok(t, os.WriteFile(config.CAFile, []byte(plain+crl), 0o600))
+	if _, err := leaseflow.New(config); !strings.Contains(fmt.Sprint(err), "X509 CRL") {
+		t.Errorf("a CRL among the authorities gave %v", err)
+	}
+	ok(t, os.WriteFile(config.CAFile, []byte(key+plain), 0o600))
+	for list, cause := range map[string]string{
+		block("TRUSTED CERTIFICATE", own+settings): "is revoked",
+		block("X509 CERTIFICATE", own):             "is revoked",
+		key + plain:                                "is revoked",
+		key:                                        "PRIVATE KEY",
+		crl:                                        "X509 CRL",
+		block("CERTIFICATE", "a"):                  "number 1 cannot be read",
+		plain[200:]:                                "not PEM",
+		plain[:200]:                                "not PEM",
+	} {
+		ok(t, os.WriteFile(filepath.Join(dir, "revoked.pem"), []byte(list), 0o600))
+		if _, err := connect(t, config).Get(ctx, "a", nil); !strings.Contains(fmt.Sprint(err), cause) {
+			t.Errorf("it gave %v, and not %q", err, cause)
+		}
+	}
+}

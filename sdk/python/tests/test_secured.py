@@ -1,6 +1,7 @@
 """The clients against a real cluster with TLS and tokens."""
 
 import shutil
+import ssl
 import subprocess
 from contextlib import suppress
 
@@ -89,6 +90,44 @@ def test_an_authority_may_be_in_the_trusted_form(cluster, tmp_path):
     (tmp_path / "revoked.pem").write_text(issued.replace(" CERTIFICATE-", " TRUSTED CERTIFICATE-"))
     with Client(cluster.urls, ca_file=own, timeout_s=60) as client:
         assert "is revoked" in str(refusal(lambda: client.get("a")))
+
+
+def block(label, contents=b"\x30\x00"):
+    return ssl.DER_cert_to_PEM_cert(contents).replace(" CERTIFICATE-", f" {label}-")
+
+
+SETTINGS = bytes.fromhex("300ca00a06082b06010505070302")
+LISTS = {
+    "same key": (lambda it: block("CERTIFICATE", it.replace(b"worker", b"former")), "is revoked"),
+    "settings": (lambda it: block("TRUSTED CERTIFICATE", it + SETTINGS), "is revoked"),
+    "old label": (lambda it: block("X509 CERTIFICATE", it), "is revoked"),
+    "with a key": (lambda it: block("PRIVATE KEY") + block("CERTIFICATE", it), "is revoked"),
+    "only a key": (lambda _: block("PRIVATE KEY"), "PRIVATE KEY"),
+    "crl": (lambda _: block("X509 CRL"), "X509 CRL"),
+    "damaged": (lambda it: block("CERTIFICATE", it[:200]), "number 1 cannot be read"),
+    "no start": (lambda it: block("CERTIFICATE", it)[200:], "not PEM"),
+}
+
+
+@pytest.mark.parametrize("case", LISTS)
+def test_each_block_of_revocations_is_understood_or_named(cluster, tmp_path, case):
+    spell, cause = LISTS[case]
+    files = (cluster.dir / "certs/issued").iterdir()
+    issued = [ssl.PEM_cert_to_DER_cert(it.read_text()) for it in files]
+    (tmp_path / "revoked.pem").write_text("".join(map(spell, issued)))
+    own = shutil.copy(cluster.dir / "certs/ca.pem", tmp_path)
+    with Client(cluster.urls, ca_file=own, timeout_s=60) as client:
+        assert cause in str(refusal(lambda: client.get("a")))
+
+
+def test_a_crl_among_the_authorities_is_named_and_a_key_may_stay(cluster, tmp_path):
+    text, own = (cluster.dir / "certs/ca.pem").read_text(), tmp_path / "ca.pem"
+    own.write_text((cluster.dir / "certs/ca.key").read_text() + text)
+    with Client(cluster.urls, ca_file=own, timeout_s=60) as client:
+        assert refusal(lambda: client.get("a")).code == "unauthenticated"
+    own.write_text(text + block("X509 CRL"))
+    with pytest.raises(OSError, match=r"ca\.pem has a block of X509 CRL"):
+        Client(cluster.urls, ca_file=own)
 
 
 def test_files_of_certificates_may_have_a_mark_and_are_named_if_in_utf_16(cluster, tmp_path):

@@ -7,7 +7,7 @@ const { existsSync, readFileSync } = require("node:fs");
 const { dirname, isAbsolute, resolve } = require("node:path");
 const { checkServerIdentity } = require("node:tls");
 
-const BEGIN = "-----BEGIN CERTIFICATE-----";
+const BLOCK = /-----BEGIN ([^-\n]+)-----(.*?)-----END \1-----/gs;
 
 /**
  * A path that means the same after a change of directory. Links stay, since they may be swapped,
@@ -28,7 +28,9 @@ function checkUnlessRevoked(caFile) {
         return new Error("its certificate is revoked");
       }
     } catch (cause) {
-      return new Error(`cannot read ${list} as PEM in UTF-8`, { cause });
+      return new Error(`cannot tell what is revoked: ${/** @type {Error} */ (cause).message}`, {
+        cause,
+      });
     }
     return checkServerIdentity(host, shown);
   };
@@ -40,16 +42,42 @@ function checkUnlessRevoked(caFile) {
  */
 function isListed(shown, list) {
   const { publicKey } = new X509Certificate(shown);
-  const blocks = readPem(list).replaceAll(" TRUSTED ", " ").split(BEGIN).slice(1);
-  return blocks.some((rest) => new X509Certificate(BEGIN + rest).publicKey.equals(publicKey));
+  const keys = certificatesIn(list).map((certificate, index) => {
+    try {
+      return new X509Certificate(certificate).publicKey;
+    } catch (cause) {
+      throw new Error(`in ${list}, certificate number ${index + 1} cannot be read`, { cause });
+    }
+  });
+  return keys.some((key) => key.equals(publicKey));
+}
+
+/**
+ * Each in PEM. Any other block could be a revocation, unless it is of their keys.
+ * @param {string} file @returns {string[]}
+ */
+function certificatesIn(file) {
+  const text = readFileSync(file, "utf8");
+  const blocks = [...text.matchAll(BLOCK)];
+  const isWhole = ["-BEGIN ", "-END "].every((it) => text.split(it).length === blocks.length + 1);
+  if (!isWhole || text.includes("\0")) throw new Error(`${file} is not PEM in UTF-8`);
+  const found = blocks.filter(([, label]) => label.endsWith("CERTIFICATE"));
+  for (const [, label] of blocks) {
+    if (found.length === 0 || !/(CERTIFICATE|PRIVATE KEY|PARAMETERS)$/.test(label)) {
+      throw new Error(`${file} has a block of ${label}, and only certificates are read`);
+    }
+  }
+  return found.map(([, given, body]) => {
+    const label = given === "TRUSTED CERTIFICATE" ? given : "CERTIFICATE";
+    const lines = body.trim().replace(/\s+/g, "\n");
+    return `-----BEGIN ${label}-----\n${lines}\n-----END ${label}-----\n`;
+  });
 }
 
 /** @param {string} file @returns {string} */
 function readPem(file) {
-  const text = readFileSync(file, "utf8");
-  if (text.includes("\0")) throw new Error(`${file} is not PEM in UTF-8`);
-  // Files that were joined may each have had a byte order mark.
-  return text.replaceAll("\ufeff", "");
+  // Given no text at all, Node would trust its own authorities.
+  return `${certificatesIn(file).join("")}\n`;
 }
 
 module.exports = { anchored, checkUnlessRevoked, readPem };

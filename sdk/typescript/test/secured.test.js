@@ -1,6 +1,7 @@
 // The client against a real cluster with TLS and tokens.
 
 import assert from "node:assert/strict";
+import { X509Certificate } from "node:crypto";
 import { appendFile, copyFile, cp, readdir, readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import test, { after } from "node:test";
@@ -98,4 +99,33 @@ test("an authority may be in the trusted form", async () => {
   const [own, text] = [join(cluster.dir, "trusted.pem"), await readFile(caFile, "utf8")];
   await writeFile(own, text.replaceAll(" CERTIFICATE-", " TRUSTED CERTIFICATE-"));
   await assert.rejects(connect({ caFile: own }).get("a"), refused("unauthenticated"));
+});
+
+test("each block in a file of certificates is understood or named", async () => {
+  const [own, issued] = [join(cluster.dir, "blocks/ca.pem"), join(cluster.dir, "certs/issued")];
+  /** @param {string} label @param {Buffer[]} parts @returns {string} */
+  const block = (label, ...parts) =>
+    `-----BEGIN ${label}-----\n${Buffer.concat(parts).toString("base64")}\n-----END ${label}-----\n`;
+  const settings = Buffer.from("300ca00a06082b06010505070302", "hex");
+  const files = await Promise.all((await readdir(issued)).map((it) => readFile(join(issued, it))));
+  /** @param {string} label @param {Buffer[]} after @returns {string} */
+  const all = (label, ...after) =>
+    files.map((it) => block(label, new X509Certificate(it).raw, ...after)).join("");
+  const [key, crl] = [block("PRIVATE KEY", settings), block("X509 CRL", settings)];
+  await cp(caFile, own);
+  await appendFile(own, key);
+  for (const [list, cause] of [
+    [all("TRUSTED CERTIFICATE", settings), "is revoked"],
+    [all("X509 CERTIFICATE"), "is revoked"],
+    [key + all("CERTIFICATE"), "is revoked"],
+    [key, "PRIVATE KEY"],
+    [crl, "X509 CRL"],
+    [block("CERTIFICATE", settings), "number 1 cannot be read"],
+    [`${files[0]}`.slice(200), "not PEM"],
+  ]) {
+    await writeFile(join(cluster.dir, "blocks/revoked.pem"), list);
+    await assert.rejects(connect({ caFile: own }).get("a"), new RegExp(cause));
+  }
+  await appendFile(own, crl);
+  assert.throws(() => connect({ caFile: own }), /ca.pem has a block of X509 CRL/);
 });

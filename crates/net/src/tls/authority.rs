@@ -31,6 +31,7 @@ use x509_cert::{Certificate, TbsCertificate};
 
 use crate::tls::files::{AUTHORITIES_FILE, Error, NODE_FILE, NODE_NAME, REVOKED_FILE};
 use crate::tls::pem_file::{PemFile, encode};
+use crate::tls::trust::{key_hash, keys_in};
 
 const KEY_FILE: &str = "ca.key";
 const AUTHORITY_DAYS: u16 = 20 * 365;
@@ -125,16 +126,16 @@ impl Authority {
         let key = KeyPair::generate_for(KEY_KIND).map_err(Error::at(&dir))?;
         let certificate = parameters.signed_by(&key, &issuer).map_err(Error::at(&dir))?.pem();
 
-        write(&issued, &(encode(&certificates_if_any(&issued)?) + &certificate), PUBLIC)?;
         self.copy_trust_to(&dir)?;
+        write(&issued, &(encode(&certificates_if_any(&issued)?) + &certificate), PUBLIC)?;
         write(&dir.join(NODE_FILE), &(certificate + &key.serialize_pem()), SECRET)
     }
 
     /// Revokes every certificate that `name` has been given so far.
     pub fn revoke(&self, name: &str) -> Result<(), Error> {
         let (_lock, list) = (self.lock()?, self.dir.join(REVOKED_FILE));
-        let (mut revoked, issued) = (certificates(&list)?, self.issued_file(name)?);
-        let given = certificates(&issued)?;
+        let (mut revoked, issued) = (revocable(&list)?, self.issued_file(name)?);
+        let given = revocable(&issued)?;
         if given.is_empty() {
             return Err(Error::new(&issued, "it has no certificate"));
         }
@@ -148,7 +149,8 @@ impl Authority {
         let _lock = self.lock()?;
         // This also shows that it is an authority's folder, and not a node's or a client's.
         self.node_dirs()?;
-        self.begin_before(&certificates(&self.ca_file())?)?;
+        revocable(&self.dir.join(REVOKED_FILE))?;
+        self.begin_before(&PemFile::read(&self.ca_file())?.authorities()?)?;
         self.copy_trust_to_all()
     }
 
@@ -157,11 +159,14 @@ impl Authority {
         let _lock = self.lock()?;
         let (_, newest) = self.signer()?;
         let signer = contents(&newest).map_err(Error::at(&self.ca_file()))?.subject;
-        let (revoked, mut behind) = (certificates(&self.dir.join(REVOKED_FILE))?, Vec::new());
+        let revoked = keys_in(&PemFile::read(&self.dir.join(REVOKED_FILE))?)?;
+        let is_good =
+            |it: &CertificateDer<'_>| !key_hash(it).is_ok_and(|key| revoked.contains(&key));
+        let mut behind = Vec::new();
         for file in entries(&self.dir.join("issued"))? {
             let name = file.file_name().and_then(|name| name.to_str()?.strip_suffix(".pem"));
             if let Some(name) = name.filter(|name| !name.starts_with('.'))
-                && let Some(last) = certificates(&file)?.pop().filter(|it| !revoked.contains(it))
+                && let Some(last) = certificates(&file)?.pop().filter(is_good)
                 && contents(&last).map_err(Error::at(&file))?.issuer != signer
             {
                 behind.push(name.to_owned());
@@ -191,7 +196,7 @@ impl Authority {
         let has_key = |it: TbsCertificate| {
             it.subject_public_key_info.subject_public_key.raw_bytes() == key.public_key_raw()
         };
-        let mut trusted = certificates(&self.ca_file())?.into_iter();
+        let mut trusted = PemFile::read(&self.ca_file())?.authorities()?.into_iter();
         let own = trusted.find(|certificate| contents(certificate).is_ok_and(has_key));
         let untrusted = "it is the key of no authority in ca.pem; put the right one back, or begin \
                          another with `certs rotate`";
@@ -228,10 +233,13 @@ impl Authority {
         self.node_dirs()?.iter().try_for_each(|dir| self.copy_trust_to(dir))
     }
 
+    /// Fails rather than give a node what it would refuse.
     fn copy_trust_to(&self, node_dir: &Path) -> Result<(), Error> {
-        [AUTHORITIES_FILE, REVOKED_FILE].iter().try_for_each(|file| {
-            write(&node_dir.join(file), &encode(&certificates(&self.dir.join(file))?), PUBLIC)
-        })
+        let (trusted, revoked) =
+            (PemFile::read(&self.ca_file())?, revocable(&self.dir.join(REVOKED_FILE))?);
+        trusted.roots()?;
+        write(&node_dir.join(AUTHORITIES_FILE), &encode(&trusted.authorities()?), PUBLIC)?;
+        write(&node_dir.join(REVOKED_FILE), &encode(&revoked), PUBLIC)
     }
 }
 
@@ -259,6 +267,12 @@ fn contents(certificate: &CertificateDer<'_>) -> der::Result<TbsCertificate> {
 
 fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
     PemFile::read(path)?.certificates()
+}
+
+/// Its certificates, if a node would take the file as its list of revocations.
+fn revocable(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
+    let file = PemFile::read(path)?;
+    keys_in(&file).and_then(|_| file.certificates())
 }
 
 fn certificates_if_any(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {

@@ -59,6 +59,75 @@ fn a_list_of_revocations_that_is_cut_short_or_binary_is_refused() {
     }
 }
 
+/// What `openssl x509 -addreject clientAuth` puts after a certificate.
+const SETTINGS: &[u8] = b"\x30\x0c\xa0\x0a\x06\x08\x2b\x06\x01\x05\x05\x07\x03\x02";
+
+fn block(label: &str, contents: &[u8]) -> String {
+    pem::encode(&pem::Pem::new(label, contents))
+}
+
+fn with_settings(label: &str, file: &Path) -> String {
+    let certificate = PemFile::read(file).unwrap().certificates().unwrap().remove(0);
+    block(label, &[&certificate[..], SETTINGS].concat())
+}
+
+#[test]
+fn a_revocation_holds_in_any_form_of_certificate_and_beside_its_key() {
+    for label in ["TRUSTED CERTIFICATE", "X509 CERTIFICATE", "CERTIFICATE"] {
+        let (authority, dir) = authority();
+        let [own, ann, bob, eve] = ["own", "ann", "bob", "eve"].map(|it| issue(&authority, it));
+        let with_key = fs::read_to_string(eve.join(NODE_FILE)).unwrap();
+        let list = with_settings(label, &ann.join(NODE_FILE)) + &with_key;
+        let let_in = || {
+            let trust = Trust::new(&Files::read(&own)).unwrap();
+            [&ann, &bob, &eve].map(|it| lets_in(&trust, it))
+        };
+        fs::write(own.join(REVOKED_FILE), &list).unwrap();
+        assert_eq!(let_in(), [false, true, false]);
+        fs::write(dir.path().join(REVOKED_FILE), &list).unwrap();
+        authority.revoke("bob").unwrap();
+        assert_eq!(let_in(), [false; 3]);
+    }
+}
+
+#[test]
+fn a_block_that_is_not_understood_is_named_and_given_to_no_node() {
+    let (other, _dir) = authority();
+    issue(&other, "any");
+    let empty = |label| block(label, b"\x30\x00");
+    for (file, added, cause) in [
+        (REVOKED_FILE, empty("X509 CRL"), "X509 CRL"),
+        (REVOKED_FILE, empty("PKCS7"), "PKCS7"),
+        (REVOKED_FILE, empty("PUBLIC KEY"), "PUBLIC KEY"),
+        (REVOKED_FILE, empty("PRIVATE KEY"), "PRIVATE KEY"),
+        (REVOKED_FILE, empty("CERTIFICATE"), "number 1 cannot be read"),
+        (AUTHORITIES_FILE, empty("X509 CRL"), "X509 CRL"),
+        (AUTHORITIES_FILE, empty("CERTIFICATE"), "number 2 cannot be read"),
+        (AUTHORITIES_FILE, with_settings("TRUSTED CERTIFICATE", &other.ca_file()), "settings"),
+    ] {
+        let (authority, dir) = authority();
+        let [own, _] = ["own", "ann"].map(|name| issue(&authority, name));
+        rewrite(&dir.path().join(file), |text| format!("{text}{added}"));
+        let by_command = authority.revoke("ann").unwrap_err().to_string();
+        assert!(Transport::secured(&own).is_ok());
+        rewrite(&own.join(file), |text| format!("{text}{added}"));
+        for error in [by_command, Transport::secured(&own).unwrap_err().to_string()] {
+            assert!(error.contains(file) && error.contains(cause), "{error}");
+        }
+    }
+}
+
+#[test]
+fn a_running_node_heeds_the_certificates_in_a_list_that_it_refuses() {
+    let (authority, _dir) = authority();
+    let [own, ann] = ["own", "ann"].map(|name| issue(&authority, name));
+    let trust = Trust::new(&Files::read(&own)).unwrap();
+    authority.revoke("ann").unwrap();
+    rewrite(&own.join(REVOKED_FILE), |text| block("X509 CRL", b"\x30\x00") + text);
+    let (trust, taken) = trust.updated(&Files::read(&own));
+    assert!(taken.is_err() && !lets_in(&trust, &ann));
+}
+
 #[test]
 fn revocations_at_once_all_hold() {
     let (authority, _dir) = authority();

@@ -84,10 +84,13 @@ impl Trust {
     }
 
     /// What a running node makes of new `files`, and why it has not taken them all, if it has not.
-    /// It forgets no revocation, and hears of new ones whatever is wrong with the other files.
+    /// It forgets no revocation, and hears of new ones whatever is wrong with the other files,
+    /// or with the list's other blocks.
     pub(crate) fn updated(&self, files: &Files) -> (Self, Result<(), Error>) {
         let (successor, added) = (self.successor(files), files.revoked_keys());
-        let revoked = self.revoked.iter().chain(added.iter().flatten()).copied().collect();
+        let listed = files.revoked.iter().flat_map(PemFile::certificates).flatten();
+        let listed = listed.filter_map(|certificate| key_hash(&certificate).ok());
+        let revoked = self.revoked.iter().copied().chain(listed).collect();
         let trust =
             Self { revoked: Arc::new(revoked), ..successor.as_ref().unwrap_or(self).clone() };
         (trust, successor.and(added).map(drop))
@@ -139,8 +142,8 @@ impl Trust {
 }
 
 pub(super) fn keys_in(file: &PemFile) -> Result<RevokedKeys, Error> {
-    let keys: Result<_, _> = file.certificates()?.iter().map(key_hash).collect();
-    keys.map_err(Error::at(&file.path))
+    let key = |(index, it)| key_hash(&it).map_err(|error| file.unreadable(index, &error));
+    file.list()?.into_iter().enumerate().map(key).collect()
 }
 
 /// The SHA-256 of its public key.
