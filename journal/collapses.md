@@ -118,12 +118,40 @@ In the bad seconds that we looked at, no worker had over about 4,000 jobs, a six
 The remedy counted their cost there by half, and let no stall move runs off the engine's own thread. It did not even do that: after 25 of 39 stalls, the stall filled enough of a 20 ms window for the rule of load to move them.
 On a quiet host the planted stalls caused no refusal either way, so the remedy was dropped.
 
+## The disk's interrupts
+
+What the engine's thread did in the kernel was not its own work. A throwaway patch logged each engine's counters ten times a second, while `perf` sampled its thread.
+The runs were `steady --tls --scale 0.1 --answers-only --warm-up 4 --seconds 10` at `92ba7585`, on 32 idle cores. None left a request unanswered.
+
+| A second | p99 ms, with any that were resent |
+|---|---|
+| 200,000 | 12.9, 18.6 (9,327), 11.6, 11.6, 16.6, 11.6, 10.8 |
+| 230,000 | 14.4, 62.5 (78,522), 14.5, 1,024 (166,498) |
+| 230,000, with runs never offloaded | 14.7, 291 (93,705), 15.4 |
+
+- **In the three bad runs at 230,000, devices' interrupts had 22 to 28% of the thread's samples during the spells,** against 1 to 4% outside them. No function of ours grew by more than about a point.
+- The worker fell from 38,000 a second to 25,000 within 100 ms, before it had refused anything. When the kernel's time fell again, it caught up by itself.
+- Next to no run went to an executor, and no part was pipelined. So the guess that a backlog keeps a worker handing runs over was wrong.
+- The one spell at 200,000 was of another kind. For 0.4 s all the thread's own code was slower alike, with no more time in the kernel. We suspect the host.
+
+The disk's interrupts all go to core 31. A local cluster keeps each worker to three cores, and in 15 of its 32 layouts a worker had that one. [Now none does](bugs/r2-44-worker-on-the-disks-core.md).
+These ran in turn at 200,000, with no tracing. None left a request unanswered, and the books were not read.
+
+| Layout | Seconds | p99 ms, with any that were resent |
+|---|---|---|
+| Forced to give core 31 to a worker | 10 | 2,359 (196,717), 118 (63,448), 11.1, 11.6, 26.5 (13,894), 14.3 |
+| As it is now | 60 | 31.4 (6,141), 21.9, 19.2, 21.5, 26.2, 150 (380,853), 34.3 |
+
+There was time for seven of the ten long runs that we wanted, and none with the archive. The host's delay was 17 s in the first, and at most 3 in the others. We did not log which core an engine was on during a spell.
+
+**Not kept:** a full engine that reads `/proc/stat`, and moves itself from a core with many interrupts to an idle one. A worker with three cores may have no idle one, and there was no time to measure it.
+
 ## What is left
 
+- The sixth long run resent 380,853 requests, with no worker on the disk's core and no more of the engines' time in the kernel than usual. It was not traced.
+- A worker on a slow core does not leave it, and in spells of a few seconds it shed no keys. Only a cluster whose cores are dealt out avoids the disk's.
 - `steady --archive` at 200,000 is at the limit of one or two of six workers, and has waits of seconds. We did not find which of their threads is full.
 - At 200,000, with or without the archive, the store now and then falls behind with write-backs for 3 s. We did not find why. It did not happen in the thirteen traced runs, so waits of seconds do not need it.
-- We did not find what an engine's thread does in the kernel in those spells. Next, count its system calls during one, beside `parts` and `parts_pipelined`.
-  One guess, from the code alone: an executor that has a part is also sent the next, whatever the rule of offloading says, so a backlog may keep the worker handing runs over.
 - The benchmark does not tell a request that was refused to the end from one that heard nothing.
 - One `steady` run in ten had a second with a p99 of 1.3 s. It passed by itself, and its cause is not known.
 - Nothing here was run on many machines.

@@ -265,6 +265,7 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A burst of wide reads passed every bound](r2-42-wide-reads-pass-every-bound.md)
 - [An advisory matches `protobuf` 2.28](r2-43-protobuf-advisory.md)
 - [A key that all requests read drew their work to one worker](r2-44-shared-key-draws-all-work.md)
+- [A worker was dealt the core that takes the disk's interrupts](r2-44-worker-on-the-disks-core.md)
 - [One flow's limit refused other work, and hot keys piled up](r2-45-limits-refuse-the-wrong-work.md)
 - [An overload unseated the store's leaders, one after another](r2-45-overload-unseats-leaders.md)
 - [Answers, idle connections and cuts had no bound](r2-46-memory-had-no-bound.md)
