@@ -362,6 +362,7 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [The operator's clock ended the life of ids](r2-new-operators-clock-shortens-the-id-window.md)
 - [A deploy took other files than Node does](r2-new-other-files-than-nodes.md)
 - [A paused restore opened the cluster that a later run was still loading](r2-new-paused-restore-ends-a-later-one.md)
+- [`restore --keep-closed` said that all was restored, with keys missing](r2-new-keep-closed-misses-a-store-that-went-back.md)
 - [A restart of PostgreSQL ran events' leases down](r2-new-postgres-restart-runs-leases-down.md)
 - [A primary that had read the claim served briefly when its store was back](r2-new-primary-serves-when-its-store-is-back.md)
 - [Private fields in a `WeakMap` were left out of a value](r2-new-private-fields-in-a-weak-map.md)

@@ -4,13 +4,14 @@ use std::fs;
 use std::time::Duration;
 
 use leaseflow_client::{Client, DeployOptions, Value, unix_ms};
-use leaseflow_cluster::{Cluster, Guard, Spec};
+use leaseflow_cluster::{Cluster, Guard, Role, Spec};
 use leaseflow_harness::Ports;
 use leaseflow_protocol::backup::{Reader, Section, Writer};
 use reqwest::Method;
 use rustix::process::Signal;
 use serde_json::json;
 
+use crate::going_back::{on_postgres, run};
 use crate::harness::{Api, BINARY, Finished, Place, Reply, WORKFLOWS, eventually};
 use crate::proxy::{Proxy, Way};
 
@@ -167,6 +168,50 @@ async fn no_backup_is_taken_of_half_a_restore_unless_that_is_given_up() {
     new.run(&["restore", "monday"]).await.fails_saying("was abandoned");
     let saved = new.run(&["backup", "tuesday"]).await;
     assert!(saved.stderr.contains("saved 1 keys and 0 ids"), "{saved:?}");
+}
+
+/// Another run has begun the load again, so its batches are taken as if nothing had happened.
+#[tokio::test]
+async fn a_restore_that_is_kept_closed_fails_if_the_store_has_gone_back_beneath_it() {
+    let (_dir, test, url) = on_postgres().await;
+    let (place, api, dump) = (&test.place, test.worker(0), test.place.write("dump.sql", ""));
+    drop(Small::backed_up(place).await);
+    let restore_until = async |trigger| {
+        let proxy = Proxy::holding(api, Way::Up, trigger).await;
+        let arguments = ["restore", "monday", "--parallel=1", "--keep-closed"];
+        let restore = proxy.api.spawn(&place.path(""), &arguments);
+        proxy.wait_until_holding().await;
+        (restore, proxy)
+    };
+    restore_until("wallet").await.0.end_by(Signal::KILL).await;
+    run("pg_dump", &["--schema=leaseflow", "--file", &dump, &url]);
+    let (restore, proxy) = restore_until("first-id").await;
+    eventually("a turn between the workers' locks", async || {
+        test.cluster.with_role(Role::Store).next()?.sql("drop schema leaseflow cascade").await.ok()
+    })
+    .await;
+    run("psql", &["-Xq", "--set=ON_ERROR_STOP=1", "--file", &dump, &url]);
+    eventually("the load to be in doubt", async || {
+        let view = Client::connect([&api.url]).await.ok()?.view().await.ok()?;
+        view.load.filter(|load| load.is_in_doubt())
+    })
+    .await;
+    restore_until("wallet").await.0.end_by(Signal::KILL).await;
+    proxy.release().await;
+    restore.finished().await.fails_saying("may have lost some of this restore");
+}
+
+#[tokio::test]
+async fn a_restore_that_is_kept_closed_fails_if_another_has_opened_the_cluster() {
+    let place = Place::new().await;
+    drop(Small::backed_up(&place).await);
+    let new = Small::new(&place).await;
+    let proxy = Proxy::holding(&new.api, Way::Up, "first-id").await;
+    let restore = proxy.api.spawn(&place.path(""), &["restore", "monday", "--keep-closed"]);
+    proxy.wait_until_holding().await;
+    new.run(&["restore", "monday"]).await.succeeds();
+    proxy.release().await;
+    restore.finished().await.fails_saying("open already");
 }
 
 #[tokio::test]

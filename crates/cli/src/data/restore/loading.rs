@@ -24,6 +24,7 @@ use crate::terminal::{printable, progress_bar};
 /// Between telling the cluster how far it has got.
 const ADVANCE_PAUSE: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const IS_OPEN: &str = "this cluster is open already; restore into a new one";
 
 pub(super) struct Target {
     pub(super) remote: Remote,
@@ -98,7 +99,7 @@ impl Target {
         let Stepped { load, store_incarnation: incarnation, .. } =
             self.insist(async || clients[0].take_load_step_in(None, &begin).await).await?;
         if load.stage == LoadStage::Ended {
-            ensure!(!self.keep_closed, "this cluster is open already; restore into a new one");
+            ensure!(!self.keep_closed, IS_OPEN);
             eprintln!("this backup has been restored here already; nothing was changed");
             let end =
                 LoadStep::End { source: load.source, tenures: 0, tokens: source.settings.tokens };
@@ -171,7 +172,7 @@ impl Loading {
         self.send(stream::iter([Ok(last)]), 0, &loaded).await?;
         progress.finish_and_clear();
         if self.target.keep_closed {
-            return Ok(());
+            return self.check_that_it_stands().await;
         }
         let client = &self.clients[0];
         settings.set_id_window(client).await?;
@@ -179,6 +180,15 @@ impl Loading {
         let end =
             LoadStep::End { source: self.load.source.clone(), tenures, tokens: settings.tokens };
         self.target.end(client, self.incarnation.as_deref(), &end).await
+    }
+
+    /// A batch names no incarnation, so only a step shows that the store has not gone back since.
+    async fn check_that_it_stands(&self) -> Result<()> {
+        let step = LoadStep::Advance(self.load.source.clone(), 0);
+        let ask =
+            async || self.clients[0].take_load_step_in(self.incarnation.as_deref(), &step).await;
+        ensure!(self.target.insist(ask).await?.load.stage.is_closed(), IS_OPEN);
+        Ok(())
     }
 
     /// Passes over the first few parts, and tells `loaded` how many are done.
