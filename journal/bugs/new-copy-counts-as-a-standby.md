@@ -79,4 +79,13 @@ In that one pair of runs the median was 5.9 ms against 11.1, so the earlier diff
 
 With a URL that names no standbys, a copy that comes while its standby is away is a replacement in all that a worker can see, as in [X5](exclusions.md#x5-on-postgresql-a-careless-failover-is-the-operators-to-prevent).
 To remember each name's address would refuse every standby that comes back at a new one, as pods do.
-A copy also passes beside a listed standby that follows a server which is not the primary, and which the URL lacks or spells otherwise: that standby has the log, and does not say from whom in terms that the primary knows.
+
+It shows on real processes: with both standbys down, a payment was acknowledged that was in neither's log. With every server in the URL, none was.
+`a_failover_loses_nothing_that_a_copy_has_confirmed_though_the_url_names_no_standbys` is expected to fail. In `a_standby_that_comes_back_alone_counts_though_the_url_names_no_standbys` the primary shows the same name and address, and commits must go on.
+So a worker can serve both or neither. These would serve neither, and were weighed but not built:
+
+| Option | Why not |
+|---|---|
+| [Refuse such a URL](../limits-rechecked.md) without `--accept-weaker-durability` | It would close the bug. But `09bb36ff` tells users how to run behind one service or proxy, and has `--primary-is-listed` just for that. Those who cannot reach their standbys would have to pass a flag that also drops the checks of `fsync`, of the list and of what standbys have flushed. |
+| Refuse it, but for drills and with `--primary-is-listed` | The bug stays where that flag is used, and other clusters behind a service still stop. |
+| Wait for every listed name | One standby that is down would stop every commit, and so would each failover. |

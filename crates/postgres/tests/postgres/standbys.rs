@@ -206,6 +206,35 @@ async fn a_copy_that_was_seen_beside_a_standby_confirms_nothing_though_the_url_n
     insist(&store, append(2)).await;
 }
 
+/// That the primary shows just the same in the next test is why that one fails.
+#[tokio::test]
+async fn a_standby_that_comes_back_alone_counts_though_the_url_names_no_standbys() {
+    let servers = Servers::start().await;
+    let store = open(&Config::new(vec![servers.primary().url.clone()])).await.unwrap();
+    insist(&store, append(1)).await;
+    let away = servers.shard().standbys().next().unwrap();
+    servers.shard().detach_standbys().await.unwrap();
+    attach_as(&servers, away, &away.name).await;
+    insist(&store, append(2)).await;
+    until(away, "select 1 from leaseflow.journals where last = 2").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_failover_loses_nothing_that_a_copy_has_confirmed_though_the_url_names_no_standbys() {
+    let servers = Servers::for_shards(2).await;
+    let store = open(&Config::new(vec![servers.primary().url.clone()])).await.unwrap();
+    insist(&store, append(1)).await;
+    let away = servers.shard().standbys().next().unwrap();
+    servers.shard().detach_standbys().await.unwrap();
+    stranger(&servers, &away.name).await;
+    until_following(&servers, 1).await;
+    insist(&store, append(2)).await;
+    let heir = servers.shard().fail_over().await.unwrap();
+    let last = heir.sql("select last from leaseflow.journals").await.unwrap().unwrap();
+    assert!(last == "2", "known issue: only the copy had the second entry");
+}
+
 #[tokio::test]
 async fn a_standby_that_is_replaced_counts_in_its_place_and_elsewhere_once_the_url_names_it() {
     let servers = Servers::for_shards(2).await;
