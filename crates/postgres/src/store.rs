@@ -10,12 +10,12 @@ use std::sync::atomic::Ordering;
 use futures::TryFutureExt;
 use futures::future::BoxFuture;
 use leaseflow_net::fan_out::all_or_first_error;
-use leaseflow_protocol::AfterImage;
 use leaseflow_protocol::store::{
     Incarnation, JournalRequest, Layout, MetaRequest, PendingRaise, PendingReply, RecordRequest,
     Reply, Request, Store, Unavailable,
 };
 use leaseflow_protocol::version::ClusterVersion;
+use leaseflow_protocol::{AfterImage, PackedImages};
 
 use crate::binding::Binding;
 use crate::calls::batch::Batch;
@@ -210,7 +210,10 @@ impl Store for PostgresStore {
         let restore_checks = self.restore_checks_for(&request);
         let reply = match Batch::new(request) {
             Batch::Records(RecordRequest::WriteBack(images)) => {
-                write_back(pool, images.iter().collect())
+                write_in_slices(pool, &images, RecordRequest::WriteBack)
+            }
+            Batch::Records(RecordRequest::Load(images)) => {
+                write_in_slices(pool, &images, RecordRequest::Load)
             }
             batch => pool.call(batch),
         };
@@ -239,11 +242,16 @@ async fn join(databases: &[Database], bindings: &[Binding], config: &Config) -> 
     survey.record().await
 }
 
-fn write_back(pool: &Pool, mut images: Vec<AfterImage>) -> PendingReply {
+fn write_in_slices(
+    pool: &Pool,
+    images: &PackedImages,
+    request: fn(PackedImages) -> RecordRequest,
+) -> PendingReply {
+    let mut images: Vec<AfterImage> = images.iter().collect();
     // Each connection then works in its own part of the index.
     images.sort_unstable_by(|one, other| one.key.cmp(&other.key));
     let slices = images
         .chunks(WRITE_BACK_IMAGES_MAX)
-        .map(|slice| pool.call(Batch::Records(RecordRequest::WriteBack(slice.to_vec().into()))));
+        .map(|slice| pool.call(Batch::Records(request(slice.to_vec().into()))));
     Box::pin(all_or_first_error(slices).map_ok(|_| Reply::Done))
 }

@@ -4,7 +4,7 @@
 //! no key has a holder, and nobody sees half of what is loaded. Record groups drop no row until it
 //! is opened, and so take any write-back that has the load's token. A later write of a key has a
 //! higher version. So batches may come in any order, and any number of times. One that comes after
-//! the cluster is open is an old after-image like any other, and changes nothing.
+//! the cluster is open is [turned away](crate::store::RecordRequest::Load) by each record group.
 
 use serde::{Deserialize, Serialize};
 

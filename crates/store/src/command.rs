@@ -150,6 +150,7 @@ pub(crate) fn is_for_whole_shard(request: &RecordRequest) -> bool {
         | RecordRequest::ForgetExpired { .. } => true,
         RecordRequest::Claim { .. }
         | RecordRequest::WriteBack(_)
+        | RecordRequest::Load(_)
         | RecordRequest::Read(_)
         | RecordRequest::Scan { .. } => false,
     }

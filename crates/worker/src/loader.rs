@@ -250,7 +250,7 @@ pub(crate) async fn begin_at_every_shard(shell: &Shell) -> Result<Begun, Problem
     })
 }
 
-/// Each try first asks whether the load goes on, since it would still change an abandoned one's rows.
+/// Each try first asks whether the load goes on. The store turns away one that is late even so.
 pub(crate) async fn load_batch(shell: &Shell, batch: LoadBatch) -> Result<(), Problem> {
     let (LoadBatch { source, version, writes }, Load { token, .. }) =
         (batch, current(shell).await?);
@@ -259,6 +259,9 @@ pub(crate) async fn load_batch(shell: &Shell, batch: LoadBatch) -> Result<(), Pr
     loop {
         let mut view = shell.current_view().await?;
         let full_node = view.full_node.take();
+        if view.version >= ClusterVersion::FENCED_LOADS {
+            left = left.into_iter().map(fenced).collect();
+        }
         if own(load_in(view)?, &source)?.stage != LoadStage::Loading {
             break;
         }
@@ -279,6 +282,15 @@ pub(crate) async fn load_batch(shell: &Shell, batch: LoadBatch) -> Result<(), Pr
         sleep(POLL_INTERVAL).await;
     }
     Ok(())
+}
+
+fn fenced(request: Request) -> Request {
+    match request {
+        Request::Records(shard, RecordRequest::WriteBack(images)) => {
+            Request::Records(shard, RecordRequest::Load(images))
+        }
+        other => other,
+    }
 }
 
 pub(crate) fn checked(write: (Key, Option<Value>)) -> Result<(Key, Option<Value>), Problem> {

@@ -44,6 +44,7 @@ macro_rules! tests {
             records::a_deleted_key_is_granted_at_the_time_of_its_deletion,
             records::old_ids_are_forgotten,
             records::a_load_takes_batches_in_any_order_and_none_once_it_has_ended,
+            records::a_late_batch_changes_no_record_of_a_load_that_has_ended,
             records::expired_keys_are_unlisted_and_then_forgotten_if_idle,
             records::the_dead_keep_no_id_from_being_forgotten,
         );

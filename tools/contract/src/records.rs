@@ -10,7 +10,8 @@ use leaseflow_protocol::store::{
 };
 use leaseflow_protocol::time::Tick;
 use leaseflow_protocol::{
-    AfterImage, BeforeImage, Key, Record, SnapshotEpoch, Space, Tenure, Value, Version,
+    AfterImage, BeforeImage, FencingToken, Key, Record, SnapshotEpoch, Space, Tenure, Value,
+    Version,
 };
 
 use crate::insist;
@@ -331,6 +332,18 @@ pub async fn a_deleted_key_is_granted_at_the_time_of_its_deletion(store: &dyn St
     }
 }
 
+async fn end_load(store: &dyn Store, key: &Key, token: FencingToken) {
+    let mut next = Some(None);
+    while let Some(cursor) = next {
+        let Reply::Page { cursor, .. } =
+            ask_about(store, key, RecordRequest::EndLoad { token, cursor }).await
+        else {
+            panic!("not a page")
+        };
+        next = cursor.map(Some);
+    }
+}
+
 /// Even if a deletion comes long before the value that it deletes.
 pub async fn a_load_takes_batches_in_any_order_and_none_once_it_has_ended(store: &dyn Store) {
     let keys = (0..).map(|number| Key::id(&number.to_string())).filter(|key| key.slot() == 0);
@@ -350,18 +363,43 @@ pub async fn a_load_takes_batches_in_any_order_and_none_once_it_has_ended(store:
     for key in [&deleted, &kept] {
         write_back(store, key, &loaded(1, Some("1"))).await;
     }
-    let mut next = Some(None);
-    while let Some(cursor) = next {
-        let Reply::Page { cursor, .. } =
-            ask_about(store, &kept, RecordRequest::EndLoad { token, cursor }).await
-        else {
-            panic!("not a page")
-        };
-        next = cursor.map(Some);
-    }
+    end_load(store, &kept, token).await;
     ask_about(store, &kept, RecordRequest::BeginLoad).await;
     for key in [&deleted, &late] {
         write_back(store, key, &loaded(1, Some("1"))).await;
     }
     assert_eq!(scan_all(store, Space::Id).await, [(kept, "1".into())].into());
+}
+
+/// A load that is abandoned ends before all its batches have come.
+pub async fn a_late_batch_changes_no_record_of_a_load_that_has_ended(store: &dyn Store) {
+    let keys = (0..).map(|number| Key::user(&number.to_string())).filter(|key| key.slot() == 0);
+    let [changed, deleted, revived, made]: [Key; 4] =
+        Vec::from_iter(keys.take(4)).try_into().expect("four");
+    let Reply::Token(token) = ask_about(store, &made, RecordRequest::BeginLoad).await else {
+        panic!("not a token")
+    };
+    let load = async |version, writes: &[(&Key, Option<&str>)]| {
+        let images = writes.iter().map(|&(key, value)| {
+            let (value, version) = (value.map(Value::from), Version(version));
+            AfterImage {
+                key: key.clone(),
+                record: Record { value, token, version, ..Record::default() },
+            }
+        });
+        assert_eq!(
+            ask_about(store, &made, RecordRequest::Load(images.collect())).await,
+            Reply::Done
+        );
+    };
+    load(1, &[(&changed, Some("1"))]).await;
+    load(2, &[(&changed, Some("2")), (&deleted, Some("2")), (&revived, None)]).await;
+    load(1, &[(&deleted, Some("1")), (&revived, Some("1"))]).await;
+    end_load(store, &made, token).await;
+    load(3, &[(&changed, Some("3")), (&deleted, None), (&revived, Some("3")), (&made, Some("3"))])
+        .await;
+    assert_eq!(
+        scan_all(store, Space::User).await,
+        [(changed, "2".into()), (deleted, "2".into())].into()
+    );
 }

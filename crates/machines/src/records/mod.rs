@@ -118,7 +118,8 @@ impl Records {
     /// A logged claim takes nothing. It is for what a leader may not say from memory (S4).
     pub fn apply(&mut self, sink: &mut impl Sink, request: &RecordRequest) {
         match request {
-            RecordRequest::WriteBack(images) => {
+            RecordRequest::Load(_) if self.has_load_ended() => {}
+            RecordRequest::WriteBack(images) | RecordRequest::Load(images) => {
                 images.iter().for_each(|image| self.write(sink, &image))
             }
             RecordRequest::Claim { known: images, .. } => {
@@ -217,6 +218,11 @@ impl Records {
     /// The tenures that have yet to resend. The grace period lasts while there are any.
     pub fn awaited(&self) -> &BTreeSet<Tenure> {
         &self.awaited
+    }
+
+    /// Whether a [`RecordRequest::Load`] comes too late.
+    pub fn has_load_ended(&self) -> bool {
+        self.load == Loaded::Finally
     }
 
     /// No after-image with a lower token makes a record.

@@ -33,6 +33,7 @@ impl Records {
                 list(table, listing, *reverse, *now_ms)?
             }
             RecordRequest::WriteBack(_)
+            | RecordRequest::Load(_)
             | RecordRequest::Retire(_)
             | RecordRequest::AdvanceLoad(_)
             | RecordRequest::RetireSlots { .. } => Reply::Done,

@@ -45,6 +45,7 @@ pub(crate) async fn call(session: &mut Session, request: RecordRequest) -> Resul
         }
         RecordRequest::AdvanceLoad(_) => Ok(Reply::Done),
         RecordRequest::BeginLoad => loads::begin(session).await,
+        RecordRequest::Load(images) => loads::write(session, images.iter().collect()).await,
         RecordRequest::EndLoad { token, cursor } => loads::end(session, token, cursor).await,
         RecordRequest::Read(keys) => {
             let sql = "select array(select row(r.*)::leaseflow.records \

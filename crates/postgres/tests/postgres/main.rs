@@ -5,6 +5,7 @@ mod concurrency;
 mod durability;
 mod going_back;
 mod late_seals;
+mod loads;
 mod moves;
 mod one_shard;
 mod opening;

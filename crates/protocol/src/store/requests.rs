@@ -184,6 +184,7 @@ impl Request {
                 | RecordRequest::AdvanceLoad(_)
                 | RecordRequest::EndLoad { .. },
             ) => ClusterVersion::ARCHIVE,
+            Self::Records(_, RecordRequest::Load(_)) => ClusterVersion::FENCED_LOADS,
             Self::Journal(..) | Self::Records(..) => ClusterVersion::UNVERSIONED,
         }
     }
@@ -355,6 +356,9 @@ pub enum RecordRequest {
     /// Says that a load has written all its after-images with lower tokens than this. A store may
     /// then remove their records if they are vacant, or leave that to the end. → [`Reply::Done`]
     AdvanceLoad(FencingToken),
+    /// As [`Self::WriteBack`], for a load that has begun. It changes nothing once [`Self::EndLoad`]
+    /// has been answered. → [`Reply::Done`]
+    Load(PackedImages),
 }
 
 impl RecordRequest {
@@ -365,12 +369,16 @@ impl RecordRequest {
 
     /// Every key that it names, all of which its shard must own.
     pub fn keys(&self) -> impl Iterator<Item = Cow<'_, Key>> {
-        let packed = if let Self::WriteBack(images) = self { Some(images) } else { None };
+        let packed = match self {
+            Self::WriteBack(images) | Self::Load(images) => Some(images),
+            _ => None,
+        };
         let (keys, images): (&[Key], &[AfterImage]) = match self {
             Self::Claim { keys, known, .. } => (keys, known),
 
             Self::Read(keys) => (keys, &[]),
             Self::WriteBack(_)
+            | Self::Load(_)
             | Self::Retire(_)
             | Self::RetireThrough(_)
             | Self::BeginLoad

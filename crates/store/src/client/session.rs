@@ -106,7 +106,7 @@ impl Session {
         let priority = match command {
             Command::Resend(_) => Priority::Resend,
             Command::Serve(
-                Request::Records(_, RecordRequest::WriteBack(_))
+                Request::Records(_, RecordRequest::WriteBack(_) | RecordRequest::Load(_))
                 | Request::Journal(_, JournalRequest::Trim { .. }),
             ) => Priority::Cleanup,
             _ => Priority::Usual,

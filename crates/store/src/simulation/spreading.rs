@@ -279,6 +279,40 @@ fn a_grace_period_strands_no_page_that_is_on_its_way() {
 }
 
 #[test]
+fn a_load_that_ends_amid_a_handover_takes_no_late_batch_at_parent_or_child() {
+    const TOKEN: FencingToken = FencingToken(1);
+    let ask =
+        async |client: &Client, request| insist(client, Request::Records(Shard(0), request)).await;
+    let batch = |version: u64| {
+        let (value, version) = (Some(version.to_string().into()), Version(version));
+        let record = Record { value, token: TOKEN, version, ..Record::default() };
+        let keys = (0..100).map(|number| Key::user(&number.to_string()));
+        RecordRequest::Load(keys.map(|key| AfterImage { key, record: record.clone() }).collect())
+    };
+    let mut world = World::new(0, HANDOVER, 1 << 10);
+    world.add_client(async move |client| {
+        ask(&client, RecordRequest::BeginLoad).await;
+        ask(&client, batch(1)).await;
+        client.take(PARENT, SplitStep::CreateChild(CHILD, [1].into())).await.unwrap();
+    });
+    world.run_until("began a handover", is_amid_a_handover);
+    let ender = world.add_client(async move |client| {
+        ask(&client, RecordRequest::EndLoad { token: TOKEN, cursor: None }).await;
+        ask(&client, batch(2)).await;
+    });
+    await_end(&mut world, ender);
+    world.kill(&[0, 1]);
+    world.start(0);
+    world.start(1);
+    let straggler = world.add_client(async move |client| {
+        ask(&client, batch(3)).await;
+        let values = scan_all(&client, Space::User).await.into_values();
+        assert_eq!(Vec::from_iter(values), vec![Value::from("1"); 100]);
+    });
+    await_end(&mut world, straggler);
+}
+
+#[test]
 fn a_late_copy_of_a_page_undoes_no_write() {
     let mut world = with_a_page_on_its_way(async |client, chunk| {
         client.take(CHILD, SplitStep::Adopt(chunk.clone())).await.unwrap();

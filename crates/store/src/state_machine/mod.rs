@@ -83,7 +83,7 @@ pub(crate) struct StateMachine {
     shape: Shape,
     /// The last cluster version that this node speaks.
     newest: ClusterVersion,
-    write_back_prefix: Option<Vec<u8>>,
+    write_back_prefixes: Option<write_back::Prefixes>,
     buffer_bytes_max: Arc<AtomicUsize>,
     budget: Arc<CacheBudget>,
     /// Claims take it on other threads. So it is held only briefly, and never for the disk.
@@ -114,7 +114,7 @@ impl StateMachine {
             group,
             shape,
             newest,
-            write_back_prefix: write_back::prefix(shape, group),
+            write_back_prefixes: write_back::prefixes(shape, group),
             buffer_bytes_max: Arc::new(buffer_bytes_max.into()),
             budget,
             applier: Arc::new(Spinning(applier.into())),
@@ -272,7 +272,8 @@ impl StateMachine {
         is_prepared: bool,
     ) -> Option<Effect> {
         let effect = match self.images_in(command) {
-            Some(images) => self.apply_write_back(images).map(Effect::Answer),
+            Some((write_back::Kind::Load, _)) if version < ClusterVersion::FENCED_LOADS => None,
+            Some((kind, images)) => self.apply_write_back(kind, images).map(Effect::Answer),
             None => Command::decode(command, version)
                 .map(|command| self.applier.lock().apply(&command, logged, is_prepared)),
         };

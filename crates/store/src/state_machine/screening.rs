@@ -9,6 +9,7 @@
 use leaseflow_protocol::Value;
 use leaseflow_protocol::version::ClusterVersion;
 
+use super::write_back::Kind;
 use super::{StateMachine, write_back};
 use crate::command::Command;
 
@@ -20,7 +21,8 @@ impl StateMachine {
     /// version that its entry may name.
     pub(crate) fn screen(&self, command: &mut Value, floor: ClusterVersion) -> ClusterVersion {
         let needed = match self.images_in(command) {
-            Some(images) => write_back::is_well_formed(images).then_some(ClusterVersion::BASE),
+            Some((Kind::Load, _)) if floor < ClusterVersion::FENCED_LOADS => None,
+            Some((kind, images)) => write_back::is_well_formed(images).then_some(kind.version()),
             None if is_append(command) => Some(ClusterVersion::BASE),
             None => Command::decode(command, floor).map(|command| command.version()),
         };

@@ -105,3 +105,14 @@ fn a_leader_lets_in_just_those_appends_and_write_backs_that_decode() {
         prop_assert_eq!(command.is_empty(), Command::decode(&bytes, NEW).is_none());
     });
 }
+
+#[test]
+fn a_leader_lets_in_no_load_until_every_replica_speaks_its_version() {
+    let needed = ClusterVersion::FENCED_LOADS;
+    let machine = Replica::of(Group::Records(Shard(0))).run_by(needed).unwrap();
+    let load = Request::Records(Shard(0), RecordRequest::Load(Vec::new().into()));
+    let mut command = Value::from(encode(&Command::Serve(load)));
+    assert_eq!(machine.screen(&mut command, needed), needed);
+    machine.screen(&mut command, ClusterVersion(needed.0 - 1));
+    assert!(command.is_empty());
+}

@@ -11,6 +11,7 @@ use std::ops::Range;
 
 use leaseflow_protocol::expiry::deadline_of;
 use leaseflow_protocol::store::{RecordRequest, Reply, Request};
+use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{FencingToken, Key, Lines, Version};
 use postcard::take_from_bytes;
 
@@ -45,13 +46,37 @@ struct Image {
     operand: Range<usize>,
 }
 
-/// How every write-back to `group` begins: all that comes before the number of its after-images.
-pub(super) fn prefix(shape: Shape, group: Group) -> Option<Vec<u8>> {
+/// The requests that are nothing but after-images.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Kind {
+    WriteBack,
+    Load,
+}
+
+impl Kind {
+    /// The first that an entry with one may name.
+    pub(super) fn version(self) -> ClusterVersion {
+        match self {
+            Self::WriteBack => ClusterVersion::BASE,
+            Self::Load => ClusterVersion::FENCED_LOADS,
+        }
+    }
+}
+
+/// How each kind begins, at one group: all that comes before the number of its after-images.
+pub(super) type Prefixes = [(Kind, Vec<u8>); 2];
+
+pub(super) fn prefixes(shape: Shape, group: Group) -> Option<Prefixes> {
     let Group::Records(shard) = shape.root_of(group) else { return None };
-    let empty = Request::Records(shard, RecordRequest::WriteBack(Vec::new().into()));
-    let mut bytes = encode(&Command::Serve(empty));
-    assert_eq!(bytes.pop(), Some(0), "an empty write-back ends with its length");
-    Some(bytes)
+    let prefix_of = |empty| {
+        let mut bytes = encode(&Command::Serve(Request::Records(shard, empty)));
+        assert_eq!(bytes.pop(), Some(0), "an empty write-back ends with its length");
+        bytes
+    };
+    Some([
+        (Kind::WriteBack, prefix_of(RecordRequest::WriteBack(Vec::new().into()))),
+        (Kind::Load, prefix_of(RecordRequest::Load(Vec::new().into()))),
+    ])
 }
 
 /// Whether [`StateMachine::apply_write_back`] would take all of it. It copies nothing.
@@ -65,13 +90,14 @@ pub(super) fn is_well_formed(encoded: &[u8]) -> bool {
 }
 
 impl StateMachine {
-    /// What follows the [`prefix`], if `command` is a write-back to this group.
-    pub(super) fn images_in<'a>(&self, command: &'a [u8]) -> Option<&'a [u8]> {
-        command.strip_prefix(self.write_back_prefix.as_deref()?)
+    /// What follows the prefix, if `command` has one of this group's.
+    pub(super) fn images_in<'a>(&self, command: &'a [u8]) -> Option<(Kind, &'a [u8])> {
+        let mut prefixes = self.write_back_prefixes.iter().flatten();
+        prefixes.find_map(|(kind, prefix)| Some((*kind, command.strip_prefix(&prefix[..])?)))
     }
 
-    /// Takes what follows the [`prefix`]. `None` if it is malformed.
-    pub(super) fn apply_write_back(&self, encoded: &[u8]) -> Option<Answer> {
+    /// Takes what follows the prefix. `None` if it is malformed.
+    pub(super) fn apply_write_back(&self, kind: Kind, encoded: &[u8]) -> Option<Answer> {
         let (count, mut rest) = take_from_bytes::<usize>(encoded).ok()?;
         let images = Vec::with_capacity(count.min(SLICE_IMAGES));
         let bytes = Vec::with_capacity(rest.len().min(USUAL_SLICE_BYTES));
@@ -80,7 +106,7 @@ impl StateMachine {
             rest = slice.push(rest)?;
             if remaining == 0 || slice.images.len() == SLICE_IMAGES {
                 self.prefetch(&slice.images, &mut lines);
-                if let Some(refusal) = self.applier.lock().apply_slice(&mut slice) {
+                if let Some(refusal) = self.applier.lock().apply_slice(kind, &mut slice) {
                     return Some(refusal);
                 }
                 slice.images.clear();
@@ -126,7 +152,7 @@ impl Slice {
 
 impl Applier {
     /// Applies all of it, or none and says why.
-    fn apply_slice(&mut self, Slice { images, bytes }: &mut Slice) -> Option<Answer> {
+    fn apply_slice(&mut self, kind: Kind, Slice { images, bytes }: &mut Slice) -> Option<Answer> {
         let State { key_range, shard: Shard::Records(records), .. } = &mut self.state else {
             unreachable!("only a record group takes write-backs");
         };
@@ -136,6 +162,9 @@ impl Applier {
         }
         if !images.iter().all(|image| key_range.contains(spot_of(&image.key))) {
             return Some(Ok(Outcome::KeyRange(Box::new(key_range.clone()))));
+        }
+        if kind == Kind::Load && records.has_load_ended() {
+            return Some(Ok(Outcome::Reply(Reply::Done)));
         }
         let mut grants = self.leader.as_mut().map(|leader| &mut leader.grants);
         for Image { key, version, token, has_value, expires, operand } in &*images {

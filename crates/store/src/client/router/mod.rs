@@ -371,7 +371,9 @@ fn part_of(request: &RecordRequest, mut is_kept: impl Iterator<Item = bool>) -> 
     }
     match &mut part {
         RecordRequest::Claim { known, .. } => known.retain(|_| is_kept()),
-        RecordRequest::WriteBack(images) => *images = images.iter().filter(|_| is_kept()).collect(),
+        RecordRequest::WriteBack(images) | RecordRequest::Load(images) => {
+            *images = images.iter().filter(|_| is_kept()).collect()
+        }
         _ => {}
     }
     part

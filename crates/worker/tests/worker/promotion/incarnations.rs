@@ -2,8 +2,8 @@
 
 use std::sync::atomic::AtomicBool;
 
+use leaseflow_protocol::Key;
 use leaseflow_protocol::load::{Load, LoadWrites};
-use leaseflow_protocol::{AfterImage, Key};
 
 use super::*;
 use crate::queues::Failing;
@@ -191,20 +191,33 @@ async fn a_late_abandon_stops_no_restore_that_has_begun_or_gone_on_since() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue")]
 async fn a_write_that_reaches_the_store_after_a_restore_is_abandoned_changes_nothing() {
-    let (store, key, mut writes) = (TestStore::new(), Key::user("a"), LoadWrites::default());
-    let node = join(&store, config("new")).await;
+    let (store, key) = (TestStore::new(), Key::user("a"));
+    let (delay, mut delayed) = tokio::sync::mpsc::unbounded_channel();
+    let is_delayed = move |request: &Request| {
+        use RecordRequest::{Load, WriteBack};
+        matches!(request, Request::Records(_, WriteBack(images) | Load(images))
+            if images.iter().any(|image| image.record.value == Some("2".into())))
+            && delay.send(request.clone()).is_ok()
+    };
+    let node = Node::start(config("new"), Arc::new(Failing(store.clone(), is_delayed))).await;
     node.client.take_load_step(&LoadStep::Begin("backup".into())).await.unwrap();
-    writes.push(&key, &Some("1".into()));
-    node.client.load_batch(writes.encode("backup", 1).into()).await.unwrap();
-    let mut record = store.memory.lock().record(&key).unwrap().clone();
-    node.client.take_load_step(&LoadStep::Abandon).await.unwrap();
-    (record.version.0, record.value) = (2, Some("2".into()));
-    let shard = store.layout().shard_of(&key);
-    let late = RecordRequest::WriteBack(vec![AfterImage { key, record }].into());
-    store.call(Request::Records(shard, late)).await.unwrap();
-    assert!(node.value("a").await == Some("1".into()), "known issue: it has changed a key");
+    let send = async |version: u32| {
+        let mut writes = LoadWrites::default();
+        writes.push(&key, &Some(version.to_string().as_bytes().into()));
+        node.client.load_batch(writes.encode("backup", version).into()).await
+    };
+    send(1).await.unwrap();
+    let abandon = async {
+        let late = delayed.recv().await.unwrap();
+        node.client.take_load_step(&LoadStep::Abandon).await.unwrap();
+        late
+    };
+    let (sent, late) = tokio::join!(send(2), abandon);
+    assert!(sent.is_err());
+    drop(delayed);
+    store.call(late).await.unwrap();
+    assert_eq!(node.value("a").await, Some("1".into()));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
