@@ -339,6 +339,7 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A new project's copy of the SDK did not load](r2-new-init-leaves-out-files.md)
 - [One replica that could not be compared held up all balancing and splitting](r2-new-kept-replica-blocks-balancing.md)
 - [A late batch changed keys after a restore was abandoned](r2-new-late-batch-lands-after-abandon.md)
+- [Events that were loaded did not come after `restore --abandon`](r2-new-abandon-strands-loaded-events.md)
 - [A late head turned the archive off, and one loss hid earlier damage](r2-new-late-head-and-hidden-damage.md)
 - [A promoted standby does not load a later shard again](r2-new-later-shard-is-not-loaded-again.md)
 - [After a stall, a worker's next lease of events was far too long](r2-new-lease-after-a-stall.md)

@@ -8,7 +8,7 @@ use std::mem;
 use std::time::Duration;
 
 use futures::future::join_all;
-use leaseflow_engine::{check_loaded, is_backed_up, messages_in};
+use leaseflow_engine::{Requeue, check_loaded, is_backed_up, messages_in};
 use leaseflow_net::access::tokens;
 use leaseflow_net::fan_out::all_or_first_error;
 use leaseflow_protocol::access::{TokenHash, wrong_or_revoked};
@@ -215,7 +215,21 @@ impl Loader<'_> {
             Ok(())
         };
         all_or_first_error(self.shell.store.layout().shards().map(end_at)).await?;
-        self.replace(Load { stage, ..load }, 0).await
+        let lacks_end = stage == LoadStage::Abandoned && !load.is_standby();
+        let tenures = if lacks_end { self.loaded_tenures().await? } else { 0 };
+        self.replace(Load { stage, ..load }, tenures).await
+    }
+
+    /// What [`LoadStep::End`] would have said of the outboxes that were loaded.
+    async fn loaded_tenures(&self) -> Result<u32, Problem> {
+        let key = Requeue::registry();
+        let shard = self.shell.store.layout().shard_of(&key);
+        let read = Request::Records(shard, RecordRequest::Read(vec![key]));
+        let Reply::Records(records) = self.shell.ask_store(read).await else {
+            return Err(misfit());
+        };
+        let last = records.iter().find_map(|it| Requeue::last_tenure_in(it.value.as_deref()?));
+        Ok(last.map_or(0, |tenure| tenure.0.min(TENURES_MAX)))
     }
 
     async fn await_retirements(&self) -> Result<(), Problem> {

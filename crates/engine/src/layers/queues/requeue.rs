@@ -69,6 +69,16 @@ impl Requeue {
         (writes, tenures.len() as u32)
     }
 
+    /// The key in which [`Self::finish`] names its tenures.
+    pub fn registry() -> Key {
+        registry_key()
+    }
+
+    /// The last that a value of that key names.
+    pub fn last_tenure_in(registry: &[u8]) -> Option<Tenure> {
+        try_decode::<Vec<Tenure>>(registry)?.into_iter().max()
+    }
+
     /// Whether this is like what [`Self::chunk`] or [`Self::finish`] gives.
     pub(crate) fn could_make(name: &str, value: &[u8]) -> bool {
         match name.split('/').next() {

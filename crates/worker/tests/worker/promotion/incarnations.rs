@@ -2,8 +2,8 @@
 
 use std::sync::atomic::AtomicBool;
 
-use leaseflow_protocol::Key;
 use leaseflow_protocol::load::{Load, LoadWrites};
+use leaseflow_protocol::{Key, Space};
 
 use super::*;
 use crate::queues::Failing;
@@ -218,6 +218,19 @@ async fn a_write_that_reaches_the_store_after_a_restore_is_abandoned_changes_not
     drop(delayed);
     store.call(late).await.unwrap();
     assert_eq!(node.value("a").await, Some("1".into()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_worker_is_given_a_tenure_whose_outboxes_an_abandoned_restore_has_loaded() {
+    let (node, mut writes) = (join(&TestStore::new(), config("new")).await, LoadWrites::default());
+    node.client.take_load_step(&LoadStep::Begin("backup".into())).await.unwrap();
+    // The registry, in its first format, with the two tenures 1 and 40.
+    writes.push(&Key::new(Space::Queue, "r"), &Some([1_u8, 2, 1, 40][..].into()));
+    node.client.load_batch(writes.encode("backup", 1).into()).await.unwrap();
+    node.client.take_load_step(&LoadStep::Abandon).await.unwrap();
+    let tenure = async || node.client.view().await.unwrap().live().next().map(|it| it.tenure.0);
+    eventually(async || tenure().await.is_some()).await;
+    assert!(tenure().await > Some(40));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
