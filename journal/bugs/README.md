@@ -404,6 +404,7 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [The archive went wrong after the first shard was restored](r2-new-the-archive-after-the-first-shard-goes-back.md)
 - [The feed lacked the first second after the archive was started over HTTP](r2-new-the-feed-lacks-its-first-second.md)
 - [A time in seconds deleted a key, or ran a timer at once](r2-new-time-in-seconds-deletes-the-key.md)
+- [After a pause, a timer finds a key gone though its `tx.now` is before the deadline](r2-new-timer-finds-a-key-gone.md)
 - [A timer that was tried while every clock was ahead waits for that time](r2-new-timer-leased-while-ahead.md)
 - [Python refused an authority in the trusted form](r2-new-trusted-certificate-form-refused.md)
 - [`--create` vouched for a lost disk](r2-create-vouches-for-a-lost-disk.md)

@@ -23,6 +23,8 @@ pub(super) struct Worker<'a> {
     pub clock_error_ms: Cell<i64>,
     /// How long a batch of timers takes to find its keys, each time that it is tried.
     pub timers_need_ms: Cell<u32>,
+    /// The `tx.now` of the last batch of timers, and the steady clock as it was handed over.
+    pub timers_sent_ms: Cell<Option<(u64, u64)>>,
     /// How long the store's replies take to be seen, as at a worker that is paused.
     pub reply_delay_ms: Cell<u64>,
     /// A step with more keys than this cannot gather them in its time.
@@ -42,6 +44,7 @@ pub(super) fn workers(world: &RefCell<World>) -> [Worker<'_>; 3] {
         queues: Queues::new(world.borrow().layout().clone()),
         clock_error_ms: Cell::new(0),
         timers_need_ms: Cell::new(0),
+        timers_sent_ms: Cell::new(None),
         reply_delay_ms: Cell::new(0),
         step_keys_max: Cell::new(None),
         step_key_ms: Cell::new(0),
@@ -104,6 +107,7 @@ impl Host for Worker<'_> {
     async fn perform(&self, commands: Vec<Command>, unix_ms: u64, timeout_ms: u32) -> Vec<Answer> {
         let world = &mut *self.world.borrow_mut();
         if let Some(Command::Timer(..)) = commands.first() {
+            self.timers_sent_ms.set(Some((unix_ms, world.now_ms)));
             world.wait(self.timers_need_ms.get().min(timeout_ms).into());
             if self.timers_need_ms.get() > timeout_ms {
                 return vec![Answer::Unknown(Problem::new(Code::Timeout, "")); commands.len()];

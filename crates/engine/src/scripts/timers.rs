@@ -360,3 +360,27 @@ fn the_sweeper_recalls_such_a_timer_whether_it_began_before_or_after() {
         assert_eq!(a.count(), 1, "after {earlier_passes} earlier passes");
     }
 }
+
+/// A worker's intake judges deadlines at `tx.now` plus this lag.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_timer_that_runs_after_a_pause_meets_deadlines_at_its_own_time() {
+    let lag_ms_after = |pause_ms| {
+        let world = RefCell::new(with_a_window());
+        let [a, b, _] = workers(&world);
+        // No lag is known if the wall clock and the steady one have the same origin.
+        a.clock_error_ms.set(1);
+        b.clock_error_ms.set(1);
+        world.borrow_mut().store_clock_error_ms = 1;
+        a.schedule(a.unix_ms() + 1000, "");
+        a.pass(2000);
+        b.observe();
+        b.reply_delay_ms.set(pause_ms);
+        b.run_due_timers();
+        assert_eq!(a.count(), 1);
+        let (now_ms, steady_ms) = b.timers_sent_ms.get().unwrap();
+        b.queues.clock_lag(now_ms, steady_ms).corrected_ms(now_ms) - now_ms
+    };
+    assert_eq!(lag_ms_after(0), 0);
+    assert_eq!(lag_ms_after(3000), 0, "known issue: the age of a timer's time is taken for a lag");
+}
