@@ -157,7 +157,11 @@ impl Replica {
         let mut reports = self.gather_reports().await?;
         let abandoned = self.standing.abandoned.lock().clone();
         // It is read afresh, since a founder that has been consulted has said so by then.
-        let created_again = || self.context.directory.placement().created_again.clone();
+        // `--create` founds no added group, so there it hides no lost log.
+        let created_again = || match self.context.identity.shape.parent_of(self.group) {
+            Some(_) => Default::default(),
+            None => self.context.directory.placement().created_again.clone(),
+        };
         // Not sooner, or a start that gets nowhere would use up its deposit.
         if startup::target(&reports, &abandoned, &created_again()).is_ok() || self.is_verified() {
             self.reclaim(&mut reports).await;
