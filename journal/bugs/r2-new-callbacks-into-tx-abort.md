@@ -6,10 +6,12 @@
 
 **Cause.** The interpreter took any method call whose `this` was `tx` for one that was written out, and a bound function supplies that `this`. Collections did not look at `this` at all.
 
-**Fix.** A call counts as written out only if its arguments lie on the caller's own stack, which a bound function's do not. Collections look at `this`. A spread whose second item is a number passes an index on. So does one whose surplus ends in a number and a collection or a text, as from `forEach` or `replace`.
+**Fix.** A call counts as written out only if its arguments lie on the caller's own stack, which a bound function's do not. Collections look at `this`. A spread whose second item is a number passes an index on.
 
 **Cost.** `tx.get(...[key, 0])` is not refused.
 
-**Open.** A spread whose surplus is only strings still aborts. It is the same instruction with the same values as `tx.delete(...keys)`, which would delete only the first. `a_callback_may_spread_a_surplus_string_into_tx` is expected to fail.
+**Open.** A spread with a surplus string, as from `replace`, still aborts. It looks just like `tx.delete(...keys)`, which would delete only the first. `a_callback_may_spread_a_surplus_string_into_tx` is expected to fail.
 
-**Tests.** `a_method_of_tx_may_be_called_back_by_anything` and `a_callback_may_spread_an_index_and_its_whole_into_tx`.
+**Test.** `a_method_of_tx_may_be_called_back_by_anything`.
+
+**Tried and undone** (`aac6773e`). Any spread that ended in a number and a text was taken for a callback's. An independent check found that `tx.delete(...['a', 'b', 3, 'c'])` then committed. A needless abort is the lesser fault.

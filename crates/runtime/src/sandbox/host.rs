@@ -107,11 +107,10 @@ unsafe extern "C" fn dispatch(
     // SAFETY: this returns before the guest does.
     let call = unsafe { Call::attached(context) };
     let (name, function) = FUNCTIONS[function as usize];
-    let kind_at = |index: usize| argument(index).kind();
-    let is_given = |index: &usize| kind_at(*index) != Kind::Undefined;
+    let is_given = |index: &usize| argument(*index).kind() != Kind::Undefined;
     let result = ((1..count as usize).rfind(is_given))
         .map_or(Ok(()), |last| {
-            surplus::check(call, context, name, last + 1, [&this, &second, &third], kind_at)
+            surplus::check(call, context, name, last + 1, [&this, &second, &third])
         })
         .and_then(|()| function(call, context, [&first, &second]));
     result.map_or(sys::JS_EXCEPTION, Handle::into_raw)

@@ -16,7 +16,6 @@ pub(super) fn check(
     function: &CStr,
     given: usize,
     [this, second, third]: [&Handle; 3],
-    kind_at: impl Fn(usize) -> Kind,
 ) -> Result<(), Thrown> {
     let has_object = given == 3 && third.kind() == Kind::Object;
     // A callback may pass on, with `...`, the index and the collection that it was given.
@@ -24,23 +23,14 @@ pub(super) fn check(
         call.program.is_some_and(|it| this.is(&it.tx))
             && is_method_call(context, 0, !has_index && !has_object)
     };
-    // Those come last, after the `taken` arguments. `replace` has a text, and then any named groups.
-    let ends_in_index = |taken: usize| {
-        let kind = |back: usize| (given >= taken + back).then(|| kind_at(given - back));
-        matches!(
-            [3, 2, 1].map(kind),
-            [_, Some(Kind::Number(_)), Some(Kind::String | Kind::Object)]
-                | [Some(Kind::Number(_)), Some(Kind::String), Some(Kind::Object)]
-        )
-    };
     let rule = match (function.to_bytes(), given) {
         (b"get" | b"delete" | b"expiresAt", 2..)
-            if is_written_out(matches!(second.kind(), Kind::Number(_)) || ends_in_index(1)) =>
+            if is_written_out(matches!(second.kind(), Kind::Number(_))) =>
         {
             c"tx.get, delete and expiresAt take one key, and no default or options"
         }
         (b"add" | b"take" | b"emit" | b"expire" | b"step", 3..)
-            if is_written_out(ends_in_index(2)) || has_object && !third.is_array() =>
+            if is_written_out(false) || has_object && !third.is_array() =>
         {
             c"tx.add, take, emit, expire and step take two arguments, and have no options"
         }
