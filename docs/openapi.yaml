@@ -1122,7 +1122,7 @@ components:
             properties:
               id: { type: integer }
               deployed_unix_ms: { type: integer }
-              digest: { type: string, description: The same for deployments of the same code. }
+              digest: { type: string, description: The same for deployments of the same code that lack the same earlier workflows. }
               has_code: { type: boolean, description: Whether it can be rolled back to. }
               note:
                 type: object

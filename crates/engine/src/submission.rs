@@ -71,7 +71,10 @@ impl Submission {
     ) -> Result<Self, Problem> {
         let command: Command = command.into();
         check_contents(&command)?;
-        let command = command.or_query(|workflow| runner.is_query(workflow));
+        // A workflow that had the name before may have decided the id.
+        let has_id = command.id().is_some();
+        let command = command
+            .or_query(|name| runner.is_query(name) && !(has_id && runner.was_workflow(name)));
         let (mut keys, mut fingerprint, mut members) = (Vec::new(), None, None);
         if let Some((workflow, arguments)) = command.call() {
             check_size("the workflow's name", workflow.len(), KEY_BYTES_MAX)?;

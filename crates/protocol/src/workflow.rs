@@ -266,6 +266,11 @@ pub trait Runner {
         false
     }
 
+    /// Whether an earlier deployment may have had a workflow, and no query, of this name.
+    fn was_workflow(&self, _query: &str) -> bool {
+        false
+    }
+
     /// The deployment of the last run, and its stack if it threw. Failures are recorded only
     /// where the runner has this.
     fn backtrace(&self) -> Option<(DeploymentId, Vec<String>)> {

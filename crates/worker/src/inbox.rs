@@ -10,6 +10,7 @@ use leaseflow_protocol::Tenure;
 use leaseflow_protocol::admin::HotKey;
 use leaseflow_protocol::membership::{DeploymentId, View};
 use leaseflow_protocol::store::{Reply, Sequence, Unavailable};
+use leaseflow_runtime::Lineage;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::clients::responder::Responder;
@@ -89,4 +90,5 @@ impl Standing {
 pub(crate) struct Deployment {
     pub(crate) id: DeploymentId,
     pub(crate) workflows: Vec<String>,
+    pub(crate) lineage: Lineage,
 }

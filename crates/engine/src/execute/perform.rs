@@ -102,6 +102,19 @@ fn renamed(submission: &Submission, name: &str) -> Submission {
     renamed
 }
 
+/// For a run of a query that kept its id only to learn that it is no retry of a workflow.
+fn perform_as_query(
+    submission: &Submission,
+    setting: (Tenure, &View),
+    counters: &Counters<'_>,
+    transaction: &mut Transaction<'_>,
+    runner: &mut dyn Runner,
+) -> Result<Answer, Stop> {
+    let mut query = submission.clone();
+    query.command = query.command.or_query(|_| true);
+    perform_as_named(&query, setting, counters, transaction, runner)
+}
+
 fn perform_as_named(
     submission: &Submission,
     (tenure, view): (Tenure, &View),
@@ -111,13 +124,28 @@ fn perform_as_named(
 ) -> Result<Answer, Stop> {
     let Submission { command, fingerprint, priority, .. } = submission;
     let stored = command.id().map(|id| transaction.read(Space::Id, id)).transpose()?.flatten();
+    let is_query = matches!(command, Client(_))
+        && command.call().is_some_and(|(name, _)| runner.is_query(name));
     let fingerprint =
         match Decision::fingerprint_if_open(stored.as_deref(), *fingerprint, *priority) {
             ControlFlow::Continue(fingerprint) => fingerprint,
+            ControlFlow::Break(
+                Answer::IdReused { .. } | Answer::Refused(Problem { code: Code::IdReused, .. }),
+            ) if is_query => {
+                return perform_as_query(submission, (tenure, view), counters, transaction, runner);
+            }
             ControlFlow::Break(answer) => return Ok(answer),
         };
     if let Some(refusal) = refuse_if_expired(command, stored.is_some(), view.id_window) {
         return Ok(refusal);
+    }
+    if is_query {
+        let is_deploying = view.is_deploying() || runner.deployment() > Some(view.deployment);
+        if is_deploying && command.id().is_some() {
+            let reason = "a deploy is under way, and older code may yet decide this id; ask again";
+            return Ok(submission.not_run(Code::Unavailable, reason));
+        }
+        return perform_as_query(submission, (tenure, view), counters, transaction, runner);
     }
     let mut has_room = true;
     let expiry = Expiry { now_ms: submission.priority.unix_ms, lag: submission.lag, view };

@@ -1,4 +1,4 @@
-//! Queries, which lose their ids where they enter.
+//! Queries, which lose their ids where they enter, unless their names were once workflows'.
 
 use leaseflow_protocol::Key;
 use leaseflow_protocol::request::{Answer, Code, Outcome};
@@ -30,4 +30,30 @@ fn a_query_that_has_become_a_workflow_does_not_run() {
     assert!(
         matches!(world.answer(ticket), Some(Answer::Refused(it)) if it.code == Code::Unavailable)
     );
+}
+
+#[test]
+fn a_query_that_was_a_workflow_stores_no_id_and_ignores_that_of_another_request() {
+    let mut world = World::new();
+    world.submit(A, "add", &["x"], Some("used"));
+    world.wait(1000);
+    let reads = ["used", "new"].map(|id| world.submit(B, "converted_query", &["x"], Some(id)));
+    world.wait(1000);
+    assert_eq!(reads.map(|read| world.result(read)), [[1], [1]]);
+    assert_eq!(world.record(Key::id("new")).value, None);
+}
+
+#[test]
+fn a_query_does_not_answer_for_an_id_that_older_code_may_yet_decide() {
+    let mut world = World::new();
+    let is_answered = |world: &mut World, id| {
+        let ticket = world.submit(A, "converted_query", &["x"], id);
+        world.settle();
+        matches!(world.answer(ticket).unwrap(), Answer::Decided { .. })
+    };
+    world.deploy(None);
+    world.deploy(Some(B));
+    assert!(!is_answered(&mut world, Some("id")) && is_answered(&mut world, None));
+    world.deploy(None);
+    assert!(is_answered(&mut world, Some("id")));
 }

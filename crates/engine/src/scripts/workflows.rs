@@ -29,6 +29,10 @@ impl Runner for Workflows {
         self.are_deployed && workflow.ends_with("_query")
     }
 
+    fn was_workflow(&self, query: &str) -> bool {
+        query == "converted_query"
+    }
+
     fn keys(&mut self, invocation: Invocation<'_>) -> Vec<Key> {
         let names: Vec<String> = serde_json::from_slice(invocation.arguments).unwrap();
         if invocation.workflow == "add_joined" {
@@ -59,7 +63,7 @@ impl Runner for Workflows {
                 sums.map(|sums| sums[1..].to_vec())
             }
             "chase" => chase(transaction, &keys[0]).map(|link| vec![link]),
-            "read" | "read_query" | "read_undeclared" => {
+            "read" | "read_query" | "converted_query" | "read_undeclared" => {
                 keys.iter().map(|key| read(transaction, key)).collect()
             }
             "issue" => issue(transaction, &keys[0]).map(|number| vec![number]),

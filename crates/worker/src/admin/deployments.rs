@@ -4,6 +4,7 @@
 //! membership service once all that ran on older code is durable. So when a view says that all
 //! serve it, no older code will commit.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request, Store};
 use leaseflow_protocol::version::{ClusterVersion, Versions};
 use leaseflow_protocol::workflow::Runner;
-use leaseflow_runtime::{Bundle, Limits, LoadError, Sandbox};
+use leaseflow_runtime::{Bundle, Limits, Lineage, LoadError, Sandbox};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -35,9 +36,9 @@ pub(crate) async fn follow(shell: Arc<Shell>) {
         let newer = standing.wait_for(|standing| standing.view.deployment > serving).await;
         let id = newer.map(|standing| standing.view.deployment).expect("the shell has the sender");
         match load(&shell, id).await {
-            Ok(workflows) => {
-                tracing::info!("serving deployment {}: {}", id.0, workflows.join(", "));
-                shell.deployment.send_replace(Deployment { id, workflows });
+            Ok(deployment) => {
+                tracing::info!("serving deployment {}: {}", id.0, deployment.workflows.join(", "));
+                shell.deployment.send_replace(deployment);
                 shell.tell_engine(Input::Deployed(id));
             }
             Err(reason) => {
@@ -48,7 +49,7 @@ pub(crate) async fn follow(shell: Arc<Shell>) {
     }
 }
 
-async fn load(shell: &Shell, id: DeploymentId) -> Result<Vec<String>, String> {
+async fn load(shell: &Shell, id: DeploymentId) -> Result<Deployment, String> {
     let Reply::Code(Some(code)) = shell.ask_store(Request::Meta(MetaRequest::Code(id))).await
     else {
         return Err("the store no longer has its code".to_owned());
@@ -62,30 +63,80 @@ async fn load(shell: &Shell, id: DeploymentId) -> Result<Vec<String>, String> {
     .await
 }
 
-/// Loads `code` and throws it away, to name its workflows, and what in it needs which version.
+/// What loading some code has shown.
+pub(crate) struct Trial {
+    pub(crate) workflows: Vec<String>,
+    /// Those of them that are not queries.
+    writers: BTreeSet<String>,
+    /// What in it needs which version.
+    pub(crate) needs: Vec<(ClusterVersion, &'static str)>,
+}
+
+/// Loads `code` and throws it away.
 /// `permit` lasts as long as the loading, even if the caller gives up.
 pub(crate) async fn try_out(
     code: Value,
     limits: Limits,
     permit: OwnedSemaphorePermit,
-) -> Result<(Vec<String>, Vec<(ClusterVersion, &'static str)>), Problem> {
+) -> Result<Trial, Problem> {
     off_the_runtime(move || {
         let _permit = permit;
-        let bundle = Bundle::decode(&code)
-            .map_err(|error| Problem::new(Code::BadRequest, error.to_string()))?;
-        let sandbox = Sandbox::load(&bundle, limits).map_err(|error| {
+        let sandbox = Sandbox::load(&decode(&code)?, limits).map_err(|error| {
             let ours = matches!(error, LoadError::System(_));
             Problem::new(if ours { Code::Unavailable } else { Code::BadRequest }, error.to_string())
         })?;
         let workflows = sandbox.workflows();
-        let has_queries = workflows.iter().any(|name| sandbox.is_query(name));
+        let writers =
+            BTreeSet::from_iter(workflows.iter().filter(|it| !sandbox.is_query(it)).cloned());
+        let has_queries = writers.len() < workflows.len();
         let mut needs = Vec::from_iter(has_queries.then_some((ClusterVersion::QUERIES, "a query")));
         // What was deployed before runs no worse on an older worker than it did then.
         let mended = sandbox.mended().filter(|_| !limits.is_accepted);
         needs.extend(mended.map(|what| (ClusterVersion::MENDED_INTERPRETER, what)));
-        Ok((workflows, needs))
+        Ok(Trial { workflows, writers, needs })
     })
     .await
+}
+
+fn decode(code: &[u8]) -> Result<Bundle, Problem> {
+    Bundle::decode(code).map_err(|error| Problem::new(Code::BadRequest, error.to_string()))
+}
+
+/// The names that have been workflows up to `current`, if this worker knows them without loading it.
+pub(crate) fn known_lineage(shell: &Shell, current: DeploymentId) -> Option<Lineage> {
+    let served = shell.deployment.borrow();
+    match current {
+        DeploymentId(0) => Some(Lineage::default()),
+        _ => (served.id == current).then(|| served.lineage.clone()),
+    }
+}
+
+/// The same from its code. What no longer loads must still be replaceable.
+pub(crate) async fn lineage_of(
+    code: Value,
+    permit: OwnedSemaphorePermit,
+) -> Result<Lineage, Problem> {
+    off_the_runtime(move || {
+        let _permit = permit;
+        let Ok(bundle) = Bundle::decode(&code) else { return Ok(Lineage::Any) };
+        match Sandbox::load(&bundle, Limits::default().once_accepted()) {
+            Ok(sandbox) => Ok(Lineage::through(&bundle, &sandbox)),
+            Err(ours @ LoadError::System(_)) => {
+                Err(Problem::new(Code::Unavailable, ours.to_string()))
+            }
+            Err(_) => Ok(Lineage::Any),
+        }
+    })
+    .await
+}
+
+/// `code` as it is stored, with the `earlier` names that are not its own workflows.
+pub(crate) fn inheriting(code: &Value, trial: &Trial, earlier: &Lineage) -> Result<Value, Problem> {
+    let mut bundle = decode(code)?;
+    bundle.inherit(earlier, |name| trial.writers.contains(name));
+    let code = bundle.encode();
+    // They may have made it too large for any worker to load.
+    decode(&code).map(|_| code)
 }
 
 /// Has no worker load `code` whose release would misread it, and refuses it while one is live.

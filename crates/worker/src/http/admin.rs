@@ -22,7 +22,7 @@ use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::upgrade::Upgrade;
 use leaseflow_protocol::workflow::Runner;
 use leaseflow_protocol::{IdWindow, Key, Value};
-use leaseflow_runtime::Limits;
+use leaseflow_runtime::{Limits, Lineage};
 use serde::Deserialize;
 use tokio::sync::{Mutex, OwnedSemaphorePermit};
 
@@ -86,8 +86,8 @@ async fn switch_to(
     let limits = if options.was_accepted { limits.once_accepted() } else { limits };
     let seen = call.number(REPLACES_HEADER)?.map(DeploymentId);
     call.confirm_afresh().await?;
-    let (workflows, needs) = deployments::try_out(code.clone(), limits, permit).await?;
-    for (needed, feature) in needs {
+    let trial = deployments::try_out(code.clone(), limits, permit).await?;
+    for &(needed, feature) in &trial.needs {
         let version = call.ask(call.shell.current_view()).await?.version;
         version.require(needed, feature)?;
     }
@@ -98,26 +98,34 @@ async fn switch_to(
     let by = call.caller.token();
     let late = "the deployment has not reached every worker yet; see the status for who is behind";
     loop {
-        let replaces = if options.allow_removing {
-            seen
-        } else {
-            let current = call.ask(call.shell.current_view()).await?.deployment;
-            let check = deployments::check_none_is_removed(&call.shell, current, &workflows);
-            Some(call.within(CODE_IS_LATE, check).await?)
-        };
-        if seen.is_some() && replaces != seen {
+        let mut current = call.ask(call.shell.current_view()).await?.deployment;
+        if !options.allow_removing {
+            let check = deployments::check_none_is_removed(&call.shell, current, &trial.workflows);
+            current = call.within(CODE_IS_LATE, check).await?;
+        }
+        if seen.is_some_and(|seen| seen != current) {
             break;
         }
-        let publishing =
-            deployments::publish(&call.shell, code.clone(), note.clone(), replaces, by);
+        let code = deployments::inheriting(&code, &trial, &lineage(call, current).await?)?;
+        let publishing = deployments::publish(&call.shell, code, note.clone(), Some(current), by);
         if let Some(deployment) = call.change(late, publishing).await? {
-            return Ok(Json(Deployed { deployment, workflows }));
+            return Ok(Json(Deployed { deployment, workflows: trial.workflows }));
         } else if seen.is_some() {
             break;
         }
     }
     Err(malformed("another deployment was made meanwhile, so this one was not; run it again")
         .into())
+}
+
+/// The names that have been workflows in `current`, or before it.
+async fn lineage(call: &Call, current: DeploymentId) -> Result<Lineage, Failure> {
+    if let Some(known) = deployments::known_lineage(&call.shell, current) {
+        return Ok(known);
+    }
+    let permit = call.acquire(&call.shell.limits.trial_loads).await?;
+    let code = call.ask(deployments::code_of(call.shell.store.as_ref(), current)).await?;
+    Ok(deployments::lineage_of(code, permit).await?)
 }
 
 pub(super) async fn deployments(call: Call) -> Reply<Deployments> {

@@ -18,12 +18,13 @@ use leaseflow_protocol::request::Outcome;
 use leaseflow_protocol::traces::TraceStats;
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Transaction};
 use leaseflow_runtime::{
-    Bundle, Console, KeyPatterns, Limits, LoadError, Sandbox, Traces, Tracing,
+    Bundle, Console, KeyPatterns, Limits, Lineage, LoadError, Sandbox, Traces, Tracing,
 };
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::clock::{steady_ms, unix_ms};
 use crate::config::TraceMode;
+use crate::inbox::Deployment;
 use crate::stats::failures::Failures;
 
 /// A `keys` that takes this long and gives nothing has run into a limit.
@@ -73,7 +74,7 @@ impl Sandboxes {
         bundle: &Bundle,
         log_console: bool,
         mode: TraceMode,
-    ) -> Result<Vec<String>, LoadError> {
+    ) -> Result<Deployment, LoadError> {
         let load = |_| {
             let console: Console = Box::new(|line| tracing::info!(target: "workflow", "{line}"));
             Sandbox::load_with_console(
@@ -87,6 +88,7 @@ impl Sandboxes {
         let traces = trace(&mut sandboxes, mode);
         let _old = mem::replace(&mut *self.traces.lock(), traces);
         let workflows = sandboxes.first().map(Sandbox::workflows).unwrap_or_default();
+        let lineage = sandboxes.first().map(|it| Lineage::through(bundle, it)).unwrap_or_default();
         for (slot, sandbox) in slots.zip(sandboxes) {
             let _old = {
                 let mut loaded = slot.lock();
@@ -94,7 +96,7 @@ impl Sandboxes {
                 loaded.code.replace((sandbox, KeyPatterns::new(bundle)))
             };
         }
-        Ok(workflows)
+        Ok(Deployment { id: deployment, workflows, lineage })
     }
 }
 
@@ -158,6 +160,10 @@ impl Runner for Loaded {
         self.code.as_ref().is_some_and(|(sandbox, _)| sandbox.is_query(workflow))
     }
 
+    fn was_workflow(&self, query: &str) -> bool {
+        self.code.as_ref().is_some_and(|(sandbox, _)| sandbox.was_workflow(query))
+    }
+
     fn backtrace(&self) -> Option<(DeploymentId, Vec<String>)> {
         self.code.as_ref().map(|(sandbox, _)| (self.deployment, sandbox.stack()))
     }
@@ -200,6 +206,6 @@ mod tests {
             false,
             TraceMode::On,
         );
-        assert_eq!(switched.unwrap(), ["main"]);
+        assert_eq!(switched.unwrap().workflows, ["main"]);
     }
 }
