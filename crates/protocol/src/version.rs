@@ -93,6 +93,8 @@ impl ClusterVersion {
     pub const SPENT_RESERVES: Self = Self(24);
     /// A standby notes its [opening](crate::standby::Opening), and loads any shard again that goes back.
     pub const OPENINGS: Self = Self(25);
+    /// A listing asks every worker for a cutoff, before it leaves an expired key out.
+    pub const CUTOFFS: Self = Self(25);
     /// The last of these.
     pub const NEWEST: Self = Self(25);
 
