@@ -6,7 +6,7 @@ use leaseflow_protocol::id::{encode_date, is_placeholder, pinned};
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Answer, Code, Operation, Outcome, Problem};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop};
-use leaseflow_protocol::{Id, IdWindow, Space, Tenure, Value};
+use leaseflow_protocol::{Fingerprint, Id, IdWindow, Space, Tenure, Value};
 use serde::Serialize;
 
 use super::api::Api;
@@ -146,6 +146,18 @@ fn perform_as_named(
         }
         return perform_as_query(submission, (tenure, view), counters, transaction, runner);
     }
+    perform_afresh((submission, fingerprint), (tenure, view), counters, transaction, runner)
+}
+
+/// Its id, if it has one, is undecided, and will stand for `fingerprint`.
+fn perform_afresh(
+    (submission, fingerprint): (&Submission, Option<Fingerprint>),
+    (tenure, view): (Tenure, &View),
+    counters: &Counters<'_>,
+    transaction: &mut Transaction<'_>,
+    runner: &mut dyn Runner,
+) -> Result<Answer, Stop> {
+    let command = &submission.command;
     let mut has_room = true;
     let (now_ms, lag) = submission.date();
     let expiry = Expiry { now_ms, lag, view };
