@@ -1,7 +1,7 @@
 # The limits that were argued to have no fix, checked again
 
 [The exclusions](bugs/exclusions.md) and [the fault model](../docs/fault-model.md) leave some failures to an argument or a warning. An independent review tried once to refute each, against the code at `d149a84b`.
-It only read: no failure was reproduced, and no fix below has been built. All are still open.
+It only read, and built no fix. Each failure is still open, unless its paragraph says otherwise.
 
 Most of the arguments give two histories that look alike. That shows that a program must treat both alike, and not that it must serve in both. So the question each time was whether a promise forbids refusing both, or whether the program could itself have left a difference.
 

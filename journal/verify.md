@@ -319,3 +319,10 @@ All ran at once, with a load average of 30 to 150 on 32 cores.
 
 In `faults:disks`, a node said that it was ready before it had read a spoiled file. It stopped a second later, just as the next fault spoiled a second node of the three.
 The store then waited for an operator, so that run's history was not judged. We read that as the right answer to two bad disks, from the logs alone. The check is unchanged, and was not run again.
+
+## Two failures on a crowded machine
+
+`make test` of `5819561f` ran beside another, at a load average of up to 120 on 32 cores. Two tests failed, and both passed in that other run, of a later commit. Neither cause is mended.
+
+- `a_copy_that_is_kept_by_the_feed_stays_right_across_faults`, seed 661400398: no worker took over within 31 s of the kill of a store node and a worker. The five promises were kept.
+- `a_power_cut_at_any_point_of_a_migration_a_sealing_or_an_expiry_loses_no_row`: one image did not open, since a generation's file was "missing or has changed". Whether the store or the test's copying is at fault is unknown.

@@ -18,3 +18,6 @@ Nothing takes effect twice, and `/v1/outcomes` still has the first outcome. But 
 None has been built. The last is the one to build.
 
 **Test.** `docs/tests/known-issues.test.js` expects that check to fail.
+
+**A fix** is in history and not in the tree (`37e5df5f`, through `af334a1f`). Stored code carries the names of the workflows that it dropped, and a query of such a name looks its id up.
+It passed the case on real processes, on both stores. But a rollback no longer had the digest of the code that it repeats, so `a_rollback_serves_old_code_under_a_new_number` failed. Leaving those names out of the digest is untried.

@@ -22,3 +22,6 @@ Not tried: a reader asks every worker to end, or to date anew, the runs that it 
 | Settle an export's keys before its snapshot | Every export would scan twice, once before its headers, even where no key has a deadline. |
 
 **Tests.** `a_listing_leaves_out_no_key_that_a_waiting_run_then_renews` and `an_export_leaves_out_no_key_that_a_waiting_run_then_renews` are expected to fail. `an_export_leaves_out_an_expired_key_that_is_made_anew_while_it_is_read` guards the next attempt.
+
+**A second fix** is in history and not in the tree (`cd8645dd`, through `af334a1f`). A listing or a snapshot makes a cutoff at every tenure, and a run that found a key alive past its deadline then runs again with a later `tx.now`.
+It passed the case on real processes, on both stores. But with it and [the fix of retries](r2-61-retry-meets-a-query.md) beside it, two requests never ended in the simulator's seed 110. The cause has not been looked for.
