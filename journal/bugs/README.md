@@ -381,6 +381,7 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A standby behind a gap could not be promoted after its store restarted](r2-new-restart-behind-a-gap-bars-promotion.md)
 - [`stores spread` hung once every founder had been created again](r2-new-spread-hangs-after-a-second-creation.md)
 - [Text outside the blocks of a certificate file is misjudged](r2-new-comments-in-certificate-files.md)
+- [A standby whose shard was loaded again lacks events or timers](r2-new-reloaded-shard-lacks-messages.md)
 - [A restore could not go on once its time lay in a gap](r2-new-restore-cannot-go-on-after-a-gap.md)
 - [A restore took a time in the first half second of a gap](r2-new-restore-into-the-start-of-a-gap.md)
 - [`restore --to` stopped at cuts that were dated ahead](r2-new-restore-stops-at-a-clock-that-was-ahead.md)
