@@ -43,3 +43,14 @@ The last row looked like a regression, but six more runs of each did not bear th
 ## Tests that needed tightening
 
 An independent reading of the changed tests found four that proved too little. [They were tightened](r2-62-checks-that-proved-too-little.md).
+
+## The fixes of cluster version 25
+
+`bench steady --tls --scale 0.1`, three alternate 10 s runs, p99 in ms. The candidate still had the two fixes that were taken out. CPU per commit did not rise, and nothing went unanswered.
+
+| Rate, archive | `92ba7585` | Candidate |
+|---|---|---|
+| 100,000, off | 8.7, 9.0, 8.0 | 7.3, 7.5, 8.1 |
+| 200,000, off | 49.4, 13.0, 23.2 | 12.4, 11.6, 12.2 |
+| 100,000, on | 11.1, 9.7, 9.9 | 10.0, 10.0, 10.6 |
+| 200,000, on | 41.5, 26.8, 36.9 | 29.7, 29.3, 41.5 |
