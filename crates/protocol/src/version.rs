@@ -96,7 +96,7 @@ impl ClusterVersion {
     /// A restore's batches are [requests of their own](crate::store::RecordRequest::Load).
     pub const FENCED_LOADS: Self = Self(25);
     /// The last of these.
-    pub const NEWEST: Self = Self(25);
+    pub const NEWEST: Self = Self(26);
 
     /// Refuses `feature` unless this, the cluster's version, is the one `needed` or a later one.
     pub fn require(self, needed: Self, feature: &str) -> Result<(), Problem> {
