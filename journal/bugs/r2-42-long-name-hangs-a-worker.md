@@ -10,4 +10,7 @@
 
 **Cost.** Long texts are read to their ends, unless their first 200 letters or so decide.
 
-**Tests.** `a_comparison_that_takes_squared_time_is_stopped_at_the_cpu_limit` and `what_cannot_be_obeyed_throws_and_says_what_works`.
+**Tests.** `comparisons_that_could_take_squared_time_are_stopped_at_the_cpu_limit` and `what_cannot_be_obeyed_throws_and_says_what_works`.
+
+The first test once made one comparison, and expected it to pass the limit. Since the fix that takes about 100 ms, so it failed on a faster machine. It now repeats the comparison without end, on the same texts and with the same bound of 2 s.
+The other tests that expect the CPU limit loop for ever, measure the machine first, or have billions of steps to take. The nearest is `a_hint_is_given_up_if_its_arguments_are_slow_to_parse`, which needs 1 MiB of the densest JSON to take over one tick of 10 ms.

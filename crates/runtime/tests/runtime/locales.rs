@@ -147,13 +147,15 @@ fn ideographs_are_in_nodes_order_and_a_script_or_region_changes_only_what_it_doe
     assert_as_in_node(&sorts.collect::<String>());
 }
 
-/// Each would take minutes.
+/// The collator's own comparison of either pair takes minutes, and nothing can stop it. Ours may
+/// fit in the limit on a fast machine, so it is repeated until the limit is passed.
 #[test]
-fn a_comparison_that_takes_squared_time_is_stopped_at_the_cpu_limit() {
+fn comparisons_that_could_take_squared_time_are_stopped_at_the_cpu_limit() {
     for (letter, locale) in [("c", "hu"), ("\u{e40}", "en")] {
-        let text = format!("'{letter}'.repeat({})", 999_999 / letter.len());
         let mut sandbox = load(&main_with(&format!(
-            "return `e${{{text}}}`.localeCompare(`é${{{text}}}`, '{locale}')"
+            "const text = '{letter}'.repeat({}), one = `e${{text}}`, other = `é${{text}}`;
+            for (;;) one.localeCompare(other, '{locale}')",
+            999_999 / letter.len()
         )));
         let before = cpu_time();
         let ending = run(&mut sandbox, "main");
