@@ -9,7 +9,7 @@ Most of the arguments give two histories that look alike. That shows that a prog
 
 **`--create` on a founder that has lost its disk.** It had only a warning, though the node can tell: its peers' creation has another nonce for its index. [This has since been fixed](bugs/r2-create-vouches-for-a-lost-disk.md).
 
-**A copy under a PostgreSQL standby's name, with a URL that names no standbys.** [The copy does look like a replacement](bugs/new-copy-counts-as-a-standby.md#what-is-left). But the worker knows that it cannot tell: `names_all` is false in [`shortfall`](../crates/postgres/src/standbys/durability.rs).
+**A copy under a PostgreSQL standby's name, with a URL that names no standbys.** [The copy does look like a replacement](bugs/new-copy-counts-as-a-standby.md#what-was-left). But the worker knows that it cannot tell: `names_all` is false in [`shortfall`](../crates/postgres/src/standbys/durability.rs).
 It should then refuse the primary without `--accept-weaker-durability`, as it does other weak settings, and should not count a name that no server of the URL has. The guessing by age and address could then go.
 The cost is that a cluster behind one service or proxy must name its servers before it upgrades. So this is a choice of compatibility over safety.
 

@@ -109,7 +109,7 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A group that went back to before a spread filled it lost keys of any age](new-child-goes-back-to-before-it-was-filled.md). **Open in part.**
 - [A cluster that starts cold near its peak was thought to stay behind](new-cold-start-near-the-peak.md). Not a bug.
 - [With a worker of another cluster among its URLs, a command did half of its work there](new-commands-span-two-clusters.md)
-- [A copy of a PostgreSQL server confirmed commits under its source's name, and a failover lost them](new-copy-counts-as-a-standby.md). **Open in part.**
+- [A copy of a PostgreSQL server confirmed commits under its source's name, and a failover lost them](new-copy-counts-as-a-standby.md)
 - [With `--log-console`, a deployment that was accepted might never load](new-console-keeps-accepted-code-from-loading.md)
 - [A damaged manifest made RocksDB delete a table's later files](new-damaged-manifest-deletes-runs.md)
 - [A deploy at a worker that lacked the current code said that the store did not answer](new-deploy-blames-the-store.md)
@@ -419,3 +419,5 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A worker forgot a standby's claim at a failover](r2-new-worker-forgets-the-claim.md)
 - [Three ways round the other workers, for a machine that booted with a wrong clock](r2-new-wrong-clock-at-a-boot.md)
 - [What these fixes cost together](r2-what-the-fixes-cost.md)
+- [An emptied PostgreSQL database passed for a new cluster](r3-8-empty-database-is-a-new-cluster.md)
+- [Workers counted PostgreSQL standbys that they had not checked](r3-8-postgres-counts-what-it-has-not-checked.md)

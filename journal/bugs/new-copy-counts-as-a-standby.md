@@ -75,13 +75,15 @@ A worker joins with one standby down, or by one service's name. With standbys th
 Nothing was added to a commit's path. At 500 rides a second, the servers' logs showed the same four statements in one round trip for each call, and 8 more looks in 9,864 calls, against none in 8,695 at `cab0d3a5`.
 In that one pair of runs the median was 5.9 ms against 11.1, so the earlier differences are within the machine's noise.
 
-## What is left
+## What was left
+
+This is [closed since](r3-8-postgres-counts-what-it-has-not-checked.md): such a URL is refused.
 
 With a URL that names no standbys, a copy that comes while its standby is away is a replacement in all that a worker can see, as in [X5](exclusions.md#x5-on-postgresql-a-careless-failover-is-the-operators-to-prevent).
 To remember each name's address would refuse every standby that comes back at a new one, as pods do.
 
 It shows on real processes: with both standbys down, a payment was acknowledged that was in neither's log. With every server in the URL, none was.
-`a_failover_loses_nothing_that_a_copy_has_confirmed_though_the_url_names_no_standbys` is expected to fail. In `a_standby_that_comes_back_alone_counts_though_the_url_names_no_standbys` the primary shows the same name and address, and commits must go on.
+`a_failover_loses_nothing_that_a_copy_has_confirmed_though_the_url_names_no_standbys` was expected to fail. In `a_standby_that_comes_back_alone_counts_though_the_url_names_no_standbys` the primary shows the same name and address, and commits must go on.
 So a worker can serve both or neither. These would serve neither, and were weighed but not built:
 
 | Option | Why not |

@@ -2,7 +2,8 @@
 //!
 //! A store is created only where there is no `cluster.json`, and that file is
 //! written before any node runs. So a node that has lost its folder is never
-//! taken for a new one. An `up` that fails stops the nodes that it started.
+//! taken for a new one. PostgreSQL's tables need running servers, so the file says
+//! whether they are still to be made. An `up` that fails stops the nodes that it started.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -19,7 +20,7 @@ use tokio::process::Child;
 
 use crate::node::POLL_INTERVAL;
 use crate::ports::wait_for_ports;
-use crate::{Node, Role, Spec, postgres, secrets};
+use crate::{Node, Role, Spec, StoreKind, postgres, secrets};
 
 const MANIFEST: &str = "cluster.json";
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -34,6 +35,9 @@ pub struct Cluster {
     nodes: Vec<Node>,
     /// What it was created from. It may have grown since.
     pub spec: Spec,
+    /// True only until the first worker is started on a new PostgreSQL.
+    #[serde(default)]
+    awaits_tables: bool,
     #[serde(skip)]
     pub(crate) dir: PathBuf,
 }
@@ -51,9 +55,14 @@ impl Cluster {
         loop {
             cluster.start_missing(&mut started, spec.detached).await?;
             match cluster.wait_until_ready().await {
+                Ok(()) if cluster.awaits_tables => {
+                    postgres::create_tables(cluster.postgres_shards(), READY_TIMEOUT).await?;
+                    cluster.awaits_tables = false;
+                    cluster.save()?;
+                }
                 Ok(()) => break,
                 // A node that was killed just before this call still looked alive.
-                Err(_) if cluster.nodes.iter().any(|node| started.misses(node)) => {}
+                Err(_) if cluster.runnable().any(|node| started.misses(node)) => {}
                 Err(error) => return Err(error),
             }
         }
@@ -180,10 +189,10 @@ impl Cluster {
         let url = self.nodes.first().map_or("", |node| &node.url);
         let http = self.credentials().http(url)?.timeout(PROBE_TIMEOUT).build()?;
         let deadline = Instant::now() + READY_TIMEOUT;
-        for node in self.nodes.iter().rev() {
+        for node in self.runnable().rev() {
             while let Err(reason) = probe(&http, node).await {
                 // The node being asked may be waiting for another that has died.
-                if let Some(dead) = self.nodes.iter().find(|node| node.has_ended()) {
+                if let Some(dead) = self.runnable().find(|node| node.has_ended()) {
                     bail!("{} is not running. {}", dead.name, dead.log_tail());
                 }
                 ensure!(
@@ -244,8 +253,13 @@ impl Cluster {
         matches!(asked, Ok(Err(reason)) if reason.to_string() == "stopping")
     }
 
+    /// A worker would refuse a database that has no tables.
+    fn runnable(&self) -> impl DoubleEndedIterator<Item = &Node> {
+        self.nodes.iter().filter(|node| node.is_postgres() || !self.awaits_tables)
+    }
+
     async fn start_missing(&mut self, started: &mut Started, detached: bool) -> Result<()> {
-        for node in self.nodes.iter().rev() {
+        for node in self.runnable().rev() {
             if started.misses(node) {
                 wait_for_ports(node).await?;
                 started.0.push((node.clone(), node.spawn(detached)?));
@@ -263,7 +277,10 @@ impl Cluster {
     async fn create(spec: &Spec) -> Result<Self> {
         let (binary, dir) = (path::absolute(&spec.binary)?, path::absolute(&spec.dir)?);
         let absolute = Spec { binary, dir, ..spec.clone() };
-        let cluster = Self { nodes: absolute.plan()?, spec: absolute, dir: spec.dir.clone() };
+        // Without workers, the databases are left empty for whoever is to use them.
+        let awaits_tables = spec.store_kind == StoreKind::Postgres && spec.workers > 0;
+        let cluster =
+            Self { nodes: absolute.plan()?, spec: absolute, awaits_tables, dir: spec.dir.clone() };
         for node in &cluster.nodes {
             wait_for_ports(node).await?;
         }

@@ -10,14 +10,17 @@ use std::io::Write;
 use std::net::SocketAddr;
 use std::os::unix::fs::{PermissionsExt, chown};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use leaseflow_postgres::{Config, Durability, Error, PostgresStore};
 use rustix::process::geteuid;
 use tokio::process::Command;
+use tokio::time::sleep;
 use tokio_postgres::{NoTls, SimpleQueryMessage};
 
 use crate::Node;
+use crate::node::POLL_INTERVAL;
 use crate::server_process::{NOBODY, leave_root};
 
 pub(crate) const SERVERS_PER_SHARD: usize = 3;
@@ -88,6 +91,23 @@ pub(crate) async fn create(servers: &[Node]) -> Result<()> {
         make_standby(standby, primary).await?;
     }
     Ok(())
+}
+
+/// Makes a new cluster of `shards`, whose servers are running, as `leaseflow worker --create` does.
+pub(crate) async fn create_tables(
+    shards: impl Iterator<Item = &[Node]>,
+    patience: Duration,
+) -> Result<()> {
+    let urls = shards.map(|servers| url(servers.iter().map(|server| server.peer_address)));
+    // Whether the servers' settings will do is for the workers to judge, by their own flags.
+    let config = Config { durability: Durability::AsConfigured, ..Config::new(urls.collect()) };
+    let deadline = Instant::now() + patience;
+    loop {
+        match PostgresStore::create(&config).await {
+            Err(Error::Unavailable(_)) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+            created => return created.map(drop).context("cannot create the tables"),
+        }
+    }
 }
 
 /// Has a server that is not running follow `primary` when it starts.

@@ -26,6 +26,9 @@ pub struct Config {
     pub durability: Durability,
     /// An operator's word that `synchronous_standby_names` has an entry for the primary itself.
     pub is_primary_listed: bool,
+    /// An operator's word that a standby which no URL names is the only server of its name, and has
+    /// safe settings.
+    pub trusts_standby_names: bool,
     /// What is known of each shard's standbys. Clones share it, so that it outlasts a failover.
     pub rosters: Rosters,
     /// Whether every shard must be marked as a drill's copy. If not, none may be.
@@ -52,6 +55,7 @@ impl Config {
             cluster_id: None,
             durability: Durability::Majority,
             is_primary_listed: false,
+            trusts_standby_names: false,
             rosters: Rosters::default(),
             is_drill: false,
             is_bound_to_incarnation: false,

@@ -29,8 +29,9 @@ impl Database {
             Arc::new(Login::new(Parameters::parse(url, &config.defaults)?, config.is_secured)?);
         let standbys = (config.durability == Durability::Majority).then(|| {
             let roster = config.rosters.of(url, login.servers.len());
-            let is_primary_listed = config.is_primary_listed;
-            Arc::new(Standbys { login: login.clone(), is_primary_listed, roster })
+            let (is_primary_listed, trusts_names) =
+                (config.is_primary_listed, config.trusts_standby_names);
+            Arc::new(Standbys { login: login.clone(), is_primary_listed, trusts_names, roster })
         });
         Ok(Self { login, standbys, is_drill: config.is_drill })
     }

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use futures::{FutureExt, TryFutureExt};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{Row, Statement};
 
@@ -52,7 +52,7 @@ const END_ABANDONED_WAITS: &str = "select pg_terminate_backend(pid) from pg_stat
 
 /// A commit waits only if its transaction has logged something. A message takes no lock.
 const BARRIER: &str = "select set_config('synchronous_commit', 'on', true), \
-    pg_logical_emit_message(true, 'leaseflow', '') as position, now() as began";
+    pg_logical_emit_message(true, 'leaseflow', '') as position";
 
 /// Between looks at standbys that lack a barrier. It doubles, so they have about two seconds.
 const LOOK_PAUSE_MIN: Duration = Duration::from_millis(1);
@@ -125,7 +125,7 @@ impl Session {
         let life = if self.binding.is_some() { Some(self.prepare(LIFE).await?) } else { None };
         self.connection.warning.lock().take();
         let turn = self.turn.take();
-        let is_append = turn.is_some();
+        let (is_append, sent_at) = (turn.is_some(), Instant::now());
         // A prepared statement is sent when first polled, and this macro polls in order.
         let call = async {
             Ok(futures::try_join!(
@@ -142,8 +142,8 @@ impl Session {
         if let Some(warning) = self.connection.warning.lock().take() {
             return Err(Error::Unavailable(format!("{warning}; check the standbys")));
         }
-        let (position, began) = (barrier.try_get("position")?, barrier.try_get("began")?);
-        self.wait_for_standbys(Barrier { position, began }, standing).await?;
+        let position = barrier.try_get("position")?;
+        self.wait_for_standbys(Barrier { position, sent_at }, standing).await?;
         if let Some((binding, life)) = self.binding.as_ref().zip(life) {
             binding.check(&life)?;
         }

@@ -60,13 +60,22 @@ struct Pools {
 }
 
 impl PostgresStore {
-    /// Checks every shard, and creates the tables or brings them up to date.
+    /// Makes the tables of a new cluster, and returns its id. It may be repeated until a worker has
+    /// used them.
+    pub async fn create(config: &Config) -> Result<u64, Error> {
+        if config.cluster_id.is_some() {
+            // Or the old cluster's workers would take it for theirs, with every key gone.
+            let reason = "a new cluster gets a new id, so leave out --cluster-id; if this cluster \
+                          has had data, restore that instead";
+            return Err(Error::Refused(reason.to_owned()));
+        }
+        identity::create(&databases(config)?).await
+    }
+
+    /// Checks every shard, and brings its tables up to date.
     pub async fn connect(config: &Config) -> Result<Self, Error> {
-        let database =
-            |(index, url): (u16, &String)| Database::new(url, config).map_err(in_shard(index));
-        let databases = (0..=u16::MAX).zip(&config.urls).map(database);
-        let databases = databases.collect::<Result<Vec<_>, _>>()?;
-        let cluster_id = identity::establish(&databases, config.cluster_id).await?;
+        let databases = databases(config)?;
+        let cluster_id = identity::identify(&databases, config.cluster_id).await?;
         let count = databases.len() as u16;
         let mut bindings = Vec::new();
         if config.is_bound_to_incarnation {
@@ -225,6 +234,12 @@ impl Store for PostgresStore {
             reply.await
         })
     }
+}
+
+fn databases(config: &Config) -> Result<Vec<Database>, Error> {
+    let database =
+        |(index, url): (u16, &String)| Database::new(url, config).map_err(in_shard(index));
+    (0..=u16::MAX).zip(&config.urls).map(database).collect()
 }
 
 /// Writes nothing unless these shards may be used together.

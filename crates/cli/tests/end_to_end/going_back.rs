@@ -127,6 +127,28 @@ async fn workers_start_afresh_on_a_database_that_is_restored_in_place() {
 }
 
 #[tokio::test]
+async fn a_worker_refuses_an_emptied_database_until_an_operator_creates_a_new_cluster() {
+    let (_dir, test, url) = on_postgres().await;
+    test.worker(0).put("count", json!(10)).await;
+    let workers = Vec::from_iter(test.cluster.with_role(Role::Worker));
+    workers.iter().for_each(|worker| worker.kill().unwrap());
+    let here = &workers[0].dir;
+    let command = |more: &[&str]| {
+        let words = workers[0].command[1..].iter().map(String::as_str);
+        leaseflow(here, &Vec::from_iter(words.chain(more.iter().copied())))
+    };
+    command(&["--create"]).fails_saying("already has cluster");
+    run("psql", &["-Xq", "--command=drop schema leaseflow cascade", &url]);
+    command(&[]).fails_saying("no Leaseflow tables");
+    let error = Cluster::up(&test.cluster.spec).await.err().expect("it made a new cluster");
+    assert!(error.to_string().contains("no Leaseflow tables"), "{error}");
+
+    command(&["--create"]).succeeds();
+    Cluster::up(&test.cluster.spec).await.unwrap();
+    assert_eq!(test.worker(0).get("count").await, None);
+}
+
+#[tokio::test]
 async fn a_worker_on_a_copy_of_the_database_leaves_the_live_cluster_alone() {
     let (_dir, test, url) = on_postgres().await;
     let (dump, copy) =
@@ -149,6 +171,7 @@ async fn nobody_is_told_what_a_shard_has_lost_once_anybody_is_told_what_it_has_l
         run("psql", &["-Xq", &format!("--command=create database {name}"), &url]);
         format!("{}/{name}", url.rsplit_once('/').unwrap().0)
     });
+    ExtraWorker::create(&[&kept, &old]).await;
     let before = ExtraWorker::start(&[&kept, &old]).await;
     assert_eq!(before.api.get("count").await, None);
     before.api.command(&["deploy", WORKFLOWS]).succeeds();
@@ -190,6 +213,8 @@ impl ExtraWorker {
         let mut command = tokio::process::Command::new(BINARY);
         command.args(["worker", "--name", &listen, "--listen", &listen, "--peer-listen", &peers]);
         command.args(shards.iter().flat_map(|url| ["--store", url])).args(flags);
+        // Those name only the primary.
+        command.arg("--trust-standby-names");
         let process = command.stderr(log.reopen().unwrap()).kill_on_drop(true).spawn().unwrap();
         Self { api: Api::new(format!("http://{listen}")), process, log, _ports: ports }
     }
@@ -205,6 +230,12 @@ impl ExtraWorker {
         })
         .await;
         worker
+    }
+
+    pub(crate) async fn create(shards: &[&str]) {
+        let mut creator = Self::spawn(shards, &["--create"]);
+        let exit = eventually("the tables", async || creator.process.try_wait().unwrap());
+        assert!(exit.await.success(), "{}", fs::read_to_string(&creator.log).unwrap());
     }
 
     /// What it says as it exits.

@@ -36,6 +36,10 @@ const IS_BEING_LOADED: &str = "select exists (select from pg_locks join pg_stat_
         and relation in (select oid from pg_class \
             where relnamespace = 'leaseflow'::regnamespace and relkind = 'r'))";
 
+/// No standby has such a table's rows, and a crash empties it.
+const FIND_UNLOGGED: &str = "select relname::text from pg_class \
+    where relnamespace = 'leaseflow'::regnamespace and relkind = 'r' and relpersistence <> 'p'";
+
 /// A binding for each shard, as they are now.
 pub(crate) async fn bindings(databases: &[Database]) -> Result<Vec<Binding>, Error> {
     let mut lives = Vec::new();
@@ -63,6 +67,12 @@ async fn life_of(database: &Database) -> Result<Life, Error> {
     if session.call_for_row(IS_BEING_LOADED, &[]).await?.try_get(0)? {
         let reason = "its tables are being loaded by another program; let its restore finish";
         return Err(Error::Unavailable(reason.to_owned()));
+    }
+    if let Some(row) = session.call(FIND_UNLOGGED, &[]).await?.pop() {
+        let table: &str = row.try_get(0)?;
+        return Err(Error::Refused(format!(
+            "a crash or a failover would empty its unlogged table; run `alter table leaseflow.{table} set logged`"
+        )));
     }
     Ok(life)
 }

@@ -1,8 +1,7 @@
 //! Whether a primary's settings and standbys let a commit mean what Leaseflow promises.
 
 use std::collections::BTreeSet;
-use std::net::IpAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
@@ -16,24 +15,29 @@ use tokio_postgres::types::{FromSql, PgLsn};
 use crate::Error;
 use crate::connection::login::{Endpoint, Login};
 use crate::connection::transfer::in_time;
-use crate::standbys::roll_call;
-use crate::standbys::roster::{Barrier, Relayed, Roster, Sender, Start};
+use crate::standbys::roll_call::{self, Receiver};
+use crate::standbys::roster::{Barrier, Contact, Role, Roster, Sender, Start};
+use crate::standbys::settings::{self, unsafe_settings};
 use crate::standbys::standby_list::StandbyList;
 
 /// Gives the row for [`Standbys::lack`].
 /// A server that allows no standbys waits for none, whichever it names.
 /// A copy of the primary has its name, which never counts.
-pub(crate) const STANDING: &str = "select current_setting('fsync')::boolean as fsync, \
+pub(crate) const STANDING: &str = concat!(
+    "select ",
+    unsafe_settings!(),
+    " as unsafe_settings, \
     case when current_setting('max_wal_senders') = '0' then '' \
     else current_setting('synchronous_standby_names') end as standbys, \
     current_setting('cluster_name') as own_name, pg_postmaster_start_time() as start, \
     pg_has_role('pg_read_all_stats', 'usage') as sees_standbys, \
     array_agg(name) as names, array_agg(backend_start) as starts, \
-    array_agg(client_addr) as addresses, array_agg(flush_lsn) as flushed \
+    array_agg(flush_lsn) as flushed \
     from pg_stat_get_wal_senders() sender, pg_stat_get_activity(sender.pid), \
         lower(application_name collate \"C\") name \
     where sync_priority > 0 and flush_lsn is not null \
-        and name <> lower(current_setting('cluster_name') collate \"C\")";
+        and name <> lower(current_setting('cluster_name') collate \"C\")"
+);
 
 /// A roll call takes about twenty round trips, and no call waits for all of it.
 const ROLL_CALL_TIMEOUT: Duration = Duration::from_secs(15);
@@ -41,6 +45,8 @@ const ROLL_CALL_TIMEOUT: Duration = Duration::from_secs(15);
 const ROLL_CALL_PAUSE: Duration = Duration::from_millis(100);
 /// A server logs each login that it refuses.
 const REFUSED_PAUSE: Duration = Duration::from_secs(2);
+/// Between readings of a standby's settings. No call waits for one that is prompt.
+const WATCH_PAUSE: Duration = Duration::from_millis(250);
 
 /// What the database must promise of a commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +61,7 @@ pub enum Durability {
 pub(crate) struct Standbys {
     pub login: Arc<Login>,
     pub is_primary_listed: bool,
+    pub trusts_names: bool,
     pub roster: Arc<Mutex<Roster>>,
 }
 
@@ -94,9 +101,9 @@ impl Standbys {
         barrier: Barrier,
         standing: &Row,
         primary: Endpoint,
-    ) -> Result<(usize, Vec<Relayed>), Error> {
-        if !standing.try_get::<_, bool>("fsync")? {
-            return Err(too_weak("fsync is off; turn it on"));
+    ) -> Result<(usize, Vec<Contact>), Error> {
+        if let Some(fault) = settings::fault(standing.try_get("unsafe_settings")?) {
+            return Err(too_weak(&fault));
         }
         let (start, senders) = (standing.try_get("start")?, senders_in(standing)?);
         let setting = standing.try_get("standbys")?;
@@ -116,15 +123,17 @@ impl Standbys {
             ));
         }
         let names_all = named >= quorum.servers;
+        if !names_all && !self.trusts_names {
+            return Err(too_few_named(named, quorum.servers));
+        }
         // The spare name of a list that has the primary's is no standby's.
         let is_outside = |name| list.quorum().is_some() && roster.is_outside(start, name);
-        let unnamed =
-            Vec::from_iter(senders.iter().filter(|sender| !names_all || is_outside(sender.name)));
+        let is_trusted = |name| self.trusts_names && (!names_all || is_outside(name));
+        let trusted = Vec::from_iter(senders.iter().filter(|sender| is_trusted(sender.name)));
         let (direct, relayed) =
             if names_all { roster.count_named(start, &senders, barrier) } else { (0, Vec::new()) };
-        let missing =
-            quorum.awaited.saturating_sub(direct + roster.count_unnamed(&unnamed, barrier));
-        if missing > 0 && unnamed.len() < senders.len() {
+        let missing = quorum.awaited.saturating_sub(direct + count_by_name(&trusted, barrier));
+        if missing > 0 && trusted.len() < senders.len() {
             for server in roster.unaccounted(start, &senders) {
                 if let Some(turn) = roster.turn(start, server) {
                     self.begin_roll_call(server, primary, start, turn);
@@ -139,8 +148,9 @@ impl Standbys {
         let reason = "a commit ended before enough standbys had it; check that they follow, each under \
                       a name of its own, and that the URL names them, and let a checkpoint that is \
                       under way finish";
-        let doubts = self.roster.lock().doubts(standing.try_get("start")?, &senders_in(standing)?);
-        Ok(Error::Unavailable([vec![reason.to_owned()], doubts].concat().join("; ")))
+        let mut reasons = vec![reason.to_owned()];
+        reasons.extend(self.roster.lock().doubts(standing.try_get("start")?));
+        Ok(Error::Unavailable(reasons.join("; ")))
     }
 
     fn begin_roll_call(
@@ -162,14 +172,39 @@ impl Standbys {
             };
             let late = Error::Unavailable("it is silent, or far behind".to_owned());
             let answer = timeout(ROLL_CALL_TIMEOUT, login.at_any_address(server, ask)).await;
-            let place = format!("no standby is known at {}", login.label(server));
+            let place = format!("no sound standby is known at {}", login.label(server));
             let role = answer.ok().and_then(Result::transpose).unwrap_or(Err(late));
             let is_refused = matches!(role, Err(Error::Refused(_)));
+            if let Ok(Role::Standby { receiver, .. }) = &role {
+                let (roster, receiver) = (Arc::downgrade(&roster), Arc::downgrade(receiver));
+                tokio::spawn(watch(roster, start, server, receiver));
+            }
             roster.lock().record(start, server, role.map_err(|error| error.at(&place)));
             sleep(if is_refused { REFUSED_PAUSE } else { ROLL_CALL_PAUSE }).await;
             drop(turn);
         });
     }
+}
+
+/// Keeps reading a standby's settings, until it fails or the roster has dropped it. The next roll
+/// call reports a failure.
+async fn watch(roster: Weak<Mutex<Roster>>, start: Start, server: usize, receiver: Weak<Receiver>) {
+    loop {
+        sleep(WATCH_PAUSE).await;
+        let Some((roster, receiver)) = roster.upgrade().zip(receiver.upgrade()) else { return };
+        if in_time(receiver.has_flushed(0.into())).await.is_err() {
+            return roster.lock().forget(start, &(server, receiver));
+        }
+    }
+}
+
+/// How many names have `barrier` at every one of their `senders`, since any of those may be a copy's.
+fn count_by_name(senders: &[&Sender], barrier: Barrier) -> usize {
+    let mut names = BTreeSet::from_iter(senders.iter().map(|sender| sender.name));
+    for behind in senders.iter().filter(|sender| sender.flushed < barrier.position) {
+        names.remove(behind.name);
+    }
+    names.len()
 }
 
 fn senders_in(standing: &Row) -> Result<Vec<Sender<'_>>, Error> {
@@ -178,12 +213,10 @@ fn senders_in(standing: &Row) -> Result<Vec<Sender<'_>>, Error> {
     }
     let (names, starts) =
         (column(standing, "names")?, column::<Option<Start>>(standing, "starts")?);
-    let addresses = column::<Option<IpAddr>>(standing, "addresses")?;
     let flushed = column::<PgLsn>(standing, "flushed")?;
-    let rows = names.into_iter().zip(starts).zip(addresses).zip(flushed);
-    let senders = rows.filter_map(|(((name, start), address), flushed)| {
-        Some(Sender { name, start: start?, address, flushed })
-    });
+    let rows = names.into_iter().zip(starts).zip(flushed);
+    let senders =
+        rows.filter_map(|((name, start), flushed)| Some(Sender { name, start: start?, flushed }));
     Ok(senders.collect())
 }
 
@@ -193,6 +226,15 @@ fn no_majority(standbys: &str) -> Error {
          primary itself, name every server in the URL, or pass --primary-is-listed. If not, give each \
          server a name of its own, and list them in synchronous_standby_names, as in \
          'ANY 1 (first, second)'"
+    ))
+}
+
+fn too_few_named(named: usize, servers: usize) -> Error {
+    Error::Refused(format!(
+        "the URL names {named} of the {servers} servers that synchronous_standby_names implies, so a \
+         copy of a standby could confirm commits that a failover loses. Name every server in the URL. \
+         If workers cannot reach the standbys, see that each has fsync on and that no other server \
+         follows under its name, and pass --trust-standby-names"
     ))
 }
 

@@ -3,4 +3,5 @@
 pub(crate) mod durability;
 pub(crate) mod roll_call;
 pub(crate) mod roster;
+mod settings;
 pub(crate) mod standby_list;

@@ -5,12 +5,15 @@
 //!
 //! That holds only if it follows the primary directly. Any other name for its source may be a proxy's, or
 //! that of a server which relays the log. Such a standby is asked about each commit.
+//!
+//! Every answer also gives the standby's [settings](crate::standbys::settings), and is a refusal if they are unsafe.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 use tokio_postgres::types::{PgLsn, Type};
 use tokio_postgres::{Client, Row};
 
@@ -18,6 +21,7 @@ use crate::Error;
 use crate::connection::login::Connection;
 use crate::connection::parameters::{Parameters, Server};
 use crate::standbys::roster::{Role, Start};
+use crate::standbys::settings::{self, has_recovery_target, unsafe_settings};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -36,24 +40,47 @@ const SENDERS: &str = "select backend_start, name \
 /// A deposed primary's positions are also its heir's, on a later timeline.
 const LOG: &str = "select position, ('x' || left(pg_walfile_name(position), 8))::bit(32)::integer \
     from pg_logical_emit_message(true, 'leaseflow', '') position";
-const HAS_RECEIVED: &str = "select flushed_lsn >= $2 and received_tli = $3 \
-    from pg_stat_wal_receiver where pid = $1 and received_tli <= $3";
+const HAS_RECEIVED: &str = concat!(
+    "select flushed_lsn >= $2 and received_tli = $3, ",
+    unsafe_settings!(),
+    ", ",
+    has_recovery_target!(),
+    " from pg_stat_wal_receiver where pid = $1 and received_tli <= $3"
+);
 
 /// A standby's end of one replication connection, on the timeline of the primary that it was found with.
 pub(crate) struct Receiver {
     standby: Connection,
     pid: i32,
     timeline: i32,
+    /// When the last question was sent whose answer showed safe settings.
+    checked_at: Mutex<Option<Instant>>,
 }
 
 impl Receiver {
-    /// Fails once that connection has ended.
+    /// Fails once that connection has ended, or the standby's settings are unsafe.
     pub(crate) async fn has_flushed(&self, position: PgLsn) -> Result<bool, Error> {
-        let Self { standby, pid, timeline } = self;
+        let (Self { standby, pid, timeline, checked_at }, asked_at) = (self, Instant::now());
         let arguments =
             [(pid as _, Type::INT4), (&position as _, Type::PG_LSN), (timeline as _, Type::INT4)];
         let row = standby.client.query_typed(HAS_RECEIVED, &arguments).await?.pop();
-        Ok(row.ok_or_else(stray)?.try_get(0)?)
+        let row = row.ok_or_else(stray)?;
+        if let Some(fault) = settings::fault(row.try_get(1)?) {
+            return Err(Error::Refused(fault));
+        }
+        if row.try_get(2)? {
+            let fault =
+                "it has a recovery target, so its promotion would drop later commits; unset that";
+            return Err(Error::Refused(fault.to_owned()));
+        }
+        let mut checked_at = checked_at.lock();
+        *checked_at = checked_at.max(Some(asked_at));
+        Ok(row.try_get(0)?)
+    }
+
+    /// Whether the standby had safe settings at most `age` before `time`, or later.
+    pub(crate) fn was_safe_within(&self, age: Duration, time: Instant) -> bool {
+        self.checked_at.lock().is_some_and(|checked_at| time.duration_since(checked_at) <= age)
     }
 }
 
@@ -87,11 +114,11 @@ pub(crate) async fn ask(
     let name = senders.first().ok_or_else(unseen)?.try_get("name")?;
     let logged = primary.query_typed_one(LOG, &[]).await?;
     let (position, timeline): (PgLsn, i32) = (logged.try_get(0)?, logged.try_get(1)?);
-    let receiver = Receiver { standby: server, pid, timeline };
+    let receiver = Receiver { standby: server, pid, timeline, checked_at: Mutex::new(None) };
     while !receiver.has_flushed(position).await? {
         sleep(POLL_INTERVAL).await;
     }
-    Ok(Role::Standby { name, among, relayed: (!is_direct).then(|| receiver.into()) })
+    Ok(Role::Standby { name, among, receiver: receiver.into(), is_relayed: !is_direct })
 }
 
 fn stray() -> Error {

@@ -1,23 +1,23 @@
 //! Which of the primary's replication connections are its known standbys'.
 //!
 //! A copy of a standby has its name, and PostgreSQL counts both, though no failover asks the copy. So a
-//! name is not enough:
-//!
-//! - If the URL names all the shard's servers, a connection counts once a [roll call](crate::standbys::roll_call)
-//!   has shown that it is one of theirs.
-//! - If not, a name counts once all its connections have a commit, unless each has been seen at work beside an older one.
+//! name is not enough. A connection counts once a [roll call](crate::standbys::roll_call) has shown that
+//! it is of a server that the URL names, and for as long as that server keeps showing safe settings.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
+use tokio::time::Instant;
 use tokio_postgres::types::PgLsn;
 
 use crate::Error;
 use crate::standbys::roll_call::Receiver;
+
+/// A reload changes a standby's settings, and keeps its replication connection.
+const SETTINGS_AGE_MAX: Duration = Duration::from_secs(1);
 
 /// When a process began, by its server's clock, which tells it from every other there.
 pub(crate) type Start = SystemTime;
@@ -44,15 +44,13 @@ impl std::fmt::Debug for Rosters {
 #[derive(Clone, Copy)]
 pub(crate) struct Barrier {
     pub position: PgLsn,
-    /// No later than it was logged, by the primary's clock.
-    pub began: SystemTime,
+    pub sent_at: Instant,
 }
 
 /// The primary's end of one replication connection.
 pub(crate) struct Sender<'a> {
     pub name: &'a str,
     pub start: Start,
-    pub address: Option<IpAddr>,
     pub flushed: PgLsn,
 }
 
@@ -63,13 +61,14 @@ pub(crate) enum Role {
     Standby {
         name: String,
         among: Vec<Start>,
-        /// Set if it may get the log from another server, so that those may all be copies'.
-        relayed: Option<Arc<Receiver>>,
+        receiver: Arc<Receiver>,
+        /// Whether it may get the log from another server, so that those may all be copies'.
+        is_relayed: bool,
     },
 }
 
 /// A server's place in the URL, and where to ask it about a commit.
-pub(crate) type Relayed = (usize, Arc<Receiver>);
+pub(crate) type Contact = (usize, Arc<Receiver>);
 
 /// What roll calls have shown of one server.
 #[derive(Default)]
@@ -85,15 +84,11 @@ pub(crate) struct Roster {
     servers: usize,
     /// For each run of a primary, since a deposed one may be tried beside its heir, and each server.
     answers: BTreeMap<(Start, usize), Answer>,
-    copies: BTreeSet<Start>,
-    /// For each name, where its copies connect from, if that is not where its standby does.
-    copies_addresses: BTreeMap<String, BTreeSet<IpAddr>>,
 }
 
 impl Roster {
     fn new(servers: usize) -> Self {
-        let (answers, copies_addresses) = Default::default();
-        Self { servers, answers, copies: BTreeSet::new(), copies_addresses }
+        Self { servers, answers: BTreeMap::new() }
     }
 
     /// `None` while another roll call of `server` has it.
@@ -111,10 +106,10 @@ impl Roster {
         answer.failure = outcome.map(|role| answer.role = Some(role)).err();
     }
 
-    /// For one that has failed to answer. It needs another roll call, unless it has had one since.
-    pub(crate) fn forget(&mut self, primary: Start, (server, receiver): &Relayed) {
+    /// For a standby that has failed to answer, or shown unsafe settings. It needs another roll call, unless it has had one since.
+    pub(crate) fn forget(&mut self, primary: Start, (server, receiver): &Contact) {
         self.answers.entry((primary, *server)).or_default().role.take_if(|role| {
-            matches!(role, Role::Standby { relayed: Some(own), .. } if Arc::ptr_eq(own, receiver))
+            matches!(role, Role::Standby { receiver: own, .. } if Arc::ptr_eq(own, receiver))
         });
     }
 
@@ -131,15 +126,17 @@ impl Roster {
         primary: Start,
         senders: &[Sender],
         barrier: Barrier,
-    ) -> (usize, Vec<Relayed>) {
+    ) -> (usize, Vec<Contact>) {
         let has_it = |start: &Start| {
             senders
                 .iter()
                 .any(|sender| sender.start == *start && sender.flushed >= barrier.position)
         };
         let names = self.roles(primary).enumerate().filter_map(|(server, role)| match role? {
-            Role::Standby { name, among, relayed } if among.iter().all(has_it) => {
-                Some((name, relayed.clone().map(|receiver| (server, receiver))))
+            Role::Standby { name, among, receiver, is_relayed } if among.iter().all(has_it) => {
+                let is_checked = receiver.was_safe_within(SETTINGS_AGE_MAX, barrier.sent_at);
+                let relayed = is_relayed.then(|| (server, receiver.clone()));
+                (*is_relayed || is_checked).then_some((name, relayed))
             }
             _ => None,
         });
@@ -155,18 +152,6 @@ impl Roster {
             Some(Role::Standby { name: own, .. }) => own != name,
             None => false,
         })
-    }
-
-    /// How many names have `barrier` at all of their `senders`, and have one that is no copy.
-    /// The rest must have it too, since a standby that connects after its copy is taken for one.
-    pub(crate) fn count_unnamed(&mut self, senders: &[&Sender], barrier: Barrier) -> usize {
-        self.note_copies(senders, barrier);
-        let originals = senders.iter().filter(|sender| !self.is_copy(sender));
-        let mut names = BTreeSet::from_iter(originals.map(|sender| sender.name));
-        for behind in senders.iter().filter(|sender| sender.flushed < barrier.position) {
-            names.remove(behind.name);
-        }
-        names.len()
     }
 
     /// The servers whose answer could make one more of `senders` count.
@@ -185,47 +170,9 @@ impl Roster {
         if senders.iter().all(|sender| known.contains(&sender.name)) { Vec::new() } else { servers }
     }
 
-    /// Why some of `senders` may not count.
-    pub(crate) fn doubts(&self, primary: Start, senders: &[Sender]) -> Vec<String> {
-        let copies = senders.iter().filter(|sender| self.is_copy(sender)).map(|Sender { name, .. }| {
-            format!("a second server follows as {name}; if it has replaced the first, restart the workers")
-        });
-        self.answers(primary)
-            .filter_map(|answer| Some(answer?.failure.as_ref()?.to_string()))
-            .chain(copies)
-            .collect()
-    }
-
-    /// A standby has one connection at a time, though the primary may not know that its last is dead.
-    /// So the older must have something that was logged after the newer began.
-    fn note_copies(&mut self, senders: &[&Sender], barrier: Barrier) {
-        for newer in senders.iter().filter(|sender| sender.start < barrier.began) {
-            let is_original = |older: &&&Sender| {
-                older.name == newer.name
-                    && older.start < newer.start
-                    && older.flushed >= barrier.position
-                    && !self.is_copy(older)
-            };
-            let Some(older) = senders.iter().find(is_original) else { continue };
-            if self.copies.insert(newer.start) {
-                let name = newer.name;
-                tracing::warn!(
-                    "two servers follow PostgreSQL's primary as {name}; the second cannot stand in for the first"
-                );
-            }
-            if newer.address != older.address {
-                self.copies_addresses
-                    .entry(newer.name.to_owned())
-                    .or_default()
-                    .extend(newer.address);
-            }
-        }
-    }
-
-    fn is_copy(&self, sender: &Sender) -> bool {
-        let addresses = self.copies_addresses.get(sender.name).zip(sender.address);
-        self.copies.contains(&sender.start)
-            || addresses.is_some_and(|(addresses, address)| addresses.contains(&address))
+    /// Why some servers do not count.
+    pub(crate) fn doubts(&self, primary: Start) -> impl Iterator<Item = String> {
+        self.answers(primary).filter_map(|answer| Some(answer?.failure.as_ref()?.to_string()))
     }
 
     fn roles(&self, primary: Start) -> impl Iterator<Item = Option<&Role>> {
@@ -234,50 +181,5 @@ impl Roster {
 
     fn answers(&self, primary: Start) -> impl Iterator<Item = Option<&Answer>> {
         (0..self.servers).map(move |server| self.answers.get(&(primary, server)))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::time::Duration;
-
-    use super::*;
-
-    /// The clock and the log are both at `now`. Each sender is its start, its host and what it has.
-    fn count(roster: &mut Roster, now: u64, senders: &[(u64, u8, u64)]) -> usize {
-        let time = |seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
-        let senders = Vec::from_iter(senders.iter().map(|&(start, host, flushed)| Sender {
-            name: "b",
-            start: time(start),
-            address: Some([10, 0, 0, host].into()),
-            flushed: flushed.into(),
-        }));
-        let barrier = Barrier { position: now.into(), began: time(now) };
-        roster.count_unnamed(&Vec::from_iter(&senders), barrier)
-    }
-
-    #[test]
-    fn a_copy_is_known_by_its_address_though_it_connects_again_or_first() {
-        let roster = &mut Roster::new(1);
-        assert_eq!(count(roster, 10, &[(1, 1, 10), (2, 2, 10)]), 1);
-        assert_eq!(count(roster, 20, &[(15, 2, 20)]), 0);
-        assert_eq!(count(roster, 30, &[(15, 2, 30), (25, 1, 20)]), 0);
-        assert_eq!(count(roster, 40, &[(25, 1, 40)]), 1);
-    }
-
-    /// After a restart of the primary, either may connect first.
-    #[test]
-    fn a_copy_that_is_older_than_its_standby_does_not_answer_for_both() {
-        let roster = &mut Roster::new(1);
-        assert_eq!(count(roster, 10, &[(1, 2, 10), (2, 1, 5)]), 0);
-        assert_eq!(count(roster, 10, &[(1, 2, 10), (2, 1, 10)]), 1);
-    }
-
-    #[test]
-    fn a_standby_whose_dead_connection_lingers_is_no_copy() {
-        let roster = &mut Roster::new(1);
-        assert_eq!(count(roster, 10, &[(1, 1, 10), (11, 2, 10)]), 1);
-        assert_eq!(count(roster, 20, &[(1, 1, 10), (11, 2, 20)]), 0);
-        assert_eq!(count(roster, 30, &[(11, 2, 30)]), 1);
     }
 }

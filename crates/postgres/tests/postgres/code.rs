@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use leaseflow_contract::insist;
-use leaseflow_postgres::{Config, PostgresStore};
+use leaseflow_postgres::PostgresStore;
 use leaseflow_protocol::Value;
 use leaseflow_protocol::membership::{DeploymentId, Note};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
@@ -12,7 +12,7 @@ use tokio::io::copy;
 use tokio::net::{TcpListener, TcpStream};
 use tokio_util::io::InspectReader;
 
-use crate::servers::{Servers, open};
+use crate::servers::{Servers, open, trusting_names};
 
 const CODE_BYTES: usize = 512 << 10;
 
@@ -56,7 +56,7 @@ async fn a_worker_that_connects_fetches_no_code_that_it_did_not_ask_for() {
         deploy(&store, nonce, None).await;
     }
     let (url, sent) = metered(&servers).await;
-    let newcomer = open(&Config::new(vec![url])).await.unwrap();
+    let newcomer = open(&trusting_names(vec![url])).await.unwrap();
     insist(&newcomer, Request::Meta(MetaRequest::View)).await;
     let sent_bytes = sent.load(Ordering::Relaxed);
     assert!(sent_bytes < CODE_BYTES, "it was sent {sent_bytes} bytes");

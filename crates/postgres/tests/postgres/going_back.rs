@@ -13,7 +13,7 @@ use leaseflow_protocol::store::{
 use leaseflow_protocol::{AfterImage, Key, Record, Tenure, Version};
 use tempfile::NamedTempFile;
 
-use crate::servers::{Servers, append, claim, in_reply, keys, open, records};
+use crate::servers::{Servers, append, claim, in_reply, keys, open, records, trusting_names};
 
 fn run(program: &str, arguments: &[&str]) -> String {
     let output = Command::new(find_program(program).unwrap()).args(arguments).output().unwrap();
@@ -37,7 +37,7 @@ pub(crate) fn restore(url: &str, dump: &str) {
 
 /// However crowded the machine, it takes no shard for silent.
 pub(crate) fn worker_config(urls: &[&str]) -> Config {
-    let config = Config::new(urls.iter().copied().map(String::from).collect());
+    let config = trusting_names(urls.iter().copied().map(String::from).collect());
     Config { is_bound_to_incarnation: true, patience: Duration::from_secs(3600), ..config }
 }
 

@@ -12,22 +12,33 @@ use leaseflow_protocol::Tenure;
 use leaseflow_protocol::expiry::sheltered;
 use leaseflow_protocol::store::{MetaRequest, Request};
 
-use crate::servers::{Servers, append, claim, open, until};
+use crate::going_back::{dump, restore, worker_config};
+use crate::servers::{Servers, append, claim, connect, create, open, until};
 
 const ALL_VALUES: &str =
     "select string_agg(concat(key, '=', value), ' ' order by key) from leaseflow.lagging_values";
 
+/// Each with its unsafe value, and its default.
+const RELOADED_SETTINGS: [(&str, &str, &str); 4] = [
+    ("fsync", "off", "on"),
+    ("full_page_writes", "off", "on"),
+    ("zero_damaged_pages", "on", "off"),
+    ("ignore_checksum_failure", "on", "off"),
+];
+
 pub(crate) async fn assert_refused(config: &Config, reason: &str) {
-    let refusal = open(config).await.err().expect("it should have been refused");
+    let refusal = connect(config).await.err().expect("it should have been refused");
     assert!(refusal.contains(reason), "{refusal}");
 }
 
 #[tokio::test]
 async fn weak_settings_are_refused_unless_accepted() {
     let servers = Servers::start().await;
-    servers.set("fsync", "off").await;
-    assert_refused(&servers.config(), "fsync").await;
-    servers.set("fsync", "on").await;
+    for (name, unsafe_value, default) in RELOADED_SETTINGS {
+        servers.set(name, unsafe_value).await;
+        assert_refused(&servers.config(), &format!("{name} is {unsafe_value}")).await;
+        servers.set(name, default).await;
+    }
     servers.set("synchronous_standby_names", "").await;
     assert_refused(&servers.config(), "synchronous_standby_names").await;
 
@@ -120,6 +131,7 @@ async fn others_refusals_are_not_the_shards_while_its_primary_may_come_back() {
 #[tokio::test]
 async fn with_root_certificates_only_a_server_that_they_vouch_for_is_used() {
     let servers = Servers::start().await;
+    servers.open().await;
     let primary = servers.primary();
     let trusting = |name: &str, pem: String| {
         fs::write(primary.dir.join(name), pem).unwrap();
@@ -156,9 +168,53 @@ async fn with_root_certificates_only_a_server_that_they_vouch_for_is_used() {
 async fn workers_that_start_together_make_one_cluster() {
     let servers = Servers::start().await;
     let config = Config::new(vec![servers.shard().url(), servers.database("second").await]);
-    let stores = join_all((0..8).map(|_| open(&config))).await;
-    let ids: Vec<_> = stores.into_iter().map(|store| store.unwrap().cluster_id()).collect();
+    let created = join_all((0..8).map(|_| create(&config))).await;
+    let stores = join_all((0..8).map(|_| connect(&config))).await;
+    let opened = stores.into_iter().map(|store| store.map(|store| store.cluster_id()));
+    let ids: Vec<_> = created.into_iter().chain(opened).map(Result::unwrap).collect();
     assert!(ids.iter().all(|id| *id == ids[0]), "{ids:?}");
+}
+
+#[tokio::test]
+async fn an_emptied_shard_is_never_taken_for_a_new_one() {
+    let servers = Servers::start().await;
+    let urls = vec![servers.database("first").await, servers.database("second").await];
+    let config = Config::new(urls.clone());
+    assert_refused(&config, "--create").await;
+    let id = create(&config).await.unwrap();
+
+    // This is also what a creation leaves that is cut short.
+    restore(&urls[1], "");
+    assert_refused(&config, "shard 1: it has no Leaseflow tables").await;
+    assert_eq!(create(&config).await, Ok(id));
+    let store = connect(&config).await.unwrap();
+    insist(&store, Request::Meta(MetaRequest::Resign(Tenure(1)))).await;
+    assert!(create(&config).await.unwrap_err().contains("start workers without --create"));
+
+    for (index, url) in urls.iter().enumerate() {
+        let saved = dump(url);
+        restore(url, "");
+        assert_refused(&config, &format!("shard {index}: it has no Leaseflow tables")).await;
+        let refusal = create(&config).await.unwrap_err();
+        assert!(refusal.contains(&format!("shard {index} has no Leaseflow tables")), "{refusal}");
+        restore(url, &saved);
+    }
+
+    urls.iter().for_each(|url| restore(url, ""));
+    assert_refused(&config, "no Leaseflow tables").await;
+    let under_its_old_id = Config { cluster_id: Some(id), ..config.clone() };
+    assert!(create(&under_its_old_id).await.unwrap_err().contains("leave out --cluster-id"));
+    assert_ne!(create(&config).await.unwrap(), id);
+    assert_refused(&under_its_old_id, "another cluster").await;
+}
+
+#[tokio::test]
+async fn an_unlogged_table_is_refused() {
+    let servers = Servers::start().await;
+    servers.open().await;
+    servers.primary().sql("alter table leaseflow.records set unlogged").await.unwrap();
+    let config = worker_config(&[&servers.shard().url()]);
+    assert_refused(&config, "alter table leaseflow.records set logged").await;
 }
 
 #[tokio::test]

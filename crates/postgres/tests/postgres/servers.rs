@@ -95,19 +95,48 @@ impl Servers {
 
     /// Returns once new sessions have the setting.
     pub(crate) async fn set(&self, name: &str, value: &str) {
-        let primary = self.primary();
-        primary.sql(&format!("alter system set {name} = '{value}'")).await.unwrap();
-        primary.sql("select pg_reload_conf()").await.unwrap();
-        until(primary, &format!("select 1 where current_setting('{name}') = '{value}'")).await;
+        set_at(self.primary(), name, value).await;
     }
 }
 
-/// Tries as a worker would, and gives the reason if it is refused.
+/// Returns once new sessions of `server` have the setting.
+pub(crate) async fn set_at(server: &Node, name: &str, value: &str) {
+    server.sql(&format!("alter system set {name} = '{value}'")).await.unwrap();
+    server.sql("select pg_reload_conf()").await.unwrap();
+    until(server, &format!("select 1 where current_setting('{name}') = '{value}'")).await;
+}
+
+/// For URLs that need not name their standbys.
+pub(crate) fn trusting_names(urls: Vec<String>) -> Config {
+    Config { trusts_standby_names: true, ..Config::new(urls) }
+}
+
+/// Like [`connect`], after [`create`] if the databases have no tables.
 pub(crate) async fn open(config: &Config) -> Result<PostgresStore, String> {
+    match connect(config).await {
+        Err(reason) if reason.contains("--create") => create(config).await?,
+        connected => return connected,
+    };
+    connect(config).await
+}
+
+/// Tries as `worker --create` would, and gives the reason if it is refused.
+pub(crate) async fn create(config: &Config) -> Result<u64, String> {
+    until_answered(|| PostgresStore::create(config)).await
+}
+
+/// Tries as a worker would, and gives the reason if it is refused.
+pub(crate) async fn connect(config: &Config) -> Result<PostgresStore, String> {
+    until_answered(|| PostgresStore::connect(config)).await
+}
+
+async fn until_answered<T, Attempt: Future<Output = Result<T, Error>>>(
+    attempt: impl Fn() -> Attempt,
+) -> Result<T, String> {
     let deadline = Instant::now() + PATIENCE;
     loop {
-        match PostgresStore::connect(config).await {
-            Ok(store) => return Ok(store),
+        match attempt().await {
+            Ok(value) => return Ok(value),
             Err(Error::Refused(reason)) => return Err(reason),
             Err(Error::Unavailable(reason)) => assert!(Instant::now() < deadline, "{reason}"),
         }

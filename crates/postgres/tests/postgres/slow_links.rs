@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::going_back::worker_config;
 use crate::one_shard::two_shards;
-use crate::servers::{PATIENCE, Servers, append, open};
+use crate::servers::{PATIENCE, Servers, append, open, trusting_names};
 
 /// More than the sockets between can hold, so that the server's own timeout is met too.
 const ENTRY_BYTES: usize = 16 << 20;
@@ -63,7 +63,7 @@ async fn a_large_entry_is_appended_and_read_back_over_a_slow_link() {
     let servers = Servers::start().await;
     let address = narrow_way_to(servers.primary().peer_address).await;
     let url = format!("postgres://postgres@{address}/postgres");
-    let store = open(&Config::new(vec![url])).await.unwrap();
+    let store = open(&trusting_names(vec![url])).await.unwrap();
     let entry = vec![0; ENTRY_BYTES].into();
     soon(&store, JournalRequest::Append { sequence: Sequence(1), entry }).await;
     assert!(store.journal_progress() > 0);

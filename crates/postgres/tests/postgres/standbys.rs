@@ -1,17 +1,20 @@
 //! Which of the servers that follow a primary count as its standbys.
 
 use std::fs;
+use std::time::Duration;
 
 use leaseflow_cluster::Node;
 use leaseflow_contract::insist;
 use leaseflow_harness::Shard;
 use leaseflow_postgres::{Config, PostgresStore};
 use leaseflow_protocol::store::Store;
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::time::sleep;
 
 use crate::durability::attach_as;
 use crate::moves::tunnel_to;
 use crate::opening::assert_refused;
-use crate::servers::{Servers, WAITING, append, open, until};
+use crate::servers::{Servers, WAITING, append, open, set_at, trusting_names, until};
 
 /// A server of the second shard, made anew from the first's primary, which it follows as `name`.
 async fn stranger<'a>(servers: &'a Servers, name: &str) -> &'a Node {
@@ -190,27 +193,28 @@ async fn a_copy_that_stays_with_a_deposed_primary_confirms_nothing() {
 }
 
 #[tokio::test]
-async fn a_copy_that_was_seen_beside_a_standby_confirms_nothing_though_the_url_names_neither() {
+async fn a_trusted_name_has_only_what_all_its_connections_have() {
     let servers = Servers::for_shards(2).await;
     let standbys: Vec<_> = servers.shard().standbys().collect();
-    let store = open(&Config::new(vec![servers.primary().url.clone()])).await.unwrap();
+    let store = open(&trusting_names(vec![servers.primary().url.clone()])).await.unwrap();
     standbys[1].kill().unwrap();
     stranger(&servers, &standbys[0].name).await;
     until_following(&servers, 2).await;
     insist(&store, append(1)).await;
-    standbys[0].kill().unwrap();
-    until_following(&servers, 1).await;
-    assert_confirms_nothing(&servers, &store).await;
-
-    standbys[0].start().await.unwrap();
+    let receiver = standbys[0].sql("select pid from pg_stat_wal_receiver").await.unwrap().unwrap();
+    let receiver = Pid::from_raw(receiver.parse().unwrap()).unwrap();
+    kill_process(receiver, Signal::STOP).unwrap();
+    let replies = [store.call(append(2)).await, store.call(append(2)).await];
+    kill_process(receiver, Signal::CONT).unwrap();
+    assert!(replies.iter().all(Result::is_err), "{replies:?}");
     insist(&store, append(2)).await;
 }
 
-/// That the primary shows just the same in the next test is why that one fails.
+/// To the primary, that looks just like a copy that comes while its standby is away.
 #[tokio::test]
 async fn a_standby_that_comes_back_alone_counts_though_the_url_names_no_standbys() {
     let servers = Servers::start().await;
-    let store = open(&Config::new(vec![servers.primary().url.clone()])).await.unwrap();
+    let store = open(&trusting_names(vec![servers.primary().url.clone()])).await.unwrap();
     insist(&store, append(1)).await;
     let away = servers.shard().standbys().next().unwrap();
     servers.shard().detach_standbys().await.unwrap();
@@ -220,19 +224,82 @@ async fn a_standby_that_comes_back_alone_counts_though_the_url_names_no_standbys
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn a_failover_loses_nothing_that_a_copy_has_confirmed_though_the_url_names_no_standbys() {
+async fn a_url_that_lacks_a_standby_is_refused_before_a_copy_can_confirm_anything() {
     let servers = Servers::for_shards(2).await;
-    let store = open(&Config::new(vec![servers.primary().url.clone()])).await.unwrap();
-    insist(&store, append(1)).await;
-    let away = servers.shard().standbys().next().unwrap();
+    servers.open().await;
+    let (primary, away) = (servers.primary(), servers.shard().standbys().next().unwrap());
     servers.shard().detach_standbys().await.unwrap();
     stranger(&servers, &away.name).await;
     until_following(&servers, 1).await;
+    for (others, named) in [(String::new(), 1), (format!("{},", away.peer_address), 2)] {
+        let config = Config::new(vec![primary.url.replace('@', &format!("@{others}"))]);
+        assert_refused(&config, &format!("names {named} of the 3 servers")).await;
+    }
+}
+
+#[tokio::test]
+async fn a_standby_whose_fsync_is_turned_off_stops_counting_within_a_second() {
+    let servers = Servers::start().await;
+    let store = servers.connected(&append(1)).await;
+    let trusting = open(&trusting_names(vec![servers.shard().url()])).await.unwrap();
+    insist(&trusting, append(1)).await;
+    let standbys: Vec<_> = servers.shard().standbys().collect();
+    for standby in &standbys {
+        set_at(standby, "fsync", "off").await;
+    }
+    sleep(Duration::from_secs(1)).await;
+    for store in [&store, &trusting] {
+        let complaint = assert_confirms_nothing(&servers, store).await;
+        assert!(complaint.contains("fsync is off"), "{complaint}");
+    }
+    let error = PostgresStore::connect(&servers.config()).await.err().unwrap();
+    assert!(error.to_string().contains("fsync is off"), "{error}");
+
+    set_at(standbys[1], "fsync", "on").await;
     insist(&store, append(2)).await;
-    let heir = servers.shard().fail_over().await.unwrap();
-    let last = heir.sql("select last from leaseflow.journals").await.unwrap().unwrap();
-    assert!(last == "2", "known issue: only the copy had the second entry");
+}
+
+/// Its receiver goes on, so the primary sees no change.
+#[tokio::test]
+async fn a_standby_whose_settings_cannot_be_read_stops_counting_within_a_second() {
+    let servers = Servers::start().await;
+    let standbys: Vec<_> = servers.shard().standbys().collect();
+    standbys[1].kill().unwrap();
+    let store = servers.connected(&append(1)).await;
+    let find = "select string_agg(pid::text, ' ') from pg_stat_activity \
+        where application_name = 'leaseflow'";
+    let backends = standbys[0].sql(find).await.unwrap().unwrap();
+    let signal_all = |signal| {
+        for pid in backends.split(' ') {
+            kill_process(Pid::from_raw(pid.parse().unwrap()).unwrap(), signal).ok();
+        }
+    };
+    signal_all(Signal::STOP);
+    set_at(standbys[0], "fsync", "off").await;
+    sleep(Duration::from_secs(1)).await;
+    let reply = store.call(append(2)).await;
+    signal_all(Signal::CONT);
+    assert!(reply.is_err(), "{reply:?}");
+}
+
+#[tokio::test]
+async fn a_standby_that_restarts_with_unsafe_settings_does_not_count() {
+    let servers = Servers::start().await;
+    let standbys: Vec<_> = servers.shard().standbys().collect();
+    let store = servers.connected(&append(1)).await;
+    for (standby, setting) in
+        standbys.iter().zip(["data_sync_retry = on", "recovery_target_name = x"])
+    {
+        standby.sql(&format!("alter system set {setting}")).await.unwrap();
+        standby.kill().unwrap();
+        standby.start().await.unwrap();
+        while standby.sql("select").await.is_err() {}
+        until(standby, "select 1 from pg_stat_wal_receiver where status = 'streaming'").await;
+    }
+    until_following(&servers, 2).await;
+    let complaint = assert_confirms_nothing(&servers, &store).await;
+    assert!(complaint.contains("data_sync_retry is on"), "{complaint}");
+    assert!(complaint.contains("a recovery target"), "{complaint}");
 }
 
 #[tokio::test]
@@ -254,19 +321,24 @@ async fn a_standby_that_is_replaced_counts_in_its_place_and_elsewhere_once_the_u
 
 /// Some tools list only the standby that they would promote.
 #[tokio::test]
-async fn a_standby_outside_the_url_counts_under_a_name_that_none_of_its_servers_has() {
+async fn a_standby_outside_the_url_counts_only_if_names_are_trusted() {
     let servers = Servers::for_shards(2).await;
     stranger(&servers, "fourth").await;
     servers.set("synchronous_standby_names", "fourth").await;
-    insist(&servers.open().await, append(1)).await;
+    let trusting = open(&trusting_names(vec![servers.shard().url()])).await.unwrap();
+    insist(&trusting, append(1)).await;
+    assert!(PostgresStore::connect(&servers.config()).await.is_err());
 }
 
 #[tokio::test]
-async fn a_url_may_name_as_many_proxies_for_the_primary_as_there_are_servers() {
+async fn proxies_for_the_primary_do_not_pass_for_its_standbys() {
     let servers = Servers::start().await;
     let (proxy, _switch) = tunnel_to(servers.primary().peer_address).await;
     let others = format!("@{},127.0.0.1:1,", servers.primary().peer_address);
-    insist(&open(&Config::new(vec![proxy.replace('@', &others)])).await.unwrap(), append(1)).await;
+    let urls = vec![proxy.replace('@', &others)];
+    insist(&open(&trusting_names(urls.clone())).await.unwrap(), append(1)).await;
+    let error = PostgresStore::connect(&Config::new(urls)).await.err().unwrap();
+    assert!(error.to_string().contains("--trust-standby-names"), "{error}");
 }
 
 /// As CloudNativePG sets it up: no server's `cluster_name` is in the list, and the primary is.
@@ -280,7 +352,7 @@ async fn a_list_may_have_the_primary_under_a_name_that_it_does_not_know() {
     servers.set("synchronous_standby_names", r#"ANY 1 ("db-2","db-3","db-1")"#).await;
     until_following(&servers, 2).await;
     let store = servers.connected(&append(1)).await;
-    let service = Config::new(vec![servers.primary().url.clone()]);
+    let service = trusting_names(vec![servers.primary().url.clone()]);
     assert_refused(&service, "--primary-is-listed").await;
     let service = Config { is_primary_listed: true, ..service };
     open(&service).await.unwrap();

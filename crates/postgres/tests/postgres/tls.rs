@@ -7,7 +7,7 @@ use std::process::Command;
 use leaseflow_cluster::postgres::find_program;
 use leaseflow_postgres::{Config, Error, PostgresStore};
 
-use crate::servers::{Servers, open};
+use crate::servers::{Servers, open, trusting_names};
 
 const AUTHORITY: &str = "basicConstraints=critical,CA:TRUE";
 const LOCALHOST: &str = "subjectAltName=DNS:localhost";
@@ -78,7 +78,7 @@ impl Lab {
 
     /// Gives the worker's refusal, if there is one, where libpq is no guide.
     async fn refusal(&self, host: &str, query: &str) -> Option<String> {
-        open(&Config::new(vec![self.url("postgres", host, query)])).await.err()
+        open(&trusting_names(vec![self.url("postgres", host, query)])).await.err()
     }
 
     /// Gives the worker's refusal, if there is one, and checks that `psql` agrees.
@@ -86,7 +86,7 @@ impl Lab {
         let url = self.url(user, host, query);
         let mut psql = Command::new(find_program("psql").unwrap());
         let theirs = psql.args(["-Xw", "--command=select", &url]).output().unwrap();
-        let refusal = open(&Config::new(vec![url])).await.err();
+        let refusal = open(&trusting_names(vec![url])).await.err();
         assert_eq!(refusal.is_none(), theirs.status.success(), "{query}: {refusal:?}, {theirs:?}");
         refusal
     }
@@ -206,13 +206,14 @@ async fn a_key_that_is_only_for_signing_certificates_is_no_servers() {
 #[tokio::test]
 async fn authorities_that_are_given_are_heeded_under_any_mode() {
     let lab = Lab::start().await;
+    lab.0.open().await;
     lab.show("elsewhere", Some("root"), &[], 30).await;
     for mode in ["disable", "allow", "prefer", "require", "verify-ca", "verify-full"] {
         for root in [lab.path("root.crt"), lab.path("root.key"), String::new(), "system".into()] {
             let urls = vec![format!("{}?sslmode={mode}", lab.0.primary().url)];
             let defaults = [("sslrootcert".to_owned(), root.clone())].into();
             let error =
-                PostgresStore::connect(&Config { defaults, ..Config::new(urls) }).await.err();
+                PostgresStore::connect(&Config { defaults, ..trusting_names(urls) }).await.err();
             assert!(matches!(error, Some(Error::Refused(_))), "{mode} {root}: {error:?}");
         }
     }
@@ -278,7 +279,7 @@ async fn certificates_and_keys_may_begin_with_a_byte_order_mark() {
 async fn a_secured_worker_verifies_a_server_that_is_not_named_as_loopback_unless_told_otherwise() {
     let lab = Lab::start().await;
     let refusal = async |host, query| {
-        let config = Config::new(vec![lab.url("postgres", host, query)]);
+        let config = trusting_names(vec![lab.url("postgres", host, query)]);
         open(&Config { is_secured: true, ..config }).await.err()
     };
     // Only the resolver knows that this is loopback.

@@ -5,7 +5,7 @@ mod waiting;
 
 use std::pin::pin;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use leaseflow_worker::{Config, Worker};
 
 use crate::process::stop_requested;
@@ -24,6 +24,16 @@ pub(crate) struct Args {
 pub(crate) async fn run(Args { mut config, store, node }: Args) -> Result<()> {
     let (mut stop, _lock) = (pin!(stop_requested()?), node.lock()?);
     config.transport = node.transport(&[config.listen, config.peer_listen])?;
+    if store.create {
+        let cluster = tokio::select! {
+            created = waiting::keep_trying(|| store.create(&config.transport)) => created?,
+            () = &mut stop => bail!("stopped before the cluster was created; run this again"),
+        };
+        eprintln!(
+            "created cluster {cluster}; start workers without --create, and with --cluster-id {cluster}"
+        );
+        return Ok(());
+    }
     let mut opened = tokio::select! {
         opened = waiting::connect(&store, &config) => opened?,
         () = &mut stop => return Ok(()),

@@ -42,7 +42,7 @@ impl Opened {
         match self {
             Self::BuiltIn(client) => client.successor().await.map(Self::BuiltIn),
             Self::Postgres(store, config) => {
-                // Or a database that has been emptied for a restore would be made a new cluster.
+                // Or it would follow its URLs to a cluster that was created in this one's place.
                 let cluster_id = Some(store.cluster_id());
                 let predecessor = store.incarnation();
                 let config =
@@ -66,10 +66,18 @@ pub(super) struct Args {
     /// gives a password, and PGSSLROOTCERT the authorities to trust.
     #[arg(long = "store", value_name = "URL", conflicts_with = "stores")]
     urls: Vec<String>,
+    /// Make the tables of a new cluster in PostgreSQL, and exit. Do this once, with every
+    /// shard's URL.
+    #[arg(long, conflicts_with_all = ["stores", "drill"])]
+    pub(super) create: bool,
     /// Use a PostgreSQL that lacks fsync or synchronous standbys. Its crash or
     /// failover may then lose acknowledged commits, and break every other promise.
     #[arg(long, conflicts_with = "stores")]
     accept_weaker_durability: bool,
+    /// Count a PostgreSQL standby that its URL does not name, unchecked. A failover may then
+    /// lose commits if a copy follows under that standby's name, or if it has fsync off.
+    #[arg(long, conflicts_with = "stores")]
+    trust_standby_names: bool,
     /// One of the names in synchronous_standby_names is the primary's own, though it is not
     /// its cluster_name. Needed only if a URL does not name all of its shard's servers.
     #[arg(long, conflicts_with = "stores")]
@@ -100,6 +108,15 @@ impl Args {
         }
     }
 
+    /// Tries once to make a new cluster in PostgreSQL. Only the inner error may pass by itself.
+    pub(super) async fn create(
+        &self,
+        transport: &Transport,
+    ) -> Result<Result<ClusterId, Unavailable>> {
+        let created = PostgresStore::create(&self.postgres_config(transport)?).await;
+        fail_if_refused(created.map(ClusterId))
+    }
+
     /// What a worker that cannot reach the store tells its clients.
     pub(super) fn awaited(&self) -> String {
         if self.urls.is_empty() {
@@ -122,11 +139,12 @@ impl Args {
         Ok(Ok(Opened::BuiltIn(store.bound_to_incarnation())))
     }
 
-    async fn open_postgres(&self, transport: &Transport) -> Result<Result<Opened, Unavailable>> {
+    fn postgres_config(&self, transport: &Transport) -> Result<leaseflow_postgres::Config> {
         let mut config = leaseflow_postgres::Config::new(self.urls.clone());
         config.defaults = defaults_from_environment()?;
         config.is_secured = transport.is_secured();
         config.is_primary_listed = self.primary_is_listed;
+        config.trusts_standby_names = self.trust_standby_names;
         config.rosters = self.rosters.clone();
         config.is_drill = self.drill;
         config.cluster_id = self.cluster_id.map(|cluster| cluster.0);
@@ -135,14 +153,22 @@ impl Args {
         if self.accept_weaker_durability {
             config.durability = Durability::AsConfigured;
         }
-        match PostgresStore::connect(&config).await {
-            Ok(store) => {
-                let cluster = ClusterId(store.cluster_id());
-                tracing::info!("PostgreSQL has cluster {cluster}");
-                Ok(Ok(Opened::Postgres(store.into(), config)))
-            }
-            Err(Error::Unavailable(reason)) => Ok(Err(Unavailable(reason))),
-            Err(Error::Refused(reason)) => bail!(reason),
-        }
+        Ok(config)
+    }
+
+    async fn open_postgres(&self, transport: &Transport) -> Result<Result<Opened, Unavailable>> {
+        let config = self.postgres_config(transport)?;
+        fail_if_refused(PostgresStore::connect(&config).await.map(|store| {
+            tracing::info!("PostgreSQL has cluster {}", ClusterId(store.cluster_id()));
+            Opened::Postgres(store.into(), config)
+        }))
+    }
+}
+
+fn fail_if_refused<T>(outcome: Result<T, Error>) -> Result<Result<T, Unavailable>> {
+    match outcome {
+        Ok(value) => Ok(Ok(value)),
+        Err(Error::Unavailable(reason)) => Ok(Err(Unavailable(reason))),
+        Err(Error::Refused(reason)) => bail!(reason),
     }
 }

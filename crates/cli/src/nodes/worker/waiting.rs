@@ -11,7 +11,7 @@ use axum::http::header::CONNECTION;
 use axum::routing::get;
 use axum::{Json, Router};
 use leaseflow_net::access::serve;
-use leaseflow_net::tls::Transport;
+use leaseflow_protocol::store::Unavailable;
 use leaseflow_worker::{Config, Worker};
 use serde_json::json;
 use tokio::net::TcpListener;
@@ -32,18 +32,21 @@ pub(super) async fn connect(store: &Args, config: &Config) -> Result<Opened> {
     let discreet = || "waiting for the store; the worker's log says why".to_owned();
     let router = router(if transport.is_secured() { discreet() } else { store.awaited() });
     tokio::select! {
-        opened = keep_trying(store, transport) => opened,
+        opened = keep_trying(|| store.open(transport)) => opened,
         () = serve(listener, transport.clone(), router) => Err(anyhow!("{listen} closed")),
     }
 }
 
-async fn keep_trying(store: &Args, transport: &Transport) -> Result<Opened> {
+/// Repeats `attempt` while the store is unavailable, and logs each new reason.
+pub(super) async fn keep_trying<T, Attempt: Future<Output = Result<Result<T, Unavailable>>>>(
+    attempt: impl Fn() -> Attempt,
+) -> Result<T> {
     let (mut pause, mut reported) = (PAUSE_FIRST, None);
     loop {
         tokio::time::sleep(pause).await;
         pause = PAUSE_MAX.min(pause * 2);
-        match store.open(transport).await? {
-            Ok(opened) => return Ok(opened),
+        match attempt().await? {
+            Ok(value) => return Ok(value),
             Err(error) if reported.as_ref() != Some(&error) => {
                 tracing::warn!("{error}; waiting for it");
                 reported = Some(error);

@@ -15,6 +15,7 @@ async fn no_copy_writes_the_archive_until_the_live_cluster_has_ended() {
             run("psql", &["-Xq", &format!("--command=create database {name}"), &server]);
             format!("{}/{name}", server.rsplit_once('/').unwrap().0)
         });
+    ExtraWorker::create(&[&live]).await;
     let (worker, url) = (ExtraWorker::start(&[&live]).await, url_in(&test.place));
     beside(&worker.api, &["deploy", WORKFLOWS]).await.succeeds();
     let dump = test.place.write("dump.sql", "");

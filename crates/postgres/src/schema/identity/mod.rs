@@ -1,7 +1,7 @@
 //! Creating the tables, and making sure that a database is the shard it is taken for.
 //!
-//! Tables are created only for a cluster that has never had a worker, so a shard
-//! that has lost its data is refused rather than started afresh.
+//! An emptied database looks just like a new one. So only an operator's order creates tables, and
+//! only for a cluster that has never had a worker.
 
 #[cfg(test)]
 mod tests;
@@ -34,7 +34,10 @@ pub(crate) struct Identity {
 impl Identity {
     /// Fails unless `session` is to this very shard.
     pub(crate) async fn confirm(self, session: &mut Session) -> Result<(), Error> {
-        let Self { cluster_id, index, count } = read(session).await?.ok_or_else(no_tables)?;
+        self.check(read(session).await?.ok_or_else(no_tables)?)
+    }
+
+    fn check(self, Self { cluster_id, index, count }: Self) -> Result<(), Error> {
         if cluster_id != self.cluster_id {
             return Err(Error::Refused(format!(
                 "it belongs to another cluster, {cluster_id:016x}; check the URLs"
@@ -48,7 +51,7 @@ impl Identity {
         Ok(())
     }
 
-    /// Workers may race to do this. The identity that counts is the one read back.
+    /// Leaves tables that exist as they are, since commands may race. The identity that counts is the one read back.
     async fn create(self, session: &mut Session) -> Result<Self, Error> {
         let (cluster_id, Self { index, count, .. }) = (self.cluster_id.cast_signed(), self);
         let script = format!(
@@ -63,43 +66,61 @@ impl Identity {
     }
 }
 
-/// Returns the id of the cluster in `databases`, which is created if they are all
-/// new and no id is `expected`.
-pub(crate) async fn establish(databases: &[Database], expected: Option<u64>) -> Result<u64, Error> {
-    let count = u16::try_from(databases.len()).ok().filter(|count| *count > 0);
-    let count = count.ok_or_else(|| Error::Refused("give one URL for each shard".to_owned()))?;
-    let mut sessions = Vec::new();
-    let mut is_new = expected.is_none();
+/// Returns the id of the cluster in `databases`. It writes nothing.
+pub(crate) async fn identify(databases: &[Database], expected: Option<u64>) -> Result<u64, Error> {
+    let (count, mut known) = (shard_count(databases)?, expected);
+    for (index, database) in (0..).zip(databases) {
+        let confirming = async {
+            let found = read(&mut database.connect().await?).await?.ok_or_else(no_tables)?;
+            let cluster_id = *known.get_or_insert(found.cluster_id);
+            Identity { cluster_id, index, count }.check(found)
+        };
+        confirming.await.map_err(in_shard(index))?;
+    }
+    known.ok_or_else(no_tables)
+}
+
+/// Makes a cluster of empty databases, or finishes one that no worker has used. Returns its id.
+pub(crate) async fn create(databases: &[Database]) -> Result<u64, Error> {
+    let count = shard_count(databases)?;
+    let (mut sessions, mut found) = (Vec::new(), Vec::new());
     // The first shard is created first and read last, so a rival's work is never taken for a loss.
     for (index, database) in (0..count).zip(databases).rev() {
         let mut session = database.connect().await.map_err(in_shard(index))?;
-        is_new &= read(&mut session).await.map_err(in_shard(index))?.is_none();
+        found.insert(0, read(&mut session).await.map_err(in_shard(index))?);
         sessions.insert(0, session);
     }
-
-    let proposed = Identity { cluster_id: rand::random(), index: 0, count };
-    let first = read_or_create(&mut sessions[0], is_new.then_some(proposed));
-    let cluster_id = expected.unwrap_or(first.await.map_err(in_shard(0))?.cluster_id);
-    let is_unused = is_unused(&mut sessions[0]).await.map_err(in_shard(0))?;
+    let cluster_id = match (found[0], found.iter().flatten().next()) {
+        (Some(first), _) => first.cluster_id,
+        (None, Some(later)) => return Err(already_exists(later.cluster_id, &found)),
+        (None, None) => {
+            let proposed = Identity { cluster_id: rand::random(), index: 0, count };
+            proposed.create(&mut sessions[0]).await.map_err(in_shard(0))?.cluster_id
+        }
+    };
+    let identity = |index| Identity { cluster_id, index, count };
+    for (index, found) in (0..).zip(&found) {
+        found.map_or(Ok(()), |found| identity(index).check(found)).map_err(in_shard(index))?;
+    }
+    if !is_unused(&mut sessions[0]).await.map_err(in_shard(0))? {
+        return Err(already_exists(cluster_id, &found));
+    }
     for (index, session) in (0..).zip(&mut sessions) {
-        let identity = Identity { cluster_id, index, count };
-        read_or_create(session, is_unused.then_some(identity)).await.map_err(in_shard(index))?;
-        identity.confirm(session).await.map_err(in_shard(index))?;
+        let created = identity(index).create(session).await;
+        created.and_then(|created| identity(index).check(created)).map_err(in_shard(index))?;
     }
     Ok(cluster_id)
+}
+
+fn shard_count(databases: &[Database]) -> Result<u16, Error> {
+    let count = u16::try_from(databases.len()).ok().filter(|count| *count > 0);
+    count.ok_or_else(|| Error::Refused("give one URL for each shard".to_owned()))
 }
 
 /// Whether no worker has ever called the membership service in this, the first shard.
 pub(crate) async fn is_unused(session: &mut Session) -> Result<bool, Error> {
     let end = session.call("select last = 0 from leaseflow.meta_end", &[]).await?.pop();
     Ok(end.ok_or_else(Error::not_loaded)?.try_get(0)?)
-}
-
-async fn read_or_create(session: &mut Session, new: Option<Identity>) -> Result<Identity, Error> {
-    match read(session).await? {
-        Some(identity) => Ok(identity),
-        None => new.ok_or_else(no_tables)?.create(session).await,
-    }
 }
 
 async fn read(session: &mut Session) -> Result<Option<Identity>, Error> {
@@ -125,7 +146,17 @@ async fn read(session: &mut Session) -> Result<Option<Identity>, Error> {
 }
 
 fn no_tables() -> Error {
-    let reason = "it has no Leaseflow tables, though the cluster is not new; check the URLs, \
-                  or restore its data";
+    let reason = "it has no Leaseflow tables; check the URLs, or restore its data. Only for a new \
+                  cluster, run the same command once with --create";
     Error::Refused(reason.to_owned())
+}
+
+fn already_exists(cluster_id: u64, found: &[Option<Identity>]) -> Error {
+    let advice = match found.iter().position(Option::is_none) {
+        Some(index) => format!(
+            "shard {index} has no Leaseflow tables, so check the URLs, or restore that shard's data"
+        ),
+        None => "start workers without --create".to_owned(),
+    };
+    Error::Refused(format!("PostgreSQL already has cluster {cluster_id:016x}; {advice}"))
 }
