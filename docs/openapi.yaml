@@ -479,6 +479,7 @@ paths:
       summary: Turn the archive off
       parameters:
         - { name: revision, in: query, description: "If the archive's is another by now, nothing changes.", schema: { type: integer } }
+        - { name: abandonStandby, in: query, description: "End the lease though the archive cannot be reached to tell the standby, which must never be promoted.", schema: { type: boolean } }
       responses:
         "200":
           description: It is off.
@@ -505,7 +506,12 @@ paths:
         required: true
         content:
           application/json:
-            schema: { type: object, required: [url], properties: { url: { type: string } } }
+            schema:
+              type: object
+              required: [url]
+              properties:
+                url: { type: string }
+                unguarded: { type: boolean, description: Do not ask the primary to serve under a lease. }
       responses:
         "200":
           description: It has begun.
@@ -517,9 +523,17 @@ paths:
       operationId: promote
       x-scope: admin
       summary: Stop a standby's primary for good, and open the standby
-      description: It does not wait for that, and may be repeated.
+      description: It does not wait for that, and may be repeated. A later call can allow more, and takes nothing back.
       parameters:
         - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                acceptDataLoss: { type: boolean, description: "If the primary is silent, go on without it once its lease has ended." }
+                primaryIsStopped: { type: boolean, description: "With `acceptDataLoss`, wait for no lease, since no worker of the primary runs." }
       responses:
         "200":
           description: It serves once its stage is `promoted`.
@@ -1167,6 +1181,7 @@ components:
         version: { type: integer, description: The cluster's version. }
         version_floor: { type: integer, description: A worker that lacks this version cannot join. }
         archive: { type: object, description: "Where workers upload their commits, while the archive is on." }
+        guard: { type: object, description: Set while a standby may count on this cluster's lease. }
         unarchived: { type: array, items: { type: integer } }
         load: { type: object, description: "The restore into this cluster, if there has been one." }
     Archive:
@@ -1191,6 +1206,7 @@ components:
               reason: { type: string }
         waitingFor: { type: array, items: { type: string } }
         trouble: { type: string, description: "Why it offers no time: the archive is not at its URL, or another copy of the cluster writes it." }
+        isGuarded: { type: boolean, description: "Present if the cluster has a standby, and so serves only under a lease." }
         revision: { type: integer, description: How often it has been started or stopped. }
     Standby:
       type: object
@@ -1202,6 +1218,7 @@ components:
         lagMs: { type: [integer, "null"] }
         partsLeft: { type: integer, description: The pages and cuts that it has yet to load. }
         trouble: { type: [string, "null"], description: Why it is not getting on. }
+        isGuarded: { type: boolean, description: Present if the primary serves only under a lease. }
         hasEveryCommit: { type: [boolean, "null"], description: Whether the primary stopped before the promotion. }
     FeedLine:
       type: object
@@ -1347,6 +1364,7 @@ components:
           description: Null if it did not answer. Its figures are then missing from all the rest.
           properties:
             reason_not_ready: { type: [string, "null"] }
+            lease_age_ms: { type: integer, description: "With a standby, how long ago it last read the archive." }
             serving: { type: integer }
             answers_per_second: { type: number }
             wait_p99_ms: { type: [number, "null"] }

@@ -61,7 +61,7 @@ Raising the low-water mark does not fence a late write of an old part, since it 
 ## A primary that cannot read the archive
 
 It cannot both serve through an outage of the archive and be sure to stop for a promotion. Take two runs. In one the archive is down. In the other only the primary's link to it is, and the standby is promoted.
-The primary gets the same answers in both, and has no other link to the standby, so it does the same in both. It must serve in the first, so it serves in the second. A lease from the archive would choose the other way.
+The primary gets the same answers in both, and has no other link to the standby, so it does the same in both. It must serve in the first, so it serves in the second. A lease from the archive would choose the other way. A primary that has a standby [now has one](bugs/r3-01-primary-serves-beside-its-standby.md), so the rest of this section holds only with no guard.
 
 What could be narrowed was: a primary that can only read stops, so does one of which any worker can, and a worker that starts, or wakes from a freeze of 3 s, looks before it serves.
 

@@ -89,6 +89,13 @@ groups:
           summary: The latest commits cannot be restored, and the archive may soon have a gap.
           action: Run `leaseflow archive status`, and read the logs of the workers that it waits for.
 
+      - alert: LeaseflowLeaseIsRunningOut
+        expr: leaseflow_archive_lease_age_seconds > 5
+        labels: { severity: page }
+        annotations:
+          summary: A worker of a cluster that has a standby cannot read the archive, and stops serving after 30 s of that.
+          action: Bring the archive back. If the standby will never be promoted, `leaseflow archive stop --abandon-standby` lets the cluster serve without it.
+
       - alert: LeaseflowArchiveHasAGap
         expr: time() - leaseflow_archive_last_gap_timestamp_seconds < 3600
         labels: { severity: ticket }

@@ -211,6 +211,7 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A planned promotion lost the primary's backlog](r2-01-planned-promotion-loses-a-backlog.md)
 - [A healthy primary was stopped for a standby that could not take over](r2-02-primary-is-stopped-for-a-stuck-standby.md)
 - [Two clusters took payments](r2-03-two-clusters-take-payments.md)
+- [A primary served beside its promoted standby, and a promotion lost payments unasked](r3-01-primary-serves-beside-its-standby.md)
 - [A gap stranded a standby, and a clean stop made one](r2-04-gap-strands-a-standby.md)
 - [A failure was hidden among more than 30 calls](r2-05-failures-hidden-among-many-calls.md)
 - [A standby's id window was not its primary's](r2-06-standbys-id-window-is-its-own.md)

@@ -10,4 +10,4 @@
 
 **Cost.** Two small writes and two more reads of the archive each second. A planned switch refuses work for about a second longer. An unplanned one takes about 8 s, where it took 4.
 
-**Test.** `a_primary_with_a_backlog_stops_at_once_and_is_waited_for_until_it_has_uploaded_all`, and the simulation `a_promotion_loses_nothing_of_a_primary_that_lives_whatever_is_harmed`.
+**Test.** `a_primary_with_a_backlog_stops_at_once_and_is_waited_for_until_it_has_uploaded_all`, and the simulation `two_clusters_never_both_serve_and_no_commit_is_lost_unasked_whatever_is_harmed`.

@@ -6,8 +6,8 @@
 
 **Cause.** The primary wrote its answer before it stopped. Nothing tried the server's conditional puts. Only runs, reads and backups asked whether the cluster was closed.
 
-**Fix.** Stopping needs only the primary's own store. `follow` and `promote` create one object twice, and refuse a server that allows it. A replaced primary refuses exports, listings, watches and deploys, and is not ready. A worker looks for a promotion before it serves after a start or a freeze. One that cannot read the archive [still serves, and must](../standby.md#a-primary-that-cannot-read-the-archive).
+**Fix.** Stopping needs only the primary's own store. `follow` and `promote` create one object twice, and refuse a server that allows it. A replaced primary refuses exports, listings, watches and deploys, and is not ready. A worker looks for a promotion before it serves after a start or a freeze. One that could not read the archive went on serving, until it was given [a lease](r3-01-primary-serves-beside-its-standby.md).
 
 **Cost.** If the archive hangs, a worker starts or wakes a second later.
 
-**Test.** `a_primary_that_cannot_answer_a_promotion_stops_and_passes_nothing_off_as_current`, `a_primary_that_is_started_after_a_promotion_begins_no_tenure_that_serves`, `a_standby_refuses_a_server_that_ignores_the_condition_of_a_put`. Expected to fail: `a_primary_that_is_cut_off_from_its_archive_stops_once_its_standby_is_promoted`.
+**Test.** `a_primary_that_cannot_answer_a_promotion_stops_and_passes_nothing_off_as_current`, `a_primary_that_is_started_after_a_promotion_begins_no_tenure_that_serves`, `a_standby_refuses_a_server_that_ignores_the_condition_of_a_put`.

@@ -148,7 +148,7 @@ impl Archive {
     }
 
     /// A write would make a folder that is no longer mounted again, on this machine's own disk.
-    async fn check_is_mounted(&self) -> Result<(), Error> {
+    pub(crate) async fn check_is_mounted(&self) -> Result<(), Error> {
         if self.is_folder() { self.check_owner().await } else { Ok(()) }
     }
 
@@ -243,13 +243,12 @@ impl Archive {
     }
 
     pub(crate) async fn delete(&self, timeline: Timeline, name: Name) -> Result<(), Error> {
+        self.delete_at(name.path(timeline)).await
+    }
+
+    pub(crate) async fn delete_at(&self, path: Path) -> Result<(), Error> {
         let store = self.store.clone();
-        match self
-            .place
-            .threads
-            .aside(async move { store.delete(&name.path(timeline)).await })
-            .await?
-        {
+        match self.place.threads.aside(async move { store.delete(&path).await }).await? {
             Err(object_store::Error::NotFound { .. }) => Ok(()),
             deleted => Ok(deleted?),
         }

@@ -1,13 +1,17 @@
-//! The objects that standbys write.
+//! The objects that standbys write, and those by which their primary shows its guard.
 //!
 //! | Beside `archive.json` | Has |
 //! |---|---|
 //! | `promoted` | The name of the standby that has claimed the owner's place |
 //! | `standbys/CLUSTER` | A standby's seat, which tells it from its copies |
 //! | `standbys/probe` | Nothing. It shows that an object can be created only once. |
+//! | `standbys/consents/STANDBY/WHAT` | Nothing. An operator has given that standby this [`Consent`]. |
+//! | `standbys/guard-request` | A number that every standby which wants a guard keeps changing |
+//! | `guard/held/NUMBER`, `guard/lifted/NUMBER` | Nothing. The highest of each are the [`Marks`]. |
 
 use bytes::Bytes;
-use leaseflow_protocol::standby::OUTRUN;
+use leaseflow_protocol::guard::Marks;
+use leaseflow_protocol::standby::{Consent, OUTRUN};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 
@@ -16,6 +20,11 @@ use crate::objects::Archive;
 
 const PROMOTED: &str = "promoted";
 const PROBE: &str = "standbys/probe";
+const GUARD_REQUEST: &str = "standbys/guard-request";
+const HELD: &str = "guard/held";
+const LIFTED: &str = "guard/lifted";
+const CONSENTS: [(Consent, &str); 2] =
+    [(Consent::DataLoss, "data-loss"), (Consent::PrimaryIsStopped, "primary-is-stopped")];
 
 fn seat_of(cluster: &str) -> Path {
     Path::from_iter(["standbys", cluster])
@@ -24,7 +33,10 @@ fn seat_of(cluster: &str) -> Path {
 impl Archive {
     /// Names the standby that takes the owner's place, if any does.
     pub async fn promoted(&self) -> Result<Option<Bytes>, Error> {
-        self.bytes(PROMOTED.into()).await
+        // A folder that is not mounted seems to have no claim.
+        self.check_is_mounted().await?;
+        let promoted = self.bytes(PROMOTED.into()).await?;
+        self.check_is_mounted().await.map(|()| promoted)
     }
 
     /// Whether that is `standby`. Fails if it is another.
@@ -64,8 +76,72 @@ impl Archive {
 
     /// Replaces that.
     pub async fn put_seat(&self, cluster: &str, entry: String) -> Result<(), Error> {
+        self.put_plain(seat_of(cluster), entry).await
+    }
+
+    /// The most that an operator has allowed the promotion of `standby`.
+    pub async fn consent(&self, standby: &str) -> Result<Consent, Error> {
+        let names = self.names_in(Path::from_iter(["standbys", "consents", standby])).await?;
+        let given = CONSENTS.iter().filter(|(_, name)| names.iter().any(|it| it == name));
+        Ok(given.map(|(consent, _)| *consent).max().unwrap_or_default())
+    }
+
+    /// Raises that.
+    pub async fn put_consent(&self, standby: &str, consent: Consent) -> Result<(), Error> {
+        let Some((_, name)) = CONSENTS.iter().find(|it| it.0 == consent) else { return Ok(()) };
+        self.put_plain(Path::from_iter(["standbys", "consents", standby, name]), String::new())
+            .await
+    }
+
+    /// What a standby that wants a guard last wrote.
+    pub async fn guard_request(&self) -> Result<Option<Bytes>, Error> {
+        self.bytes(GUARD_REQUEST.into()).await
+    }
+
+    /// Replaces that, given a new random number.
+    pub async fn request_guard(&self, nonce: u64) -> Result<(), Error> {
+        self.put_plain(GUARD_REQUEST.into(), nonce.to_string()).await
+    }
+
+    /// Deletes it. A standby that still wants a guard soon asks again.
+    pub async fn withdraw_guard_request(&self) -> Result<(), Error> {
+        self.delete_at(GUARD_REQUEST.into()).await
+    }
+
+    /// What the owner has said of its guards.
+    pub async fn guard_marks(&self) -> Result<Marks, Error> {
+        let last = async |folder: &str| {
+            Ok::<_, Error>(self.numbers_in(folder.into()).await?.pop().unwrap_or(0))
+        };
+        let (held, lifted) = (last(HELD).await?, last(LIFTED).await?);
+        self.check_is_mounted().await.map(|()| Marks { held, lifted })
+    }
+
+    /// Says that every tenure of the owner has heard of this guard.
+    pub async fn mark_guard(&self, number: u64) -> Result<(), Error> {
+        self.put_plain(format!("{HELD}/{number}").into(), String::new()).await
+    }
+
+    /// Says that no standby may count on this guard, or on any that the archive has.
+    pub async fn mark_lifted(&self, number: u64) -> Result<(), Error> {
+        let number = number.max(self.guard_marks().await?.latest());
+        self.put_plain(format!("{LIFTED}/{number}").into(), String::new()).await
+    }
+
+    /// The same, and gives whether the owner may now end the guard. It may not if a standby has
+    /// claimed the archive, since that one may be counting on it.
+    pub async fn lift_guard(&self, number: u64) -> Result<bool, Error> {
+        if self.promoted().await?.is_some() {
+            return Ok(false);
+        }
+        self.mark_lifted(number).await?;
+        // A standby reads the marks after its claim, so one of the two sees what the other wrote.
+        Ok(self.promoted().await?.is_none())
+    }
+
+    async fn put_plain(&self, path: Path, entry: String) -> Result<(), Error> {
         self.check_owner().await?;
-        let (store, path) = (self.store.clone(), seat_of(cluster));
+        let store = self.store.clone();
         Ok(self
             .place
             .threads

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use leaseflow_protocol::archive::{Order, Seen, Status};
 use leaseflow_protocol::feed::{CURSOR_HEADER, FeedQuery};
-use leaseflow_protocol::standby::{Follow, StandbyStatus};
+use leaseflow_protocol::standby::{Consent, Follow, Promote, StandbyStatus};
 use reqwest::Method;
 use serde::Deserialize;
 use tokio::time::{Instant, sleep};
@@ -32,7 +32,12 @@ impl Client {
 
     /// Turns it off. What it has stays there.
     pub async fn stop_archive(&self) -> Result<Status, Error> {
-        let seen = query_of(Seen { revision: self.archive().await?.revision });
+        self.stop_archive_with(false).await
+    }
+
+    /// The same. With `abandon_standby`, the lease ends even if the standby cannot be told so.
+    pub async fn stop_archive_with(&self, abandon_standby: bool) -> Result<Status, Error> {
+        let seen = query_of(Seen { revision: self.archive().await?.revision, abandon_standby });
         self.call(Method::DELETE, &format!("/v1/archive?{seen}"), "").await
     }
 
@@ -43,13 +48,24 @@ impl Client {
 
     /// Makes a new cluster a standby of the archive at `url`. It does not wait for any of that.
     pub async fn follow(&self, url: &str) -> Result<StandbyStatus, Error> {
-        let body = serde_json::to_vec(&Follow { url: url.to_owned() }).expect("it is plain data");
+        self.follow_with(&Follow { url: url.to_owned(), unguarded: false }).await
+    }
+
+    /// The same with options. For a cluster that follows that archive already, it changes those.
+    pub async fn follow_with(&self, order: &Follow) -> Result<StandbyStatus, Error> {
+        let body = serde_json::to_vec(order).expect("it is plain data");
         self.call(Method::PUT, "/v1/standby", body).await
     }
 
     /// Begins a standby's promotion, which stops its primary for good. It may be repeated.
     pub async fn promote(&self) -> Result<StandbyStatus, Error> {
-        self.call(Method::POST, "/v1/standby/promote", "").await
+        self.promote_with(Consent::None).await
+    }
+
+    /// The same, and says what it may do if the primary is silent. A later call takes none of that back.
+    pub async fn promote_with(&self, consent: Consent) -> Result<StandbyStatus, Error> {
+        let body = serde_json::to_vec(&Promote::from(consent)).expect("it is plain data");
+        self.call(Method::POST, "/v1/standby/promote", body).await
     }
 
     /// An [export](Self::export), and the cursor from which the feed continues it exactly.

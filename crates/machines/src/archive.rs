@@ -5,6 +5,7 @@
 //! - A timeline's first cut is after every transaction that was not timed for it.
 //! - Whatever may have lost a transaction ends the timeline, and is remembered as a gap.
 
+mod guards;
 mod span;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +21,7 @@ use leaseflow_protocol::time::{Archiving, Scanning, TICK_MS, Tick, Timeline};
 use leaseflow_protocol::{Tenure, Value};
 use serde::{Deserialize, Serialize};
 
+use self::guards::Guards;
 use self::span::Span;
 
 /// Cuts that may wait to be written: twenty minutes' worth.
@@ -52,6 +54,8 @@ pub(crate) struct Archive {
     pub standby: Following,
     #[serde(default, skip_serializing_if = "is_default")]
     pub lineage: Lineage,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub guards: Guards,
 }
 
 /// One timeline.
@@ -321,6 +325,7 @@ impl Archive {
                 gaps: span.gaps.clone(),
                 waiting_for,
                 trouble: span.trouble.clone(),
+                is_guarded: self.guards.in_force().is_some(),
                 revision: None,
             },
             settings: self.settings,

@@ -16,6 +16,8 @@ pub(crate) fn apply(standby: &mut Following, request: StandbyRequest, wall_ms: u
             standby.latest_ms = standby.latest_ms.max(Some(unix_ms))
         }
         StandbyRequest::Trouble(message) => standby.trouble = Some((message, wall_ms)),
+        StandbyRequest::WantGuard(is_wanted) => standby.wants_no_guard = !is_wanted,
+        StandbyRequest::Guarded(is_guarded) => standby.is_guarded = is_guarded,
         StandbyRequest::Promote(_) => standby.promotion = standby.promotion.max(Promotion::Asked),
         StandbyRequest::Conclude { parts, is_whole }
             if standby.promotion == Promotion::Asked && !standby.is_past_base_of(parts) =>
@@ -47,8 +49,8 @@ pub(crate) fn cross(
         released: next.parts_through(next.good_from),
         lanes: (0..LANES).map(|lane| (lane, next.first_part / LANES)).collect(),
         promotion: standby.promotion.min(Promotion::Asked),
-        latest_ms: standby.latest_ms,
         trouble: None,
+        ..*standby
     };
     let token = token.max(FencingToken(left.token_of(released, load.token).0 + 1));
     Some(Load { revision: load.revision + 1, source, token, parts: 0, ..load.clone() })

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use self::claim::Lineage;
 use crate::access::TokenHash;
+use crate::guard::GuardRequest;
 use crate::membership::DeploymentId;
 use crate::self_describing::is_default;
 use crate::standby::{Following, StandbyRequest};
@@ -89,6 +90,8 @@ pub enum ArchiveRequest {
     Yield(Timeline),
     /// Says why the archive is not at its URL, or that it is again.
     Absent(Timeline, Option<String>),
+    /// About the lease under which this cluster serves.
+    Guard(GuardRequest),
 }
 
 impl ArchiveRequest {
@@ -101,6 +104,10 @@ impl ArchiveRequest {
             | Self::Overtake(..)
             | Self::Yield(_)
             | Self::Absent(..) => ClusterVersion::AUDITS,
+            Self::Guard(_)
+            | Self::Standby(StandbyRequest::WantGuard(_) | StandbyRequest::Guarded(_)) => {
+                ClusterVersion::GUARDS
+            }
             _ => ClusterVersion::ARCHIVE,
         }
     }
@@ -145,10 +152,14 @@ pub struct Order {
 
 /// What `DELETE /v1/archive` takes as its query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
 pub struct Seen {
     /// The [`Status::revision`] that its sender saw, so that a call which is late undoes no later one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub revision: Option<u64>,
+    /// End the [guard](crate::guard) even if the archive cannot be reached to tell the standby.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub abandon_standby: bool,
 }
 
 impl From<&Setting> for Order {
@@ -229,6 +240,9 @@ pub struct Status {
     /// Why it vouches for no time at all: the archive is not at its URL, or another cluster writes it.
     #[serde(default, skip_serializing_if = "is_default")]
     pub trouble: Option<String>,
+    /// Whether the cluster serves only under a [lease](crate::guard), since it has a standby.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_guarded: bool,
     /// How often it has been started or stopped. A worker fills it in.
     #[serde(default, skip_serializing_if = "is_default")]
     pub revision: Option<u64>,

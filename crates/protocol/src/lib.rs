@@ -16,6 +16,7 @@ pub mod compat;
 pub mod expiry;
 pub mod failure;
 pub mod feed;
+pub mod guard;
 pub mod id;
 mod index;
 mod json;

@@ -15,6 +15,7 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::guard::Guard;
 use crate::load::Load;
 use crate::problem::{Code, Problem};
 use crate::time::Archiving;
@@ -167,6 +168,9 @@ pub struct View {
     /// Where every tenure must upload its commits, if anywhere.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub archive: Option<Box<Archiving>>,
+    /// Set while a standby may count on this cluster's lease.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub guard: Option<Box<Guard>>,
     /// Retired tenures whose journals are yet to be uploaded and trimmed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unarchived: Vec<Tenure>,
@@ -206,6 +210,12 @@ impl View {
         } else {
             Ok(())
         }
+    }
+
+    /// The guard under which a worker serves only while it has a lease, if there is one.
+    #[inline]
+    pub fn guard_in_force(&self) -> Option<&Guard> {
+        self.guard.as_deref().filter(|guard| !guard.is_abandoned)
     }
 
     /// Whether it is a standby that has yet to open.

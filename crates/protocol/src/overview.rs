@@ -106,6 +106,9 @@ pub struct WorkerHealth {
 pub struct Vitals {
     /// `None` if it can serve.
     pub reason_not_ready: Option<String>,
+    /// Under a [guard](crate::guard), how long ago it renewed its lease.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub lease_age_ms: Option<u64>,
     /// The deployment that it has loaded.
     pub serving: DeploymentId,
     /// Answers to the requests that entered there.

@@ -20,9 +20,13 @@ use crate::time::{Tick, Timeline};
 
 /// So many workers at most load parts.
 pub const LANES: u64 = 32;
-/// The one trouble of a promotion that later cuts may end.
+/// The trouble of a promotion that later cuts may end.
 pub const AWAITED: &str = "the promotion waits for the primary, which has commits to upload; see its \
-                       `archive status`, or to go on without those, kill its workers";
+                       `archive status`, or to go on without those, stop its workers and run \
+                       `leaseflow standby promote --accept-data-loss`";
+/// The trouble of a promotion that time alone ends.
+pub const LEASE_AWAITED: &str =
+    "the primary is silent, so the promotion waits until its lease has ended, 35 s after the claim";
 /// The trouble that ends a promotion for good.
 pub const OUTRUN: &str = "another standby of this archive has been promoted; give that one an archive, \
                           and have a new cluster follow it";
@@ -206,6 +210,22 @@ pub enum StandbyRequest {
         /// The least that its token may be.
         token: FencingToken,
     },
+    /// An operator says whether it is to ask its primary for a [guard](crate::guard).
+    WantGuard(bool),
+    /// Whether the archive shows that guard, for people.
+    Guarded(bool),
+}
+
+/// What an operator allows a promotion whose primary is silent. Each allows more than the last.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Consent {
+    /// It opens only at a last cut that the primary has named.
+    #[default]
+    None,
+    /// It may lose the commits that the archive lacks, once the primary's lease has ended.
+    DataLoss,
+    /// The same with no need of a lease, since the operator has made sure that the primary is stopped.
+    PrimaryIsStopped,
 }
 
 /// It goes back only if the store has, so that all must be loaded again.
@@ -236,6 +256,12 @@ pub struct Following {
     pub latest_ms: Option<u64>,
     /// The latest, and when it was told, by the store's wall clock.
     pub trouble: Option<(String, u64)>,
+    /// Whether it was told to [want no guard](StandbyRequest::WantGuard).
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub wants_no_guard: bool,
+    /// As it was last [told](StandbyRequest::Guarded). A promotion goes by the archive itself.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub is_guarded: bool,
 }
 
 impl Following {
@@ -261,6 +287,41 @@ impl Following {
 pub struct Follow {
     /// The primary's archive.
     pub url: String,
+    /// Ask for no [guard](crate::guard), so that the primary outlives an outage of its archive.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub unguarded: bool,
+}
+
+/// What `POST /v1/standby/promote` takes.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields, default)]
+pub struct Promote {
+    /// [`Consent::DataLoss`].
+    #[serde(skip_serializing_if = "crate::is_default")]
+    pub accept_data_loss: bool,
+    /// With the other, [`Consent::PrimaryIsStopped`].
+    #[serde(skip_serializing_if = "crate::is_default")]
+    pub primary_is_stopped: bool,
+}
+
+impl Promote {
+    /// To say that the primary is stopped accepts no loss by itself.
+    pub fn consent(self) -> Consent {
+        match (self.accept_data_loss, self.primary_is_stopped) {
+            (false, _) => Consent::None,
+            (true, false) => Consent::DataLoss,
+            (true, true) => Consent::PrimaryIsStopped,
+        }
+    }
+}
+
+impl From<Consent> for Promote {
+    fn from(consent: Consent) -> Self {
+        Self {
+            accept_data_loss: consent >= Consent::DataLoss,
+            primary_is_stopped: consent == Consent::PrimaryIsStopped,
+        }
+    }
 }
 
 /// What `GET /v1/standby` gives.
@@ -279,6 +340,9 @@ pub struct StandbyStatus {
     pub parts_left: u64,
     /// Why it is not getting on.
     pub trouble: Option<String>,
+    /// Until it is promoted: whether the primary serves only under a [lease](crate::guard).
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub is_guarded: bool,
     /// Once it is promoted: whether the primary stopped first, so that no commit was lost.
     pub has_every_commit: Option<bool>,
 }

@@ -95,6 +95,8 @@ impl ClusterVersion {
     pub const OPENINGS: Self = Self(25);
     /// A restore's batches are [requests of their own](crate::store::RecordRequest::Load).
     pub const FENCED_LOADS: Self = Self(25);
+    /// A primary that has a standby serves only under a lease, by its [guard](crate::guard).
+    pub const GUARDS: Self = Self(26);
     /// The last of these.
     pub const NEWEST: Self = Self(26);
 

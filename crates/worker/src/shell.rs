@@ -7,6 +7,7 @@ use leaseflow_engine::{Queues, Quotas};
 use leaseflow_net::access::{Caller, Keyring};
 use leaseflow_protocol::access::Need;
 use leaseflow_protocol::advice::Advice;
+use leaseflow_protocol::guard::{Guard, LAPSED, LEASE_MS};
 use leaseflow_protocol::load::REPLACED;
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::overview;
@@ -97,8 +98,27 @@ impl Shell {
         self.looks.is_claimed() || self.standing.borrow().view.is_replaced()
     }
 
+    /// The guard that this worker obeys. No standby follows a drill.
+    #[inline]
+    pub(crate) fn guard_in<'a>(&self, view: &'a View) -> Option<&'a Guard> {
+        view.guard_in_force().filter(|_| !self.config.is_drill)
+    }
+
+    /// How long ago it renewed its lease, if it needs one.
+    pub(crate) fn lease_age_ms(&self) -> Option<u64> {
+        let view = self.standing.borrow().view.clone();
+        self.guard_in(&view).filter(|_| !self.is_replaced()).map(|it| self.looks.lease_age_ms(it))
+    }
+
+    /// Why its standby may serve by now, so that all it has may be stale.
+    fn reason_stale(&self) -> Option<&'static str> {
+        let has_lapsed = || self.lease_age_ms().is_some_and(|age_ms| age_ms >= LEASE_MS);
+        if self.is_replaced() { Some(REPLACED) } else { has_lapsed().then_some(LAPSED) }
+    }
+
+    /// Fails if it is, or may be.
     pub(crate) fn check_is_not_replaced(&self) -> Result<(), Problem> {
-        if self.is_replaced() { Err(Problem::new(Code::Unavailable, REPLACED)) } else { Ok(()) }
+        self.reason_stale().map_or(Ok(()), |why| Err(Problem::new(Code::Unavailable, why)))
     }
 
     pub(crate) fn reason_not_ready(&self) -> Option<&'static str> {
@@ -106,8 +126,8 @@ impl Shell {
         let takes_tokens = self.keyring.as_ref().is_none_or(|it| it.good_tokens().is_some());
         if self.memory.is_closed() {
             Some("stopping")
-        } else if self.is_replaced() {
-            Some(REPLACED)
+        } else if let Some(why) = self.reason_stale() {
+            Some(why)
         } else if ready && takes_tokens {
             None
         } else if tenure.is_some() && view.deployment > self.deployment.borrow().id {

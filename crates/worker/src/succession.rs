@@ -61,9 +61,9 @@ impl Gate {
                 () = keep_warning() => continue,
             };
             if !*self.is_open.borrow()
-                && let Ok(View { archive, .. }) = current_view(self.store.as_ref()).await
+                && let Ok(view) = current_view(self.store.as_ref()).await
             {
-                match archive {
+                match looking::Place::of(&view) {
                     Some(it) => looking::before_serving(&shell, self.store.as_ref(), it).await,
                     None if earlier == Tenure(0) => shell.looks.forget(),
                     None => {}

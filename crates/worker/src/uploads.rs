@@ -54,15 +54,16 @@ impl Uploads {
     }
 
     /// With no check that it is there, or that this cluster may write it.
-    pub(crate) async fn reach(
-        &self,
-        Archiving { url, owner, .. }: &Archiving,
-    ) -> Result<Archive, Error> {
+    pub(crate) async fn reach(&self, archiving: &Archiving) -> Result<Archive, Error> {
+        self.reach_at(&archiving.url, &archiving.owner).await
+    }
+
+    pub(crate) async fn reach_at(&self, url: &str, owner: &str) -> Result<Archive, Error> {
         if let Some((_, archive)) = self.reached.lock().as_ref().filter(|it| it.0 == *url) {
             return Ok(archive.clone());
         }
         let archive = Archive::connect(url, owner).await?;
-        *self.reached.lock() = Some((url.clone(), archive.clone()));
+        *self.reached.lock() = Some((url.to_owned(), archive.clone()));
         Ok(archive)
     }
 
@@ -113,7 +114,7 @@ impl Uploads {
     }
 
     pub(crate) fn note_failure(&self, error: &Error) {
-        self.warn("commits go on, but are not being archived", error);
+        self.warn("commits are not being archived", error);
     }
 
     pub(crate) fn warn(&self, effect: &str, error: &Error) {

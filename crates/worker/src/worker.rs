@@ -26,7 +26,7 @@ use crate::driver::{event_loop, network, queues};
 use crate::inbox::{Input, Report};
 use crate::reads::records;
 use crate::shell::Shell;
-use crate::standby::{duties, looking, yielding};
+use crate::standby::{duties, guarding, looking, yielding};
 use crate::stats::metrics::Metrics;
 use crate::succession::Gate;
 use crate::threads::nap::Nap;
@@ -247,6 +247,7 @@ fn start_shell(
     shell.tasks.spawn(scans::share(shell.clone()));
     shell.tasks.spawn(looking::keep(shell.clone()));
     shell.tasks.spawn(yielding::watch(shell.clone()));
+    shell.tasks.spawn(guarding::tell_of_abandoned(shell.clone()));
     shell.tasks.spawn(duties::follow(shell.clone()));
     shell.tasks.spawn(deployments::follow(shell.clone()));
     shell.tasks.spawn(peers::serve(shell.clone(), peer_listener));

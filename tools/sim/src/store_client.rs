@@ -31,6 +31,7 @@ pub(crate) enum Order {
 }
 
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "most responses are the large one")]
 pub(crate) enum Response {
     Logged(Reply),
     Soft(SoftReply),

@@ -166,11 +166,8 @@ impl<'a> Copies<'a> {
         eprintln!(
             "it has {kept} of the primary's last writes, of which {acknowledged} were acknowledged"
         );
-        // A primary that a busy machine holds up is taken for dead, and the standby says so.
-        ensure!(
-            kept >= acknowledged || !has_every_commit,
-            "it claims every commit, and has {kept} of the last {acknowledged}"
-        );
+        ensure!(has_every_commit, "it went on without the primary, which nobody allowed");
+        ensure!(kept >= acknowledged, "it has only {kept} of the last {acknowledged} writes");
         Ok(())
     }
 

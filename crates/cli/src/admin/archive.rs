@@ -39,7 +39,14 @@ pub(crate) enum Command {
         remote: Remote,
     },
     /// Stop. What the archive has stays, and can still be restored.
-    Stop(Remote),
+    Stop {
+        /// Serve with no lease, though the archive cannot be reached to tell the standby. That
+        /// standby must not have been promoted, and must never be.
+        #[arg(long)]
+        abandon_standby: bool,
+        #[command(flatten)]
+        remote: Remote,
+    },
 }
 
 pub(crate) async fn run(command: Command) -> Result<()> {
@@ -53,7 +60,9 @@ pub(crate) async fn run(command: Command) -> Result<()> {
             return Ok(writeln!(output::stdout()?, "{status}")?);
         }
         Command::Status { remote, .. } => remote.connect().await?.archive().await?,
-        Command::Stop(remote) => remote.connect().await?.stop_archive().await?,
+        Command::Stop { abandon_standby, remote } => {
+            remote.connect().await?.stop_archive_with(abandon_standby).await?
+        }
     };
     show(&status)
 }
@@ -87,6 +96,9 @@ fn show(status: &Status) -> Result<()> {
             writeln!(out, "archiving to {}, which keeps {}", printable(url), length(keep_ms))?
         }
         None => writeln!(out, "the archive is off")?,
+    }
+    if status.is_guarded {
+        writeln!(out, "it has a standby, so a worker that cannot read it for 30 s stops serving")?;
     }
     if let Some(trouble) = &status.trouble {
         writeln!(out, "it vouches for no time: {}", printable(trouble))?;

@@ -12,9 +12,10 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::{FutureExt, select_ok};
 use leaseflow_client::{Code, Problem, Status};
 use leaseflow_protocol::archive;
+use leaseflow_protocol::guard::{LEASE_LATE_MS, LEASE_MS};
 use leaseflow_protocol::load::REPLACED;
 use leaseflow_protocol::membership::{Profile, View};
-use leaseflow_protocol::overview::{HeldKey, Overview, StoreHealth, WorkerHealth};
+use leaseflow_protocol::overview::{HeldKey, Overview, StoreHealth, Vitals, WorkerHealth};
 use leaseflow_protocol::standby::StandbyStatus;
 use leaseflow_protocol::traces::TraceStats;
 use leaseflow_protocol::version::Program;
@@ -108,6 +109,17 @@ fn problems(workers: &[WorkerHealth], stores: &[StoreHealth]) -> Vec<String> {
         workers.iter().filter_map(|WorkerHealth { name, vitals, expiry_reason, .. }| {
             Some(match vitals {
                 _ if expiry_reason.is_some() => format!("{name} is being recovered"),
+                Some(Vitals {
+                    reason_not_ready: None,
+                    lease_age_ms: Some(age_ms @ LEASE_LATE_MS..),
+                    ..
+                }) => {
+                    format!(
+                        "{name} has not read the archive for {} s, and stops serving at {} s",
+                        age_ms / 1000,
+                        LEASE_MS / 1000
+                    )
+                }
                 Some(vitals) => {
                     format!("{name} is not ready: {}", vitals.reason_not_ready.as_ref()?)
                 }

@@ -16,6 +16,8 @@ use crate::archive::Now;
 /// A store that has gone back may have records with times that its clock has yet to reach again.
 const SUCCESSION_SKIPS_MS: u64 = 3_600_000;
 const WENT_BACK: &str = "the store was restarted or restored, and may have lost commits";
+const GUARDED_ELSEWHERE: &str =
+    "a standby follows this cluster's last archive; run `leaseflow archive stop` first";
 
 impl Membership {
     pub(super) fn now(&self) -> Now {
@@ -59,6 +61,11 @@ impl Membership {
             {
                 return Reply::Refused(Problem::new(Code::BadRequest, self.load.why_closed()));
             }
+            ArchiveRequest::Set { setting: Some(setting), .. }
+                if self.archive.guards.in_force().is_some_and(|it| it.url != setting.url) =>
+            {
+                return Reply::Refused(Problem::new(Code::BadRequest, GUARDED_ELSEWHERE));
+            }
             ArchiveRequest::Set { setting, after, seen, .. } if seen == self.archive.settings => {
                 self.archive.set(setting, after, self.tenures(), self.now());
                 self.revision += 1;
@@ -80,6 +87,10 @@ impl Membership {
                 self.archive.restorable(after, from_ms, earliest_ms, self.now());
             }
             ArchiveRequest::Standby(request) => self.follow(request),
+            ArchiveRequest::Guard(request) => {
+                let archiving = self.archive.archiving(self.now());
+                self.revision += u64::from(self.archive.guards.apply(request, archiving));
+            }
             request => self.hear_keeper(request),
         }
         self.revision += u64::from(self.scanning() != scanning);

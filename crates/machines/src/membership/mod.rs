@@ -145,6 +145,7 @@ impl Membership {
             has_quoted_ids: self.has_quoted_ids,
             load: (self.load.revision > 0).then(|| Box::new(self.load.clone())),
             archive: self.archive.archiving(self.now()).map(Box::new),
+            guard: self.archive.guards.current.clone().map(Box::new),
             unarchived: self.archive.untrimmed.iter().copied().collect(),
             version: self.version,
             version_floor: self.version_floor,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use leaseflow_promotion::Signs;
+use leaseflow_protocol::guard::Marks;
 use leaseflow_protocol::standby::{Answer, Pulse};
 use leaseflow_protocol::time::{Tick, Timeline};
 
@@ -28,6 +29,8 @@ pub(crate) struct Objects {
 pub(crate) struct Archive {
     pub(crate) timelines: BTreeMap<Timeline, Objects>,
     pub(crate) promoted: Option<usize>,
+    pub(crate) guard_request: Option<[u8; 8]>,
+    pub(crate) marks: Marks,
 }
 
 impl Archive {

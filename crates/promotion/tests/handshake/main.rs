@@ -4,6 +4,7 @@
 mod archive;
 mod endings;
 mod lagging;
+mod leases;
 mod primary;
 mod races;
 mod seats;
@@ -13,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use leaseflow_machines::Meta;
 use leaseflow_protocol::archive::{ArchiveRequest, Progress};
+use leaseflow_protocol::standby::Consent;
 use leaseflow_protocol::store::{MetaRequest, Reply};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -37,6 +39,10 @@ enum Fault {
     StoreDown,
     ArchiveDown,
     ReadOnlyArchive,
+    /// What a read finds is out of date by the time that it arrives.
+    SlowReads,
+    /// The standbys' request for a guard is deleted, as if they had ended.
+    LostRequest,
     /// Segments get through more slowly than they are made.
     SlowUploads,
     /// Only small objects get through.
@@ -49,12 +55,14 @@ enum Fault {
     FullDisk,
 }
 
-const FAULTS: [Fault; 11] = [
+const FAULTS: [Fault; 13] = [
     Fault::Crash,
     Fault::Pause,
     Fault::StoreDown,
     Fault::ArchiveDown,
     Fault::ReadOnlyArchive,
+    Fault::SlowReads,
+    Fault::LostRequest,
     Fault::SlowUploads,
     Fault::StalledUploads,
     Fault::Deaf,
@@ -67,6 +75,8 @@ struct World {
     now_ms: u64,
     random: StdRng,
     archive: Archive,
+    /// What the operator has allowed so far.
+    consent: Consent,
     /// When a standby opened.
     opened_ms: Option<u64>,
     /// What this run has come across.
@@ -137,13 +147,22 @@ fn run(seed: u64) -> BTreeSet<&'static str> {
     let rival_ms = asked_ms + *[0, 500, END_MS].choose(&mut random).unwrap();
     let dies_ms =
         random.random_ratio(1, 4).then(|| asked_ms + random.random_range(0..20_000) - 10_000);
-    let (archive, reached) = Default::default();
-    let mut world = World { now_ms: 0, random, archive, opened_ms: None, reached };
+    let accepted_ms = asked_ms + *[0, 0, 30_000, END_MS].choose(&mut random).unwrap();
+    let (archive, consent, reached) = Default::default();
+    let mut world = World { now_ms: 0, random, archive, consent, opened_ms: None, reached };
     let mut primary = Primary::new(dies_ms);
     let mut standbys = [Standby::new(0, asked_ms), Standby::new(1, rival_ms)];
     let mut end_ms = END_MS;
     while world.now_ms < end_ms {
         world.now_ms += STEP_MS;
+        // The operator tells no lie, and says that the primary is stopped only as a last resort.
+        world.consent = match world.now_ms {
+            now_ms if now_ms > HARM_MS + FAULT_MS_MAX && dies_ms.is_some() => {
+                Consent::PrimaryIsStopped
+            }
+            now_ms if now_ms >= accepted_ms => Consent::DataLoss,
+            _ => Consent::None,
+        };
         // Until there is something to follow, only what does a primary no harm.
         let kinds =
             if world.archive.latest_base().is_some() { &kinds[..] } else { &[Fault::FullDisk] };
@@ -167,7 +186,7 @@ fn run(seed: u64) -> BTreeSet<&'static str> {
 }
 
 #[test]
-fn a_promotion_loses_nothing_of_a_primary_that_lives_whatever_is_harmed() {
+fn two_clusters_never_both_serve_and_no_commit_is_lost_unasked_whatever_is_harmed() {
     let named =
         |seed| std::panic::catch_unwind(|| run(seed)).unwrap_or_else(|_| panic!("seed {seed}"));
     let reached: BTreeSet<_> = (0..SEEDS).flat_map(named).collect();
@@ -182,6 +201,12 @@ fn a_promotion_loses_nothing_of_a_primary_that_lives_whatever_is_harmed() {
         "a failed check",
         "a late commit that is not acknowledged",
         "a rival's claim",
+        "a wait for consent",
+        "a wait for the operator to stop the primary",
+        "a lapsed lease",
+        "a primary that is cut off as its standby opens",
+        "a lifted guard",
+        "a guard that a claim keeps",
     ];
     assert_eq!(reached, expected.into());
 }

@@ -1,10 +1,11 @@
 //! A primary with one tenure at a time, which commits at every step that it may.
 
-use leaseflow_promotion::{Lookout, PULSE_INTERVAL_MS, SILENCE_MS_MAX, Service, Yielding};
+use leaseflow_promotion::{Guardian, Lookout, PULSE_INTERVAL_MS, Service, Ward, Yielding};
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::archive::{ArchiveRequest, Progress, Report, Setting, Uploaded};
+use leaseflow_protocol::guard::GuardRequest;
 use leaseflow_protocol::load::Load;
-use leaseflow_protocol::membership::{ExpiryReason, Profile, View};
+use leaseflow_protocol::membership::{ExpiryReason, Profile, Renewal, View};
 use leaseflow_protocol::standby::Pulse;
 use leaseflow_protocol::store::{MetaRequest, Reply};
 use leaseflow_protocol::time::{Archiving, Tick, Timeline};
@@ -13,8 +14,10 @@ use rand::Rng;
 use crate::archive::Cut;
 use crate::{Fault, STEP_MS, Site, World};
 
+const URL: &str = "file:///archive";
 /// As in the engine.
 const EXPOSED_AFTER_TICKS: u64 = 20;
+const READ_MS_MAX: u64 = 40_000;
 
 #[derive(Default)]
 pub(crate) struct Primary {
@@ -22,8 +25,9 @@ pub(crate) struct Primary {
     dies_ms: Option<u64>,
     yielding: Yielding,
     lookout: Lookout,
-    /// When it last ran and could not read the archive.
-    blind_ms: u64,
+    /// Looks on their way: when each arrives, when it began, and whether it found a claim.
+    looks: Vec<(u64, u64, bool)>,
+    guardian: Guardian,
     tenure: Option<Tenure>,
     /// The last that the tenure has heard of.
     view: View,
@@ -37,13 +41,13 @@ pub(crate) struct Primary {
     able_ms: u64,
     /// When that last was long enough for a pulse.
     pub(crate) lived_ms: u64,
-    /// How many times it has been able to read a claim, and to act on it.
+    /// How many times it has been able to read a claim, and to act on it, since it last started.
     chances_to_stop: u64,
 }
 
 impl Primary {
     pub(crate) fn new(dies_ms: Option<u64>) -> Self {
-        let (mut site, url) = (Site::default(), "file:///archive".to_owned());
+        let (mut site, url) = (Site::default(), URL.to_owned());
         let setting = Some(Setting { url, keep_ms: u64::MAX });
         site.tell(ArchiveRequest::Set { setting, after: Timeline(0), seen: 0, by: None });
         Self { site, dies_ms, ..Self::default() }
@@ -57,18 +61,17 @@ impl Primary {
             self.lived_ms = world.now_ms;
         }
         if self.site.has_any(&[Fault::Crash]) {
-            (self.yielding, self.lookout) = Default::default();
+            (self.yielding, self.lookout, self.looks, self.guardian) = Default::default();
+            self.chances_to_stop = 0;
             self.lookout.handle_start(world.now_ms);
             self.tenure.into_iter().for_each(|it| drop(self.site.ask(MetaRequest::Resign(it))));
-        }
-        if runs && !self.site.reads() {
-            self.blind_ms = world.now_ms;
         }
         if has_store {
             self.keep_a_tenure(world);
             self.commit(world);
             self.upload(world);
             self.write_cuts(world);
+            self.keep_the_guard(world);
             let (view, progress) = (self.site.meta.view(), self.site.progress());
             if let Some(load) = self.yielding.poll(world.now_ms, &view, &progress) {
                 let load = Box::new(Load { revision: load.revision + 1, ..load });
@@ -111,23 +114,67 @@ impl Primary {
     fn commit(&mut self, world: &mut World) {
         if !self.site.has_any(&[Fault::Deaf]) {
             self.view = self.site.meta.view();
-            self.chances_to_stop +=
-                u64::from(self.site.reads() && world.archive.promoted.is_some());
+            self.renew();
+            let reads = self.site.reads() && !self.site.has_any(&[Fault::SlowReads]);
+            self.chances_to_stop += u64::from(reads && world.archive.promoted.is_some());
         }
         // Timers, and requests that it had taken, commit whether or not it may answer.
         if !self.view.is_closed() {
-            if let Some(opened_ms) = world.opened_ms {
-                let answers =
-                    matches!(self.lookout.poll(world.now_ms), Service::Open | Service::Draining);
-                let was_blind = self.blind_ms + SILENCE_MS_MAX >= opened_ms;
-                assert!(!answers || was_blind, "it acknowledges a commit that the standby lacks");
-                world
-                    .reached
-                    .extend((!answers).then_some("a late commit that is not acknowledged"));
+            let service = self.lookout.poll(world.now_ms, self.view.guard_in_force());
+            world.reached.extend((service == Service::Lapsed).then_some("a lapsed lease"));
+            if world.opened_ms.is_some() {
+                let answers = matches!(service, Service::Open | Service::Draining);
+                assert!(!answers, "both clusters take payments");
+                world.reached.insert(match service {
+                    Service::Lapsed => "a primary that is cut off as its standby opens",
+                    _ => "a late commit that is not acknowledged",
+                });
             }
+            let takes_requests = service == Service::Open;
+            assert!(
+                self.chances_to_stop <= 1 || !takes_requests,
+                "it has read a claim, and is open"
+            );
             assert!(self.chances_to_stop <= 2, "it serves, though it has seen a promotion");
             let tick = Tick::at(self.archiving().clock_ms);
             self.commits.push(tick);
+        }
+    }
+
+    fn renew(&mut self) {
+        let Some(tenure) = self.tenure else { return };
+        let (revision, (serving, snapshot, silent, gone, stall)) =
+            (self.view.revision, Default::default());
+        let renewal = Renewal { tenure, revision, serving, snapshot, silent, gone, stall };
+        self.site.ask(MetaRequest::Renew(renewal));
+    }
+
+    fn keep_the_guard(&mut self, World { now_ms, archive, reached, .. }: &mut World) {
+        if self.site.has_any(&[Fault::LostRequest]) {
+            archive.guard_request = None;
+        }
+        if !self.site.writes() {
+            return;
+        }
+        let (view, request) = (self.site.meta.view(), archive.guard_request);
+        let found = (request.as_ref().map(|it| &it[..]), archive.marks);
+        match self.guardian.poll(*now_ms, view.guard_in_force(), found) {
+            Ward::Rest => {}
+            Ward::Raise(after) => self.site.tell(ArchiveRequest::Guard(GuardRequest::Raise(after))),
+            Ward::Mark(number) => {
+                if self.site.ask(MetaRequest::Heard(view.revision)) == Reply::Behind(Vec::new()) {
+                    archive.marks.held = number;
+                }
+            }
+            Ward::Withdraw => archive.guard_request = None,
+            Ward::Lift(_) if archive.promoted.is_some() => {
+                reached.insert("a guard that a claim keeps");
+            }
+            Ward::Lift(number) => {
+                archive.marks.lifted = number;
+                self.site.tell(ArchiveRequest::Guard(GuardRequest::Lift(number)));
+                reached.insert("a lifted guard");
+            }
         }
     }
 
@@ -185,14 +232,21 @@ impl Primary {
         }
     }
 
-    fn shake_hands(&mut self, World { now_ms, archive, reached, .. }: &mut World) {
+    fn shake_hands(&mut self, World { now_ms, archive, reached, random, .. }: &mut World) {
         self.lookout.handle_tick(*now_ms);
         if self.site.reads() {
-            self.lookout.handle_look(*now_ms, archive.promoted.is_some());
+            let is_slow = self.site.has_any(&[Fault::SlowReads]);
+            let delay_ms =
+                if is_slow { random.random_range(READ_MS_MAX / 2..READ_MS_MAX) } else { 0 };
+            self.looks.push((*now_ms + delay_ms, *now_ms, archive.promoted.is_some()));
         }
-        if self.site.reads() && archive.promoted.is_some() {
-            self.yielding.handle_claim(*now_ms);
-            reached.extend((!self.site.writes()).then_some("a claim that could not be answered"));
+        for (_, began_ms, is_claimed) in self.looks.extract_if(.., |look| look.0 <= *now_ms) {
+            self.lookout.handle_look(began_ms, Some(URL), is_claimed);
+            if is_claimed {
+                self.yielding.handle_claim(*now_ms);
+                reached
+                    .extend((!self.site.writes()).then_some("a claim that could not be answered"));
+            }
         }
         if !self.site.writes() {
             return;

@@ -4,7 +4,7 @@ use leaseflow_promotion::{Lookout, Service, Sight, Signs, Step, Takeover};
 use leaseflow_protocol::archive::ArchiveRequest;
 use leaseflow_protocol::load::{Load, LoadStage};
 use leaseflow_protocol::standby::StandbyRequest::{Conclude, Cross, Promote, Release};
-use leaseflow_protocol::standby::{Followed, Following, LANES, Promotion};
+use leaseflow_protocol::standby::{Consent, Followed, Following, Promotion};
 use leaseflow_protocol::store::MetaRequest;
 use leaseflow_protocol::time::{Tick, Timeline};
 
@@ -46,10 +46,9 @@ fn a_standby_does_not_open_short_of_a_base_that_its_dead_primary_has_left() {
         followed: Signs { timeline: Timeline(1), ..Signs::default() },
         later: Some(Signs { timeline: Timeline(2), ..Signs::default() }),
         has_later_base: true,
-        may_cross: true,
         is_claimed: true,
-        following: Following::default(),
-        wall_ms: 0,
+        consent: Consent::PrimaryIsStopped,
+        ..Sight::default()
     };
     let mut takeover = Takeover::default();
     for second in 0..100 {
@@ -58,35 +57,14 @@ fn a_standby_does_not_open_short_of_a_base_that_its_dead_primary_has_left() {
 }
 
 #[test]
-fn a_standby_that_cannot_cross_does_not_stop_an_earlier_release_until_that_has_no_backlog() {
-    let mut takeover = Takeover::default();
-    let mut look = |wall_ms: u64, cut_ms: u64| {
-        let cut = Some((Tick::at(cut_ms), cut_ms));
-        let lanes = (0..LANES).map(|lane| (lane, 1000)).collect();
-        let sight = Sight {
-            followed: Signs { timeline: Timeline(1), cut, ..Signs::default() },
-            later: None,
-            has_later_base: false,
-            may_cross: false,
-            is_claimed: false,
-            following: Following { lanes, ..Following::default() },
-            wall_ms,
-        };
-        takeover.poll(wall_ms, &followed(), &sight)
-    };
-    assert!((30..300).all(|second| look(1000 * second, second / 15 * 5000) == Step::AwaitPrimary));
-    assert_eq!(look(300_000, 299_000), Step::Check(Tick::at(299_000)));
-}
-
-#[test]
 fn a_worker_that_wakes_waits_for_a_look_that_began_since_but_not_for_ever() {
     let mut lookout = Lookout::default();
     lookout.handle_tick(1000);
-    assert_eq!(lookout.poll(9000), Service::Waiting);
+    assert_eq!(lookout.poll(9000, None), Service::Waiting);
     lookout.handle_tick(9000);
-    lookout.handle_look(1000, false);
+    lookout.handle_look(1000, None, false);
     for now_ms in (9000..60_000).step_by(500) {
         lookout.handle_tick(now_ms);
-        assert_eq!(lookout.poll(now_ms) == Service::Open, now_ms >= 14_000);
+        assert_eq!(lookout.poll(now_ms, None) == Service::Open, now_ms >= 14_000);
     }
 }

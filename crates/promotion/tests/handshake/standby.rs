@@ -1,9 +1,13 @@
 //! A standby whose lanes load in any order, and whose requests may reach its store late.
 
-use leaseflow_promotion::{PULSE_INTERVAL_MS, SILENCE_MS_MAX, Sight, Step, Takeover};
+use leaseflow_promotion::{
+    GUARD_REQUEST_INTERVAL_MS, PULSE_INTERVAL_MS, SILENCE_MS_MAX, Sight, Step, Takeover,
+};
 use leaseflow_protocol::archive::ArchiveRequest;
 use leaseflow_protocol::load::{Load, LoadStage};
-use leaseflow_protocol::standby::{Followed, Following, LANES, PartOf, Promotion, StandbyRequest};
+use leaseflow_protocol::standby::{
+    Consent, Followed, Following, LANES, PartOf, Promotion, StandbyRequest,
+};
 use leaseflow_protocol::store::MetaRequest;
 use rand::Rng;
 
@@ -38,14 +42,19 @@ impl Standby {
         for (_, request) in self.late.extract_if(.., |(due_ms, _)| *due_ms <= world.now_ms) {
             self.site.tell(ArchiveRequest::Standby(request));
         }
-        if self.site.has_any(&[Fault::Crash, Fault::ArchiveDown]) {
+        if self.site.has_any(&[Fault::Crash]) {
             self.takeover = Takeover::default();
+        } else if self.site.has_any(&[Fault::ArchiveDown]) {
+            self.takeover.handle_failure();
         }
         let is_able =
             self.site.runs() && self.site.reads() && !self.site.has_any(&[Fault::StoreDown]);
         let Some(followed) = self.duty(world).filter(|_| is_able && self.opened.is_none()) else {
             return;
         };
+        if self.site.writes() && world.now_ms.is_multiple_of(GUARD_REQUEST_INTERVAL_MS) {
+            world.archive.guard_request = Some(world.now_ms.to_le_bytes());
+        }
         if world.now_ms >= self.asked_ms {
             self.site.tell(ArchiveRequest::Standby(StandbyRequest::Promote(None)));
         }
@@ -155,10 +164,11 @@ impl Standby {
             followed: archive.signs(timeline),
             later: (archive.latest() > timeline).then(|| archive.signs(archive.latest())),
             has_later_base: archive.latest_base().unwrap().0 > timeline,
-            may_cross: true,
             is_claimed: archive.promoted.is_some(),
+            is_guarded: archive.marks.is_guarded(),
+            consent: world.consent,
             following,
-            wall_ms: world.now_ms,
+            ended_ms: world.now_ms,
         };
         let listed = followed.parts_through(archive.last_cut(timeline));
         let can_reach = |standby: &Self, parts| {
@@ -170,7 +180,7 @@ impl Standby {
         if let Step::Check(last) = step {
             if !can_reach(self, followed.parts_through(last)) || !self.site.writes() {
                 world.reached.insert("a failed check");
-                self.takeover = Takeover::default();
+                self.takeover.handle_failure();
                 return;
             }
             step = self.takeover.poll(world.now_ms, followed, &sight);
@@ -190,11 +200,18 @@ impl Standby {
                         is_taken_for_dead_rightly(world, primary),
                         "it gives up on a primary that lives"
                     );
+                    assert!(world.consent > Consent::None, "it loses commits unasked");
                     assert!(parts == listed && !sight.has_later_base, "a restore would have more");
                 }
                 self.send(world, request);
             }
-            Step::AwaitLoading | Step::AwaitPrimary | Step::Check(_) => {}
+            Step::AwaitConsent(needed) => {
+                world.reached.insert(match needed {
+                    Consent::PrimaryIsStopped => "a wait for the operator to stop the primary",
+                    _ => "a wait for consent",
+                });
+            }
+            Step::AwaitLoading | Step::AwaitPrimary | Step::AwaitLease | Step::Check(_) => {}
         }
     }
 }

@@ -13,6 +13,7 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use super::progress::{end_timeline, speaks, tell};
 use crate::clock::steady_ms;
 use crate::shell::Shell;
+use crate::standby::guarding;
 
 /// A store that is away for longer may have been restored elsewhere, and that cluster is no mere copy.
 const FAILOVER_MS_MAX: u64 = 15 * 60_000;
@@ -122,6 +123,7 @@ impl Holder {
             Verdict::Succeed => overtake(shell, archive, &hold, None).await?,
             Verdict::TakeBack(held) => overtake(shell, archive, &hold, Some(held)).await?,
             Verdict::Yield => {
+                guarding::recall(shell, archive).await?;
                 *self.claim_to(url) = Claim::default();
                 give_up(shell, &hold).await;
                 false
@@ -221,7 +223,8 @@ async fn mend_identity(archive: &Archive, hold: &Hold) -> Result<bool, Error> {
     if found > 1 {
         return archive.put_identity(Identity::default()).await.map(|()| true);
     }
-    Ok(!archive.is_folder() && archive.adopt().await.is_ok())
+    // Under a guard, a standby's claim may have been deleted with the rest.
+    Ok(!archive.is_folder() && !hold.progress.status.is_guarded && archive.adopt().await.is_ok())
 }
 
 /// Says whether the timeline is later than all of a rival's, and else ends it for one that is.

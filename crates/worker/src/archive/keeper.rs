@@ -14,6 +14,7 @@ use super::progress::{insist, tell};
 use super::{audits, bases, cuts};
 use crate::inbox::Standing;
 use crate::shell::Shell;
+use crate::standby::guarding;
 
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -33,6 +34,7 @@ pub(crate) async fn keep(shell: Arc<Shell>) {
             () = insist(shell, || cuts::keep(shell, &archiving)) => {}
             () = insist(shell, || audits::keep(shell, &archiving)) => {}
             () = insist(shell, || bases::keep(shell, &archiving)) => {}
+            () = insist(shell, || guarding::keep(shell, &archiving)) => {}
             () = watch(shell) => {}
         }
         *shell.uploads.status.lock() = None;

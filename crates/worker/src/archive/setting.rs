@@ -5,6 +5,7 @@ use std::time::Duration;
 use leaseflow_archive::{Archive, Error, Identity, Name};
 use leaseflow_protocol::access::{TokenHash, wrong_or_revoked};
 use leaseflow_protocol::archive::{ArchiveRequest, Order, Progress, Seen, Setting, Status};
+use leaseflow_protocol::guard::GuardRequest;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 use leaseflow_protocol::time::{Archiving, Timeline};
@@ -14,12 +15,15 @@ use tokio::time::{sleep, timeout};
 use super::audits::Audit;
 use super::progress::{POLL_INTERVAL, current, cut_after, speaks, tell};
 use crate::shell::{Shell, misfit};
+use crate::standby::guarding;
 
 const KEEP_MS_DEFAULT: u64 = 30 * 24 * 3_600_000;
 const KEEP_MS_MIN: u64 = 1000;
 /// An archive that is out of reach must still be possible to stop.
 const CUT_TIMEOUT: Duration = Duration::from_secs(4);
 const END_TIMEOUT: Duration = Duration::from_secs(2);
+const CLAIMED: &str = "a standby has claimed that archive for its promotion, so using it would stop \
+                       this cluster for good; if this one is to serve, choose a new place";
 
 pub(crate) async fn status(shell: &Shell) -> Result<Status, Problem> {
     let Progress { mut status, settings, archiving, .. } = current(shell).await?;
@@ -116,6 +120,9 @@ async fn open(shell: &Shell, archive: &Archive, is_on: bool) -> Result<Identity,
             .await?
     };
     shell.uploads.check_may_write(&identity)?;
+    if !is_on && archive.promoted().await?.is_some() {
+        return Err(Error::Refused(CLAIMED.to_owned()));
+    }
     archive.shut_others_out().await.map(|()| identity)
 }
 
@@ -125,25 +132,42 @@ async fn age_ms(archive: &Archive, wall_ms: u64) -> Result<u64, Error> {
     Ok(stretches.first().map_or(0, |oldest| wall_ms.saturating_sub(oldest.base.good_from_ms)))
 }
 
-/// It first waits a little for a cut that has all which has been acknowledged.
+/// It first waits a little for a cut that has all which has been acknowledged. A guard ends with it.
 pub(crate) async fn stop(
     shell: &Shell,
-    Seen { revision }: Seen,
+    Seen { revision, abandon_standby }: Seen,
     by: Option<TokenHash>,
 ) -> Result<Status, Problem> {
     check_is_not_replaced(shell).await?;
     let Progress { status, settings, archiving, .. } = current(shell).await?;
     let seen = revision.unwrap_or(settings);
-    if let Some(archiving) = archiving.as_ref().filter(|_| seen == settings) {
+    let release = async || match shell.current_view().await?.guard_in_force() {
+        Some(guard) => guarding::release(shell, guard, abandon_standby).await.map(Some),
+        None => Ok(None),
+    };
+    // Before anything else, so that a stop which is refused has no effect.
+    let mut released = if seen == settings { release().await? } else { None };
+    let is_abandoned = matches!(released, Some(GuardRequest::Abandon(_)));
+    if let Some(archiving) = archiving.as_ref().filter(|_| seen == settings && !is_abandoned) {
         timeout(CUT_TIMEOUT, cut_after(shell, archiving)).await.ok();
         timeout(END_TIMEOUT, mark_end(shell, archiving)).await.ok();
     } else if archiving.is_none()
+        && released.is_none()
         && status.trouble.is_none()
         && forgotten(shell, settings).is_none()
     {
         return Ok(status);
     }
-    set(shell, None, Timeline::default(), seen, by).await
+    let mut status = set(shell, None, Timeline::default(), seen, by).await?;
+    // The keeper may have raised another guard until the archive was off.
+    while status.is_guarded && status.url.is_none() {
+        if released.is_none() {
+            released = release().await?;
+        }
+        let request = released.take().map_or(ArchiveRequest::Status, ArchiveRequest::Guard);
+        status = tell(shell, request).await.status;
+    }
+    Ok(status)
 }
 
 /// Names the last cut, and checks what its status will go on saying.

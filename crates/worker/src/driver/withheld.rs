@@ -5,6 +5,7 @@
 
 use leaseflow_promotion::Service;
 use leaseflow_protocol::advice::Advice;
+use leaseflow_protocol::guard::LAPSED;
 use leaseflow_protocol::load::REPLACED;
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Answer, Code, Problem};
@@ -23,7 +24,9 @@ pub(super) struct Withheld {
 impl Withheld {
     /// Call it after whatever the next answers rest on. It sends those that need wait no longer.
     pub(super) fn update(&mut self, shell: &Shell, view: &View) {
-        self.service = if view.archive.is_some() { shell.looks.service() } else { Service::Open };
+        let guard = shell.guard_in(view);
+        let looks = view.archive.is_some() || guard.is_some();
+        self.service = if looks { shell.looks.service(guard) } else { Service::Open };
         if self.service != Service::Waiting {
             for (responder, answer) in std::mem::take(&mut self.answers) {
                 self.send(responder, answer, None, shell);
@@ -42,7 +45,11 @@ impl Withheld {
 
     /// Why no request is taken, if none is.
     pub(super) fn refusal(&self) -> Option<&'static str> {
-        matches!(self.service, Service::Draining | Service::Closed).then_some(REPLACED)
+        match self.service {
+            Service::Open | Service::Waiting => None,
+            Service::Lapsed => Some(LAPSED),
+            Service::Draining | Service::Closed => Some(REPLACED),
+        }
     }
 
     #[inline]
@@ -59,8 +66,8 @@ impl Withheld {
                 responder.send(answer, advice, shell);
             }
             (Service::Waiting, _) => self.answers.push((responder, answer)),
-            (Service::Closed, _) => {
-                let problem = Problem::new(Code::Unavailable, REPLACED);
+            (Service::Lapsed | Service::Closed, _) => {
+                let problem = Problem::new(Code::Unavailable, self.refusal().unwrap_or(REPLACED));
                 responder.send(Answer::Unknown(problem), None, shell);
             }
         }

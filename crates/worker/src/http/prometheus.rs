@@ -71,14 +71,19 @@ fn register_worker(registry: &mut Registry, shell: &Shell, Report { stats, gauge
     }
 }
 
-fn register_archive(registry: &mut Registry, Shell { uploads, .. }: &Shell, report: &Report) {
-    let registry = registry.sub_registry_with_prefix("archive");
+fn register_archive(registry: &mut Registry, shell: &Shell, report: &Report) {
+    let (registry, uploads) = (registry.sub_registry_with_prefix("archive"), &shell.uploads);
     registry.register("failures", "Its uses of the archive that failed", uploads.failures.clone());
     let mut gauge = |name, help, value: f64| registry.register(name, help, ConstGauge::new(value));
     gauge(
         "backlog_bytes",
         "Its commits that wait to be uploaded",
         report.gauges.archive_bytes as f64,
+    );
+    gauge(
+        "lease_age_seconds",
+        "With a standby, how long ago it last read the archive. At 30 it stops serving",
+        shell.lease_age_ms().unwrap_or(0) as f64 / 1000.0,
     );
     let status = uploads.status.lock().clone().unwrap_or_default();
     let lag_seconds = status.lag_ms.unwrap_or(0) as f64 / 1000.0;

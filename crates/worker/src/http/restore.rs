@@ -7,7 +7,7 @@ use axum::body::Body;
 use leaseflow_net::access::tokens;
 use leaseflow_protocol::load::{LoadBatch, LoadStage, LoadStep, Stepped};
 use leaseflow_protocol::request::Problem;
-use leaseflow_protocol::standby::{Follow, Stage, StandbyStatus};
+use leaseflow_protocol::standby::{Follow, Promote, Stage, StandbyStatus};
 use serde::Deserialize;
 use tokio::time::{Instant, sleep};
 
@@ -64,14 +64,15 @@ pub(super) async fn standby(call: Call) -> Result<Json<StandbyStatus>, Failure> 
 }
 
 pub(super) async fn follow(call: Call, body: Body) -> Result<Json<StandbyStatus>, Failure> {
-    let Follow { url } = call.json(body, URL_BYTES_MAX).await?;
-    call.change(LATE, orders::follow(&call.shell, &url, call.caller.token())).await.map(Json)
+    let order: Follow = call.json(body, URL_BYTES_MAX).await?;
+    call.change(LATE, orders::follow(&call.shell, &order, call.caller.token())).await.map(Json)
 }
 
 pub(super) async fn promote(call: Call, body: Body) -> Result<Json<StandbyStatus>, Failure> {
-    call.nothing(body).await?;
+    let order: Option<Promote> = call.json(body, URL_BYTES_MAX).await?;
+    let consent = order.unwrap_or_default().consent();
     let promoting = async {
-        let status = orders::promote(&call.shell, call.caller.token()).await?;
+        let status = orders::promote(&call.shell, consent, call.caller.token()).await?;
         if status.stage == Stage::Promoted {
             await_service(&call.shell, 1).await?;
         }

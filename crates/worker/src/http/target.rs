@@ -76,7 +76,7 @@ fn known_parameters(method: &Method, call: &str) -> Option<&'static [&'static st
     match call {
         "keys" | "export" | "changes" => None,
         _ if call.starts_with("deployments") && method == Method::POST => None,
-        "archive" if method == Method::DELETE => Some(&["revision"]),
+        "archive" if method == Method::DELETE => Some(&["revision", "abandonStandby"]),
         _ if call.starts_with("by-name/") => Some(&["name"]),
         "restore" => Some(&["incarnation"]),
         "status" => Some(&["current"]),

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use super::duties::insist;
 use super::source::Source;
-use super::{crossing, opening, reopening, seat, takeover};
+use super::{asking, crossing, opening, reopening, seat, takeover};
 use crate::archive::progress::POLL_INTERVAL;
 
 /// So many cuts are asked for by name. Beyond them a listing is cheaper.
@@ -43,7 +43,7 @@ async fn follow_until_concluded(source: &Source<'_>) {
     let name = source.ask(name).await.owner;
     let promote = async {
         until(source, |following| following.promotion > Promotion::Unasked).await;
-        insist(shell, || takeover::conclude(source, &name)).await;
+        takeover::conclude(source, &name).await;
     };
     tokio::select! {
         () = promote => {}
@@ -51,6 +51,7 @@ async fn follow_until_concluded(source: &Source<'_>) {
         _ = insist(shell, || tidy(source)) => {}
         _ = insist(shell, || crossing::watch(source)) => {}
         _ = seat::keep(source), if !shell.config.is_drill => {}
+        _ = asking::keep(source), if !shell.config.is_drill => {}
     }
 }
 

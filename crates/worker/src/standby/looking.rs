@@ -6,9 +6,11 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use leaseflow_archive::Error;
 use leaseflow_promotion::{Lookout, Service};
+use leaseflow_protocol::guard::{Guard, LEASE_MS};
 use leaseflow_protocol::load::Load;
+use leaseflow_protocol::membership::View;
 use leaseflow_protocol::store::{MetaRequest, Request, Store};
-use leaseflow_protocol::time::{Archiving, TICK_MS};
+use leaseflow_protocol::time::TICK_MS;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -16,9 +18,26 @@ use tokio::time::sleep;
 use crate::clock::steady_ms;
 use crate::shell::{Shell, ask, current_view};
 
-/// A slow archive delays each pulse and each look, but does not space them out.
-const CALLS_AT_ONCE_MAX: usize = 32;
+/// A slow archive delays each pulse and each look, but does not space them out. Nor do calls that hang
+/// keep the next from beginning while a lease lasts.
+const CALLS_AT_ONCE_MAX: usize = (LEASE_MS / TICK_MS) as usize + 1;
 const START_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// The archive in which a standby would make its claim.
+#[derive(Clone)]
+pub(crate) struct Place {
+    url: String,
+    owner: String,
+    is_guarded: bool,
+}
+
+impl Place {
+    pub(crate) fn of(view: &View) -> Option<Self> {
+        let guard = view.guard_in_force().map(|it| (&it.url, &it.owner));
+        let (url, owner) = guard.or(view.archive.as_ref().map(|it| (&it.url, &it.owner)))?;
+        Some(Self { url: url.clone(), owner: owner.clone(), is_guarded: guard.is_some() })
+    }
+}
 
 /// They go on from one incarnation of the store to the next.
 #[derive(Default)]
@@ -26,7 +45,7 @@ pub(crate) struct Looks {
     lookout: Mutex<Lookout>,
     is_claimed: watch::Sender<bool>,
     /// Where it was last told to look, which holds until the engine has a view.
-    place: Mutex<Option<Box<Archiving>>>,
+    place: Mutex<Option<Place>>,
     /// The last URL that was seen to have this cluster's archive.
     owned: Mutex<String>,
     /// The owner of the archive in which it has read a claim.
@@ -34,8 +53,12 @@ pub(crate) struct Looks {
 }
 
 impl Looks {
-    pub(crate) fn service(&self) -> Service {
-        self.lookout.lock().poll(steady_ms())
+    pub(crate) fn service(&self, guard: Option<&Guard>) -> Service {
+        self.lookout.lock().poll(steady_ms(), guard)
+    }
+
+    pub(crate) fn lease_age_ms(&self, guard: &Guard) -> u64 {
+        self.lookout.lock().lease_age_ms(steady_ms(), guard)
     }
 
     pub(crate) fn is_claimed(&self) -> bool {
@@ -76,17 +99,17 @@ pub(crate) async fn keep(shell: Arc<Shell>) {
 }
 
 /// If it finds a claim, the store knows before any tenure begins.
-pub(crate) async fn before_serving(shell: &Shell, store: &dyn Store, archiving: Box<Archiving>) {
+pub(crate) async fn before_serving(shell: &Shell, store: &dyn Store, place: Place) {
     let claimed_from = shell.looks.claimed_from.lock().clone();
-    if claimed_from.is_some_and(|owner| owner != archiving.owner) {
+    if claimed_from.is_some_and(|owner| owner != place.owner) {
         shell.looks.forget();
     }
-    let url = archiving.url.clone();
-    if shell.looks.place.lock().replace(archiving).is_none_or(|before| before.url != url) {
+    let url = place.url.clone();
+    if shell.looks.place.lock().replace(place).is_none_or(|before| before.url != url) {
         shell.looks.lookout.lock().handle_start(steady_ms());
     }
     let wait = async {
-        while shell.looks.service() == Service::Waiting {
+        while shell.looks.service(None) == Service::Waiting {
             sleep(START_POLL_INTERVAL).await;
         }
     };
@@ -104,39 +127,40 @@ async fn look(shell: &Shell) -> Result<(), Error> {
     looks.lookout.lock().handle_tick(began_ms);
     let has_view = view.revision > 0;
     if has_view {
-        looks.place.lock().clone_from(&view.archive);
+        *looks.place.lock() = Place::of(&view);
     }
-    let archiving = looks.place.lock().clone();
-    let is_claimed = match &archiving {
+    let read = looks.place.lock().clone();
+    let is_claimed = match &read {
         _ if view.is_replaced() => true,
-        Some(archiving) if !shell.config.is_drill => has_claim(shell, archiving).await?,
+        Some(read) if !shell.config.is_drill => has_claim(shell, read).await?,
         None if !has_view => return Ok(()),
         _ => false,
     };
     // It is held to the end, so that a claim which was forgotten meanwhile does not come back.
     let place = looks.place.lock();
     let is_another_clusters =
-        place.as_ref().zip(archiving.as_ref()).is_some_and(|(now, then)| now.owner != then.owner);
+        place.as_ref().zip(read.as_ref()).is_some_and(|(now, then)| now.owner != then.owner);
     if is_another_clusters || !has_view && place.is_none() {
         return Ok(());
     }
     if is_claimed {
-        if let Some(archiving) = archiving {
-            *looks.claimed_from.lock() = Some(archiving.owner);
+        if let Some(read) = &read {
+            *looks.claimed_from.lock() = Some(read.owner.clone());
         }
         looks.is_claimed.send_replace(true);
     }
-    looks.lookout.lock().handle_look(began_ms, is_claimed);
+    looks.lookout.lock().handle_look(began_ms, read.as_ref().map(|it| &*it.url), is_claimed);
     Ok(())
 }
 
 /// It takes one round trip, and no right to write there.
-async fn has_claim(shell: &Shell, archiving: &Archiving) -> Result<bool, Error> {
-    let archive = shell.uploads.reach(archiving).await?;
+async fn has_claim(shell: &Shell, place: &Place) -> Result<bool, Error> {
+    let archive = shell.uploads.reach_at(&place.url, &place.owner).await?;
     let check_owner = async {
-        if *shell.looks.owned.lock() != archiving.url {
+        // A bucket that is gone, or a proxy that has lost its way there, has no claim either.
+        if place.is_guarded || *shell.looks.owned.lock() != place.url {
             archive.identity().await?;
-            shell.looks.owned.lock().clone_from(&archiving.url);
+            shell.looks.owned.lock().clone_from(&place.url);
         }
         Ok(())
     };

@@ -14,10 +14,14 @@
 //! | `reopening` | Opening again, once some shards have gone back to before the promotion |
 //! | `source` | What those have in common |
 //! | `yielding` | Driving the primary's side |
+//! | `guarding` | Raising and lifting the primary's guard |
+//! | `asking` | Asking the primary for that |
 //! | `looking` | Each worker's looks for a claim |
 
+mod asking;
 mod crossing;
 pub(crate) mod duties;
+pub(crate) mod guarding;
 mod lanes;
 mod leading;
 pub(crate) mod looking;

@@ -1,6 +1,9 @@
 //! What an operator asks of a standby. None of it waits for the work, which the workers do by themselves.
 
+use std::time::Duration;
+
 use leaseflow_archive::{Archive, Error, Moment};
+use leaseflow_promotion::{Showing, consent_needed};
 use leaseflow_protocol::IdWindow;
 use leaseflow_protocol::access::{TokenHash, wrong_or_revoked};
 use leaseflow_protocol::archive::{ArchiveRequest, Progress};
@@ -8,20 +11,24 @@ use leaseflow_protocol::load::{Load, LoadStage, LoadStep};
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::standby::{
-    Followed, OUTRUN, Opening, Promotion, Stage, StandbyRequest, StandbyStatus,
+    Consent, Follow, Followed, OUTRUN, Opening, Promotion, Stage, StandbyRequest, StandbyStatus,
 };
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
+use leaseflow_protocol::version::ClusterVersion;
+use tokio::time::{Instant, sleep};
 
 use super::crossing::{self, Beyond, NO_BASE_YET};
 use super::lanes::check_has_room;
 use super::source::Source;
-use super::{seat, takeover};
-use crate::archive::progress::current;
+use super::{asking, seat, takeover};
+use crate::archive::progress::{POLL_INTERVAL, current, tell};
 use crate::loader::Loader;
 use crate::shell::Shell;
 
 /// One that lasts is told again sooner than this.
 const TROUBLE_SHOWN_MS: u64 = 15_000;
+/// By then, a worker that was stopped for its upgrade has lost its tenure.
+const EXPIRY_WAIT_MAX: Duration = Duration::from_secs(10);
 const PRIMARYS_TOKEN: &str = "this standby now has no such token of its own, but a promotion may \
                               bring the primary's; revoke it there, or here after the promotion";
 const OWN_WINDOW: &str = "this cluster was given an id window, so it would refuse ids that the \
@@ -65,25 +72,44 @@ pub(crate) async fn status(shell: &Shell) -> Result<StandbyStatus, Problem> {
         lag_ms: standby.latest_ms.and_then(age_ms),
         parts_left,
         trouble: full.map(|it| it.message).or(told),
+        is_guarded: standby.is_guarded && !standby.wants_no_guard && load.is_closed(),
         has_every_commit,
     })
 }
 
 pub(crate) async fn follow(
     shell: &Shell,
-    url: &str,
+    Follow { url, unguarded }: &Follow,
     by: Option<TokenHash>,
 ) -> Result<StandbyStatus, Problem> {
     let (url, view) = (url.trim_end_matches('/'), shell.current_view().await?);
+    if *unguarded {
+        view.version.require(ClusterVersion::GUARDS, "--unguarded")?;
+    }
     match followed(&view).filter(|_| view.is_closed()) {
-        Some((_, followed)) if followed.url == url => {}
+        Some((_, followed)) if followed.url == url => {
+            if choose_guard(shell, *unguarded).await? && *unguarded {
+                let archive = Archive::open_as(url, &followed.owner).await?;
+                archive.withdraw_guard_request().await?;
+            }
+        }
         Some((_, other)) => return Err(refusal(format!("this cluster follows {}", other.url))),
         None => {
             let source = latest_of(url, view.id_window).await.map_err(refusal)?.source();
+            choose_guard(shell, *unguarded).await?;
             Loader { shell, by }.take(LoadStep::Begin(source)).await?;
         }
     }
     status(shell).await
+}
+
+/// Says whether that is a change.
+async fn choose_guard(shell: &Shell, wants_none: bool) -> Result<bool, Problem> {
+    let is_change = current(shell).await?.standby.wants_no_guard != wants_none;
+    if is_change {
+        tell(shell, ArchiveRequest::Standby(StandbyRequest::WantGuard(!wants_none))).await;
+    }
+    Ok(is_change)
 }
 
 async fn latest_of(url: &str, own: IdWindow) -> Result<Followed, Error> {
@@ -126,23 +152,33 @@ pub(crate) async fn check_stays_revoked(shell: &Shell, name: &str) -> Result<(),
 /// It cannot be taken back, so whatever is known to stand in its way refuses it.
 pub(crate) async fn promote(
     shell: &Shell,
+    consent: Consent,
     by: Option<TokenHash>,
 ) -> Result<StandbyStatus, Problem> {
     let view = shell.current_view().await?;
     let Some((load, followed)) = followed(&view) else {
         return Err(refusal("this cluster is no standby; check --url"));
     };
-    let Progress { standby, owner, .. } = current(shell).await?;
-    if standby.latest_ms.is_none() {
+    let progress = current(shell).await?;
+    let is_first = progress.standby.promotion == Promotion::Unasked;
+    let adds_consent = progress.standby.promotion == Promotion::Asked && consent > Consent::None;
+    if progress.standby.latest_ms.is_none() {
         return Err(refusal("it has no whole cut yet; see `leaseflow standby status`"));
-    } else if standby.promotion == Promotion::Unasked {
+    } else if is_first || adds_consent {
         let source = Source::open(shell, &followed, load.token).await.map_err(refusal)?;
-        check_has_room(&view)?;
-        check_can_end(&source, &owner).await.map_err(|problem| refusal(problem.message))?;
+        if is_first {
+            check_has_room(&view)?;
+            if consent < Consent::PrimaryIsStopped {
+                check_heeds_consent(shell).await?;
+            }
+            let checked = check_can_end(&source, &progress, consent).await;
+            checked.map_err(|problem| refusal(problem.message))?;
+        }
         let promote = ArchiveRequest::Standby(StandbyRequest::Promote(by));
         if shell.ask_store(Request::Meta(MetaRequest::Archive(promote))).await == Reply::Revoked {
             return Err(wrong_or_revoked());
         }
+        source.archive.put_consent(&progress.owner, consent).await?;
     }
     match status(shell).await? {
         StandbyStatus { stage: Stage::Following, trouble: Some(why), .. } => Err(refusal(why)),
@@ -150,18 +186,61 @@ pub(crate) async fn promote(
     }
 }
 
-async fn check_can_end(source: &Source<'_>, name: &str) -> Result<(), Problem> {
+/// The last release goes on without any primary that is silent for 4 s.
+async fn check_heeds_consent(shell: &Shell) -> Result<(), Problem> {
+    let began = Instant::now();
+    loop {
+        let view = shell.current_view().await?;
+        let old =
+            view.live().find(|it| it.profile.program.versions.newest < ClusterVersion::GUARDS);
+        let Some(old) = old else { return Ok(()) };
+        if began.elapsed() > EXPIRY_WAIT_MAX {
+            let why = format!(
+                "{} runs an earlier release, whose promotions may lose commits unasked; upgrade it, \
+                 or stop it",
+                old.profile.name
+            );
+            return Err(Problem::new(Code::UpgradePending, why));
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+async fn check_can_end(
+    source: &Source<'_>,
+    progress: &Progress,
+    consent: Consent,
+) -> Result<(), Problem> {
     let Source { archive, followed, .. } = source;
-    archive.is_claimed_by(name).await?;
+    let is_claimed = archive.is_claimed_by(&progress.owner).await?;
     seat::take(source).await?;
     archive.check_creates_once().await?;
-    match crossing::beyond(source).await? {
-        Beyond { base: Some(_), .. } => return crossing::check_may_cross(source).await,
-        // Only a primary that still runs has what is beyond a gap with no base.
-        Beyond { latest: Some(latest), .. } if takeover::lives_in(archive, latest).await? => {
-            return Err(refusal(NO_BASE_YET));
+    let Beyond { latest, base } = crossing::beyond(source).await?;
+    let needed = consent_needed(asking::is_guarded(source, &progress.standby).await?);
+    let needs_primary = consent < needed && !is_claimed;
+    // Only a primary that still runs has what is beyond a gap with no base.
+    let is_behind_a_gap = latest.is_some() && base.is_none();
+    if needs_primary || is_behind_a_gap {
+        match takeover::showing(archive, latest.unwrap_or(followed.timeline)).await? {
+            Showing::Silent if needs_primary => {
+                let progress = current(source.shell).await?;
+                return Err(refusal(takeover::consent_wanted(needed, &progress)));
+            }
+            Showing::Silent => {}
+            _ if is_behind_a_gap => return Err(refusal(NO_BASE_YET)),
+            Showing::FallsBehind(lag_ms) => {
+                return Err(refusal(format!(
+                    "the archive is {} s behind the primary, and falling further, so neither cluster \
+                     would serve for long; see the primary's `leaseflow archive status`, and promote \
+                     once its lag has stopped growing",
+                    lag_ms / 1000
+                )));
+            }
+            Showing::Lives => {}
         }
-        _ => {}
+    }
+    if base.is_some() {
+        return crossing::check_may_cross(source).await;
     }
     let last = archive.last_cut(followed.timeline).await?;
     takeover::check_can_open(source, last.map_or(followed.good_from, |(tick, _)| tick)).await

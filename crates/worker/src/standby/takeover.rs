@@ -3,70 +3,117 @@
 use std::time::Duration;
 
 use leaseflow_archive::{Archive, Error, Name};
-use leaseflow_promotion::{SILENCE_MS_MAX, Sight, Signs, Silence, Step, Takeover};
+use leaseflow_promotion::{Prospect, Showing, Sight, Signs, Step, Takeover};
 use leaseflow_protocol::archive::{ArchiveRequest, Progress};
 use leaseflow_protocol::request::{Code, Problem};
-use leaseflow_protocol::standby::{AWAITED, Promotion, StandbyRequest};
+use leaseflow_protocol::standby::{AWAITED, Consent, LEASE_AWAITED, Promotion, StandbyRequest};
 use leaseflow_protocol::time::{Tick, Timeline};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::crossing::{self, Beyond};
+use super::duties::insist;
 use super::lanes::check_has_room;
-use super::seat;
 use super::source::Source;
+use super::{asking, seat};
 use crate::archive::progress::{POLL_INTERVAL, unless_damaged};
+use crate::clock::steady_ms;
 use crate::reads::records::write_back_every_journal;
 
-/// A wait for the primary is told as a trouble each time that it has lasted so long.
+/// A wait is told as a trouble each time that it has lasted so long.
 const WAIT_TOLD_AFTER: Duration = Duration::from_secs(10);
 
 /// Returns once the store has the last release.
-pub(super) async fn conclude(source: &Source<'_>, name: &str) -> Result<(), Problem> {
-    let (mut takeover, origin) = (Takeover::default(), Instant::now());
-    let mut waiting_since = origin;
+pub(super) async fn conclude(source: &Source<'_>, name: &str) {
+    let takeover = Mutex::<Takeover>::default();
+    let attempt = || async {
+        drive(source, name, &takeover).await.inspect_err(|_| takeover.lock().handle_failure())
+    };
+    insist(source.shell, attempt).await;
+}
+
+async fn drive(source: &Source<'_>, name: &str, takeover: &Mutex<Takeover>) -> Result<(), Problem> {
+    let (mut before, mut told) = (None, Instant::now());
     loop {
         let progress = source.ask(ArchiveRequest::Status).await;
         if progress.standby.promotion > Promotion::Asked {
             return Ok(());
         }
-        let now_ms = origin.elapsed().as_millis() as u64;
-        let step = takeover.poll(now_ms, source.followed, &look(source, progress).await?);
-        if step != Step::AwaitPrimary {
-            waiting_since = Instant::now();
+        let (now_ms, sight) = (steady_ms(), look(source, &progress).await?);
+        let step = takeover.lock().poll(now_ms, source.followed, &sight);
+        let is_new = before.replace(step.clone()).as_ref() != Some(&step);
+        let is_due = is_new || told.elapsed() > WAIT_TOLD_AFTER;
+        if is_due {
+            told = Instant::now();
         }
-        match step {
-            Step::AwaitPrimary if waiting_since.elapsed() > WAIT_TOLD_AFTER => {
-                source.tell(StandbyRequest::Trouble(AWAITED.to_owned())).await;
-                waiting_since = Instant::now();
+        let trouble = match step {
+            Step::AwaitPrimary if is_due && !is_new => AWAITED.to_owned(),
+            Step::AwaitConsent(needed) if is_due => consent_wanted(needed, &progress),
+            Step::AwaitLease if is_due => LEASE_AWAITED.to_owned(),
+            Step::AwaitPrimary | Step::AwaitConsent(_) | Step::AwaitLease | Step::AwaitLoading => {
+                sleep(POLL_INTERVAL).await;
+                continue;
             }
-            Step::AwaitPrimary | Step::AwaitLoading => sleep(POLL_INTERVAL).await,
-            Step::Check(last) => check_can_take_over(source, last).await?,
-            Step::Claim => source.archive.promote(name).await?,
-            Step::Conclude(request) => drop(source.tell(request).await),
-        }
+            Step::Check(last) => {
+                check_can_take_over(source, last).await?;
+                continue;
+            }
+            Step::Claim => {
+                source.archive.promote(name).await?;
+                continue;
+            }
+            Step::Conclude(request) => {
+                source.tell(request).await;
+                continue;
+            }
+        };
+        source.tell(StandbyRequest::Trouble(trouble)).await;
     }
 }
 
-async fn look(source: &Source<'_>, progress: Progress) -> Result<Sight, Error> {
-    let (archive, Progress { standby, owner, wall_ms, .. }) = (&source.archive, progress);
-    let (is_claimed, followed) =
-        tokio::try_join!(archive.is_claimed_by(&owner), signs(archive, source.followed.timeline))?;
-    // Last, so that a primary which has moved on is not taken for a silent one.
-    let Beyond { latest, base } = crossing::beyond(source).await?;
+/// Says what going on without a silent primary would lose, and how to allow that.
+pub(super) fn consent_wanted(
+    needed: Consent,
+    Progress { standby, wall_ms, .. }: &Progress,
+) -> String {
+    let age_s = wall_ms.saturating_sub(standby.latest_ms.unwrap_or(*wall_ms)) / 1000;
+    let how = match needed {
+        Consent::PrimaryIsStopped => {
+            "make sure that none of its workers runs or will start again, since it is not known to \
+             have a lease, and run `leaseflow standby promote --accept-data-loss --primary-is-stopped`"
+        }
+        _ => "run `leaseflow standby promote --accept-data-loss`",
+    };
+    format!(
+        "the primary is silent, and may have commits after the standby's last cut, which is {age_s} s \
+         old; bring the primary back, or to lose those commits, {how}"
+    )
+}
+
+async fn look(source: &Source<'_>, progress: &Progress) -> Result<Sight, Error> {
+    let (archive, Progress { standby, owner, .. }) = (&source.archive, progress);
+    let (is_claimed, consent, followed) = tokio::try_join!(
+        archive.is_claimed_by(owner),
+        archive.consent(owner),
+        signs(archive, source.followed.timeline)
+    )?;
+    // After the claim, so that a guard which is lifted meanwhile is not counted on. And after the
+    // signs, so that a primary which has moved on is not taken for a silent one.
+    let (is_guarded, Beyond { latest, base }) =
+        tokio::try_join!(asking::is_guarded(source, standby), crossing::beyond(source))?;
     let later = match latest {
         Some(latest) => Some(signs(archive, latest).await?),
         None => None,
     };
-    let has_later_base = base.is_some();
-    let may_cross = crossing::check_may_cross(source).await.is_ok();
     Ok(Sight {
         followed,
         later,
-        has_later_base,
-        may_cross,
+        has_later_base: base.is_some(),
         is_claimed,
-        following: standby,
-        wall_ms,
+        is_guarded,
+        consent,
+        following: standby.clone(),
+        ended_ms: steady_ms(),
     })
 }
 
@@ -81,14 +128,12 @@ async fn signs(archive: &Archive, timeline: Timeline) -> Result<Signs, Error> {
     Ok(Signs { timeline, cut, pulse: unless_damaged(pulse)?, answer: unless_damaged(answer)? })
 }
 
-/// Whether the primary writes to a timeline before it would be taken for dead.
-pub(super) async fn lives_in(archive: &Archive, timeline: Timeline) -> Result<bool, Error> {
-    let (mut silence, origin) = (Silence::default(), Instant::now());
+/// Watches what the primary writes to a timeline.
+pub(super) async fn showing(archive: &Archive, timeline: Timeline) -> Result<Showing, Error> {
+    let mut prospect = Prospect::default();
     loop {
-        let now_ms = origin.elapsed().as_millis() as u64;
-        let silent_ms = silence.observe(now_ms, signs(archive, timeline).await?);
-        if silence.was_broken() || silent_ms >= SILENCE_MS_MAX {
-            return Ok(silence.was_broken());
+        if let Some(showing) = prospect.observe(steady_ms(), signs(archive, timeline).await?) {
+            return Ok(showing);
         }
         sleep(POLL_INTERVAL).await;
     }

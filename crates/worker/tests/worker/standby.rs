@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use leaseflow_protocol::archive::{ArchiveRequest, Setting};
-use leaseflow_protocol::standby::{Following, Promotion, Stage};
+use leaseflow_protocol::standby::{Consent, Following, Promotion, Stage};
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Store};
 use leaseflow_protocol::{AfterImage, Key};
 
@@ -115,7 +115,7 @@ async fn behind_a_gap_with_no_base_yet_a_standby_replaces_only_a_primary_that_is
 
     drop(old);
     // A cut may still be on its way.
-    eventually(async || new.client.promote().await.is_ok()).await;
+    eventually(async || new.client.promote_with(Consent::PrimaryIsStopped).await.is_ok()).await;
     eventually(async || new.client.standby().await.unwrap().stage == Stage::Promoted).await;
     assert_eq!(new.client.promote().await.unwrap().has_every_commit, Some(false));
     assert_eq!(new.add(&["first"]).await, [2]);

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use leaseflow_client::{Client, unix_ms};
 use leaseflow_cluster::{Cluster, Guard, Spec};
 use leaseflow_harness::Ports;
-use leaseflow_protocol::standby::{Stage, StandbyStatus};
+use leaseflow_protocol::standby::{Consent, Stage, StandbyStatus};
 use reqwest::Method;
 use serde_json::json;
 
@@ -125,7 +125,9 @@ async fn one_standby_takes_the_place_of_a_primary_that_is_killed_whole_with_all_
     };
     let acknowledged = old.pay_during(disaster).await;
     join_all([new, rival].map(|it| it.until(|status| status.stage == Stage::Following))).await;
-    assert!(beside(&new.api, &["standby", "promote"]).await.succeeds().contains("are lost"));
+    beside(&new.api, &["standby", "promote"]).await.fails_saying("--accept-data-loss");
+    let promote = ["standby", "promote", "--accept-data-loss", "--primary-is-stopped"];
+    assert!(beside(&new.api, &promote).await.succeeds().contains("are lost"));
     beside(&rival.api, &["standby", "promote"]).await.fails_saying("another standby");
 
     eventually("the timer", async || new.api.get("fired").await).await;
@@ -138,6 +140,31 @@ async fn one_standby_takes_the_place_of_a_primary_that_is_killed_whole_with_all_
     let received =
         async || new.api.settle(receive.try_clone()?).await.body["events"].get(0).cloned();
     assert_eq!(eventually("the event", received).await["value"], 7);
+}
+
+#[tokio::test]
+async fn a_primary_that_is_paused_until_its_lease_is_waited_out_wakes_to_take_no_payment() {
+    let place = Place::new().await;
+    let (old, new) = tokio::join!(Site::up(&place, "old", 1, 1), Site::up(&place, "new", 1, 1));
+    deploy_layers(&old.api, &place).await;
+    beside(&old.api, &["archive", "start", &url_in(&place)]).await.succeeds();
+    beside(&new.api, &["standby", "follow", &url_in(&place)]).await.succeeds();
+    new.until(|status| status.is_guarded && status.stage == Stage::Following).await;
+    let (archive, beyond) = (place.path("archive"), place.path("beyond"));
+    std::fs::rename(&archive, &beyond).unwrap();
+    eventually("the check to fail", async || {
+        let report = beside(&old.api, &["status", "--json"]).await.succeeds();
+        report.find("has not read the archive for")
+    })
+    .await;
+    let worker = old.cluster.node("worker-0").unwrap();
+    worker.pause().unwrap();
+    std::fs::rename(&beyond, &archive).unwrap();
+    let promote = beside(&new.api, &["standby", "promote", "--accept-data-loss"]).await;
+    assert!(promote.succeeds().contains("are lost"));
+    std::fs::rename(&archive, &beyond).unwrap();
+    worker.resume().unwrap();
+    assert!(old.refusal().await.contains("--abandon-standby"));
 }
 
 #[tokio::test]
@@ -189,7 +216,7 @@ async fn the_command_ends_at_a_standby_that_has_lost_to_another() {
     // So that its own claim waits, until the rival's is there.
     let worker = old.cluster.node("worker-0").unwrap();
     worker.pause().unwrap();
-    new.client.promote().await.unwrap();
+    new.client.promote_with(Consent::PrimaryIsStopped).await.unwrap();
     place.write("archive/promoted", "a rival");
     worker.resume().unwrap();
     let promote = beside(&new.api, &["standby", "promote", "--timeout-ms=10000"]);

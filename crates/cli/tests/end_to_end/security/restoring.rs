@@ -73,7 +73,8 @@ async fn a_promotion_takes_no_token_from_an_archive_that_was_stopped() {
         new.operate(&["standby", "status"]).succeeds().find("following")
     })
     .await;
-    assert!(!new.says(&["standby", "promote"]).contains("leaked"));
+    let promote = ["standby", "promote", "--accept-data-loss", "--primary-is-stopped"];
+    assert!(!new.says(&promote).contains("leaked"));
     assert!(!new.takes(&leaked).await);
 }
 

@@ -73,6 +73,7 @@ impl Reading {
         let latencies = tally.latencies().since(&earlier.report.tally.latencies());
         let vitals = Vitals {
             reason_not_ready: shell.reason_not_ready().map(String::from),
+            lease_age_ms: shell.lease_age_ms(),
             serving: shell.deployment.borrow().id,
             answers_per_second: self.answers.iter().map(|(status, _)| rate_of(status)).sum(),
             wait_p99_ms: latencies.quantile_ms(0.99),

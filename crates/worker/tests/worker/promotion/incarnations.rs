@@ -298,6 +298,6 @@ async fn a_standby_whose_store_restarts_behind_a_gap_with_no_base_can_still_be_p
     drop(pair.old);
     pair.new.node.worker.shutdown().await;
     let node = incarnate(&pair.new.store, 1, false).await;
-    assert!(!promote(&node).await);
+    assert!(!promote_alone(&node).await);
     assert_eq!(node.add(&["a"]).await, [2]);
 }

@@ -11,7 +11,10 @@ use crate::queues::Failing;
 async fn a_primary_with_a_backlog_stops_at_once_and_is_waited_for_until_it_has_uploaded_all() {
     let pair = Pair::start().await;
     let (blocked, Pair { old, new, folder }) = (pair.build_a_backlog().await, &pair);
-    new.node.client.promote().await.unwrap();
+    let refusal = new.node.client.promote().await.unwrap_err();
+    assert!(refusal.to_string().contains("falling further"), "{refusal}");
+    // As if the uploads had stalled just after the command.
+    tell(&new.store, ArchiveRequest::Standby(StandbyRequest::Promote(None))).await;
     let_pass(&new.store, 6000).await;
     assert!(!folder.path().join("promoted").exists(), "the standby could not have taken over");
     claim(folder.path(), &new.store).await;
@@ -52,7 +55,7 @@ async fn a_worker_that_is_stopped_with_a_backlog_leaves_nothing_out_of_the_archi
     drop(blocked);
     stopping.await.unwrap();
     assert_eq!(progress(&old.store).await.status.gaps, []);
-    promote(&new.node).await;
+    promote_alone(&new.node).await;
     assert_eq!(new.node.add(&["last"]).await, [2]);
 }
 
@@ -89,7 +92,7 @@ async fn a_standby_is_not_moved_off_its_cut_by_a_base_that_is_damaged() {
     let trouble = async || new.node.client.standby().await.unwrap().trouble.unwrap_or_default();
     eventually(async || trouble().await.contains("/pages/")).await;
     fs::remove_dir_all(timeline.join("bases")).unwrap();
-    assert!(!promote(&new.node).await);
+    assert!(!promote_alone(&new.node).await);
     assert_eq!(new.node.add(&["a"]).await, [2]);
 }
 
@@ -132,19 +135,6 @@ async fn a_standbys_id_window_is_its_primarys_whatever_its_own_clock_and_operato
     let_pass(&new.store, 4000).await;
     assert_eq!(window(&new.store).length_ms, Some(1000));
     assert!(window(&new.store).horizon_ms <= window(&old.store).horizon_ms);
-}
-
-/// To it, this looks just like an outage of the archive, through which it must serve.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue")]
-async fn a_primary_that_is_cut_off_from_its_archive_stops_once_its_standby_is_promoted() {
-    let (Pair { old, folder, .. }, (_, [new])) = (Pair::start().await, cluster().await);
-    let beyond = tempfile::tempdir().unwrap();
-    fs::rename(folder.path(), beyond.path()).unwrap();
-    new.client.follow(&format!("file://{}", beyond.path().display())).await.unwrap();
-    eventually(async || new.client.standby().await.unwrap().stage == Stage::Following).await;
-    assert!(!promote(&new).await);
-    assert!(old.node.run("add", "late", r#"["a"]"#).await.status != 200, "known issue: both serve");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

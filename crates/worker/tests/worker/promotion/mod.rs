@@ -4,6 +4,7 @@ mod failovers;
 mod incarnations;
 mod lagging;
 mod later_shards;
+mod leases;
 mod reopening;
 
 use std::fs;
@@ -13,7 +14,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use leaseflow_protocol::archive::{ArchiveRequest, Progress, Setting};
 use leaseflow_protocol::load::{LoadStage, LoadStep};
-use leaseflow_protocol::standby::Stage;
+use leaseflow_protocol::standby::{Consent, Stage};
 use leaseflow_protocol::store::{
     Incarnation, Layout, MetaRequest, PendingReply, RecordRequest, Reply, Request, Store,
 };
@@ -82,6 +83,7 @@ impl Pair {
         new.node.client.follow(&url).await.unwrap();
         let pair = Self { old, new, folder };
         pair.catch_up().await;
+        eventually(async || pair.new.node.client.standby().await.unwrap().is_guarded).await;
         pair
     }
 
@@ -120,7 +122,16 @@ impl Pair {
 
 /// Says whether it has every commit.
 async fn promote(node: &Node) -> bool {
-    eventually(async || node.client.promote().await.is_ok()).await;
+    promote_with(node, Consent::None).await
+}
+
+/// The same once the primary's workers have been stopped.
+async fn promote_alone(node: &Node) -> bool {
+    promote_with(node, Consent::PrimaryIsStopped).await
+}
+
+async fn promote_with(node: &Node, consent: Consent) -> bool {
+    eventually(async || node.client.promote_with(consent).await.is_ok()).await;
     eventually(async || node.client.standby().await.unwrap().stage == Stage::Promoted).await;
     node.client.promote().await.unwrap().has_every_commit.unwrap()
 }
