@@ -13,7 +13,6 @@ use leaseflow_protocol::archive::{Cut, ReportedPortions};
 use leaseflow_protocol::feed::Transaction;
 use leaseflow_protocol::time::{Tick, Timeline};
 use leaseflow_protocol::totals::Portions;
-use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{Tenure, Value};
 
 use crate::error::Error;
@@ -50,7 +49,6 @@ impl Archive {
         timeline: Timeline,
         (tick, tenure): (Tick, Tenure),
         transactions: impl Iterator<Item = Transaction> + Send + 'static,
-        version: ClusterVersion,
     ) -> Result<Option<Value>, Error> {
         const UNPOISONED: &str = "a panic has failed the put";
         let portions = Arc::new(Mutex::new(Portions::default()));
@@ -59,7 +57,7 @@ impl Archive {
         self.put(timeline, Name::Segment(tick, tenure), transactions).await?;
         let portions = mem::take(&mut *portions.lock().expect(UNPOISONED));
         let encoded = encode(&portions);
-        if version >= ClusterVersion::REPORTED_PORTIONS && encoded.len() <= REPORTED_BYTES_MAX {
+        if encoded.len() <= REPORTED_BYTES_MAX {
             return Ok(Some(encoded));
         } else if !portions.is_empty() {
             self.put(timeline, Name::Portions(tick, tenure), [portions]).await?;

@@ -3,8 +3,7 @@
 //! Clients' bytes are decoded only as an [`Operation`], so they cannot name any of the rest.
 
 use leaseflow_protocol::failure::is_traceparent;
-use leaseflow_protocol::request::{Mode, Operation, Problem};
-use leaseflow_protocol::version::ClusterVersion;
+use leaseflow_protocol::request::{Mode, Operation};
 use leaseflow_protocol::{Id, Value};
 use serde::{Deserialize, Serialize};
 
@@ -109,16 +108,6 @@ impl Command {
             Self::Client(operation) => operation.is_repeatable(),
             Self::Timer(..) | Self::Range(..) | Self::Query(..) => true,
             Self::DryRun(..) | Self::Queue(_) => false,
-        }
-    }
-
-    /// Refuses what other nodes of a cluster at `version` might not understand.
-    pub(crate) fn check_version(&self, version: ClusterVersion) -> Result<(), Problem> {
-        let collections = || version.require(ClusterVersion::COLLECTIONS, "a sorted collection");
-        match self {
-            Self::Range(..) => collections(),
-            _ if self.is_watch() => version.require(ClusterVersion::WATCHES, "a watch"),
-            _ => Ok(()),
         }
     }
 

@@ -293,11 +293,6 @@ impl Engine {
         self.current = Some(current);
     }
 
-    /// It holds for the rest of this tenure, since none lasts across a load.
-    pub(crate) fn note_no_quoted_ids(&mut self) {
-        self.current.iter_mut().for_each(|current| current.has_seen_no_quoted_ids = true);
-    }
-
     fn spread_view(&mut self) {
         let view = &self.membership.view;
         self.salvage.handle_view(view, self.tenure());

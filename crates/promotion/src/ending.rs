@@ -6,23 +6,17 @@
 use leaseflow_protocol::FencingToken;
 use leaseflow_protocol::load::{Load, LoadStage};
 use leaseflow_protocol::standby::{Followed, Following, Opening, Promotion};
-use leaseflow_protocol::version::ClusterVersion;
 
 /// What replaces the load once all is loaded from `followed`. `None` if that no longer counts.
 pub fn ending(
     load: &Load,
     (followed, token): (&Followed, FencingToken),
     following: &Following,
-    version: ClusterVersion,
 ) -> Option<Load> {
     let is_current = load.stage == LoadStage::Loading
         && !load.is_in_doubt()
         && Followed::of(load).as_ref() == Some(followed);
-    let source = if version >= ClusterVersion::OPENINGS {
-        source_with(followed, opening_of(followed, following))
-    } else {
-        load.source.clone()
-    };
+    let source = source_with(followed, opening_of(followed, following));
     is_current.then(|| Load { stage: LoadStage::Ending, source, token, ..load.clone() })
 }
 
@@ -33,16 +27,15 @@ pub fn after_going_back(
     load: &Load,
     is_ended_everywhere: bool,
     following: &Following,
-    version: ClusterVersion,
 ) -> Option<Load> {
     use LoadStage::{Ended, Ending, Loading};
     let doubted =
         |source| Some(Load { source, stage: Loading, parts: Load::PARTS_UNKNOWN, ..load.clone() });
     let followed = match (load.stage, Followed::of(load)) {
-        _ if version < ClusterVersion::HANDSHAKE || load.is_in_doubt() => return None,
+        _ if load.is_in_doubt() => return None,
         // Even one that is loading, since a worker of the last incarnation may be about to end it.
         (Loading, _) | (Ending, None) => return doubted(load.source.clone()),
-        (Ending | Ended, Some(followed)) if version >= ClusterVersion::OPENINGS => followed,
+        (Ending | Ended, Some(followed)) => followed,
         _ => return None,
     };
     let opening = match followed.opening {
@@ -52,6 +45,12 @@ pub fn after_going_back(
         None => opening_of(&followed, following),
     };
     Some(Load { source: source_with(&followed, opening), ..load.clone() })
+}
+
+/// Whether a release before cluster version 25 promoted this standby, and its cut is still not noted.
+pub fn lacks_opening(load: &Load) -> bool {
+    matches!(load.stage, LoadStage::Ending | LoadStage::Ended)
+        && Followed::of(load).is_some_and(|followed| followed.opening.is_none())
 }
 
 fn opening_of(followed: &Followed, following: &Following) -> Opening {

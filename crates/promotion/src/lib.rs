@@ -34,7 +34,7 @@ mod silence;
 mod takeover;
 mod yielding;
 
-pub use self::ending::{after_going_back, ending};
+pub use self::ending::{after_going_back, ending, lacks_opening};
 pub use self::flush::Flush;
 pub use self::guardian::{GUARD_REQUEST_INTERVAL_MS, Guardian, Ward};
 pub use self::lookout::{Lookout, Service};

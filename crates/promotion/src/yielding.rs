@@ -9,10 +9,9 @@
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::archive::Progress;
 use leaseflow_protocol::load::{Load, LoadStage};
-use leaseflow_protocol::membership::{Member, View};
+use leaseflow_protocol::membership::View;
 use leaseflow_protocol::standby::Answer;
 use leaseflow_protocol::time::{Archiving, Tick, Timeline};
-use leaseflow_protocol::version::ClusterVersion;
 
 use crate::flush::Flush;
 
@@ -22,7 +21,7 @@ pub const PULSE_INTERVAL_MS: u64 = 1000;
 const DRIVERS: usize = 2;
 /// The pulse outlasts an election in the store, but not its loss.
 const STORE_SILENCE_MS_MAX: u64 = 5000;
-/// A standby of cluster version 22 gives up on [`Answer::Stopping`] after twice this.
+/// After this, [`Answer::Stopping`] becomes [`Answer::Uploading`].
 const STOPPING_MS_MAX: u64 = 10_000;
 
 /// One worker's part in stopping its cluster for good.
@@ -38,16 +37,10 @@ pub struct Yielding {
     answer: Option<Answer>,
 }
 
-/// An earlier release takes work until its tenure is ended.
-fn knows_the_handshake(member: &Member) -> bool {
-    member.profile.program.versions.newest >= ClusterVersion::HANDSHAKE
-}
-
 impl Yielding {
     /// Whether the worker with this tenure is to drive it.
     pub fn is_duty_of(view: &View, own: Option<Tenure>) -> bool {
-        let elders = view.live().take_while(|member| Some(member.tenure) != own);
-        elders.filter(|member| knows_the_handshake(member)).count() < DRIVERS
+        view.live().take_while(|member| Some(member.tenure) != own).count() < DRIVERS
     }
 
     /// The archive has a standby's claim.
@@ -62,15 +55,13 @@ impl Yielding {
             self.handle_claim(now_ms);
         }
         let is_slow = now_ms - self.claimed_ms? > STOPPING_MS_MAX;
-        let may_say_so = view.version >= ClusterVersion::HANDSHAKE;
-        self.answer =
-            Some(if is_slow && may_say_so { Answer::Uploading } else { Answer::Stopping });
+        self.answer = Some(if is_slow { Answer::Uploading } else { Answer::Stopping });
         let load = view.load.as_deref().cloned().unwrap_or_default();
         if !load.is_replaced() {
             return Some(load.yielding());
         }
         if load.stage != LoadStage::Replaced {
-            let may_close = !view.live().all(knows_the_handshake) || self.flush.poll(progress);
+            let may_close = self.flush.poll(progress);
             return may_close.then_some(Load { stage: LoadStage::Replaced, ..load });
         }
         let archiving = progress.archiving.as_ref()?;

@@ -228,12 +228,6 @@ impl View {
         self.load.as_ref().map_or("", |load| load.why_closed())
     }
 
-    /// Whether a new id must also be looked for under its name with quotes.
-    #[inline]
-    pub fn may_have_quoted_ids(&self) -> bool {
-        self.has_quoted_ids || self.version < ClusterVersion::QUOTED_IDS
-    }
-
     /// Whether some member may still run the code of an earlier deployment.
     pub fn is_deploying(&self) -> bool {
         self.members.iter().any(|member| (1..self.deployment.0).contains(&member.serving.0))

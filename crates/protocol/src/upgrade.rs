@@ -40,19 +40,29 @@ impl Upgrade {
             program: program.cloned(),
         };
         let nodes: Vec<_> = stores.chain(workers).map(node).collect();
-        let newest = |node: &Node| Some(node.program.as_ref()?.versions.newest);
-        let (version, target) = (view.version, nodes.iter().filter_map(newest).max());
+        let (version, target) = (view.version, nodes.iter().filter_map(Node::newest).max());
         let target = target.map_or(version, |target| target.max(version));
-        let obstacle = |node @ Node { name, .. }: &Node| match newest(node) {
-            _ if target == version => None,
+        let can_be_undone = target > version && view.version_floor <= version;
+        let upgrade = Self { version, target, can_be_undone, nodes, obstacles: Vec::new() };
+        Self { obstacles: upgrade.obstacles_to(target), ..upgrade }
+    }
+
+    /// For people: what keeps the version from being raised to `target`.
+    pub fn obstacles_to(&self, target: ClusterVersion) -> Vec<String> {
+        let obstacle = |node @ Node { name, .. }: &Node| match node.newest() {
+            _ if target == self.version => None,
             None => Some(format!("{name} does not answer; start it, or replace it")),
             Some(newest) if newest < target => {
                 Some(format!("{name} speaks no cluster version after {newest}; upgrade it"))
             }
             Some(_) => None,
         };
-        let obstacles = nodes.iter().filter_map(obstacle).collect();
-        let can_be_undone = target > version && view.version_floor <= version;
-        Self { version, target, can_be_undone, nodes, obstacles }
+        self.nodes.iter().filter_map(obstacle).collect()
+    }
+}
+
+impl Node {
+    fn newest(&self) -> Option<ClusterVersion> {
+        Some(self.program.as_ref()?.versions.newest)
     }
 }

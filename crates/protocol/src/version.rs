@@ -97,6 +97,8 @@ impl ClusterVersion {
     pub const FENCED_LOADS: Self = Self(25);
     /// A primary that has a standby serves only under a lease, by its [guard](crate::guard).
     pub const GUARDS: Self = Self(26);
+    /// The last release's. A worker serves no earlier one: it raises such a cluster to this first.
+    pub const OLDEST_SERVED: Self = Self(25);
     /// The last of these.
     pub const NEWEST: Self = Self(26);
 

@@ -20,6 +20,7 @@
 //! |---|---|
 //! | `worker` | Starting, starting afresh and stopping |
 //! | `http`, `succession` | The port for clients and operators, and recovering earlier incarnations |
+//! | `raising` | Bringing an older cluster to a version that this release serves |
 //! | `archive`, `last_cut`, `loader`, `standby` | Cuts, bases and the change feed, restores and promotions |
 //! | `driver`, `reads` | The engine's event loop, and reads that go past it to the store |
 //! | `admin` | Deployments, settings, upgrades and the overview |
@@ -41,6 +42,7 @@ mod inbox;
 mod last_cut;
 mod loader;
 mod peers;
+mod raising;
 mod reads;
 mod shared_chore;
 mod shell;

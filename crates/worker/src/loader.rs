@@ -18,7 +18,6 @@ use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::standby::Followed;
 use leaseflow_protocol::store::{Layout, MetaRequest, RecordRequest, Reply, Request, Shard};
-use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{AfterImage, FencingToken, Key, Packer, Record, Space, Value, Version};
 use tokio::time::sleep;
 
@@ -40,12 +39,7 @@ fn refusal(message: &str) -> Problem {
 }
 
 async fn current(shell: &Shell) -> Result<Load, Problem> {
-    load_in(shell.current_view().await?)
-}
-
-fn load_in(view: View) -> Result<Load, Problem> {
-    view.version.require(ClusterVersion::ARCHIVE, "a restore")?;
-    Ok(*view.load.unwrap_or_default())
+    Ok(*shell.current_view().await?.load.unwrap_or_default())
 }
 
 /// The load, if it is `source`'s.
@@ -146,7 +140,7 @@ impl Loader<'_> {
         let is_any_ended = !begin_at_every_shard(self.shell).await?.ended.is_empty();
         let followed = Followed::of(&load).filter(|it| is_any_ended || it.opening.is_some());
         let followed = followed.ok_or_else(|| refusal(load.why_closed()))?;
-        let released = progress::current(self.shell).await?.standby.released;
+        let released = progress::current(self.shell).await.standby.released;
         let token = followed.token_of(released, load.token);
         self.replace(Load { stage: LoadStage::Abandoning, token, ..load }, 0).await
     }
@@ -268,15 +262,12 @@ pub(crate) async fn begin_at_every_shard(shell: &Shell) -> Result<Begun, Problem
 pub(crate) async fn load_batch(shell: &Shell, batch: LoadBatch) -> Result<(), Problem> {
     let (LoadBatch { source, version, writes }, Load { token, .. }) =
         (batch, current(shell).await?);
-    let mut left = prepare(shell, (token, version), writes.into_iter().map(checked)).await?;
+    let requests = prepare(shell, (token, version), writes.into_iter().map(checked)).await?;
+    let mut left = Vec::from_iter(requests.into_iter().map(fenced));
     let send = async |request: Request| (shell.store.call(request.clone()).await, request);
     loop {
-        let mut view = shell.current_view().await?;
-        let full_node = view.full_node.take();
-        if view.version >= ClusterVersion::FENCED_LOADS {
-            left = left.into_iter().map(fenced).collect();
-        }
-        if own(load_in(view)?, &source)?.stage != LoadStage::Loading {
+        let View { load, full_node, .. } = shell.current_view().await?;
+        if own(*load.unwrap_or_default(), &source)?.stage != LoadStage::Loading {
             break;
         }
         if let Some(node) = full_node {
@@ -318,10 +309,7 @@ pub(crate) async fn prepare(
     writes: impl Iterator<Item = Result<(Key, Option<Value>), Problem>> + Send + 'static,
 ) -> Result<Vec<Request>, Problem> {
     let (version, store) = (Version(version.into()), shell.store.clone());
-    let horizon_ms = {
-        let view = &shell.standing.borrow().view;
-        if view.version >= ClusterVersion::TIME_BOUNDS { view.expired_before_ms } else { 0 }
-    };
+    let horizon_ms = shell.standing.borrow().view.expired_before_ms;
     let image = move |(key, value): (Key, Option<Value>)| {
         let value = value.map(|value| resheltered(key.space(), value, horizon_ms));
         AfterImage { key, record: Record { value, token, version, ..Record::default() } }

@@ -18,11 +18,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use leaseflow_engine::Redo;
-use leaseflow_promotion::after_going_back;
+use leaseflow_promotion::{after_going_back, lacks_opening};
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::archive::ArchiveRequest;
 use leaseflow_protocol::load::Load;
-use leaseflow_protocol::membership::View;
+use leaseflow_protocol::membership::{Profile, View};
 use leaseflow_protocol::store::{
     Groups, Incarnation, JournalRequest, Layout, MetaRequest, PendingHealth, PendingRaise,
     PendingReply, RecordRequest, Reply, Request, Store, Succession, Traces, Unavailable,
@@ -32,6 +32,7 @@ use rand::seq::IteratorRandom;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use crate::raising::raise_if_older;
 use crate::reads::records::settle;
 use crate::shell::{Shell, ask, current_view};
 use crate::standby::looking;
@@ -42,7 +43,8 @@ const CALL_WAIT_MAX: Duration = Duration::from_secs(1);
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
-/// The store as the rest of a worker sees it, which is unavailable until the succession is complete.
+/// The store as the rest of a worker sees it, which is unavailable until the succession is complete
+/// and the cluster has been [raised](crate::raising) to a version that this release serves.
 pub(crate) struct Gate {
     store: Arc<dyn Store>,
     is_open: watch::Sender<bool>,
@@ -53,19 +55,21 @@ impl Gate {
         Self { is_open: watch::Sender::new(store.incarnation().is_none()), store }
     }
 
-    pub(crate) async fn keep(self: Arc<Self>, shell: Arc<Shell>) {
+    pub(crate) async fn keep(self: Arc<Self>, shell: Arc<Shell>, profile: Profile) {
         let Some(incarnation) = self.store.incarnation() else { return };
         loop {
-            let earlier = tokio::select! {
-                earlier = succeed(self.store.as_ref(), incarnation) => earlier,
+            let succession = tokio::select! {
+                succession = succeed(self.store.as_ref(), incarnation) => succession,
                 () = keep_warning() => continue,
             };
+            raise_if_older(self.store.as_ref(), &profile).await;
+            review_load(self.store.as_ref(), succession).await;
             if !*self.is_open.borrow()
                 && let Ok(view) = current_view(self.store.as_ref()).await
             {
                 match looking::Place::of(&view) {
                     Some(it) => looking::before_serving(&shell, self.store.as_ref(), it).await,
-                    None if earlier == Tenure(0) => shell.looks.forget(),
+                    None if succession.earlier == Tenure(0) => shell.looks.forget(),
                     None => {}
                 }
             }
@@ -141,8 +145,8 @@ async fn keep_warning() {
     }
 }
 
-/// Gives the last tenure of earlier incarnations, which is zero for a store that was just created.
-async fn succeed(store: &dyn Store, incarnation: Incarnation) -> Tenure {
+/// Gives the completed succession, whose last earlier tenure is zero for a store that was just created.
+async fn succeed(store: &dyn Store, incarnation: Incarnation) -> Succession {
     loop {
         let Reply::Succession(known) = ask(store, Request::Meta(MetaRequest::Succession)).await
         else {
@@ -150,7 +154,7 @@ async fn succeed(store: &dyn Store, incarnation: Incarnation) -> Tenure {
             continue;
         };
         let next = match known.filter(|known| known.incarnation == incarnation) {
-            Some(known) if known.is_complete => return known.earlier,
+            Some(known) if known.is_complete => return known,
             Some(known) => {
                 end_tenures_through(store, known.earlier).await;
                 review_load(store, known).await;
@@ -166,24 +170,25 @@ async fn succeed(store: &dyn Store, incarnation: Incarnation) -> Tenure {
     }
 }
 
-/// A shard may have lost some of it, even if it has ended.
+/// A shard may have lost some of it, even if it has ended. Once the succession is complete, this only
+/// notes the cut of a standby that an earlier release promoted.
 async fn review_load(store: &dyn Store, succession: Succession) {
     loop {
-        let Ok(View { load, version, .. }) = current_view(store).await else {
+        let Ok(View { load, .. }) = current_view(store).await else {
             sleep(CHECK_INTERVAL).await;
             continue;
         };
         let Some(load) = load else { return };
-        let is_ended_everywhere = load.is_standby()
-            && version >= ClusterVersion::OPENINGS
-            && has_every_load_ended(store).await;
+        if succession.is_complete && !lacks_opening(&load) {
+            return;
+        }
+        let is_ended_everywhere = load.is_standby() && has_every_load_ended(store).await;
         let status = Request::Meta(MetaRequest::Archive(ArchiveRequest::Status));
         let Reply::Archive(progress) = ask(store, status).await else {
             sleep(CHECK_INTERVAL).await;
             continue;
         };
-        let Some(next) = after_going_back(&load, is_ended_everywhere, &progress.standby, version)
-        else {
+        let Some(next) = after_going_back(&load, is_ended_everywhere, &progress.standby) else {
             return;
         };
         // Asked after the view, so that a worker which is late doubts nothing that came later.

@@ -11,7 +11,6 @@ use leaseflow_engine::{Upload, UploadId, UploadOutcome};
 use leaseflow_protocol::archive::{ArchiveRequest, Status};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request, Store};
 use leaseflow_protocol::time::{Archiving, Timeline};
-use leaseflow_protocol::version::ClusterVersion;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::time::sleep;
@@ -102,12 +101,12 @@ impl Uploads {
         Ok(now.lineage.is_empty() || head.timeline >= timeline && is_own(Some(&head), &now))
     }
 
-    pub(crate) async fn put(&self, upload: Upload, version: ClusterVersion) -> UploadOutcome {
+    pub(crate) async fn put(&self, upload: Upload) -> UploadOutcome {
         let UploadId { timeline, tick, tenure } = upload.id;
         let put = async {
             let archive = self.open(&upload.archive).await?;
             let transactions = upload.into_transactions();
-            archive.put_segment(timeline, (tick, tenure), transactions, version).await
+            archive.put_segment(timeline, (tick, tenure), transactions).await
         };
         let stored = put.await.inspect_err(|error| self.note_failure(error));
         stored.map_or(UploadOutcome::Failed, |portions| UploadOutcome::Stored { portions })

@@ -240,7 +240,7 @@ fn start_shell(
     let (network, outgoing) = mpsc::unbounded_channel();
     let driver = event_loop::start(shell.clone(), profile.clone(), inbox, network)?;
     shell.offload.spawn(Stage::Engine, Box::pin(driver));
-    shell.tasks.spawn(gate.keep(shell.clone()));
+    shell.tasks.spawn(gate.keep(shell.clone(), profile.clone()));
     shell.tasks.spawn(unconstrained(network::carry(shell.clone(), outgoing)));
     shell.tasks.spawn(keeper::keep(shell.clone()));
     shell.tasks.spawn(keeper::stand_by(shell.clone()));

@@ -15,14 +15,9 @@ pub(crate) struct Deployer {
 }
 
 impl Deployer {
-    pub(crate) fn new(
-        binary: &Path,
-        dir: &Path,
-        credentials: Credentials,
-        has_watches: bool,
-    ) -> Result<Self> {
+    pub(crate) fn new(binary: &Path, dir: &Path, credentials: Credentials) -> Result<Self> {
         let module = dir.join("workflows.ts");
-        std::fs::write(&module, [SOURCE, if has_watches { WATCHED_SOURCE } else { "" }].concat())
+        std::fs::write(&module, [SOURCE, WATCHED_SOURCE].concat())
             .with_context(|| format!("cannot write {}", module.display()))?;
         Ok(Self { binary: binary.to_owned(), module, credentials })
     }

@@ -11,10 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow, bail};
 use futures::FutureExt;
-use leaseflow_client::{Client, Credentials};
 use leaseflow_cluster::{Release, Role, Spec};
-use leaseflow_protocol::admin::Status;
-use leaseflow_protocol::version::ClusterVersion;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rustix::process::{Resource, getrlimit};
@@ -28,7 +25,6 @@ use crate::load::{Bulk, Deadlines, Follower, Guests, Load, Posts, Watchers};
 use crate::workload::Mix;
 use crate::{Args, Report, features};
 
-const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 const TASKS_PER_SORTED_TASK: u32 = 10;
 /// Rows reach generations only when a store node's buffers fill.
 const SMALL_CACHE_MIB: u32 = 16;
@@ -112,20 +108,6 @@ async fn start_unless_given(args: &Args, binary: &Path, dir: &Path) -> Result<Op
     Ok(Some(Testbed::start(spec.run_by(&release)).await?))
 }
 
-/// Until every worker has seen an upgrade finalized, some would refuse what it brings.
-async fn await_version(version: ClusterVersion, urls: &[String], credentials: &Credentials) {
-    let version_at = async |url: &str| {
-        let response = credentials.http(url)?.build()?.get(format!("{url}/v1/status"));
-        let body = response.timeout(STATUS_INTERVAL).send().await?.bytes().await?;
-        anyhow::Ok(serde_json::from_slice::<Status>(&body)?.view.version)
-    };
-    for url in urls {
-        while !version_at(url).await.is_ok_and(|it| it >= version) {
-            sleep(STATUS_INTERVAL).await;
-        }
-    }
-}
-
 fn nemesis<'a>(
     testbed: &'a Testbed,
     load: &'a Arc<Load>,
@@ -172,9 +154,7 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
     let urls = testbed.as_ref().map_or_else(|| args.url.clone(), Testbed::worker_urls);
     let own = testbed.as_ref().filter(|_| args.tls).map(Testbed::credentials);
     let credentials = own.as_ref().unwrap_or(&args.credentials);
-    let status = Client::connect_with(&urls, credentials).await?.status().await?;
-    let has_watches = status.view.version >= ClusterVersion::WATCHES;
-    let deployer = &Deployer::new(&binary, dir, credentials.clone(), has_watches)?;
+    let deployer = &Deployer::new(&binary, dir, credentials.clone())?;
     deployer.deploy(&urls[0]).await?;
     let load = &Load::new(&urls, credentials, recorder.clone())?;
     load.open_banks().await?;
@@ -182,7 +162,7 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
     let posts = Posts::new(&urls, credentials, args.post_rate)?;
     let deadlines = Deadlines::new(&urls, credentials)?;
     let watchers = Watchers::new(&urls, credentials)?;
-    let watching = has_watches.then(|| watchers.start(recorder));
+    let watching = watchers.start(recorder);
     let guests = Guests::new(&urls, own.as_ref(), recorder).await?;
     let mut follower = Follower::new(args, &urls, credentials, dir, load).await?;
     let mut copies = Copies::start(args, testbed.as_ref(), dir, recorder, seed).await?;
@@ -190,15 +170,14 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
     let [mut mix, mut sorted] = [Mix::new, Mix::sorted].map(|mix| mix(seed, urls.len()));
     let mut nemesis = testbed.as_ref().map(|it| nemesis(it, load, recorder, deployer, args, seed));
     let faults = harm(args, nemesis.as_mut(), copies.as_mut());
-    let from = |version| await_version(version, &urls, credentials);
     let on_collections = load.generate(&mut sorted, args.rate.div_ceil(TASKS_PER_SORTED_TASK));
     let harmed = tokio::select! {
         harmed = faults => harmed,
         never = load.generate(&mut mix, args.rate) => never,
         never = bulk.generate(recorder) => never,
-        never = from(ClusterVersion::COLLECTIONS).then(|()| on_collections) => never,
-        never = from(ClusterVersion::EXPIRY).then(|()| deadlines.generate(recorder)) => never,
-        never = watchers.generate(), if has_watches => never,
+        never = on_collections => never,
+        never = deadlines.generate(recorder) => never,
+        never = watchers.generate() => never,
         never = features::scrape(testbed.as_ref(), recorder) => never,
         never = posts.generate() => never,
         never = guests.generate() => never,
@@ -209,9 +188,8 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
     }
     recorder.note(load.drain().await).await;
     recorder.note(bulk.drain().await).await;
-    if let Some(_watching) = watching {
-        recorder.note(watchers.drain().await).await;
-    }
+    recorder.note(watchers.drain().await).await;
+    drop(watching);
     // Before the restart too, since that may make a gap.
     recorder.note(follower.compare().await).await;
 

@@ -16,7 +16,6 @@ use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
 use indicatif::{ProgressBar, ProgressStyle};
 use leaseflow_client::Download;
-use leaseflow_protocol::version::ClusterVersion;
 use tempfile::NamedTempFile;
 
 use crate::data::backup_contents::{Contents, relay};
@@ -49,17 +48,7 @@ pub(crate) async fn run(args: Args) -> Result<()> {
 }
 
 async fn begin(remote: &Remote) -> Result<Download> {
-    let client = remote.connect().await?;
-    let (chunks, status) = tokio::join!(client.backup(), client.status());
-    // The scope `backup` may not ask, but is no older than that version.
-    if status.is_ok_and(|status| {
-        status.view.version < ClusterVersion::ARCHIVE && status.view.tokens_revision > 0
-    }) {
-        eprintln!(
-            "this backup will have no tokens; backups have them once the upgrade is finalized"
-        );
-    }
-    Ok(chunks?)
+    Ok(remote.connect().await?.backup().await?)
 }
 
 async fn save(path: &Path, remote: Remote) -> Result<()> {

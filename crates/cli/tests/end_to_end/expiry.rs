@@ -25,19 +25,20 @@ async fn calls(api: &Api, calls: Value) -> Value {
     api.run("calls", calls).await.result().clone()
 }
 
-async fn start(adjust: impl FnOnce(Spec) -> Spec) -> (TestCluster, tempfile::TempDir) {
+async fn start(postgres_shards: Option<u8>) -> (TestCluster, tempfile::TempDir) {
     // PostgreSQL may run as another user, who must be able to reach its folder.
     let (place, scratch) = (Place::new().await, tempfile::tempdir().unwrap());
     fs::set_permissions(&scratch, PermissionsExt::from_mode(0o755)).unwrap();
     let file = place.write("expiry.js", WORKFLOWS);
-    let spec = adjust(Spec::new(BINARY, scratch.path().join("cluster"), 2, 1, place.base_port));
+    let spec = Spec::new(BINARY, scratch.path().join("cluster"), 2, 1, place.base_port)
+        .on_postgres(postgres_shards);
     let test = TestCluster::adopt(Cluster::up(&spec).await.unwrap(), place);
     test.worker(0).command(&["deploy", &file, "--allow-removing"]).succeeds();
     (test, scratch)
 }
 
 async fn keys_expire(postgres_shards: Option<u8>) {
-    let started = start(|spec| spec.on_postgres(postgres_shards)).await;
+    let started = start(postgres_shards).await;
     let (api, other, later) = (started.0.worker(0), started.0.worker(1), unix_ms() + 3_600_000);
     let steps = [
         (json!(["put", "n", 5, {"expiresAtMs": later}]), json!(null)),
@@ -106,31 +107,4 @@ async fn deadlines_are_kept_by_workflows_listings_exports_imports_and_backups() 
 #[tokio::test]
 async fn deadlines_are_kept_on_postgres_too() {
     keys_expire(Some(1)).await;
-}
-
-#[tokio::test]
-async fn a_deadline_waits_for_its_cluster_version() {
-    let flags = vec!["--newest-version=21".to_owned()];
-    let started = start(|spec| Spec { store_flags: flags, ..spec }).await;
-    started.0.worker(0).run("lend", json!("x")).await.message(409, "refused", "upgrade_pending");
-    assert_eq!(started.0.worker(0).get("x").await, None);
-}
-
-#[tokio::test]
-async fn code_with_a_deadline_is_not_deployed_while_a_worker_would_drop_that() {
-    let flags = vec!["--newest-version=21".to_owned()];
-    let started =
-        start(|spec| Spec { worker_flags: flags.clone(), store_flags: flags, ..spec }).await;
-    let (test, file) = (&started.0, started.0.place.write("expiry.js", WORKFLOWS));
-    let upgrade = async |number: usize| {
-        let mut node = test.cluster.node(&format!("worker-{number}")).unwrap().clone();
-        node.stop().unwrap();
-        node.command.retain(|word| !word.starts_with("--newest-version"));
-        node.start().await.unwrap();
-        let ask = async || test.worker(number).request(Method::GET, "/readyz").send().await.ok();
-        eventually("the worker", async || ask().await?.error_for_status().ok()).await;
-        test.worker(number).command(&["deploy", &file])
-    };
-    upgrade(0).await.fails_saying("worker-1 runs a release with no deadlines");
-    upgrade(1).await.succeeds();
 }

@@ -9,6 +9,7 @@ use futures::{StreamExt, stream};
 use leaseflow_client::Credentials;
 use leaseflow_cluster::postgres::find_program;
 use leaseflow_cluster::{Cluster, Guard, Role, Spec};
+use leaseflow_protocol::version::ClusterVersion;
 use reqwest::Method;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -217,10 +218,11 @@ impl Served<'_> {
         assert!(self.command(&["dead-letters"]).succeeds().contains(r#""fail""#));
     }
 
-    /// Nothing raises the version unasked, and all is still there once it is raised.
-    async fn assert_finalizes(&self, version: u32) {
+    /// The last release could still be put back, and all is still there once that is given up.
+    async fn assert_finalizes(&self) {
         let before = self.export();
         let status = self.command(&["upgrade", "status"]).succeeds();
+        let version = ClusterVersion::OLDEST_SERVED;
         assert!(status.contains(&format!("is at version {version}.")), "{status}");
         self.command(&["upgrade", "finalize"]).succeeds();
         assert!(self.command(&["upgrade", "status"]).succeeds().contains("nothing to finalize"));
@@ -244,7 +246,7 @@ impl Served<'_> {
     }
 }
 
-async fn open_cluster(name: &str, version: u32, has_rebooted: bool) {
+async fn open_cluster(name: &str, has_rebooted: bool) {
     let fixture = Fixture::unpack(name).await;
     let cluster = fixture.move_cluster("", fixture.place.base_port);
     if has_rebooted {
@@ -264,40 +266,40 @@ async fn open_cluster(name: &str, version: u32, has_rebooted: bool) {
     leaseflow(Path::new("."), &spread).succeeds();
     served.assert_whole().await;
     served.assert_history_and_tokens().await;
-    served.assert_finalizes(version).await;
+    served.assert_finalizes().await;
 }
 
 #[tokio::test]
 async fn a_cluster_of_cab0d3a5_that_was_killed_in_a_split_opens_whole() {
-    open_cluster("cab0d3a5/cluster", 20, false).await;
+    open_cluster("cab0d3a5/cluster", false).await;
 }
 
 #[tokio::test]
 async fn a_cluster_of_cab0d3a5_opens_whole_after_a_reboot() {
-    open_cluster("cab0d3a5/cluster", 20, true).await;
+    open_cluster("cab0d3a5/cluster", true).await;
 }
 
 #[tokio::test]
 async fn a_cluster_of_d1463ae2_that_was_killed_in_a_split_opens_whole() {
-    open_cluster("d1463ae2/cluster", 21, false).await;
+    open_cluster("d1463ae2/cluster", false).await;
 }
 
 #[tokio::test]
 async fn a_cluster_of_09bb36ff_that_was_killed_in_a_split_opens_whole() {
-    open_cluster("09bb36ff/cluster", 22, false).await;
+    open_cluster("09bb36ff/cluster", false).await;
 }
 
 #[tokio::test]
 async fn a_cluster_of_d617ce4c_that_was_killed_in_a_split_opens_whole() {
-    open_cluster("d617ce4c/cluster", 23, false).await;
+    open_cluster("d617ce4c/cluster", false).await;
 }
 
 #[tokio::test]
 async fn a_cluster_of_8b5f9a87_that_was_killed_in_a_split_opens_whole() {
-    open_cluster("8b5f9a87/cluster", 24, false).await;
+    open_cluster("8b5f9a87/cluster", false).await;
 }
 
-async fn open_postgres(name: &str, version: u32) {
+async fn open_postgres(name: &str) {
     let fixture = Fixture::unpack(name).await;
     // PostgreSQL may run as another user, who must be able to reach its folder.
     let scratch = tempfile::tempdir().unwrap();
@@ -316,32 +318,32 @@ async fn open_postgres(name: &str, version: u32) {
     let served = fixture.served_by(&cluster).await;
     served.assert_whole().await;
     served.assert_history_and_tokens().await;
-    served.assert_finalizes(version).await;
+    served.assert_finalizes().await;
 }
 
 #[tokio::test]
 async fn a_postgres_database_of_cab0d3a5_opens_whole() {
-    open_postgres("cab0d3a5/postgres", 20).await;
+    open_postgres("cab0d3a5/postgres").await;
 }
 
 #[tokio::test]
 async fn a_postgres_database_of_d1463ae2_opens_whole() {
-    open_postgres("d1463ae2/postgres", 21).await;
+    open_postgres("d1463ae2/postgres").await;
 }
 
 #[tokio::test]
 async fn a_postgres_database_of_09bb36ff_opens_whole() {
-    open_postgres("09bb36ff/postgres", 22).await;
+    open_postgres("09bb36ff/postgres").await;
 }
 
 #[tokio::test]
 async fn a_postgres_database_of_d617ce4c_opens_whole() {
-    open_postgres("d617ce4c/postgres", 23).await;
+    open_postgres("d617ce4c/postgres").await;
 }
 
 #[tokio::test]
 async fn a_postgres_database_of_8b5f9a87_opens_whole() {
-    open_postgres("8b5f9a87/postgres", 24).await;
+    open_postgres("8b5f9a87/postgres").await;
 }
 
 async fn open_dev(name: &str) {

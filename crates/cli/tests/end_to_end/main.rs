@@ -19,7 +19,6 @@ mod harness;
 mod healing;
 mod id_window;
 mod ids;
-mod language;
 mod late;
 mod lifecycle;
 mod many_keys;

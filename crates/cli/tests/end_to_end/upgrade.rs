@@ -9,10 +9,9 @@ use leaseflow_protocol::version::ClusterVersion;
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use crate::harness::{Api, BINARY, Finished, Place, TestCluster, WORKFLOWS, eventually, leaseflow};
+use crate::harness::{Api, BINARY, Place, TestCluster, eventually, leaseflow};
 
-/// The last that lacks the features which are tried here.
-const OLD: u32 = 21;
+const OLD: u32 = ClusterVersion::OLDEST_SERVED.0;
 const NEW: u32 = ClusterVersion::NEWEST.0;
 
 struct Upgrading {
@@ -36,11 +35,11 @@ fn files_in(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 }
 
 impl Upgrading {
-    async fn start(postgres_shards: Option<u8>, dir: &Path, old: u32) -> Self {
+    async fn start(postgres_shards: Option<u8>, dir: &Path) -> Self {
         let place = Place::new().await;
         let mut spec = Spec::new(BINARY, dir.join("cluster"), 2, 3, place.base_port)
             .on_postgres(postgres_shards);
-        spec.worker_flags = vec![format!("--newest-version={old}")];
+        spec.worker_flags = vec![format!("--newest-version={OLD}")];
         if postgres_shards.is_none() {
             spec.store_flags.clone_from(&spec.worker_flags);
         }
@@ -70,29 +69,6 @@ impl Upgrading {
             .unwrap()
     }
 
-    /// Collections and queries, which the previous release would not understand.
-    fn try_new_features(&self, expect: impl Fn(Finished)) {
-        let entry = r#"{"key":"sorted","sortKey":[1],"value":2}"#;
-        expect(self.api.command_with_input(&["import", "-"], entry));
-        let deploy = |name: &str, source: &str| {
-            let source = format!(
-                "import {{ {name} }} from 'leaseflow'; export * from {WORKFLOWS:?}; {source}"
-            );
-            self.api.command(&[
-                "deploy",
-                "--allow-removing",
-                &self.test.place.write("new.ts", &source),
-            ])
-        };
-        let file = "export const file = workflow({
-            run(tx, count) { while (count--) tx.sorted('sorted').put([count], count); } });";
-        deploy("workflow", file).succeeds();
-        expect(self.api.command(&["run", "file", "500", "--id", "filing"]));
-        let last = "export const last = query({ run: (tx) => tx.sorted('sorted').get([499]) });";
-        expect(deploy("query", last));
-        self.api.command(&["backup", &self.test.place.write("backup", "")]).succeeds();
-    }
-
     async fn roll_undo_and_finalize(&mut self) {
         let finalize = ["upgrade", "finalize"];
         assert!(self.api.command(&finalize).succeeds().contains(&format!("version {OLD}")));
@@ -108,7 +84,6 @@ impl Upgrading {
         assert!(self.api.command(&["upgrade", "status"]).succeeds().contains("It can be raised"));
         assert_eq!(self.status()["can_be_undone"], true);
 
-        self.try_new_features(|it| it.fails_saying("upgrade finalize"));
         for newest in [OLD, NEW] {
             for node in &nodes {
                 self.swap(node, newest).await;
@@ -127,19 +102,13 @@ impl Upgrading {
         for node in &nodes {
             self.swap(node, NEW).await;
         }
-        self.try_new_features(|it| drop(it.succeeds()));
-        assert!(self.api.command(&["run", "last", "--id", "filing"]).succeeds().contains("499"));
-        assert_eq!(
-            self.api.command(&["export", "--prefix", "sorted"]).succeeds().lines().count(),
-            500
-        );
     }
 }
 
 #[tokio::test]
 async fn an_upgrade_rolls_can_be_undone_and_once_finalized_shuts_the_previous_release_out() {
     let scratch = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    let mut upgrading = Upgrading::start(None, scratch.path(), OLD).await;
+    let mut upgrading = Upgrading::start(None, scratch.path()).await;
     upgrading.roll_undo_and_finalize().await;
 
     let store = upgrading.test.cluster.node("store-0").unwrap().clone();
@@ -163,28 +132,12 @@ async fn an_upgrade_rolls_on_postgres_too() {
     // PostgreSQL may run as another user, who must be able to reach its folder.
     let scratch = tempfile::tempdir().unwrap();
     fs::set_permissions(&scratch, std::os::unix::fs::PermissionsExt::from_mode(0o755)).unwrap();
-    let mut upgrading = Upgrading::start(Some(1), scratch.path(), OLD).await;
+    let mut upgrading = Upgrading::start(Some(1), scratch.path()).await;
     upgrading.roll_undo_and_finalize().await;
 
     let worker = upgrading.test.cluster.node("worker-1").unwrap();
     worker.stop().unwrap();
     leaseflow(scratch.path(), &run_by(worker, OLD).command[1..]).fails_saying("a later release");
-}
-
-#[tokio::test]
-async fn an_upgrade_by_one_version_rolls_and_can_be_undone() {
-    let scratch = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    let mut upgrading = Upgrading::start(None, scratch.path(), NEW - 1).await;
-    for (newest, finalizes) in [(NEW, false), (NEW - 1, false), (NEW, true), (NEW, false)] {
-        for node in upgrading.nodes() {
-            upgrading.swap(&node, newest).await;
-        }
-        if finalizes {
-            assert_eq!(upgrading.status()["version"], NEW - 1);
-            upgrading.api.command(&["upgrade", "finalize"]).succeeds();
-        }
-    }
-    assert_eq!(upgrading.status()["version"], NEW);
 }
 
 #[tokio::test]

@@ -3,7 +3,6 @@
 use std::mem;
 
 use leaseflow_protocol::request::{Answer, Code, Problem};
-use leaseflow_protocol::version::ClusterVersion;
 
 use super::state::Coordinator;
 use crate::action::Action;
@@ -109,7 +108,7 @@ impl Coordinator {
         let answer = job.qualify(answer);
         self.advise(&job, &answer);
         match job.origin {
-            Origin::Peer(from, id) if self.cx.view.version >= ClusterVersion::STAGES => {
+            Origin::Peer(from, id) => {
                 self.forwards_open.remove(&(from, id));
                 self.cx.send(from, Message::TimedAnswer(id, answer, job.stopwatch.stages));
             }

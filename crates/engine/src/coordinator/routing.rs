@@ -7,7 +7,6 @@ use std::sync::Arc;
 use leaseflow_protocol::advice::ArgumentHash;
 use leaseflow_protocol::expiry::ClockLag;
 use leaseflow_protocol::request::{Answer, Code, Nonce, Operation};
-use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{Key, Space, Tenure};
 
 use super::confirming::UNCONFIRMED;
@@ -48,16 +47,10 @@ impl Coordinator {
         {
             return self.reply(Origin::Client(ticket), Answer::Refused(problem));
         }
-        if let Err(problem) = submission.command.check_version(self.cx.view.version) {
-            return self.reply(Origin::Client(ticket), Answer::Refused(problem));
-        }
         if submission.command.is_watch() {
             return self.add_watch(ticket, submission);
         }
-        if self.cx.view.may_have_quoted_ids()
-            && !self.has_seen_no_quoted_ids
-            && submission.command.call().is_some()
-        {
+        if self.cx.view.has_quoted_ids && submission.command.call().is_some() {
             Arc::make_mut(&mut submission).declare_quoted_id();
         }
         let timeout_ms = submission.timeout_ms;
@@ -361,7 +354,7 @@ impl Coordinator {
         let number = cx.peers.next_forward();
         cx.stats.count(Counter::Forwards);
         let lag = task.submission.lag;
-        if lag != ClockLag::NONE && cx.view.version >= ClusterVersion::CLOCK_LAGS {
+        if lag != ClockLag::NONE {
             return cx.send(to, Message::LaggingForward { number, job: id, timeout_ms, task, lag });
         }
         cx.send(to, Message::Forward { number, job: id, timeout_ms, task });

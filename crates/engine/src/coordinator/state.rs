@@ -49,8 +49,6 @@ pub(crate) struct Coordinator {
     pub(super) is_sealed: bool,
     /// The deployment that was current when the tenure began.
     pub(super) required: DeploymentId,
-    /// This worker has looked for itself, since the view is too old to say.
-    pub(crate) has_seen_no_quoted_ids: bool,
 }
 
 impl Coordinator {
@@ -93,7 +91,6 @@ impl Coordinator {
             ticked_ms: now_ms,
             is_sealed: false,
             required: view.deployment,
-            has_seen_no_quoted_ids: false,
         }
     }
 

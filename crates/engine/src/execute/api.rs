@@ -209,7 +209,7 @@ impl workflow::Transaction for Api<'_, '_> {
         assert!(timer.id.is_none_or(is_id), "the runner checks an id");
         let id = timer.id.map(|spelled| stored_name(spelled, self.keys)).transpose()?;
         // A miss does not stop the run, so that one miss finds all of its timers' ids.
-        let twin = (id.as_deref().filter(|_| self.expiry.view.may_have_quoted_ids()))
+        let twin = (id.as_deref().filter(|_| self.expiry.view.has_quoted_ids))
             .and_then(|name| used_twin(name, self.keys).ok()?);
         let id = twin.as_deref().or(id.as_deref());
         id.map_or(Ok(()), |id| check_identified(self.keys, id, self.expiry.view))?;

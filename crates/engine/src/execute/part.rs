@@ -15,7 +15,6 @@ use leaseflow_protocol::limits::{
 use leaseflow_protocol::membership::{DeploymentId, View};
 use leaseflow_protocol::portion::Era;
 use leaseflow_protocol::request::{Answer, Code, Operation, Outcome};
-use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::workflow::Runner;
 use leaseflow_protocol::{SnapshotEpoch, Tenure, Value, prefetch};
 
@@ -38,7 +37,7 @@ const IMPORT_RECORD_BYTES_MAX: usize = WORKFLOW_KEYS_MAX * 2 * VALUE_BYTES_MAX;
 /// An entry that the store refused would end the tenure, and all its work with it. The
 /// rest is for the runs before this one, and for what the entry had already.
 const KEPT_RUN_BYTES_MAX: usize = ENTRY_BYTES_MAX - (8 << 20);
-/// The same without before-images, or with them before [`ClusterVersion::LONG_ENTRIES`].
+/// The same without before-images.
 const RUN_BYTES_MAX: usize = 88 << 20;
 
 /// No more of a part's runs start once its answers are this large.
@@ -157,7 +156,7 @@ impl Part {
 
     /// That of the split values which its runs may use, unless they may use none.
     fn era(&self) -> Option<Era> {
-        (self.uses_portions && self.view.version >= ClusterVersion::PORTIONS).then_some(())?;
+        self.uses_portions.then_some(())?;
         match (&self.timing, &self.view.archive) {
             (Timing::Untimed, None) => Some(None),
             (Timing::Timed { timeline, time, .. }, Some(archive)) => {
@@ -311,11 +310,8 @@ fn refuse_commit(
     keeps_before_images: bool,
 ) -> Option<Answer> {
     let bytes = transaction.image_bytes(keeps_before_images);
-    let has_room_to_keep = || {
-        view.version >= ClusterVersion::LONG_ENTRIES
-            && bytes <= KEPT_RUN_BYTES_MAX
-            && transaction.image_bytes(false) <= RUN_BYTES_MAX
-    };
+    let has_room_to_keep =
+        || bytes <= KEPT_RUN_BYTES_MAX && transaction.image_bytes(false) <= RUN_BYTES_MAX;
     if bytes > RUN_BYTES_MAX && !has_room_to_keep() {
         return Some(too_large(submission, transaction));
     }

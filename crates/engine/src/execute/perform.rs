@@ -81,7 +81,7 @@ fn perform_as_spelled(
     let name = stored_name(spelled, transaction)?;
     let command = &submission.command;
     if (matches!(command, Client(Operation::Outcome { .. } | Operation::Cancel { .. }))
-        || view.may_have_quoted_ids() && submission.declares_both_ids())
+        || view.has_quoted_ids && submission.declares_both_ids())
         && let Some(id) = command.dated_id()
         && let Some(twin) = used_twin(&name, transaction)?
     {

@@ -3,7 +3,7 @@
 //! New outcomes go under the [`unquoted`] name. But a store or a backup may have one under a name
 //! with its quotes, which is as final as any, so a request that is spelled so looks there first.
 //! A second key would slow every commit, so a run with a bare id reads one only where
-//! [the view](leaseflow_protocol::membership::View::may_have_quoted_ids) calls for it.
+//! [the view](leaseflow_protocol::membership::View::has_quoted_ids) calls for it.
 
 use std::borrow::Cow;
 

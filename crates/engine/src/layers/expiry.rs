@@ -10,7 +10,6 @@
 use leaseflow_protocol::expiry::{ClockLag, LEAD_MS_MAX, sheltered, split_deadline};
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Code, Problem};
-use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::workflow::{Deadline, NotACounter, Stop, count_of};
 use leaseflow_protocol::{Space, Value};
 
@@ -67,31 +66,16 @@ impl Expiry<'_> {
         json: Value,
         deadline: Deadline,
     ) -> Result<(), Stop> {
-        let allowed = self.view.version.require(ClusterVersion::EXPIRY, "a key with a deadline");
-        allowed.map_err(|problem| keys.refuse(problem))?;
         let deadline_ms = match deadline {
             Deadline::At { unix_ms } => unix_ms,
             Deadline::After { ttl_ms } => self.after_ms(keys, ttl_ms)?,
         };
         let stored = match keys.store_time.has_passed(deadline_ms, self.now_ms, self.lag) {
             Some(true) => None,
-            _ => Some(self.stored(keys, json, deadline_ms)?),
+            _ => Some(sheltered(json, deadline_ms, self.view.expired_before_ms)),
         };
         replace(keys, key, stored);
         Ok(())
-    }
-
-    fn stored(
-        self,
-        keys: &mut Transaction<'_>,
-        json: Value,
-        deadline_ms: u64,
-    ) -> Result<Value, Stop> {
-        let horizon_ms = self.view.expired_before_ms;
-        if deadline_ms < horizon_ms && self.view.version < ClusterVersion::TIME_BOUNDS {
-            return Err(time_unknown(keys, "a deadline may be long past"));
-        }
-        Ok(sheltered(json, deadline_ms, horizon_ms))
     }
 
     /// As [`Counters::count`]. A counter with a deadline keeps it, and is never split.
@@ -106,7 +90,8 @@ impl Expiry<'_> {
             let Ok(count) = count_of(Some(&json)) else { return Ok(Err(NotACounter)) };
             let change = change.max(-count.max(0));
             if change != 0 {
-                let stored = self.stored(keys, (count + change).to_string().into(), deadline_ms)?;
+                let json = (count + change).to_string().into();
+                let stored = sheltered(json, deadline_ms, self.view.expired_before_ms);
                 keys.write(Space::User, key, Some(stored));
             }
             return Ok(Ok(change));

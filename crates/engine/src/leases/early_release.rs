@@ -15,7 +15,6 @@
 
 use std::{iter, mem};
 
-use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{Extras, Record};
 
 use super::line::AttemptState;
@@ -33,7 +32,6 @@ impl Leases {
         let is_safe = self.is_durable(cx, line) && cached.is_token_journaled;
         is_safe
             && cx.config.releases_early
-            && cx.view.version >= ClusterVersion::EARLY_RELEASES
             && cached.is_idle()
             && cached.record.extras == Extras::default()
             && cx.placement.hottest(iter::once(&cached.key)).is_none()

@@ -70,9 +70,9 @@ pub(crate) enum Message {
     Time,
     /// So many milliseconds.
     Timed(u64),
-    /// As `Answer`, from the cluster version that has stages.
+    /// As `Answer`, with where its time went.
     TimedAnswer(JobId, Answer, Stages),
-    /// As `Forward`, for a submission with a lag, from the cluster version that has those.
+    /// As `Forward`, for a submission with a lag.
     LaggingForward {
         number: u64,
         job: JobId,

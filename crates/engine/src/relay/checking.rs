@@ -11,9 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use leaseflow_protocol::id::{Posted, is_incomplete, placeholder};
-use leaseflow_protocol::membership::View;
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Shard};
-use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{Fingerprint, Key, Space, Value};
 
 use super::host::{Host, sleep, step};
@@ -50,26 +48,12 @@ impl Queues {
 
     fn is_check_due(&self) -> bool {
         let state = self.state();
-        let View { version, has_unchecked_queues, .. } = *state.view;
-        if version >= ClusterVersion::QUOTED_IDS {
-            return has_unchecked_queues && state.departures().is_some();
-        }
-        // At the first version, such ids may still be only in a journal.
-        version > ClusterVersion::BASE
-            && state.tenure.is_some()
-            && !state.view.is_closed()
-            && state.quoted_ids.is_none_or(|(_, load)| load != state.load_revision())
+        state.view.has_unchecked_queues && state.departures().is_some()
     }
 
     /// `None` if it is not, or no longer, this worker's to do.
     pub(crate) async fn check_if_due(&self, host: &impl Host) -> Option<()> {
-        let load = self.state().load_revision();
         let view = Arc::clone(&self.state().view);
-        if view.version < ClusterVersion::QUOTED_IDS {
-            let found = self.has_quoted_ids(host).await?;
-            self.state().quoted_ids = Some((found, load));
-            return Some(());
-        }
         if view.has_quoted_ids && !self.has_quoted_ids(host).await? {
             let none = Request::Meta(MetaRequest::NoteNoQuotedIds);
             self.insist(host, || host.call_store(none.clone())).await?;

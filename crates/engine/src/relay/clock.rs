@@ -11,8 +11,7 @@ use std::sync::{Mutex, MutexGuard};
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::expiry::{ClockLag, LEAD_MS_MAX, StoreTime};
 use leaseflow_protocol::request::{Code, Problem};
-use leaseflow_protocol::store::{Clocks, MetaRequest, Reply, Request};
-use leaseflow_protocol::version::ClusterVersion;
+use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 
 use super::host::Host;
 use super::reading::{Now, Reading, store_ms};
@@ -27,7 +26,6 @@ struct State {
     witness: Witness,
     /// The latest that this worker has had.
     tenure: Option<Tenure>,
-    version: ClusterVersion,
     /// The most that the logical clock has shown, which a store that goes back must be told.
     uptime_ms: u64,
     /// [`Self::reached_ms`] at the last reading.
@@ -58,10 +56,9 @@ impl Clock {
         self.state.lock().expect("a panic stops the process")
     }
 
-    /// Hears of the cluster's version, and of this worker's tenure. A new one has no reading.
-    pub(super) fn follow(&self, tenure: Option<Tenure>, version: ClusterVersion) {
+    /// Hears of this worker's tenure. A new one has no reading.
+    pub(super) fn follow(&self, tenure: Option<Tenure>) {
         let mut state = self.state();
-        state.version = state.version.max(version);
         if tenure > state.tenure {
             (state.tenure, state.reading) = (tenure, None);
             self.offset_ms.store(0, Ordering::Relaxed);
@@ -110,18 +107,13 @@ impl Clock {
     pub(super) async fn read(&self, host: &impl Host) -> Result<Reading, Problem> {
         let asked = own_clocks(host);
         let (tenure, request) = {
-            let State { witness, tenure, version, uptime_ms, .. } = &*self.state();
-            let exchange =
-                MetaRequest::Clocks(tenure.map(|it| (it, witness.time_ms(asked), *uptime_ms)));
-            (*tenure, if exchange.version() <= *version { exchange } else { MetaRequest::Clock })
+            let State { witness, tenure, uptime_ms, .. } = &*self.state();
+            let own = tenure.map(|it| (it, witness.time_ms(asked), *uptime_ms));
+            (*tenure, MetaRequest::Clocks(own))
         };
         let unread = || Problem::new(Code::Unavailable, "the store cannot be reached; try again");
-        let clocks = match host.call_store(Request::Meta(request)).await {
-            Some(Reply::Clocks(clocks)) => clocks,
-            Some(Reply::Clock { unix_ms, uptime_ms }) => {
-                Clocks { unix_ms, uptime_ms, ..Clocks::default() }
-            }
-            _ => return Err(unread()),
+        let Some(Reply::Clocks(clocks)) = host.call_store(Request::Meta(request)).await else {
+            return Err(unread());
         };
         let (mut state, now) = (self.state(), own_clocks(host));
         if state.tenure != tenure {
@@ -135,7 +127,7 @@ impl Clock {
         // Unless the store's clock has leapt, a bound falls far only when a new worker refutes it.
         let stands = |it: &u64| clocks.is_disputed || *it <= reading.earliest_ms + LEAD_MS_MAX;
         let reached_ms = Some(state.reached_ms(now)).filter(stands).unwrap_or(0);
-        // Before its first tenure, a worker may have asked for the store's clock alone.
+        // Before its first tenure, this worker's clock has had no say in the bounds.
         state.reached = tenure.map(|_| (reached_ms.max(reading.earliest_ms), now));
         state.peak_ms = state.peak_ms.max(reading.earliest_ms);
         let is_logged = |it: Reading| it.doubted_ms >= Some(DOUBT_LOGGED_MS);

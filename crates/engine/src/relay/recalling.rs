@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 
 use leaseflow_protocol::Space;
 use leaseflow_protocol::store::{RecordRequest, Reply, Request};
-use leaseflow_protocol::version::ClusterVersion;
 
 use super::consumer::cut_short;
 use super::host::{Host, sleep};
@@ -22,8 +21,7 @@ use crate::layers::queues::index::Name;
 impl Queues {
     /// `None` if it could not finish.
     pub(crate) async fn recall_timers(&self, host: &impl Host) -> Option<()> {
-        let version = self.state().view.version;
-        if version < ClusterVersion::SALTS || self.state().view.is_closed() {
+        if self.state().view.is_closed() {
             return None;
         }
         if self.read_record(host, index_key(TIMERS)).await?.is_none() {

@@ -5,7 +5,6 @@ use leaseflow_protocol::expiry::is_unexpired;
 use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 use leaseflow_protocol::request::Operation;
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Shard};
-use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{AfterImage, Space};
 
 use super::host::{Host, sleep};
@@ -29,11 +28,7 @@ impl Queues {
             sleep(host, PASS_PAUSE_MS).await;
             let recent_peak_ms = self.clock.take_peak_ms();
             peak_ms = peak_ms.max(recent_peak_ms);
-            let is_its_job = || {
-                let state = self.state();
-                state.view.version >= ClusterVersion::EXPIRY && state.departures().is_some()
-            };
-            if is_its_job() {
+            if self.state().departures().is_some() {
                 self.reclaim_once(host).await;
                 let now = self.store_time(host.unix_ms(), host.steady_ms());
                 let has_gone_back = now.latest.is_some_and(|it| it.after_ms(0) < peak_ms);

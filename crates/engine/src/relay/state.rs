@@ -47,8 +47,6 @@ pub(super) struct State {
     pub late: VecDeque<Late>,
     /// When a timer that cannot run was last logged.
     pub warned_ms: u64,
-    /// Whether this worker found ids with quotes, and the revision of the load that it looked in.
-    pub quoted_ids: Option<(bool, u64)>,
     /// How long the last events took to lease.
     pub leasing_ms: u64,
     pub stats: Stats,
@@ -65,10 +63,6 @@ pub(super) struct Late {
 }
 
 impl State {
-    pub(super) fn load_revision(&self) -> u64 {
-        self.view.load.as_ref().map_or(0, |load| load.revision)
-    }
-
     /// How many tenures have ended and how many are retired, if this worker is the *sweeper*: the
     /// oldest of those that serve the newest code. One that cannot load any runs no steps.
     pub(super) fn departures(&self) -> Option<[usize; 2]> {
@@ -114,14 +108,11 @@ impl Queues {
                 (state.written, state.postponed, state.spares) = Default::default();
             }
             (state.tenure, state.view) = (engine.tenure(), Arc::clone(engine.view()));
-            self.clock.follow(state.tenure, state.view.version);
+            self.clock.follow(state.tenure);
             has_news = true;
         }
         if state.outage.as_ref().map(Arc::as_ptr) != engine.outage().map(Arc::as_ptr) {
             state.outage = engine.outage().cloned();
-        }
-        if state.quoted_ids == Some((false, state.load_revision())) {
-            engine.note_no_quoted_ids();
         }
         state.written |= written;
         has_news

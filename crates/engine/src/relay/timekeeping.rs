@@ -2,8 +2,6 @@
 
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::expiry::{ClockLag, StoreTime};
-use leaseflow_protocol::store::{MetaRequest, Reply, Request};
-use leaseflow_protocol::version::ClusterVersion;
 
 use super::host::{Host, sleep};
 use super::reading::Reading;
@@ -35,8 +33,8 @@ impl Queues {
     }
 
     /// Tries to read the time for a tenure, so that it need refuse nothing when it begins to serve.
-    pub async fn prepare_tenure(&self, host: &impl Host, tenure: Tenure, version: ClusterVersion) {
-        self.clock.follow(Some(tenure), version);
+    pub async fn prepare_tenure(&self, host: &impl Host, tenure: Tenure) {
+        self.clock.follow(Some(tenure));
         drop(self.clock.now(host).await);
     }
 
@@ -49,23 +47,12 @@ impl Queues {
         reading.passed_ms().saturating_sub(waited_ms).clamp(expired.through_ms, pending_ms)
     }
 
-    /// Which deadlines have passed, if the cluster's version has any. It is by a reading that is made
-    /// after this call, and so waits for as long as the store is out.
-    pub async fn expired(&self, host: &impl Host) -> Option<Expired> {
-        let mut version = self.state().view.version;
-        while version == ClusterVersion::default() {
-            match host.call_store(Request::Meta(MetaRequest::View)).await {
-                Some(Reply::View(view)) => version = view.version.max(ClusterVersion::BASE),
-                _ => sleep(host, CLOCK_PAUSE_MS).await,
-            }
-        }
-        self.clock.follow(None, version);
-        if version < ClusterVersion::EXPIRY {
-            return None;
-        }
+    /// Which deadlines have passed. It is by a reading that is made after this call, and so waits for
+    /// as long as the store is out.
+    pub async fn expired(&self, host: &impl Host) -> Expired {
         let reading = self.read_until(host, Reading::is_settled).await;
         let (through_ms, pending_ms) = (reading.passed_ms(), reading.pending_ms());
-        Some(Expired { through_ms, pending_ms, steady_ms: reading.when.steady_ms })
+        Expired { through_ms, pending_ms, steady_ms: reading.when.steady_ms }
     }
 
     async fn read_until(&self, host: &impl Host, will_do: fn(Reading) -> bool) -> Reading {

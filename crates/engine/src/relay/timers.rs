@@ -9,7 +9,6 @@ use std::mem;
 use leaseflow_protocol::Key;
 use leaseflow_protocol::id::Id;
 use leaseflow_protocol::request::{Answer, Code, Outcome, Problem};
-use leaseflow_protocol::version::ClusterVersion;
 
 use super::batch_size::{BATCH_TIMERS_MAX, BATCH_TIMERS_MIN};
 use super::consumer::{Receive, by_chunk, remove};
@@ -139,9 +138,7 @@ impl Queues {
         timers.retain(|(_, timer)| outage.lost().is_empty() || !outage.covers(&Key::id(&timer.id)));
         // Its placeholder lets such a timer run however late, and its outcome is kept for a window
         // after its time. So a second message, which a store that went back may leave, never runs.
-        let version = self.state().view.version;
-        let is_guarded =
-            |it: &Timer| version >= ClusterVersion::SALTS && it.guard == Guard::Placeholder;
+        let is_guarded = |it: &Timer| it.guard == Guard::Placeholder;
         let (mut done, mut late) = (Vec::new(), Vec::new());
         for _ in 0..TRIES_MAX {
             let run = |(_, timer): &(_, Timer)| {

@@ -2,12 +2,10 @@
 
 use std::cell::RefCell;
 
-use leaseflow_machines::{MemoryStore, Meta};
 use leaseflow_protocol::Key;
 use leaseflow_protocol::expiry::{ClockLag, StoreTime};
 use leaseflow_protocol::request::{Answer, Code, Operation, Outcome};
 use leaseflow_protocol::store::{MetaRequest, Request};
-use leaseflow_protocol::version::ClusterVersion;
 
 use super::host::{finish, workers};
 use super::packet::{Body, Kind};
@@ -15,7 +13,6 @@ use super::workflows::TTL_MS;
 use super::world::World;
 use super::{A, B, C, FAILOVER_MS};
 use crate::Host;
-use crate::peers::Message;
 
 const START_MS: u64 = 1 << 40;
 const DEADLINE_MS: u64 = START_MS + TTL_MS;
@@ -128,7 +125,7 @@ fn exports_and_listings_go_by_a_new_reading_of_the_time() {
     let [worker, ..] = workers(&world);
     for _ in 0..2 {
         worker.pass(15_000);
-        assert_eq!(finish(worker.queues.expired(&worker)).unwrap().through_ms, worker.unix_ms());
+        assert_eq!(finish(worker.queues.expired(&worker)).through_ms, worker.unix_ms());
     }
 }
 
@@ -144,18 +141,15 @@ fn exports_wait_out_the_word_of_a_worker_that_is_heard_no_more() {
             finish(silent.queues.expired(silent));
         }
         worker.observe();
-        let (expired, asked_ms) =
-            (finish(worker.queues.expired(&worker)).unwrap(), worker.unix_ms());
+        let (expired, asked_ms) = (finish(worker.queues.expired(&worker)), worker.unix_ms());
         assert!(expired.through_ms < asked_ms - 9000);
         assert_eq!(finish(worker.queues.settle(&worker, expired)), asked_ms);
     }
 }
 
 /// All its clocks were far ahead, and have been put right.
-fn with_its_horizon_ahead(version: ClusterVersion) -> World {
-    let mut meta = Meta::before_any_entry();
-    meta.enter(version);
-    let mut world = World::on(MemoryStore::with_meta(World::new().layout().clone(), meta), |_| {});
+fn with_its_horizon_ahead() -> World {
+    let mut world = World::new();
     world.store_clock_error_ms = START_MS as i64;
     world.ask(Request::Meta(MetaRequest::AdvanceExpiry { now_ms: START_MS }));
     world.store_clock_error_ms = 0;
@@ -166,7 +160,7 @@ fn with_its_horizon_ahead(version: ClusterVersion) -> World {
 
 #[test]
 fn a_key_behind_the_horizon_lasts_until_its_deadline_and_then_gives_its_room_back() {
-    let world = RefCell::new(with_its_horizon_ahead(ClusterVersion::TIME_BOUNDS));
+    let world = RefCell::new(with_its_horizon_ahead());
     assert_eq!(world.borrow_mut().at(A, "lend", 0), Ok(Some(TTL_MS)));
     world.borrow_mut().at(A, "count", 0).unwrap();
     let [_, sweeper, _] = workers(&world);
@@ -180,12 +174,6 @@ fn a_key_behind_the_horizon_lasts_until_its_deadline_and_then_gives_its_room_bac
     };
     assert!(is_kept_after(TTL_MS / 2));
     assert!(!is_kept_after(TTL_MS / 2));
-}
-
-#[test]
-fn such_a_key_is_refused_before_its_cluster_version() {
-    let mut world = with_its_horizon_ahead(ClusterVersion::EXPIRY);
-    assert_eq!(world.at(A, "lend", 0), Err(Code::Unavailable));
 }
 
 #[test]
@@ -211,20 +199,6 @@ fn a_ttl_allows_for_the_clock_that_took_a_forwarded_request_and_not_for_its_wait
         world.wait(100);
         assert_eq!(world.result(ticket), [deadline_ms], "{lag:?}");
     }
-}
-
-#[test]
-fn a_forward_has_no_lag_before_its_cluster_version() {
-    let mut meta = Meta::before_any_entry();
-    meta.enter(ClusterVersion::HEARTBEATS);
-    let mut world = World::on(MemoryStore::with_meta(World::new().layout().clone(), meta), |_| {});
-    (0..20).for_each(|_| drop(world.run(A, "add", &["x"])));
-    world.lag = ClockLag::UNKNOWN;
-    world.hold(A, Kind::Forward);
-    world.submit(B, "add", &["x"], None);
-    world.wait(100);
-    let Body::Peer(envelope) = world.intercept(A, Kind::Forward).body else { unreachable!() };
-    assert!(matches!(envelope.message, Message::Forward { .. }));
 }
 
 #[test]

@@ -79,49 +79,30 @@ fn an_id_that_was_stored_with_its_quotes_does_not_run_again() {
     assert_eq!(a.commit("read", &["x"], None), [0]);
 }
 
-/// One that has just been upgraded from the first release, and one that has been finalized too.
-fn worlds_with_quoted_ids() -> [RefCell<World>; 2] {
-    [ClusterVersion::BASE, ClusterVersion::NEWEST].map(|version| {
-        let mut meta = Meta::before_any_entry();
-        meta.enter(ClusterVersion::BASE);
-        let mut world = World::on(MemoryStore::with_meta(Layout::even(2), meta), |_| {});
-        world.finalize(version);
-        RefCell::new(world)
-    })
+/// One that the first release stored, once it has been raised.
+fn world_with_quoted_ids() -> RefCell<World> {
+    let mut meta = Meta::before_any_entry();
+    meta.enter(ClusterVersion::BASE);
+    let mut world = World::on(MemoryStore::with_meta(Layout::even(2), meta), |_| {});
+    world.finalize(ClusterVersion::OLDEST_SERVED);
+    RefCell::new(world)
 }
 
 #[test]
 fn runs_stop_looking_for_quotes_only_if_no_id_has_them() {
     for id in ["bare", r#""quoted""#] {
-        let [_, world] = worlds_with_quoted_ids();
+        let world = world_with_quoted_ids();
         let all @ [a, ..] = &workers(&world);
         a.plant_commit(id, "[7]");
         a.pass(200);
         check_queues(all);
-        assert_eq!(world.borrow_mut().engine(0).view().may_have_quoted_ids(), id != "bare");
+        assert_eq!(world.borrow_mut().engine(0).view().has_quoted_ids, id != "bare");
     }
 }
 
 #[test]
-fn before_the_view_can_say_each_worker_looks_for_quotes_itself() {
-    let claims_of_a_run = |planted: &str| {
-        let [world, _] = worlds_with_quoted_ids();
-        world.borrow_mut().finalize(ClusterVersion::ARCHIVE);
-        let all @ [a, b, _] = &workers(&world);
-        a.plant_commit(planted, "[7]");
-        a.pass(200);
-        check_queues(all);
-        b.observe();
-        let before = world.borrow().count(Counter::Claims);
-        assert_eq!(b.commit("add", &["x"], Some("paid")), [7]);
-        world.borrow().count(Counter::Claims) - before
-    };
-    assert_eq!(claims_of_a_run(r#""paid""#), claims_of_a_run("paid") + 1);
-}
-
-#[test]
 fn a_timer_under_the_id_of_one_with_no_fingerprint_is_never_dropped_in_silence() {
-    let [world, _] = worlds_with_quoted_ids();
+    let world = world_with_quoted_ids();
     let all @ [a, ..] = &workers(&world);
     let set = |workflow: &str| {
         let arguments = serde_json::to_vec(&[workflow, "100000", "hold"]).unwrap().into();
@@ -138,8 +119,6 @@ fn a_timer_under_the_id_of_one_with_no_fingerprint_is_never_dropped_in_silence()
     (record.value, record.version.0) = (Some(PLACEHOLDER[..].into()), record.version.0 + 1);
     world.borrow_mut().write_back(key, record);
 
-    assert_eq!(set("read"), Err(Code::UpgradePending));
-    world.borrow_mut().finalize(ClusterVersion::NEWEST);
     assert_eq!(set("read"), Err(Code::Unavailable));
     check_queues(all);
     assert_eq!([set("add"), set("read")], [Ok(0), Ok(1)]);
@@ -147,21 +126,20 @@ fn a_timer_under_the_id_of_one_with_no_fingerprint_is_never_dropped_in_silence()
 
 #[test]
 fn a_bare_run_or_timer_finds_what_was_stored_with_quotes() {
-    for world in worlds_with_quoted_ids() {
-        let [a, b, c] = workers(&world);
-        a.plant_commit(r#""paid""#, "[7]");
-        a.plant_commit(r#""fired""#, "[8]");
-        a.plant(r#""due""#, PLACEHOLDER[..].into());
-        a.pass(1000);
-        assert_eq!(b.commit("add", &["x"], Some("paid")), [7]);
-        assert_eq!(b.commit("add", &["x"], Some("due")), [1]);
-        assert_eq!(c.commit("add", &["x"], Some(r#""due""#)), [1]);
-        assert_eq!(world.borrow().count(Counter::Reruns), 0);
-        a.commit("schedule_undeclared", &["add", "0", "fired"], None);
-        a.pass(100);
-        finish(a.queues.run_due_timers(&a)).unwrap();
-        assert_eq!(c.commit("add", &["x"], Some("new")), [2]);
-    }
+    let world = world_with_quoted_ids();
+    let [a, b, c] = workers(&world);
+    a.plant_commit(r#""paid""#, "[7]");
+    a.plant_commit(r#""fired""#, "[8]");
+    a.plant(r#""due""#, PLACEHOLDER[..].into());
+    a.pass(1000);
+    assert_eq!(b.commit("add", &["x"], Some("paid")), [7]);
+    assert_eq!(b.commit("add", &["x"], Some("due")), [1]);
+    assert_eq!(c.commit("add", &["x"], Some(r#""due""#)), [1]);
+    assert_eq!(world.borrow().count(Counter::Reruns), 0);
+    a.commit("schedule_undeclared", &["add", "0", "fired"], None);
+    a.pass(100);
+    finish(a.queues.run_due_timers(&a)).unwrap();
+    assert_eq!(c.commit("add", &["x"], Some("new")), [2]);
 }
 
 #[test]

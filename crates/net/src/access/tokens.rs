@@ -12,7 +12,6 @@ use leaseflow_protocol::access::{
 };
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request, Store};
-use leaseflow_protocol::version::ClusterVersion;
 use ring::digest::{SHA256, digest};
 
 const TOKENS_MAX: usize = 1024;
@@ -38,13 +37,6 @@ pub async fn create(
         return refuse("a token needs at least one scope");
     }
     scopes.iter().try_for_each(Scope::check_is_exact).or_else(refuse)?;
-    while scopes.contains(&Scope::Backup) {
-        if let Ok(Reply::View(view)) = store.call(Request::Meta(MetaRequest::View)).await {
-            view.version.require(ClusterVersion::ARCHIVE, "the scope backup")?;
-            break;
-        }
-        tokio::time::sleep(RETRY_PAUSE).await;
-    }
     let token = format!("{PREFIX}{}", hex::encode(rand::random::<[u8; 32]>()));
     let entry = (hash(&token), spec.clone());
     let mut list = read(store).await;

@@ -10,7 +10,6 @@ use leaseflow_protocol::standby::{Followed, Following, Opening, StandbyRequest};
 use leaseflow_protocol::store::{
     Incarnation, Layout, MetaRequest, RecordRequest, Reply, Request, Shard, Succession,
 };
-use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{AfterImage, FencingToken, Key, Record, Version};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -22,7 +21,6 @@ use crate::races::followed;
 const HARMED_STEPS: u32 = 200;
 const STEPS: u32 = 300;
 const KEYS: u32 = 8;
-const VERSION: ClusterVersion = ClusterVersion::OPENINGS;
 
 struct Run {
     store: MemoryStore,
@@ -76,7 +74,7 @@ impl Run {
         if let Reply::Succession(Some(it @ Succession { is_complete: false, .. })) =
             self.ask(Request::Meta(MetaRequest::Succession))
         {
-            let next = after_going_back(&load, unended.is_empty(), &following, VERSION);
+            let next = after_going_back(&load, unended.is_empty(), &following);
             self.reached.extend(match load.stage {
                 LoadStage::Ending if next.is_some() => Some("a doubt while it ends"),
                 LoadStage::Ended if next.is_some() => Some("a doubt once it has ended"),
@@ -94,7 +92,7 @@ impl Run {
                 vec![Request::Meta(MetaRequest::Archive(ArchiveRequest::Standby(cross)))]
             }
             LoadStage::Loading => {
-                let end = ending(&load, (&followed, load.token), &following, VERSION).unwrap();
+                let end = ending(&load, (&followed, load.token), &following).unwrap();
                 let keys = keys().filter(|key| unended.contains(&layout.shard_of(key)));
                 keys.map(|key| self.write(key, load.token, "archived"))
                     .chain([replace(end)])
@@ -185,8 +183,7 @@ fn a_promoted_standby_serves_all_that_is_archived_whenever_its_shards_go_back() 
 #[test]
 fn a_shard_that_may_have_served_under_an_earlier_version_is_not_loaded_over() {
     let open = Load { stage: LoadStage::Ended, source: followed().source(), ..Load::default() };
-    let after =
-        |load: &Load, is_ended| after_going_back(load, is_ended, &Following::default(), VERSION);
+    let after = |load: &Load, is_ended| after_going_back(load, is_ended, &Following::default());
     let torn = after(&open, false).unwrap();
     assert_eq!(Followed::of(&torn).unwrap().opening, Some(Opening::Torn));
     assert_eq!((torn.stage, after(&torn, false)), (LoadStage::Ended, None));
@@ -201,6 +198,6 @@ fn a_worker_that_is_late_does_not_end_a_load_that_has_begun_again() {
     let again = first.next(first.timeline, first.after..first.good_from, 1);
     for (source, parts) in [(first.source(), Load::PARTS_UNKNOWN), (again.source(), 0)] {
         let load = Load { stage, source, parts, ..Load::default() };
-        assert_eq!(ending(&load, (&first, load.token), &Following::default(), VERSION), None);
+        assert_eq!(ending(&load, (&first, load.token), &Following::default()), None);
     }
 }

@@ -11,11 +11,9 @@ use leaseflow_protocol::Value;
 use leaseflow_protocol::access::{TokenHash, wrong_or_revoked};
 use leaseflow_protocol::admin::Deployments;
 use leaseflow_protocol::load::REPLACED;
-use leaseflow_protocol::membership::{DeploymentId, Note, View};
+use leaseflow_protocol::membership::{DeploymentId, Note};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request, Store};
-use leaseflow_protocol::version::{ClusterVersion, Versions};
-use leaseflow_protocol::workflow::Runner;
 use leaseflow_runtime::{Bundle, Limits, LoadError, Sandbox};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::spawn_blocking;
@@ -62,13 +60,13 @@ async fn load(shell: &Shell, id: DeploymentId) -> Result<Vec<String>, String> {
     .await
 }
 
-/// Loads `code` and throws it away, to name its workflows, and what in it needs which version.
+/// Loads `code` and throws it away, to name its workflows.
 /// `permit` lasts as long as the loading, even if the caller gives up.
 pub(crate) async fn try_out(
     code: Value,
     limits: Limits,
     permit: OwnedSemaphorePermit,
-) -> Result<(Vec<String>, Vec<(ClusterVersion, &'static str)>), Problem> {
+) -> Result<Vec<String>, Problem> {
     off_the_runtime(move || {
         let _permit = permit;
         let bundle = Bundle::decode(&code)
@@ -77,35 +75,9 @@ pub(crate) async fn try_out(
             let ours = matches!(error, LoadError::System(_));
             Problem::new(if ours { Code::Unavailable } else { Code::BadRequest }, error.to_string())
         })?;
-        let workflows = sandbox.workflows();
-        let has_queries = workflows.iter().any(|name| sandbox.is_query(name));
-        let mut needs = Vec::from_iter(has_queries.then_some((ClusterVersion::QUERIES, "a query")));
-        // What was deployed before runs no worse on an older worker than it did then.
-        let mended = sandbox.mended().filter(|_| !limits.is_accepted);
-        needs.extend(mended.map(|what| (ClusterVersion::MENDED_INTERPRETER, what)));
-        Ok((workflows, needs))
+        Ok(sandbox.workflows())
     })
     .await
-}
-
-/// Has no worker load `code` whose release would misread it, and refuses it while one is live.
-pub(crate) fn guard(code: Value, view: &View) -> Result<Value, Problem> {
-    let needed = ClusterVersion::EXPIRY.max(ClusterVersion::COLLECTIONS);
-    let bundle = (view.version < needed && Versions::own().contains(needed))
-        .then(|| Bundle::decode(&code).ok())
-        .flatten();
-    let Some((sign, bundle)) = bundle.and_then(|mut it| Some((it.guard()?, it))) else {
-        return Ok(code);
-    };
-    let Some(old) = view.live().find(|it| it.profile.program.versions.newest < needed) else {
-        return Ok(bundle.encode());
-    };
-    let message = format!(
-        "this code has `{sign}`, and {} runs a release with no deadlines or collections, so \
-         nothing was deployed; upgrade every worker first",
-        old.profile.name
-    );
-    Err(Problem::new(Code::UpgradePending, message))
 }
 
 /// Waits until this worker serves `current` or something newer. Names that deployment, unless it

@@ -13,12 +13,11 @@ use leaseflow_archive::{
 };
 use leaseflow_protocol::archive::{ArchiveRequest, Gap, Progress, Status};
 use leaseflow_protocol::time::{Archiving, Timeline};
-use leaseflow_protocol::version::ClusterVersion;
 use tokio::time::sleep;
 
 use super::holding::is_own;
 use super::mending::{mend, save_code};
-use super::progress::{end_timeline, speaks, tell};
+use super::progress::tell;
 use crate::shell::Shell;
 
 const PAUSE_MIN: Duration = Duration::from_secs(2);
@@ -49,14 +48,10 @@ pub(super) fn holes(stretches: &[Stretch], earliest_ms: u64) -> Vec<Gap> {
     holes.map(|(end_ms, next)| gap(end_ms, next.base.good_from_ms)).collect()
 }
 
-/// Has the store show a gap, as far as the cluster's version can.
+/// Has the store show a gap.
 pub(super) async fn report(shell: &Shell, timeline: Timeline, gap: Gap) {
     tracing::warn!("the archive has a gap: {}", gap.reason);
-    if speaks(shell, ClusterVersion::AUDITS) {
-        tell(shell, ArchiveRequest::Lost(timeline, gap)).await;
-    } else if gap.to_ms.is_none() {
-        end_timeline(shell, timeline, gap.reason).await;
-    }
+    tell(shell, ArchiveRequest::Lost(timeline, gap)).await;
 }
 
 pub(super) struct Audit<'a> {
@@ -139,7 +134,7 @@ impl<'a> Audit<'a> {
     /// copy's, if this cluster still has that.
     async fn pass_later_timelines(&self) -> Result<(), Error> {
         let Self { shell, archive, timeline, .. } = *self;
-        let is_later = |it: &Timeline| *it > timeline && speaks(shell, ClusterVersion::AUDITS);
+        let is_later = |it: &Timeline| *it > timeline;
         let later = Vec::from_iter(archive.timelines().await?.into_iter().filter(is_later));
         let Some(&last) = later.last() else { return Ok(()) };
         let (head, progress) = (archive.head().await?, tell(shell, ArchiveRequest::Status).await);

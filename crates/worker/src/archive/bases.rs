@@ -7,12 +7,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use leaseflow_archive::{Archive, Base, Depth, Error, Name, Scan, StoredCut, Stretch, Survey};
 use leaseflow_protocol::archive::{ArchiveRequest, Progress, Status};
 use leaseflow_protocol::time::{Archiving, Scanning, Tick, Timeline};
-use leaseflow_protocol::version::ClusterVersion;
 use tokio::time::sleep;
 
 use super::audits::{holes, report};
 use super::mending::renew;
-use super::progress::{POLL_INTERVAL, cut_after, end_timeline, speaks, tell, unless_damaged};
+use super::progress::{POLL_INTERVAL, cut_after, end_timeline, tell, unless_damaged};
 use crate::reads::records::write_back_every_journal;
 use crate::shell::Shell;
 
@@ -69,10 +68,8 @@ async fn review(
     // The archive may have timelines from before what the store knows of it.
     let known = tell(shell, ArchiveRequest::Status).await.status;
     let next = Status { earliest_ms: Some(earliest_ms), latest_ms: Some(from_ms), ..known };
-    if speaks(shell, ClusterVersion::AUDITS) {
-        for hole in holes(kept, earliest_ms).into_iter().filter(|hole| next.offers_any_of(hole)) {
-            report(shell, timeline, hole).await;
-        }
+    for hole in holes(kept, earliest_ms).into_iter().filter(|hole| next.offers_any_of(hole)) {
+        report(shell, timeline, hole).await;
     }
     tell(shell, ArchiveRequest::Restorable { timeline, after, from_ms, earliest_ms }).await;
     if let Err(error) = archive.prune(oldest.timeline, &oldest.base).await {

@@ -8,12 +8,11 @@ use leaseflow_protocol::archive::{ArchiveRequest, Cut, Gap, Progress};
 use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::time::{Archiving, TICK_MS, Tick, Timeline};
 use leaseflow_protocol::totals::Totals;
-use leaseflow_protocol::version::ClusterVersion;
 use tokio::time::sleep;
 
 use super::audits::{Audit, report};
 use super::mending::{save_code, save_tokens, start};
-use super::progress::{POLL_INTERVAL, end_timeline, speaks, tell};
+use super::progress::{POLL_INTERVAL, end_timeline, tell};
 use crate::shell::Shell;
 
 /// Even with no new cut, a copy must see that the archive is being written.
@@ -38,11 +37,7 @@ pub(super) async fn keep(shell: &Shell, archiving: &Archiving) -> Result<Infalli
         |it: &Progress| it.archiving.as_ref().is_some_and(|it| it.timeline == timeline);
     let mut headed: Option<Instant> = None;
     loop {
-        let request = match speaks(shell, ClusterVersion::REPORTED_PORTIONS) {
-            true => ArchiveRequest::Resolved,
-            false => ArchiveRequest::Status,
-        };
-        let progress = tell(shell, request).await;
+        let progress = tell(shell, ArchiveRequest::Resolved).await;
         shell.holder.begin_term(shell, &progress).await;
         let last = progress.resolved.last().map(|(tick, _)| *tick);
         let is_due = last.is_some() || headed.is_none_or(|it| it.elapsed() >= HEAD_INTERVAL);

@@ -61,7 +61,7 @@ impl Reader {
         filter: Filter,
         follows: bool,
     ) -> Result<Option<Self>, Problem> {
-        let now = if_on(current(&shell).await?.archiving)?;
+        let now = if_on(current(&shell).await.archiving)?;
         let archive = shell.uploads.open(&now).await?;
         let cursor = match after {
             Some(cursor) => {
@@ -198,7 +198,7 @@ async fn time_of(archive: &Archive, timeline: Timeline, tick: Tick) -> Result<Op
 /// Where the feed stands. Call it before an export's snapshot is opened.
 pub(crate) async fn before_export(shell: &Shell) -> Result<Cursor, Problem> {
     loop {
-        let Progress { archiving, written, .. } = current(shell).await?;
+        let Progress { archiving, written, .. } = current(shell).await;
         if let (Archiving { timeline, .. }, Some(written)) = (if_on(archiving)?, written) {
             return Ok(Cursor::after(timeline, written));
         }
@@ -212,7 +212,7 @@ pub(crate) async fn after_export(
     before: Cursor,
     snapshot: SnapshotEpoch,
 ) -> Result<Cursor, Problem> {
-    let now = if_on(current(shell).await?.archiving)?;
+    let now = if_on(current(shell).await.archiving)?;
     if now.timeline != before.timeline {
         return Err(Problem::new(Code::Unavailable, "the archive has just had a gap; try again"));
     }

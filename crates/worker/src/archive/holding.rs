@@ -7,10 +7,9 @@ use leaseflow_protocol::archive::claim::{Claim, Head, Verdict};
 use leaseflow_protocol::archive::{ArchiveRequest, Progress, Setting};
 use leaseflow_protocol::standby::Pulse;
 use leaseflow_protocol::time::{Archiving, Tick, Timeline};
-use leaseflow_protocol::version::ClusterVersion;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
-use super::progress::{end_timeline, speaks, tell};
+use super::progress::tell;
 use crate::clock::steady_ms;
 use crate::shell::Shell;
 use crate::standby::guarding;
@@ -39,7 +38,7 @@ pub(super) struct Hold {
 }
 
 impl Hold {
-    /// `None` before the cluster's version has heads.
+    /// `None` until a keeper has begun a term.
     fn next_head(&self, last: Option<Tick>) -> Option<Head> {
         let Progress { lineage, archiving, written, .. } = &self.progress;
         Some(Head {
@@ -85,7 +84,7 @@ impl Holder {
     pub(super) async fn witness(&self, shell: &Shell, archiving: &Archiving) -> Result<(), Error> {
         *self.ready_ms.lock() = steady_ms();
         let is_known = self.claim_to(&archiving.url).holds(archiving.timeline);
-        if is_known || !speaks(shell, ClusterVersion::VERSIONED_ARCHIVES) {
+        if is_known {
             return Ok(());
         }
         let Some(head) = shell.uploads.reach(archiving).await?.head().await? else { return Ok(()) };
@@ -125,7 +124,7 @@ impl Holder {
             Verdict::Yield => {
                 guarding::recall(shell, archive).await?;
                 *self.claim_to(url) = Claim::default();
-                give_up(shell, &hold).await;
+                give_up(shell, timeline).await;
                 false
             }
         };
@@ -135,7 +134,7 @@ impl Holder {
     /// Begins this keeper's term, unless `progress` shows that it has.
     pub(super) async fn begin_term(&self, shell: &Shell, progress: &Progress) {
         let tenure = shell.standing.borrow().tenure;
-        if let Some(tenure) = tenure.filter(|_| speaks(shell, ClusterVersion::AUDITS))
+        if let Some(tenure) = tenure
             && progress.lineage.keeper() != Some(self.keeper)
         {
             tell(shell, ArchiveRequest::Keep(tenure, self.keeper)).await;
@@ -164,7 +163,7 @@ impl Holder {
         };
         let found = found.and_then(|it| shell.uploads.check_may_write(&it).map(|()| it));
         let trouble = found.as_ref().err().map(Error::to_string);
-        if trouble != hold.progress.status.trouble && speaks(shell, ClusterVersion::AUDITS) {
+        if trouble != hold.progress.status.trouble {
             tell(shell, ArchiveRequest::Absent(timeline, trouble)).await;
         }
         hold.identity = found?;
@@ -195,9 +194,6 @@ impl Holder {
 /// Writes what must come before any cut: the cluster's version, and whose the timeline is.
 async fn mark(shell: &Shell, archive: &Archive, mut hold: Hold) -> Result<Hold, Error> {
     let version = shell.standing.borrow().view.version;
-    if version < ClusterVersion::VERSIONED_ARCHIVES {
-        return Ok(hold);
-    }
     if hold.identity.version < Some(version) {
         hold.identity.version = Some(version);
         archive.change_identity(hold.identity.clone()).await?;
@@ -245,7 +241,7 @@ async fn overtake(
     }
     let Progress { archiving, status, settings, .. } = &hold.progress;
     // A store that was restored may have an older setting, and shards with times that its clock lacks.
-    let is_restored = held.is_none() && speaks(shell, ClusterVersion::AUDITS);
+    let is_restored = held.is_none();
     let rivals_ms = hold.head.as_ref().filter(|_| is_restored).map_or(0, |head| head.clock_ms);
     if is_restored && hold.identity.keep_ms > status.keep_ms {
         let setting = status.url.clone().zip(hold.identity.keep_ms);
@@ -257,24 +253,11 @@ async fn overtake(
     if last < own && archiving.as_ref().is_some_and(|now| now.clock_ms >= rivals_ms) {
         return Ok(true);
     }
-    if speaks(shell, ClusterVersion::AUDITS) {
-        tell(shell, ArchiveRequest::Overtake(own, (last, rivals_ms))).await;
-    } else {
-        end_timeline(shell, own, "the archive has a later timeline".to_owned()).await;
-    }
+    tell(shell, ArchiveRequest::Overtake(own, (last, rivals_ms))).await;
     Ok(false)
 }
 
-async fn give_up(shell: &Shell, &Hold { timeline, ref progress, .. }: &Hold) {
+async fn give_up(shell: &Shell, timeline: Timeline) {
     tracing::warn!("another copy of this cluster writes its archive, so this one turns it off");
-    let request = match speaks(shell, ClusterVersion::AUDITS) {
-        true => ArchiveRequest::Yield(timeline),
-        false => ArchiveRequest::Set {
-            setting: None,
-            after: timeline,
-            seen: progress.settings,
-            by: None,
-        },
-    };
-    tell(shell, request).await;
+    tell(shell, ArchiveRequest::Yield(timeline)).await;
 }

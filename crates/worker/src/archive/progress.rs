@@ -5,10 +5,8 @@ use std::time::Duration;
 
 use leaseflow_archive::Error;
 use leaseflow_protocol::archive::{ArchiveRequest, Progress};
-use leaseflow_protocol::request::Problem;
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 use leaseflow_protocol::time::{Archiving, Tick, Timeline};
-use leaseflow_protocol::version::ClusterVersion;
 use tokio::time::sleep;
 
 use crate::shell::Shell;
@@ -32,10 +30,8 @@ pub(crate) fn unless_damaged<T>(found: Result<Option<T>, Error>) -> Result<Optio
     if matches!(found, Err(Error::Damaged(_))) { Ok(None) } else { found }
 }
 
-/// A store of an earlier version must not be asked.
-pub(crate) async fn current(shell: &Shell) -> Result<Progress, Problem> {
-    shell.current_view().await?.version.require(ClusterVersion::ARCHIVE, "the archive")?;
-    Ok(tell(shell, ArchiveRequest::Status).await)
+pub(crate) async fn current(shell: &Shell) -> Progress {
+    tell(shell, ArchiveRequest::Status).await
 }
 
 pub(crate) async fn tell(shell: &Shell, request: ArchiveRequest) -> Progress {
@@ -46,10 +42,6 @@ pub(crate) async fn tell(shell: &Shell, request: ArchiveRequest) -> Progress {
         }
         sleep(POLL_INTERVAL).await;
     }
-}
-
-pub(super) fn speaks(shell: &Shell, version: ClusterVersion) -> bool {
-    shell.standing.borrow().view.version >= version
 }
 
 pub(super) async fn end_timeline(shell: &Shell, timeline: Timeline, reason: String) {

@@ -9,11 +9,10 @@ use leaseflow_protocol::guard::GuardRequest;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 use leaseflow_protocol::time::{Archiving, Timeline};
-use leaseflow_protocol::version::ClusterVersion;
 use tokio::time::{sleep, timeout};
 
 use super::audits::Audit;
-use super::progress::{POLL_INTERVAL, current, cut_after, speaks, tell};
+use super::progress::{POLL_INTERVAL, current, cut_after, tell};
 use crate::shell::{Shell, misfit};
 use crate::standby::guarding;
 
@@ -26,7 +25,7 @@ const CLAIMED: &str = "a standby has claimed that archive for its promotion, so 
                        this cluster for good; if this one is to serve, choose a new place";
 
 pub(crate) async fn status(shell: &Shell) -> Result<Status, Problem> {
-    let Progress { mut status, settings, archiving, .. } = current(shell).await?;
+    let Progress { mut status, settings, archiving, .. } = current(shell).await;
     // The live cluster's stays on in a drill's store, in case that copy is made live.
     if let Some(archiving) = archiving.filter(|_| shell.config.is_drill) {
         let identity = async { shell.uploads.reach(&archiving).await?.identity().await };
@@ -58,7 +57,7 @@ pub(crate) async fn start(
     }
     check_is_not_replaced(shell).await?;
     url.truncate(url.trim_end_matches('/').len());
-    let Progress { status, settings, .. } = current(shell).await?;
+    let Progress { status, settings, .. } = current(shell).await;
     if let Some(url) = status.url.as_ref().filter(|present| **present != url) {
         return refused(format!(
             "this cluster is archived to {url}; run `leaseflow archive stop` first"
@@ -94,7 +93,7 @@ async fn check_is_not_replaced(shell: &Shell) -> Result<(), Problem> {
 fn new_name(shell: &Shell) -> String {
     let is_postgres = shell.store.has_durable_claims();
     match &shell.config.cluster_id {
-        id if is_postgres && !id.is_empty() && speaks(shell, ClusterVersion::AUDITS) => id.clone(),
+        id if is_postgres && !id.is_empty() => id.clone(),
         _ => format!("{:032x}", rand::random::<u128>()),
     }
 }
@@ -139,7 +138,7 @@ pub(crate) async fn stop(
     by: Option<TokenHash>,
 ) -> Result<Status, Problem> {
     check_is_not_replaced(shell).await?;
-    let Progress { status, settings, archiving, .. } = current(shell).await?;
+    let Progress { status, settings, archiving, .. } = current(shell).await;
     let seen = revision.unwrap_or(settings);
     let release = async || match shell.current_view().await?.guard_in_force() {
         Some(guard) => guarding::release(shell, guard, abandon_standby).await.map(Some),

@@ -356,8 +356,7 @@ impl Driver {
         while let Some(upload) = self.engine.poll_upload() {
             let (shell, id) = (self.shell.clone(), upload.id);
             self.shell.tasks.spawn(async move {
-                let version = shell.standing.borrow().view.version;
-                shell.tell_engine(Input::Uploaded(id, shell.uploads.put(upload, version).await));
+                shell.tell_engine(Input::Uploaded(id, shell.uploads.put(upload).await));
             });
         }
         if shell.queues.observe(&mut self.engine) {

@@ -86,15 +86,10 @@ async fn switch_to(
     let limits = if options.was_accepted { limits.once_accepted() } else { limits };
     let seen = call.number(REPLACES_HEADER)?.map(DeploymentId);
     call.confirm_afresh().await?;
-    let (workflows, needs) = deployments::try_out(code.clone(), limits, permit).await?;
-    for (needed, feature) in needs {
-        let version = call.ask(call.shell.current_view()).await?.version;
-        version.require(needed, feature)?;
-    }
+    let workflows = deployments::try_out(code.clone(), limits, permit).await?;
     let [author, message] = [options.author, options.message]
         .map(|text| text[..text.floor_char_boundary(NOTE_BYTES_MAX)].to_owned());
     let note = Note { author, message, token: call.caller.rights().token_name().map(String::from) };
-    let code = deployments::guard(code, &call.ask(call.shell.current_view()).await?)?;
     let by = call.caller.token();
     let late = "the deployment has not reached every worker yet; see the status for who is behind";
     loop {

@@ -19,7 +19,6 @@ use leaseflow_protocol::failure::DEAD_LETTERS;
 use leaseflow_protocol::feed::{CURSOR_HEADER, Share};
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Code, Problem, import_batches};
-use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{Key, SnapshotEpoch, Space, Value, on_one_line};
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
@@ -55,7 +54,7 @@ pub(super) async fn export(call: Call) -> Result<Response, Failure> {
     let ExportQuery { prefix, cursor, share, snapshot: name } = call.query()?;
     // Before the snapshot, since a deadline may be put off just after it.
     let now = async { Ok(call.shell.queues.expired(&call.shell.host()).await) };
-    let expired = call.ask(now).await?.unwrap_or_default();
+    let expired = call.ask(now).await?;
     match (share, cursor, &name) {
         (Some(share), false, _) => return export_share(call, share, name, prefix, expired).await,
         (None, _, None) => {}
@@ -223,7 +222,10 @@ fn backed_up(
     taken_unix_ms: u64,
 ) -> impl Stream<Item = Result<Vec<Section>, Problem>> {
     let keys = snapshot.clone().scan(Key::user("")).map_ok(|page| sections(page, Section::Keys));
-    let pages = snapshot.clone().scan_pages("").map_ok(|pages| sections(pages, Section::Pages));
+    let pages = snapshot
+        .clone()
+        .scan(Key::new(Space::Page, ""))
+        .map_ok(|pages| sections(pages, Section::Pages));
     let ids = snapshot.clone().scan(Key::id("")).map_ok(|page| sections(page, Section::Ids));
     let queues = snapshot.clone().scan(Key::new(Space::Queue, "")).map_ok(|mut page| {
         page.retain(|(name, _)| is_backed_up(name));
@@ -231,12 +233,12 @@ fn backed_up(
     });
     let end = stream::once(async move {
         // As it is after the scan, since ids were being forgotten all the while.
-        let View { id_window, load, version, .. } = snapshot.confirm().await?;
+        let View { id_window, load, .. } = snapshot.confirm().await?;
         if load != before.load {
             return Err(Problem::new(Code::Unavailable, load.unwrap_or_default().why_closed()));
         }
         let tokens = snapshot.tokens().await?.tokens;
-        let has_tokens = !tokens.is_empty() && version >= ClusterVersion::ARCHIVE;
+        let has_tokens = !tokens.is_empty();
         let end = Section::End(Ending { nonce: rand::random(), taken_unix_ms, code, id_window });
         Ok(has_tokens.then_some(Section::Tokens(tokens)).into_iter().chain([end]).collect())
     });

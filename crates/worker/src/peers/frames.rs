@@ -38,7 +38,7 @@ pub(super) enum Frame {
     /// Asks for the worker's last sample of itself. Sent on a connection of its own.
     Survey,
     /// Says that a reader waits for this entry to be written back, and asks how far that has got.
-    /// Also on a connection of its own, from [`ClusterVersion::HURRIED_WRITE_BACKS`] on.
+    /// Also on a connection of its own.
     HurryWriteBack(Tenure, Sequence),
 }
 

@@ -12,7 +12,6 @@ use leaseflow_protocol::Tenure;
 use leaseflow_protocol::membership::{Member, View};
 use leaseflow_protocol::request::Problem;
 use leaseflow_protocol::store::{JournalRequest, Reply, Request, Sequence, Store};
-use leaseflow_protocol::version::ClusterVersion;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
@@ -52,7 +51,7 @@ async fn laggard(
     member: &Member,
 ) -> Result<Option<Tenure>, Problem> {
     let (tenure, Connections(idle)) = (member.tenure, &shell.limits.reads.connections);
-    if view.version < ClusterVersion::HURRIED_WRITE_BACKS || view.has_ended(tenure) {
+    if view.has_ended(tenure) {
         return Ok(Some(tenure));
     }
     let past_the_end = JournalRequest::Read { after: Sequence(u64::MAX) };

@@ -44,16 +44,16 @@ pub(crate) async fn page(shell: &Shell, query: KeyQuery) -> Result<KeyPage, Prob
     let listing = Listing { prefix, start, limit: limit.unwrap_or(KEYS_DEFAULT) };
     let expired = shell.queues.expired(&shell.host()).await;
     let page_by = |now_ms| current_page(shell, (&listing, reverse), is_first, now_ms);
-    let mut page = page_by(expired.map(|it| it.through_ms)).await?;
-    let Some((expired, pending_ms)) = expired.and_then(|it| Some((it, it.pending_ms?))) else {
+    let mut page = page_by(expired.through_ms).await?;
+    let Some(pending_ms) = expired.pending_ms else {
         return Ok(page);
     };
     // A write between the two reads also makes them differ, so only a record can tell.
-    let later = BTreeSet::from_iter(list(shell, &listing, reverse, Some(pending_ms)).await?.keys);
+    let later = BTreeSet::from_iter(list(shell, &listing, reverse, pending_ms).await?.keys);
     let missing = Vec::from_iter(page.keys.iter().filter(|it| !later.contains(*it)).cloned());
     for names in missing.chunks(READ_KEYS_MAX) {
         if has_expiring(&mut page, names, &read_records(shell, names).await?, pending_ms) {
-            return page_by(Some(shell.queues.settle(&shell.host(), expired).await)).await;
+            return page_by(shell.queues.settle(&shell.host(), expired).await).await;
         }
     }
     Ok(page)
@@ -85,20 +85,20 @@ async fn current_page(
     shell: &Shell,
     (listing, reverse): (&Listing, bool),
     is_first: bool,
-    now_ms: Option<u64>,
+    now_ms: u64,
 ) -> Result<KeyPage, Problem> {
     // Records never go back, so a later page needs no write-back unless a deadline in it is new.
     if !is_first {
         // One that is ahead was by clocks that have since been put back.
         let caught_up_ms = shell.limits.reads.caught_up_ms.load(Ordering::Acquire);
-        let settled_ms = now_ms.map(|now_ms| if caught_up_ms <= now_ms { caught_up_ms } else { 0 });
+        let settled_ms = if caught_up_ms <= now_ms { caught_up_ms } else { 0 };
         let page = list(shell, listing, reverse, now_ms).await?;
         if settled_ms == now_ms || page == list(shell, listing, reverse, settled_ms).await? {
             return Ok(page);
         }
     }
     shell.limits.reads.catching_up.have_done(catch_up(shell, shell.store.as_ref())).await?;
-    shell.limits.reads.caught_up_ms.store(now_ms.unwrap_or(0), Ordering::Release);
+    shell.limits.reads.caught_up_ms.store(now_ms, Ordering::Release);
     list(shell, listing, reverse, now_ms).await
 }
 
@@ -107,16 +107,12 @@ async fn list(
     shell: &Shell,
     listing: &Listing,
     reverse: bool,
-    now_ms: Option<u64>,
+    now_ms: u64,
 ) -> Result<KeyPage, Problem> {
     let (shards, limit) = (shell.store.layout().shards(), listing.limit);
     let share = limit.min(2 * limit / shards.len() as u16 + SPARE_KEYS);
     let listing = Listing { limit: share, ..listing.clone() };
-    let request = match now_ms {
-        Some(now_ms) => RecordRequest::ListUnexpired { listing, reverse, now_ms },
-        None if reverse => RecordRequest::ListReverse(listing),
-        None => RecordRequest::List(listing),
-    };
+    let request = RecordRequest::ListUnexpired { listing, reverse, now_ms };
     let ask = async |shard| match shell.ask_store(Request::Records(shard, request.clone())).await {
         Reply::Keys(page) => Ok(page),
         _ => Err(misfit()),

@@ -8,14 +8,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::{self, BoxFuture, Shared};
-use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use leaseflow_engine::{Split, Walk};
 use leaseflow_protocol::access::TokenList;
 use leaseflow_protocol::feed::Share;
 use leaseflow_protocol::membership::{DeploymentId, SnapshotStatus, View};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Shard, Store};
-use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{AfterImage, Key, Record, SnapshotEpoch, Space, Value};
 use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::{sleep, timeout};
@@ -151,19 +150,6 @@ impl Snapshot {
         let page = |key| records.get(key)?.value_at(snapshot.epoch).cloned();
         let leaves = walk.take(wanted.iter().map(page).collect());
         Ok(Some((leaves, (snapshot, walk))))
-    }
-
-    /// The same for all pages of collections. A store of an earlier version has no such space.
-    pub(crate) fn scan_pages(
-        self: Arc<Self>,
-        prefix: &str,
-    ) -> impl Stream<Item = Result<Pairs, Problem>> + use<> {
-        let prefix = Key::new(Space::Page, prefix);
-        let scan = async move {
-            let has_pages = self.confirm().await?.version >= ClusterVersion::COLLECTIONS;
-            Ok(stream::iter(has_pages.then(|| self.scan(prefix))).flatten())
-        };
-        scan.try_flatten_stream()
     }
 
     /// Hands `pages` to a client, and notes how long that takes to come back for each.

@@ -13,7 +13,6 @@ use leaseflow_archive::{Base, Error, Name, Stretch};
 use leaseflow_protocol::request::Problem;
 use leaseflow_protocol::standby::{Followed, Following, LANES, StandbyRequest};
 use leaseflow_protocol::time::{Tick, Timeline};
-use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{AfterImage, FencingToken, Space};
 use tokio::time::sleep;
 
@@ -43,11 +42,6 @@ pub(super) async fn beyond(source: &Source<'_>) -> Result<Beyond, Error> {
         }
     }
     Ok(Beyond { latest, base: None })
-}
-
-pub(super) async fn check_may_cross(source: &Source<'_>) -> Result<(), Problem> {
-    let version = source.shell.current_view().await?.version;
-    version.require(ClusterVersion::HANDSHAKE, "the archive has a gap, and crossing it")
 }
 
 pub(super) async fn watch(source: &Source<'_>) -> Result<Infallible, Problem> {
@@ -100,7 +94,6 @@ async fn at_rest(source: &Source<'_>) -> Result<Option<Following>, Error> {
 }
 
 async fn cross(source: &Source<'_>, base: (Timeline, Tick)) -> Result<(), Problem> {
-    check_may_cross(source).await?;
     if at_rest(source).await?.is_none() {
         return Ok(());
     }

@@ -10,7 +10,6 @@ use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::standby::{Following, Promotion, StandbyRequest};
 use leaseflow_protocol::store::{MetaRequest, Request};
 use leaseflow_protocol::time::Tick;
-use leaseflow_protocol::version::ClusterVersion;
 use tokio::time::{Instant, sleep};
 
 use super::duties::insist;
@@ -106,10 +105,8 @@ async fn tidy(source: &Source<'_>) -> Result<Infallible, Problem> {
     }
 }
 
-async fn follow_id_window(source: &Source<'_>, mut window: IdWindow) -> Result<(), Problem> {
+async fn follow_id_window(source: &Source<'_>, window: IdWindow) -> Result<(), Problem> {
     let view = source.shell.current_view().await?;
-    // Before this version, a store that has a length moves the horizon by its own clock.
-    window.length_ms.take_if(|_| view.version < ClusterVersion::HANDSHAKE);
     let step_ms = window.length_ms.map_or(u64::MAX, |it| it / HORIZON_STEPS_PER_WINDOW);
     let is_due = view.id_window.length_ms != window.length_ms
         || window.horizon_ms.saturating_sub(view.id_window.horizon_ms) > step_ms;

@@ -40,8 +40,8 @@ pub(super) async fn open(source: &Source<'_>, parts: u64) -> Result<(), Problem>
         take_settings(source, &cut).await?;
     }
     let loaded = (*followed, source.token_of(parts));
-    while let View { load: Some(load), version, .. } = shell.current_view().await?
-        && let Some(next) = ending(&load, loaded, &following, version)
+    while let View { load: Some(load), .. } = shell.current_view().await?
+        && let Some(next) = ending(&load, loaded, &following)
     {
         Loader { shell, by: None }.replace(next, tenures).await?;
     }

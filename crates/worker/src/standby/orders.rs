@@ -50,7 +50,7 @@ pub(crate) async fn status(shell: &Shell) -> Result<StandbyStatus, Problem> {
         let stage = if view.is_replaced() { Stage::Replaced } else { Stage::None };
         return Ok(StandbyStatus { stage, ..StandbyStatus::default() });
     };
-    let Progress { standby, wall_ms, .. } = current(shell).await?;
+    let Progress { standby, wall_ms, .. } = current(shell).await;
     let is_outrun = standby.trouble.as_ref().is_some_and(|(trouble, _)| trouble == OUTRUN);
     let (stage, has_every_commit) = match standby.promotion {
         Promotion::Asked if is_outrun => (Stage::Following, None),
@@ -105,7 +105,7 @@ pub(crate) async fn follow(
 
 /// Says whether that is a change.
 async fn choose_guard(shell: &Shell, wants_none: bool) -> Result<bool, Problem> {
-    let is_change = current(shell).await?.standby.wants_no_guard != wants_none;
+    let is_change = current(shell).await.standby.wants_no_guard != wants_none;
     if is_change {
         tell(shell, ArchiveRequest::Standby(StandbyRequest::WantGuard(!wants_none))).await;
     }
@@ -159,7 +159,7 @@ pub(crate) async fn promote(
     let Some((load, followed)) = followed(&view) else {
         return Err(refusal("this cluster is no standby; check --url"));
     };
-    let progress = current(shell).await?;
+    let progress = current(shell).await;
     let is_first = progress.standby.promotion == Promotion::Unasked;
     let adds_consent = progress.standby.promotion == Promotion::Asked && consent > Consent::None;
     if progress.standby.latest_ms.is_none() {
@@ -223,7 +223,7 @@ async fn check_can_end(
     if needs_primary || is_behind_a_gap {
         match takeover::showing(archive, latest.unwrap_or(followed.timeline)).await? {
             Showing::Silent if needs_primary => {
-                let progress = current(source.shell).await?;
+                let progress = current(source.shell).await;
                 return Err(refusal(takeover::consent_wanted(needed, &progress)));
             }
             Showing::Silent => {}
@@ -240,7 +240,7 @@ async fn check_can_end(
         }
     }
     if base.is_some() {
-        return crossing::check_may_cross(source).await;
+        return Ok(());
     }
     let last = archive.last_cut(followed.timeline).await?;
     takeover::check_can_open(source, last.map_or(followed.good_from, |(tick, _)| tick)).await

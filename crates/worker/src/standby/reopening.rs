@@ -8,10 +8,9 @@ use std::collections::BTreeMap;
 use futures::{StreamExt, TryStreamExt, stream};
 use leaseflow_archive::{Error, Name, Part, Stretch, unless_lost};
 use leaseflow_engine::is_outbox;
-use leaseflow_protocol::request::{Code, Problem};
+use leaseflow_protocol::request::Problem;
 use leaseflow_protocol::standby::{Opening, PartOf, StandbyRequest};
 use leaseflow_protocol::time::{Tick, Timeline};
-use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{Key, Value};
 
 use super::source::Source;
@@ -55,15 +54,6 @@ async fn end(source: &Source<'_>) -> Result<(Tick, bool), Error> {
 
 /// Fails unless it could open from `next`. Once it has crossed to that, it cannot be abandoned.
 pub(super) async fn check(next: &Source<'_>) -> Result<(), Problem> {
-    let view = next.shell.current_view().await?;
-    // Their lanes would spare no shard.
-    if view.live().any(|it| it.profile.program.versions.newest < ClusterVersion::VERSIONED_ARCHIVES)
-    {
-        return Err(Problem::new(
-            Code::UpgradePending,
-            "a worker runs an earlier release; upgrade it",
-        ));
-    }
     let (followed, (last, _)) = (next.followed, end(next).await?);
     next.check(followed.parts_through(followed.good_from)..followed.parts_through(last)).await?;
     takeover::check_can_open(next, last).await

@@ -13,6 +13,7 @@ mod going_back;
 mod http;
 mod promotion;
 mod queues;
+mod raising;
 mod reads;
 mod standby;
 mod watches;

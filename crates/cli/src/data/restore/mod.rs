@@ -15,7 +15,6 @@ use std::time::Instant;
 use anyhow::{Result, ensure};
 use leaseflow_archive::is_archive_url;
 use leaseflow_protocol::load::{LoadStage, LoadStep};
-use leaseflow_protocol::version::ClusterVersion;
 
 use crate::remote::Remote;
 
@@ -75,12 +74,9 @@ pub(crate) async fn run(args: Args) -> Result<()> {
 
 async fn abandon(remote: &Remote) -> Result<()> {
     let (client, began) = (remote.connect().await?, Instant::now());
-    let view = client.view().await?;
-    let is_guarded = view.version >= ClusterVersion::GUARDED_ABANDONS;
-    let mut load = *view.load.unwrap_or_default();
+    let mut load = *client.view().await?.load.unwrap_or_default();
     loop {
-        let step = if is_guarded { LoadStep::AbandonAt(load.revision) } else { LoadStep::Abandon };
-        load = client.take_load_step(&step).await?;
+        load = client.take_load_step(&LoadStep::AbandonAt(load.revision)).await?;
         if !load.stage.is_closed() {
             break;
         }

@@ -2,6 +2,7 @@
 
 use leaseflow_cluster::{Cluster, Spec};
 use leaseflow_harness::Ports;
+use leaseflow_protocol::version::ClusterVersion;
 
 use super::lab::Lab;
 use crate::backup::beside;
@@ -13,7 +14,7 @@ async fn no_worker_of_an_earlier_release_opens_an_archive() {
     // Releases that know of no versions open only the first format.
     let identity = std::fs::read_to_string(lab.place.path("archive/archive.json")).unwrap();
     assert!(identity.contains(r#""format":2"#), "{identity}");
-    let flags = vec!["--newest-version=22".to_owned()];
+    let flags = vec![format!("--newest-version={}", ClusterVersion::OLDEST_SERVED)];
     let spec = Spec::new(BINARY, lab.place.path("standby"), 1, 1, ports.base());
     let spec = Spec { store_flags: flags.clone(), worker_flags: flags, ..spec };
     let cluster = Cluster::up(&spec).await.unwrap().down_on_drop();

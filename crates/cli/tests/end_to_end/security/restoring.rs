@@ -9,15 +9,14 @@ use super::Secured;
 use crate::harness::{BINARY, Place, eventually, leaseflow};
 
 impl Secured {
-    async fn small(place: Place, name: &str, flags: &[&str]) -> Self {
-        let flags: Vec<_> = flags.iter().map(ToString::to_string).collect();
+    async fn small(place: Place, name: &str) -> Self {
         let spec = Spec::new(BINARY, place.path(name), 1, 1, place.base_port);
-        Self::of(Spec { worker_flags: flags.clone(), store_flags: flags, ..spec }, place).await
+        Self::of(spec, place).await
     }
 
     async fn replaced_by(self, name: &str) -> Self {
         drop(self.cluster);
-        Self::small(self.place, name, &[]).await
+        Self::small(self.place, name).await
     }
 
     async fn takes(&self, token: &str) -> bool {
@@ -40,7 +39,7 @@ impl Secured {
 
 #[tokio::test]
 async fn tokens_are_restored_unasked_only_from_a_source_that_has_every_revocation() {
-    let mut at = Secured::small(Place::new().await, "first", &[]).await;
+    let mut at = Secured::small(Place::new().await, "first").await;
     let [kept, leaked] = ["kept", "leaked"].map(|name| at.token(name, "read"));
     let [stopped, live] = ["stopped", "live"].map(|name| at.archive(name));
     at.says(&["backup", "file"]);
@@ -62,7 +61,7 @@ async fn tokens_are_restored_unasked_only_from_a_source_that_has_every_revocatio
 
 #[tokio::test]
 async fn a_promotion_takes_no_token_from_an_archive_that_was_stopped() {
-    let old = Secured::small(Place::new().await, "old", &[]).await;
+    let old = Secured::small(Place::new().await, "old").await;
     let (leaked, url) = (old.token("leaked", "read"), old.archive("archive"));
     old.says(&["archive", "start", &url]);
     old.says(&["archive", "stop"]);
@@ -81,7 +80,7 @@ async fn a_promotion_takes_no_token_from_an_archive_that_was_stopped() {
 #[tokio::test]
 #[should_panic(expected = "known issue")]
 async fn a_second_restore_revives_no_token_that_was_revoked_after_the_first() {
-    let lost = Secured::small(Place::new().await, "lost", &[]).await;
+    let lost = Secured::small(Place::new().await, "lost").await;
     let (leaked, url) = (lost.token("leaked", "read"), lost.archive("archive"));
     lost.says(&["archive", "start", &url]);
     let first = lost.replaced_by("first").await;
@@ -94,7 +93,7 @@ async fn a_second_restore_revives_no_token_that_was_revoked_after_the_first() {
 
 #[tokio::test]
 async fn a_restore_names_its_tokens_as_the_new_cluster_does() {
-    let old = Secured::small(Place::new().await, "old", &[]).await;
+    let old = Secured::small(Place::new().await, "old").await;
     let restored = old.token("checkout", "read");
     old.says(&["backup", "file"]);
     let new = old.replaced_by("new").await;
@@ -107,13 +106,6 @@ async fn a_restore_names_its_tokens_as_the_new_cluster_does() {
     new.says(&["tokens", "revoke", "checkout-2"]);
     assert!(!new.says(&["restore", "file", "--with-tokens"]).contains("checkout"));
     assert!(new.takes(&own).await && !new.takes(&restored).await);
-}
-
-#[tokio::test]
-async fn a_backup_that_can_have_no_tokens_says_so() {
-    let old = Secured::small(Place::new().await, "old", &["--newest-version=21"]).await;
-    old.token("checkout", "read");
-    assert!(old.says(&["backup", "file"]).contains("will have no tokens"));
 }
 
 #[tokio::test]

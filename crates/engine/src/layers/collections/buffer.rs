@@ -10,7 +10,6 @@ use leaseflow_protocol::collection::{Misuse, SortKey, is_collection};
 use leaseflow_protocol::feed::Edit;
 use leaseflow_protocol::limits::{WORKFLOW_ENTRY_WRITES_MAX, WORKFLOW_PAGES_MAX};
 use leaseflow_protocol::membership::View;
-use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::workflow::{SortedCall, Stop};
 use leaseflow_protocol::{Space, Value};
 
@@ -27,7 +26,6 @@ const IS_COLLECTION: Misuse =
 type Updates = BTreeMap<SortKey, Option<Value>>;
 
 pub(crate) struct Collections {
-    version: ClusterVersion,
     salt: u32,
     pub(super) shape: Shape,
     budget: PageBudget,
@@ -42,7 +40,6 @@ impl Collections {
         let budget =
             PageBudget { touched: Set::default(), pages_max: WORKFLOW_PAGES_MAX, misses: 0 };
         Self {
-            version: view.version,
             salt: view.salt,
             shape: Shape::USUAL,
             budget,
@@ -86,8 +83,6 @@ impl Collections {
 
     /// If the key was not gathered, the next run will tell.
     fn open(&self, keys: &mut Transaction<'_>, name: &str) -> Result<(), Stop> {
-        (self.version.require(ClusterVersion::COLLECTIONS, "a sorted collection"))
-            .map_err(|problem| keys.refuse(problem))?;
         match keys.read_if_gathered(Space::User, name).flatten() {
             Some(value) if !is_collection(&value) => Err(keys.misuse(IS_PLAIN)),
             _ => Ok(()),

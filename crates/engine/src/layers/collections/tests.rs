@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use leaseflow_protocol::collection::{Entry, Range, SortKey};
 use leaseflow_protocol::membership::View;
-use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::workflow::{SortedCall, Stop};
 use leaseflow_protocol::{Key, Space, Value};
 use proptest::collection::vec;
@@ -129,7 +128,7 @@ impl Call {
 }
 
 fn collections(salt: u32) -> Collections {
-    Collections::new(&View { version: ClusterVersion::NEWEST, salt, ..View::default() })
+    Collections::new(&View { salt, ..View::default() })
 }
 
 /// With its incarnation's salt.

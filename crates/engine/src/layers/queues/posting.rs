@@ -13,7 +13,6 @@ use leaseflow_protocol::limits::{
 };
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Code, Problem};
-use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::workflow::{Schedule, Scheduled, Stop, is_topic};
 use leaseflow_protocol::{Fingerprint, Key, Space, Tenure, Value, check_json};
 use xxhash_rust::xxh3::xxh3_64;
@@ -118,8 +117,7 @@ impl<'a> Posting<'a> {
         id: &str,
         asked_ms: u64,
     ) -> Option<u64> {
-        // An earlier release could run both messages.
-        let view = self.view.filter(|view| view.version >= ClusterVersion::SALTS)?;
+        let view = self.view?;
         let has_spare = self.timers.iter().any(|(timer, _)| timer.id == id);
         let stored = transaction.peek(Space::Id, id)?.filter(|_| !has_spare)?;
         match posted(&stored) {
@@ -214,10 +212,9 @@ pub(crate) fn check_identified(
         return Ok(());
     }
     transaction.read(Space::Id, id)?;
-    let what = "a timer under the id of an earlier release's timer";
-    view.version.require(ClusterVersion::SALTS, what).map_err(|it| transaction.refuse(it))?;
     if view.has_unchecked_queues {
-        let message = format!("{what} waits until those have been read; try again");
+        let message = "a timer under the id of an earlier release's timer waits until those have \
+                       been read; try again";
         return Err(transaction.refuse(Problem::new(Code::Unavailable, message)));
     }
     Ok(())

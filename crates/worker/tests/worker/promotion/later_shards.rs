@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use leaseflow_machines::MemoryStore;
+use leaseflow_protocol::standby::Followed;
 use leaseflow_protocol::{Key, Space};
 use parking_lot::Mutex;
 use reqwest::Method;
@@ -132,6 +133,27 @@ async fn a_later_shard_is_loaded_again_and_the_rest_keep_their_writes_and_their_
     assert_eq!(BTreeSet::from_iter(&expected).len(), 2);
     assert_eq!(add_to_all(&node).await, expected);
     assert_eq!(node.run("later", "later", "null").await.status, 200);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standby_that_an_earlier_release_promoted_notes_its_cut_before_it_serves() {
+    let Promoted { site: Site { store, node }, following, folder: _folder, .. } = promoted().await;
+    node.worker.shutdown().await;
+    incarnate(&store, 1, false).await.worker.shutdown().await;
+    // As a release before cluster version 25 left it.
+    let mut load = store.memory.lock().meta().view().load.unwrap();
+    let source = load.source.clone();
+    load.source = Followed { opening: None, ..Followed::of(&load).unwrap() }.source();
+    load.revision += 1;
+    let forget = MetaRequest::ReplaceLoad { load, tenures: 0, by: None };
+    store.call(Request::Meta(forget)).await.unwrap();
+
+    incarnate(&store, 1, false).await.worker.shutdown().await;
+    assert_eq!(store.memory.lock().meta().view().load.unwrap().source, source);
+    put_back(&store, &following, 1);
+    let node = incarnate(&store, 2, false).await;
+    assert!(promote(&node).await);
+    assert_eq!(add_to_all(&node).await, [2; PAYMENTS]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
