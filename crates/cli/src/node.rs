@@ -25,7 +25,7 @@ pub(crate) struct Args {
     #[arg(long, value_name = "LIST", default_value = "", hide_default_value = true)]
     pub(crate) cores: Cores,
     /// A file to hold locked while running, by which this process can be found.
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, hide = true, value_name = "FILE")]
     lock_file: Option<PathBuf>,
     /// What to log, such as `debug` or `info,leaseflow_store=debug`.
     #[arg(long, value_name = "FILTER", value_parser = log_filter)]

@@ -35,7 +35,7 @@ pub struct Config {
     #[arg(long = "threads", value_name = "N", default_value_t = 2, value_parser = threads())]
     pub executors: usize,
     /// Threads that serve clients' connections. [default: half of --threads, but 2 of 2]
-    #[arg(long, value_name = "N", value_parser = threads())]
+    #[arg(long, hide = true, value_name = "N", value_parser = threads())]
     pub intake_threads: Option<usize>,
     /// Memory for caching keys.
     #[arg(long, value_name = "MIB", default_value_t = 1024)]
@@ -51,7 +51,7 @@ pub struct Config {
     pub traces: TraceMode,
     /// Runs a second from which a key that is only added to may be split among workers. With 0
     /// any hot one is, and with `never` none. [default: 5000, but never on PostgreSQL]
-    #[arg(long, value_name = "N")]
+    #[arg(long, hide = true, value_name = "N")]
     pub split_rate: Option<SplitRate>,
     /// Log where the time went of requests that wait longer than this, up to ten a second.
     #[arg(long, value_name = "MS")]

@@ -65,7 +65,7 @@ pub(crate) struct Args {
     reserve_mib: Option<u64>,
     /// Have workers call the store at most once in this time, which saves CPU and lengthens waits.
     /// The longest that any node asks for counts. [default: by the number of workers]
-    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(0..=8))]
+    #[arg(long, hide = true, value_name = "MS", value_parser = clap::value_parser!(u64).range(0..=8))]
     call_interval_ms: Option<u64>,
     /// A memory-backed folder, for proof that the disk is current. [default: /dev/shm]
     #[arg(long, value_name = "DIR")]
@@ -78,7 +78,7 @@ pub(crate) struct Args {
     #[arg(long, value_name = "TIME", default_value = "5m", value_parser = parse_delay)]
     replace_after: Delay,
     /// The size of table at which record groups are split. [default: 16384]
-    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, hide = true, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..))]
     split_above_mib: Option<u32>,
     #[command(flatten)]
     pub(crate) node: crate::node::Args,
