@@ -1,6 +1,6 @@
 //! What our patches add to QuickJS's interface.
 
-use std::ffi::{CStr, c_char, c_int, c_void};
+use std::ffi::{c_int, c_void};
 
 use rquickjs_sys::{JSContext, JSRuntime, JSValue, size_t};
 
@@ -14,7 +14,6 @@ unsafe extern "C" {
         allowed: unsafe extern "C" fn(*mut c_void) -> size_t,
     );
     fn JS_BoundGarbage(runtime: *mut JSRuntime);
-    fn JS_GetMended(runtime: *mut JSRuntime) -> *const c_char;
     fn JS_ParseDateAsUpstream(context: *mut JSContext, text: JSValue) -> JSValue;
     fn JS_HasWeakValue(context: *mut JSContext, object: JSValue) -> bool;
     fn JS_IsMethodCall(context: *mut JSContext, levels_up: c_int, may_spread: bool) -> bool;
@@ -36,12 +35,6 @@ pub(super) fn watch_garbage(context: Context) {
 pub(super) fn bound_garbage(context: Context) {
     // SAFETY: as in `seal`.
     unsafe { JS_BoundGarbage(context.runtime()) };
-}
-
-/// A construct that has been loaded, and that `semantics.patch` gives its right meaning.
-pub(super) fn mended(context: Context) -> Option<&'static str> {
-    // SAFETY: it only reads the runtime, and gives null or a literal.
-    unsafe { CStr::from_ptr(JS_GetMended(context.runtime()).as_ref()?) }.to_str().ok()
 }
 
 /// `Date.parse`, as it is with no patch.
