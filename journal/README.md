@@ -70,6 +70,8 @@ Older entries use older words, which [one entry](words.md) translates.
 - [PostgreSQL as the store](postgresql-store.md)
 - [Upgrading in place, and one node at a time](upgrades.md)
 - [What a rolling upgrade costs, and checking one from outside](rolling-upgrades.md)
+- [Serving only this release and the last](two-versions.md)
+- [What changed in the builds up to `bb3b0a76`](earlier-changes.md)
 
 **The worker**
 

@@ -343,6 +343,7 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [Events that were loaded did not come after `restore --abandon`](r2-new-abandon-strands-loaded-events.md)
 - [A late head turned the archive off, and one loss hid earlier damage](r2-new-late-head-and-hidden-damage.md)
 - [A promoted standby does not load a later shard again](r2-new-later-shard-is-not-loaded-again.md)
+- [A standby that was promoted below version 25 noted no cut](r3-9-standby-promoted-below-25-notes-no-cut.md)
 - [After a stall, a worker's next lease of events was far too long](r2-new-lease-after-a-stall.md)
 - [After an outage, a listing waited 10 s though no key had a deadline](r2-new-listing-waits-for-no-deadline.md)
 - [A load went on after its store had gone back](r2-new-load-goes-on-after-the-store-went-back.md)

@@ -17,3 +17,7 @@ An innocent `ttlMs` therefore cannot be deployed during such a roll. Options tha
 ## Test
 
 `code_with_a_deadline_is_not_deployed_while_a_worker_would_drop_that`, in `crates/cli/tests/end_to_end/expiry.rs`.
+
+## Since
+
+No worker [serves beside such a release](../two-versions.md) any more, so the guard and this test are gone.
