@@ -251,8 +251,8 @@ async fn open_cluster(name: &str, has_rebooted: bool) {
     let cluster = fixture.move_cluster("", fixture.place.base_port);
     if has_rebooted {
         cluster.nodes().iter().for_each(|node| node.forget_marker().unwrap());
-    } else {
-        // Only their markers let two nodes of three serve.
+    } else if name.starts_with("bb3b0a76") {
+        // Only their markers let two nodes of three serve. An older cluster needs all to be raised.
         for node in cluster.nodes().iter().filter(|node| node.name != "store-2") {
             node.start().await.unwrap();
         }
@@ -297,6 +297,11 @@ async fn a_cluster_of_d617ce4c_that_was_killed_in_a_split_opens_whole() {
 #[tokio::test]
 async fn a_cluster_of_8b5f9a87_that_was_killed_in_a_split_opens_whole() {
     open_cluster("8b5f9a87/cluster", false).await;
+}
+
+#[tokio::test]
+async fn a_cluster_of_bb3b0a76_that_was_killed_in_a_split_opens_whole() {
+    open_cluster("bb3b0a76/cluster", false).await;
 }
 
 async fn open_postgres(name: &str) {
@@ -346,6 +351,11 @@ async fn a_postgres_database_of_8b5f9a87_opens_whole() {
     open_postgres("8b5f9a87/postgres").await;
 }
 
+#[tokio::test]
+async fn a_postgres_database_of_bb3b0a76_opens_whole() {
+    open_postgres("bb3b0a76/postgres").await;
+}
+
 async fn open_dev(name: &str) {
     let fixture = Fixture::unpack(name).await;
     let address = format!("127.0.0.1:{}", fixture.place.base_port);
@@ -383,6 +393,11 @@ async fn a_dev_folder_of_8b5f9a87_opens_whole() {
     open_dev("8b5f9a87/dev").await;
 }
 
+#[tokio::test]
+async fn a_dev_folder_of_bb3b0a76_opens_whole() {
+    open_dev("bb3b0a76/dev").await;
+}
+
 async fn restore(name: &str) {
     restore_from(&Fixture::unpack(name).await, "backup").await;
 }
@@ -410,6 +425,11 @@ async fn an_archive_of_8b5f9a87_is_restored_whole() {
     restore_archive("8b5f9a87/archive").await;
 }
 
+#[tokio::test]
+async fn an_archive_of_bb3b0a76_is_restored_whole() {
+    restore_archive("bb3b0a76/archive").await;
+}
+
 async fn restore_archive(name: &str) {
     let mut fixture = Fixture::unpack(name).await;
     fixture.expected.answers.truncate(fixture.expected.archived);
@@ -429,6 +449,11 @@ async fn a_primary_and_a_standby_of_d617ce4c_go_on_with_their_archive() {
 #[tokio::test]
 async fn a_primary_and_a_standby_of_8b5f9a87_go_on_with_their_archive() {
     go_on_with_archive("8b5f9a87/archive").await;
+}
+
+#[tokio::test]
+async fn a_primary_and_a_standby_of_bb3b0a76_go_on_with_their_archive() {
+    go_on_with_archive("bb3b0a76/archive").await;
 }
 
 async fn go_on_with_archive(name: &str) {
@@ -460,6 +485,11 @@ async fn a_backup_of_d617ce4c_is_restored_whole() {
 #[tokio::test]
 async fn a_backup_of_8b5f9a87_is_restored_whole() {
     restore("8b5f9a87/backup").await;
+}
+
+#[tokio::test]
+async fn a_backup_of_bb3b0a76_is_restored_whole() {
+    restore("bb3b0a76/backup").await;
 }
 
 #[tokio::test]
