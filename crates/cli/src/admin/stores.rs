@@ -182,7 +182,8 @@ pub(crate) async fn rearrange(
             }
             _ => eprintln!(
                 "Store node {node} is out of use. It is down, so its folder has not been compared \
-                 with the others. If you still have that, start the node once more before you delete it."
+                 with the others, and may hold the only copy of some writes. Keep that folder. To \
+                 have it compared, start the node once more, and see `leaseflow status`."
             ),
         }
     }
@@ -221,6 +222,10 @@ pub(crate) async fn go_on_without(GoOnArgs { index, access, .. }: GoOnArgs) -> R
             eprintln!("warning: store node {told} was not told: {error}");
         }
     }
-    eprintln!("going on without store node {index}; empty its folder before it starts again");
+    eprintln!(
+        "Going on without store node {index}. Before it starts again, move its folder aside, and keep \
+         that.\nIf writes were lost, a revoked token may be good again. Once the store serves, run \
+         `leaseflow tokens list`, and revoke any that should not be there."
+    );
     Ok(())
 }

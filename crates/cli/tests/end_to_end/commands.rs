@@ -131,7 +131,9 @@ async fn status_names_an_awaited_store_node_and_an_operator_can_go_on_without_it
     .await;
     let report = parse(&worker.command(&["status", "--json"]).succeeds());
     assert_eq!(report["awaiting"], json!(["store-2"]));
-    worker.command(&go_on).succeeds();
+    let gone_on = worker.command(&go_on);
+    assert!(gone_on.stderr.contains("leaseflow tokens list"), "{}", gone_on.stderr);
+    gone_on.succeeds();
     assert_eq!(worker.get("key").await, Some(json!("kept")));
 }
 
