@@ -6,14 +6,25 @@
 
 **Cause.** A run goes by its `tx.now`, however long it waits. That is safe among runs, because [expiry is a write](../expiry.md#who-deletes-a-key). These readers only filtered. [Writing the journals back](r2-19-listing-skips-renewed-keys.md) covered only renewals that had committed.
 
-**Open.** One fix was built, and undone (`0615dd87`). A reader left a key out only once a transaction had found it gone, and so deleted it. That passed the case, but had four faults of its own. An independent check found the first three.
+**Fix.** A *cutoff* is a moment at one tenure. After it, a run that finds a key alive whose deadline came before it, and would write anything, runs again with the present as its `tx.now`. Readers still only filter, and delete nothing.
+
+- A tenure makes one as it enters a snapshot. The snapshot already waits for all that ran before, so an export needs no new message.
+- A listing asks every worker for one, from version 25, and waits until all that ran before it is durable. It does so only for a page from which a key has newly expired. A tenure that has ended is sealed instead.
+- A tenure begins with one, since an old run may be forwarded to a worker that no reader could ask.
+
+A cutoff is kept by the steady clock, and turned into a time by the worker's upper bound as a run executes. So clocks that were once ahead leave nothing behind. The reader first waits 100 ms, which is how far agreeing clocks may differ.
+
+Turning such a run away was tried first. The simulator then found requests that were refused with no fault.
+
+**Cost.** An export starts 100 ms later. A first page reads its names twice, as later ones did. A page with a newly expired key takes 100 ms more, waits out a frozen worker's lease, and is `unavailable` while its worker cannot reach a live one.
+A renewal that has waited past its deadline now loses its key if any listing of that kind, or any snapshot, came between, even of other keys.
+
+**An earlier fix** was built, and undone (`0615dd87`). A reader left a key out only once a transaction had found it gone, and so deleted it. That passed the case, but had four faults of its own. An independent check found the first three.
 
 - An export of 600,000 expired keys committed as many deletions, used up a reserve of 32 MiB, and stopped the store.
 - A page gave the expired value of a key that had been made anew, with no fault.
 - Expired keys counted toward a page's limit, so `each --id` did nothing in 20 s behind 20,000 of them. It had taken 0.9 s.
 - An export had the old line of an expired key that was made anew while it was read.
-
-Not tried: a reader asks every worker to end, or to date anew, the runs that it took before the reader's time.
 
 | Option | Why not |
 |---|---|
@@ -21,7 +32,5 @@ Not tried: a reader asks every worker to end, or to date anew, the runs that it 
 | Read only keys that expired lately | A client chooses how long its request may wait. |
 | Settle an export's keys before its snapshot | Every export would scan twice, once before its headers, even where no key has a deadline. |
 
-**Tests.** `a_listing_leaves_out_no_key_that_a_waiting_run_then_renews` and `an_export_leaves_out_no_key_that_a_waiting_run_then_renews` are expected to fail. `an_export_leaves_out_an_expired_key_that_is_made_anew_while_it_is_read` guards the next attempt.
-
-**A second fix** is in history and not in the tree (`cd8645dd`, through `af334a1f`). A listing or a snapshot makes a cutoff at every tenure, and a run that found a key alive past its deadline then runs again with a later `tx.now`.
-It passed the case on real processes, on both stores. But with it and [the fix of retries](r2-61-retry-meets-a-query.md) beside it, two requests never ended in the simulator's seed 110. The cause has not been looked for.
+**Tests.** `a_listing_leaves_out_no_key_that_a_waiting_run_then_renews` and `an_export_leaves_out_no_key_that_a_waiting_run_then_renews` show the bug, and `a_listing_leaves_out_no_key_whose_renewal_is_on_its_way_to_another_workers_journal` its race with a commit.
+The simulator has `no_key_is_spent_once_an_export_has_left_it_out`. Three planted bugs have `cutoff` in their names.

@@ -7,7 +7,7 @@ use leaseflow_protocol::membership::{DeploymentId, View};
 use leaseflow_protocol::store::{Groups, Layout};
 
 use crate::calls::Pace;
-use crate::commit::{Barrier, Commit, Snapshots};
+use crate::commit::{Barrier, Commit, Cutoffs, Snapshots};
 use crate::config::Config;
 use crate::health::{Health, Outage};
 use crate::peers::{Message, Peers};
@@ -29,6 +29,7 @@ pub(crate) struct Context {
     pub commit: Commit,
     pub snapshots: Snapshots,
     pub deployments: Barrier<DeploymentId>,
+    pub cutoffs: Cutoffs,
     pub peers: Peers,
     pub health: Health,
     pub placement: Placement,

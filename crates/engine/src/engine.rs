@@ -18,6 +18,7 @@ use leaseflow_protocol::{Key, Record, Tenure};
 use crate::action::{Action, Call, OwnPurpose, Purpose};
 use crate::admission::Quotas;
 use crate::archive::{Salvage, Upload, UploadId, UploadOutcome};
+use crate::commit::Cutoff;
 use crate::config::{Config, TICK_MS};
 use crate::coordinator::Coordinator;
 use crate::execute::Executed;
@@ -227,6 +228,19 @@ impl Engine {
     pub fn hurry_write_back(&mut self, tenure: Tenure, entry: Sequence) -> Option<Sequence> {
         let current = self.current.as_mut().filter(|current| current.tenure() == tenure)?;
         current.hurry_write_back(entry)
+    }
+
+    /// Has `tenure` make a cutoff, unless it has `made` one for this reader. No later run there writes
+    /// anything if it finds a key alive whose deadline has passed by now. Gives the cutoff, and
+    /// whether all that ran before it is durable, if that tenure is the current one.
+    pub fn cut_off(
+        &mut self,
+        now_ms: u64,
+        tenure: Tenure,
+        made: Option<Cutoff>,
+    ) -> Option<(Cutoff, bool)> {
+        let current = self.current_at(now_ms).filter(|current| current.tenure() == tenure)?;
+        Some(current.cut_off(made))
     }
 
     /// A call to the store is over.

@@ -68,7 +68,7 @@ pub use admission::Quotas;
 pub use archive::{Upload, UploadId, UploadOutcome};
 pub use calls::CallId;
 pub use command::Command;
-pub use commit::Scan;
+pub use commit::{Cutoff, Scan};
 pub use config::Config;
 pub use engine::Engine;
 pub use entry::Entry;

@@ -2,7 +2,7 @@
 
 use leaseflow_protocol::access::Bearer;
 use leaseflow_protocol::collection::{Entry, Range, is_collection};
-use leaseflow_protocol::expiry::{ClockLag, DEADLINE_MS_MAX, split_deadline};
+use leaseflow_protocol::expiry::{ClockLag, DEADLINE_MS_MAX, StoreTime, split_deadline};
 use leaseflow_protocol::id::{is_id, is_placeholder, quoted, unquoted};
 use leaseflow_protocol::limits::{
     ARGUMENTS_BYTES_MAX, ID_BYTES_MAX, IMPORT_BYTES_MAX, IMPORT_KEYS_MAX, KEY_BYTES_MAX,
@@ -56,6 +56,9 @@ pub struct Submission {
     /// It travels beside the submission, whose layout cannot grow.
     #[serde(skip)]
     pub(crate) lag: ClockLag,
+    /// The time and lag that this worker has given it anew, after a cutoff. It keeps its priority.
+    #[serde(skip)]
+    pub(crate) new_date: Option<(u64, ClockLag)>,
 }
 
 impl Submission {
@@ -126,7 +129,26 @@ impl Submission {
             bytes,
             is_timed: false,
             lag: ClockLag::NONE,
+            new_date: None,
         })
+    }
+
+    /// Its `tx.now`.
+    pub(crate) fn now_ms(&self) -> u64 {
+        self.date().0
+    }
+
+    /// The same, and the lag of the clock that gave it.
+    pub(crate) fn date(&self) -> (u64, ClockLag) {
+        self.new_date.unwrap_or((self.priority.unix_ms, self.lag))
+    }
+
+    /// The same request, as if it had only just been taken. `None` if the time is unknown.
+    pub(crate) fn dated_anew(&self, time: StoreTime) -> Option<Self> {
+        let latest_ms = time.latest?.after_ms(0);
+        let now_ms = time.earliest.passed_ms(latest_ms).max(self.now_ms());
+        let new_date = Some((now_ms, ClockLag::between(now_ms, latest_ms)));
+        Some(Self { new_date, ..self.clone() })
     }
 
     /// Lets it begin only while `bearer`'s credential is good, at whichever worker it has come to.

@@ -104,6 +104,11 @@ impl Latest {
     pub fn after_ms(self, life_ms: u64) -> u64 {
         self.0.saturating_add(life_ms).min(DEADLINE_MS_MAX)
     }
+
+    /// The latest that it can have been, so long ago.
+    pub fn before_ms(self, age_ms: u64) -> u64 {
+        self.0.saturating_sub(age_ms)
+    }
 }
 
 /// What a worker knows of the store's time at one moment. The default knows nothing.

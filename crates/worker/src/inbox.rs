@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use leaseflow_engine::{
-    Call, Envelope, Executed, Gauges, Stats, Submission, UploadId, UploadOutcome,
+    Call, Cutoff, Envelope, Executed, Gauges, Stats, Submission, UploadId, UploadOutcome,
 };
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::admin::HotKey;
@@ -38,6 +38,8 @@ pub(crate) enum Input {
     Report(oneshot::Sender<Report>),
     /// See [`leaseflow_engine::Engine::hurry_write_back`]. Each asker awaits its answer.
     HurryWriteBack(Tenure, Sequence, oneshot::Sender<Option<Sequence>>),
+    /// See [`leaseflow_engine::Engine::cut_off`]. Each asker awaits its answer.
+    CutOff(Tenure, Option<Cutoff>, oneshot::Sender<Option<(Cutoff, bool)>>),
     Leave,
     Stop,
 }

@@ -11,8 +11,8 @@ use crate::history::Moment;
 pub(crate) struct Backup {
     pub(crate) nonce: u64,
     pub(crate) pause_us_max: u64,
-    /// Its snapshot, and when that was opened.
-    pub(crate) opened: Option<(SnapshotEpoch, Moment)>,
+    /// Its snapshot, and when that was opened, also in Unix milliseconds.
+    pub(crate) opened: Option<(SnapshotEpoch, Moment, u64)>,
     /// `None` until every member has entered the snapshot.
     pub(crate) unsettled: Option<Vec<Redo>>,
     /// Each scan, and its cursor.

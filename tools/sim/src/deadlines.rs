@@ -7,7 +7,7 @@ use leaseflow_judge::expiry::{Sighting, TOLERANCE_MS};
 use leaseflow_protocol::expiry::StoreTime;
 use leaseflow_protocol::request::{Operation, Outcome};
 use leaseflow_protocol::workflow::{Deadline, Invocation, Stop, Transaction};
-use leaseflow_protocol::{Id, Value};
+use leaseflow_protocol::{Id, Value, is_default};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -58,6 +58,14 @@ pub(crate) struct Look {
     /// If the key is gone, it is put again for so long.
     ttl_ms: Option<u64>,
     commits: bool,
+    /// If the key is there, it leaves a [`mark`].
+    #[serde(default, skip_serializing_if = "is_default")]
+    spends: bool,
+}
+
+/// The key that shows that this request has acted on a key with a deadline.
+pub(crate) fn mark(request: usize) -> String {
+    format!("spent/{request}")
 }
 
 fn parse<T: DeserializeOwned>(json: Value) -> T {
@@ -65,13 +73,14 @@ fn parse<T: DeserializeOwned>(json: Value) -> T {
 }
 
 impl Look {
-    pub(crate) fn draw(dice: &mut Dice, request: usize, id: Id) -> Operation {
+    pub(crate) fn draw(dice: &mut Dice, request: usize, id: Id, spends: bool) -> Operation {
         let look = Self {
             number: request as Number,
             key: dice.magnitude(1..=200),
             is_declared: dice.chance(0.8),
             ttl_ms: dice.chance(0.4).then(|| dice.magnitude(20..=5000)),
             commits: dice.chance(0.6),
+            spends,
         };
         let (arguments, id) = (json!(look).to_string().into(), dice.chance(0.5).then_some(id));
         Operation::Run { workflow: LOOK.into(), arguments, id }
@@ -127,8 +136,15 @@ impl Look {
             let life = json!([self.number, keys.expires_at(&key)?]);
             keys.set(&twin, Some(life.to_string().into()))?;
         }
+        // A cutoff is only as good as the upper bound on the time.
+        let has_spent =
+            self.spends && found.is_some() && clocks.store_ms + TOLERANCE_MS > clocks.passed_ms;
+        if has_spent {
+            keys.set(&mark(self.number as usize), Some("0".into()))?;
+        }
         let testimony =
-            json!(Testimony { receipt, sighting, passed_ms: clocks.passed_ms }).to_string();
+            json!(Testimony { receipt, sighting, passed_ms: clocks.passed_ms, has_spent })
+                .to_string();
         Ok(match self.commits {
             true => Outcome::Committed { result: testimony.into() },
             false => Outcome::Aborted { code: "on_purpose".into(), message: testimony },
@@ -142,6 +158,15 @@ struct Testimony {
     receipt: Receipt,
     sighting: Option<Sighting>,
     passed_ms: u64,
+    #[serde(default, skip_serializing_if = "is_default")]
+    has_spent: bool,
+}
+
+/// The deadline of the key that the run found, if it committed a [`mark`].
+pub(crate) fn spent_deadline_ms(outcome: &Outcome) -> Option<u64> {
+    let Outcome::Committed { result } = outcome else { return None };
+    let Testimony { sighting, has_spent, .. } = serde_json::from_slice(result).ok()?;
+    has_spent.then_some(sighting?.deadline_ms)
 }
 
 /// What the run saw, if its key had ever lived, and [`Clocks::passed_ms`] at the time.

@@ -6,14 +6,15 @@
 
 use leaseflow_engine::Engine;
 use leaseflow_judge::Findings;
-use leaseflow_judge::expiry::Lives;
+use leaseflow_judge::expiry::{Lives, TOLERANCE_MS};
+use leaseflow_protocol::Key;
 use leaseflow_protocol::expiry::deadline_of;
 use leaseflow_protocol::request::{Answer, Operation};
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Request};
 
 use crate::agenda::MS;
 use crate::check::{check, verdict};
-use crate::deadlines::testimony;
+use crate::deadlines::{mark, spent_deadline_ms, testimony};
 use crate::tally::Tally;
 use crate::violation::{Checked, require};
 use crate::worker::Worker;
@@ -54,6 +55,7 @@ impl World {
         self.restart_everything()?;
         self.read_everything()?;
         self.check_lives()?;
+        self.check_exports()?;
         check(&self.history)?;
         Ok(self.tally)
     }
@@ -63,6 +65,9 @@ impl World {
             worker.wall_clock_error_ms = self.dice.within(0..=100) as i64 - 50;
         }
         (0..40).for_each(|pass| self.agenda.after(pass * PASS_INTERVAL_US, Event::Reclaim));
+        if self.clients.workload.has_spending() {
+            (0..20).for_each(|export| self.plan_backup(export * PASS_INTERVAL_US));
+        }
         let tenure_of = |worker: &Worker| worker.engine().and_then(Engine::tenure);
         let tenures = Vec::from_iter(self.workers.iter().map(tenure_of));
         self.suffer()?;
@@ -86,6 +91,20 @@ impl World {
                 let forget = RecordRequest::ForgetExpired { before_ms, cursor: None };
                 self.apply(Request::Records(shard, forget))?;
             }
+        }
+        Ok(())
+    }
+
+    /// An export leaves out the keys that had expired, so it must have all that was done with them.
+    fn check_exports(&self) -> Checked {
+        for (call, _, answer) in self.history.answers() {
+            let Answer::Decided { outcome, .. } = answer else { continue };
+            let Operation::Run { .. } = self.history.requests[call.request] else { continue };
+            let Some(deadline_ms) = spent_deadline_ms(outcome) else { continue };
+            let (mark, snapshots) = (Key::user(&mark(call.request)), self.history.snapshots.iter());
+            let mut later = snapshots.filter(|it| deadline_ms + TOLERANCE_MS < it.began_ms);
+            let is_in_all = later.all(|it| it.values.contains_key(&mark));
+            require!(is_in_all, Snapshot, "it lacks {mark:?}, whose key expired at {deadline_ms}");
         }
         Ok(())
     }

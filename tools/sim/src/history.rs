@@ -87,6 +87,8 @@ pub(crate) struct Call {
 pub(crate) struct Snapshot {
     /// When its snapshot was opened.
     pub(crate) began: Moment,
+    /// The true time then.
+    pub(crate) began_ms: u64,
     pub(crate) values: BTreeMap<Key, Value>,
 }
 

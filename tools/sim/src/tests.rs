@@ -137,6 +137,14 @@ fn keys_expire_once_and_on_time() {
 }
 
 #[test]
+fn no_key_is_spent_once_an_export_has_left_it_out() {
+    for seed in 0..40 {
+        let ran = World::new(seed).run_with_expiry(Workload::dwell_on_spending);
+        ran.unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+    }
+}
+
+#[test]
 fn other_work_keeps_its_promises_beside_keys_that_expire() {
     for seed in 0..40 {
         let ran = World::new(seed).run_with_expiry(Workload::mix_in_deadlines);

@@ -33,6 +33,8 @@ enum Kind {
     Count,
     Shelve,
     Look,
+    /// A look that leaves a mark if it finds its key.
+    Spend,
 }
 
 /// Read-mostly keys and counters come up most, since it takes much use to share or split one.
@@ -94,6 +96,14 @@ impl Workload {
         self.kinds = vec![Kind::Look];
     }
 
+    pub(crate) fn dwell_on_spending(&mut self) {
+        self.kinds = vec![Kind::Spend];
+    }
+
+    pub(crate) fn has_spending(&self) -> bool {
+        matches!(self.kinds.last(), Some(Kind::Spend))
+    }
+
     /// Half of all requests are then on keys that expire.
     pub(crate) fn mix_in_deadlines(&mut self) {
         self.kinds.resize(2 * self.kinds.len(), Kind::Look);
@@ -114,7 +124,8 @@ impl Workload {
         let read_chance = self.merge_chance.map_or(0.02, |chance| chance / 4.0);
         let program = match dice.pick(&self.kinds) {
             Kind::Get => return Operation::Get { key: self.any_key(dice) },
-            Kind::Look => return Look::draw(dice, request, own_id),
+            Kind::Look => return Look::draw(dice, request, own_id, false),
+            Kind::Spend => return Look::draw(dice, request, own_id, true),
             Kind::Import => return self.import(dice, request, own_id),
             Kind::Append => {
                 Program::Append { reads: self.keys(dice, "list"), writes: self.keys(dice, "list") }

@@ -24,6 +24,7 @@ use leaseflow_protocol::store::{JournalRequest, Sequence};
 use leaseflow_protocol::{AfterImage, Key, Record, SnapshotEpoch, Tenure};
 
 use super::batch::{Batch, OpenBatch, image_bytes};
+use super::cutoffs::Cutoff;
 use crate::archive::Recorder;
 use crate::calls::{Backoff, Pace};
 use crate::config::Config;
@@ -59,6 +60,7 @@ pub(crate) enum Waiter {
     Key(LineId),
     Snapshot(SnapshotEpoch),
     Deployment(DeploymentId),
+    Cutoff(Cutoff),
 }
 
 /// One sending of one entry.

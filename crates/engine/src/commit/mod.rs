@@ -12,6 +12,7 @@
 
 mod barrier;
 mod batch;
+mod cutoffs;
 mod journal;
 mod scan;
 mod snapshots;
@@ -23,6 +24,8 @@ use leaseflow_protocol::store::Groups;
 
 pub(crate) use self::barrier::Barrier;
 pub(crate) use self::batch::image_bytes;
+pub use self::cutoffs::Cutoff;
+pub(crate) use self::cutoffs::Cutoffs;
 use self::journal::Journal;
 pub(crate) use self::journal::{Append, Waiter};
 pub use self::scan::Scan;

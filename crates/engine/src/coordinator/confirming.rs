@@ -71,6 +71,7 @@ impl Coordinator {
             let is_awaited = || {
                 part.snapshot < self.cx.snapshots.entered()
                     || part.deployment < self.cx.deployments.entered()
+                    || part.cutoff < self.cx.cutoffs.barrier.entered()
                     || self.cx.view.is_closed()
                     || part.cells.iter().any(|cell| self.leases.is_awaited(cell.line))
                     || part

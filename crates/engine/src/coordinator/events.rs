@@ -12,7 +12,7 @@ use leaseflow_protocol::{Tenure, prefetch};
 
 use super::state::Coordinator;
 use crate::action::{Action, OwnPurpose};
-use crate::commit::{Append, Waiter};
+use crate::commit::{Append, Cutoff, Waiter};
 use crate::config::TICK_MS;
 use crate::leases::Event;
 use crate::membership::Renewing;
@@ -54,6 +54,7 @@ impl Coordinator {
             }
         }
         cx.snapshots.enter(view.snapshot, &mut cx.commit.journal);
+        cx.cutoffs.follow(view.snapshot, cx.now_ms);
         cx.commit.journal.recorder.handle_view(view.archive.as_deref(), cx.tenure, cx.now_ms);
         cx.peers.handle_view(&view, cx.now_ms);
         cx.health.cuts.forget_ended(&view);
@@ -178,6 +179,7 @@ impl Coordinator {
                     Waiter::Key(line) => self.leases.wake(line),
                     Waiter::Snapshot(snapshot) => self.cx.snapshots.durable = snapshot,
                     Waiter::Deployment(deployment) => self.cx.deployments.durable = deployment,
+                    Waiter::Cutoff(cutoff) => self.cx.cutoffs.barrier.durable = cutoff,
                 }
             }
         }
@@ -185,6 +187,12 @@ impl Coordinator {
 
     pub(crate) fn hurry_write_back(&mut self, entry: Sequence) -> Option<Sequence> {
         self.cx.commit.write_back.hurry(entry)
+    }
+
+    pub(crate) fn cut_off(&mut self, made: Option<Cutoff>) -> (Cutoff, bool) {
+        let cx = &mut self.cx;
+        let cutoff = made.unwrap_or_else(|| cx.cutoffs.make(&mut cx.commit.journal, cx.now_ms));
+        (cutoff, cx.cutoffs.barrier.durable >= cutoff)
     }
 
     pub(crate) fn leave(&mut self) {

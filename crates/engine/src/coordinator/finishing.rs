@@ -49,7 +49,14 @@ impl Coordinator {
             self.jobs[run.job].stopwatch.record_run(part.began_us, self.cx.clock_us);
             match run.end {
                 RunEnd::Answered(answer) => self.hold_answer(run.job, answer, run_ms),
-                end => unfinished.push((run.job, end)),
+                end => {
+                    // The keys that it wants may be named after its new `tx.now`.
+                    let submission = &mut self.jobs[run.job].task.submission;
+                    if run.submission.now_ms() > submission.now_ms() {
+                        *submission = run.submission;
+                    }
+                    unfinished.push((run.job, end));
+                }
             }
         }
         let open = self.cx.commit.journal.open_sequence();
@@ -59,6 +66,7 @@ impl Coordinator {
         journal.recorder.end_part(&part.timing, part.snapshot, position);
         self.leases.check_in(&mut self.cx, part.cells, part.snapshot);
         self.cx.deployments.end_part(part.deployment, &mut self.cx.commit.journal);
+        self.cx.cutoffs.barrier.end_part(part.cutoff, &mut self.cx.commit.journal);
         for (job, end) in unfinished {
             self.jobs[job].turn_ms += run_ms;
             match end {

@@ -13,7 +13,7 @@ use crate::action::Action;
 use crate::admission::{Admission, Quotas};
 use crate::archive::Recorder;
 use crate::calls::Pace;
-use crate::commit::{Barrier, Commit, Snapshots};
+use crate::commit::{Barrier, Commit, Cutoffs, Snapshots};
 use crate::config::Config;
 use crate::context::Context;
 use crate::execute::Part;
@@ -74,6 +74,7 @@ impl Coordinator {
                 commit: Commit::new(tenure, &config, &groups),
                 snapshots: Snapshots::default(),
                 deployments: Barrier::at(loaded),
+                cutoffs: Cutoffs::new(now_ms),
                 peers: Peers::new(tenure, is_rejoining),
                 health: Health::new(&layout, &groups),
                 placement: Placement::new(tenure, &config, view.salt, now_ms),

@@ -7,6 +7,7 @@
 use std::borrow::Cow;
 use std::sync::{Arc, Mutex};
 
+use leaseflow_protocol::expiry::StoreTime;
 use leaseflow_protocol::id::unquoted;
 use leaseflow_protocol::limits::{
     ENTRY_BYTES_MAX, SMALL_ARGUMENTS_BYTES_MAX, VALUE_BYTES_MAX, WORKFLOW_KEYS_CEILING,
@@ -25,6 +26,7 @@ use super::reconnaissance::{Chain, reconnoitre, sequence_among};
 use super::run::{Run, RunEnd, answer_bytes};
 use crate::archive::Timing;
 use crate::command::Command;
+use crate::commit::Cutoff;
 use crate::health::Outage;
 use crate::layers::counters::Counters;
 use crate::submission::Submission;
@@ -65,6 +67,10 @@ pub struct Part {
     pub(crate) uses_portions: bool,
     /// Its workflows run this code, or newer.
     pub(crate) deployment: DeploymentId,
+    /// The latest that a listing had asked for.
+    pub(crate) cutoff: Cutoff,
+    /// The latest cutoff of any kind was at least this long before it runs.
+    pub(crate) cutoff_age_ms: u64,
     pub(crate) view: Arc<View>,
     pub(crate) outage: Arc<Outage>,
     pub(crate) runs: Vec<Run>,
@@ -219,6 +225,12 @@ impl Part {
                 run.has_passed_a_limit |= answer.as_ref().is_ok_and(passed_a_limit);
                 match answer {
                     Ok(answer) if !transaction.has_missed() => {
+                        if is_late(&transaction, self.cutoff_age_ms) {
+                            match date_anew(run, store_time) {
+                                Ok(()) => continue,
+                                Err(no) => break RunEnd::Answered(no),
+                            }
+                        }
                         if let Some(no) =
                             refuse_commit(&run.submission, &transaction, setting.1, keeps)
                         {
@@ -316,6 +328,23 @@ fn refuse_commit(
         return Some(too_large(submission, transaction));
     }
     full_disks::refusal(submission, view, transaction)
+}
+
+/// Whether it acts on a key which a reader may have left out as expired.
+fn is_late(transaction: &Transaction<'_>, cutoff_age_ms: u64) -> bool {
+    let Some(deadline_ms) = transaction.first_deadline_ms else { return false };
+    let cutoff_ms = transaction.store_time.latest.map(|it| it.before_ms(cutoff_age_ms));
+    cutoff_ms.is_none_or(|cutoff_ms| deadline_ms <= cutoff_ms) && transaction.has_effects()
+}
+
+/// Or gives its answer, if the clocks allow no later date.
+fn date_anew(run: &mut Run, time: StoreTime) -> Result<(), Answer> {
+    let old = &run.submission;
+    let new = old.dated_anew(time).filter(|new| new.now_ms() > old.now_ms());
+    let reason = "a key may have expired, but the cluster's clocks disagree or cannot be read; \
+                  try again";
+    run.submission = Arc::new(new.ok_or_else(|| old.not_run(Code::Unavailable, reason))?);
+    Ok(())
 }
 
 /// The limits keep workflows and imports within [`RUN_BYTES_MAX`]. This is for whatever they miss.

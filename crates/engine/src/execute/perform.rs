@@ -16,7 +16,6 @@ use super::failure::record_if_failure;
 use super::quoted_ids::{adopt_outcome, stored_name, used_twin};
 use crate::command::Command::{self, Client};
 use crate::decision::{Decision, nonce_of};
-use crate::ids::Priority;
 use crate::layers::counters::Counters;
 use crate::layers::expiry::Expiry;
 use crate::layers::queues::{QueueStep, with_pin};
@@ -119,8 +118,8 @@ fn perform_as_named(
     if let Some(refusal) = refuse_if_expired(command, stored.is_some(), view.id_window) {
         return Ok(refusal);
     }
-    let mut has_room = true;
-    let expiry = Expiry { now_ms: submission.priority.unix_ms, lag: submission.lag, view };
+    let (mut has_room, (now_ms, lag)) = (true, submission.date());
+    let expiry = Expiry { now_ms, lag, view };
     let outcome = match command {
         Command::Queue(step) => {
             let step = QueueStep::decode(step).expect("a submission has been checked");
@@ -154,7 +153,7 @@ fn perform_as_named(
         | Command::Timer(workflow, arguments, _)
         | Command::Query(workflow, arguments, _)
         | Command::DryRun(workflow, arguments) => {
-            let Priority { unix_ms: now_unix_ms, seed } = submission.priority;
+            let (now_unix_ms, seed) = (now_ms, submission.priority.seed);
             let invocation =
                 Invocation { workflow, arguments, now_unix_ms, seed, secret: submission.secret };
             if let Command::DryRun(..) = command {

@@ -5,6 +5,7 @@
 //! So the first run to find a deadline passed deletes the key, under its lease, even if that run
 //! then aborts. Clocks decide when a key goes, and never whether the history is serializable.
 //!
+//! Listings and exports only filter, which takes a cutoff: see `commit/cutoffs.rs`.
 //! The store drops the keys that nobody touches: see `relay/reclaiming.rs`.
 
 use leaseflow_protocol::expiry::{ClockLag, LEAD_MS_MAX, sheltered, split_deadline};
@@ -45,7 +46,10 @@ impl Expiry<'_> {
                 Ok(None)
             }
             None if !is_guess => Err(time_unknown(keys, "a key may have expired")),
-            _ => Ok(Some((json.into(), Some(deadline_ms)))),
+            _ => {
+                keys.note_deadline(key, deadline_ms);
+                Ok(Some((json.into(), Some(deadline_ms))))
+            }
         }
     }
 

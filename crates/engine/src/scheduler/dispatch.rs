@@ -372,6 +372,7 @@ impl Scheduler {
         }
         let share_bytes = cx.commit.journal.room_bytes().div_ceil(self.executors.len());
         let snapshot = cx.snapshots.begin_part();
+        cx.cutoffs.follow(snapshot, cx.now_ms);
         Part {
             tenure: cx.tenure,
             executor,
@@ -385,6 +386,8 @@ impl Scheduler {
             keeps_before_images: !cx.view.has_snapshot_ended(snapshot),
             uses_portions: cx.config.split_runs_per_second_min.is_some(),
             deployment: cx.deployments.begin_part(),
+            cutoff: cx.cutoffs.barrier.begin_part(),
+            cutoff_age_ms: cx.cutoffs.age_ms(cx.now_ms),
             view: Arc::clone(&cx.view),
             outage: Arc::clone(cx.outage()),
             runs,

@@ -12,7 +12,7 @@ use super::packet::{Body, Kind};
 use super::workflows::TTL_MS;
 use super::world::World;
 use super::{A, B, C, FAILOVER_MS};
-use crate::Host;
+use crate::{Cutoff, Host};
 
 const START_MS: u64 = 1 << 40;
 const DEADLINE_MS: u64 = START_MS + TTL_MS;
@@ -228,4 +228,69 @@ fn an_expired_key_that_its_holder_never_touches_again_is_let_go_for_the_store_to
     assert_eq!(world.holder("x"), Some(A));
     world.wait(15 * 60_000);
     assert_eq!(world.record(Key::user("x")).holder, None);
+}
+
+impl World {
+    /// Lets the deadline pass, by the workers' steady clocks too.
+    fn outlive_the_key(&mut self) {
+        self.wait(2000);
+        self.store_time = StoreTime::at(DEADLINE_MS + 1000);
+    }
+
+    /// Its result on `x`, if it was taken just before the deadline and has waited since.
+    fn run_late(&mut self, workflow: &str) -> u64 {
+        let ticket = self.submit_at(A, on_x(workflow), DEADLINE_MS - 1, 10_000);
+        self.wait(100);
+        self.result(ticket)[0]
+    }
+
+    fn cut_off(&mut self, worker: usize, made: Option<Cutoff>) -> (Cutoff, bool) {
+        let (now_ms, tenure) = (self.now_ms, self.tenure(worker));
+        self.engine(worker).cut_off(now_ms, tenure, made).unwrap()
+    }
+}
+
+#[test]
+fn a_run_that_has_waited_keeps_its_key_unless_a_cutoff_follows_the_deadline() {
+    let mut world = with_an_expiring_key();
+    world.cut_off(A, None);
+    world.hold_snapshot(1);
+    world.outlive_the_key();
+    world.run_late("count");
+    world.cut_off(A, None);
+    assert_eq!(["read", "add"].map(|it| world.run_late(it)), [10_001, 1]);
+}
+
+#[test]
+fn a_snapshot_is_a_cutoff() {
+    let mut world = with_an_expiring_key();
+    world.outlive_the_key();
+    world.hold_snapshot(1);
+    world.wait(400);
+    assert_eq!(world.run_late("add"), 1);
+}
+
+#[test]
+fn a_tenure_begins_with_a_cutoff() {
+    let mut world = with_an_expiring_key();
+    world.wait(2000);
+    world.replace(A, "a");
+    world.store_time = StoreTime::at(DEADLINE_MS + 1000 + FAILOVER_MS);
+    assert_eq!(world.run_late("add"), 1);
+}
+
+#[test]
+fn a_cutoff_waits_until_all_that_ran_before_it_is_durable() {
+    for late in [Kind::Results, Kind::Append] {
+        let mut world = with_an_expiring_key();
+        world.hold(A, late);
+        let renewal = world.submit_at(A, on_x("add"), START_MS, 10_000);
+        world.settle();
+        let made = Some(world.cut_off(A, None).0);
+        world.wait(100);
+        assert!(!world.cut_off(A, made).1);
+        world.release(A, late);
+        world.wait(100);
+        assert_eq!((world.cut_off(A, made).1, world.result(renewal)), (true, vec![2]));
+    }
 }

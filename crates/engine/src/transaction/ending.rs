@@ -45,6 +45,15 @@ impl Transaction<'_> {
         })
     }
 
+    /// Whether it writes more than its outcome, and the deletions of keys that it found expired.
+    pub(crate) fn has_effects(&self) -> bool {
+        self.accesses.iter().enumerate().any(|(place, access)| match access {
+            Access::Wrote(None) if self.expired.contains(&place) => false,
+            Access::Wrote(_) => self.key(place).space() != Space::Id,
+            _ => false,
+        })
+    }
+
     /// The most that the after-images of its writes will take in the journal.
     pub(crate) fn image_bytes(&self, keeps_before_images: bool) -> usize {
         let image_bytes = |(index, access): (&usize, &Access)| {

@@ -81,7 +81,9 @@ pub(crate) struct Transaction<'a> {
     /// As the part began.
     pub(crate) store_time: StoreTime,
     /// The places of the keys that are deleted even if the writes are discarded.
-    expired: Vec<usize>,
+    pub(super) expired: Vec<usize>,
+    /// The earliest deadline of the keys that it has found alive.
+    pub(crate) first_deadline_ms: Option<u64>,
     /// It has seen a part of a split value, and may depend on the whole.
     pub(crate) is_unproved: bool,
     /// The places of the writes that stand for puts to split values.
@@ -111,6 +113,7 @@ impl<'a> Transaction<'a> {
             explained: None,
             store_time: StoreTime::default(),
             expired: Vec::new(),
+            first_deadline_ms: None,
             is_unproved: false,
             portions: SmallVec::new(),
         };
@@ -133,6 +136,15 @@ impl<'a> Transaction<'a> {
 
     pub(crate) fn at(self, store_time: StoreTime) -> Self {
         Self { store_time, ..self }
+    }
+
+    /// That of a key which it has found alive. One that it gave the key itself does not count.
+    pub(crate) fn note_deadline(&mut self, name: &str, deadline_ms: u64) {
+        let access = self.find(Space::User, name).map(|place| &self.accesses[place]);
+        if !matches!(access, Some(Access::Wrote(_))) {
+            let first_ms = self.first_deadline_ms.get_or_insert(deadline_ms);
+            *first_ms = deadline_ms.min(*first_ms);
+        }
     }
 
     pub(crate) fn during(self, outage: &'a Outage) -> Self {

@@ -297,6 +297,9 @@ impl Driver {
             Input::HurryWriteBack(tenure, entry, reply) => {
                 reply.send(engine.hurry_write_back(tenure, entry)).ok();
             }
+            Input::CutOff(tenure, made, reply) => {
+                reply.send(engine.cut_off(now_ms, tenure, made)).ok();
+            }
             Input::Leave => engine.handle_leaving(now_ms),
             Input::Stop => self.is_stopped = true,
         }

@@ -28,6 +28,7 @@ use super::spelling::{self, Failure};
 use super::streams::{check_can_stream, hang_up_if, streamed, streamed_lines};
 use crate::archive::feed;
 use crate::clock::unix_ms;
+use crate::reads::cutting_off::outwait_clocks;
 use crate::reads::records;
 use crate::reads::snapshot::{OUTAGE_MAX, Pairs, Reader, Snapshot, lost};
 use crate::shell::Shell;
@@ -55,6 +56,7 @@ pub(super) async fn export(call: Call) -> Result<Response, Failure> {
     // Before the snapshot, since a deadline may be put off just after it.
     let now = async { Ok(call.shell.queues.expired(&call.shell.host()).await) };
     let expired = call.ask(now).await?;
+    outwait_clocks(expired).await;
     match (share, cursor, &name) {
         (Some(share), false, _) => return export_share(call, share, name, prefix, expired).await,
         (None, _, None) => {}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use leaseflow_engine::Envelope;
+use leaseflow_engine::{Cutoff, Envelope};
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::store::Sequence;
 use leaseflow_protocol::version::ClusterVersion;
@@ -40,6 +40,9 @@ pub(super) enum Frame {
     /// Says that a reader waits for this entry to be written back, and asks how far that has got.
     /// Also on a connection of its own.
     HurryWriteBack(Tenure, Sequence),
+    /// Asks for a cutoff, or whether all before this one is durable. Also on a connection of its
+    /// own, from [`ClusterVersion::CUTOFFS`] on.
+    CutOff(Tenure, Option<Cutoff>),
 }
 
 /// Also sent unasked, while a long message or a backlog is arriving.

@@ -17,6 +17,7 @@ use tokio::time::timeout;
 use super::frames::{Echo, FRAME_BYTES_MAX, Frame, GREETING_PATIENCE, Hello, PATIENCE, Welcome};
 use crate::inbox::Input;
 use crate::reads::catching_up::hurry_here;
+use crate::reads::cutting_off::cut_off_here;
 use crate::shell::Shell;
 use crate::sockets::listener::tuned;
 
@@ -72,6 +73,9 @@ async fn receive(shell: &Shell, stream: Stream, places: &Semaphore) -> io::Resul
             match frame {
                 Frame::Envelope(envelope) => envelopes.push(envelope),
                 Frame::Probe => writer.push(&Echo),
+                Frame::CutOff(tenure, made) => {
+                    writer.push(&cut_off_here(shell, tenure, made).await)
+                }
                 Frame::Survey => is_surveyed = true,
                 Frame::HurryWriteBack(tenure, entry) => {
                     writer.push(&hurry_here(shell, tenure, entry).await)

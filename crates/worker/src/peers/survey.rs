@@ -1,4 +1,4 @@
-//! Asking another worker for its figures, or how far it has written back.
+//! Asking another worker for its figures, for a cutoff, or how far it has written back.
 //!
 //! This has a connection of its own, so that a sample never waits behind leases,
 //! nor they behind it. The other side closes one that is no longer used.
@@ -7,6 +7,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use leaseflow_engine::Cutoff;
 use leaseflow_net::wire::Writer;
 use leaseflow_protocol::membership::Member;
 use leaseflow_protocol::store::Sequence;
@@ -39,6 +40,16 @@ impl SampleClient {
     ) -> Option<Sequence> {
         let frame = Frame::HurryWriteBack(member.tenure, entry);
         self.call(shell, &member.profile.peer_address, &frame).await?
+    }
+
+    /// See [`leaseflow_engine::Engine::cut_off`].
+    pub(crate) async fn cut_off(
+        &mut self,
+        shell: &Shell,
+        member: &Member,
+        made: Option<Cutoff>,
+    ) -> Option<(Cutoff, bool)> {
+        self.call(shell, &member.profile.peer_address, &Frame::CutOff(member.tenure, made)).await?
     }
 
     async fn call<T: DeserializeOwned>(

@@ -21,14 +21,14 @@ use crate::peers::SampleClient;
 use crate::reads::records::write_back_journals;
 use crate::shell::{Shell, ask, current_view, misfit};
 
-const WORKERS_AT_ONCE_MAX: usize = 64;
-const POLL_INTERVAL: Duration = Duration::from_millis(15);
+pub(super) const WORKERS_AT_ONCE_MAX: usize = 64;
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(15);
 /// As long as a worker itself waits before it takes a group for stuck.
 const STALL_MAX: Duration = Duration::from_secs(2);
 
 /// Those that are not in use.
 #[derive(Default)]
-pub(crate) struct Connections(Mutex<BTreeMap<Tenure, SampleClient>>);
+pub(crate) struct Connections(pub(super) Mutex<BTreeMap<Tenure, SampleClient>>);
 
 /// Gives how long it spent on redoing journals.
 pub(crate) async fn catch_up(shell: &Shell, store: &dyn Store) -> Result<Duration, Problem> {

@@ -3,16 +3,20 @@
 //! Keys are hashed over the shards, so every shard has some of every page. Nothing
 //! is kept between pages, and any worker can give the next one.
 //!
-//! A record lags its holder's journal, where its deadline may have been put off. So a key is left
-//! out only for a deadline that had passed before every journal was written back.
+//! A record lags its holder's journal, where its deadline may have been put off, and a run that
+//! is waiting may yet put it off. So a key is left out only for a deadline that had passed before
+//! every worker made a cutoff, and its journal was then written back.
 //!
 //! Values come from the records, so that no lease moves. Each was committed, but a page is no
 //! snapshot.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
+use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
+use futures::TryFutureExt;
 use leaseflow_engine::{Host, Split};
 use leaseflow_net::fan_out::all_or_first_error;
 use leaseflow_protocol::admin::{KeyPage, KeyQuery};
@@ -24,6 +28,7 @@ use leaseflow_protocol::{Key, Record, Value};
 
 use crate::clock::unix_ms;
 use crate::reads::catching_up::catch_up;
+use crate::reads::cutting_off::{cut_off, outwait_clocks};
 use crate::reads::records;
 use crate::shell::{Shell, misfit};
 
@@ -43,20 +48,45 @@ pub(crate) async fn page(shell: &Shell, query: KeyQuery) -> Result<KeyPage, Prob
     let start = start.or_else(|| reverse.then(|| Listing::end_of(&prefix))).unwrap_or_default();
     let listing = Listing { prefix, start, limit: limit.unwrap_or(KEYS_DEFAULT) };
     let expired = shell.queues.expired(&shell.host()).await;
-    let page_by = |now_ms| current_page(shell, (&listing, reverse), is_first, now_ms);
-    let mut page = page_by(expired.through_ms).await?;
-    let Some(pending_ms) = expired.pending_ms else {
+    let reads = &shell.limits.reads;
+    let write_back = || reads.catching_up.have_done(catch_up(shell, shell.store.as_ref()));
+    // Records never go back, so a later page needs no write-back unless a deadline in it is new.
+    if is_first {
+        write_back().await?;
+    }
+    // One that is ahead was by clocks that have since been put back.
+    let final_ms = Some(reads.final_ms.load(Ordering::Acquire));
+    let final_ms = final_ms.filter(|it| *it <= expired.through_ms).unwrap_or(0);
+    let new_ms = final_ms..=expired.pending_ms.unwrap_or(expired.through_ms);
+    if let Some(page) = unless_any_expires(shell, &listing, reverse, new_ms).await? {
         return Ok(page);
-    };
+    }
+    let now_ms = shell.queues.settle(&shell.host(), expired).await;
+    outwait_clocks(expired).await;
+    reads.cutting_off.have_done(cut_off(shell).map_ok(|()| Duration::ZERO)).await?;
+    write_back().await?;
+    reads.final_ms.store(now_ms, Ordering::Release);
+    list(shell, &listing, reverse, now_ms).await
+}
+
+/// The page, if it would be the same by any of these times.
+async fn unless_any_expires(
+    shell: &Shell,
+    listing: &Listing,
+    reverse: bool,
+    times_ms: RangeInclusive<u64>,
+) -> Result<Option<KeyPage>, Problem> {
+    let mut page = list(shell, listing, reverse, *times_ms.start()).await?;
+    let later =
+        BTreeSet::from_iter(list(shell, listing, reverse, *times_ms.end()).await?.keys);
     // A write between the two reads also makes them differ, so only a record can tell.
-    let later = BTreeSet::from_iter(list(shell, &listing, reverse, pending_ms).await?.keys);
     let missing = Vec::from_iter(page.keys.iter().filter(|it| !later.contains(*it)).cloned());
     for names in missing.chunks(READ_KEYS_MAX) {
-        if has_expiring(&mut page, names, &read_records(shell, names).await?, pending_ms) {
-            return page_by(shell.queues.settle(&shell.host(), expired).await).await;
+        if has_expiring(&mut page, names, &read_records(shell, names).await?, *times_ms.end()) {
+            return Ok(None);
         }
     }
-    Ok(page)
+    Ok(Some(page))
 }
 
 /// Whether one of `names` expires by `at_ms`. `page` loses those that are gone, as they may have.
@@ -79,27 +109,6 @@ async fn read_records(shell: &Shell, names: &[String]) -> Result<BTreeMap<Key, V
     let reading = records::read_all(shell.store.as_ref(), &keys);
     let stored = shell.limits.reads.values.take(reading, size).await?;
     Ok(stored.into_iter().filter_map(|(key, record)| Some((key, record.value?))).collect())
-}
-
-async fn current_page(
-    shell: &Shell,
-    (listing, reverse): (&Listing, bool),
-    is_first: bool,
-    now_ms: u64,
-) -> Result<KeyPage, Problem> {
-    // Records never go back, so a later page needs no write-back unless a deadline in it is new.
-    if !is_first {
-        // One that is ahead was by clocks that have since been put back.
-        let caught_up_ms = shell.limits.reads.caught_up_ms.load(Ordering::Acquire);
-        let settled_ms = if caught_up_ms <= now_ms { caught_up_ms } else { 0 };
-        let page = list(shell, listing, reverse, now_ms).await?;
-        if settled_ms == now_ms || page == list(shell, listing, reverse, settled_ms).await? {
-            return Ok(page);
-        }
-    }
-    shell.limits.reads.catching_up.have_done(catch_up(shell, shell.store.as_ref())).await?;
-    shell.limits.reads.caught_up_ms.store(now_ms, Ordering::Release);
-    list(shell, listing, reverse, now_ms).await
 }
 
 /// A page as the records have it, less the keys whose deadlines are no later than `now_ms`.

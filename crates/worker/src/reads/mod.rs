@@ -1,6 +1,7 @@
 //! Reading the store directly, with no lease: one record, a listing or a snapshot.
 
 pub(crate) mod catching_up;
+pub(crate) mod cutting_off;
 pub(crate) mod listing;
 pub(crate) mod outage;
 pub(crate) mod records;
@@ -22,7 +23,9 @@ pub(crate) struct Reads {
     journals: Turns,
     /// Each first page needs it.
     catching_up: SharedChore,
-    /// The last deadline that had passed before that was last done.
-    caught_up_ms: AtomicU64,
+    /// A page needs it, and then the other, if one of its keys has newly expired.
+    cutting_off: SharedChore,
+    /// The last deadline that had passed before both were last done.
+    final_ms: AtomicU64,
     connections: Connections,
 }

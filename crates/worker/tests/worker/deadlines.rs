@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 
+use futures::future::join_all;
 use leaseflow_net::unix_ms;
 use leaseflow_protocol::Key;
 use leaseflow_protocol::expiry::with_deadline;
 use leaseflow_protocol::load::{LoadStep, LoadWrites};
-use leaseflow_protocol::store::{Layout, MetaRequest, PendingReply, RecordRequest, Request, Store};
+use leaseflow_protocol::store::{
+    JournalRequest, Layout, MetaRequest, PendingReply, RecordRequest, Request, Store,
+};
 use reqwest::Method;
 use serde_json::json;
 use tokio::sync::watch;
@@ -26,6 +29,7 @@ export const renew = workflow({
   keys: ([key]) => [key, "gate"],
   run(tx, [key]) {
     tx.get("gate");
+    tx.get(`named-after-${tx.now}`);
     tx.expire(key, tx.now + 3600000);
     return tx.get(key) !== undefined;
   },
@@ -174,21 +178,45 @@ async fn agrees_with_a_waiting_renewal(path: &str) -> bool {
 
 /// On a slow machine a renewal may be too late to wait, so there are many rounds.
 async fn assert_agrees(paths: [&str; 2]) {
-    for path in paths.repeat(10) {
-        assert!(agrees_with_a_waiting_renewal(path).await, "known issue: {path} left it out");
+    let round =
+        async |path| assert!(agrees_with_a_waiting_renewal(path).await, "{path} left it out");
+    for _ in 0..2 {
+        join_all(paths.repeat(5).into_iter().map(round)).await;
     }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue")]
 async fn a_listing_leaves_out_no_key_that_a_waiting_run_then_renews() {
     assert_agrees(["/v1/keys", "/v1/keys?start=z&reverse=true&values=true"]).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue")]
 async fn an_export_leaves_out_no_key_that_a_waiting_run_then_renews() {
     assert_agrees(["/v1/export", "/v1/export?share=1/1"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_listing_leaves_out_no_key_whose_renewal_is_on_its_way_to_another_workers_journal() {
+    let is_append = |it: &Request| matches!(it, Request::Journal(_, JournalRequest::Append { .. }));
+    let (store, gate) = (TestStore::new(), watch::Sender::new(Gate::Open));
+    let gated = Gated { store: Arc::new(Timely::on(&store)), picks: is_append, gate: gate.clone() };
+    let writer = Node::start(config("writer"), Arc::new(gated)).await;
+    writer.worker.ready().await;
+    let lister = Timely::on(&store).start("lister").await;
+    let renew = |id| writer.run("renew", id, r#"["hold"]"#);
+    renew("early").await;
+    let deadline_ms = lend(&writer, "hold", 500).await;
+    gate.send_replace(Gate::Shut);
+    let reading = async {
+        eventually(async || unix_ms() > deadline_ms + 150).await;
+        shows_hold(&lister, "/v1/keys").await
+    };
+    let opening = async {
+        eventually(async || unix_ms() > deadline_ms + 800).await;
+        gate.send_replace(Gate::Open);
+    };
+    let (_, is_shown, ()) = tokio::join!(renew("r"), reading, opening);
+    assert_eq!(renew("r").await.json()["result"], is_shown);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -52,17 +52,18 @@ impl World {
         if backup.opened.is_none() && self.faults.are_on && self.dice.chance(0.5) {
             self.leave_stragglers(backup.pause_us_max);
         }
-        backup.opened = backup.opened.or_else(|| Some((held?, self.history.next_moment())));
-        if backup.opened.map(|(epoch, _)| epoch) != held {
+        backup.opened =
+            backup.opened.or_else(|| Some((held?, self.history.next_moment(), self.unix_ms())));
+        if backup.opened.map(|(epoch, ..)| epoch) != held {
             self.tally.add("cuts_lost", 1);
             return Ok(());
         }
-        if let (Reply::Snapshot(SnapshotStatus::Entered(_)), Some((epoch, began))) =
+        if let (Reply::Snapshot(SnapshotStatus::Entered(_)), Some((epoch, began, began_ms))) =
             (standing, backup.opened)
         {
             if backup.unread.is_empty() {
                 self.tally.add("cuts_read", 1);
-                self.history.snapshots.push(Snapshot { began, values: backup.values });
+                self.history.snapshots.push(Snapshot { began, began_ms, values: backup.values });
                 self.queue_log.iter().for_each(|log| log.borrow_mut().notice_snapshot());
                 return self.apply(Request::Meta(MetaRequest::EndSnapshot { nonce })).map(drop);
             }
