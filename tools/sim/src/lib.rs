@@ -63,7 +63,7 @@ use workload::Workload;
 
 /// Runs one seed. One in eight is then run again, with work on sorted collections mixed in, another
 /// with keys that expire, and two with plain values that are split. One in sixteen has keys that
-/// expire beside its usual work.
+/// expire beside its usual work, and another spends such keys during exports.
 /// Every event is logged through `tracing`, at the debug level.
 pub fn simulate(seed: u64) -> Result<Tally, Violation> {
     let mut tally = judge_twice(seed, world::World::new)?;
@@ -76,6 +76,9 @@ pub fn simulate(seed: u64) -> Result<Tally, Violation> {
     }
     if seed % 16 == 6 {
         judge(|| world::World::new(seed).run_with_expiry(Workload::mix_in_deadlines))?;
+    }
+    if seed % 16 == 14 {
+        judge(|| world::World::new(seed).run_with_expiry(Workload::dwell_on_spending))?;
     }
     Ok(tally)
 }
