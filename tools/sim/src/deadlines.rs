@@ -20,6 +20,7 @@ pub(crate) const LOOK: &str = "look";
 /// What the simulator knows of the time, as a run begins.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Clocks {
+    pub(crate) true_ms: u64,
     pub(crate) store_ms: u64,
     /// Of the worker that runs it.
     pub(crate) worker_ms: u64,
@@ -44,9 +45,10 @@ impl Clocks {
         self.passed_ms = self.passed_ms.max(taken_ms.min(agreed_ms));
     }
 
-    /// How a worker really finds these is simulated in `clocks`.
+    /// How a worker really finds these is simulated in `clocks`. A worker whose own clock is slow
+    /// is outvoted, so it holds the lower bound no further back than the true time.
     pub(crate) fn bounds(&self) -> StoreTime {
-        StoreTime::between(self.store_ms.min(self.worker_ms), self.store_ms)
+        StoreTime::between(self.store_ms.min(self.worker_ms.max(self.true_ms)), self.store_ms)
     }
 }
 

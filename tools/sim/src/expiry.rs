@@ -4,20 +4,18 @@
 //! horizon passes the deadlines that were set during the first. Both the lives of keys and the
 //! whole history are judged.
 
-use leaseflow_engine::Engine;
 use leaseflow_judge::Findings;
 use leaseflow_judge::expiry::{Lives, TOLERANCE_MS};
-use leaseflow_protocol::Key;
-use leaseflow_protocol::expiry::deadline_of;
+use leaseflow_protocol::expiry::kept_until_ms;
 use leaseflow_protocol::request::{Answer, Operation};
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Request};
+use leaseflow_protocol::{Key, Space};
 
 use crate::agenda::MS;
 use crate::check::{check, verdict};
 use crate::deadlines::{mark, spent_deadline_ms, testimony};
 use crate::tally::Tally;
 use crate::violation::{Checked, require};
-use crate::worker::Worker;
 use crate::workload::Workload;
 use crate::world::{Event, World};
 
@@ -43,9 +41,9 @@ impl World {
         let horizon_ms = self.store.meta().view().expired_before_ms;
         self.wait_until(|world| {
             let kept = world.groups.iter().flat_map(|group| group.rows(0)).find(|(key, record)| {
-                let deadline_ms = deadline_of(key.space(), record.value.as_deref());
+                let value = record.value.as_deref().filter(|_| key.space() == Space::User);
                 let is_idle = record.holder.is_none() && record.sharers().is_empty();
-                is_idle && deadline_ms.is_some_and(|it| it < horizon_ms)
+                is_idle && value.and_then(kept_until_ms).is_some_and(|it| it < horizon_ms)
             });
             require!(kept.is_none(), Progress, "{kept:?} is kept behind {horizon_ms}");
             Ok(())
@@ -68,15 +66,7 @@ impl World {
         if self.clients.workload.has_spending() {
             (0..20).for_each(|export| self.plan_backup(export * PASS_INTERVAL_US));
         }
-        let tenure_of = |worker: &Worker| worker.engine().and_then(Engine::tenure);
-        let tenures = Vec::from_iter(self.workers.iter().map(tenure_of));
         self.suffer()?;
-        // A worker that begins a tenure some seconds behind gives no key a life, until it is set.
-        for (worker, before) in self.workers.iter_mut().zip(tenures) {
-            if tenure_of(worker) != before && worker.wall_clock_error_ms < -1900 {
-                worker.wall_clock_error_ms = 0;
-            }
-        }
         // Two clocks that are far behind the horizon can set no deadline.
         self.store_clock_error_ms = 0;
         self.await_clients()

@@ -197,6 +197,7 @@ impl World {
             Action::Execute(part) => {
                 // A part shares nothing, so all that matters is when its result comes back.
                 let (true_ms, clocks) = (self.unix_ms(), &mut self.history.clocks);
+                clocks.true_ms = true_ms;
                 clocks.store_ms = true_ms.saturating_add_signed(self.store_clock_error_ms);
                 clocks.worker_ms = true_ms.saturating_add_signed(worker.wall_clock_error_ms);
                 clocks.passed_ms = clocks.passed_ms.max(true_ms);
