@@ -423,3 +423,4 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [What these fixes cost together](r2-what-the-fixes-cost.md)
 - [An emptied PostgreSQL database passed for a new cluster](r3-8-empty-database-is-a-new-cluster.md)
 - [Workers counted PostgreSQL standbys that they had not checked](r3-8-postgres-counts-what-it-has-not-checked.md)
+- [Runs acted on deadlines by a time that was out of date](r3-07-runs-act-on-an-old-time.md)

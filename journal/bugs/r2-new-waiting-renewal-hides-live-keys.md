@@ -9,7 +9,7 @@
 **Fix.** A *cutoff* is a moment at one tenure. After it, a run that finds a key alive whose deadline came before it, and would write anything, runs again with the present as its `tx.now`. Readers still only filter, and delete nothing.
 
 - A tenure makes one as it enters a snapshot. The snapshot already waits for all that ran before, so an export needs no new message.
-- A listing asks every worker for one, from version 25, and waits until all that ran before it is durable. It does so only for a page from which a key has newly expired. A tenure that has ended is sealed instead.
+- A listing asks every worker for one, from version 26, and waits until all that ran before it is durable. It does so only for a page from which a key has newly expired. A tenure that has ended is sealed instead.
 - A tenure begins with one, since an old run may be forwarded to a worker that no reader could ask.
 
 A cutoff is kept by the steady clock, and turned into a time by the worker's upper bound as a run executes. So clocks that were once ahead leave nothing behind. The reader first waits 100 ms, which is how far agreeing clocks may differ.
@@ -18,6 +18,8 @@ Turning such a run away was tried first. The simulator then found requests that 
 
 **Cost.** An export starts 100 ms later. A first page reads its names twice, as later ones did. A page with a newly expired key takes 100 ms more, waits out a frozen worker's lease, and is `unavailable` while its worker cannot reach a live one.
 A renewal that has waited past its deadline now loses its key if any listing of that kind, or any snapshot, came between, even of other keys.
+
+This fix was once taken out again, [for two faults of the simulator](r3-07-runs-act-on-an-old-time.md).
 
 **An earlier fix** was built, and undone (`0615dd87`). A reader left a key out only once a transaction had found it gone, and so deleted it. That passed the case, but had four faults of its own. An independent check found the first three.
 

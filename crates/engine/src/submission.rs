@@ -56,7 +56,7 @@ pub struct Submission {
     /// It travels beside the submission, whose layout cannot grow.
     #[serde(skip)]
     pub(crate) lag: ClockLag,
-    /// The time and lag that this worker has given it anew, after a cutoff. It keeps its priority.
+    /// The time and lag that this worker has given it anew (`execute/dating.rs`). It keeps its priority.
     #[serde(skip)]
     pub(crate) new_date: Option<(u64, ClockLag)>,
 }

@@ -8,11 +8,13 @@
 //! |---|---|
 //! | `part`, `run` | The runs, one after another |
 //! | `neighbours`, `reconnaissance` | Finding the keys that they missed |
+//! | `dating` | When a run is given a later `tx.now` |
 //! | `perform` | What each kind of command does |
 //! | `api` | What a workflow's calls do, through the [layers](crate::layers) |
 //! | `direct`, `dry_run`, `failure`, `full_disks`, `quoted_ids` | The rarer cases of those |
 
 mod api;
+mod dating;
 mod direct;
 mod dry_run;
 mod failure;

@@ -7,7 +7,6 @@
 use std::borrow::Cow;
 use std::sync::{Arc, Mutex};
 
-use leaseflow_protocol::expiry::StoreTime;
 use leaseflow_protocol::id::unquoted;
 use leaseflow_protocol::limits::{
     ENTRY_BYTES_MAX, SMALL_ARGUMENTS_BYTES_MAX, VALUE_BYTES_MAX, WORKFLOW_KEYS_CEILING,
@@ -19,6 +18,7 @@ use leaseflow_protocol::request::{Answer, Code, Operation, Outcome};
 use leaseflow_protocol::workflow::Runner;
 use leaseflow_protocol::{SnapshotEpoch, Tenure, Value, prefetch};
 
+use super::dating::{date_anew, date_if_old_timer, is_outdated};
 use super::full_disks;
 use super::neighbours::Neighbours;
 use super::perform::{passed_a_limit, perform};
@@ -207,6 +207,7 @@ impl Part {
                 chain.push((run, indexes.to_vec()));
                 continue;
             }
+            date_if_old_timer(run, store_time);
             let mut indexes = Cow::Borrowed(indexes);
             let mut counters = Counters::new(run.escrow_owner, Some(&self.view));
             // Its keys keep changing, perhaps because it names them after a portion.
@@ -225,7 +226,7 @@ impl Part {
                 run.has_passed_a_limit |= answer.as_ref().is_ok_and(passed_a_limit);
                 match answer {
                     Ok(answer) if !transaction.has_missed() => {
-                        if is_late(&transaction, self.cutoff_age_ms) {
+                        if is_outdated(run, &transaction, self.cutoff_age_ms) {
                             match date_anew(run, store_time) {
                                 Ok(()) => continue,
                                 Err(no) => break RunEnd::Answered(no),
@@ -328,23 +329,6 @@ fn refuse_commit(
         return Some(too_large(submission, transaction));
     }
     full_disks::refusal(submission, view, transaction)
-}
-
-/// Whether it acts on a key which a reader may have left out as expired.
-fn is_late(transaction: &Transaction<'_>, cutoff_age_ms: u64) -> bool {
-    let Some(deadline_ms) = transaction.first_deadline_ms else { return false };
-    let cutoff_ms = transaction.store_time.latest.map(|it| it.before_ms(cutoff_age_ms));
-    cutoff_ms.is_none_or(|cutoff_ms| deadline_ms <= cutoff_ms) && transaction.has_effects()
-}
-
-/// Or gives its answer, if the clocks allow no later date.
-fn date_anew(run: &mut Run, time: StoreTime) -> Result<(), Answer> {
-    let old = &run.submission;
-    let new = old.dated_anew(time).filter(|new| new.now_ms() > old.now_ms());
-    let reason = "a key may have expired, but the cluster's clocks disagree or cannot be read; \
-                  try again";
-    run.submission = Arc::new(new.ok_or_else(|| old.not_run(Code::Unavailable, reason))?);
-    Ok(())
 }
 
 /// The limits keep workflows and imports within [`RUN_BYTES_MAX`]. This is for whatever they miss.

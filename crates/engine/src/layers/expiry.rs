@@ -40,7 +40,7 @@ impl Expiry<'_> {
             return Ok(Some((stored, None)));
         };
         let is_guess = keys.peek(Space::User, key).is_none();
-        match keys.store_time.has_passed(deadline_ms, self.now_ms, self.lag) {
+        match self.has_passed(keys, deadline_ms) {
             Some(true) if !is_guess => {
                 keys.delete_regardless(Space::User, key);
                 Ok(None)
@@ -74,12 +74,21 @@ impl Expiry<'_> {
             Deadline::At { unix_ms } => unix_ms,
             Deadline::After { ttl_ms } => self.after_ms(keys, ttl_ms)?,
         };
-        let stored = match keys.store_time.has_passed(deadline_ms, self.now_ms, self.lag) {
+        let stored = match self.has_passed(keys, deadline_ms) {
             Some(true) => None,
             _ => Some(sheltered(json, deadline_ms, self.view.expired_before_ms)),
         };
         replace(keys, key, stored);
         Ok(())
+    }
+
+    /// `None` if the clocks leave that open.
+    fn has_passed(self, keys: &mut Transaction<'_>, deadline_ms: u64) -> Option<bool> {
+        let has_passed = keys.store_time.has_passed(deadline_ms, self.now_ms, self.lag);
+        if has_passed == Some(true) {
+            keys.deadlines.last_passed_ms = keys.deadlines.last_passed_ms.max(deadline_ms);
+        }
+        has_passed
     }
 
     /// As [`Counters::count`]. A counter with a deadline keeps it, and is never split.

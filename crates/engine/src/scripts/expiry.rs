@@ -84,6 +84,22 @@ fn nor_does_it_show_a_key_late_and_one_that_is_ahead_lengthens_no_life() {
 }
 
 #[test]
+fn a_run_that_finds_a_deadline_passed_has_a_tx_now_that_says_so() {
+    let mut world = with_an_expiring_key();
+    // The upper bound is that of one fast clock.
+    world.store_time = StoreTime::between(DEADLINE_MS, DEADLINE_MS + DAY_MS);
+    world.lag = ClockLag::between(START_MS, DEADLINE_MS);
+    let until = format!(r#"["y","{DEADLINE_MS}"]"#);
+    for (workflow, arguments) in [("read_and_tell_time", r#"["x"]"#), ("lend_until_undeclared", &until)] {
+        let (workflow, arguments) = (workflow.into(), arguments.to_owned().into());
+        let run = Operation::Run { workflow, arguments, id: None };
+        let ticket = world.submit_at(A, run, START_MS, 10_000);
+        world.wait(100);
+        assert_eq!(world.result(ticket), [0, DEADLINE_MS + 100]);
+    }
+}
+
+#[test]
 fn a_timers_delay_begins_neither_early_nor_before_tx_now_nor_far_ahead() {
     let mut world = with_an_expiring_key();
     assert_eq!(world.at(A, "start", START_MS - DAY_MS), Ok(Some(START_MS)));

@@ -8,6 +8,7 @@ use std::pin::pin;
 use std::task::{Context, Poll, Waker};
 
 use leaseflow_protocol::Id;
+use leaseflow_protocol::expiry::StoreTime;
 use leaseflow_protocol::request::{Answer, Code, Operation, Outcome, Problem};
 use leaseflow_protocol::store::{Reply, Request};
 
@@ -23,8 +24,8 @@ pub(super) struct Worker<'a> {
     pub clock_error_ms: Cell<i64>,
     /// How long a batch of timers takes to find its keys, each time that it is tried.
     pub timers_need_ms: Cell<u32>,
-    /// The `tx.now` of the last batch of timers, and the steady clock as it was handed over.
-    pub timers_sent_ms: Cell<Option<(u64, u64)>>,
+    /// Its timers get the lag that a worker's intake gives them, and run when the time is known.
+    pub dates_timers: Cell<bool>,
     /// How long the store's replies take to be seen, as at a worker that is paused.
     pub reply_delay_ms: Cell<u64>,
     /// A step with more keys than this cannot gather them in its time.
@@ -44,7 +45,7 @@ pub(super) fn workers(world: &RefCell<World>) -> [Worker<'_>; 3] {
         queues: Queues::new(world.borrow().layout().clone()),
         clock_error_ms: Cell::new(0),
         timers_need_ms: Cell::new(0),
-        timers_sent_ms: Cell::new(None),
+        dates_timers: Cell::new(false),
         reply_delay_ms: Cell::new(0),
         step_keys_max: Cell::new(None),
         step_key_ms: Cell::new(0),
@@ -107,7 +108,10 @@ impl Host for Worker<'_> {
     async fn perform(&self, commands: Vec<Command>, unix_ms: u64, timeout_ms: u32) -> Vec<Answer> {
         let world = &mut *self.world.borrow_mut();
         if let Some(Command::Timer(..)) = commands.first() {
-            self.timers_sent_ms.set(Some((unix_ms, world.now_ms)));
+            if self.dates_timers.get() {
+                world.lag = self.queues.clock_lag(unix_ms, world.now_ms);
+                world.store_time = StoreTime::at(world.now_ms);
+            }
             world.wait(self.timers_need_ms.get().min(timeout_ms).into());
             if self.timers_need_ms.get() > timeout_ms {
                 return vec![Answer::Unknown(Problem::new(Code::Timeout, "")); commands.len()];

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::task::{Context, Waker};
 
 use leaseflow_protocol::id::{Posted, placeholder};
-use leaseflow_protocol::request::{Answer, Operation, Problem};
+use leaseflow_protocol::request::{Answer, Operation, Outcome, Problem};
 use leaseflow_protocol::{Fingerprint, Key};
 
 use super::A;
@@ -361,26 +361,33 @@ fn the_sweeper_recalls_such_a_timer_whether_it_began_before_or_after() {
     }
 }
 
-/// A worker's intake judges deadlines at `tx.now` plus this lag.
+/// The pause spans the key's deadline. The first timer deletes the key, and the second finds none.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_timer_that_runs_after_a_pause_meets_deadlines_at_its_own_time() {
-    let lag_ms_after = |pause_ms| {
-        let world = RefCell::new(with_a_window());
+    for (pause_ms, expected) in [(0, 1), (1500, 0)] {
+        let world = RefCell::new(World::new());
         let [a, b, _] = workers(&world);
         // No lag is known if the wall clock and the steady one have the same origin.
         a.clock_error_ms.set(1);
         b.clock_error_ms.set(1);
         world.borrow_mut().store_clock_error_ms = 1;
-        a.schedule(a.unix_ms() + 1000, "");
-        a.pass(2000);
+        let (at_ms, deadline_ms) = (a.unix_ms() + 1000, a.unix_ms() + 3000);
+        a.commit("lend_until_undeclared", &["x", &deadline_ms.to_string()], None);
+        let timers = ["read_and_tell_time", &at_ms.to_string(), "first", "second"];
+        a.commit("schedule_undeclared", &timers, None);
+        a.pass(at_ms + 1000 - a.unix_ms());
         b.observe();
         b.reply_delay_ms.set(pause_ms);
+        b.dates_timers.set(true);
         b.run_due_timers();
-        assert_eq!(a.count(), 1);
-        let (now_ms, steady_ms) = b.timers_sent_ms.get().unwrap();
-        b.queues.clock_lag(now_ms, steady_ms).corrected_ms(now_ms) - now_ms
-    };
-    assert_eq!(lag_ms_after(0), 0);
-    assert_eq!(lag_ms_after(3000), 0, "known issue: the age of a timer's time is taken for a lag");
+        for id in ["first", "second"] {
+            let Answer::Decided { outcome: Outcome::Committed { result }, .. } =
+                a.ask(Operation::Outcome { id: id.into() })
+            else {
+                panic!("{id} has not run");
+            };
+            let [count, now_ms]: [u64; 2] = serde_json::from_slice(&result).unwrap();
+            assert_eq!((count, now_ms >= deadline_ms), (expected, expected == 0), "{id}");
+        }
+    }
 }

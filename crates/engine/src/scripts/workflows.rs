@@ -58,6 +58,15 @@ impl Runner for Workflows {
                 transaction.prove(&keys[0], 2, 1);
                 sums.map(|sums| sums[1..].to_vec())
             }
+            "read_and_tell_time" => {
+                read(transaction, &keys[0]).map(|count| vec![count, invocation.now_unix_ms])
+            }
+            "lend_until_undeclared" => {
+                let deadline = Deadline::At { unix_ms: keys[1].parse().unwrap() };
+                let lent = transaction.set_expiring(&keys[0], "1".into(), deadline);
+                lent.and_then(|()| read(transaction, &keys[0]))
+                    .map(|count| vec![count, invocation.now_unix_ms])
+            }
             "chase" => chase(transaction, &keys[0]).map(|link| vec![link]),
             "read" | "read_query" | "read_undeclared" => {
                 keys.iter().map(|key| read(transaction, key)).collect()

@@ -82,12 +82,20 @@ pub(crate) struct Transaction<'a> {
     pub(crate) store_time: StoreTime,
     /// The places of the keys that are deleted even if the writes are discarded.
     pub(super) expired: Vec<usize>,
-    /// The earliest deadline of the keys that it has found alive.
-    pub(crate) first_deadline_ms: Option<u64>,
+    pub(crate) deadlines: Deadlines,
     /// It has seen a part of a split value, and may depend on the whole.
     pub(crate) is_unproved: bool,
     /// The places of the writes that stand for puts to split values.
     pub(super) portions: SmallVec<[usize; 2]>,
+}
+
+/// What a run has made of the time.
+#[derive(Default)]
+pub(crate) struct Deadlines {
+    /// The earliest deadline of the keys that it has found alive.
+    pub first_alive_ms: Option<u64>,
+    /// The latest deadline for which it has deleted a key, or has not stored one.
+    pub last_passed_ms: u64,
 }
 
 impl<'a> Transaction<'a> {
@@ -113,7 +121,7 @@ impl<'a> Transaction<'a> {
             explained: None,
             store_time: StoreTime::default(),
             expired: Vec::new(),
-            first_deadline_ms: None,
+            deadlines: Deadlines::default(),
             is_unproved: false,
             portions: SmallVec::new(),
         };
@@ -142,7 +150,7 @@ impl<'a> Transaction<'a> {
     pub(crate) fn note_deadline(&mut self, name: &str, deadline_ms: u64) {
         let access = self.find(Space::User, name).map(|place| &self.accesses[place]);
         if !matches!(access, Some(Access::Wrote(_))) {
-            let first_ms = self.first_deadline_ms.get_or_insert(deadline_ms);
+            let first_ms = self.deadlines.first_alive_ms.get_or_insert(deadline_ms);
             *first_ms = deadline_ms.min(*first_ms);
         }
     }
