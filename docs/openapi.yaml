@@ -1177,6 +1177,7 @@ components:
         id_date_ms: { type: integer }
         forget_ids_before_ms: { type: integer }
         tokens_revision: { type: integer }
+        awaited_clocks: { type: array, items: { type: string }, description: "The hosts whose workers are awaited, while the time rests on one machine's clock." }
         salt: { type: integer, description: Differs in each incarnation of the store. }
         version: { type: integer, description: The cluster's version. }
         version_floor: { type: integer, description: A worker that lacks this version cannot join. }

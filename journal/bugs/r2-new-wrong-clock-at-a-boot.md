@@ -15,7 +15,7 @@
 3. The word of a worker that had left could only hold the lower bound back.
 
 **Fix.** Any leap is disputed, unless some worker's clock was further off already. A reading with no tenure is not remembered. A worker that has left counts in full while the store's clock is behind where it was at that worker's last word.
-That word is still short by the outage, so such a machine may show a key that expired during it, until another worker is back.
+That word is still short by the outage, so such a machine could show a key that expired during it, [until version 26](r3-13-one-machines-clock.md).
 
 **Cost.** Only answers change, and nothing that is stored. If one of two workers dies with the meta group's leader, timers are late by the election's length for 10 s.
 

@@ -7,7 +7,7 @@ use leaseflow_protocol::access::TokenList;
 use leaseflow_protocol::archive::ArchiveRequest;
 use leaseflow_protocol::membership::{self, DeploymentId, ExpiryReason, Note, Profile, View};
 use leaseflow_protocol::standby::StandbyRequest;
-use leaseflow_protocol::store::{MetaRequest, Numbers, Reply};
+use leaseflow_protocol::store::{Basis, MetaRequest, Numbers, Reply};
 use leaseflow_protocol::version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -140,7 +140,10 @@ impl Meta {
             MetaRequest::Clock => {
                 Reply::Clock { unix_ms: wall_ms, uptime_ms: self.membership.lease_clock_ms() }
             }
-            MetaRequest::Clocks(given) => Reply::Clocks(self.membership.exchange_clocks(given)),
+            MetaRequest::Clocks(given) => {
+                Reply::Clocks(self.membership.exchange_clocks(given, Basis::OwnClock))
+            }
+            MetaRequest::Testify(given, basis) => self.membership.testify(given, basis),
             MetaRequest::Succession => Reply::Succession(self.membership.succession()),
             MetaRequest::BeginSuccession { incarnation, traces } => {
                 self.membership.begin_succession(incarnation, &traces);

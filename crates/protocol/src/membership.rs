@@ -187,6 +187,9 @@ pub struct View {
     /// Some id may be stored under a name with [quotes](crate::id::quoted), by an early release.
     #[serde(default, skip_serializing_if = "crate::is_default")]
     pub has_quoted_ids: bool,
+    /// The time is unknown until a worker on one of these hosts is heard, or on any second host.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub awaited_clocks: Vec<String>,
 }
 
 crate::self_describing!(View);

@@ -43,6 +43,9 @@ pub struct Config {
     /// How long it may go unheard before its keys are taken from it.
     #[arg(long, value_name = "MS", default_value_t = 2000, value_parser = clap::value_parser!(u32).range(100..))]
     pub lease_timeout_ms: u32,
+    /// Believe this machine's clock after a restart, though no worker on another machine is heard.
+    #[arg(long)]
+    pub trust_clock: bool,
     /// Write what workflows pass to console.log in the log.
     #[arg(long)]
     pub log_console: bool,

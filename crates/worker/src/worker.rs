@@ -117,7 +117,6 @@ impl Worker {
         )?;
         fresh.uploads.inherit(&self.shell.uploads);
         fresh.holder.inherit(&self.shell.holder);
-        fresh.queues.inherit(&self.shell.queues);
         drop(self.router.send_replace(http::guarded_router(&fresh)));
         mem::replace(&mut self.shell, fresh).tasks.stop();
         Ok(())
@@ -207,6 +206,10 @@ fn start_shell(
     let (inputs, inbox) = mpsc::unbounded_channel();
     let (tasks, gate) = (Tasks::default(), Arc::new(Gate::new(store)));
     let queues = Arc::new(Queues::new(gate.layout().clone()));
+    former.iter().for_each(|former| queues.inherit(&former.queues));
+    if config.trust_clock {
+        queues.trust_clock();
+    }
     let keyring = match former {
         Some(former) => former.keyring.as_deref().map(Keyring::successor),
         None => config.transport.is_secured().then(Keyring::default),

@@ -65,9 +65,9 @@ struct Report {
     awaiting: Vec<String>,
     /// What `--check` fails for.
     problems: Vec<String>,
-    /// The one of those that is of no node.
+    /// Those problems that are of no node.
     #[serde(skip)]
-    notice: Option<String>,
+    notices: Vec<String>,
 }
 
 /// What any node answers to `GET /v1/status`.
@@ -134,6 +134,17 @@ fn problems(workers: &[WorkerHealth], stores: &[StoreHealth]) -> Vec<String> {
     workers.chain(stores).collect()
 }
 
+fn awaited_clocks(view: &View) -> Option<String> {
+    let hosts = printable(&view.awaited_clocks.join(" or "));
+    (!hosts.is_empty()).then(|| {
+        format!(
+            "the time rests on one machine's clock, so timers and keys with deadlines wait for a \
+             worker on {hosts}; if none will return, check the clock and restart a worker with \
+             --trust-clock"
+        )
+    })
+}
+
 /// Why the cluster's archive is not getting on, or the cluster as a standby.
 async fn stuck(remote: &Remote, url: &str, view: &View) -> Option<String> {
     let behind = |lag_ms: Option<u64>| {
@@ -182,7 +193,8 @@ impl Report {
         let awaited = stores.iter().filter(|store| store.is_awaited);
         let awaiting = awaited.map(|store| store.name.clone()).collect();
         let notice = worker.view.is_replaced().then(|| REPLACED.to_owned()).or(stuck);
-        let problems = problems(&workers, &stores).into_iter().chain(notice.clone()).collect();
+        let notices = Vec::from_iter(notice.into_iter().chain(awaited_clocks(&worker.view)));
+        let problems = problems(&workers, &stores).into_iter().chain(notices.clone()).collect();
         Self {
             worker: Some(worker),
             traces,
@@ -191,7 +203,7 @@ impl Report {
             stores,
             awaiting,
             problems,
-            notice,
+            notices,
         }
     }
 
@@ -205,7 +217,7 @@ impl Report {
 
 impl Display for Report {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
-        self.notice.iter().try_for_each(|notice| writeln!(out, "Attention: {notice}.\n"))?;
+        self.notices.iter().try_for_each(|notice| writeln!(out, "Attention: {notice}.\n"))?;
         self.worker.iter().try_for_each(|worker| write_workers(out, worker))?;
         for [one, other] in &self.broken_links {
             writeln!(out, "The link between {one} and {other} is broken; work goes round it.\n")?;

@@ -12,6 +12,7 @@ use leaseflow_protocol::Tenure;
 use leaseflow_protocol::expiry::{ClockLag, LEAD_MS_MAX, StoreTime};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
+use leaseflow_protocol::version::ClusterVersion;
 
 use super::host::Host;
 use super::reading::{Now, Reading, store_ms};
@@ -19,6 +20,14 @@ use super::witness::{OwnClocks, Witness};
 
 /// A disagreement is logged once it has lasted this long.
 const DOUBT_LOGGED_MS: u64 = 5000;
+const LONE_CLOCK: &str = "only one machine's clock has been heard since the store restarted, so \
+                          timers and keys with deadlines wait; start a worker on another machine, \
+                          or check this one's clock and restart its worker with --trust-clock";
+
+/// Why nothing that needs the time can be done, after a reading that is not known.
+pub(super) fn lone_clock() -> Problem {
+    Problem::new(Code::Unavailable, LONE_CLOCK)
+}
 
 #[derive(Default)]
 struct State {
@@ -26,6 +35,7 @@ struct State {
     witness: Witness,
     /// The latest that this worker has had.
     tenure: Option<Tenure>,
+    version: ClusterVersion,
     /// The most that the logical clock has shown, which a store that goes back must be told.
     uptime_ms: u64,
     /// [`Self::reached_ms`] at the last reading.
@@ -57,8 +67,9 @@ impl Clock {
     }
 
     /// Hears of this worker's tenure. A new one has no reading.
-    pub(super) fn follow(&self, tenure: Option<Tenure>) {
+    pub(super) fn follow(&self, tenure: Option<Tenure>, version: ClusterVersion) {
         let mut state = self.state();
+        state.version = state.version.max(version);
         if tenure > state.tenure {
             (state.tenure, state.reading) = (tenure, None);
             self.offset_ms.store(0, Ordering::Relaxed);
@@ -66,8 +77,26 @@ impl Clock {
     }
 
     pub(super) fn inherit(&self, earlier: &Self) {
-        let (uptime_ms, mut state) = (earlier.state().uptime_ms, self.state());
-        state.uptime_ms = state.uptime_ms.max(uptime_ms);
+        let (earlier, mut state) = (earlier.state(), self.state());
+        state.uptime_ms = state.uptime_ms.max(earlier.uptime_ms);
+        state.witness.inherit(&earlier.witness);
+    }
+
+    pub(super) fn trust(&self) {
+        self.state().witness.is_trusted = true;
+    }
+
+    /// Takes a reading that is not known.
+    fn forget_time(&self, mut state: MutexGuard<'_, State>, reading: Reading) -> Reading {
+        state.uptime_ms = state.uptime_ms.max(reading.at(reading.when).uptime_ms);
+        state.reached = None;
+        let is_news = state.reading.replace(reading).is_none_or(|it| it.is_known);
+        self.offset_ms.store(0, Ordering::Relaxed);
+        drop(state);
+        if is_news {
+            tracing::warn!("{LONE_CLOCK}");
+        }
+        reading
     }
 
     /// The highest lower bound since the last call.
@@ -107,23 +136,29 @@ impl Clock {
     pub(super) async fn read(&self, host: &impl Host) -> Result<Reading, Problem> {
         let asked = own_clocks(host);
         let (tenure, request) = {
-            let State { witness, tenure, uptime_ms, .. } = &*self.state();
-            let own = tenure.map(|it| (it, witness.time_ms(asked), *uptime_ms));
-            (*tenure, MetaRequest::Clocks(own))
+            let State { witness, tenure, version, uptime_ms, .. } = &*self.state();
+            let given = tenure.map(|it| (it, witness.time_ms(asked), *uptime_ms));
+            let testimony = MetaRequest::Testify(given, witness.basis(asked));
+            let is_understood = testimony.version() <= *version;
+            (*tenure, if is_understood { testimony } else { MetaRequest::Clocks(given) })
         };
         let unread = || Problem::new(Code::Unavailable, "the store cannot be reached; try again");
-        let Some(Reply::Clocks(clocks)) = host.call_store(Request::Meta(request)).await else {
-            return Err(unread());
-        };
+        let reply = host.call_store(Request::Meta(request)).await;
         let (mut state, now) = (self.state(), own_clocks(host));
-        if state.tenure != tenure {
-            return Err(unread());
-        }
         let round_trip_ms = now.since_ms(asked);
+        let clocks = match reply.filter(|_| state.tenure == tenure) {
+            Some(Reply::Clocks(clocks)) => clocks,
+            Some(Reply::LoneClock { uptime_ms }) => {
+                return Ok(self.forget_time(state, Reading::unknown(uptime_ms, (now, round_trip_ms))));
+            }
+            _ => return Err(unread()),
+        };
         state.uptime_ms = state.uptime_ms.max(clocks.uptime_ms);
         state.witness.hear(store_ms(clocks, round_trip_ms), now);
         let own_ms = state.witness.time_ms(now);
-        let reading = Reading::new(clocks, own_ms, (now, round_trip_ms), state.reading);
+        let last = state.reading.filter(|it| it.is_known);
+        let reading = Reading::new(clocks, own_ms, (now, round_trip_ms), last);
+        state.witness.corroborate(tenure.is_some() && reading.bears_out(own_ms), now);
         // Unless the store's clock has leapt, a bound falls far only when a new worker refutes it.
         let stands = |it: &u64| clocks.is_disputed || *it <= reading.earliest_ms + LEAD_MS_MAX;
         let reached_ms = Some(state.reached_ms(now)).filter(stands).unwrap_or(0);

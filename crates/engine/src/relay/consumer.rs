@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::{Key, Value};
 
+use super::clock::lone_clock;
 use super::host::{Host, step, steps};
 use super::state::Queues;
 use crate::layers::queues::chunks::{ByChunk, Opened, Removed, is_tried_alone};
@@ -142,6 +143,7 @@ impl Queues {
         let (Taken { pointers: taken, mut next }, now, now_ms, lease_ms) = loop {
             let (now, outage) = (self.clock.now(host).await?, self.outage());
             let (now_ms, lease_ms) = match queue {
+                TIMERS if !now.is_known => return Err(lone_clock()),
                 TIMERS => (now.unix_ms, ask.lease_ms),
                 _ => (now.uptime_ms, ask.lease_ms + now.lag_ms),
             };

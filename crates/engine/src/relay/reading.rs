@@ -7,7 +7,7 @@
 
 use std::ops::RangeInclusive;
 
-use leaseflow_protocol::expiry::{CLOCK_TOLERANCE_MS, StoreTime};
+use leaseflow_protocol::expiry::{CLOCK_TOLERANCE_MS, DEADLINE_MS_MAX, StoreTime};
 use leaseflow_protocol::store::Clocks;
 
 use super::witness::OwnClocks;
@@ -28,6 +28,8 @@ const MISCOUNT_MS_MAX: u64 = 250;
 #[derive(Clone, Copy)]
 pub(super) struct Reading {
     pub when: OwnClocks,
+    /// Otherwise it has no bounds, and only the logical clock.
+    pub is_known: bool,
     round_trip_ms: u64,
     pub earliest_ms: u64,
     pub latest_ms: u64,
@@ -54,6 +56,8 @@ struct HeldBack {
 pub(super) struct Now {
     /// This worker's clock, less whatever it is ahead of the lower bound. Timers are due by it.
     pub unix_ms: u64,
+    /// Otherwise no timer is due.
+    pub is_known: bool,
     /// The store's logical clock.
     pub uptime_ms: u64,
     /// The most that the reading's way here has left that behind.
@@ -67,6 +71,22 @@ pub(super) fn store_ms(clocks: Clocks, round_trip_ms: u64) -> RangeInclusive<u64
 }
 
 impl Reading {
+    /// The store has heard only one host's clock since it restarted.
+    pub(super) fn unknown(uptime_ms: u64, (when, round_trip_ms): (OwnClocks, u64)) -> Self {
+        Self {
+            when,
+            is_known: false,
+            round_trip_ms,
+            earliest_ms: 0,
+            latest_ms: 0,
+            uptime_ms,
+            doubted_ms: Some(SETTLING_MS),
+            is_hearsay: false,
+            falling_since_ms: None,
+            held_back: None,
+        }
+    }
+
     /// `own_ms` stands for the workers, if the store has nothing of theirs.
     pub(super) fn new(
         clocks: Clocks,
@@ -119,6 +139,7 @@ impl Reading {
         let doubted_ms = (latest_ms - earliest_ms > CLOCK_TOLERANCE_MS).then_some(doubted_ms);
         Self {
             when,
+            is_known: true,
             round_trip_ms,
             earliest_ms,
             latest_ms,
@@ -137,15 +158,23 @@ impl Reading {
         self.doubted_ms.is_none_or(|doubted_ms| doubted_ms >= SETTLING_MS)
     }
 
+    /// Whether all the clocks that it takes in agree with `own_ms`.
+    pub(super) fn bears_out(self, own_ms: u64) -> bool {
+        let error_ms = own_ms.abs_diff(own_ms.clamp(self.earliest_ms, self.latest_ms));
+        self.doubted_ms.is_none() && error_ms <= CLOCK_TOLERANCE_MS
+    }
+
     pub(super) fn lead_ms(self) -> u64 {
-        self.when.wall_ms.saturating_sub(self.earliest_ms + CLOCK_TOLERANCE_MS)
+        let lead_ms = self.when.wall_ms.saturating_sub(self.earliest_ms + CLOCK_TOLERANCE_MS);
+        if self.is_known { lead_ms } else { 0 }
     }
 
     pub(super) fn at(self, now: OwnClocks) -> Now {
         let unix_ms = now.wall_ms.saturating_sub(self.lead_ms());
         let uptime_ms = self.uptime_ms + now.since_ms(self.when);
         // One that took longer serves only the call that waited for it.
-        Now { unix_ms, uptime_ms, lag_ms: self.round_trip_ms.min(CLOCK_READING_MS) }
+        let lag_ms = self.round_trip_ms.min(CLOCK_READING_MS);
+        Now { unix_ms, is_known: self.is_known, uptime_ms, lag_ms }
     }
 
     pub(super) fn is_fresh(self, now: OwnClocks) -> bool {
@@ -157,7 +186,9 @@ impl Reading {
     pub(super) fn store_time(self, now: OwnClocks) -> StoreTime {
         let elapsed_ms = now.since_ms(self.when);
         let latest_ms = self.latest_ms + elapsed_ms;
-        if elapsed_ms < EXPIRY_READING_MS && !now.have_parted(self.when) {
+        if !self.is_known {
+            StoreTime::default()
+        } else if elapsed_ms < EXPIRY_READING_MS && !now.have_parted(self.when) {
             StoreTime::between(self.earliest_ms + elapsed_ms, latest_ms)
         } else {
             StoreTime::between(self.earliest_ms, latest_ms.max(now.wall_ms))
@@ -171,6 +202,9 @@ impl Reading {
 
     /// A later one that will prove to have passed too, unless some workers are heard to deny it.
     pub(super) fn pending_ms(self) -> Option<u64> {
+        if !self.is_known {
+            return Some(DEADLINE_MS_MAX);
+        }
         let is_recent =
             |it: &HeldBack| self.uptime_ms < it.since_ms + Clocks::TESTIMONY_LIFETIME_MS;
         self.held_back.filter(is_recent).map(|it| it.from_ms)

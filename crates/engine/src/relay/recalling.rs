@@ -34,7 +34,7 @@ impl Queues {
             let reply = host.call_store(Request::Records(shard, scan)).await?;
             let Reply::Page { images, cursor } = reply else { return None };
             left.extend(cursor.map(|cursor| (shard, Some(cursor))));
-            let now_ms = self.clock.read(host).await.ok()?.latest_ms;
+            let now_ms = self.clock.read(host).await.ok().filter(|it| it.is_known)?.latest_ms;
             for image in images {
                 let chunk = parse_chunk(image.key.name()).zip(image.record.value);
                 let Some(((TIMERS, name), value)) = chunk else { continue };

@@ -55,7 +55,7 @@ impl Queues {
     /// A standby goes by its primary's time too, since it may be on one machine. A restore drops
     /// nothing until it has ended.
     async fn reclaimable_through_ms(&self, host: &impl Host) -> Option<u64> {
-        let passed_ms = self.clock.read(host).await.ok()?.passed_ms();
+        let passed_ms = self.clock.read(host).await.ok().filter(|it| it.is_known)?.passed_ms();
         if !self.state().view.is_closed() {
             return Some(passed_ms);
         }

@@ -79,8 +79,8 @@ impl Queues {
         Self { layout, clock: Clock::default(), state: Mutex::default() }
     }
 
-    /// Keeps the one thing that an earlier incarnation's loops knew and a store that went back has
-    /// lost: how far the clock of events' leases had got.
+    /// Keeps what an earlier incarnation's loops knew and a store that restarted may not: the time,
+    /// and how far the clock of events' leases had got.
     pub fn inherit(&self, earlier: &Self) {
         self.clock.inherit(&earlier.clock);
     }
@@ -108,7 +108,7 @@ impl Queues {
                 (state.written, state.postponed, state.spares) = Default::default();
             }
             (state.tenure, state.view) = (engine.tenure(), Arc::clone(engine.view()));
-            self.clock.follow(state.tenure);
+            self.clock.follow(state.tenure, state.view.version);
             has_news = true;
         }
         if state.outage.as_ref().map(Arc::as_ptr) != engine.outage().map(Arc::as_ptr) {

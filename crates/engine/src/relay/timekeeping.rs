@@ -2,13 +2,19 @@
 
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::expiry::{ClockLag, StoreTime};
+use leaseflow_protocol::request::Problem;
+use leaseflow_protocol::store::{MetaRequest, Reply, Request};
+use leaseflow_protocol::version::ClusterVersion;
 
+use super::clock::lone_clock;
 use super::host::{Host, sleep};
 use super::reading::Reading;
 use super::state::Queues;
 use super::witness::OwnClocks;
 
 const CLOCK_PAUSE_MS: u64 = 100;
+/// Long enough for any worker that is running to have given its time.
+const SECOND_CLOCK_WAIT_MS: u64 = 3000;
 
 /// Which deadlines had passed at one moment.
 #[derive(Clone, Copy, Debug, Default)]
@@ -22,6 +28,11 @@ pub struct Expired {
 }
 
 impl Queues {
+    /// Has this worker's clock believed, though no other machine's is heard.
+    pub fn trust_clock(&self) {
+        self.clock.trust();
+    }
+
     /// The store's time, when this worker's clocks show these.
     pub fn store_time(&self, unix_ms: u64, steady_ms: u64) -> StoreTime {
         self.clock.store_time(OwnClocks { wall_ms: unix_ms, steady_ms })
@@ -33,29 +44,44 @@ impl Queues {
     }
 
     /// Tries to read the time for a tenure, so that it need refuse nothing when it begins to serve.
-    pub async fn prepare_tenure(&self, host: &impl Host, tenure: Tenure) {
-        self.clock.follow(Some(tenure));
+    pub async fn prepare_tenure(&self, host: &impl Host, tenure: Tenure, version: ClusterVersion) {
+        self.clock.follow(Some(tenure), version);
         drop(self.clock.now(host).await);
     }
 
     /// Waits until no worker that has left has a say, and gives the last deadline that had passed.
-    pub async fn settle(&self, host: &impl Host, expired: Expired) -> u64 {
-        let Some(pending_ms) = expired.pending_ms else { return expired.through_ms };
-        let is_final = |it: Reading| it.is_settled() && it.pending_ms().is_none();
+    /// It fails if the time rests on one machine's clock.
+    pub async fn settle(&self, host: &impl Host, expired: Expired) -> Result<u64, Problem> {
+        let Some(pending_ms) = expired.pending_ms else { return Ok(expired.through_ms) };
+        let waited_ms = |it: Reading| it.when.steady_ms - expired.steady_ms;
+        let is_final = |it: Reading| match it.is_known {
+            true => it.is_settled() && it.pending_ms().is_none(),
+            false => waited_ms(it) >= SECOND_CLOCK_WAIT_MS,
+        };
         let reading = self.read_until(host, is_final).await;
-        let waited_ms = reading.when.steady_ms - expired.steady_ms;
-        reading.passed_ms().saturating_sub(waited_ms).clamp(expired.through_ms, pending_ms)
+        let passed_ms = reading.passed_ms().saturating_sub(waited_ms(reading));
+        let through_ms = passed_ms.clamp(expired.through_ms, pending_ms);
+        reading.is_known.then_some(through_ms).ok_or_else(lone_clock)
     }
 
     /// Which deadlines have passed. It is by a reading that is made after this call, and so waits for
     /// as long as the store is out.
     pub async fn expired(&self, host: &impl Host) -> Expired {
+        // Or a worker that has just started would not hear that the time is unknown.
+        let mut version = self.state().view.version;
+        while version == ClusterVersion::default() {
+            match host.call_store(Request::Meta(MetaRequest::View)).await {
+                Some(Reply::View(view)) => version = view.version.max(ClusterVersion::BASE),
+                _ => sleep(host, CLOCK_PAUSE_MS).await,
+            }
+        }
+        self.clock.follow(None, version);
         let reading = self.read_until(host, Reading::is_settled).await;
         let (through_ms, pending_ms) = (reading.passed_ms(), reading.pending_ms());
         Expired { through_ms, pending_ms, steady_ms: reading.when.steady_ms }
     }
 
-    async fn read_until(&self, host: &impl Host, will_do: fn(Reading) -> bool) -> Reading {
+    async fn read_until(&self, host: &impl Host, will_do: impl Fn(Reading) -> bool) -> Reading {
         loop {
             match self.clock.read(host).await {
                 Ok(reading) if will_do(reading) => return reading,

@@ -108,7 +108,7 @@ impl Queues {
     /// Tries one such batch, less any timers that another has taken meanwhile.
     pub(crate) async fn retry_late_timers(&self, host: &impl Host) {
         let Some(late) = self.state().late.pop_front() else { return };
-        let Ok(now) = self.clock.now(host).await else { return };
+        let Some(now) = self.clock.now(host).await.ok().filter(|it| it.is_known) else { return };
         let (now_ms, from_ms) = (now.unix_ms.max(late.now_ms), late.lease_end_ms);
         let (queue, lease_ms) = (TIMERS.into(), u64::from(late.timeout_ms) + LEASE_MARGIN_MS);
         let renew = QueueStep::Renew { queue, messages: late.places, from_ms, now_ms, lease_ms };

@@ -7,6 +7,7 @@
 use std::ops::RangeInclusive;
 
 use leaseflow_protocol::expiry::CLOCK_TOLERANCE_MS;
+use leaseflow_protocol::store::Basis;
 
 /// A leap that has lasted so long is taken for a correction.
 const LEAP_PROBATION_MS: u64 = 30_000;
@@ -35,11 +36,38 @@ pub(super) struct Witness {
     confirmed: Option<OwnClocks>,
     /// When it was found to have leapt ahead, with the store no longer vouching for the old time.
     leapt: Option<OwnClocks>,
+    /// The time that it last gave, if that follows on from one which the cluster's clocks bore out.
+    corroborated: Option<OwnClocks>,
+    /// An operator has said that this machine's clock is right.
+    pub is_trusted: bool,
 }
 
 impl Witness {
     pub(super) fn time_ms(&self, now: OwnClocks) -> u64 {
         self.confirmed.map_or(now.wall_ms, |then| then.wall_ms + now.since_ms(then))
+    }
+
+    fn given(&self, now: OwnClocks) -> OwnClocks {
+        OwnClocks { wall_ms: self.time_ms(now), ..now }
+    }
+
+    pub(super) fn basis(&self, now: OwnClocks) -> Basis {
+        match self.corroborated {
+            _ if self.is_trusted => Basis::Trusted,
+            Some(then) if !self.given(now).have_parted(then) => Basis::Corroborated,
+            _ => Basis::OwnClock,
+        }
+    }
+
+    /// Call it after each reading, so that the two clocks' drift does not add up to a jump.
+    pub(super) fn corroborate(&mut self, is_borne_out: bool, now: OwnClocks) {
+        let is_kept = is_borne_out || self.basis(now) == Basis::Corroborated;
+        self.corroborated = is_kept.then(|| self.given(now));
+    }
+
+    /// The process has run through the store's restart.
+    pub(super) fn inherit(&mut self, earlier: &Self) {
+        self.corroborated = self.corroborated.or(earlier.corroborated);
     }
 
     /// The store's own clock is now within `store_ms`.

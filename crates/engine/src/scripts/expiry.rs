@@ -159,7 +159,7 @@ fn exports_wait_out_the_word_of_a_worker_that_is_heard_no_more() {
         worker.observe();
         let (expired, asked_ms) = (finish(worker.queues.expired(&worker)), worker.unix_ms());
         assert!(expired.through_ms < asked_ms - 9000);
-        assert_eq!(finish(worker.queues.settle(&worker, expired)), asked_ms);
+        assert_eq!(finish(worker.queues.settle(&worker, expired)), Ok(asked_ms));
     }
 }
 

@@ -1,10 +1,14 @@
 //! The clocks that workers ask for: each other's, and the one that events' leases go by.
 
+use std::collections::BTreeMap;
+
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::expiry::{CLOCK_TOLERANCE_MS, LEAD_MS_MAX};
-use leaseflow_protocol::store::Clocks;
+use leaseflow_protocol::store::{Basis, Clocks, Reply};
+use leaseflow_protocol::version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
+use super::hosts::{Hearing, host_of};
 use super::{CLOCK_STEP_MS_MAX, Membership};
 
 /// One that has denied a leap of the store's clock is waited for so long.
@@ -90,10 +94,19 @@ impl Membership {
         self.clock_ms + self.lease_clock.lead_ms
     }
 
-    pub(crate) fn exchange_clocks(&mut self, given: Option<(Tenure, u64, u64)>) -> Clocks {
+    pub(crate) fn testify(&mut self, given: Option<(Tenure, u64, u64)>, basis: Basis) -> Reply {
+        let clocks = self.exchange_clocks(given, basis);
+        match basis {
+            Basis::OwnClock if self.hosts.is_lone() => Reply::LoneClock { uptime_ms: clocks.uptime_ms },
+            _ => Reply::Clocks(clocks),
+        }
+    }
+
+    pub(crate) fn exchange_clocks(&mut self, given: Option<(Tenure, u64, u64)>, basis: Basis) -> Clocks {
         let (wall_ms, clock_ms) = (self.last_wall_ms, self.clock_ms);
         if let Some((tenure, unix_ms, uptime_ms)) = given {
             self.lease_clock.lead_ms += uptime_ms.saturating_sub(self.lease_clock_ms());
+            self.hear_host(tenure, unix_ms, basis);
             self.hear_testimony(tenure, unix_ms);
         }
         let denies = |it: &Testimony| it.denies(wall_ms, clock_ms);
@@ -109,8 +122,8 @@ impl Membership {
                 || self.members.get(&it.tenure).is_some_and(|state| state.is_live())
         };
         // The others may have missed an outage, so they can only hold the lower bound back.
-        let current = medians(self.testimonies.iter().filter(is_current), clock_ms);
-        let both = current.zip(medians(self.testimonies.iter(), clock_ms));
+        let current = self.medians(self.testimonies.iter().filter(is_current));
+        let both = current.zip(self.medians(self.testimonies.iter()));
         // An election looks like a short leap, and gives no say to a clock that was further off.
         let errors_ms = self.testimonies.iter().map(|it| it.unix_ms.abs_diff(it.store_ms));
         let lead_ms = errors_ms.fold(CLOCK_TOLERANCE_MS, u64::max).min(LEAD_MS_MAX);
@@ -121,13 +134,43 @@ impl Membership {
             uptime_ms: self.lease_clock_ms(),
             workers_ms: both.map(|([lower_ms, upper_ms], all)| [lower_ms.min(all[0]), upper_ms]),
             nodes_ms: None,
-            is_disputed: self.testimonies.iter().any(disputes),
+            is_disputed: self.hosts.is_in_doubt() || self.testimonies.iter().any(disputes),
         }
     }
 
     /// The lower median of the workers' clocks.
     pub(super) fn workers_ms(&self) -> Option<u64> {
-        medians(self.testimonies.iter(), self.clock_ms).map(|[lower_ms, _]| lower_ms)
+        self.medians(self.testimonies.iter()).map(|[lower_ms, _]| lower_ms)
+    }
+
+    /// The lower and the upper one. A host counts once, however many workers it has.
+    fn medians<'a>(&self, of: impl Iterator<Item = &'a Testimony>) -> Option<[u64; 2]> {
+        let is_by_host = self.version >= ClusterVersion::SECOND_CLOCKS;
+        let mut by_host = BTreeMap::<_, Vec<_>>::new();
+        for testimony in of {
+            let host = is_by_host.then(|| host_of(&testimony.peer_address));
+            by_host.entry(host).or_default().push(testimony.counted_on(self.clock_ms)[0]);
+        }
+        let of_hosts = by_host.into_values().filter_map(medians);
+        let (lower, upper) = of_hosts.map(|[lower_ms, upper_ms]| (lower_ms, upper_ms)).unzip();
+        Some([medians(lower)?[0], medians(upper)?[1]])
+    }
+
+    /// Call it before the tenure's last testimony is replaced.
+    fn hear_host(&mut self, tenure: Tenure, unix_ms: u64, basis: Basis) {
+        let Some(state) = self.members.get(&tenure).filter(|it| it.is_live()) else { return };
+        if self.version < ClusterVersion::SECOND_CLOCKS {
+            return;
+        }
+        let (host, clock_ms) = (host_of(&state.member.profile.peer_address), self.clock_ms);
+        let heard_since = self.testimonies.iter().skip_while(|it| it.tenure != tenure);
+        if let Some(other) = heard_since.map(|it| host_of(&it.peer_address)).find(|it| *it != host) {
+            self.hosts.pair([host, other], clock_ms);
+        }
+        let awaited = self.hosts.awaited().to_vec();
+        let agrees_with_store = unix_ms.abs_diff(self.last_wall_ms) <= CLOCK_TOLERANCE_MS;
+        self.hosts.hear(host, Hearing { clock_ms, agrees_with_store }, basis);
+        self.revision += u64::from(self.hosts.awaited() != awaited);
     }
 
     fn hear_testimony(&mut self, tenure: Tenure, unix_ms: u64) {
@@ -150,8 +193,7 @@ impl Membership {
 }
 
 /// The lower and the upper one.
-fn medians<'a>(of: impl Iterator<Item = &'a Testimony>, clock_ms: u64) -> Option<[u64; 2]> {
-    let mut all: Vec<u64> = of.map(|it| it.counted_on(clock_ms)[0]).collect();
+fn medians(mut all: Vec<u64>) -> Option<[u64; 2]> {
     all.sort_unstable();
     let last = all.len().checked_sub(1)?;
     Some([all[last / 2], all[last.div_ceil(2)]])

@@ -12,6 +12,7 @@
 mod archiving;
 mod clocks;
 mod failure_detector;
+mod hosts;
 mod loading;
 mod succession;
 mod versions;
@@ -30,6 +31,7 @@ use leaseflow_protocol::{IdWindow, SnapshotEpoch, Tenure};
 use serde::{Deserialize, Serialize};
 
 use self::clocks::{LeaseClock, Testimony};
+use self::hosts::Hosts;
 use crate::archive::Archive;
 use crate::expiry::ExpiryHorizon;
 use crate::full_disks::FullDisks;
@@ -69,6 +71,8 @@ pub(crate) struct Membership {
     lease_clock: LeaseClock,
     #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
     testimonies: Vec<Testimony>,
+    #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
+    hosts: Hosts,
     #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
     full_disks: FullDisks,
     #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
@@ -150,6 +154,7 @@ impl Membership {
             version: self.version,
             version_floor: self.version_floor,
             expired_before_ms: self.expiry.before_ms,
+            awaited_clocks: self.hosts.awaited().to_vec(),
             full_node: self.full_disks.node.clone(),
             is_reserve_spent: self.full_disks.spent_ms.is_some(),
         }
@@ -167,6 +172,9 @@ impl Membership {
         self.clock_ms += wall_ms.saturating_sub(self.last_wall_ms).min(CLOCK_STEP_MS_MAX);
         if self.version >= ClusterVersion::TIME_BOUNDS {
             self.lease_clock.follow([self.last_wall_ms, wall_ms], self.clock_ms);
+        }
+        if hosts::is_break(self.last_wall_ms, wall_ms) {
+            self.hosts.doubt();
         }
         self.last_wall_ms = wall_ms;
         self.change_snapshots(Snapshots::expire);
@@ -256,6 +264,10 @@ impl Membership {
         let replaced = self.live().find(is_here).map(|state| state.member.tenure);
         if let Some(replaced) = replaced {
             self.give_up_on(replaced, ExpiryReason::Replaced);
+        }
+        // A store that stopped cleanly keeps its incarnation, and its clock may show no gap.
+        if self.live().next().is_none() {
+            self.hosts.doubt();
         }
         let tenure = Tenure(self.tenures_begun);
         let member =

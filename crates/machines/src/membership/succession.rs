@@ -30,6 +30,7 @@ impl Membership {
         }
         let known = self.succession.map(|it| it.earlier.max(Tenure(self.tenures_begun)));
         self.lease_clock.succeed(known.is_some() && traces.last_tenure > known);
+        self.hosts.doubt();
         // Or an id that has been forgotten could run again (rule 14).
         let window = &mut self.horizon.window;
         window.horizon_ms = window.horizon_ms.max(traces.ids_forgotten_before_ms);

@@ -24,3 +24,14 @@ impl Clocks {
     /// is long enough for it to come back after the store has.
     pub const TESTIMONY_LIFETIME_MS: u64 = 10_000;
 }
+
+/// What the time that a worker gives rests on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Basis {
+    /// Its machine's clock, which may have been wrong since that booted.
+    OwnClock,
+    /// The cluster's clocks have borne it out, and the worker has counted on from there.
+    Corroborated,
+    /// An operator has said that its machine's clock is right.
+    Trusted,
+}

@@ -167,6 +167,8 @@ pub enum MetaRequest {
     Clocks(Option<(Tenure, u64, u64)>),
     /// Sets [a flag](crate::membership::View::is_reserve_spent) for a few seconds. → [`Reply::Done`]
     ReportReserveSpent,
+    /// As [`Self::Clocks`], from a worker that can also take [`Reply::LoneClock`].
+    Testify(Option<(Tenure, u64, u64)>, super::Basis),
 }
 
 impl Request {
@@ -204,6 +206,7 @@ impl MetaRequest {
             Self::Heartbeat(_) => ClusterVersion::HEARTBEATS,
             Self::ReportReserveSpent => ClusterVersion::SPENT_RESERVES,
             Self::Clocks(_) => ClusterVersion::TIME_BOUNDS,
+            Self::Testify(..) => ClusterVersion::SECOND_CLOCKS,
             Self::BeginAmong(..) => ClusterVersion::ZONES,
             Self::NoteQueuesChecked => ClusterVersion::SALTS,
             Self::NoteNoQuotedIds => ClusterVersion::QUOTED_IDS,
@@ -523,6 +526,11 @@ pub enum Reply {
     Token(FencingToken),
     /// The store's clocks, and the workers'.
     Clocks(super::Clocks),
+    /// The time is unknown, since only one host's clock has been heard since the store restarted.
+    LoneClock {
+        /// The logical clock that events' leases go by.
+        uptime_ms: u64,
+    },
 }
 
 impl Reply {

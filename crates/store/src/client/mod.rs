@@ -197,7 +197,7 @@ impl Store for Client {
             (Request::Meta(MetaRequest::Begin { profile, nonce }), Some(zone)) => {
                 return zone.clone().begin(self.clone(), profile, nonce).boxed();
             }
-            (request @ Request::Meta(MetaRequest::Clocks(_)), _) => {
+            (request @ Request::Meta(MetaRequest::Clocks(_) | MetaRequest::Testify(..)), _) => {
                 let detector = self.directory.detector.clone();
                 let with_nodes = move |mut reply| {
                     if let Ok(Reply::Clocks(clocks)) = &mut reply {

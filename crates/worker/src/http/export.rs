@@ -85,7 +85,7 @@ async fn export_share(
     expired: Expired,
 ) -> Result<Response, Failure> {
     let now_ms =
-        call.ask(async { Ok(call.shell.queues.settle(&call.shell.host(), expired).await) }).await?;
+        call.ask(call.shell.queues.settle(&call.shell.host(), expired)).await?;
     let parse = |name: &str| {
         let numbers: Option<Vec<u64>> = name.split('.').map(|it| it.parse().ok()).collect();
         let [nonce, epoch, now_ms] = numbers?.try_into().ok()?;
@@ -116,7 +116,7 @@ fn export_of(
 ) -> Result<Response, Failure> {
     let (pages, shell) = (snapshot.clone().scan_with_leaves(&prefix), call.shell.clone());
     let settled = async move { shell.queues.settle(&shell.host(), expired).await }.boxed().shared();
-    let pages = pages.and_then(move |page| unexpired(page, expired, settled.clone()).map(Ok));
+    let pages = pages.and_then(move |page| unexpired(page, expired, settled.clone()));
     json_lines(&call, snapshot, pages, move |name, value, lines| {
         if is_collection(value) {
             return entries_in(value)
@@ -128,15 +128,15 @@ fn export_of(
 }
 
 /// Waits for the time to be `settled` only if a key turns on that.
-async fn unexpired(mut page: Pairs, expired: Expired, settled: impl Future<Output = u64>) -> Pairs {
+async fn unexpired(mut page: Pairs, expired: Expired, settled: impl Future<Output = Result<u64, Problem>>) -> Result<Pairs, Problem> {
     page.retain(|(_, value)| is_unexpired(value, expired.through_ms));
     if let Some(pending_ms) = expired.pending_ms
         && !page.iter().all(|(_, value)| is_unexpired(value, pending_ms))
     {
-        let through_ms = settled.await;
+        let through_ms = settled.await?;
         page.retain(|(_, value)| is_unexpired(value, through_ms));
     }
-    page
+    Ok(page)
 }
 
 /// Unlike receiving them, this leases none, and gives each exactly once.

@@ -61,7 +61,7 @@ pub(crate) async fn page(shell: &Shell, query: KeyQuery) -> Result<KeyPage, Prob
     if let Some(page) = unless_any_expires(shell, &listing, reverse, new_ms).await? {
         return Ok(page);
     }
-    let now_ms = shell.queues.settle(&shell.host(), expired).await;
+    let now_ms = shell.queues.settle(&shell.host(), expired).await?;
     outwait_clocks(expired).await;
     reads.cutting_off.have_done(cut_off(shell).map_ok(|()| Duration::ZERO)).await?;
     write_back().await?;

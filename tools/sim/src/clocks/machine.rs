@@ -45,12 +45,16 @@ pub(super) struct Worker {
 
 impl Worker {
     pub(super) fn new(index: usize) -> Self {
+        Self::at(&index.to_string())
+    }
+
+    pub(super) fn at(address: &str) -> Self {
         let (unix_ms, steady_ms, call, reply) = Default::default();
         let queues = Queues::new(Layout::even(1));
         let profile = Profile {
-            name: format!("worker-{index}"),
+            name: format!("worker-{address}"),
             url: String::new(),
-            peer_address: index.to_string(),
+            peer_address: address.to_owned(),
             lease_timeout_ms: 2000,
             program: Default::default(),
         };
@@ -79,12 +83,12 @@ impl Worker {
         }
         meta.apply(MetaRequest::Retire(self.tenure), store_ms);
         let begin = MetaRequest::Begin { profile: self.profile.clone(), nonce: true_ms };
-        let Reply::Begun(tenure, _) = meta.apply(begin, store_ms) else { unreachable!() };
+        let Reply::Begun(tenure, view) = meta.apply(begin, store_ms) else { unreachable!() };
         let process = Rc::clone(&self.process);
         drop((process.call.take(), process.reply.take()));
         (self.tenure, self.begun_ms) = (tenure, true_ms);
         self.task = Box::pin(async move {
-            process.queues.prepare_tenure(&*process, tenure).await;
+            process.queues.prepare_tenure(&*process, tenure, view.version).await;
             process.queues.keep_time(&*process).await;
         });
     }

@@ -227,7 +227,7 @@ impl Cluster {
 
 #[cfg(test)]
 mod tests {
-    use leaseflow_protocol::store::MetaRequest;
+    use leaseflow_protocol::store::{Incarnation, MetaRequest, Traces};
 
     use super::*;
 
@@ -354,9 +354,139 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue")]
-    fn a_machine_that_boots_ahead_waits_however_late_the_others_are() {
-        boot_wrong(0, HOUR_MS, 20_000).unwrap_or_else(|broken| panic!("known issue: {broken}"));
+    fn a_machine_that_boots_ahead_waits_however_late_the_others_are() -> Checked {
+        for (seed, late_ms) in (0..10).zip([20_000, HOUR_MS as u64].repeat(5)) {
+            [500, 45_000, HOUR_MS].into_iter().try_for_each(|it| boot_wrong(seed, it, late_ms))?;
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn a_machine_that_boots_behind_shows_no_key_that_expired_while_it_was_down() -> Checked {
+        for (seed, late_ms) in (0..10).zip([3000, 20_000].repeat(5)) {
+            [-3000, -HOUR_MS].into_iter().try_for_each(|it| boot_wrong(seed, it, late_ms))?;
+        }
+        Ok(())
+    }
+
+    impl Cluster {
+        /// The first machine, which has the store, is down for so long. The second stays down.
+        fn restart_alone(&mut self, down_ms: u64) {
+            self.workers[0] = Worker::new(0);
+            self.machines[0].paused_until_ms = self.true_ms + down_ms;
+            self.machines[1].paused_until_ms = u64::MAX;
+        }
+
+        fn check_is_unknown(&mut self) -> Checked {
+            self.run_for(2 * CALM_MS)?;
+            assert_eq!(self.opinion(0), (None, [None; 2]));
+            assert_eq!(self.meta.view().awaited_clocks, ["1"]);
+            Ok(())
+        }
+
+        fn check_is_known(&mut self) -> Checked {
+            self.run_for(CALM_MS)?;
+            assert!(self.meta.view().awaited_clocks.is_empty());
+            self.check_certainty(0)
+        }
+    }
+
+    /// As on a machine with no battery, which saves the time as it stops.
+    #[test]
+    fn a_clock_that_resumes_where_it_stopped_is_doubted_in_a_new_incarnation() -> Checked {
+        let mut cluster = lopsided(0)?;
+        cluster.restart_alone(5000);
+        cluster.machines[0].wall_error_ms = -5000;
+        let (incarnation, traces) = (Incarnation(2), Traces::default());
+        cluster.meta.apply(MetaRequest::BeginSuccession { incarnation, traces }, cluster.true_ms);
+        let Reply::Succession(Some(begun)) = cluster.meta.apply(MetaRequest::Succession, cluster.true_ms)
+        else {
+            panic!("it has just begun");
+        };
+        cluster.meta.apply(MetaRequest::CompleteSuccession(begun), cluster.true_ms);
+        cluster.check_is_unknown()
+    }
+
+    #[test]
+    fn so_is_it_after_a_clean_stop() -> Checked {
+        let mut cluster = lopsided(0)?;
+        cluster.meta.apply(MetaRequest::Resign(cluster.workers[1].tenure), cluster.true_ms);
+        cluster.meta.apply(MetaRequest::Resign(cluster.workers[0].tenure), cluster.true_ms);
+        cluster.restart_alone(5000);
+        cluster.machines[0].wall_error_ms = -5000;
+        cluster.check_is_unknown()
+    }
+
+    #[test]
+    fn the_time_is_known_again_once_a_second_host_is_heard_or_a_clock_is_trusted() -> Checked {
+        for seed in 0..4 {
+            let mut cluster = lopsided(seed)?;
+            cluster.restart_alone(5000);
+            cluster.check_is_unknown()?;
+            if seed < 2 {
+                cluster.workers[1] = Worker::new(1);
+                cluster.machines[1].paused_until_ms = 0;
+            } else {
+                cluster.workers[0].process.queues.trust_clock();
+                cluster.check_is_known()?;
+                // The flag is needed only once.
+                cluster.restart_alone(5000);
+            }
+            cluster.check_is_known()?;
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn a_worker_that_has_run_through_an_outage_needs_no_second_host() -> Checked {
+        for seed in 0..4 {
+            let mut cluster = lopsided(seed)?;
+            cluster.machines[0].paused_until_ms = cluster.true_ms + 5000;
+            cluster.machines[1].paused_until_ms = u64::MAX;
+            cluster.check_is_known()?;
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn a_leap_of_the_only_machine_that_is_left_is_not_believed() -> Checked {
+        for (seed, error_ms) in [(0, HOUR_MS), (1, HOUR_MS), (2, -HOUR_MS), (3, -HOUR_MS)] {
+            let mut cluster = lopsided(seed)?;
+            cluster.machines[1].paused_until_ms = u64::MAX;
+            cluster.run_for(CALM_MS)?;
+            cluster.machines[0].wall_error_ms = error_ms;
+            cluster.check_is_unknown()?;
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn a_cluster_that_has_long_run_on_one_host_awaits_no_other() -> Checked {
+        let mut cluster = lopsided(0)?;
+        cluster.machines[1].paused_until_ms = u64::MAX;
+        cluster.run_for(11 * 60_000)?;
+        // Each time, it comes back at a new address.
+        for address in 2..5 {
+            cluster.restart_alone(5000);
+            cluster.workers[0] = Worker::new(address);
+            cluster.check_is_known()?;
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn the_workers_of_one_host_do_not_outvote_another() -> Checked {
+        for seed in 0..10 {
+            // The first two stand for one machine, which has the store.
+            let mut cluster = with_three_workers(seed, 0)?;
+            for port in 0..2 {
+                cluster.workers[port] = Worker::at(&format!("shared:{port}"));
+                cluster.machines[port].wall_error_ms = HOUR_MS;
+                cluster.machines[port].paused_until_ms = cluster.true_ms + 5000;
+            }
+            cluster.run_for(2 * CALM_MS)?;
+        }
+        Ok(())
     }
 
     #[test]
