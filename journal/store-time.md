@@ -57,7 +57,7 @@ And the simulation of queues ends by moving every clock ahead at once, which is 
 A virtual machine can be paused with all its clocks. Nothing on it can tell, until it hears another machine. If its tenure ends meanwhile, it reads the time before it serves again.
 But a pause may be shorter than the tenure's timeout, or stop the only store node too. Then that worker's bounds are behind by the pause until its next reading, about a second later. A life that it begins in that second is as much shorter, and it may show a key as much too late.
 
-Closing that takes a round trip after each request has come. These were worked out, and none was built:
+Closing that takes a round trip after each request has come. These were worked out, and at first none was built:
 
 | Option | Why not |
 |---|---|
@@ -65,4 +65,4 @@ Closing that takes a round trip after each request has come. These were worked o
 | Hold a run that meets one, and run it again after a reading | It doubles those runs, keeps their keys for a commit of the meta group, and makes that group's load follow the traffic. |
 | Hold the journal's append, and end the tenure if a standstill shows | Commits with no deadline share that append. A forwarded request has already left. |
 
-`a_tenure_that_outlasts_a_standstill_of_its_clocks_knows_of_that_at_once` is expected to fail.
+The second was [built later](bugs/r3-13-standstill-shortens-lives.md), for deadlines within a minute.

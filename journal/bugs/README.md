@@ -425,3 +425,4 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [Workers counted PostgreSQL standbys that they had not checked](r3-8-postgres-counts-what-it-has-not-checked.md)
 - [Runs acted on deadlines by a time that was out of date](r3-07-runs-act-on-an-old-time.md)
 - [One machine's clock was believed by itself](r3-13-one-machines-clock.md)
+- [A standstill of a worker's clocks shortened lives, and showed keys late](r3-13-standstill-shortens-lives.md)

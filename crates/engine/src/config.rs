@@ -72,6 +72,8 @@ pub struct Config {
     pub rebalances: bool,
     /// Whether an idle key goes to whoever asks with no wait for a commit.
     pub releases_early: bool,
+    /// The shell makes the time up, as a testbed does, so no run waits for it to be read.
+    pub has_exact_clock: bool,
 }
 
 impl Config {
@@ -110,6 +112,7 @@ impl Config {
             least_stay_ms: 2000,
             rebalances: true,
             releases_early: true,
+            has_exact_clock: false,
         }
     }
 

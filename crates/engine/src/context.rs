@@ -9,6 +9,7 @@ use leaseflow_protocol::store::{Groups, Layout};
 use crate::calls::Pace;
 use crate::commit::{Barrier, Commit, Cutoffs, Snapshots};
 use crate::config::Config;
+use crate::coordinator::TimeReadings;
 use crate::health::{Health, Outage};
 use crate::peers::{Message, Peers};
 use crate::placement::Placement;
@@ -30,6 +31,7 @@ pub(crate) struct Context {
     pub snapshots: Snapshots,
     pub deployments: Barrier<DeploymentId>,
     pub cutoffs: Cutoffs,
+    pub time_readings: TimeReadings,
     pub peers: Peers,
     pub health: Health,
     pub placement: Placement,

@@ -20,7 +20,7 @@ use crate::admission::Quotas;
 use crate::archive::{Salvage, Upload, UploadId, UploadOutcome};
 use crate::commit::Cutoff;
 use crate::config::{Config, TICK_MS};
-use crate::coordinator::Coordinator;
+use crate::coordinator::{Coordinator, TimeRequest};
 use crate::execute::Executed;
 use crate::health::{Outage, TRIAL_MS_MAX};
 use crate::ids::Ticket;
@@ -372,6 +372,18 @@ impl Engine {
             current.recorder().handle_uploaded(id, outcome, now_ms);
         }
         self.salvage.handle_uploaded(id, outcome, now_ms);
+    }
+
+    /// Whether runs wait for the store's time to be read. Call it after each [`Engine::poll_actions`].
+    pub fn poll_time_request(&mut self) -> Option<TimeRequest> {
+        self.current.as_mut()?.poll_time_request()
+    }
+
+    /// The time has been read, and runs are now given that reading or a later one.
+    pub fn handle_time_read(&mut self, now_ms: u64, request: TimeRequest) {
+        if let Some(current) = self.current_at(now_ms).filter(|it| it.tenure() == request.tenure) {
+            current.handle_time_read(request);
+        }
     }
 
     /// When to call [`Engine::poll_actions`] again, if nothing happens before.

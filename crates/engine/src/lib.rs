@@ -70,6 +70,7 @@ pub use calls::CallId;
 pub use command::Command;
 pub use commit::{Cutoff, Scan};
 pub use config::Config;
+pub use coordinator::TimeRequest;
 pub use engine::Engine;
 pub use entry::Entry;
 pub use execute::{Executed, Part};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use leaseflow_engine::{
-    Call, Cutoff, Envelope, Executed, Gauges, Stats, Submission, UploadId, UploadOutcome,
+    Call, Cutoff, Envelope, Executed, Gauges, Stats, Submission, TimeRequest, UploadId, UploadOutcome,
 };
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::admin::HotKey;
@@ -35,6 +35,8 @@ pub(crate) enum Input {
     Deployed(DeploymentId),
     /// Whether it succeeded. The engine gives out only a few uploads at a time.
     Uploaded(UploadId, UploadOutcome),
+    /// The engine asks for one at a time.
+    TimeRead(TimeRequest),
     Report(oneshot::Sender<Report>),
     /// See [`leaseflow_engine::Engine::hurry_write_back`]. Each asker awaits its answer.
     HurryWriteBack(Tenure, Sequence, oneshot::Sender<Option<Sequence>>),

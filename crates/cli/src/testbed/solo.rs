@@ -33,7 +33,8 @@ impl Solo {
             program: Default::default(),
         };
         let store = MemoryStore::new(Layout::even(1));
-        let engine = Engine::new(Config::new(profile), store.layout().clone(), 0);
+        let config = Config { has_exact_clock: true, ..Config::new(profile) };
+        let engine = Engine::new(config, store.layout().clone(), 0);
         let sandbox = Clocked { sandbox, unix_ms: 0 };
         let mut solo = Self { engine, store, sandbox, now_ms: 0, requests: 0 };
         while !solo.engine.is_ready() {

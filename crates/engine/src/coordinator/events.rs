@@ -302,6 +302,7 @@ impl Coordinator {
         self.review_groups();
         self.review_held();
         self.review_jobs();
+        self.review_time_readings();
         self.review_admission();
         self.review_placement();
         self.cx.peers.tick(&self.cx.view, self.admission.window.overdue_ms(), now_ms);

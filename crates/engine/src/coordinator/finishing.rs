@@ -71,6 +71,7 @@ impl Coordinator {
             self.jobs[job].turn_ms += run_ms;
             match end {
                 RunEnd::Missed(wants) => self.rerun(job, wants),
+                RunEnd::NeedsTime => self.await_time(job),
                 RunEnd::Reconnoitred(wants) => self.rerun_in_order(job, wants),
                 _ => self.leases.make_ready(&self.cx, job),
             }

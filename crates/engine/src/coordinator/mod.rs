@@ -18,9 +18,12 @@ mod deploying;
 mod events;
 mod finishing;
 mod parking;
+mod reading_time;
 mod routing;
 mod state;
 mod subscribing;
 mod watching;
 
+pub(crate) use self::reading_time::TimeReadings;
+pub use self::reading_time::TimeRequest;
 pub(crate) use self::state::Coordinator;

@@ -117,6 +117,8 @@ impl Coordinator {
             crossed_workers: task.hops > 0,
             task,
             origin,
+            arrival: self.cx.time_readings.count_arrival(),
+            arrived_ms: self.cx.now_ms,
             deadline_ms: self.cx.now_ms + u64::from(timeout_ms),
             seat,
             phase: Phase::Queued,

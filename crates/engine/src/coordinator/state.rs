@@ -9,6 +9,7 @@ use leaseflow_protocol::store::{Groups, Layout};
 use leaseflow_protocol::{Key, Record, SnapshotEpoch, Tenure};
 
 use super::access::Access;
+use super::reading_time::TimeReadings;
 use crate::action::Action;
 use crate::admission::{Admission, Quotas};
 use crate::archive::Recorder;
@@ -75,6 +76,7 @@ impl Coordinator {
                 snapshots: Snapshots::default(),
                 deployments: Barrier::at(loaded),
                 cutoffs: Cutoffs::new(now_ms),
+                time_readings: TimeReadings::default(),
                 peers: Peers::new(tenure, is_rejoining),
                 health: Health::new(&layout, &groups),
                 placement: Placement::new(tenure, &config, view.salt, now_ms),

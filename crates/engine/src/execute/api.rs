@@ -213,6 +213,9 @@ impl workflow::Transaction for Api<'_, '_> {
             .and_then(|name| used_twin(name, self.keys).ok()?);
         let id = twin.as_deref().or(id.as_deref());
         id.map_or(Ok(()), |id| check_identified(self.keys, id, self.expiry.view))?;
+        if self.keys.deadlines.has_delay {
+            self.keys.deadlines.note_end(timer.at_ms);
+        }
         self.posting.schedule(self.keys, Schedule { id, ..timer })
     }
 }

@@ -10,7 +10,24 @@ use leaseflow_protocol::request::{Answer, Code};
 
 use super::run::Run;
 use crate::command::Command;
+use crate::submission::Submission;
 use crate::transaction::Transaction;
+
+/// A deadline is near within this time. A pause that ends no tenure is a small part of a longer life.
+const NEAR_MS: u64 = 60_000;
+
+/// Whether `run` must wait for a reading of the time: see `coordinator/reading_time.rs`.
+pub(super) fn needs_time(run: &Run, transaction: &Transaction<'_>) -> bool {
+    let Some(deadline_ms) = transaction.deadlines.first_ms() else { return false };
+    let taken_ms = taken_ms(&run.submission, transaction.store_time);
+    !run.has_read_time && deadline_ms <= taken_ms.saturating_add(NEAR_MS)
+}
+
+/// The time that its deadlines go by.
+fn taken_ms(submission: &Submission, time: StoreTime) -> u64 {
+    let (now_ms, lag) = submission.date();
+    time.when_taken(now_ms, lag).map_or(now_ms, |it| it.after_ms(0))
+}
 
 /// A timer has no caller whose moment it must keep, and after a pause its date may be seconds old.
 /// It is dated only once this way, since its keys may be named after its date.
@@ -29,6 +46,14 @@ pub(super) fn date_if_old_timer(run: &mut Run, time: StoreTime) {
 pub(super) fn is_outdated(run: &Run, transaction: &Transaction<'_>, cutoff_age_ms: u64) -> bool {
     transaction.deadlines.last_passed_ms > run.submission.now_ms()
         || is_late(transaction, cutoff_age_ms)
+        || transaction.deadlines.first_ms().is_some() && came_outdated(run, transaction.store_time)
+}
+
+/// Whether its date was already old when it came to this worker. The clocks of the machine that
+/// dated it may have stood still, whether that is this one or another.
+fn came_outdated(run: &Run, time: StoreTime) -> bool {
+    let came_ms = time.latest.map_or(0, |it| it.before_ms(run.age_ms.into()));
+    came_ms > taken_ms(&run.submission, time).saturating_add(CLOCK_TOLERANCE_MS)
 }
 
 /// Whether it acts on a key which a reader may have left out as expired.
@@ -41,7 +66,9 @@ fn is_late(transaction: &Transaction<'_>, cutoff_age_ms: u64) -> bool {
 /// Or gives its answer, if the clocks allow no later date.
 pub(super) fn date_anew(run: &mut Run, time: StoreTime) -> Result<(), Answer> {
     let old = &run.submission;
-    let new = old.dated_anew(time).filter(|new| new.now_ms() > old.now_ms());
+    let is_later =
+        |new: &Submission| new.now_ms() > old.now_ms() || taken_ms(new, time) > taken_ms(old, time);
+    let new = old.dated_anew(time).filter(is_later);
     let reason = "a key may have expired, but the cluster's clocks disagree or cannot be read; \
                   try again";
     run.submission = Arc::new(new.ok_or_else(|| old.not_run(Code::Unavailable, reason))?);

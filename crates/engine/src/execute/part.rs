@@ -18,7 +18,7 @@ use leaseflow_protocol::request::{Answer, Code, Operation, Outcome};
 use leaseflow_protocol::workflow::Runner;
 use leaseflow_protocol::{SnapshotEpoch, Tenure, Value, prefetch};
 
-use super::dating::{date_anew, date_if_old_timer, is_outdated};
+use super::dating::{date_anew, date_if_old_timer, is_outdated, needs_time};
 use super::full_disks;
 use super::neighbours::Neighbours;
 use super::perform::{passed_a_limit, perform};
@@ -226,6 +226,9 @@ impl Part {
                 run.has_passed_a_limit |= answer.as_ref().is_ok_and(passed_a_limit);
                 match answer {
                     Ok(answer) if !transaction.has_missed() => {
+                        if needs_time(run, &transaction) {
+                            break RunEnd::NeedsTime;
+                        }
                         if is_outdated(run, &transaction, self.cutoff_age_ms) {
                             match date_anew(run, store_time) {
                                 Ok(()) => continue,
@@ -265,6 +268,7 @@ impl Part {
                     answered_bytes += answer_bytes(answer);
                     answered_bytes >= ANSWERED_BYTES_MAX
                 }
+                RunEnd::NeedsTime => false,
                 _ if sequence_among(&self.cells, &indexes).is_some() => {
                     chain.push((run, indexes.into_owned()));
                     false

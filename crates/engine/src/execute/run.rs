@@ -21,6 +21,10 @@ pub(crate) struct Run {
     pub speculates: bool,
     /// The worker that could have run it without help, given escrows of its counters.
     pub escrow_owner: Option<Owner>,
+    /// It came to this worker at least this long ago.
+    pub age_ms: u32,
+    /// The store's time has been read since then.
+    pub has_read_time: bool,
     pub end: RunEnd,
     /// So it may have taken very long, even if it also missed.
     pub has_passed_a_limit: bool,
@@ -34,6 +38,8 @@ pub(crate) enum RunEnd {
     Missed(Vec<Want>),
     /// The same, but it will touch these only if the runs on its sequence keep their order.
     Reconnoitred(Vec<Want>),
+    /// It had no effects, and must wait for a reading of the time.
+    NeedsTime,
 }
 
 /// The size of the part of it that can be large.

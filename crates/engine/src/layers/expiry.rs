@@ -72,7 +72,11 @@ impl Expiry<'_> {
     ) -> Result<(), Stop> {
         let deadline_ms = match deadline {
             Deadline::At { unix_ms } => unix_ms,
-            Deadline::After { ttl_ms } => self.after_ms(keys, ttl_ms)?,
+            Deadline::After { ttl_ms } => {
+                let end_ms = self.after_ms(keys, ttl_ms)?;
+                keys.deadlines.note_end(end_ms);
+                end_ms
+            }
         };
         let stored = match self.has_passed(keys, deadline_ms) {
             Some(true) => None,
@@ -117,6 +121,7 @@ impl Expiry<'_> {
         if self.now_ms > self.after_ms(keys, LEAD_MS_MAX)? {
             return Err(time_unknown(keys, "afterMs counts from now"));
         }
+        keys.deadlines.has_delay = true;
         Ok(self.after_ms(keys, 0)?.max(self.now_ms))
     }
 

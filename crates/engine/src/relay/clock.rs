@@ -146,6 +146,10 @@ impl Clock {
         let reply = host.call_store(Request::Meta(request)).await;
         let (mut state, now) = (self.state(), own_clocks(host));
         let round_trip_ms = now.since_ms(asked);
+        // This answer may be from before a standstill that the other has shown.
+        if let Some(later) = state.reading.filter(|it| it.asked_ms() > asked.steady_ms) {
+            return Ok(later);
+        }
         let clocks = match reply.filter(|_| state.tenure == tenure) {
             Some(Reply::Clocks(clocks)) => clocks,
             Some(Reply::LoneClock { uptime_ms }) => {

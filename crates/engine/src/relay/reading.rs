@@ -153,6 +153,10 @@ impl Reading {
         }
     }
 
+    pub(super) fn asked_ms(self) -> u64 {
+        self.when.steady_ms - self.round_trip_ms
+    }
+
     /// Whether the next would be no better.
     pub(super) fn is_settled(self) -> bool {
         self.doubted_ms.is_none_or(|doubted_ms| doubted_ms >= SETTLING_MS)

@@ -81,6 +81,11 @@ impl Queues {
         Expired { through_ms, pending_ms, steady_ms: reading.when.steady_ms }
     }
 
+    /// Returns once a reading that began after this call has come, as a [`crate::TimeRequest`] asks.
+    pub async fn read_time(&self, host: &impl Host) {
+        self.read_until(host, |_| true).await;
+    }
+
     async fn read_until(&self, host: &impl Host, will_do: impl Fn(Reading) -> bool) -> Reading {
         loop {
             match self.clock.read(host).await {

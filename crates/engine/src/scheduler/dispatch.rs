@@ -366,6 +366,8 @@ impl Scheduler {
                 escrow_owner: own_cells
                     .filter(|cell| cell.is_contended)
                     .find_map(|cell| leases.escrow_owner(cx, cell, job.task.entry)),
+                age_ms: (cx.now_ms - job.arrived_ms) as u32,
+                has_read_time: cx.config.has_exact_clock || cx.time_readings.covers(job.arrival),
                 end: RunEnd::NotStarted,
                 has_passed_a_limit: false,
             });

@@ -25,6 +25,9 @@ pub(crate) enum Origin {
 pub(crate) struct Job {
     pub task: Task,
     pub origin: Origin,
+    /// Its place among the jobs that have come to this tenure.
+    pub arrival: u64,
+    pub arrived_ms: u64,
     pub deadline_ms: u64,
     pub seat: Seat,
     pub phase: Phase,
@@ -59,6 +62,8 @@ pub(crate) enum Phase {
     Forwarded { to: Tenure, sent_ms: u64, is_relayed: bool },
     /// It is gathering its keys, or has them. The lease table knows which.
     Started,
+    /// It has met a near deadline, has no keys, and waits for a reading of the time.
+    AwaitingTime,
     /// It has run, and its answer waits for the journal (rule 2).
     Committing(Answer),
 }

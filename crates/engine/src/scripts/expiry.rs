@@ -193,14 +193,15 @@ fn a_key_behind_the_horizon_lasts_until_its_deadline_and_then_gives_its_room_bac
 }
 
 #[test]
-fn a_ttl_allows_for_the_clock_that_took_a_forwarded_request_and_not_for_its_wait() {
+fn a_ttl_allows_for_the_clock_that_took_a_forwarded_request_and_for_a_long_way_here() {
     let (slow_ms, wait_ms) = (START_MS - 20_000, 40_000);
     for (now_ms, lag, deadline_ms) in [
         (slow_ms, ClockLag::between(slow_ms, START_MS), DEADLINE_MS),
+        (slow_ms, ClockLag::between(slow_ms, START_MS - 50), DEADLINE_MS - 50),
         (START_MS - 100, ClockLag::between(START_MS - 100, START_MS), DEADLINE_MS - 100),
         (slow_ms, ClockLag::UNKNOWN, DEADLINE_MS),
-        (START_MS - TTL_MS / 2, ClockLag::NONE, DEADLINE_MS - TTL_MS / 2),
-        (START_MS - wait_ms, ClockLag::NONE, DEADLINE_MS - wait_ms),
+        (START_MS - TTL_MS / 2, ClockLag::NONE, DEADLINE_MS),
+        (START_MS - wait_ms, ClockLag::NONE, DEADLINE_MS),
     ] {
         let mut world = World::new();
         (0..20).for_each(|_| drop(world.run(A, "add", &["x"])));
@@ -247,15 +248,17 @@ fn an_expired_key_that_its_holder_never_touches_again_is_let_go_for_the_store_to
 }
 
 impl World {
-    /// Lets the deadline pass, by the workers' steady clocks too.
-    fn outlive_the_key(&mut self) {
-        self.wait(2000);
-        self.store_time = StoreTime::at(DEADLINE_MS + 1000);
-    }
-
-    /// Its result on `x`, if it was taken just before the deadline and has waited since.
-    fn run_late(&mut self, workflow: &str) -> u64 {
-        let ticket = self.submit_at(A, on_x(workflow), DEADLINE_MS - 1, 10_000);
+    /// Its result on `x`. It is taken just before the deadline, and waits past that for another key.
+    fn run_late(&mut self, workflow: &str, meanwhile: fn(&mut Self)) -> u64 {
+        let (workflow, arguments) = (workflow.into(), r#"["x","gate"]"#.into());
+        let (run, taken_ms) = (Operation::Run { workflow, arguments, id: None }, self.now_ms);
+        self.hold(A, Kind::Claim);
+        let ticket = self.submit_at(A, run, DEADLINE_MS - 1, 10_000);
+        self.wait(200);
+        meanwhile(self);
+        self.wait(400);
+        self.store_time = StoreTime::at(DEADLINE_MS - 1 + self.now_ms - taken_ms);
+        self.release(A, Kind::Claim);
         self.wait(100);
         self.result(ticket)[0]
     }
@@ -271,28 +274,33 @@ fn a_run_that_has_waited_keeps_its_key_unless_a_cutoff_follows_the_deadline() {
     let mut world = with_an_expiring_key();
     world.cut_off(A, None);
     world.hold_snapshot(1);
-    world.outlive_the_key();
-    world.run_late("count");
-    world.cut_off(A, None);
-    assert_eq!(["read", "add"].map(|it| world.run_late(it)), [10_001, 1]);
+    world.wait(1000);
+    assert_eq!(world.run_late("add", |_| {}), 2);
+    let cut_off = |world: &mut World| _ = world.cut_off(A, None);
+    assert_eq!(["read", "add"].map(|it| with_an_expiring_key().run_late(it, cut_off)), [1, 1]);
 }
 
 #[test]
 fn a_snapshot_is_a_cutoff() {
-    let mut world = with_an_expiring_key();
-    world.outlive_the_key();
-    world.hold_snapshot(1);
-    world.wait(400);
-    assert_eq!(world.run_late("add"), 1);
+    assert_eq!(with_an_expiring_key().run_late("add", |world| _ = world.hold_snapshot(1)), 1);
 }
 
+/// The request is too recent to be dated anew for its age alone.
 #[test]
 fn a_tenure_begins_with_a_cutoff() {
     let mut world = with_an_expiring_key();
     world.wait(2000);
-    world.replace(A, "a");
-    world.store_time = StoreTime::at(DEADLINE_MS + 1000 + FAILOVER_MS);
-    assert_eq!(world.run_late("add"), 1);
+    world.restart(A, "a");
+    while !world.engine(A).is_ready() {
+        world.wait(10);
+    }
+    world.hold(A, Kind::Claim);
+    let (ticket, taken_ms) = (world.submit_at(A, on_x("add"), DEADLINE_MS - 1, 10_000), world.now_ms);
+    world.wait(1000);
+    world.store_time = StoreTime::at(DEADLINE_MS + 50 + world.now_ms - taken_ms);
+    world.release(A, Kind::Claim);
+    world.wait(FAILOVER_MS);
+    assert_eq!(world.result(ticket), [1]);
 }
 
 #[test]

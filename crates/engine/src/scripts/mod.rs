@@ -43,6 +43,7 @@ mod shapes;
 mod sharing;
 mod snapshots;
 mod split_values;
+mod standstills;
 mod timers;
 mod watches;
 mod wide_reads;

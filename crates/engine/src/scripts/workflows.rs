@@ -10,6 +10,7 @@ use leaseflow_protocol::workflow::{
 use leaseflow_protocol::{Key, Value};
 
 pub(super) const TTL_MS: u64 = 3_600_000;
+pub(super) const HOLD_MS: u64 = 5000;
 
 pub(super) struct Workflows {
     pub are_deployed: bool,
@@ -67,6 +68,16 @@ impl Runner for Workflows {
                 lent.and_then(|()| read(transaction, &keys[0]))
                     .map(|count| vec![count, invocation.now_unix_ms])
             }
+            "hold" => {
+                let deadline = Deadline::After { ttl_ms: HOLD_MS };
+                let held = transaction.set_expiring(&keys[0], "1".into(), deadline);
+                held.and_then(|()| transaction.expires_at(&keys[0])).map(Vec::from_iter)
+            }
+            "remind" => transaction.start_ms(0).and_then(|start_ms| {
+                let at_ms = start_ms + HOLD_MS;
+                schedule(transaction, &["add".into(), at_ms.to_string(), String::new()])?;
+                Ok(vec![at_ms])
+            }),
             "chase" => chase(transaction, &keys[0]).map(|link| vec![link]),
             "read" | "read_query" | "read_undeclared" => {
                 keys.iter().map(|key| read(transaction, key)).collect()

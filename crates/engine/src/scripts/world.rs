@@ -54,6 +54,8 @@ pub(super) struct World {
     pub store_clock_error_ms: i64,
     /// What runs are told of that clock.
     pub store_time: StoreTime,
+    /// Otherwise the time is read as soon as a worker asks.
+    pub holds_readings: bool,
     /// Of whichever worker takes a request.
     pub lag: ClockLag,
     /// The token that requests are sent with.
@@ -133,6 +135,7 @@ impl World {
             broken_links: Vec::new(),
             store_clock_error_ms: 0,
             store_time: StoreTime::default(),
+            holds_readings: false,
             lag: ClockLag::NONE,
             lost_shard: None,
             lost_shard_grants: false,
@@ -506,7 +509,10 @@ impl World {
     /// Says whether the worker did anything.
     fn poll(&mut self, worker: usize) -> bool {
         let actions: Vec<_> = self.engines[worker].poll_actions(self.now_ms).collect();
-        let did_anything = !actions.is_empty();
+        let engine = &mut self.engines[worker];
+        let reading = (!self.holds_readings).then(|| engine.poll_time_request()).flatten();
+        reading.into_iter().for_each(|request| engine.handle_time_read(self.now_ms, request));
+        let did_anything = !actions.is_empty() || reading.is_some();
         for action in actions {
             match action {
                 Action::Answer(ticket, Answer::Held(nonce)) if self.confirms => {

@@ -96,6 +96,21 @@ pub(crate) struct Deadlines {
     pub first_alive_ms: Option<u64>,
     /// The latest deadline for which it has deleted a key, or has not stored one.
     pub last_passed_ms: u64,
+    /// It has asked what a timer's delay counts from.
+    pub has_delay: bool,
+    /// The earliest end of the lives and delays that it has counted from the present.
+    first_end_ms: Option<u64>,
+}
+
+impl Deadlines {
+    pub(crate) fn note_end(&mut self, end_ms: u64) {
+        self.first_end_ms = Some(self.first_end_ms.map_or(end_ms, |it| it.min(end_ms)));
+    }
+
+    /// The earliest that would be wrong, if the run's date were too early.
+    pub(crate) fn first_ms(&self) -> Option<u64> {
+        self.first_alive_ms.into_iter().chain(self.first_end_ms).min()
+    }
 }
 
 impl<'a> Transaction<'a> {

@@ -293,6 +293,7 @@ impl Driver {
                 engine.handle_deployed(deployment);
             }
             Input::Report(reply) => drop(reply.send(self.report())),
+            Input::TimeRead(request) => engine.handle_time_read(now_ms, request),
             Input::Uploaded(id, outcome) => engine.handle_uploaded(now_ms, id, &outcome),
             Input::HurryWriteBack(tenure, entry, reply) => {
                 reply.send(engine.hurry_write_back(tenure, entry)).ok();
@@ -364,6 +365,13 @@ impl Driver {
         }
         if shell.queues.observe(&mut self.engine) {
             shell.queue_news.notify_waiters();
+        }
+        if let Some(request) = self.engine.poll_time_request() {
+            let shell = self.shell.clone();
+            self.shell.tasks.spawn(async move {
+                shell.queues.read_time(&shell.host()).await;
+                shell.tell_engine(Input::TimeRead(request));
+            });
         }
         // The engine waits for no intake thread, and its next poll is never far off.
         if let Some(mut quotas) = shell.quotas.try_lock() {

@@ -39,6 +39,9 @@ pub(super) struct Worker {
     /// By the true time.
     pub begun_ms: u64,
     pub renewed_ms: u64,
+    /// When its last reading of the time began, and when the one that is out did.
+    pub read_ms: u64,
+    asked_ms: u64,
     profile: Profile,
     task: Pin<Box<dyn Future<Output = ()>>>,
 }
@@ -61,7 +64,7 @@ impl Worker {
         let process = Rc::new(Process { queues, unix_ms, steady_ms, call, reply });
         let early = Rc::clone(&process);
         let task = Box::pin(async move { early.queues.keep_time(&*early).await });
-        Self { process, tenure: Tenure(0), begun_ms: 0, renewed_ms: 0, profile, task }
+        Self { process, tenure: Tenure(0), begun_ms: 0, renewed_ms: 0, read_ms: 0, asked_ms: 0, profile, task }
     }
 
     pub(super) fn is_live(&self, meta: &Meta) -> bool {
@@ -96,7 +99,14 @@ impl Worker {
     pub(super) fn poll(&mut self, machine: Machine, true_ms: u64) {
         self.process.unix_ms.set(true_ms.saturating_add_signed(machine.wall_error_ms));
         self.process.steady_ms.set(true_ms - machine.lost_ms - super::START_MS);
+        let has_asked = self.process.call.borrow().is_some();
+        if self.process.reply.borrow().is_some() {
+            self.read_ms = self.asked_ms;
+        }
         let _ = self.task.as_mut().poll(&mut Context::from_waker(Waker::noop()));
+        if !has_asked && self.process.call.borrow().is_some() {
+            self.asked_ms = true_ms;
+        }
     }
 }
 

@@ -39,8 +39,6 @@ pub(crate) struct Cluster {
     meta: Meta,
     /// When the store was last out, and for how long.
     outage_ms: [u64; 2],
-    /// For how long a tenure that has outlasted a standstill of its clocks may not know of that.
-    pub(crate) unnoticed_ms: u64,
 }
 
 impl Cluster {
@@ -56,7 +54,6 @@ impl Cluster {
             nodes: (first..first + nodes).collect(),
             meta: Meta::default(),
             outage_ms: [0; 2],
-            unnoticed_ms: SETTLING_MS,
         }
     }
 
@@ -199,9 +196,12 @@ impl Cluster {
         };
         let can_commit =
             self.is_running(index) && self.node_clocks_ms().is_some() && worker.is_live(&self.meta);
+        // A run near a deadline waits for a reading. That shows a standstill at once, unless the
+        // store stood still too, and has yet to hear another machine.
         let is_excused = machine.is_frozen
             && worker.begun_ms < machine.paused_until_ms
-            && self.true_ms < machine.paused_until_ms + self.unnoticed_ms;
+            && self.true_ms < machine.paused_until_ms + SETTLING_MS
+            && (worker.read_ms < machine.paused_until_ms || self.nodes.iter().all(|it| *it == index));
         let (true_ms, machines, nodes) = (self.true_ms, &self.machines, &self.nodes);
         require!(
             is_excused || !can_commit,
@@ -487,14 +487,5 @@ mod tests {
             cluster.run_for(2 * CALM_MS)?;
         }
         Ok(())
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue")]
-    fn a_tenure_that_outlasts_a_standstill_of_its_clocks_knows_of_that_at_once() {
-        for seed in 0..300 {
-            let cluster = Cluster { unnoticed_ms: 0, ..Cluster::new(seed) };
-            cluster.run().unwrap_or_else(|broken| panic!("known issue: {broken}"));
-        }
     }
 }

@@ -153,6 +153,7 @@ impl World {
                 }
                 Input::LeaderEpoch(shard, epoch) => process.store.handle_epoch(shard, epoch),
                 Input::Uploaded(id, outcome) => engine.handle_uploaded(now_ms, id, &outcome),
+                Input::TimeRead(request) => engine.handle_time_read(now_ms, request),
                 Input::Executed(executed) => engine.handle_executed(now_ms, executed),
             }
         }
@@ -164,6 +165,11 @@ impl World {
         let actions: Vec<Action> = engine.poll_actions(now_ms).collect();
         let timeout_us = now_us + engine.poll_timeout().saturating_sub(now_ms).max(1) * MS;
         let uploads: Vec<_> = std::iter::from_fn(|| engine.poll_upload()).collect();
+        // No clock stands still here, so all that matters of a reading is how long it takes.
+        if let Some(request) = engine.poll_time_request() {
+            let read_us = now_us + self.dice.magnitude(100..=20 * MS);
+            self.agenda.at(read_us, Event::Input(index, Input::TimeRead(request)));
+        }
         uploads.into_iter().for_each(|upload| self.begin_upload(index, upload));
         self.poll_by(index, timeout_us);
         actions.into_iter().try_for_each(|action| self.perform(index, action))?;

@@ -1,0 +1,94 @@
+//! A machine is paused with its clocks, for too short a time to end its tenure.
+
+use leaseflow_protocol::expiry::StoreTime;
+use leaseflow_protocol::request::{Answer, Code, Operation};
+
+use super::packet::Kind;
+use super::workflows::{HOLD_MS, TTL_MS};
+use super::world::World;
+use super::{A, B};
+use crate::Ticket;
+
+const START_MS: u64 = 1 << 40;
+const PAUSE_MS: u64 = 1500;
+
+impl World {
+    /// No reading comes until the script says so.
+    fn believing(now_ms: u64) -> Self {
+        let mut world = Self::new();
+        (world.store_time, world.holds_readings) = (StoreTime::at(now_ms), true);
+        world
+    }
+
+    fn take(&mut self, worker: usize, workflow: &str, now_ms: u64) -> Ticket {
+        let run = Operation::Run { workflow: workflow.into(), arguments: r#"["x"]"#.into(), id: None };
+        let ticket = self.submit_at(worker, run, now_ms, 10_000);
+        self.wait(20);
+        ticket
+    }
+
+    fn read_time(&mut self, true_ms: u64) {
+        (self.store_time, self.holds_readings) = (StoreTime::at(true_ms), false);
+        self.wait(100);
+        self.holds_readings = true;
+    }
+}
+
+#[test]
+fn a_tenure_that_outlasts_a_standstill_of_its_clocks_knows_of_that_at_once() {
+    for workflow in ["hold", "remind"] {
+        let mut world = World::believing(START_MS);
+        let ticket = world.take(A, workflow, START_MS);
+        world.read_time(START_MS + PAUSE_MS);
+        assert_eq!(world.result(ticket), [START_MS + PAUSE_MS + HOLD_MS], "{workflow}");
+    }
+}
+
+#[test]
+fn nor_does_such_a_tenure_show_a_key_that_expired_in_the_standstill() {
+    let (mut world, deadline_ms) = (World::believing(START_MS), START_MS + HOLD_MS);
+    world.take(A, "hold", START_MS);
+    world.read_time(START_MS);
+    world.store_time = StoreTime::at(deadline_ms - 1000);
+    let ticket = world.take(A, "read_and_tell_time", deadline_ms - 1000);
+    world.read_time(deadline_ms + 500);
+    assert_eq!(world.result(ticket), [0, deadline_ms + 500]);
+}
+
+#[test]
+fn a_reading_that_began_before_a_request_came_does_not_serve_it() {
+    let mut world = World::believing(START_MS);
+    let first = world.take(A, "hold", START_MS);
+    let early = world.engine(A).poll_time_request().unwrap();
+    let second = world.take(A, "hold", START_MS);
+    let now_ms = world.now_ms;
+    world.engine(A).handle_time_read(now_ms, early);
+    world.wait(20);
+    assert_eq!((world.result(first), world.answer(second)), (vec![START_MS + HOLD_MS], None));
+    world.read_time(START_MS + PAUSE_MS);
+    assert_eq!(world.result(second), [START_MS + PAUSE_MS + HOLD_MS]);
+}
+
+#[test]
+fn a_request_that_such_a_tenure_forwards_is_dated_anew() {
+    let mut world = World::believing(START_MS);
+    (0..20).for_each(|_| drop(world.run(A, "add", &["x"])));
+    world.hold(A, Kind::Forward);
+    let ticket = world.take(B, "hold", START_MS);
+    world.store_time = StoreTime::at(START_MS + PAUSE_MS);
+    world.release(A, Kind::Forward);
+    world.read_time(START_MS + PAUSE_MS);
+    assert_eq!(world.result(ticket), [START_MS + PAUSE_MS + HOLD_MS]);
+}
+
+#[test]
+fn only_runs_with_near_deadlines_wait_for_the_time_and_they_keep_no_key() {
+    let mut world = World::believing(START_MS);
+    let waiting = world.take(A, "hold", START_MS);
+    let plain = world.take(B, "add", START_MS);
+    let lasting = world.take(A, "lend", START_MS);
+    world.wait(100);
+    assert_eq!([world.result(plain), world.result(lasting)], [[1], [START_MS + TTL_MS]]);
+    world.wait(10_000);
+    assert!(matches!(world.answer(waiting), Some(Answer::Refused(it)) if it.code == Code::Timeout));
+}
