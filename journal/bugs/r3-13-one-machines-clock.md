@@ -17,6 +17,8 @@
 
 Two workers on the wrong machine also outvoted one on another, since the median was over workers. It is now over hosts.
 
+At first a worker forgot its last bounds when it was told that the time was unknown. The simulation then cut a life short: a store that was 8 s slow stalled for 8 s, and a request that had waited out the stall agreed with it. The worker now keeps those bounds for its next reading, and a time from before the break counts only toward the lower bound.
+
 The systemd units are ordered after `time-sync.target`.
 
 **Left.** Hosts are told apart by their workers' addresses, so containers on one machine count as several. A cluster whose workers have all been on one host for ten minutes believes that host, if the store agrees.

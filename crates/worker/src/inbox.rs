@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use leaseflow_engine::{
-    Call, Cutoff, Envelope, Executed, Gauges, Stats, Submission, TimeRequest, UploadId, UploadOutcome,
+    Call, Cutoff, Envelope, Executed, Gauges, Stats, Submission, TimeRequest, UploadId,
+    UploadOutcome,
 };
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::admin::HotKey;

@@ -1,6 +1,6 @@
 //! One worker: its machine, its settings, and the process that runs on it.
 
-use leaseflow_engine::{TimeRequest, Config, Engine, Envelope, Executed, UploadId, UploadOutcome};
+use leaseflow_engine::{Config, Engine, Envelope, Executed, TimeRequest, UploadId, UploadOutcome};
 use leaseflow_machines::LeaderEpoch;
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::membership::Profile;

@@ -32,6 +32,8 @@ pub(super) fn lone_clock() -> Problem {
 #[derive(Default)]
 struct State {
     reading: Option<Reading>,
+    /// The last that was known, which the next such must not contradict lightly.
+    known: Option<Reading>,
     witness: Witness,
     /// The latest that this worker has had.
     tenure: Option<Tenure>,
@@ -72,6 +74,7 @@ impl Clock {
         state.version = state.version.max(version);
         if tenure > state.tenure {
             (state.tenure, state.reading) = (tenure, None);
+            state.known = None;
             self.offset_ms.store(0, Ordering::Relaxed);
         }
     }
@@ -153,15 +156,17 @@ impl Clock {
         let clocks = match reply.filter(|_| state.tenure == tenure) {
             Some(Reply::Clocks(clocks)) => clocks,
             Some(Reply::LoneClock { uptime_ms }) => {
-                return Ok(self.forget_time(state, Reading::unknown(uptime_ms, (now, round_trip_ms))));
+                return Ok(
+                    self.forget_time(state, Reading::unknown(uptime_ms, (now, round_trip_ms)))
+                );
             }
             _ => return Err(unread()),
         };
         state.uptime_ms = state.uptime_ms.max(clocks.uptime_ms);
         state.witness.hear(store_ms(clocks, round_trip_ms), now);
         let own_ms = state.witness.time_ms(now);
-        let last = state.reading.filter(|it| it.is_known);
-        let reading = Reading::new(clocks, own_ms, (now, round_trip_ms), last);
+        let reading = Reading::new(clocks, own_ms, (now, round_trip_ms), state.known);
+        state.known = Some(reading);
         state.witness.corroborate(tenure.is_some() && reading.bears_out(own_ms), now);
         // Unless the store's clock has leapt, a bound falls far only when a new worker refutes it.
         let stands = |it: &u64| clocks.is_disputed || *it <= reading.earliest_ms + LEAD_MS_MAX;

@@ -90,7 +90,9 @@ fn a_run_that_finds_a_deadline_passed_has_a_tx_now_that_says_so() {
     world.store_time = StoreTime::between(DEADLINE_MS, DEADLINE_MS + DAY_MS);
     world.lag = ClockLag::between(START_MS, DEADLINE_MS);
     let until = format!(r#"["y","{DEADLINE_MS}"]"#);
-    for (workflow, arguments) in [("read_and_tell_time", r#"["x"]"#), ("lend_until_undeclared", &until)] {
+    for (workflow, arguments) in
+        [("read_and_tell_time", r#"["x"]"#), ("lend_until_undeclared", &until)]
+    {
         let (workflow, arguments) = (workflow.into(), arguments.to_owned().into());
         let run = Operation::Run { workflow, arguments, id: None };
         let ticket = world.submit_at(A, run, START_MS, 10_000);
@@ -295,7 +297,8 @@ fn a_tenure_begins_with_a_cutoff() {
         world.wait(10);
     }
     world.hold(A, Kind::Claim);
-    let (ticket, taken_ms) = (world.submit_at(A, on_x("add"), DEADLINE_MS - 1, 10_000), world.now_ms);
+    let (ticket, taken_ms) =
+        (world.submit_at(A, on_x("add"), DEADLINE_MS - 1, 10_000), world.now_ms);
     world.wait(1000);
     world.store_time = StoreTime::at(DEADLINE_MS + 50 + world.now_ms - taken_ms);
     world.release(A, Kind::Claim);

@@ -21,7 +21,8 @@ impl World {
     }
 
     fn take(&mut self, worker: usize, workflow: &str, now_ms: u64) -> Ticket {
-        let run = Operation::Run { workflow: workflow.into(), arguments: r#"["x"]"#.into(), id: None };
+        let run =
+            Operation::Run { workflow: workflow.into(), arguments: r#"["x"]"#.into(), id: None };
         let ticket = self.submit_at(worker, run, now_ms, 10_000);
         self.wait(20);
         ticket

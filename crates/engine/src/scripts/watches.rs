@@ -6,7 +6,6 @@ use leaseflow_protocol::expiry::StoreTime;
 use leaseflow_protocol::request::{Answer, Code, Mode, Operation, Outcome};
 
 use super::packet::Kind;
-use super::workflows::TTL_MS;
 use super::world::World;
 use super::{A, B, C, FAILOVER_MS};
 use crate::{Counter, Ticket};
@@ -191,12 +190,13 @@ fn a_watched_range_sees_an_entry_come() {
 fn a_watch_wakes_at_a_deadline() {
     let mut world = World::new();
     let deadline_ms = world.run(B, "lend", &["x"])[0];
-    world.store_time = StoreTime::at(2 * TTL_MS);
+    world.store_time = StoreTime::at(deadline_ms - 1000);
     let first = world.poll_query(A, "read_query", &["x"], "");
     let watch = watch_of("read_query", &["x"], &world.told(first).1);
     let ticket = world.submit_at(A, watch, deadline_ms - 1000, WAIT_MS);
     world.wait(990);
     assert_eq!(world.answer(ticket), None);
+    world.store_time = StoreTime::at(deadline_ms);
     world.wait(20);
     assert_eq!(world.told(ticket).0, [0]);
 }

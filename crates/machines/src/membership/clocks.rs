@@ -97,12 +97,18 @@ impl Membership {
     pub(crate) fn testify(&mut self, given: Option<(Tenure, u64, u64)>, basis: Basis) -> Reply {
         let clocks = self.exchange_clocks(given, basis);
         match basis {
-            Basis::OwnClock if self.hosts.is_lone() => Reply::LoneClock { uptime_ms: clocks.uptime_ms },
+            Basis::OwnClock if self.hosts.is_lone() => {
+                Reply::LoneClock { uptime_ms: clocks.uptime_ms }
+            }
             _ => Reply::Clocks(clocks),
         }
     }
 
-    pub(crate) fn exchange_clocks(&mut self, given: Option<(Tenure, u64, u64)>, basis: Basis) -> Clocks {
+    pub(crate) fn exchange_clocks(
+        &mut self,
+        given: Option<(Tenure, u64, u64)>,
+        basis: Basis,
+    ) -> Clocks {
         let (wall_ms, clock_ms) = (self.last_wall_ms, self.clock_ms);
         if let Some((tenure, unix_ms, uptime_ms)) = given {
             self.lease_clock.lead_ms += uptime_ms.saturating_sub(self.lease_clock_ms());
@@ -122,7 +128,8 @@ impl Membership {
                 || self.members.get(&it.tenure).is_some_and(|state| state.is_live())
         };
         // The others may have missed an outage, so they can only hold the lower bound back.
-        let current = self.medians(self.testimonies.iter().filter(is_current));
+        let is_heard = |it: &&Testimony| !self.hosts.is_unheard(host_of(&it.peer_address));
+        let current = self.medians(self.testimonies.iter().filter(is_current).filter(is_heard));
         let both = current.zip(self.medians(self.testimonies.iter()));
         // An election looks like a short leap, and gives no say to a clock that was further off.
         let errors_ms = self.testimonies.iter().map(|it| it.unix_ms.abs_diff(it.store_ms));
@@ -164,7 +171,8 @@ impl Membership {
         }
         let (host, clock_ms) = (host_of(&state.member.profile.peer_address), self.clock_ms);
         let heard_since = self.testimonies.iter().skip_while(|it| it.tenure != tenure);
-        if let Some(other) = heard_since.map(|it| host_of(&it.peer_address)).find(|it| *it != host) {
+        if let Some(other) = heard_since.map(|it| host_of(&it.peer_address)).find(|it| *it != host)
+        {
             self.hosts.pair([host, other], clock_ms);
         }
         let awaited = self.hosts.awaited().to_vec();

@@ -91,6 +91,11 @@ impl Hosts {
         self.doubt.is_some()
     }
 
+    /// Whether all that its workers have said is from before the break.
+    pub(super) fn is_unheard(&self, host: &str) -> bool {
+        self.doubt.as_ref().is_some_and(|doubt| !doubt.heard.contains_key(host))
+    }
+
     /// Whether the time rests on one host's clock.
     pub(super) fn is_lone(&self) -> bool {
         self.doubt.as_ref().is_some_and(|doubt| doubt.heard.len() < 2)

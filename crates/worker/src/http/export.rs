@@ -84,8 +84,7 @@ async fn export_share(
     prefix: String,
     expired: Expired,
 ) -> Result<Response, Failure> {
-    let now_ms =
-        call.ask(call.shell.queues.settle(&call.shell.host(), expired)).await?;
+    let now_ms = call.ask(call.shell.queues.settle(&call.shell.host(), expired)).await?;
     let parse = |name: &str| {
         let numbers: Option<Vec<u64>> = name.split('.').map(|it| it.parse().ok()).collect();
         let [nonce, epoch, now_ms] = numbers?.try_into().ok()?;
@@ -128,7 +127,11 @@ fn export_of(
 }
 
 /// Waits for the time to be `settled` only if a key turns on that.
-async fn unexpired(mut page: Pairs, expired: Expired, settled: impl Future<Output = Result<u64, Problem>>) -> Result<Pairs, Problem> {
+async fn unexpired(
+    mut page: Pairs,
+    expired: Expired,
+    settled: impl Future<Output = Result<u64, Problem>>,
+) -> Result<Pairs, Problem> {
     page.retain(|(_, value)| is_unexpired(value, expired.through_ms));
     if let Some(pending_ms) = expired.pending_ms
         && !page.iter().all(|(_, value)| is_unexpired(value, pending_ms))

@@ -224,7 +224,13 @@ async fn timers_go_on_if_the_worker_that_set_them_dies_while_a_shard_is_lost() {
     let survivor = start(Arc::new(Failing(store.clone(), is_lost))).await;
     // With no clock it runs no timer itself.
     let fails = move |it: &Request| {
-        is_lost(it) || matches!(it, Request::Meta(MetaRequest::Clock | MetaRequest::Clocks(_) | MetaRequest::Testify(..)))
+        is_lost(it)
+            || matches!(
+                it,
+                Request::Meta(
+                    MetaRequest::Clock | MetaRequest::Clocks(_) | MetaRequest::Testify(..)
+                )
+            )
     };
     let victim = Node::start(config("victim"), Arc::new(Failing(store.clone(), fails))).await;
     victim.worker.ready().await;

@@ -64,7 +64,16 @@ impl Worker {
         let process = Rc::new(Process { queues, unix_ms, steady_ms, call, reply });
         let early = Rc::clone(&process);
         let task = Box::pin(async move { early.queues.keep_time(&*early).await });
-        Self { process, tenure: Tenure(0), begun_ms: 0, renewed_ms: 0, read_ms: 0, asked_ms: 0, profile, task }
+        Self {
+            process,
+            tenure: Tenure(0),
+            begun_ms: 0,
+            renewed_ms: 0,
+            read_ms: 0,
+            asked_ms: 0,
+            profile,
+            task,
+        }
     }
 
     pub(super) fn is_live(&self, meta: &Meta) -> bool {

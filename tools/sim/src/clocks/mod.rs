@@ -201,7 +201,8 @@ impl Cluster {
         let is_excused = machine.is_frozen
             && worker.begun_ms < machine.paused_until_ms
             && self.true_ms < machine.paused_until_ms + SETTLING_MS
-            && (worker.read_ms < machine.paused_until_ms || self.nodes.iter().all(|it| *it == index));
+            && (worker.read_ms < machine.paused_until_ms
+                || self.nodes.iter().all(|it| *it == index));
         let (true_ms, machines, nodes) = (self.true_ms, &self.machines, &self.nodes);
         require!(
             is_excused || !can_commit,
@@ -399,7 +400,8 @@ mod tests {
         cluster.machines[0].wall_error_ms = -5000;
         let (incarnation, traces) = (Incarnation(2), Traces::default());
         cluster.meta.apply(MetaRequest::BeginSuccession { incarnation, traces }, cluster.true_ms);
-        let Reply::Succession(Some(begun)) = cluster.meta.apply(MetaRequest::Succession, cluster.true_ms)
+        let Reply::Succession(Some(begun)) =
+            cluster.meta.apply(MetaRequest::Succession, cluster.true_ms)
         else {
             panic!("it has just begun");
         };
