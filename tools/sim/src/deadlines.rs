@@ -46,9 +46,10 @@ impl Clocks {
     }
 
     /// How a worker really finds these is simulated in `clocks`. A worker whose own clock is slow
-    /// is outvoted, so it holds the lower bound no further back than the true time.
+    /// is outvoted, so it holds the lower bound back no further than a clock that agrees could.
     pub(crate) fn bounds(&self) -> StoreTime {
-        StoreTime::between(self.store_ms.min(self.worker_ms.max(self.true_ms)), self.store_ms)
+        let workers_ms = self.worker_ms.max(self.true_ms.saturating_sub(TOLERANCE_MS));
+        StoreTime::between(self.store_ms.min(workers_ms), self.store_ms)
     }
 }
 
