@@ -187,12 +187,16 @@ pub struct View {
     /// Some id may be stored under a name with [quotes](crate::id::quoted), by an early release.
     #[serde(default, skip_serializing_if = "crate::is_default")]
     pub has_quoted_ids: bool,
-    /// The time is unknown until a worker on one of these hosts is heard, or on any second host.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub awaited_clocks: Vec<String>,
+    /// Set while the time is unknown, since it rests on one host's clock.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub awaited_clocks: Option<Box<AwaitedClocks>>,
 }
 
 crate::self_describing!(View);
+
+/// The hosts that had workers before a restart, and have not been heard since. Any second host will do.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AwaitedClocks(pub Vec<String>);
 
 impl View {
     /// Whether nothing may run, because a restore has not ended, or a standby was promoted.

@@ -135,14 +135,12 @@ fn problems(workers: &[WorkerHealth], stores: &[StoreHealth]) -> Vec<String> {
 }
 
 fn awaited_clocks(view: &View) -> Option<String> {
-    let hosts = printable(&view.awaited_clocks.join(" or "));
-    (!hosts.is_empty()).then(|| {
-        format!(
-            "the time rests on one machine's clock, so timers and keys with deadlines wait for a \
-             worker on {hosts}; if none will return, check the clock and restart a worker with \
-             --trust-clock"
-        )
-    })
+    let hosts = printable(&view.awaited_clocks.as_ref()?.0.join(" or "));
+    Some(format!(
+        "the time rests on one machine's clock, so timers and keys with deadlines wait for a \
+         worker on {hosts}; if none will return, check the clock and restart a worker with \
+         --trust-clock"
+    ))
 }
 
 /// Why the cluster's archive is not getting on, or the cluster as a standby.

@@ -23,7 +23,8 @@ use std::mem;
 
 use leaseflow_protocol::load::Load;
 use leaseflow_protocol::membership::{
-    Changes, DeploymentId, ExpiryReason, Member, Profile, Renewal, SnapshotStatus, Stall, View,
+    AwaitedClocks, Changes, DeploymentId, ExpiryReason, Member, Profile, Renewal, SnapshotStatus,
+    Stall, View,
 };
 use leaseflow_protocol::store::{Numbers, Succession};
 use leaseflow_protocol::version::ClusterVersion;
@@ -132,6 +133,7 @@ impl Membership {
     pub(crate) fn view_since(&self, revision: u64, tokens_revision: u64) -> View {
         let changed = self.members.values().filter(|state| state.changed_in > revision);
         let (snapshot, is_snapshot_open) = self.snapshots.latest();
+        let awaited = self.hosts.awaited();
         View {
             revision: self.revision,
             members: changed.map(|state| state.member.clone()).collect(),
@@ -154,7 +156,8 @@ impl Membership {
             version: self.version,
             version_floor: self.version_floor,
             expired_before_ms: self.expiry.before_ms,
-            awaited_clocks: self.hosts.awaited().to_vec(),
+            awaited_clocks: (!awaited.is_empty())
+                .then(|| Box::new(AwaitedClocks(awaited.to_vec()))),
             full_node: self.full_disks.node.clone(),
             is_reserve_spent: self.full_disks.spent_ms.is_some(),
         }

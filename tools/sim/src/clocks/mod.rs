@@ -381,13 +381,13 @@ mod tests {
         fn check_is_unknown(&mut self) -> Checked {
             self.run_for(2 * CALM_MS)?;
             assert_eq!(self.opinion(0), (None, [None; 2]));
-            assert_eq!(self.meta.view().awaited_clocks, ["1"]);
+            assert_eq!(self.meta.view().awaited_clocks.unwrap().0, ["1"]);
             Ok(())
         }
 
         fn check_is_known(&mut self) -> Checked {
             self.run_for(CALM_MS)?;
-            assert!(self.meta.view().awaited_clocks.is_empty());
+            assert!(self.meta.view().awaited_clocks.is_none());
             self.check_certainty(0)
         }
     }

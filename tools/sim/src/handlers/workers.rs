@@ -160,6 +160,12 @@ impl World {
         if self.poll_tasks(index, now_ms, unix_ms)? {
             self.poll_by(index, now_us + MS);
         }
+        self.act(index, now_ms)
+    }
+
+    /// Polls the engine, and does what it asks.
+    fn act(&mut self, index: usize, now_ms: u64) -> Checked {
+        let now_us = self.now_us();
         let (engine, _) = self.workers[index].engine_and_tasks();
         engine.set_clock_us(now_us as u32);
         let actions: Vec<Action> = engine.poll_actions(now_ms).collect();
