@@ -11,6 +11,7 @@ use leaseflow_protocol::{Key, Value};
 
 pub(super) const TTL_MS: u64 = 3_600_000;
 pub(super) const HOLD_MS: u64 = 5000;
+const TIMED: [&str; 5] = ["read_and_tell_time", "lend_until_undeclared", "hold", "remind", "start"];
 
 pub(super) struct Workflows {
     pub are_deployed: bool,
@@ -59,25 +60,7 @@ impl Runner for Workflows {
                 transaction.prove(&keys[0], 2, 1);
                 sums.map(|sums| sums[1..].to_vec())
             }
-            "read_and_tell_time" => {
-                read(transaction, &keys[0]).map(|count| vec![count, invocation.now_unix_ms])
-            }
-            "lend_until_undeclared" => {
-                let deadline = Deadline::At { unix_ms: keys[1].parse().unwrap() };
-                let lent = transaction.set_expiring(&keys[0], "1".into(), deadline);
-                lent.and_then(|()| read(transaction, &keys[0]))
-                    .map(|count| vec![count, invocation.now_unix_ms])
-            }
-            "hold" => {
-                let deadline = Deadline::After { ttl_ms: HOLD_MS };
-                let held = transaction.set_expiring(&keys[0], "1".into(), deadline);
-                held.and_then(|()| transaction.expires_at(&keys[0])).map(Vec::from_iter)
-            }
-            "remind" => transaction.start_ms(0).and_then(|start_ms| {
-                let at_ms = start_ms + HOLD_MS;
-                schedule(transaction, &["add".into(), at_ms.to_string(), String::new()])?;
-                Ok(vec![at_ms])
-            }),
+            name if TIMED.contains(&name) => go_by_the_time(transaction, invocation, &keys),
             "chase" => chase(transaction, &keys[0]).map(|link| vec![link]),
             "read" | "read_query" | "read_undeclared" => {
                 keys.iter().map(|key| read(transaction, key)).collect()
@@ -107,7 +90,6 @@ impl Runner for Workflows {
                 sorted(transaction, invocation.workflow, &keys)
             }
             "walk_undeclared" => walk(transaction, &keys).map(|count| vec![count]),
-            "start" => transaction.start_ms(0).map(|start_ms| vec![start_ms]),
             "lend" => lend(transaction, &keys[0]).map(Vec::from_iter),
             "add_and_abort" => return add_and_abort(transaction, &keys[0]),
             "boast" => Ok(vec![u64::MAX; VALUE_BYTES_CEILING / 21]),
@@ -128,6 +110,35 @@ impl Runner for Workflows {
                 result: serde_json::to_vec(&counts).unwrap().into(),
             })
         })
+    }
+}
+
+fn go_by_the_time(
+    transaction: &mut dyn Transaction,
+    invocation: Invocation<'_>,
+    keys: &[String],
+) -> Result<Vec<u64>, Stop> {
+    match invocation.workflow {
+        "read_and_tell_time" => {
+            read(transaction, &keys[0]).map(|count| vec![count, invocation.now_unix_ms])
+        }
+        "lend_until_undeclared" => {
+            let deadline = Deadline::At { unix_ms: keys[1].parse().unwrap() };
+            let lent = transaction.set_expiring(&keys[0], "1".into(), deadline);
+            lent.and_then(|()| read(transaction, &keys[0]))
+                .map(|count| vec![count, invocation.now_unix_ms])
+        }
+        "hold" => {
+            let deadline = Deadline::After { ttl_ms: HOLD_MS };
+            let held = transaction.set_expiring(&keys[0], "1".into(), deadline);
+            held.and_then(|()| transaction.expires_at(&keys[0])).map(Vec::from_iter)
+        }
+        "remind" => transaction.start_ms(0).and_then(|start_ms| {
+            let at_ms = start_ms + HOLD_MS;
+            schedule(transaction, &["add".into(), at_ms.to_string(), String::new()])?;
+            Ok(vec![at_ms])
+        }),
+        _ => transaction.start_ms(0).map(|start_ms| vec![start_ms]),
     }
 }
 
