@@ -68,7 +68,7 @@ impl Clock {
         self.state.lock().expect("a panic stops the process")
     }
 
-    /// Hears of this worker's tenure. A new one has no reading.
+    /// Hears of the cluster's version, and of this worker's tenure. A new one has no reading.
     pub(super) fn follow(&self, tenure: Option<Tenure>, version: ClusterVersion) {
         let mut state = self.state();
         state.version = state.version.max(version);

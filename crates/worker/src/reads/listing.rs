@@ -77,8 +77,7 @@ async fn unless_any_expires(
     times_ms: RangeInclusive<u64>,
 ) -> Result<Option<KeyPage>, Problem> {
     let mut page = list(shell, listing, reverse, *times_ms.start()).await?;
-    let later =
-        BTreeSet::from_iter(list(shell, listing, reverse, *times_ms.end()).await?.keys);
+    let later = BTreeSet::from_iter(list(shell, listing, reverse, *times_ms.end()).await?.keys);
     // A write between the two reads also makes them differ, so only a record can tell.
     let missing = Vec::from_iter(page.keys.iter().filter(|it| !later.contains(*it)).cloned());
     for names in missing.chunks(READ_KEYS_MAX) {

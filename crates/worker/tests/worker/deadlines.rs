@@ -10,6 +10,7 @@ use leaseflow_protocol::load::{LoadStep, LoadWrites};
 use leaseflow_protocol::store::{
     JournalRequest, Layout, MetaRequest, PendingReply, RecordRequest, Request, Store,
 };
+use leaseflow_worker::Config;
 use reqwest::Method;
 use serde_json::json;
 use tokio::sync::watch;
@@ -270,4 +271,33 @@ async fn a_restore_keeps_a_key_whose_deadline_is_behind_the_horizon() {
     let end = LoadStep::End { source: "backup".into(), tenures: 0, tokens: Vec::new() };
     node.client.take_load_step(&end).await.unwrap();
     assert_eq!(node.client.keys("", "").await.unwrap().keys, ["hold"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_worker_that_restarts_alone_waits_for_another_host_or_an_operator() {
+    let store = TestStore::new();
+    let first = Timely::on(&store).start("first").await;
+    let elsewhere = Config { peer_listen: "127.0.0.2:0".parse().unwrap(), ..config("second") };
+    let second = Node::start(elsewhere, Arc::new(Timely::on(&store))).await;
+    second.worker.ready().await;
+    // Each of these has its worker give its time.
+    for node in [&first, &second, &first] {
+        lend(node, "hold", HOUR_MS).await;
+        assert!(shows_hold(node, "/v1/keys").await);
+    }
+    second.worker.shutdown().await;
+    first.worker.shutdown().await;
+
+    let alone = Timely::on(&store).start("first").await;
+    for path in ["/v1/keys/hold", "/v1/keys"] {
+        assert_eq!(alone.get(path).await.json()["code"], "unavailable", "{path}");
+    }
+    let awaited = async || alone.get("/v1/status").await.json()["view"]["awaited_clocks"].clone();
+    eventually(async || awaited().await == json!(["127.0.0.2"])).await;
+    alone.worker.shutdown().await;
+
+    let trusting = Config { trust_clock: true, ..config("first") };
+    let trusted = Node::start(trusting, Arc::new(Timely::on(&store))).await;
+    trusted.worker.ready().await;
+    assert!(shows_hold(&trusted, "/v1/keys").await);
 }
