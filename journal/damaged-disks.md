@@ -7,7 +7,7 @@ taken for the other kind. An hour harms about ten files, so we looked for more s
 
 ## The search
 
-[A test](../crates/store/src/storage/folder/sabotage.rs) builds a real folder, with log files that have been
+[A test](../crates/store-node/src/folder/sabotage.rs) builds a real folder, with log files that have been
 rotated, rewritten and recycled, and a table of several runs. Then it removes, cuts, flips, zeroes and
 lengthens each file in turn. The node must start by its second try, and read only what it once had.
 

@@ -54,7 +54,7 @@ Over plain HTTP, an eighth of the intake thread went on asking the kernel for it
 The first full minute at 200,000 held a p99 of 6 or 7 ms for most of its seconds, and collapsed in the last ten. A node's tables grow at one pace, so all nine reached 16 runs at once, and the store went
 from 8 cores to 14. The host was taking some too. At 300,000 on a quiet host, p99 went from 12 ms to 50 or 100 in the same way.
 
-Putting the merges' threads in the idle class did nothing: 17.4 ms against 18.3, within one run. So now a node [does one lesser merge at a time](../crates/store/src/storage/table/compaction.rs),
+Putting the merges' threads in the idle class did nothing: 17.4 ms against 18.3, within one run. So now a node [does one lesser merge at a time](../crates/store-node/src/table/compaction.rs),
 unless one has waited 20 s. The store then peaks at 11 cores, and a second's p99 at about 12 ms. This spreads the work and does not lessen it, so **a minute's run holds less of it than before**.
 Over ten minutes on large tables, merges took [35 µs a settle](store-memory.md#ten-minutes-on-large-tables), where a minute has under 10.
 

@@ -29,7 +29,7 @@ Reading it for this found three ways to lose writes that no panic announces.
 - A file that it **cannot `stat` is left out** of the log.
 - A failed sync is a panic, **also in its destructor**, which aborts the process.
 
-So it is given [a file system that stops](../crates/store/src/storage/log/fail_stop.rs) at its first failure, and we
+So it is given [a file system that stops](../crates/store-node/src/log/fail_stop.rs) at its first failure, and we
 ask that, rather than raft-engine, what happened. RocksDB needed less: it may report a shortage inside a `Corruption`, so
 the system's own words are looked for first.
 
@@ -42,10 +42,10 @@ port, so idle connections hold at most a third of the descriptors and keep nobod
 
 ## The tests
 
-They [replace the C library's file functions](../crates/store/src/storage/folder/inject.rs), so RocksDB, raft-engine and our own code all fail
-in the same way. [One](../crates/store/src/storage/folder/shortages.rs) fails each operation of a short life in turn, once or for good.
-[Another](../crates/store/tests/shortages.rs) fails each kind under three nodes at once, as they serve and as they start; it aborted the old
-code. [A third](../crates/store/tests/descriptors.rs) floods both ports, which locked real callers out, and then really runs out.
+They [replace the C library's file functions](../crates/store-node/src/folder/inject.rs), so RocksDB, raft-engine and our own code all fail
+in the same way. [One](../crates/store-node/src/folder/shortages.rs) fails each operation of a short life in turn, once or for good.
+[Another](../crates/store-node/tests/shortages.rs) fails each kind under three nodes at once, as they serve and as they start; it aborted the old
+code. [A third](../crates/store-node/tests/descriptors.rs) floods both ports, which locked real callers out, and then really runs out.
 
 ## Known limits
 

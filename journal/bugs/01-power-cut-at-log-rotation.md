@@ -19,9 +19,9 @@ A node that waits because most replicas are empty now names the folders that it 
 
 ## Test
 
-In `crates/store/src/storage/folder/power_cuts.rs`, `a_log_file_is_written_over_only_once_its_new_name_is_durable` failed with
+In `crates/store-node/src/folder/power_cuts.rs`, `a_log_file_is_written_over_only_once_its_new_name_is_durable` failed with
 "may get its old name back", and `every_folder_that_leads_to_a_new_log_is_synced` failed at `log/journals`.
-`nodes_that_wait_point_to_the_data_that_they_set_aside` in `crates/store/tests/store/disks.rs` failed on advice that named no folder.
+`nodes_that_wait_point_to_the_data_that_they_set_aside` in `crates/store-node/tests/store/disks.rs` failed on advice that named no folder.
 
 ## Cost
 

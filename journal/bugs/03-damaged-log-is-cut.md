@@ -39,12 +39,12 @@ file's earlier use: 37 s for one file, after any crash of a quiet store. It now 
 
 ## Test
 
-In `crates/store/src/storage/folder/log_faults.rs`, `a_flipped_bit_in_an_appended_batch_is_never_taken_for_a_torn_end` and
+In `crates/store-node/src/folder/log_faults.rs`, `a_flipped_bit_in_an_appended_batch_is_never_taken_for_a_torn_end` and
 `a_flipped_bit_in_a_rewritten_batch_…` flip four places in every batch. They and `a_sound_batch_shows_that_a_broken_one_before_it_was_not_torn`
 failed without the fix. `a_torn_write_is_not_damage` guards against false alarms.
 `the_only_replica_acknowledges_nothing_until_its_extents_are_durable` in `power_cuts.rs` failed without that last sync.
 `the_batches_of_a_files_earlier_use_are_checked_once` in `log_format.rs` covers the search, and `the_only_replica_is_never_set_aside`
-in `crates/store/tests/store/disks.rs` failed on the identity.
+in `crates/store-node/tests/store/disks.rs` failed on the identity.
 
 In `lost_extents.rs`, `a_damaged_last_batch_is_not_cut_when_the_extents_are_lost_or_damaged` and the two after it failed with "it lost a commit", and
 `the_extents_keep_their_length` with 20 bytes for 19. `no_power_cut_leaves_extents_that_are_not_believed_nor_does_a_second` guards against false alarms,

@@ -16,7 +16,7 @@ A table that was ever in use is deleted at its close only if a later one has bee
 
 ## Test
 
-In `crates/store/src/storage/folder/only_copy.rs`, `a_table_that_has_lost_its_mark_is_left_as_it_is` and
+In `crates/store-node/src/folder/only_copy.rs`, `a_table_that_has_lost_its_mark_is_left_as_it_is` and
 `opening_a_table_deletes_no_other` both failed without the fix, on a folder that was gone.
 
 ## Cost

@@ -15,7 +15,7 @@ The error now says that it is in the way.
 
 ## Test
 
-`creating_a_node_deletes_nothing_of_the_users` in `crates/store/src/storage/folder/only_copy.rs` found the user's file gone.
+`creating_a_node_deletes_nothing_of_the_users` in `crates/store-node/src/folder/only_copy.rs` found the user's file gone.
 
 ## Cost
 

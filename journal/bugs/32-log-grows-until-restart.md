@@ -16,7 +16,7 @@ statistics, so it holds for any mix of groups. It uses raft-engine's `internals`
 
 ## Test
 
-`a_new_node_frees_its_rewritten_entries_with_no_restart` in `crates/store/src/storage/folder/log_faults.rs` counts those files, and
+`a_new_node_frees_its_rewritten_entries_with_no_restart` in `crates/store-node/src/folder/log_faults.rs` counts those files, and
 failed without the fix.
 
 ## Cost

@@ -17,7 +17,7 @@ it is damage, and then nothing is deleted.
 
 ## Test
 
-In `crates/store/src/storage/folder/log_faults.rs`, `files_that_were_spare_at_a_crash_are_not_kept_for_ever` failed with "the files
+In `crates/store-node/src/folder/log_faults.rs`, `files_that_were_spare_at_a_crash_are_not_kept_for_ever` failed with "the files
 before the gap are left". `a_missing_file_is_damage_and_costs_no_other_file` covers the other kind of gap.
 
 ## Cost

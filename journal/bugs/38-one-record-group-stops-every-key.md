@@ -42,7 +42,7 @@ a worker made as many commits as without this rule, and the longest gap between 
 
 [`scripts/lost_shard.rs`](../../crates/engine/src/scripts/lost_shard.rs). All failed before, most with "expected a commit, not None".
 The simulator checks that each carried after-image was already durable, and two bugs are planted in the new code.
-`a_few_rows_that_are_very_large_go_straight_to_a_file`, in `crates/store/src/storage/table/tests.rs`, found all its rows in a memtable.
+`a_few_rows_that_are_very_large_go_straight_to_a_file`, in `crates/store-node/src/table/tests.rs`, found all its rows in a memtable.
 
 ## Cost
 

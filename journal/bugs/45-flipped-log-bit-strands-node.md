@@ -17,7 +17,7 @@ again in its older, unsigned format.
 
 ## Test
 
-In `crates/store/src/storage/folder/log_faults.rs`, `a_flipped_bit_in_the_header_of_a_file_is_damage` and
+In `crates/store-node/src/folder/log_faults.rs`, `a_flipped_bit_in_the_header_of_a_file_is_damage` and
 `a_flipped_compression_type_is_damage` both failed without the fix.
 
 ## Cost

@@ -17,7 +17,7 @@ place, the worker now uses their list instead.
 
 ## Test
 
-`a_list_with_a_gap_is_not_taken_for_the_order_of_indexes`, in `crates/store/tests/store/operation.rs`. Without the fix, node 3 had node 4's address.
+`a_list_with_a_gap_is_not_taken_for_the_order_of_indexes`, in `crates/store-node/tests/store/operation.rs`. Without the fix, node 3 had node 4's address.
 `an_operator_may_list_any_nodes_in_any_order_and_by_any_name` covers the commands' new way in.
 
 ## Cost

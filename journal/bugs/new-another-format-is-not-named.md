@@ -17,7 +17,7 @@ gives it, is read, where `status` had said that it was "not a Leaseflow node".
 
 ## Test
 
-`a_folder_of_another_format_is_refused_and_left_alone` in `crates/store/src/storage/folder/identity.rs`, and
+`a_folder_of_another_format_is_refused_and_left_alone` in `crates/store-node/src/folder/identity.rs`, and
 `a_store_node_says_why_a_peer_of_another_version_turns_it_away` in `crates/cli/tests/end_to_end/operations.rs`.
 
 ## Cost

@@ -17,7 +17,7 @@ the log's start is damage, and no file of it is touched. Otherwise the log makes
 
 ## Test
 
-`the_only_replica_keeps_the_files_that_a_damaged_manifest_leaves_out` in `crates/store/tests/store/disks.rs` found the table's files
+`the_only_replica_keeps_the_files_that_a_damaged_manifest_leaves_out` in `crates/store-node/tests/store/disks.rs` found the table's files
 gone without the fix.
 
 ## Cost

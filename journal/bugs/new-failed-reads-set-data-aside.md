@@ -19,9 +19,9 @@ sets its data aside if all the other replicas answer, none is empty, and some lo
 
 ## Test
 
-`data_that_cannot_be_read_is_kept_until_the_others_serve_without_it` in `crates/store/src/storage/folder/only_copy.rs` failed without
+`data_that_cannot_be_read_is_kept_until_the_others_serve_without_it` in `crates/store-node/src/folder/only_copy.rs` failed without
 the fix. `the_store_serves_without_a_node_only_while_a_majority_is_left` in `crates/store/src/simulation/scripts.rs` covers the question,
-and `a_node_with_a_bad_sector_mends_itself_once_the_others_serve` in `crates/store/src/node/tests.rs` covers the two together.
+and `a_node_with_a_bad_sector_mends_itself_once_the_others_serve` in `crates/store-node/src/node/tests.rs` covers the two together.
 `after_a_reboot_a_bad_sector_is_mended_if_the_others_have_all_that_its_logs_do`, beside it, waited for ever.
 
 ## Cost

@@ -17,7 +17,7 @@ At first that look asked RocksDB itself. A review found that this takes a lock w
 
 ## Test
 
-`tombstones_are_weighed_against_what_the_last_merge_left`, in `crates/store/src/state_machine/tests.rs`. Without the fix, every row was a tombstone and no merge was asked for.
+`tombstones_are_weighed_against_what_the_last_merge_left`, in `crates/store-node/src/table/replica_tests.rs`. Without the fix, every row was a tombstone and no merge was asked for.
 
 ## Cost
 

@@ -35,7 +35,7 @@ A review found two crashes that then made a healthy disk look old:
 
 `late_news_of_a_marker_as_old_as_its_disk_does_not_undo_going_on_without_a_node` and `late_news_does_not_undo_going_on_without_a_node_that_has_no_replicas` served nothing without the note.
 `a_node_that_was_given_up_on_is_awaited_again_once_it_has_been_back` fails if nobody is struck off.
-`a_node_that_is_found_out_late_still_goes_on_without_those_that_were_given_up_on`, in `crates/store/tests/store/disks.rs`, has real nodes go through that restart.
+`a_node_that_is_found_out_late_still_goes_on_without_those_that_were_given_up_on`, in `crates/store-node/tests/store/disks.rs`, has real nodes go through that restart.
 
 ## Cost
 

@@ -20,7 +20,7 @@ The rewrite queue is also compacted when the logs have lost a third of their pea
 ## Test
 
 `the_log_that_was_kept_for_a_snapshot_goes_though_no_more_is_written`, in `crates/store/src/simulation/laggards.rs`, failed with "never dropped it".
-`a_long_log_that_is_dropped_gives_back_its_rewritten_files` is in `crates/store/src/storage/folder/log_faults.rs`. It fails if the log's length is not seen to fall.
+`a_long_log_that_is_dropped_gives_back_its_rewritten_files` is in `crates/store-node/src/folder/log_faults.rs`. It fails if the log's length is not seen to fall.
 The test after it stops that compaction before each of its changes to a file, and finds every entry.
 
 ## A sibling

@@ -15,7 +15,7 @@ A log's `extents` also have the size of its closed files together. If they come 
 
 ## Test
 
-`an_older_file_that_is_cut_between_two_batches_is_damage`, in `crates/store/src/storage/folder/log_faults.rs`, failed with "cut at 69".
+`an_older_file_that_is_cut_between_two_batches_is_damage`, in `crates/store-node/src/folder/log_faults.rs`, failed with "cut at 69".
 
 ## Cost
 

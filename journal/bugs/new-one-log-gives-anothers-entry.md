@@ -21,11 +21,11 @@ At first that was a new thread each time, and [a node stopped if it could not st
 
 ## Test
 
-`a_log_never_gives_the_entry_that_another_has_in_the_same_place` and `nor_does_it_rewrite_that_entry_as_its_own`, in `crates/store/src/storage/folder/log_faults.rs`.
+`a_log_never_gives_the_entry_that_another_has_in_the_same_place` and `nor_does_it_rewrite_that_entry_as_its_own`, in `crates/store-node/src/folder/log_faults.rs`.
 Without the fix each was given the other log's entry.
 
 The simulations could not show this, since their disk is a map in memory, with no raft-engine or RocksDB. Of the tests of real nodes, none had more than one node beyond its replicas.
-`nodes_that_each_have_only_some_groups_start_with_no_fault`, in `crates/store/tests/store/replication.rs`, has six. Without the fix, three of them set their data aside.
+`nodes_that_each_have_only_some_groups_start_with_no_fault`, in `crates/store-node/tests/store/replication.rs`, has six. Without the fix, three of them set their data aside.
 
 On real processes, `make promises ONLY=faults:more-nodes` creates five nodes with three replicas, three journal groups and five record groups. Without the fix they set their data aside.
 

@@ -14,7 +14,7 @@ Every check for a fork was on a leader's connection to a follower. No leader dia
 
 - A replica that has moved away [asks a member](../../crates/store/src/rollback/forks/departure.rs) for what a snapshot would have shown it: the changes of leader, the notes of absence, and also the digests of its own last entries.
   The member must have applied the move. Only applied entries are compared, so it need not lead.
-- If that shows a fork, the replica stops like any other, and workers start afresh. If not, it is [closed and erased](../../crates/store/src/node/host/departures.rs), with no restart.
+- If that shows a fork, the replica stops like any other, and workers start afresh. If not, it is [closed and erased](../../crates/store/src/host/departures.rs), with no restart.
 - Replicas that missed their moves are erased together or not at all. One group of a history is no use without the rest.
 - A table used to drop a node's digests as it left. It now keeps those of the last eight, at up to 20 KB each.
 - A leader logs a lagging voter's absence before it leaves that voter out. An idle group could otherwise move within one round of the roll call.

@@ -19,4 +19,4 @@ They count as tombstones. And a listing whose window of the buffer ends before i
 
 ## Test
 
-`grants_that_come_after_their_rows_have_gone_cut_no_page_short_and_go_too`, in `crates/store/src/state_machine/tests.rs`.
+`grants_that_come_after_their_rows_have_gone_cut_no_page_short_and_go_too`, in `crates/store-node/src/table/replica_tests.rs`.

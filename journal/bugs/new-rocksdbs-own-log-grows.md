@@ -15,7 +15,7 @@ It now logs only warnings and errors. It could also change files by size, but if
 
 ## Test
 
-`rocksdbs_own_log_does_not_grow_with_use`, in `crates/store/src/storage/table/tests.rs`, failed without the fix.
+`rocksdbs_own_log_does_not_grow_with_use`, in `crates/store-node/src/table/tests.rs`, failed without the fix.
 
 ## Cost
 

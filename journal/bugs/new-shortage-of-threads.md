@@ -31,7 +31,7 @@ At first one blocking thread was only kept awake, with a task every 2 s. Three n
 
 ## Test
 
-`a_store_serves_on_with_the_threads_that_it_has`, in `crates/store/tests/threads.rs`, lost its store. In `crates/store/src/storage/folder/thread_shortage.rs`,
+`a_store_serves_on_with_the_threads_that_it_has`, in `crates/store-node/tests/threads.rs`, lost its store. In `crates/store-node/src/folder/thread_shortage.rs`,
 `a_table_for_a_snapshot_is_made_with_no_new_thread` hung, and two others failed.
 `a_runtime_that_was_frozen_still_has_a_helper` panicked while the thread was only kept awake.
 

@@ -18,7 +18,7 @@ shows [damage](03-damaged-log-is-cut.md) in either queue.
 
 ## Test
 
-`a_power_cut_while_rewritten_entries_are_compacted_is_not_damage` in `crates/store/src/storage/folder/power_cuts.rs` loses a sector
+`a_power_cut_while_rewritten_entries_are_compacted_is_not_damage` in `crates/store-node/src/folder/power_cuts.rs` loses a sector
 at each sync of a compaction. It failed with "Checksum expected".
 
 ## Cost

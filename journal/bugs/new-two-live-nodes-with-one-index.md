@@ -21,7 +21,7 @@ One with a copy of the live node's folder hears of no later run, and did the sam
 
 ## Test
 
-`a_second_node_with_a_live_ones_index_stops_and_says_why`, in `crates/store/tests/store/operation.rs`. Without the fix, the second node never stopped.
+`a_second_node_with_a_live_ones_index_stops_and_says_why`, in `crates/store-node/tests/store/operation.rs`. Without the fix, the second node never stopped.
 `a_second_node_with_a_live_ones_index_casts_no_doubt_on_its_marker`, beside it, saw the live node stop. So did `nor_does_one_with_a_copy_of_its_folder`.
 
 ## Cost

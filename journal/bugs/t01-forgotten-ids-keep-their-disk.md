@@ -19,7 +19,7 @@ forgetting. A replica with rows to drop makes a checkpoint even if every entry h
 
 ## Test
 
-The test above is unchanged. `forgotten_ids_are_merged_away_once_the_floor_has_passed_them` in `crates/store/src/state_machine/tests.rs`
+The test above is unchanged. `forgotten_ids_are_merged_away_once_the_floor_has_passed_them` in `crates/store-node/src/table/replica_tests.rs`
 failed with "nothing asks for the merge that can drop it". `a_merge_that_is_owed_is_asked_for_though_every_entry_has_been_saved` in
 `crates/store/src/simulation/scripts.rs` found that none was asked for.
 

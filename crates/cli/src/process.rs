@@ -25,7 +25,7 @@ pub(crate) fn abort_on_panic() {
             return;
         }
         report(panic);
-        if !leaseflow_store::handles_panic() {
+        if !leaseflow_store_node::handles_panic() {
             process::abort();
         }
     }));

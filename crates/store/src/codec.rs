@@ -12,15 +12,15 @@ pub(crate) const MESSAGE_BYTES_MAX: usize = ENTRY_BYTES_MAX + 2 * PAGE_BYTES;
 /// Leaves room for whatever is batched with the longest message.
 pub(crate) const FRAME_BYTES_MAX: usize = MESSAGE_BYTES_MAX + (8 << 20);
 
-pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("our own types can be encoded")
 }
 
-pub(crate) fn encode_after(start: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
+pub fn encode_after(start: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(value, start).expect("our own types can be encoded")
 }
 
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
     postcard::from_bytes(bytes).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
 }
 

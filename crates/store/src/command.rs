@@ -20,7 +20,7 @@ use crate::membership::{Membership, Nodes};
 use crate::shape::{Group, NodeIndex};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Command {
+pub enum Command {
     Serve(Request),
     Step(SplitStep),
     /// → [`Reply::Done`]
@@ -71,7 +71,7 @@ pub(crate) fn listing_of(request: &RecordRequest) -> Option<(&Listing, bool)> {
 
 /// One that is out of turn changes nothing, and gets [`Outcome::KeyRange`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum SplitStep {
+pub enum SplitStep {
     /// Changes nothing. → [`Outcome::KeyRange`]
     Show,
     /// Decides, once and for all, where a child is to be created. → [`Outcome::KeyRange`]
@@ -101,7 +101,7 @@ pub(crate) enum SplitStep {
 
 /// All that a parent knows about some places that it has released.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Chunk {
+pub struct Chunk {
     pub places: Range<KeyPlace>,
     pub images: Vec<AfterImage>,
     /// Who is retired, and what has been removed or forgotten.
@@ -109,7 +109,7 @@ pub(crate) struct Chunk {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Outcome {
+pub enum Outcome {
     Reply(Reply),
     /// To a request [for the whole shard](is_for_whole_shard). It holds for this key range only.
     Partial(Reply, Box<KeyRange>),
@@ -121,7 +121,7 @@ pub(crate) enum Outcome {
 
 /// What a node says to a claim, from memory.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum ClaimOutcome {
+pub enum ClaimOutcome {
     Answered(SoftReply),
     /// Not all of its keys are this group's.
     KeyRange(Box<KeyRange>),
@@ -132,7 +132,7 @@ pub(crate) enum ClaimOutcome {
 }
 
 /// What a client is sent for each command: an outcome, or why the command made no sense.
-pub(crate) type Answer = Result<Outcome, String>;
+pub type Answer = Result<Outcome, String>;
 
 /// Whether every group that serves the shard must be sent `request`.
 pub(crate) fn is_for_whole_shard(request: &RecordRequest) -> bool {

@@ -4,12 +4,14 @@ use std::io;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use leaseflow_net::tls::Transport;
 use leaseflow_protocol::version::{ClusterVersion, Versions};
 
 use crate::control::healing::state::HealingConfig;
+use crate::net::directory::Directory;
 use crate::shape::{ClusterId, Identity, NodeIndex, Shape, Tier};
 
 const SHARED_MEMORY: &str = "/dev/shm";
@@ -116,17 +118,17 @@ impl NodeConfig {
     }
 
     /// For the tables' blocks, filters and indexes.
-    pub(crate) fn block_cache_bytes(&self) -> usize {
+    pub fn block_cache_bytes(&self) -> usize {
         self.bytes_for_reading() / 3
     }
 
     /// For the leaders' rows and filters.
-    pub(crate) fn row_cache_bytes(&self) -> usize {
+    pub fn row_cache_bytes(&self) -> usize {
         self.bytes_for_reading() - self.block_cache_bytes()
     }
 
     /// The most of those two that the generations' filters may take.
-    pub(crate) fn filter_bytes_max(&self) -> usize {
+    pub fn filter_bytes_max(&self) -> usize {
         self.bytes_for_reading() / 4 * 3
     }
 
@@ -141,17 +143,26 @@ impl NodeConfig {
     }
 
     /// A group may have twice this: fresh and frozen.
-    pub(crate) fn buffer_bytes_max(&self) -> usize {
+    pub fn buffer_bytes_max(&self) -> usize {
         let share_bytes =
             self.records_bytes() / 2 / self.shape.groups_per_node(Tier::Records).max(1) / 2;
         share_bytes.clamp(BUFFER_BYTES_MIN, BUFFER_BYTES_MAX)
     }
 
-    pub(crate) fn identity(&self) -> Identity {
+    /// The way to the other nodes.
+    pub fn peer_directory(&self) -> Directory {
+        let network = Arc::new(self.transport.clone());
+        let directory =
+            Directory::new(network, self.cluster, self.shape, self.peers.clone().into());
+        directory.detector.fix_call_interval(self.call_interval_ms);
+        directory
+    }
+
+    pub fn identity(&self) -> Identity {
         Identity { cluster: self.cluster, shape: self.shape, index: self.index }
     }
 
-    pub(crate) fn check(&self) -> Result<(), Error> {
+    pub fn check(&self) -> Result<(), Error> {
         self.shape.check().map_err(Error::Config)?;
         let nodes = self.shape.nodes;
         if self.peers.len() < usize::from(nodes) {
@@ -227,7 +238,7 @@ fn advice_for_format(format: u32) -> String {
 }
 
 impl Error {
-    pub(crate) fn at(path: &Path) -> impl FnOnce(io::Error) -> Self {
+    pub fn at(path: &Path) -> impl FnOnce(io::Error) -> Self {
         move |error| Self::Io(path.display().to_string(), error)
     }
 }
@@ -236,6 +247,6 @@ impl Error {
 const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 
 /// Whether a restart of the machine empties `directory`.
-pub(crate) fn is_in_memory(directory: &Path) -> io::Result<bool> {
+pub fn is_in_memory(directory: &Path) -> io::Result<bool> {
     Ok(MEMORY_FILE_SYSTEMS.contains(&(rustix::fs::statfs(directory)?.f_type as u32)))
 }

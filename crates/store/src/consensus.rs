@@ -12,7 +12,7 @@ use openraft::{EmptyNode, EntryPayload, SnapshotPolicy};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{FRAME_BYTES_MAX, MESSAGE_BYTES_MAX, decode, decompress, encode_after};
-pub(crate) use crate::leadership::Leadership;
+pub use crate::leadership::Leadership;
 use crate::raft::clock::Stretched;
 use crate::shape::{NodeIndex, Tier};
 
@@ -25,7 +25,7 @@ type Runtime = openraft::TokioRuntime;
 type Runtime = crate::simulation::runtime::Seeded;
 
 openraft::declare_raft_types!(
-    pub(crate) Types:
+    pub Types:
         D = Packed,
         R = Vec<Value>,
         NodeId = NodeIndex,
@@ -35,13 +35,13 @@ openraft::declare_raft_types!(
         AsyncRuntime = Stretched<Runtime>,
 );
 
-pub(crate) type Entry = alias::EntryOf<Types>;
-pub(crate) type LogId = alias::LogIdOf<Types>;
-pub(crate) type Vote = alias::VoteOf<Types>;
+pub type Entry = alias::EntryOf<Types>;
+pub type LogId = alias::LogIdOf<Types>;
+pub type Vote = alias::VoteOf<Types>;
 
 /// Requests that arrived together, and share an entry of the log.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Proposal {
+pub struct Proposal {
     /// The leader's clock, so that every replica applies them at the same time.
     pub wall_ms: u64,
     /// From the leader of a record group. It is applied first.
@@ -52,14 +52,14 @@ pub(crate) struct Proposal {
 /// A [`Proposal`] as it is sent and logged.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(from = "Stored", into = "Stored")]
-pub(crate) struct Packed {
+pub struct Packed {
     /// The cluster version that every replica decodes and applies it under.
     pub version: ClusterVersion,
     pub body: Body,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Body {
+pub enum Body {
     /// In the journals' tier, whose thread every commit waits for. Clients compress those entries.
     Plain(Arc<Proposal>),
     /// By the leader, once. From then until it is applied it costs only a copy.
@@ -106,7 +106,7 @@ impl From<Packed> for Stored {
 }
 
 impl Proposal {
-    pub(crate) fn pack(self, tier: Tier, version: ClusterVersion) -> Packed {
+    pub fn pack(self, tier: Tier, version: ClusterVersion) -> Packed {
         if tier == Tier::Journals {
             return Packed { version, body: Body::Plain(self.into()) };
         }
@@ -159,7 +159,7 @@ impl fmt::Display for Packed {
 }
 
 /// A leadership is never held twice, nor resumed after a restart, so it can name an epoch.
-pub(crate) fn epoch_of(Leadership { term, node_id, .. }: Leadership) -> LeaderEpoch {
+pub fn epoch_of(Leadership { term, node_id, .. }: Leadership) -> LeaderEpoch {
     LeaderEpoch(term.saturating_mul(1 << NodeIndex::BITS) | u64::from(node_id))
 }
 
@@ -176,7 +176,7 @@ pub(crate) fn request_bytes(request: &Value) -> usize {
     OVERHEAD_BYTES + request.len()
 }
 
-pub(crate) fn entry_bytes(entry: &Entry) -> usize {
+pub fn entry_bytes(entry: &Entry) -> usize {
     match &entry.payload {
         EntryPayload::Normal(packed) => OVERHEAD_BYTES + packed.size_bytes(),
         EntryPayload::Blank | EntryPayload::Membership(_) => OVERHEAD_BYTES,
@@ -184,7 +184,7 @@ pub(crate) fn entry_bytes(entry: &Entry) -> usize {
 }
 
 /// Is told how a proposal ended, once Raft is done with it.
-pub(crate) struct Receipt<T>(Box<dyn FnOnce(T) + Send + Sync>);
+pub struct Receipt<T>(Box<dyn FnOnce(T) + Send + Sync>);
 
 impl<T> Receipt<T> {
     pub(crate) fn new(deliver: impl FnOnce(T) + Send + Sync + 'static) -> Self {
@@ -223,7 +223,7 @@ pub(crate) fn config() -> openraft::Config {
 
 /// How far a replica has got.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct HardState {
+pub struct HardState {
     pub vote: Option<Vote>,
     /// The end of its log.
     pub position: Option<LogId>,

@@ -11,7 +11,7 @@ use crate::consensus::{Body, Entry, LogId};
 
 /// Ordered by id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Fingerprint {
+pub struct Fingerprint {
     pub id: LogId,
     digest: u64,
 }
@@ -41,7 +41,7 @@ impl Fingerprint {
 
 /// Many fingerprints in little room: each run of one leader's entries, by its first id.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Digests(Vec<(LogId, Vec<u32>)>);
+pub struct Digests(Vec<(LogId, Vec<u32>)>);
 
 impl Digests {
     /// The most entries that it is given. A leader logs about as many in a second.

@@ -14,7 +14,7 @@ use crate::shape::NodeIndex;
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, derive_more::Display,
 )]
 #[display("T{term}-N{node_id}")]
-pub(crate) struct Leadership {
+pub struct Leadership {
     pub term: u64,
     pub node_id: NodeIndex,
     nonce: [u8; 8],
@@ -22,7 +22,7 @@ pub(crate) struct Leadership {
 
 impl Leadership {
     /// One that no election has drawn.
-    pub(crate) const fn unelected(term: u64, node_id: NodeIndex) -> Self {
+    pub const fn unelected(term: u64, node_id: NodeIndex) -> Self {
         Self { term, node_id, nonce: [0; 8] }
     }
 

@@ -15,7 +15,7 @@ pub(crate) const FIRST_LOG_ID: LogId = LogId { leader_id: Leadership::unelected(
 
 /// A joint configuration, and its learners.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Membership {
+pub struct Membership {
     /// The entry of the group's log that says so.
     pub since: Option<LogId>,
     pub voters: Nodes,
@@ -58,7 +58,7 @@ impl Membership {
         self.voters.contains(&node) || self.outgoing.contains(&node)
     }
 
-    pub(crate) fn is_quorum(&self, nodes: &Nodes) -> bool {
+    pub fn is_quorum(&self, nodes: &Nodes) -> bool {
         let has_majority = |set: &Nodes| set.intersection(nodes).count() > set.len() / 2;
         has_majority(&self.voters) && (self.outgoing.is_empty() || has_majority(&self.outgoing))
     }

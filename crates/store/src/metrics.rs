@@ -23,7 +23,7 @@ type ByLog<M> = Family<[(&'static str, &'static str); 1], M, fn() -> M>;
 
 /// Clones count together.
 #[derive(Clone)]
-pub(crate) struct Metrics {
+pub struct Metrics {
     requests: ByGroup<Counter>,
     pub claims_forwarded: Counter,
     pub log_bytes: Counter,
@@ -36,8 +36,14 @@ pub(crate) struct Metrics {
     index_bytes: Gauge,
 }
 
+impl Default for Metrics {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
 impl Metrics {
-    pub(crate) fn new() -> Self {
+    pub fn new() -> Self {
         Self {
             requests: Family::default(),
             claims_forwarded: Counter::default(),
@@ -74,7 +80,7 @@ impl Metrics {
         }
     }
 
-    pub(crate) fn render(&self, status: &NodeStatus, config: &NodeConfig) -> Response {
+    pub fn render(&self, status: &NodeStatus, config: &NodeConfig) -> Response {
         let Self {
             requests,
             claims_forwarded,

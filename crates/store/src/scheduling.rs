@@ -22,7 +22,7 @@ thread_local! {
 
 /// For a thread that does little each time that it wakes. Its share stays the same, and so do the
 /// policy and the niceness that it was started with. Before Linux 6.12 this does nothing.
-pub(crate) fn be_prompt() {
+pub fn be_prompt() {
     let bytes = size_of::<libc::sched_attr>();
     // SAFETY: the attributes are plain numbers, and each call touches at most `bytes` of them.
     unsafe {
@@ -35,7 +35,7 @@ pub(crate) fn be_prompt() {
 }
 
 /// Call it often in long work that no commit waits for, with no lock held.
-pub(crate) fn give_way() {
+pub fn give_way() {
     let began = Instant::now();
     if NEXT_YIELD.get().is_none_or(|due| began >= due) {
         thread::yield_now();
@@ -46,11 +46,11 @@ pub(crate) fn give_way() {
 
 /// For work whose steps take about as long as reading the clock.
 #[derive(Default)]
-pub(crate) struct SmallSteps(usize);
+pub struct SmallSteps(usize);
 
 impl SmallSteps {
     #[inline]
-    pub(crate) fn give_way(&mut self) {
+    pub fn give_way(&mut self) {
         self.0 += 1;
         if self.0.is_multiple_of(STEPS_PER_LOOK) {
             give_way();
@@ -59,7 +59,7 @@ impl SmallSteps {
 }
 
 /// The same items, each a [small step](SmallSteps).
-pub(crate) fn giving_way<T>(items: impl IntoIterator<Item = T>) -> impl Iterator<Item = T> {
+pub fn giving_way<T>(items: impl IntoIterator<Item = T>) -> impl Iterator<Item = T> {
     let mut steps = SmallSteps::default();
     items.into_iter().inspect(move |_| steps.give_way())
 }

@@ -94,7 +94,7 @@ impl Shape {
     }
 
     /// How many replicas of `tier` a node has, if it has its share among the initial nodes.
-    pub(crate) fn groups_per_node(&self, tier: Tier) -> usize {
+    pub fn groups_per_node(&self, tier: Tier) -> usize {
         let groups = self.groups().filter(|group| group.tier() == tier).count();
         (groups * usize::from(self.replicas)).div_ceil(self.nodes.into())
     }
@@ -166,7 +166,7 @@ impl Shape {
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Display,
 )]
-pub(crate) enum Group {
+pub enum Group {
     #[display("meta")]
     Meta,
     #[display("journals-{_0}")]
@@ -176,7 +176,7 @@ pub(crate) enum Group {
 }
 
 impl Group {
-    pub(crate) fn tier(self) -> Tier {
+    pub fn tier(self) -> Tier {
         match self {
             Self::Meta | Self::Journals(_) => Tier::Journals,
             Self::Records(_) => Tier::Records,
@@ -187,7 +187,7 @@ impl Group {
 /// The groups of a node that share a log and threads. Every commit waits for the first
 /// tier, so nothing of the second is ever queued ahead of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Tier {
+pub enum Tier {
     /// With the meta group, whose renewals must be prompt too.
     Journals,
     Records,
@@ -195,9 +195,9 @@ pub(crate) enum Tier {
 
 impl Tier {
     /// In an order that lets `tier as usize` be an index.
-    pub(crate) const ALL: [Self; 2] = [Self::Journals, Self::Records];
+    pub const ALL: [Self; 2] = [Self::Journals, Self::Records];
 
-    pub(crate) fn name(self) -> &'static str {
+    pub fn name(self) -> &'static str {
         match self {
             Self::Journals => "journals",
             Self::Records => "records",
@@ -208,7 +208,7 @@ impl Tier {
 /// Names one node of one cluster. Disks and connections are checked against it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Display)]
 #[display("store node {index} of cluster {cluster} ({shape})")]
-pub(crate) struct Identity {
+pub struct Identity {
     pub cluster: ClusterId,
     pub shape: Shape,
     pub index: NodeIndex,

@@ -181,7 +181,7 @@ pub enum Phase {
 }
 
 impl NodeStatus {
-    pub(crate) fn new(name: &str, zone: Option<String>, identity: Identity) -> Self {
+    pub fn new(name: &str, zone: Option<String>, identity: Identity) -> Self {
         let Identity { cluster, shape, index } = identity;
         let (name, (fault, knows_its_groups, groups, suspicions)) = (name.into(), <_>::default());
         Self {

@@ -19,11 +19,11 @@ use tokio::runtime::{self, Handle, Runtime, RuntimeFlavor};
 const BACKGROUND_NICENESS: i32 = 10;
 
 /// For each thread that answers claims. Any more reads queue, since each thread has its own heap.
-pub(crate) const CLAIM_READERS_MAX: usize = 12;
+pub const CLAIM_READERS_MAX: usize = 12;
 /// So that a group's short work does not queue behind another's checkpoint.
-pub(crate) const GROUP_HELPERS_MAX: usize = 512;
+pub const GROUP_HELPERS_MAX: usize = 512;
 
-pub(crate) fn spawn<T: Send + 'static>(
+pub fn spawn<T: Send + 'static>(
     name: &str,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> io::Result<JoinHandle<T>> {
@@ -31,7 +31,7 @@ pub(crate) fn spawn<T: Send + 'static>(
 }
 
 /// Several of these waste less than one with several threads, which keep waking each other.
-pub(crate) fn runtime_of_one_thread(name: &'static str, helpers_max: usize) -> io::Result<Runtime> {
+pub fn runtime_of_one_thread(name: &'static str, helpers_max: usize) -> io::Result<Runtime> {
     let is_first = AtomicBool::new(true);
     let name = move || if is_first.swap(false, Ordering::Relaxed) { name } else { "store-table" };
     let runtime = runtime::Builder::new_multi_thread()
@@ -73,7 +73,7 @@ pub(crate) fn in_background<T: Send>(work: impl FnOnce() -> T + Send) -> T {
 
 /// Does work that may wait for a disk without holding up heartbeats. A simulation
 /// has one thread and no such waits, so there it is done in place.
-pub(crate) async fn blocking<T: Send + 'static>(
+pub async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
     match Handle::current().runtime_flavor() {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use leaseflow_client::Client;
-use leaseflow_store::Embedded;
+use leaseflow_store_node::Embedded;
 use leaseflow_worker::{Config, Worker};
 
 use self::watch::Watch;

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use leaseflow_cluster::SyncStretch;
-use leaseflow_store::{ClusterId, Node, NodeConfig, NodeIndex, Shape};
+use leaseflow_store::{ClusterId, NodeConfig, NodeIndex, Shape};
+use leaseflow_store_node::Node;
 
 use crate::process::{bound_stopping, stop_requested};
 

@@ -88,7 +88,7 @@ impl Client {
         Ok(Self::over(directory).probing())
     }
 
-    pub(crate) fn over(directory: Directory) -> Self {
+    pub fn over(directory: Directory) -> Self {
         let router = Arc::new(Router::new(directory.clone()));
         let (layout, groups) = (Arc::new(directory.shape.layout()), Arc::default());
         Self { layout, groups, router, directory, zone: None, _probes: None }

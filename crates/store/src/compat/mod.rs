@@ -2,4 +2,4 @@
 
 #[cfg(test)]
 mod golden;
-pub(crate) mod v19;
+pub mod v19;

@@ -119,7 +119,7 @@ enum Copies {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct PlacementMap {
+pub struct PlacementMap {
     aim: Aim,
     addresses: BTreeMap<NodeIndex, Address>,
     runs: BTreeMap<NodeIndex, Run>,

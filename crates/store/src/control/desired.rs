@@ -7,7 +7,7 @@ use crate::membership::Nodes;
 /// The nodes that an operator's latest command wants replicas on. A later desired placement fences off the commands
 /// of earlier ones, as a fencing token does. The nodes break a tie between two that begin together.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct DesiredPlacement {
+pub struct DesiredPlacement {
     /// Zero until the first command, and any node will then do.
     pub revision: u64,
     pub nodes: Nodes,
@@ -26,7 +26,7 @@ impl DesiredPlacement {
 
 /// An operator's last word on a node that was once removed. Of two at once, a removal wins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Admission {
+pub struct Admission {
     pub revision: u64,
     pub is_removed: bool,
 }

@@ -24,7 +24,7 @@ use crate::shape::{Group, NodeIndex, Shape};
 
 /// Where a node says that it can be reached. It raises the revision when that changes.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Address {
+pub struct Address {
     pub revision: u64,
     pub text: String,
     /// For placing replicas while the node is down.
@@ -33,7 +33,7 @@ pub(crate) struct Address {
 
 /// Where a group that was added is created, as its parent's log has it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Founding {
+pub struct Founding {
     /// It is once a replica votes. An empty disk has then lost something, and must not create the group.
     pub is_over: bool,
     /// Once its parent may have dropped its copies, logs that end before this may lack keys of any age.
@@ -43,7 +43,7 @@ pub(crate) struct Founding {
 
 /// One boot of a node, from a start until it stops.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Boot {
+pub struct Boot {
     /// Higher for each.
     pub number: u64,
     /// The latest that its node knew of as it started.
@@ -65,7 +65,7 @@ impl Boot {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
-pub(crate) struct PlacementMap {
+pub struct PlacementMap {
     #[serde(rename = "aim")]
     pub desired: DesiredPlacement,
     pub addresses: BTreeMap<NodeIndex, Address>,
@@ -118,7 +118,7 @@ impl PlacementMap {
     }
 
     /// A node that has saved this takes entries up to that version, and no peer that lacks it.
-    pub(crate) fn version_floor(&self) -> ClusterVersion {
+    pub fn version_floor(&self) -> ClusterVersion {
         self.raised_floor.max(self.version())
     }
 
@@ -207,7 +207,7 @@ impl PlacementMap {
         }
     }
 
-    pub(crate) fn groups(&self, shape: Shape) -> impl Iterator<Item = Group> {
+    pub fn groups(&self, shape: Shape) -> impl Iterator<Item = Group> {
         shape.groups().chain(self.added.keys().copied())
     }
 

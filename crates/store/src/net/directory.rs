@@ -32,7 +32,7 @@ use crate::watch;
 
 /// Clones learn together.
 #[derive(Clone)]
-pub(crate) struct Directory {
+pub struct Directory {
     pub network: Arc<dyn Network>,
     pub cluster: ClusterId,
     pub shape: Shape,
@@ -51,7 +51,7 @@ pub(crate) struct Directory {
 }
 
 impl Directory {
-    pub(crate) fn new(
+    pub fn new(
         network: Arc<dyn Network>,
         cluster: ClusterId,
         shape: Shape,
@@ -76,7 +76,7 @@ impl Directory {
     }
 
     /// One that learns apart from this, as a node's own client must: its news is not saved.
-    pub(crate) fn copy(&self) -> Self {
+    pub fn copy(&self) -> Self {
         Self { placement: watch::sender(self.placement()), ..self.clone() }
     }
 
@@ -95,7 +95,7 @@ impl Directory {
         self.placement.borrow_watched().clone()
     }
 
-    pub(crate) fn learn(&self, news: PlacementMap) {
+    pub fn learn(&self, news: PlacementMap) {
         self.placement.send_if_modified(|placement| Arc::make_mut(placement).merge(news));
     }
 
@@ -152,16 +152,16 @@ impl Directory {
         placement.wait_until(|placement| placement.incarnation != incarnation).await.ok();
     }
 
-    pub(crate) fn membership(&self, group: Group) -> Membership {
+    pub fn membership(&self, group: Group) -> Membership {
         self.placement().membership(self.shape, group)
     }
 
-    pub(crate) fn groups(&self) -> Vec<Group> {
+    pub fn groups(&self) -> Vec<Group> {
         self.placement().groups(self.shape).collect()
     }
 
     /// Every node that it has an address for, whether or not that has any replica.
-    pub(crate) fn nodes(&self) -> Nodes {
+    pub fn nodes(&self) -> Nodes {
         let given = (0..=NodeIndex::MAX).take(self.given.len());
         given.chain(self.placement().addresses.keys().copied()).collect()
     }
@@ -214,7 +214,7 @@ impl Directory {
     }
 
     /// For the purposes that a node answers with one message.
-    pub(crate) async fn ask<T: DeserializeOwned>(
+    pub async fn ask<T: DeserializeOwned>(
         &self,
         index: NodeIndex,
         purpose: Purpose,
@@ -275,7 +275,7 @@ impl Directory {
     }
 
     /// Whether every group has a leader other than `node`, and so every acknowledged write.
-    pub(crate) async fn serves_without(&self, node: NodeIndex) -> bool {
+    pub async fn serves_without(&self, node: NodeIndex) -> bool {
         self.survey().await;
         let others = self.nodes().into_iter().filter(|other| *other != node);
         let asking = others.map(|other| self.ask::<NodeStatus>(other, Purpose::Status));
@@ -288,7 +288,7 @@ impl Directory {
 
     /// Whether the others have all that `node` ever acknowledged. In each of its groups a quorum
     /// must have kept their logs, and one of those must reach that group's entry in `ends`.
-    pub(crate) async fn has_all_of(&self, node: NodeIndex, ends: &LogEnds) -> bool {
+    pub async fn has_all_of(&self, node: NodeIndex, ends: &LogEnds) -> bool {
         // Or a node that was added would seem to be in no group.
         if self.swap_with_all().await.is_empty() {
             return false;

@@ -35,7 +35,7 @@ use crate::rollback::creation;
 use crate::shape::{Group, Identity, NodeIndex};
 
 const MAGIC: [u8; 8] = *b"lf-store";
-pub(crate) const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
+pub const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// How far a timeout may grow for a node that is slow. See `pace`.
 pub(crate) const PATIENCE_MAX: Duration = Duration::from_secs(16);
 /// For one step of a move, which may ask other nodes and wait for a commit.
@@ -48,12 +48,12 @@ pub(crate) type Writer = leaseflow_net::wire::Writer<WriteHalf<Socket>>;
 type Socket = Either<Stream, Box<dyn Pipe>>;
 
 /// Stands in for a socket, within a process or in a simulation.
-pub(crate) trait Pipe: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+pub trait Pipe: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Pipe for T {}
 
 /// Opens connections: over TCP, within a process, or in a simulation.
-pub(crate) trait Network: Send + Sync + 'static {
+pub trait Network: Send + Sync + 'static {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Connection>>;
 
     /// The same, but never to where a name only used to lead.
@@ -76,7 +76,7 @@ async fn secure(transport: &Transport, stream: TcpStream) -> io::Result<Connecti
     transport.connect(tuned(stream)?).await.map(Connection::over_tcp)
 }
 
-pub(crate) fn tuned(stream: TcpStream) -> io::Result<TcpStream> {
+pub fn tuned(stream: TcpStream) -> io::Result<TcpStream> {
     stream.set_nodelay(true)?;
     SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
     Ok(stream)
@@ -84,7 +84,7 @@ pub(crate) fn tuned(stream: TcpStream) -> io::Result<TcpStream> {
 
 /// What a connection is for, and what follows the greeting.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum Purpose {
+pub enum Purpose {
     /// The node sends an [`Introduction`].
     Introduction,
     /// The node sends the id of its boot, by which it can be told from another with its index.
@@ -118,7 +118,7 @@ impl Purpose {
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum Service {
+pub enum Service {
     /// The replica sends its leadership once it has one, then answers requests in order. A worker
     /// names the last entry that it has witnessed, and only a leader that has that answers.
     Requests(Option<Fingerprint>),
@@ -255,7 +255,7 @@ leaseflow_protocol::self_describing!(Hello);
 /// The reply to a greeting: nothing, or why the caller is turned away.
 type Welcome = Result<(), String>;
 
-pub(crate) struct Connection {
+pub struct Connection {
     pub reader: Reader,
     pub writer: Writer,
     /// Whether it takes room that is kept for the node's peers.
@@ -263,11 +263,11 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub(crate) fn over(pipe: impl Pipe + 'static) -> Self {
+    pub fn over(pipe: impl Pipe + 'static) -> Self {
         Self::split(Either::Right(Box::new(pipe)))
     }
 
-    pub(crate) fn over_tcp(stream: Stream) -> Self {
+    pub fn over_tcp(stream: Stream) -> Self {
         Self::split(Either::Left(stream))
     }
 
@@ -326,7 +326,7 @@ impl Connection {
 
     /// Reads a greeting, and turns it away unless it has one of these `versions`, and is meant for
     /// `me`, of this `creation`, in an incarnation that `is_current`. Also gives that, if it was named.
-    pub(crate) async fn accept(
+    pub async fn accept(
         &mut self,
         me: Identity,
         versions: Versions,
@@ -371,7 +371,7 @@ impl Connection {
         greeting.map_err(io::Error::other)
     }
 
-    pub(crate) async fn send<T: Serialize>(&mut self, message: &T) -> io::Result<()> {
+    pub async fn send<T: Serialize>(&mut self, message: &T) -> io::Result<()> {
         self.writer.push(message);
         self.writer.flush().await
     }

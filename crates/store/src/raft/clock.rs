@@ -59,7 +59,7 @@ impl Stretch {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Instant {
+pub struct Instant {
     at: TokioInstant,
     stretch: u32,
 }
@@ -136,7 +136,7 @@ impl Eq for Instant {}
 
 /// The runtime `R`, with this clock.
 #[derive(Debug)]
-pub(crate) struct Stretched<R>(R);
+pub struct Stretched<R>(R);
 
 impl<R: AsyncRuntime<Instant = TokioInstant>> AsyncRuntime for Stretched<R> {
     type Instant = Instant;

@@ -23,7 +23,7 @@ use crate::state_machine::CacheBudget;
 use crate::storage::Disk;
 use crate::storage::retention::Retention;
 
-pub(crate) struct Context {
+pub struct Context {
     pub name: String,
     pub zone: Option<String>,
     pub identity: Identity,
@@ -57,7 +57,7 @@ pub(crate) struct Context {
 
 /// What a node knows of its present boot.
 #[derive(Default)]
-pub(crate) struct OwnBoot {
+pub struct OwnBoot {
     /// Set once its own address has been dialled, and no other node has answered there.
     pub is_alone: SetOnce<()>,
     /// Set once every other founder has been asked for its placement map, whether or not it answered.
@@ -87,7 +87,7 @@ pub(crate) struct FoundStale {
 
 impl OwnBoot {
     /// For the boot that follows, in the same process, one that ended with `fault`.
-    pub(crate) fn after(fault: &io::Error) -> Self {
+    pub fn after(fault: &io::Error) -> Self {
         let stale = fault.get_ref().and_then(|cause| cause.downcast_ref::<FoundStale>());
         let given_up = stale.map(|stale| stale.given_up.clone()).unwrap_or_default();
         Self { given_up: given_up.into(), ..Self::default() }
@@ -96,7 +96,7 @@ impl OwnBoot {
 
 impl Context {
     /// What its leaders' entries name.
-    pub(crate) fn version(&self) -> ClusterVersion {
+    pub fn version(&self) -> ClusterVersion {
         self.directory.placement().version()
     }
 
@@ -133,7 +133,7 @@ impl Context {
             .share_bytes(alike.filter(|group| self.is_member_of(*group)).count())
     }
 
-    pub(crate) fn is_member_of(&self, group: Group) -> bool {
+    pub fn is_member_of(&self, group: Group) -> bool {
         self.directory.membership(group).nodes().contains(&self.identity.index)
     }
 

@@ -15,7 +15,7 @@ use crate::shape::Group;
 pub(crate) type Led = Arc<BTreeMap<Group, LeaderEpoch>>;
 
 #[derive(Default)]
-pub(crate) struct Epochs {
+pub struct Epochs {
     led: Mutex<Led>,
     changed: Notify,
 }

@@ -27,11 +27,11 @@ pub(crate) const REFUSAL: &str = "it is of another store with the same cluster i
 
 /// The founders' nonces, by index. Empty where none is known.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Creation(Vec<Option<u64>>);
+pub struct Creation(Vec<Option<u64>>);
 
 impl Creation {
     /// What a founder knows when it has just been created.
-    pub(crate) fn of_founder(founder: Identity, nonce: u64) -> Self {
+    pub fn of_founder(founder: Identity, nonce: u64) -> Self {
         Self(
             (0..founder.shape.nodes).map(|node| (node == founder.index).then_some(nonce)).collect(),
         )

@@ -19,7 +19,7 @@ use crate::shape::{Group, NodeIndex};
 use crate::storage::Marker;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Notes {
+pub struct Notes {
     /// `None` until they are inherited, or the disk has this boot.
     pub boot: Option<u64>,
     /// The deposits that this node holds, by depositor.
@@ -31,7 +31,7 @@ pub(crate) struct Notes {
 }
 
 #[derive(Default)]
-pub(crate) struct Notebook {
+pub struct Notebook {
     marker: Option<Arc<dyn Marker>>,
     notes: Notes,
     is_written: bool,

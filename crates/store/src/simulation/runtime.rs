@@ -26,7 +26,7 @@ thread_local! {
 }
 
 #[derive(Debug)]
-pub(crate) struct Seeded(TokioRuntime);
+pub struct Seeded(TokioRuntime);
 
 impl AsyncRuntime for Seeded {
     type JoinError = tokio::task::JoinError;
@@ -82,11 +82,11 @@ impl AsyncRuntime for Seeded {
 }
 
 /// Keeps its value in tokio's channel, and wakes receivers in the order that they waited.
-pub(crate) struct OrderedWatch;
+pub struct OrderedWatch;
 
-pub(crate) struct Sender<T>(watch::Sender<T>, Arc<Notify>);
+pub struct Sender<T>(watch::Sender<T>, Arc<Notify>);
 
-pub(crate) struct Receiver<T>(watch::Receiver<T>, Arc<Notify>);
+pub struct Receiver<T>(watch::Receiver<T>, Arc<Notify>);
 
 impl Watch for OrderedWatch {
     type Sender<T: Send + Sync> = Sender<T>;

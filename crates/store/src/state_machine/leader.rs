@@ -35,7 +35,7 @@ const IN_PLACE_READ_NS_MAX: u64 = 75_000;
 impl StateMachine {
     /// Starts a table of soft grants, if the last entry applied is of `epoch`. Says whether it is.
     /// Call it only as that epoch's leader, and never again once it has succeeded (S1).
-    pub(crate) fn begin_leading(&self, epoch: LeaderEpoch, limits: GrantLimits) -> bool {
+    pub fn begin_leading(&self, epoch: LeaderEpoch, limits: GrantLimits) -> bool {
         let mut applier = self.applier.lock();
         let Some(records) = applier.records().filter(|records| records.epoch() == epoch) else {
             return false;
@@ -45,7 +45,7 @@ impl StateMachine {
         true
     }
 
-    pub(crate) fn end_leading(&self) {
+    pub fn end_leading(&self) {
         let _grants = self.applier.lock().leader.take();
     }
 
@@ -85,7 +85,7 @@ impl StateMachine {
         Some(directive)
     }
 
-    pub(crate) async fn claim(&self, claim: &Claim, now_ms: u64) -> io::Result<ClaimOutcome> {
+    pub async fn claim(&self, claim: &Claim, now_ms: u64) -> io::Result<ClaimOutcome> {
         // What the table had for the keys that were missed, and which table that was, and when.
         let (mut stored, mut source) = (Vec::new(), None::<(Arc<dyn Table>, u64)>);
         loop {

@@ -40,11 +40,11 @@ const REST_MAX: Duration = Duration::from_millis(2);
 const WIDENING: usize = 16;
 
 /// What applying a listing answers, in place of its page.
-pub(super) const UNREAD: Answer = Ok(Outcome::Reply(Reply::Done));
+pub const UNREAD: Answer = Ok(Outcome::Reply(Reply::Done));
 
 impl StateMachine {
     /// The request in `command`, if its answer must be [completed](Self::complete_listing).
-    pub(crate) fn listing_in(&self, command: &[u8]) -> Option<RecordRequest> {
+    pub fn listing_in(&self, command: &[u8]) -> Option<RecordRequest> {
         if self.group.tier() != Tier::Records || self.images_in(command).is_some() {
             return None;
         }
@@ -56,7 +56,7 @@ impl StateMachine {
     }
 
     /// Takes what applying `request` has answered, and gives what its client is to be told.
-    pub(crate) async fn complete_listing(
+    pub async fn complete_listing(
         &self,
         request: RecordRequest,
         applied: Value,

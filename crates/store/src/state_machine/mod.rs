@@ -12,7 +12,7 @@ mod buffer;
 mod cache;
 mod history;
 mod leader;
-mod listing;
+pub(crate) mod listing;
 mod lock;
 mod prefetch;
 mod raw_image;
@@ -20,8 +20,8 @@ mod records;
 mod saved;
 mod screening;
 mod state;
-#[cfg(test)]
-mod tests;
+#[cfg(feature = "testing")]
+mod testing;
 mod urging;
 #[cfg(test)]
 mod versions;
@@ -46,7 +46,7 @@ pub(crate) use self::attendance::Attendance;
 #[cfg(test)]
 pub(crate) use self::backlogs::BACKLOG_MAX;
 pub(crate) use self::backlogs::{Backlogs, Holdings, Verdict};
-pub(crate) use self::cache::CacheBudget;
+pub use self::cache::CacheBudget;
 pub(crate) use self::history::History;
 use self::lock::Spinning;
 pub(crate) use self::saved::{Applied, Saved};
@@ -69,7 +69,7 @@ const CHECKPOINT_FILL: f64 = 0.75;
 pub(crate) type Snapshot = alias::SnapshotOf<Types, Contents>;
 
 /// What is in a snapshot.
-pub(crate) enum Contents {
+pub enum Contents {
     /// One of ours, to be sent, and about how many bytes its table takes.
     Outgoing(Cursor, u64),
     /// A staged table that was filled by a leader.
@@ -78,7 +78,7 @@ pub(crate) enum Contents {
 
 /// Clones are the same machine.
 #[derive(Clone)]
-pub(crate) struct StateMachine {
+pub struct StateMachine {
     group: Group,
     shape: Shape,
     /// The last cluster version that this node speaks.
@@ -100,7 +100,7 @@ pub(crate) struct StateMachine {
 
 impl StateMachine {
     /// Also says how much of the log it has applied.
-    pub(crate) fn over(
+    pub fn over(
         table: Arc<dyn Table>,
         group: Group,
         shape: Shape,
@@ -128,7 +128,7 @@ impl StateMachine {
 
     /// How full the buffer is, where at 1 a checkpoint should begin so that entries need not
     /// wait for one. And whether a checkpoint would let obsolete rows be dropped.
-    pub(crate) fn reasons_to_checkpoint(&self) -> (f64, bool) {
+    pub fn reasons_to_checkpoint(&self) -> (f64, bool) {
         let mut applier = self.applier.lock();
         // The compaction that a checkpoint asks for ends after it, and may leave far fewer.
         if let Some(rows) = applier.cache.table.rows_left_by_compaction() {
@@ -211,7 +211,7 @@ impl StateMachine {
     }
 
     /// Gives an answer for each command, if anyone waits for them.
-    async fn apply_entry(&self, entry: Entry, is_awaited: bool) -> io::Result<Vec<Answer>> {
+    pub async fn apply_entry(&self, entry: Entry, is_awaited: bool) -> io::Result<Vec<Answer>> {
         let (fingerprint, named) = (Fingerprint::of(&entry), version_of([&entry]));
         let turn = self.entry_turn.lock().await;
         self.applier.lock().enter(epoch_of(entry.log_id.leader_id));
@@ -298,7 +298,7 @@ impl StateMachine {
     }
 
     /// Brings the table up to date, and returns it. Entries can be applied meanwhile.
-    async fn write_buffer(&self) -> io::Result<Arc<dyn Table>> {
+    pub async fn write_buffer(&self) -> io::Result<Arc<dyn Table>> {
         let _turn = self.table_turn.lock().await;
         let frozen = self.between_entries(Applier::freeze).await?;
         let table = background(move || frozen.write()).await?;
@@ -320,7 +320,7 @@ async fn drop_aside(slow_to_drop: impl Send + 'static) -> io::Result<()> {
     .await
 }
 
-fn encode_answer(answer: &Answer) -> Value {
+pub fn encode_answer(answer: &Answer) -> Value {
     let bytes = encode(answer);
     if bytes.len() > MESSAGE_BYTES_MAX {
         return encode_answer(&Err("the reply is too large; ask for fewer keys at once".into()));

@@ -8,9 +8,8 @@ use proptest::sample::{Index, select};
 use super::*;
 use crate::consensus::{Body, Leadership, Packed};
 use crate::shape::Tier;
+use crate::simulation::disk::SimulatedDisk;
 use crate::storage::Disk;
-use crate::storage::folder::Folder;
-use crate::{ClusterId, NodeConfig};
 
 const SHAPE: Shape = Shape { nodes: 1, replicas: 1, journal_groups: 1, record_groups: 1 };
 const OLD: ClusterVersion = ClusterVersion::BASE;
@@ -21,17 +20,11 @@ const HEARTBEAT: &[u8] = &[0, 0, 20, 1, 2, 3, 4];
 struct Replica {
     table: Arc<dyn Table>,
     group: Group,
-    _scratch: tempfile::TempDir,
 }
 
 impl Replica {
     fn of(group: Group) -> Self {
-        let (scratch, unused) = (tempfile::tempdir().unwrap(), ([0; 4], 0).into());
-        let mut config =
-            NodeConfig::new(ClusterId(1), 0, scratch.path().into(), vec![], unused, unused);
-        (config.shape, config.marker_directory) = (SHAPE, None);
-        let table = Folder::lock(&config).unwrap().open().unwrap().open_table(group).unwrap();
-        Self { table, group, _scratch: scratch }
+        Self { table: SimulatedDisk::new(0).open_table(group).unwrap(), group }
     }
 
     fn run_by(&self, newest: ClusterVersion) -> io::Result<StateMachine> {

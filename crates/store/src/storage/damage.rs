@@ -18,7 +18,7 @@ use rustix::io::Errno;
 
 use crate::shape::{Group, Tier};
 
-pub(super) const UNREADABLE_PATIENCE: Duration = Duration::from_secs(300);
+pub const UNREADABLE_PATIENCE: Duration = Duration::from_secs(300);
 
 const SHORTAGES: [Errno; 8] = [
     Errno::MFILE,
@@ -33,7 +33,7 @@ const SHORTAGES: [Errno; 8] = [
 
 /// What went wrong with a file, and how much that says about its contents.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
-pub(super) enum Fault {
+pub enum Fault {
     /// It says nothing about them.
     #[error("{0}")]
     Passing(String),
@@ -46,7 +46,7 @@ pub(super) enum Fault {
 }
 
 impl Fault {
-    pub(super) fn of_read(what: impl std::fmt::Display, error: &io::Error) -> Self {
+    pub fn of_read(what: impl std::fmt::Display, error: &io::Error) -> Self {
         let reason = format!("cannot read {what}: {error}");
         let is_refusal = error.kind() == io::ErrorKind::PermissionDenied;
         if is_refusal || names_a_shortage(&reason) {
@@ -56,7 +56,7 @@ impl Fault {
         }
     }
 
-    pub(super) fn within(error: &io::Error) -> Option<&Self> {
+    pub fn within(error: &io::Error) -> Option<&Self> {
         error.get_ref()?.downcast_ref()
     }
 }
@@ -68,7 +68,7 @@ impl From<Fault> for io::Error {
 }
 
 /// RocksDB keeps only the system's words for an error, and may call the whole a corruption.
-pub(super) fn names_a_shortage(message: &str) -> bool {
+pub fn names_a_shortage(message: &str) -> bool {
     SHORTAGES.iter().any(|shortage| {
         let words = io::Error::from(*shortage).to_string();
         message.contains(words.split(" (os error").next().unwrap_or(&words))
@@ -76,33 +76,33 @@ pub(super) fn names_a_shortage(message: &str) -> bool {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum DiskPart {
+pub enum DiskPart {
     Log(Tier),
     Table(Group),
 }
 
 /// The places that looked damaged, and have not been read again since. Clones are the same.
 #[derive(Clone, Default)]
-pub(crate) struct Suspects(Arc<Mutex<BTreeMap<DiskPart, Fault>>>);
+pub struct Suspects(Arc<Mutex<BTreeMap<DiskPart, Fault>>>);
 
 impl Suspects {
     /// Returns the error to stop with.
-    pub(super) fn report(&self, place: DiskPart, fault: Fault) -> io::Error {
+    pub fn report(&self, place: DiskPart, fault: Fault) -> io::Error {
         if !matches!(fault, Fault::Passing(_)) {
             self.0.lock().entry(place).or_insert_with(|| fault.clone());
         }
         fault.into()
     }
 
-    pub(super) fn first(&self) -> Option<(DiskPart, Fault)> {
+    pub fn first(&self) -> Option<(DiskPart, Fault)> {
         self.0.lock().first_key_value().map(|(place, fault)| (*place, fault.clone()))
     }
 
-    pub(super) fn clear(&self, place: DiskPart) {
+    pub fn clear(&self, place: DiskPart) {
         self.0.lock().remove(&place);
     }
 
-    pub(super) fn clear_all(&self) {
+    pub fn clear_all(&self) {
         self.0.lock().clear();
     }
 }

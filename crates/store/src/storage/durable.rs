@@ -4,12 +4,15 @@ use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
-pub(super) fn sync_directory(path: &Path) -> io::Result<()> {
+/// The most that a sync of the log should find ahead of it, from any one file.
+pub const WRITE_BYTES_MAX: u64 = 256 << 10;
+
+pub fn sync_directory(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
 }
 
 /// Makes the folder, and any above it that are missing, so that a power cut leaves them.
-pub(super) fn create_durably(directory: &Path) -> io::Result<()> {
+pub fn create_durably(directory: &Path) -> io::Result<()> {
     let directory = std::path::absolute(directory)?;
     let missing = directory.ancestors().take_while(|folder| !folder.exists()).count();
     fs::create_dir_all(&directory)?;

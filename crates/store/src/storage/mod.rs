@@ -1,14 +1,11 @@
 //! All that a node keeps between one start and the next, as traits.
 //!
-//! [`folder`] implements them for real, out of [logs](log) and [tables](table), and the simulation
+//! `leaseflow-store-node` implements them for real, and the simulation does so in memory,
 //! with faults. Any error from them stops the node, which then opens its disk afresh.
 
-mod damage;
-mod durable;
-pub(crate) mod folder;
-mod log;
+pub(crate) mod damage;
+pub(crate) mod durable;
 pub(crate) mod retention;
-mod seal;
 pub(crate) mod table;
 pub(crate) mod volume;
 
@@ -35,7 +32,7 @@ use crate::shape::{Group, Identity};
 use crate::storage::table::changes::Change;
 
 /// One node's disk: a log for each tier of groups, and a table for each group.
-pub(crate) trait Disk: Send + Sync + 'static {
+pub trait Disk: Send + Sync + 'static {
     fn header(&self, group: Group) -> io::Result<Header>;
 
     /// The last that was written.
@@ -91,18 +88,18 @@ pub(crate) trait Disk: Send + Sync + 'static {
 
 /// The note of a replica that has stopped, since its log is not its group's.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Stop {
+pub struct Stop {
     pub reason: String,
     /// Whether workers have been made to start afresh.
     pub is_told: bool,
 }
 
 /// The last entry of each log that has any.
-pub(crate) type LogEnds = BTreeMap<Group, LogId>;
+pub type LogEnds = BTreeMap<Group, LogId>;
 
 /// Where one group's log begins and ends, and its vote.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Header {
+pub struct Header {
     pub vote: Option<Vote>,
     /// The log's entries come after this one.
     pub purged: Option<LogId>,
@@ -129,7 +126,7 @@ impl Header {
 
 /// A change to one group's log. Entries outside the new header's range are gone.
 #[derive(Clone, Debug)]
-pub(crate) struct LogWrite {
+pub struct LogWrite {
     pub group: Group,
     pub entries: Vec<Entry>,
     pub header: Header,
@@ -139,7 +136,7 @@ pub(crate) struct LogWrite {
 
 impl LogWrite {
     /// What creating a node writes: each group's first entry, which names its replicas.
-    pub(crate) fn founding(node: Identity) -> Vec<Self> {
+    pub fn founding(node: Identity) -> Vec<Self> {
         let found = |group| {
             let entry = Membership::founding(node.shape.replicas_of(group)).first_entry();
             let header = Header { last: Some(entry.log_id), ..Header::default() };
@@ -150,27 +147,27 @@ impl LogWrite {
 }
 
 /// Keys and their values in order, as they were when the cursor was made.
-pub(crate) type Cursor = Box<dyn Iterator<Item = io::Result<(Vec<u8>, Vec<u8>)>> + Send>;
+pub type Cursor = Box<dyn Iterator<Item = io::Result<(Vec<u8>, Vec<u8>)>> + Send>;
 
 /// Is given a key and its row, and says whether to go on.
-pub(crate) type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> bool;
+pub type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> bool;
 
 /// The memory that it takes to find some keys.
 #[derive(Clone, Copy, Default, Add, Sub)]
-pub(crate) struct Census {
+pub struct Census {
     pub keys: usize,
     pub filter_bytes: usize,
     pub index_bytes: usize,
 }
 
 /// Changes, in the order of their keys.
-pub(crate) type Sorted<'a, 'rows> = &'a mut dyn Iterator<Item = (&'rows [u8], Change<'rows>)>;
+pub type Sorted<'a, 'rows> = &'a mut dyn Iterator<Item = (&'rows [u8], Change<'rows>)>;
 
 /// An ordered map with no log of its own. A crash may undo the writes since the
 /// last flush, but only whole ones, and only the latest.
 ///
 /// It may keep some rows in [generations](table::generations). The rest are its *mutable part*.
-pub(crate) trait Table: Send + Sync + 'static {
+pub trait Table: Send + Sync + 'static {
     fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>>;
 
     /// What [`Self::get`] would give for each, at less cost.
@@ -260,13 +257,13 @@ pub(crate) trait Table: Send + Sync + 'static {
 }
 
 /// How far each group had got at its last acknowledgement.
-pub(crate) type Marks = BTreeMap<Group, HardState>;
+pub type Marks = BTreeMap<Group, HardState>;
 
 /// Each group's deposit, while its holders may still have it.
-pub(crate) type Holders = BTreeMap<Group, Deposit>;
+pub type Holders = BTreeMap<Group, Deposit>;
 
 /// A note kept off the disk. It may vanish, but it is never out of date.
-pub(crate) trait Marker: Send + Sync + 'static {
+pub trait Marker: Send + Sync + 'static {
     /// Empty if the note has vanished.
     fn read(&self) -> Marks;
 

@@ -10,7 +10,7 @@ use crate::shape::Tier;
 const SHARE_BYTES_MIN: u64 = 64 << 20;
 
 #[derive(Clone, Copy)]
-pub(crate) struct Retention {
+pub struct Retention {
     pub tier: Tier,
     /// For each group.
     pub usual_bytes: u64,
@@ -31,7 +31,7 @@ impl Retention {
 
     /// A group has up to half as much again as its share. Records' entries count as they are
     /// unpacked, and take about half of that.
-    pub(super) fn unpurged_bytes(self, groups: usize) -> u64 {
+    pub fn unpurged_bytes(self, groups: usize) -> u64 {
         let room = if self.tier == Tier::Records { 1 } else { 2 };
         room * self.share_bytes(groups) * groups as u64
     }

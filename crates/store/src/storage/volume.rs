@@ -31,11 +31,11 @@ type Gauge = Box<dyn Fn() -> Option<[u64; 2]> + Send + Sync>;
 
 /// One for a node. The default has no limit.
 #[derive(Default)]
-pub(crate) struct Volume {
+pub struct Volume {
     gauge: Option<Gauge>,
     reserve_mib: Option<u64>,
     /// All that the tables' files take, with those that are being written or deleted.
-    pub(super) files_bytes: AtomicU64,
+    pub files_bytes: AtomicU64,
     state: Mutex<State>,
 }
 
@@ -60,27 +60,27 @@ pub(super) struct Footprint {
 }
 
 /// Room that is set aside for one piece of work, until this is dropped.
-pub(super) struct Allotment {
+pub struct Allotment {
     volume: Arc<Volume>,
     floor_bytes: u64,
     _bytes: Arc<u64>,
 }
 
 /// Leave to take one snapshot, whose size is not known beforehand.
-pub(super) struct SnapshotRoom {
+pub struct SnapshotRoom {
     allotment: Allotment,
     _turn: Option<Arc<()>>,
 }
 
 impl Volume {
-    pub(super) fn of(folder: PathBuf, reserve_mib: Option<u64>) -> Self {
+    pub fn of(folder: PathBuf, reserve_mib: Option<u64>) -> Self {
         Self::measured_by(reserve_mib, move || {
             let disk = rustix::fs::statvfs(&folder).ok()?;
             Some([disk.f_blocks, disk.f_bavail].map(|it| it * disk.f_frsize))
         })
     }
 
-    pub(super) fn measured_by(
+    pub fn measured_by(
         reserve_mib: Option<u64>,
         gauge: impl Fn() -> Option<[u64; 2]> + Send + Sync + 'static,
     ) -> Self {
@@ -88,7 +88,7 @@ impl Volume {
     }
 
     /// Finds whether the node is short. Like all that measures, it may block its thread.
-    pub(crate) fn check(&self) -> Option<Room> {
+    pub fn check(&self) -> Option<Room> {
         let [size_bytes, free_bytes] = self.gauge.as_ref()?()?;
         let state = &mut *self.state.lock();
         let reserve_bytes = self.reserve_bytes(state, size_bytes);
@@ -102,12 +102,12 @@ impl Volume {
     }
 
     /// As of the last check.
-    pub(super) fn is_short(&self) -> bool {
+    pub fn is_short(&self) -> bool {
         self.state.lock().is_short
     }
 
     /// Whether nothing was left then but for logs, and the checkpoints that they will bring.
-    pub(crate) fn is_spent(&self) -> bool {
+    pub fn is_spent(&self) -> bool {
         self.state.lock().is_spent
     }
 
@@ -117,13 +117,13 @@ impl Volume {
     }
 
     /// Whether so much could be written, above the floor, if nothing else were.
-    pub(super) fn fits(&self, bytes: u64) -> bool {
+    pub fn fits(&self, bytes: u64) -> bool {
         let disk @ [_, free_bytes] = self.measure();
         bytes <= free_bytes - self.floor_bytes(disk)
     }
 
     /// For work that gives room back.
-    pub(super) fn allot(self: &Arc<Self>, bytes: u64) -> Option<Allotment> {
+    pub fn allot(self: &Arc<Self>, bytes: u64) -> Option<Allotment> {
         let disk = self.measure();
         self.allot_leaving(&mut self.state.lock(), disk, bytes, self.floor_bytes(disk))
     }
@@ -136,7 +136,7 @@ impl Volume {
         self.allot_leaving(state, disk, bytes, reserve_bytes)
     }
 
-    pub(super) fn admit_snapshot(
+    pub fn admit_snapshot(
         self: &Arc<Self>,
         is_large: bool,
         now: Instant,
@@ -242,19 +242,11 @@ fn living<T>(all: &[Weak<T>]) -> impl Iterator<Item = Arc<T>> {
 }
 
 #[cfg(test)]
-pub(super) mod tests {
+mod tests {
     use super::*;
+    use crate::testing::dialled;
 
     const GIB: u64 = 1 << 30;
-
-    /// A large disk, and how to set what is free of it.
-    pub(in crate::storage) fn dialled(reserve_mib: Option<u64>) -> (Arc<Volume>, impl Fn(u64)) {
-        let free_bytes = Arc::new(AtomicU64::new(100 * GIB));
-        let shown = free_bytes.clone();
-        let gauge = move || Some([100 * GIB, shown.load(Ordering::Relaxed)]);
-        let dial = move |bytes| free_bytes.store(bytes, Ordering::Relaxed);
-        (Volume::measured_by(reserve_mib, gauge).into(), dial)
-    }
 
     #[test]
     fn the_default_reserve_has_room_for_the_largest_copy_and_making_it_refuses_no_write() {

@@ -44,7 +44,7 @@ impl HealingConfig {
 
 /// An operator's last word on holding healing off. The latest wins.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Pause {
+pub struct Pause {
     pub revision: u64,
     /// By the store's time.
     pub until_ms: u64,
@@ -60,7 +60,7 @@ pub struct Silence {
 }
 
 #[derive(Default)]
-pub(crate) struct HealingState {
+pub struct HealingState {
     pub config: HealingConfig,
     /// What the controller last said, while it is this node's.
     pub report: Mutex<Option<Healing>>,
@@ -69,7 +69,7 @@ pub(crate) struct HealingState {
 }
 
 impl HealingState {
-    pub(crate) fn new(config: HealingConfig) -> Self {
+    pub fn new(config: HealingConfig) -> Self {
         Self { config, ..Self::default() }
     }
 

@@ -27,7 +27,7 @@ use crate::shape::{Group, Shape};
 
 /// A point in the order of records.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct KeyPlace {
+pub struct KeyPlace {
     pub slot: u16,
     /// Compared with encoded keys, though it need not be one.
     pub key: Value,
@@ -68,7 +68,7 @@ impl KeyPlace {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
-pub(crate) struct KeyRange {
+pub struct KeyRange {
     /// Rises with every change.
     pub revision: u64,
     /// Empty unless it is a record group's.
@@ -83,7 +83,7 @@ pub(crate) struct KeyRange {
 leaseflow_protocol::self_describing!(KeyRange);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Child {
+pub struct Child {
     pub group: Group,
     /// The nodes that it is created on.
     pub initial_nodes: Nodes,
@@ -92,7 +92,7 @@ pub(crate) struct Child {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Stage {
+pub enum Stage {
     /// It has been given nothing, and may not have started.
     Founding,
     /// It has been given some of its records.
@@ -103,7 +103,7 @@ pub(crate) enum Stage {
 
 /// The rows that a parent has of its child's records. They never change once they are released.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Copies {
+pub enum Copies {
     /// The child is being filled from them, for the first time or after it has gone back.
     Needed,
     /// Some replica of the child may lack them.

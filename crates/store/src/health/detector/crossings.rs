@@ -20,7 +20,7 @@ const NEWS_LIFETIME: Duration = Duration::from_millis(500);
 
 /// When more of a long message was last seen to cross, to or from each node.
 #[derive(Default)]
-pub(crate) struct Crossings(Mutex<BTreeMap<NodeIndex, Instant>>);
+pub struct Crossings(Mutex<BTreeMap<NodeIndex, Instant>>);
 
 impl Crossings {
     /// Notes that a part has crossed, of a message that has `bytes` in all.

@@ -80,7 +80,7 @@ pub(crate) type Echo = (u64, u64, Value);
 
 /// What one process knows of the links to the store's nodes.
 #[derive(Default)]
-pub(crate) struct Detector {
+pub struct Detector {
     pub crossings: Crossings,
     state: Mutex<State>,
     connections: AtomicU64,

@@ -16,7 +16,7 @@ const TRIAL_MAX: Duration = Duration::from_secs(10);
 
 /// What a node's replicas share.
 #[derive(Default)]
-pub(crate) struct HandBacks {
+pub struct HandBacks {
     pub(super) turn: tokio::sync::Mutex<()>,
     pub(super) backoff: Mutex<Backoff>,
 }

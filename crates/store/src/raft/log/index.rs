@@ -12,14 +12,14 @@ use serde::{Deserialize, Serialize};
 use crate::consensus::LogId;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Landmark {
+pub struct Landmark {
     pub id: LogId,
     /// How many bytes this replica had ever appended, once it had that entry.
     pub offset: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Index(Vec<Landmark>);
+pub struct Index(Vec<Landmark>);
 
 impl Index {
     pub(crate) fn landmarks(&self) -> &[Landmark] {
@@ -27,7 +27,7 @@ impl Index {
     }
 
     /// The log's length, but for what is before the first landmark or after the last.
-    pub(crate) fn span_bytes(&self) -> u64 {
+    pub fn span_bytes(&self) -> u64 {
         let ends = self.0.first().zip(self.0.last());
         ends.map_or(0, |(first, last)| last.offset.saturating_sub(first.offset))
     }
@@ -39,7 +39,7 @@ impl Index {
         leaders.filter_map(|ids| ids.last().copied()).collect()
     }
 
-    pub(crate) fn push(&mut self, landmark: Landmark) {
+    pub fn push(&mut self, landmark: Landmark) {
         let last = self.0.last().map(|last| last.id);
         assert!(last <= Some(landmark.id), "a landmark is at the end of the log");
         if last < Some(landmark.id) {
@@ -48,7 +48,7 @@ impl Index {
     }
 
     /// Keeps those that are after `purged`, and not after `last`.
-    pub(crate) fn trim(&mut self, purged: Option<LogId>, last: Option<LogId>) {
+    pub fn trim(&mut self, purged: Option<LogId>, last: Option<LogId>) {
         self.0.retain(|landmark| purged < Some(landmark.id) && Some(landmark.id) <= last);
     }
 }

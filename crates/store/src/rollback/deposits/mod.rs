@@ -23,7 +23,7 @@ use crate::rollback::startup::Report;
 use crate::shape::NodeIndex;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Deposit {
+pub struct Deposit {
     hard_state: HardState,
     /// The entry with the membership in which the holders and the depositor are a quorum.
     membership: Option<LogId>,

@@ -17,7 +17,7 @@ use crate::storage::table::arena::ARENA_BYTES_MAX;
 pub(super) const SHORT_ROW_BYTES: usize = 128;
 
 #[derive(Default)]
-pub(crate) struct CacheBudget {
+pub struct CacheBudget {
     pub(super) bytes_max: usize,
     pub(super) used_bytes: AtomicUsize,
     /// The part of that which the generations take.
@@ -45,7 +45,7 @@ impl Share {
 }
 
 impl CacheBudget {
-    pub(crate) fn new(bytes_max: usize, shape: Shape) -> Arc<Self> {
+    pub fn new(bytes_max: usize, shape: Shape) -> Arc<Self> {
         Arc::new(Self { bytes_max, replicas: shape.replicas.into(), ..Self::default() })
     }
 

@@ -25,7 +25,7 @@ use std::sync::atomic::Ordering;
 use leaseflow_machines::Sink;
 use leaseflow_protocol::{Key, Lines, Record, Space};
 
-pub(crate) use self::budget::CacheBudget;
+pub use self::budget::CacheBudget;
 use self::budget::Share;
 use self::filter::Filter;
 use self::rows::Rows;

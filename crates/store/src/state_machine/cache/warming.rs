@@ -56,7 +56,7 @@ impl StateMachine {
     }
 
     /// Does some of what is needed. Says whether anything was.
-    pub(in crate::state_machine) async fn warm_cache(&self, keeps_rows: bool) -> io::Result<bool> {
+    pub async fn warm_cache(&self, keeps_rows: bool) -> io::Result<bool> {
         let ((need, wanted), is_urgent, table, share) = {
             let applier = &mut *self.applier.lock();
             let cache = &mut applier.cache;

@@ -31,7 +31,7 @@ const DIGIT_BYTES: usize = 12;
 
 /// What is to become of one row.
 #[derive(Clone, Debug, PartialEq)]
-pub(crate) enum Change<'a> {
+pub enum Change<'a> {
     /// An empty one deletes.
     Put(&'a [u8]),
     /// Only for a record's row.
@@ -40,7 +40,7 @@ pub(crate) enum Change<'a> {
 
 impl Change<'_> {
     /// The row that is left once it has been made to `stored`.
-    pub(crate) fn made_to<'a>(&'a self, stored: &'a [u8]) -> &'a [u8] {
+    pub fn made_to<'a>(&'a self, stored: &'a [u8]) -> &'a [u8] {
         match self {
             Self::Put(row) => row,
             Self::Merge(operand) => settle(stored, operand),
@@ -64,16 +64,14 @@ pub(crate) fn encode_operand(record: &Record, may_create: bool, operand: &mut Ve
 }
 
 /// The row that is left once `operand` has been made to `stored`.
-pub(crate) fn settle<'a>(stored: &'a [u8], operand: &'a [u8]) -> &'a [u8] {
+pub fn settle<'a>(stored: &'a [u8], operand: &'a [u8]) -> &'a [u8] {
     let applies = if stored.is_empty() { may_create(operand) } else { is_newer(operand, stored) };
     if applies { operand } else { stored }
 }
 
 /// One operand that does what all of these would. One that may not create, and is made while there
 /// is no row, is below the low-water mark, and so older than any that follows and may.
-pub(crate) fn combine<'a>(
-    mut operands: impl Iterator<Item = &'a [u8]> + Clone,
-) -> Option<Cow<'a, [u8]>> {
+pub fn combine<'a>(mut operands: impl Iterator<Item = &'a [u8]> + Clone) -> Option<Cow<'a, [u8]>> {
     let mut combined = Cow::Borrowed(newest(operands.clone())?);
     if !may_create(&combined) && operands.any(may_create) {
         *combined.to_mut().first_mut()? = 1;

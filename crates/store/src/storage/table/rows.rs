@@ -22,7 +22,7 @@ pub(crate) type Stem = [u8; 3];
 pub(crate) type RowKey = SmallVec<[u8; 64]>;
 
 /// Whether a row says nothing, now that `records` is saved. A damaged one is kept.
-pub(crate) fn is_obsolete_row(row_key: &[u8], row: &[u8], records: &Records) -> bool {
+pub fn is_obsolete_row(row_key: &[u8], row: &[u8], records: &Records) -> bool {
     // Most rows are passed over without being copied.
     let may_be = match postcard::from_bytes::<(bool, Stamp, Option<&[u8]>)>(row) {
         Ok((_, _, Some(value))) if row_key.starts_with(&[Space::User as u8]) => {
@@ -51,9 +51,7 @@ pub(crate) fn stem(space: Space, slot: usize) -> Stem {
 }
 
 /// One range for each space.
-pub(crate) fn rows_of_slots(
-    Range { start, end }: Range<u16>,
-) -> [Range<Vec<u8>>; Space::ALL.len()] {
+pub fn rows_of_slots(Range { start, end }: Range<u16>) -> [Range<Vec<u8>>; Space::ALL.len()] {
     Space::ALL.map(|space| {
         first_row_key(space, &KeyPlace::of_slot(start))
             ..first_row_key(space, &KeyPlace::of_slot(end))

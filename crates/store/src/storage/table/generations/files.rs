@@ -20,7 +20,7 @@ const DIRECTORY: &str = "generations";
 const SCRATCH_BYTES: usize = 20 << 10;
 pub(super) const CHECKSUM_BYTES: usize = 4;
 
-pub(crate) trait Files: Send + Sync {
+pub trait Files: Send + Sync {
     fn numbers(&self) -> io::Result<Vec<u64>>;
 
     fn create(&self, number: u64) -> io::Result<Box<dyn Handle>>;
@@ -34,7 +34,7 @@ pub(crate) trait Files: Send + Sync {
     fn damaged(&self, number: u64) -> io::Error;
 }
 
-pub(crate) trait Handle: Send + Sync {
+pub trait Handle: Send + Sync {
     /// When it returns, they are durable, and so is the file's name.
     fn append(&mut self, bytes: &[u8]) -> io::Result<()>;
 
@@ -115,19 +115,19 @@ pub(super) fn checksum(body: &[u8], offset: u64) -> [u8; CHECKSUM_BYTES] {
 
 /// The real [`Files`]: a folder within the table's, which is made with its first file.
 #[derive(Clone)]
-pub(in crate::storage) struct Directory {
+pub struct Directory {
     path: PathBuf,
     group: Group,
     suspects: Suspects,
 }
 
 impl Directory {
-    pub(in crate::storage) fn within(table: &Path, group: Group, suspects: Suspects) -> Self {
+    pub fn within(table: &Path, group: Group, suspects: Suspects) -> Self {
         Self { path: table.join(DIRECTORY), group, suspects }
     }
 
     /// The generation that a fault is about, if it is about one.
-    pub(in crate::storage) fn named_in(complaint: &str) -> Option<u64> {
+    pub fn named_in(complaint: &str) -> Option<u64> {
         complaint.rsplit_once(&format!("/{DIRECTORY}/"))?.1.split_once(".sst")?.0.parse().ok()
     }
 

@@ -33,7 +33,7 @@ const REST_AFTER_FAILURE: Duration = Duration::from_secs(30);
 /// Few, so that a simulated crash can come in the middle of a sweep.
 const STEPS_PER_CHECKPOINT: usize = 3;
 
-pub(crate) struct Layered {
+pub struct Layered {
     pub(super) shared: Arc<Shared>,
     /// Until it is adopted.
     arrival: Mutex<Option<Arrival>>,
@@ -45,7 +45,7 @@ pub(crate) struct Layered {
 
 impl Layered {
     /// `mutable` must drop only the rows that `current` [lets go](Current::lets_go).
-    pub(crate) fn open(
+    pub fn open(
         mutable: Arc<dyn Table>,
         current: Current,
         files: Arc<dyn Files>,
@@ -59,12 +59,12 @@ impl Layered {
     }
 
     /// For a staged table.
-    pub(in crate::storage) fn arrive_within(&self, room: SnapshotRoom) {
+    pub fn arrive_within(&self, room: SnapshotRoom) {
         self.arrival.lock().as_mut().expect("it is not adopted yet").room = Some(room);
     }
 
     /// Reads all of one generation's file, if the table still has it.
-    pub(crate) fn verify(&self, number: u64) -> io::Result<()> {
+    pub fn verify(&self, number: u64) -> io::Result<()> {
         let view = self.parts().current.get();
         let named = view.generations.iter().filter(|it| it.file.number == number);
         named.flat_map(pieces).try_for_each(|piece| piece.map(drop))

@@ -1,30 +1,15 @@
-//! Generations for tests: tiny, and in memory.
+//! Files of generations in memory, for tests.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use super::Settings;
 use super::files::{Files, Handle};
+pub(crate) use crate::testing::tiny_settings;
 
 pub(crate) type Contents = BTreeMap<u64, Arc<Vec<u8>>>;
-
-/// A few rows meet every chore, and nothing depends on the real time.
-pub(crate) fn tiny_settings() -> Settings {
-    Settings {
-        young_rows_min: 1,
-        young_count_max: 3,
-        sealed_rows: 8,
-        sweep_rows: 6,
-        idle: Duration::MAX,
-        patience: Duration::ZERO,
-        has_threads: false,
-        ..Settings::new(0, 1 << 10)
-    }
-}
 
 /// Clones are the same. A file that is removed can no longer be read, as if it had been cut down.
 #[derive(Clone, Default)]

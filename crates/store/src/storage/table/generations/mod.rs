@@ -39,12 +39,12 @@ mod sweep;
 mod tending;
 #[cfg(test)]
 mod tests;
-#[cfg(test)]
+#[cfg(any(test, feature = "testing"))]
 pub(crate) mod traffic;
 mod transfer;
 mod view;
 mod writer;
 
-pub(crate) use self::layered::Layered;
-pub(crate) use self::settings::Settings;
-pub(crate) use self::view::Current;
+pub use self::layered::Layered;
+pub use self::settings::Settings;
+pub use self::view::Current;

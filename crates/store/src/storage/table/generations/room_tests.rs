@@ -15,7 +15,7 @@ use super::tests::{Mutable, settle, stage};
 use super::traffic::Traffic;
 use super::{Layered, Settings};
 use crate::storage::Table;
-use crate::storage::volume::tests::dialled;
+use crate::testing::dialled;
 
 fn open(settings: Settings) -> (Arc<Layered>, Arc<Mutable>, Traffic) {
     settings.handle_version_floor(ClusterVersion::GENERATIONS);

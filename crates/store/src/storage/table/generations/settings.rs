@@ -17,7 +17,7 @@ const BUFFER_BYTES_PER_SWEPT_ROW: usize = 1 << 10;
 /// Any more would take the cores and the disk that commits need.
 const MERGES_MAX: usize = 2;
 
-pub(crate) struct Settings {
+pub struct Settings {
     /// Fewer rows than this make no file, but stay in the mutable part until a sweep.
     pub(super) young_rows_min: usize,
     /// A lane is merged once it has this many young generations, however small they are.
@@ -42,11 +42,11 @@ pub(crate) struct Settings {
     /// Held while a piece of a snapshot is written, so that a sync of the log waits for just one.
     pub(super) arrival_turn: Mutex<()>,
     pub(super) is_allowed: AtomicBool,
-    pub(in crate::storage) volume: Arc<Volume>,
+    pub volume: Arc<Volume>,
 }
 
 impl Settings {
-    pub(crate) fn new(buffer_bytes_max: usize, filter_bytes_max: usize) -> Self {
+    pub fn new(buffer_bytes_max: usize, filter_bytes_max: usize) -> Self {
         Self {
             young_rows_min: 1 << 10,
             young_count_max: 48,
@@ -66,7 +66,7 @@ impl Settings {
     }
 
     /// Call it once no program that lacks `floor` can open this disk, or be sent its tables.
-    pub(crate) fn handle_version_floor(&self, floor: ClusterVersion) {
+    pub fn handle_version_floor(&self, floor: ClusterVersion) {
         self.is_allowed.fetch_or(floor >= ClusterVersion::GENERATIONS, Ordering::Relaxed);
     }
 
@@ -78,7 +78,7 @@ impl Settings {
         self.is_allowed.load(Ordering::Relaxed)
     }
 
-    pub(crate) fn filter_bytes(&self) -> usize {
+    pub fn filter_bytes(&self) -> usize {
         self.filter_bytes.load(Ordering::Relaxed)
     }
 }

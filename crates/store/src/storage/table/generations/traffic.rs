@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use leaseflow_machines::{Directive, MemoryTable, Records};
 use leaseflow_protocol::expiry::with_deadline;
@@ -13,13 +14,29 @@ use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 
+use super::Settings;
 use crate::storage::table::changes::{Change, combine, encode_operand, may_create, newest};
 use crate::storage::table::rows::{image_of, record_of, row_key};
 use crate::storage::{Cursor, Table};
 
+/// Settings of generations in which a few rows meet every chore, and nothing depends on the real time.
+pub fn tiny_settings() -> Settings {
+    Settings {
+        young_rows_min: 1,
+        young_count_max: 3,
+        sealed_rows: 8,
+        sweep_rows: 6,
+        idle: Duration::MAX,
+        patience: Duration::ZERO,
+        has_threads: false,
+        ..Settings::new(0, 1 << 10)
+    }
+}
+
 /// Says how many checkpoints a table has had.
 const COUNT_KEY: &[u8] = &[0];
 
+#[cfg(test)]
 pub(crate) type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
 
 #[derive(Clone, Default)]
@@ -30,7 +47,7 @@ struct State {
 }
 
 #[derive(Clone)]
-pub(crate) struct Traffic {
+pub struct Traffic {
     pub random: SmallRng,
     pub asks_for_compactions: bool,
     /// How many keys each checkpoint adds. It changes as many again.
@@ -42,7 +59,7 @@ pub(crate) struct Traffic {
 }
 
 impl Traffic {
-    pub(crate) fn new(seed: u64, new_keys: usize) -> Self {
+    pub fn new(seed: u64, new_keys: usize) -> Self {
         let (random, (now, buffer)) = (SmallRng::seed_from_u64(seed), Default::default());
         Self {
             random,
@@ -54,16 +71,16 @@ impl Traffic {
         }
     }
 
-    pub(crate) fn records(&self) -> Records {
+    pub fn records(&self) -> Records {
         self.now.records.clone()
     }
 
-    pub(crate) fn checkpoint(&mut self, table: &dyn Table) -> io::Result<()> {
+    pub fn checkpoint(&mut self, table: &dyn Table) -> io::Result<()> {
         self.write(table).and_then(|()| self.flush(table))
     }
 
     /// Keys are made, held, changed and deleted, after-images come late, and ids are forgotten.
-    pub(crate) fn write(&mut self, table: &dyn Table) -> io::Result<()> {
+    pub fn write(&mut self, table: &dyn Table) -> io::Result<()> {
         let date_ms = self.past.len() as u64;
         let old = self.now.keys.keys().cloned().choose_multiple(&mut self.random, self.new_keys);
         let new = Vec::from_iter((0..self.new_keys).map(|it| self.new_key(it % 2 == 0)));
@@ -89,7 +106,7 @@ impl Traffic {
     }
 
     /// A checkpoint of so many new keys, which are ids if they have a date.
-    pub(crate) fn create(
+    pub fn create(
         &mut self,
         table: &dyn Table,
         count: usize,
@@ -112,14 +129,14 @@ impl Traffic {
         self.forget(table, 0)
     }
 
-    pub(crate) fn forget(&mut self, table: &dyn Table, before_ms: u64) -> io::Result<()> {
+    pub fn forget(&mut self, table: &dyn Table, before_ms: u64) -> io::Result<()> {
         self.raise_low_water_mark();
         self.set_horizon(before_ms);
         self.write_buffer(table).and_then(|()| self.flush(table))
     }
 
     /// Goes on from the last checkpoint that `table` has.
-    pub(crate) fn go_back_to(&mut self, table: &dyn Table) -> io::Result<()> {
+    pub fn go_back_to(&mut self, table: &dyn Table) -> io::Result<()> {
         let count = checkpoints_in(table)?;
         self.past.truncate(count + 1);
         self.now = State::clone(&self.past[count]);
@@ -128,14 +145,14 @@ impl Traffic {
     }
 
     /// Panics unless `table` has just what it had after some checkpoint. Says after how many.
-    pub(crate) fn check_rows(&self, table: Arc<dyn Table>) -> io::Result<usize> {
+    pub fn check_rows(&self, table: Arc<dyn Table>) -> io::Result<usize> {
         let count = checkpoints_in(&*table)?;
         assert_eq!(self.past[count].live(table.cursor(b"a"))?, self.past[count].expected());
         Ok(count)
     }
 
     /// Panics unless every way of reading `table` gives the last checkpoint.
-    pub(crate) fn check(&mut self, table: Arc<dyn Table>) -> io::Result<()> {
+    pub fn check(&mut self, table: Arc<dyn Table>) -> io::Result<()> {
         assert_eq!(self.check_rows(table.clone())? + 1, self.past.len());
         let (State { records, keys }, expected) = (&self.now, self.now.expected());
         let row_keys = Vec::from_iter(keys.keys().map(row_key));

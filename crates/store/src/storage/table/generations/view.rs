@@ -25,7 +25,7 @@ const SHELF_BYTES_MAX: usize = 320 << 20;
 
 /// A table's latest view. Clones are the same.
 #[derive(Clone, Default)]
-pub(crate) struct Current {
+pub struct Current {
     pub(super) view: Arc<RwLock<Arc<View>>>,
     /// Whether an obsolete row has been kept for what it hides.
     pub(super) has_spared: Arc<AtomicBool>,
@@ -42,7 +42,7 @@ impl Current {
     }
 
     /// Whether the mutable part may drop a row: it is obsolete, and hides no other (G3).
-    pub(crate) fn lets_go(&self, row_key: &[u8], row: &[u8], records: &Records) -> bool {
+    pub fn lets_go(&self, row_key: &[u8], row: &[u8], records: &Records) -> bool {
         if !is_obsolete_row(row_key, row, records) {
             return false;
         }

@@ -13,8 +13,8 @@ use super::generation::{Blocks, Generation, Index, Listed, PAGE_CELLS, Summary};
 use super::lane::{Free, Lane};
 use crate::codec::encode;
 use crate::scheduling::give_way;
+use crate::storage::durable::WRITE_BYTES_MAX;
 use crate::storage::table::rows::hash_of;
-use crate::storage::table::tuning::WRITE_BYTES_MAX;
 
 /// Levels of zstd. A young generation is soon merged, so it gets no entropy coding.
 const YOUNG_LEVEL: i32 = -3;
