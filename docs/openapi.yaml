@@ -1178,6 +1178,8 @@ components:
         forget_ids_before_ms: { type: integer }
         tokens_revision: { type: integer }
         awaited_clocks: { type: array, items: { type: string }, description: "The hosts whose workers are awaited, while the time rests on one machine's clock." }
+        expired_before_ms: { type: integer, description: The store may drop idle keys whose deadlines are before this. }
+        creation: { type: integer, description: Differs each time that the store is created. }
         salt: { type: integer, description: Differs in each incarnation of the store. }
         version: { type: integer, description: The cluster's version. }
         version_floor: { type: integer, description: A worker that lacks this version cannot join. }

@@ -10,4 +10,4 @@
 
 **Again.** A second check suspended such a worker until the new store had an archive of its own. It then marked that store, which was by then the live primary. The claim is now kept with the owner of the archive in which it was read, and forgotten for a store whose archive has another. The test is `nor_is_one_that_has_an_archive_of_its_own_by_the_time_that_the_old_worker_wakes`.
 
-**Open.** A new store that has no archive, and is in a later incarnation, looks just like the old one gone back to before its archive began. Forgetting the claim there would let a replaced primary serve. Telling them apart needs the store to show workers which creation it is, which has not been tried. Expected to fail: `nor_is_one_that_has_no_archive_and_is_in_a_later_incarnation_by_then`.
+**A third time.** A new store that has no archive, and is in a later incarnation, looked just like the old one gone back to before its archive began. Forgetting the claim there would let a replaced primary serve. So from cluster version 26 a store keeps a random number from its first tenure, which every view shows, and a worker forgets the claim for a store that has another. The test is `nor_is_one_that_has_no_archive_and_is_in_a_later_incarnation_by_then`.

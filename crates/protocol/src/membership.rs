@@ -12,6 +12,8 @@
 //! what makes it safe. A view also carries what every tenure must acknowledge before something may
 //! happen: a new snapshot epoch, the horizon of the id window, and a change of the access tokens.
 
+use std::num::NonZeroU32;
+
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -181,6 +183,10 @@ pub struct View {
     /// new keys, so that nothing which a store that went back has left is taken for one of them.
     #[serde(default, skip_serializing_if = "crate::is_default")]
     pub salt: u32,
+    /// Tells this store from one that was created before it under the same id, in every incarnation.
+    /// A store that was created before cluster version 26 has none.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub creation: Option<NonZeroU32>,
     /// Nobody has checked the queues since the store was upgraded or loaded, or may have gone back.
     #[serde(default, skip_serializing_if = "crate::is_default")]
     pub has_unchecked_queues: bool,

@@ -101,6 +101,8 @@ impl ClusterVersion {
     pub const SECOND_CLOCKS: Self = Self(26);
     /// A primary that has a standby serves only under a lease, by its [guard](crate::guard).
     pub const GUARDS: Self = Self(26);
+    /// A new store notes which [creation](crate::membership::View::creation) it is.
+    pub const CREATIONS: Self = Self(26);
     /// The last release's. A worker serves no earlier one: it raises such a cluster to this first.
     pub const OLDEST_SERVED: Self = Self(25);
     /// The last of these.

@@ -67,6 +67,7 @@ impl Gate {
             if !*self.is_open.borrow()
                 && let Ok(view) = current_view(self.store.as_ref()).await
             {
+                shell.looks.meet(&view);
                 match looking::Place::of(&view) {
                     Some(it) => looking::before_serving(&shell, self.store.as_ref(), it).await,
                     None if succession.earlier == Tenure(0) => shell.looks.forget(),

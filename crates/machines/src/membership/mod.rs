@@ -20,6 +20,7 @@ mod versions;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::mem;
+use std::num::NonZeroU32;
 
 use leaseflow_protocol::load::Load;
 use leaseflow_protocol::membership::{
@@ -78,6 +79,8 @@ pub(crate) struct Membership {
     full_disks: FullDisks,
     #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
     salt: u32,
+    #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
+    creation: Option<NonZeroU32>,
     #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
     has_unchecked_queues: bool,
     #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
@@ -147,6 +150,7 @@ impl Membership {
             forget_ids_before_ms: self.horizon.forget_before_ms,
             tokens_revision,
             salt: self.salt,
+            creation: self.creation,
             has_unchecked_queues: self.has_unchecked_queues,
             has_quoted_ids: self.has_quoted_ids,
             load: (self.load.revision > 0).then(|| Box::new(self.load.clone())),
@@ -262,6 +266,9 @@ impl Membership {
             let tenure = state.member.tenure;
             self.members.get_mut(&tenure)?.hear(self.clock_ms);
             return Some(tenure);
+        }
+        if self.tenures_begun == 0 && self.version >= ClusterVersion::CREATIONS {
+            self.creation = NonZeroU32::new(nonce as u32);
         }
         self.tenures_begun = numbers.first_from(self.tenures_begun.checked_add(1)?);
         let replaced = self.live().find(is_here).map(|state| state.member.tenure);

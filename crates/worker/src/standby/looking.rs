@@ -1,5 +1,6 @@
 //! Each worker's looks for a standby's claim, by which [`Lookout`] decides whether it serves.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -50,6 +51,8 @@ pub(crate) struct Looks {
     owned: Mutex<String>,
     /// The owner of the archive in which it has read a claim.
     claimed_from: Mutex<Option<String>>,
+    /// That of the store whose view it last looked by.
+    creation: Mutex<Option<NonZeroU32>>,
 }
 
 impl Looks {
@@ -75,6 +78,14 @@ impl Looks {
         self.owned.lock().clear();
         *self.claimed_from.lock() = None;
         self.is_claimed.send_replace(false);
+    }
+
+    /// The same, if `view` is of a later creation. A store that has gone back keeps its own.
+    pub(crate) fn meet(&self, view: &View) {
+        let before = std::mem::replace(&mut *self.creation.lock(), view.creation);
+        if view.creation.is_some() && view.creation != before {
+            self.forget();
+        }
     }
 
     pub(super) async fn until_claimed(&self) {
@@ -127,6 +138,7 @@ async fn look(shell: &Shell) -> Result<(), Error> {
     looks.lookout.lock().handle_tick(began_ms);
     let has_view = view.revision > 0;
     if has_view {
+        *looks.creation.lock() = view.creation;
         *looks.place.lock() = Place::of(&view);
     }
     let read = looks.place.lock().clone();

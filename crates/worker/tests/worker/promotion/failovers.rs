@@ -62,7 +62,6 @@ async fn nor_is_one_that_has_an_archive_of_its_own_by_the_time_that_the_old_work
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue")]
 async fn nor_is_one_that_has_no_archive_and_is_in_a_later_incarnation_by_then() {
     let (Pair { mut old, new, folder }, (again, [node])) = tokio::join!(Pair::start(), cluster());
     claim(folder.path(), &new.store).await;
@@ -70,5 +69,5 @@ async fn nor_is_one_that_has_no_archive_and_is_in_a_later_incarnation_by_then() 
     node.worker.shutdown().await;
     old.node.worker.start_afresh(incarnation_of(&again, 1, false)).unwrap();
     old.node.worker.ready().await;
-    assert!(!is_refused(&old.node, "/readyz").await, "known issue: it has kept the claim");
+    assert!(!is_refused(&old.node, "/readyz").await, "it has kept the claim");
 }
