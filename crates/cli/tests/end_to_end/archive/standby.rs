@@ -159,6 +159,8 @@ async fn a_primary_that_is_paused_until_its_lease_is_waited_out_wakes_to_take_no
     .await;
     let worker = old.cluster.node("worker-0").unwrap();
     worker.pause().unwrap();
+    // A write that was under way may have made the folder again.
+    std::fs::remove_dir_all(&archive).ok();
     std::fs::rename(&beyond, &archive).unwrap();
     let promote = beside(&new.api, &["standby", "promote", "--accept-data-loss"]).await;
     assert!(promote.succeeds().contains("are lost"));

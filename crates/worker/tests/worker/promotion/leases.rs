@@ -25,6 +25,15 @@ fn move_away(folder: &TempDir) -> TempDir {
     beyond
 }
 
+/// A write that was under way may have made the folder again.
+async fn move_back(beyond: &TempDir, folder: &TempDir) {
+    eventually(async || {
+        fs::remove_dir_all(folder.path()).ok();
+        fs::rename(beyond.path(), folder.path()).is_ok()
+    })
+    .await;
+}
+
 /// To it, this looks just like an outage of the archive. This is the one test that waits a lease out.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_primary_that_is_cut_off_from_its_archive_stops_once_its_standby_is_promoted() {
@@ -40,7 +49,7 @@ async fn a_primary_that_is_cut_off_from_its_archive_stops_once_its_standby_is_pr
     assert!(old.node.metric("leaseflow_archive_lease_age_seconds").await >= 30.0);
     assert_eq!(new.add(&["a"]).await, [1]);
     new.worker.shutdown().await;
-    fs::rename(beyond.path(), folder.path()).unwrap();
+    move_back(&beyond, &folder).await;
     eventually(async || is_refused(&old.node, "/readyz").await).await;
 }
 
@@ -51,7 +60,7 @@ async fn a_worker_that_starts_during_an_outage_serves_only_once_the_archive_is_b
     let beyond = move_away(&folder);
     let node = incarnate(&old.store, 1, false).await;
     assert!(has_lapsed(&node, "/v1/keys/a").await && !pays(&node).await);
-    fs::rename(beyond.path(), folder.path()).unwrap();
+    move_back(&beyond, &folder).await;
     eventually(async || pays(&node).await).await;
     assert_eq!(node.value("a").await, Some("1".into()));
 }
@@ -66,7 +75,7 @@ async fn a_primary_that_abandons_its_standby_serves_again_and_tells_it_as_soon_a
     assert!(node.client.archive().await.unwrap().url.is_some() && !pays(&node).await);
     assert!(!node.client.stop_archive_with(true).await.unwrap().is_guarded);
     eventually(async || pays(&node).await).await;
-    fs::rename(beyond.path(), folder.path()).unwrap();
+    move_back(&beyond, &folder).await;
     eventually(async || old.store.memory.lock().meta().view().guard.is_none()).await;
     assert!(refusal(&new.node, Consent::DataLoss).await.contains("--primary-is-stopped"));
     assert!(pays(&node).await);
@@ -127,7 +136,7 @@ async fn a_standby_that_wants_no_guard_lets_its_primary_outlive_the_archive() {
     let node = join(&old.store, config("second")).await;
     eventually(async || pays(&node).await).await;
     drop((old, node));
-    fs::rename(beyond.path(), folder.path()).unwrap();
+    move_back(&beyond, &folder).await;
     assert!(refusal(&new.node, Consent::DataLoss).await.contains("--primary-is-stopped"));
     assert!(!promote_alone(&new.node).await);
 }
