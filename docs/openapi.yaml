@@ -162,10 +162,15 @@ paths:
                     type: array
                     items:
                       type: object
-                      required: [id, value]
+                      required: [id, attempt, value]
                       properties:
                         id: { type: string }
+                        attempt: { type: integer, minimum: 1 }
                         value: {}
+                  receipt:
+                    type: integer
+                    format: int64
+                    description: With any events, what `release` takes.
         default: { $ref: "#/components/responses/NoOutcome" }
 
   /v1/topics/{topic}/ack:
@@ -194,6 +199,65 @@ paths:
                 required: [status]
                 properties:
                   status: { const: committed }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/topics/{topic}/lease:
+    post:
+      operationId: leaseEvents
+      x-scope: consume:{topic}
+      summary: Make the leases of events that were received end `leaseMs` from now
+      parameters:
+        - $ref: "#/components/parameters/Topic"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [events, leaseMs]
+              properties:
+                events:
+                  type: array
+                  maxItems: 10000
+                  items:
+                    type: object
+                    required: [id, attempt]
+                    properties:
+                      id: { type: string }
+                      attempt: { type: integer, minimum: 1, maximum: 65535 }
+                leaseMs: { type: integer, minimum: 0, maximum: 43200000 }
+      responses:
+        "200":
+          description: Those that are `lost` have been delivered again or acknowledged, or are out of reach.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [status, lost]
+                properties:
+                  status: { const: committed }
+                  lost: { type: array, items: { type: string } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/topics/{topic}/release:
+    post:
+      operationId: releaseEvents
+      x-scope: consume:{topic}
+      summary: Give back events of one delivery that were never handled, which counts no attempt
+      parameters:
+        - $ref: "#/components/parameters/Topic"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [ids, receipt]
+              properties:
+                ids: { type: array, maxItems: 10000, items: { type: string } }
+                receipt: { type: integer, format: int64, minimum: 1 }
+      responses:
+        "200": { $ref: "#/paths/~1v1~1topics~1%7Btopic%7D~1ack/post/responses/200" }
         default: { $ref: "#/components/responses/NoOutcome" }
 
   /v1/keys:
@@ -759,6 +823,32 @@ paths:
         - $ref: "#/components/parameters/Name"
         - $ref: "#/components/parameters/Target"
       requestBody: { $ref: "#/paths/~1v1~1topics~1%7Btopic%7D~1ack/post/requestBody" }
+      responses:
+        "200": { $ref: "#/paths/~1v1~1topics~1%7Btopic%7D~1ack/post/responses/200" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/by-name/topics/lease:
+    post:
+      operationId: leaseEventsByName
+      x-scope: consume:{topic}
+      summary: As `leaseEvents`, with the name where no proxy rewrites it
+      parameters:
+        - $ref: "#/components/parameters/Name"
+        - $ref: "#/components/parameters/Target"
+      requestBody: { $ref: "#/paths/~1v1~1topics~1%7Btopic%7D~1lease/post/requestBody" }
+      responses:
+        "200": { $ref: "#/paths/~1v1~1topics~1%7Btopic%7D~1lease/post/responses/200" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/by-name/topics/release:
+    post:
+      operationId: releaseEventsByName
+      x-scope: consume:{topic}
+      summary: As `releaseEvents`, with the name where no proxy rewrites it
+      parameters:
+        - $ref: "#/components/parameters/Name"
+        - $ref: "#/components/parameters/Target"
+      requestBody: { $ref: "#/paths/~1v1~1topics~1%7Btopic%7D~1release/post/requestBody" }
       responses:
         "200": { $ref: "#/paths/~1v1~1topics~1%7Btopic%7D~1ack/post/responses/200" }
         default: { $ref: "#/components/responses/NoOutcome" }

@@ -114,6 +114,9 @@ test("answers fit their descriptions", async () => {
   await expect(200, "POST /v1/topics/news/receive", { body: '{"waitMs": 60000}' });
   await expect(400, "POST /v1/topics/news/receive", { body: '{"max": 0}' });
   await expect(200, "POST /v1/topics/news/ack", { body: '{"ids": ["unknown"]}' });
+  const held = '{"events": [{"id": "unknown", "attempt": 1}], "leaseMs": 0}';
+  await expect(200, "POST /v1/topics/news/lease", { body: held });
+  await expect(200, "POST /v1/topics/news/release", { body: '{"ids": ["unknown"], "receipt": 1}' });
   await expect(200, "GET /v1/keys/a");
   await expect(404, "GET /v1/keys/absent");
   await expect(200, "POST /v1/workflows/file", { body: '{"key": "filed", "count": 2}' });
@@ -168,6 +171,8 @@ test("answers fit their descriptions", async () => {
   await expect(200, "POST /v1/by-name/outcomes/cancel?name=../id");
   await expect(200, "POST /v1/by-name/topics/receive?name=News");
   await expect(200, "POST /v1/by-name/topics/ack?name=News", { body: '{"ids": []}' });
+  await expect(200, "POST /v1/by-name/topics/lease?name=News", { body: '{"events": [], "leaseMs": 1}' });
+  await expect(200, "POST /v1/by-name/topics/release?name=News", { body: '{"ids": [], "receipt": 1}' });
   await expect(200, "GET /v1/by-name/keys?name=a//b");
   await expect(404, "GET /v1/by-name/keys?name=a/b");
   await expect(400, "GET /v1/by-name/keys?name=%FF");

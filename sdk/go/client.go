@@ -292,3 +292,10 @@ func lesser[T ~int | ~int64](a, b T) T {
 	}
 	return b
 }
+
+func greater[T ~int | ~int64](a, b T) T {
+	if a > b {
+		return a
+	}
+	return b
+}

@@ -189,6 +189,7 @@ func testEvents(t *testing.T, client *leaseflow.Client) {
 		end()
 		return nil
 	}), context.Canceled)
+	failed.Attempt++
 	equal(t, again, failed)
 	left, err := client.Receive(ctx, "news", brief)
 	equal(t, []any{len(left), err}, []any{0, nil})

@@ -74,6 +74,8 @@ const (
 	verbList
 	verbReceive
 	verbAck
+	verbLease
+	verbRelease
 	verbChanges
 	verbGreet
 )
@@ -98,6 +100,8 @@ type answer struct {
 	Values                []json.RawMessage
 	Next                  *string
 	Events                []Event
+	Receipt               uint64
+	Lost                  []string
 	Digest                string
 	advice                *advice
 	stream                *stream

@@ -345,6 +345,10 @@ func toHTTP(r *request) (method, path string, header http.Header) {
 		return "POST", target("topics", r.subject, "/receive"), header
 	case verbAck:
 		return "POST", target("topics", r.subject, "/ack"), header
+	case verbLease:
+		return "POST", target("topics", r.subject, "/lease"), header
+	case verbRelease:
+		return "POST", target("topics", r.subject, "/release"), header
 	}
 	return "GET", "/v1/", header
 }

@@ -63,6 +63,14 @@ export interface Event<T = any> {
   /** The same each time that this event is delivered. */
   id: string;
   value: T;
+  /** 1 at its first delivery, and one more each time that it comes again. */
+  attempt: number;
+}
+
+/** The event that a loop has in hand. */
+export interface LoopEvent<T = any> extends Event<T> {
+  /** Has it offered again after this time, and not acknowledged. Call it before the loop goes on. */
+  retryIn(ms: number): void;
 }
 
 export interface ReceiveOptions extends CallOptions {
@@ -72,7 +80,11 @@ export interface ReceiveOptions extends CallOptions {
   leaseMs?: number;
 }
 
-export interface EventsOptions extends ReceiveOptions {
+export interface EventsOptions extends CallOptions {
+  /** A loop takes about a second's work at once, and never more than this. The default is 10,000. */
+  max?: number;
+  /** How long one event may take, before it can be offered again. The default is 30,000. */
+  leaseMs?: number;
   /** Ends the loop, within a second. */
   signal?: AbortSignal;
 }
@@ -162,10 +174,21 @@ export class Client<Module = AnyWorkflows> {
    * A topic's events, as they come, through any outage. One is acknowledged only if the loop
    * goes on to the next, so after `break` or an exception it is offered again.
    */
-  events<T = any>(topic: string, options?: EventsOptions): AsyncGenerator<Event<T>, void>;
+  events<T = any>(topic: string, options?: EventsOptions): AsyncGenerator<LoopEvent<T>, void>;
 
   /** Leases some events. If there are none, it first waits for up to half a second. */
   receive<T = any>(topic: string, options?: ReceiveOptions): Promise<Event<T>[]>;
+
+  /**
+   * Makes the leases of events that were received end `leaseMs` from now. Gives the ids of those that
+   * are lost, as to another consumer.
+   */
+  lease(
+    topic: string,
+    events: readonly Pick<Event, "id" | "attempt">[],
+    leaseMs: number,
+    options?: CallOptions,
+  ): Promise<string[]>;
 
   /** Removes events for good. A repeat or an unknown id is no error. */
   ack(topic: string, ids: readonly string[], options?: CallOptions): Promise<void>;

@@ -47,7 +47,7 @@ export class Testbed<Module = AnyWorkflows> {
   advance(ms: number): Promise<void>;
 
   /** The events that a topic has been given since the last call, in order. */
-  events<T = any>(topic: string): Promise<Event<T>[]>;
+  events<T = any>(topic: string): Promise<Pick<Event<T>, "id" | "value">[]>;
 
   /** Frees its process now, rather than when the tests end. */
   close(): void;

@@ -1,6 +1,6 @@
 """How a call can end."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 
@@ -28,6 +28,18 @@ class Event:
 
     id: str
     value: Any
+    attempt: int = field(default=1, compare=False)
+    """1 at its first delivery, and one more each time that it comes again."""
+
+    def retry_in(self, seconds: float) -> None:
+        """Has a loop's event offered again after this time, and not acknowledged."""
+        if "_retry" not in vars(self):
+            raise TypeError("only the event that a loop has in hand has retry_in; use client.lease")
+        vars(self)["_retry"](seconds)
+
+    def __getstate__(self) -> dict[str, Any]:
+        """A copy, as for another process, is in no loop's hand."""
+        return {name: it for name, it in vars(self).items() if name != "_retry"}
 
 
 def outcome_of(body: dict[str, Any]) -> Outcome:

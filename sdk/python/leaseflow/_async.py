@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from typing import Any, TypeVar
 from urllib.parse import urlencode
 
-from ._acks import Acks, Passed
+from ._acks import Acks, leasing
 from ._answers import (
     AbortedError,
     AddressError,
@@ -20,6 +20,7 @@ from ._answers import (
     RefusedError,
     outcome_of,
 )
+from ._events import EVENTS_MAX, Reader, events_of
 from ._feed import Feed
 from ._frames import Body, Operation
 from ._http import Request, target
@@ -91,7 +92,7 @@ class AsyncClient:
         self._workers: Workers
         self._loop: asyncio.AbstractEventLoop | None = None
         self._timeout_s = timeout_s
-        self._acks = Acks(self.ack)
+        self._acks = Acks(self._call_topic)
 
     async def run(
         self,
@@ -205,21 +206,24 @@ class AsyncClient:
             await feed.close()
 
     async def events(
-        self, topic: str, *, max: int = EVENTS_MAX_DEFAULT, lease_s: float = LEASE_S_DEFAULT
+        self, topic: str, *, max: int = EVENTS_MAX, lease_s: float = LEASE_S_DEFAULT
     ) -> AsyncGenerator[Event, None]:
         """A topic's events, as they come, through any outage.
 
         One is acknowledged only if the loop goes on to the next, so after `break` or an
-        exception it is offered again.
+        exception it is offered again. `lease_s` is how long one event may take. The loop takes
+        about a second's work at once, and never more than `max`.
         """
-        passed = Passed(topic)
+        reader = self._reader(topic, max, lease_s)
         try:
             while True:
-                for event in await outlast(self._next_events(passed, max, lease_s)) or []:
+                while event := reader.take():
                     yield event
-                    passed.ids.add(event.id)
+                    if reader.go_past(event):
+                        await reader.hurry()
+                await outlast(reader.refill())
         finally:
-            await outlast(self._acks.send_last(passed))
+            await outlast(reader.close())
 
     async def receive(
         self,
@@ -230,13 +234,21 @@ class AsyncClient:
         timeout_s: float | None = None,
     ) -> list[Event]:
         """Leases some events. If there are none, it first waits for up to half a second."""
-        ask = {"max": max, "leaseMs": round(lease_s * 1000), "waitMs": round(RECEIVE_WAIT_S * 1000)}
-        body = await self._settle(_to_topic(topic, "receive", ask), timeout_s)
-        return [Event(event["id"], event["value"]) for event in body["events"]]
+        return events_of(await self._receive(topic, max, lease_s, timeout_s))
+
+    async def lease(
+        self, topic: str, events: Iterable[Event], lease_s: float, *, timeout_s: float | None = None
+    ) -> list[str]:
+        """Makes the leases of events that were received end `lease_s` from now.
+
+        Gives the ids of those that are lost, as to another consumer.
+        """
+        body = leasing(events, round(lease_s * 1000))
+        return list((await self._call_topic(topic, "lease", body, timeout_s))["lost"])
 
     async def ack(self, topic: str, ids: Iterable[str], *, timeout_s: float | None = None) -> None:
         """Removes events for good. A repeat or an unknown id is no error."""
-        await self._settle(_to_topic(topic, "ack", {"ids": listed_ids(ids)}), timeout_s)
+        await self._call_topic(topic, "ack", {"ids": listed_ids(ids)}, timeout_s)
 
     async def close(self) -> None:
         """Closes the connections. Another call would open them again."""
@@ -256,11 +268,19 @@ class AsyncClient:
             self._settle, given, follow, self._timeout_s if timeout_s is None else timeout_s
         )
 
-    async def _next_events(self, passed: Passed, max: int, lease_s: float) -> list[Event]:
-        handled = await self._acks.send(passed)
-        events = await self.receive(passed.topic, max=max, lease_s=lease_s)
-        await self._acks.keep(passed)
-        return [event for event in events if event.id not in handled]
+    def _reader(self, topic: str, max: int, lease_s: float) -> Reader:
+        return Reader(self._acks, self._receive, topic, max, lease_s)
+
+    async def _receive(
+        self, topic: str, max: int, lease_s: float, timeout_s: float | None = None
+    ) -> Body:
+        ask = {"max": max, "leaseMs": round(lease_s * 1000), "waitMs": round(RECEIVE_WAIT_S * 1000)}
+        return await self._call_topic(topic, "receive", ask, timeout_s)
+
+    async def _call_topic(
+        self, topic: str, verb: str, body: Body, timeout_s: float | None = None
+    ) -> Body:
+        return await self._settle(_to_topic(topic, verb, body), timeout_s)
 
     async def _next_result(self, watch: Operation) -> tuple[Any, Operation]:
         """Waits for one that `watch` has not seen. Also gives the watch that has."""

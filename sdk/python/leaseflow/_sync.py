@@ -6,7 +6,6 @@ That is how the calls of many threads come to travel together.
 from collections.abc import Generator, Iterable, Iterator
 from typing import Any
 
-from ._acks import Passed
 from ._answers import Event, Outcome
 from ._async import (
     EVENTS_MAX_DEFAULT,
@@ -20,6 +19,7 @@ from ._async import (
     outlast,
     watch_of,
 )
+from ._events import EVENTS_MAX
 from ._loop import own_thread
 
 
@@ -152,23 +152,25 @@ class Client:
                 own_thread().wait(feed.close())
 
     def events(
-        self, topic: str, *, max: int = EVENTS_MAX_DEFAULT, lease_s: float = LEASE_S_DEFAULT
+        self, topic: str, *, max: int = EVENTS_MAX, lease_s: float = LEASE_S_DEFAULT
     ) -> Generator[Event, None, None]:
         """A topic's events, as they come, through any outage.
 
         One is acknowledged only if the loop goes on to the next, so after `break` or an
-        exception it is offered again.
+        exception it is offered again. `lease_s` is how long one event may take. The loop takes
+        about a second's work at once, and never more than `max`.
         """
-        passed = Passed(topic)
+        reader = self._client._reader(topic, max, lease_s)
         try:
             while True:
-                receiving = outlast(self._client._next_events(passed, max, lease_s))
-                for event in own_thread().wait(receiving) or []:
+                while event := reader.take():
                     yield event
-                    passed.ids.add(event.id)
+                    if reader.go_past(event):
+                        own_thread().wait(reader.hurry())
+                own_thread().wait(outlast(reader.refill()))
         finally:
             if own_thread().can_wait():
-                own_thread().wait(outlast(self._client._acks.send_last(passed)))
+                own_thread().wait(outlast(reader.close()))
 
     def receive(
         self,
@@ -181,6 +183,17 @@ class Client:
         """Leases some events. If there are none, it first waits for up to half a second."""
         return own_thread().wait(
             self._client.receive(topic, max=max, lease_s=lease_s, timeout_s=timeout_s)
+        )
+
+    def lease(
+        self, topic: str, events: Iterable[Event], lease_s: float, *, timeout_s: float | None = None
+    ) -> list[str]:
+        """Makes the leases of events that were received end `lease_s` from now.
+
+        Gives the ids of those that are lost, as to another consumer.
+        """
+        return own_thread().wait(
+            self._client.lease(topic, list(events), lease_s, timeout_s=timeout_s)
         )
 
     def ack(self, topic: str, ids: Iterable[str], *, timeout_s: float | None = None) -> None:

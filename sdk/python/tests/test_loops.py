@@ -8,7 +8,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
-from leaseflow import AsyncClient, Event, RefusedError, UnknownError
+from leaseflow import AsyncClient, RefusedError, UnknownError
 
 LATE = {"status": "refused", "code": "timeout", "message": ""}
 EVENTS = [{"id": "first", "value": 1}, {"id": "second", "value": 2}]
@@ -22,7 +22,9 @@ class Scripted(BaseHTTPRequestHandler):
 
     def do_POST(self):
         worker, sent = self.server, json.loads(self.rfile.read(int(self.headers["content-length"])))
-        if "ids" not in sent:
+        if "receipt" in sent:
+            self.do_GET({"status": "committed"})
+        elif "ids" not in sent:
             # Events that were given up on are hidden from the next try.
             events = [] if worker.are_hidden else EVENTS
             worker.are_hidden = int(self.headers["leaseflow-timeout-ms"]) < worker.needs_ms
@@ -85,8 +87,12 @@ class Offering(AsyncClient):
 
     numbers = itertools.count()
 
-    async def receive(self, topic, **_):
-        return [Event("stuck", 1), Event(str(next(self.numbers)), 1)]
+    async def _call_topic(self, topic, verb, body, timeout_s=None):
+        if verb == "receive":
+            return {"events": [{"id": id, "value": 1} for id in ("stuck", str(next(self.numbers)))]}
+        if verb == "ack":
+            await self.ack(topic, body["ids"])
+        return {"status": "committed"}
 
 
 def test_a_loop_goes_on_beside_an_acknowledgement_that_is_stuck():

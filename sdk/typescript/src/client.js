@@ -6,10 +6,10 @@
 
 const { randomUUID } = require("node:crypto");
 const { setMaxListeners } = require("node:events");
-const { Acks } = require("./acks.js");
 const { AbortedError, AddressError, GapError, LeaseflowError } = require("./answers.js");
 const { RefusedError, UnknownError, resultOf } = require("./answers.js");
 const { RUN_OPTIONS, checkId, checkName, checkOptions, faultInOptions } = require("./answers.js");
+const { readEvents } = require("./events.js");
 const { readFeed } = require("./feed.js");
 const { toJson } = require("./json.js");
 const { outlast } = require("./outlast.js");
@@ -156,38 +156,31 @@ class Client {
   /** @param {string} topic @param {import("../client.js").EventsOptions} options @param {unknown[]} surplus */
   async *events(topic, options = {}, ...surplus) {
     checkOptions(options, [...RECEIVE_OPTIONS, "signal"], surplus);
-    const { signal, timeoutMs } = options;
-    const acks = new Acks(
-      (ids, stop) => this.#callTopic(topic, "ack", { ids }, timeoutMs, stop),
-      signal,
+    const { timeoutMs } = options;
+    yield* readEvents(
+      (verb, body, stop) => this.#callTopic(topic, verb, body, timeoutMs, stop),
+      (max, leaseMs, stop) => this.#receive(topic, { max, leaseMs, timeoutMs }, stop),
+      options,
     );
-    try {
-      while (!signal?.aborted) {
-        const handled = await acks.send();
-        if (signal?.aborted) break;
-        const events = await outlast(acks.signal, 0, (stop) => this.#receive(topic, options, stop));
-        for (const event of events ?? []) {
-          if (signal?.aborted) break;
-          if (handled.has(event.id)) continue;
-          yield event;
-          acks.add(event.id);
-        }
-      }
-    } finally {
-      await acks.sendLast();
-    }
   }
 
   /** @param {string} topic @param {import("../client.js").ReceiveOptions} options @param {unknown[]} surplus */
   async receive(topic, options = {}, ...surplus) {
     checkOptions(options, RECEIVE_OPTIONS, surplus);
-    return this.#receive(topic, options);
+    return (await this.#receive(topic, options)).events;
   }
 
   /** @param {string} topic @param {import("../client.js").ReceiveOptions} options @param {AbortSignal} [signal] */
-  async #receive(topic, { max, leaseMs, timeoutMs }, signal) {
+  #receive(topic, { max, leaseMs, timeoutMs }, signal) {
     const body = { max, leaseMs, waitMs: RECEIVE_WAIT_MS };
-    return (await this.#callTopic(topic, "receive", body, timeoutMs, signal)).events;
+    return this.#callTopic(topic, "receive", body, timeoutMs, signal);
+  }
+
+  /** @param {string} topic @param {readonly import("./acks.js").Held[]} held @param {number} leaseMs @param {CallOptions} options @param {unknown[]} surplus */
+  async lease(topic, held, leaseMs, options = {}, ...surplus) {
+    checkOptions(options, ["timeoutMs"], surplus);
+    const events = held.map(({ id, attempt }) => ({ id, attempt }));
+    return (await this.#callTopic(topic, "lease", { events, leaseMs }, options.timeoutMs)).lost;
   }
 
   /** @param {string} topic @param {readonly string[]} ids @param {CallOptions} options @param {unknown[]} surplus */

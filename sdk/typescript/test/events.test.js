@@ -24,7 +24,7 @@ test("an event comes again, with its id, until it is acknowledged", patient, asy
   const [first, second] = await take(other, "again", 2, 1);
   await one.ack("again", [first.id, first.id, "no such id"]);
   await one.ack("another", [second.id]);
-  assert.deepEqual(await take(one, "again", 1, 1), [second]);
+  assert.deepEqual(await take(one, "again", 1, 1), [{ ...second, attempt: 2 }]);
   await other.ack("again", [second.id]);
   assert.deepEqual(await one.receive("again"), []);
 });
@@ -102,7 +102,10 @@ test("a backup keeps events with their ids, and timers; an export has none", pat
   t.after(fresh.stop);
   await fresh.operate("restore", file);
   const client = new Client({ urls: fresh.urls, timeoutMs: PATIENCE_MS });
-  assert.deepEqual(await take(client, "saved", 2), events);
+  assert.deepEqual(
+    await take(client, "saved", 2),
+    events.map((event) => ({ ...event, attempt: 2 })),
+  );
   assert.equal(await eventually(() => client.get("woken")), 1);
 });
 

@@ -1,6 +1,6 @@
 //! Receiving and acknowledging messages: a topic's for a client, and the timers for the worker.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::{Key, Value};
@@ -39,8 +39,10 @@ pub struct Event {
     pub id: String,
     /// JSON text.
     pub value: Value,
-    /// Tells this delivery from any later one.
-    lease_end_ms: u64,
+    /// How often it has been delivered, this time included. A delivery that is released does not count.
+    pub attempt: u16,
+    /// When its lease ends, by the logical clock. That tells this delivery from any later one.
+    pub receipt: u64,
 }
 
 /// Messages that have been leased, the time that they were due by, and when more may be.
@@ -73,10 +75,11 @@ impl Queues {
         }
         let messages = self.with_whole_lease(host, topic, messages, receive.lease_ms).await?;
         self.state().stats.add(Counter::EventsDelivered, messages.len());
-        let event = |(name, Message { number, due_ms, body, .. })| Event {
+        let event = |(name, Message { number, deliveries, due_ms, body, .. })| Event {
             id: event_id(name, number),
             value: body,
-            lease_end_ms: due_ms,
+            attempt: deliveries,
+            receipt: due_ms,
         };
         Ok((messages.into_iter().map(event).collect(), matches!(next, Some(Due::Ready(_)))))
     }
@@ -126,11 +129,57 @@ impl Queues {
         Ok(())
     }
 
-    /// Ends the leases of one delivery that never reached its consumer. If this fails, they run out.
-    pub async fn give_back(&self, host: &impl Host, topic: &str, events: &[Event]) {
-        let Some(from_ms) = events.first().map(|event| event.lease_end_ms) else { return };
-        let places = events.iter().filter_map(|it| parse_event_id(&it.id)).collect();
-        drop(cut_short(host, topic, places, [from_ms, 0]).await);
+    /// Offers again at once some events of one delivery, which no handler has seen. Only the
+    /// `receipt` makes a late copy of this call harmless, since the next delivery has the same attempt.
+    pub async fn release(
+        &self,
+        host: &impl Host,
+        topic: &str,
+        ids: &[String],
+        receipt: u64,
+    ) -> Result<(), Problem> {
+        let places = ids.iter().filter_map(|id| parse_event_id(id)).collect();
+        let renewal = |messages| QueueStep::Renew {
+            queue: topic.into(),
+            messages,
+            from_ms: receipt,
+            now_ms: 0,
+            lease_ms: 0,
+        };
+        change_leases(host, topic, in_steps(places).map(renewal).collect()).await.map(drop)
+    }
+
+    /// Makes the leases of these events, each given by its id and attempt, end `lease_ms` from now.
+    /// Gives the ids of those that are lost: delivered again, acknowledged, or out of reach.
+    pub async fn set_leases(
+        &self,
+        host: &impl Host,
+        topic: &str,
+        events: Vec<(String, u16)>,
+        lease_ms: u64,
+    ) -> Result<Vec<String>, Problem> {
+        let now = self.clock.now(host).await?;
+        // A lease that ends at 0 would look like none.
+        let until_ms = (now.uptime_ms + now.lag_ms + lease_ms).max(1);
+        let mut by_attempt = BTreeMap::<u16, Vec<MessageId>>::new();
+        for (id, attempt) in &events {
+            by_attempt.entry(*attempt).or_default().extend(parse_event_id(id));
+        }
+        let changes = by_attempt.into_iter().flat_map(|(deliveries, places)| {
+            in_steps(places).map(move |messages| QueueStep::Lease {
+                queue: topic.into(),
+                messages,
+                deliveries,
+                until_ms,
+            })
+        });
+        let held = change_leases(host, topic, changes.collect()).await?;
+        let held: BTreeSet<_> =
+            held.iter().map(|(name, it)| ((*name, it.number), it.deliveries)).collect();
+        let is_lost = |(id, attempt): &(String, u16)| {
+            parse_event_id(id).is_none_or(|place| !held.contains(&(place, *attempt)))
+        };
+        Ok(events.into_iter().filter(is_lost).map(|(id, _)| id).collect())
     }
 
     pub(super) async fn lease(
@@ -196,12 +245,38 @@ pub(super) async fn cut_short(
 ) -> Result<Vec<(Name, Message)>, Problem> {
     let (messages, now_ms) = (by_chunk(places), until_ms);
     let renew = QueueStep::Renew { queue: queue.into(), messages, from_ms, now_ms, lease_ms: 0 };
-    let Opened { messages, pointers } = step(host, renew, host.unix_ms()).await?;
-    let pointers = pointers.into_iter().flatten().collect();
-    // If this fails, they come again at `from_ms`.
-    let link = QueueStep::Relink { queue: queue.into(), pointers, emptied: Vec::new() };
-    drop(step::<()>(host, link, host.unix_ms()).await);
+    change_leases(host, queue, vec![renew]).await
+}
+
+/// Takes steps that change leases, tells the index, and gives the messages that were changed.
+async fn change_leases(
+    host: &impl Host,
+    queue: &str,
+    changes: Vec<QueueStep>,
+) -> Result<Vec<(Name, Message)>, Problem> {
+    let (mut messages, mut earliest) = (Vec::new(), BTreeMap::<Name, Pointer>::new());
+    for reply in steps::<Opened>(host, changes, host.unix_ms()).await {
+        let opened = reply?;
+        messages.extend(opened.messages);
+        // Steps on one chunk may run in any order, and a pointer may be early but not late.
+        for pointer in opened.pointers.into_iter().flatten() {
+            let kept = earliest.entry(pointer.name).or_insert(pointer);
+            kept.due = kept.due.min(pointer.due);
+        }
+    }
+    if !earliest.is_empty() {
+        // If this fails, they come again when their old leases end.
+        let pointers = earliest.into_values().collect();
+        let link = QueueStep::Relink { queue: queue.into(), pointers, emptied: Vec::new() };
+        drop(step::<()>(host, link, host.unix_ms()).await);
+    }
     Ok(messages)
+}
+
+/// As many messages at a time as one step may change.
+fn in_steps(places: Vec<MessageId>) -> impl Iterator<Item = ByChunk> {
+    let parts: Vec<_> = by_chunk(places).chunks(STEP_CHUNKS_MAX).map(<[_]>::to_vec).collect();
+    parts.into_iter()
 }
 
 pub(super) fn by_chunk(mut places: Vec<MessageId>) -> ByChunk {
@@ -218,16 +293,12 @@ pub(super) async fn remove(
     places: Vec<MessageId>,
     mut timer_keys: Vec<Key>,
 ) -> Result<usize, Problem> {
-    let chunks = by_chunk(places);
-    if chunks.is_empty() {
-        return Ok(0);
-    }
-    let removal = |messages: &[_]| QueueStep::Remove {
+    let removal = |messages| QueueStep::Remove {
         queue: queue.into(),
-        messages: messages.to_vec(),
+        messages,
         timer_keys: std::mem::take(&mut timer_keys),
     };
-    let removals = chunks.chunks(STEP_CHUNKS_MAX).map(removal).collect();
+    let removals = in_steps(places).map(removal).collect();
     let (mut count, mut emptied, mut is_partial) = (0, Vec::new(), false);
     for reply in steps::<Removed>(host, removals, host.unix_ms()).await {
         let removed = reply?;

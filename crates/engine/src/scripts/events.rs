@@ -214,3 +214,40 @@ fn a_lease_that_follows_a_slow_one_lasts_no_longer_than_was_asked() {
     b.pass(600);
     assert_eq!(b.receive(1).len(), 1);
 }
+
+fn held(events: &[Event]) -> Vec<(String, u16)> {
+    events.iter().map(|event| (event.id.clone(), event.attempt)).collect()
+}
+
+#[test]
+fn a_consumer_changes_the_lease_of_an_event_until_another_has_it() {
+    let world = RefCell::new(World::new());
+    let [a, b, _] = workers(&world);
+    a.emit(&["1"]);
+    let first = a.receive(1);
+    let set = |ms| finish(a.queues.set_leases(&a, "topic", held(&first), ms)).unwrap();
+    assert!(set(3 * LEASE_MS).is_empty());
+    b.pass(2 * LEASE_MS);
+    assert!(b.receive(1).is_empty(), "the longer lease holds");
+    assert!(set(0).is_empty());
+    b.pass(200);
+    assert_eq!(held(&b.receive(1)), [(first[0].id.clone(), 2)]);
+    assert_eq!(set(0), [first[0].id.clone()]);
+    b.pass(200);
+    assert!(a.receive(1).is_empty(), "a consumer that had lost it ended another's lease");
+}
+
+#[test]
+fn a_released_event_comes_at_once_with_its_attempt_and_a_late_release_changes_nothing() {
+    let world = RefCell::new(World::new());
+    let [a, b, _] = workers(&world);
+    a.emit(&["1", "2"]);
+    let first = a.receive(2);
+    let ids = [first[1].id.clone()];
+    let release = || finish(a.queues.release(&a, "topic", &ids, first[0].receipt)).unwrap();
+    release();
+    b.pass(200);
+    assert_eq!(held(&b.receive(2)), held(&first[1..]));
+    release();
+    assert!(a.receive(2).is_empty());
+}

@@ -34,7 +34,7 @@ pub(super) fn of<'a>(head: &Parts, path: &'a str) -> Option<Need<'a>> {
         "/v1/dead-letters" | "/v1/changes" if only_reads => Need::Read,
         "/v1/outcomes/{*id}" if only_reads => Need::Outcome,
         "/v1/outcomes/{*id}" => Need::Cancel,
-        "/v1/topics/{topic}/receive" | "/v1/topics/{topic}/ack" => {
+        route if route.starts_with("/v1/topics/{topic}/") => {
             let named = path.strip_prefix("/v1/topics/").and_then(|rest| rest.rsplit_once('/'));
             Need::Consume(named.map_or(path, |(topic, _)| topic))
         }

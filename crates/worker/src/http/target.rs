@@ -21,7 +21,7 @@ use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use super::call::malformed;
 
 /// Each twin's path after `/v1/by-name/`. The name belongs after its first segment.
-const BY_NAME: [&str; 11] = [
+const BY_NAME: [&str; 13] = [
     "workflows",
     "watch",
     "dry-runs",
@@ -29,6 +29,8 @@ const BY_NAME: [&str; 11] = [
     "outcomes/cancel",
     "topics/receive",
     "topics/ack",
+    "topics/lease",
+    "topics/release",
     "keys",
     "ranges",
     "leases",

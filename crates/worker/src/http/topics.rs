@@ -1,4 +1,4 @@
-//! Receiving a topic's events, and acknowledging them.
+//! Receiving a topic's events, changing their leases, and acknowledging them.
 
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -16,6 +16,7 @@ use leaseflow_engine::{Event, Receive};
 use leaseflow_protocol::limits::{ARGUMENTS_BYTES_MAX, EVENTS_PER_CALL_MAX};
 use leaseflow_protocol::number::whole_number;
 use leaseflow_protocol::request::{Code, Problem};
+use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::workflow::is_topic;
 use serde::{Deserialize, Deserializer, de};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -25,6 +26,7 @@ use super::spelling::{self, Failure};
 use crate::driver::queues::OnBehalf;
 use crate::shell::Shell;
 
+const COMMITTED: &[u8] = br#"{"status":"committed"}"#;
 const WAIT_MS_MAX: u64 = 60_000;
 const LEASE_MS_MAX: u64 = 12 * 3600 * 1000;
 /// How often an empty topic is looked at, while a consumer waits.
@@ -61,6 +63,30 @@ impl Default for Receiving {
 #[serde(deny_unknown_fields)]
 struct Acknowledging {
     ids: Vec<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Releasing {
+    ids: Vec<String>,
+    #[serde(deserialize_with = "whole")]
+    receipt: u64,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "camelCase")]
+struct Leasing {
+    events: Vec<Held>,
+    #[serde(deserialize_with = "whole")]
+    lease_ms: u64,
+}
+
+/// It may have an event's other fields too.
+#[derive(Deserialize)]
+struct Held {
+    id: String,
+    #[serde(deserialize_with = "whole")]
+    attempt: u64,
 }
 
 /// The line of consumers that wait for each topic. Only the first looks, however many there are.
@@ -155,10 +181,12 @@ impl Undelivered {
 impl Drop for Undelivered {
     fn drop(&mut self) {
         let (shell, topic) = (self.shell.clone(), mem::take(&mut self.topic));
-        let events = mem::take(&mut self.events);
-        self.shell
-            .tasks
-            .spawn(async move { shell.queues.give_back(&shell.host(), &topic, &events).await });
+        let Some(receipt) = self.events.first().map(|event| event.receipt) else { return };
+        let ids: Vec<_> = self.events.drain(..).map(|event| event.id).collect();
+        self.shell.tasks.spawn(async move {
+            // If this fails, their leases run out.
+            drop(shell.queues.release(&shell.host(), &topic, &ids, receipt).await);
+        });
     }
 }
 
@@ -169,7 +197,39 @@ pub(super) async fn acknowledge(call: Call, body: Body) -> Result<Response, Fail
     check("the number of ids", ids.len() as u64, 0..=EVENTS_PER_CALL_MAX as u64)?;
     let host = OnBehalf { shell, caller: call.caller.clone() };
     shell.queues.acknowledge(&host, &topic, &ids).await.map_err(Failure::Unknown)?;
-    Ok(spelling::json(StatusCode::OK, br#"{"status":"committed"}"#.to_vec()))
+    Ok(spelling::json(StatusCode::OK, COMMITTED.to_vec()))
+}
+
+pub(super) async fn release(call: Call, body: Body) -> Result<Response, Failure> {
+    let (Releasing { ids, receipt }, _reservation) =
+        call.reserved_json(body, ARGUMENTS_BYTES_MAX).await?;
+    let (topic, shell) = (topic(&call, "/release")?, &*call.shell);
+    check("the number of ids", ids.len() as u64, 0..=EVENTS_PER_CALL_MAX as u64)?;
+    check("receipt", receipt, 1..=u64::MAX)?;
+    let host = OnBehalf { shell, caller: call.caller.clone() };
+    shell.queues.release(&host, &topic, &ids, receipt).await.map_err(Failure::Unknown)?;
+    Ok(spelling::json(StatusCode::OK, COMMITTED.to_vec()))
+}
+
+pub(super) async fn lease(call: Call, body: Body) -> Result<Response, Failure> {
+    let (Leasing { events, lease_ms }, _reservation) =
+        call.reserved_json(body, ARGUMENTS_BYTES_MAX).await?;
+    let (topic, shell) = (topic(&call, "/lease")?, &*call.shell);
+    check("the number of events", events.len() as u64, 0..=EVENTS_PER_CALL_MAX as u64)?;
+    check("leaseMs", lease_ms, 0..=LEASE_MS_MAX)?;
+    let checked = |Held { id, attempt }| {
+        check("attempt", attempt, 1..=u16::MAX.into()).map(|()| (id, attempt as u16))
+    };
+    let events = events.into_iter().map(checked).collect::<Result<_, _>>()?;
+    let mut version = shell.standing.borrow().view.version;
+    if version < ClusterVersion::EVENT_LEASES {
+        version = call.ask(shell.current_view()).await?.version;
+    }
+    version.require(ClusterVersion::EVENT_LEASES, "changing an event's lease")?;
+    let host = OnBehalf { shell, caller: call.caller.clone() };
+    let lost = shell.queues.set_leases(&host, &topic, events, lease_ms).await;
+    let answer = serde_json::json!({ "status": "committed", "lost": lost.map_err(Failure::Unknown)? });
+    Ok(spelling::json(StatusCode::OK, answer.to_string().into_bytes()))
 }
 
 fn topic(call: &Call, verb: &str) -> Result<String, Problem> {
@@ -184,12 +244,13 @@ fn check(what: &str, number: u64, range: RangeInclusive<u64>) -> Result<(), Prob
 
 fn spell(events: &[Event]) -> Vec<u8> {
     let mut body = br#"{"events":["#.to_vec();
-    for (place, Event { id, value, .. }) in events.iter().enumerate() {
-        let start: &[u8] = if place == 0 { br#"{"id":""# } else { br#",{"id":""# };
-        for piece in [start, id.as_bytes(), br#"","value":"#, value, b"}"] {
-            body.extend_from_slice(piece);
-        }
+    for (place, Event { id, value, attempt, .. }) in events.iter().enumerate() {
+        let comma = if place == 0 { "" } else { "," };
+        body.extend(format!(r#"{comma}{{"id":"{id}","attempt":{attempt},"value":"#).as_bytes());
+        body.extend_from_slice(value);
+        body.push(b'}');
     }
-    body.extend_from_slice(b"]}");
+    let receipt = events.first().map(|event| format!(r#","receipt":{}"#, event.receipt));
+    body.extend(format!("]{}}}", receipt.unwrap_or_default()).as_bytes());
     body
 }

@@ -143,11 +143,42 @@ fn put_failures_last(chunks: &mut [Vec<Message>], chosen: &mut [(usize, usize)])
 }
 
 /// Leaves alone any message that has since been leased to another. For a timer, this is a longer try.
+/// An event that is made due at 0 never reached a handler, so its delivery no longer counts.
 pub(crate) fn renew(
     keys: &mut Transaction<'_>,
     queue: &str,
     places: &ByChunk,
     (from_ms, until_ms): (u64, u64),
+) -> Result<Opened, Stop> {
+    let is_held = |message: &Message| message.due_ms == from_ms;
+    change_leases(keys, queue, places, is_held, |message| {
+        message.due_ms = until_ms;
+        if queue == TIMERS {
+            message.failures = message.failures.saturating_add(1);
+        } else if until_ms == 0 {
+            message.deliveries = message.deliveries.saturating_sub(1);
+        }
+    })
+}
+
+/// An event whose lease has ended is still its consumer's, until another delivery is counted.
+pub(crate) fn lease_again(
+    keys: &mut Transaction<'_>,
+    queue: &str,
+    places: &ByChunk,
+    deliveries: u16,
+    until_ms: u64,
+) -> Result<Opened, Stop> {
+    let is_held = |event: &Message| event.deliveries == deliveries;
+    change_leases(keys, queue, places, is_held, |event| event.due_ms = until_ms)
+}
+
+fn change_leases(
+    keys: &mut Transaction<'_>,
+    queue: &str,
+    places: &ByChunk,
+    is_held: impl Fn(&Message) -> bool,
+    change: impl Fn(&mut Message),
 ) -> Result<Opened, Stop> {
     let (mut messages, mut pointers) = (Vec::new(), Vec::new());
     let chunks = find_chunks(keys, queue, places.iter().map(|(name, _)| *name))?;
@@ -158,9 +189,8 @@ pub(crate) fn renew(
         };
         let count_before = messages.len();
         for message in &mut chunk {
-            if message.due_ms == from_ms && numbers.binary_search(&message.number).is_ok() {
-                message.due_ms = until_ms;
-                message.failures = message.failures.saturating_add((queue == TIMERS).into());
+            if is_held(message) && numbers.binary_search(&message.number).is_ok() {
+                change(message);
                 messages.push((*name, message.clone()));
             }
         }

@@ -16,7 +16,7 @@
 //! - A message is in exactly one outbox or chunk, from its commit until it is removed.
 //! - A chunk is made once, at one site. After that it only loses messages, and their times only rise. So
 //!   whatever was once seen of it stays a safe thing to tell its index, however late or often.
-//!   Only an event that is given back falls due sooner, and at worst it waits out its lease.
+//!   Only an event whose consumer shortens its lease falls due sooner, and at worst it waits out the old lease.
 //! - Every chunk is in its queue's index, or its maker's lists of chunks to link lead to it.
 //! - No step waits for a group that is known to be lost, unless that has its queue's index. What is
 //!   there already is passed over, and is never taken to be gone.

@@ -10,7 +10,7 @@ use leaseflow_protocol::workflow::Stop;
 use leaseflow_protocol::{Key, Space, Tenure, Value};
 use serde::{Deserialize, Serialize};
 
-use super::chunks::{ByChunk, hidden, open, remove, renew};
+use super::chunks::{ByChunk, hidden, lease_again, open, remove, renew};
 use super::emptying::{Sort, numbers, sort};
 use super::format::{
     Names, TIMERS, chunk_key, delete, directory_key, encode, index_key, links_key, outbox_key,
@@ -52,6 +52,9 @@ pub(crate) enum QueueStep {
     },
     /// Gives these ids these placeholders, if they still have incomplete ones. → `()`
     Identify(Vec<(String, Value)>),
+    /// Ends at `until_ms` the leases of those events that have had just so many `deliveries`.
+    /// → [`Opened`](super::chunks::Opened)
+    Lease { queue: String, messages: ByChunk, deliveries: u16, until_ms: u64 },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -85,7 +88,7 @@ impl QueueStep {
                 let at_home = chunks.iter().filter(|it| it.site == Site::HOME);
                 at_home.map(|it| chunk_key(queue, it.name)).collect()
             }
-            Self::Renew { queue, messages, .. } => {
+            Self::Renew { queue, messages, .. } | Self::Lease { queue, messages, .. } => {
                 messages.iter().map(|(name, _)| chunk_key(queue, *name)).collect()
             }
             Self::Remove { queue, messages, timer_keys } => {
@@ -141,6 +144,9 @@ impl QueueStep {
                 let is_a_try = queue == TIMERS && lease_ms > 0;
                 let until_ms = if is_a_try { until_ms.max(from_ms) } else { until_ms };
                 encode(&renew(keys, &queue, &messages, (from_ms, until_ms))?)
+            }
+            Self::Lease { queue, messages, deliveries, until_ms } => {
+                encode(&lease_again(keys, &queue, &messages, deliveries, until_ms)?)
             }
             Self::Remove { queue, messages, .. } => {
                 encode(&remove(keys, &queue, &messages, store_ms)?)
