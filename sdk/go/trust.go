@@ -1,4 +1,7 @@
 // Which servers a client believes.
+//
+// A block begins at the start of a line, or just after another. Any other text is a comment. But it
+// could be revocations in another encoding, so in revoked.pem it must begin with #.
 
 package leaseflow
 
@@ -16,6 +19,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"strings"
 	"syscall"
 )
 
@@ -42,7 +46,7 @@ func trusting(caFile string) (*tls.Config, error) {
 	if err != nil {
 		return nil, fmt.Errorf("leaseflow: cannot read the CA file: %w", err)
 	}
-	blocks, err := certificatesIn(caFile, text)
+	blocks, err := certificatesIn(caFile, text, false)
 	if err != nil {
 		return nil, fmt.Errorf("leaseflow: %w", err)
 	}
@@ -57,36 +61,53 @@ func trusting(caFile string) (*tls.Config, error) {
 }
 
 var (
-	// By itself, pem.Decode passes over a block that it cannot read.
-	pemBlock   = regexp.MustCompile(`(?s)-----BEGIN ([^-\n]+)-----(.*?)-----END ([^-\n]+)-----`)
-	knownLabel = regexp.MustCompile(`(CERTIFICATE|PRIVATE KEY|PARAMETERS)$`)
+	// A block, or else the rest of a line. By itself, pem.Decode passes over a block that it cannot read.
+	pemPiece = regexp.MustCompile(`-----BEGIN ([^-\r\n]+)-----((?:-?[^-])*)-----END ([^-\r\n]+)-----|[^ \t\r\n\f\x{feff}][^\r\n]*`)
+	// As where a file's line breaks were lost. A comment that only names the markers has none.
+	blockInALine = regexp.MustCompile(`-----BEGIN [^-]+-----[^-]{64,}-----END `)
+	knownLabel   = regexp.MustCompile(`(CERTIFICATE|PRIVATE KEY|PARAMETERS)$`)
 )
 
 // certificatesIn gives each in DER. Any other block could be a revocation, unless it is of their keys.
-func certificatesIn(file string, text []byte) (found [][]byte, err error) {
-	blocks, malformed := pemBlock.FindAllSubmatch(text, -1), fmt.Errorf("%s is not PEM in UTF-8", file)
-	isInEach := func(mark string) bool { return bytes.Count(text, []byte(mark)) == len(blocks) }
-	if !isInEach("-BEGIN ") || !isInEach("-END ") || bytes.IndexByte(text, 0) >= 0 {
-		return nil, malformed
+func certificatesIn(file string, contents []byte, isOfRevocations bool) (found [][]byte, err error) {
+	text := string(contents)
+	if strings.Contains(text, "\x00") {
+		return nil, fmt.Errorf("%s is not PEM in UTF-8: it has zero bytes", file)
 	}
-	for _, block := range blocks {
-		label, body, endLabel := block[1], block[2], block[3]
-		if !bytes.Equal(label, endLabel) {
-			return nil, malformed
-		} else if bytes.HasSuffix(label, []byte("CERTIFICATE")) {
-			der, err := base64.StdEncoding.DecodeString(string(bytes.Join(bytes.Fields(body), nil)))
-			if err != nil {
-				return nil, malformed
+	var labels []string
+	for _, span := range pemPiece.FindAllStringIndex(text, -1) {
+		piece := pemPiece.FindStringSubmatch(text[span[0]:span[1]])
+		label, body, endLabel := piece[1], piece[2], piece[3]
+		der, err := base64.StdEncoding.DecodeString(strings.Join(strings.Fields(body), ""))
+		// An encrypted key has headers.
+		if label != "" && label == endLabel && (err == nil || strings.HasSuffix(label, "PRIVATE KEY")) {
+			if labels = append(labels, label); strings.HasSuffix(label, "CERTIFICATE") {
+				found = append(found, der)
 			}
-			found = append(found, der)
+		} else if fault := faultIn(piece[0], isOfRevocations); fault != "" {
+			return nil, fmt.Errorf("%s is not PEM in UTF-8: line %d %s", file, strings.Count(text[:span[0]], "\n")+1, fault)
 		}
 	}
-	for _, block := range blocks {
-		if label := block[1]; found == nil || !knownLabel.Match(label) {
+	for _, label := range labels {
+		if found == nil || !knownLabel.MatchString(label) {
 			return nil, fmt.Errorf("%s has a block of %s, and only certificates are read", file, label)
 		}
 	}
 	return found, nil
+}
+
+func faultIn(text string, isOfRevocations bool) string {
+	switch {
+	case strings.HasPrefix(text, "-----BEGIN "):
+		return "begins a block that is damaged or cut short"
+	case strings.HasPrefix(text, "-----END "):
+		return "ends a block that did not begin at the start of a line"
+	case blockInALine.MatchString(text):
+		return "has a block after other text; give that a line of its own"
+	case isOfRevocations && !strings.HasPrefix(text, "#"):
+		return "is neither in a block nor a comment; if the file is in base64, decode it; begin any comment with #"
+	}
+	return ""
 }
 
 // splitSettings parts a certificate from what follows it in OpenSSL's trusted form.
@@ -132,13 +153,15 @@ func coversServers(uses []asn1.ObjectIdentifier) bool {
 
 // checkNotRevoked compares keys, since anybody can respell an ECDSA signature.
 func checkNotRevoked(shown *x509.Certificate, list string) error {
-	text, err := os.ReadFile(list)
-	if errors.Is(err, fs.ErrNotExist) {
+	// A link that leads nowhere is a list that cannot be read.
+	if _, err := os.Lstat(list); errors.Is(err, fs.ErrNotExist) {
 		return nil
-	} else if err != nil {
+	}
+	text, err := os.ReadFile(list)
+	if err != nil {
 		return err
 	}
-	blocks, err := certificatesIn(list, text)
+	blocks, err := certificatesIn(list, text, true)
 	if err != nil {
 		return err
 	}

@@ -1,4 +1,8 @@
-"""Which servers a client believes."""
+"""Which servers a client believes.
+
+A block begins at the start of a line, or just after another. Any other text is a comment. But it
+could be revocations in another encoding, so in `revoked.pem` it must begin with `#`.
+"""
 
 import os
 import re
@@ -7,7 +11,12 @@ from base64 import b64decode
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-_BLOCK = re.compile(r"-----BEGIN ([^-\n]+)-----(.*?)-----END \1-----", re.DOTALL)
+# A block, or else the rest of a line.
+_PIECE = re.compile(
+    r"-----BEGIN ([^-\n]+)-----((?:(?!-----).)*)-----END \1-----|[^ \t\n\f\ufeff][^\n]*", re.DOTALL
+)
+# As where a file's line breaks were lost. A comment that only names the markers has none.
+_BLOCK_IN_A_LINE = re.compile("-----BEGIN [^-]+-----[^-]{64,}-----END ")
 
 
 class Trust:
@@ -20,7 +29,7 @@ class Trust:
 
     def read(self) -> None:
         try:
-            blocks = _certificates(self._file) if self._file else []
+            blocks = _certificates(self._file, False) if self._file else []
         except ValueError as error:
             raise ssl.SSLError(0, str(error)) from None
         # Given no text at all, it would trust the system's.
@@ -40,7 +49,8 @@ class Trust:
     def check(self, shown: bytes) -> None:
         """Raises `OSError` if this certificate is revoked, or if that cannot be told."""
         revoked = self._file.with_name("revoked.pem") if self._file else None
-        if revoked and revoked.exists():
+        # A link that leads nowhere is a list that cannot be read.
+        if revoked and (revoked.is_symlink() or revoked.exists()):
             try:
                 listed = _keys_in(revoked)
                 is_listed = _public_key(shown) in listed
@@ -50,21 +60,45 @@ class Trust:
                 raise ConnectionError("its certificate is revoked")
 
 
-def _certificates(file: Path) -> list[tuple[str, bytes]]:
+def _certificates(file: Path, is_of_revocations: bool) -> list[tuple[str, bytes]]:
     """Each with its label. Any other block could be a revocation, unless it is of their keys."""
-    # All that is not ASCII is a byte order mark, or is in a comment.
-    text = file.read_text(encoding="ascii", errors="ignore")
-    blocks, malformed = _BLOCK.findall(text), ValueError(f"{file} is not PEM in UTF-8")
-    if "\0" in text or not text.count("-BEGIN ") == text.count("-END ") == len(blocks):
-        raise malformed
-    try:
-        found = [(label, b64decode(it)) for label, it in blocks if label.endswith("CERTIFICATE")]
-    except ValueError:
-        raise malformed from None
+    text, blocks = file.read_text(encoding="utf-8", errors="replace"), []
+    if "\0" in text:
+        raise ValueError(f"{file} is not PEM in UTF-8: it has zero bytes")
+    for piece in _PIECE.finditer(text):
+        if block := _block_of(piece):
+            blocks.append(block)
+        elif fault := _fault_in(piece[0], is_of_revocations):
+            line = text.count("\n", 0, piece.start()) + 1
+            raise ValueError(f"{file} is not PEM in UTF-8: line {line} {fault}")
+    found = [block for block in blocks if block[0].endswith("CERTIFICATE")]
     for label, _ in blocks:
         if not (found and label.endswith(("CERTIFICATE", "PRIVATE KEY", "PARAMETERS"))):
             raise ValueError(f"{file} has a block of {label}, and only certificates are read")
     return found
+
+
+def _block_of(piece: re.Match[str]) -> tuple[str, bytes] | None:
+    if not (label := piece[1]):
+        return None
+    try:
+        return label, b64decode("".join(piece[2].split()), validate=True)
+    except ValueError:
+        # An encrypted key has headers.
+        return (label, b"") if label.endswith("PRIVATE KEY") else None
+
+
+def _fault_in(text: str, is_of_revocations: bool) -> str | None:
+    if text.startswith("-----BEGIN "):
+        return "begins a block that is damaged or cut short"
+    if text.startswith("-----END "):
+        return "ends a block that did not begin at the start of a line"
+    if _BLOCK_IN_A_LINE.search(text):
+        return "has a block after other text; give that a line of its own"
+    if is_of_revocations and not text.startswith("#"):
+        advice = "if the file is in base64, decode it; begin any comment with #"
+        return f"is neither in a block nor a comment; {advice}"
+    return None
 
 
 def _encode(label: str, certificate: bytes) -> str:
@@ -74,7 +108,7 @@ def _encode(label: str, certificate: bytes) -> str:
 
 def _keys_in(file: Path) -> set[bytes]:
     keys = set()
-    for number, (_, certificate) in enumerate(_certificates(file), 1):
+    for number, (_, certificate) in enumerate(_certificates(file, True), 1):
         try:
             keys.add(_public_key(certificate))
         except ValueError:

@@ -1,13 +1,20 @@
 // Reading the file of authorities, and turning away a server whose key is in `revoked.pem` beside it.
+//
+// A block begins at the start of a line, or just after another. Any other text is a comment. But it
+// could be revocations in another encoding, so in `revoked.pem` it must begin with `#`.
 
 "use strict";
 
 const { X509Certificate } = require("node:crypto");
-const { existsSync, readFileSync } = require("node:fs");
+const { lstatSync, readFileSync } = require("node:fs");
 const { dirname, isAbsolute, resolve } = require("node:path");
 const { checkServerIdentity } = require("node:tls");
 
-const BLOCK = /-----BEGIN ([^-\n]+)-----(.*?)-----END \1-----/gs;
+/** A block, or else the rest of a line. */
+const PIECE = /-----BEGIN ([^-\r\n]+)-----((?:(?!-----).)*)-----END \1-----|[^ \t\r\n\f\ufeff][^\r\n]*/gs;
+/** As where a file's line breaks were lost. A comment that only names the markers has none. */
+const BLOCK_IN_A_LINE = /-----BEGIN [^-]+-----[^-]{64,}-----END /;
+const BASE64 = /^[A-Za-z0-9+/= \t\r\n\f]*$/;
 
 /**
  * A path that means the same after a change of directory. Links stay, since they may be swapped,
@@ -24,7 +31,8 @@ function checkUnlessRevoked(caFile) {
   const list = `${dirname(caFile)}/revoked.pem`;
   return (host, shown) => {
     try {
-      if (existsSync(list) && isListed(shown.raw, list)) {
+      // A link that leads nowhere is a list that cannot be read.
+      if (lstatSync(list, { throwIfNoEntry: false }) && isListed(shown.raw, list)) {
         return new Error("its certificate is revoked");
       }
     } catch (cause) {
@@ -42,7 +50,7 @@ function checkUnlessRevoked(caFile) {
  */
 function isListed(shown, list) {
   const { publicKey } = new X509Certificate(shown);
-  const keys = certificatesIn(list).map((certificate, index) => {
+  const keys = certificatesIn(list, true).map((certificate, index) => {
     try {
       return new X509Certificate(certificate).publicKey;
     } catch (cause) {
@@ -54,13 +62,18 @@ function isListed(shown, list) {
 
 /**
  * Each in PEM. Any other block could be a revocation, unless it is of their keys.
- * @param {string} file @returns {string[]}
+ * @param {string} file @param {boolean} isOfRevocations @returns {string[]}
  */
-function certificatesIn(file) {
+function certificatesIn(file, isOfRevocations) {
   const text = readFileSync(file, "utf8");
-  const blocks = [...text.matchAll(BLOCK)];
-  const isWhole = ["-BEGIN ", "-END "].every((it) => text.split(it).length === blocks.length + 1);
-  if (!isWhole || text.includes("\0")) throw new Error(`${file} is not PEM in UTF-8`);
+  const malformed = (/** @type {string} */ why) => new Error(`${file} is not PEM in UTF-8: ${why}`);
+  if (text.includes("\0")) throw malformed("it has zero bytes");
+  const pieces = [...text.matchAll(PIECE)];
+  for (const piece of pieces) {
+    const fault = faultIn(piece, isOfRevocations);
+    if (fault) throw malformed(`line ${text.slice(0, piece.index).split("\n").length} ${fault}`);
+  }
+  const blocks = pieces.filter(([, label]) => label);
   const found = blocks.filter(([, label]) => label.endsWith("CERTIFICATE"));
   for (const [, label] of blocks) {
     if (found.length === 0 || !/(CERTIFICATE|PRIVATE KEY|PARAMETERS)$/.test(label)) {
@@ -74,10 +87,20 @@ function certificatesIn(file) {
   });
 }
 
+/** @param {RegExpMatchArray} piece @param {boolean} isOfRevocations */
+function faultIn([text, label, body], isOfRevocations) {
+  if (label && (BASE64.test(body) || label.endsWith("PRIVATE KEY"))) return undefined;
+  if (text.startsWith("-----BEGIN ")) return "begins a block that is damaged or cut short";
+  if (text.startsWith("-----END ")) return "ends a block that did not begin at the start of a line";
+  if (BLOCK_IN_A_LINE.test(text)) return "has a block after other text; give that a line of its own";
+  if (!isOfRevocations || text.startsWith("#")) return undefined;
+  return "is neither in a block nor a comment; if the file is in base64, decode it; begin any comment with #";
+}
+
 /** @param {string} file @returns {string} */
 function readPem(file) {
   // Given no text at all, Node would trust its own authorities.
-  return `${certificatesIn(file).join("")}\n`;
+  return `${certificatesIn(file, false).join("")}\n`;
 }
 
-module.exports = { anchored, checkUnlessRevoked, readPem };
+module.exports = { anchored, certificatesIn, checkUnlessRevoked, readPem };

@@ -1,5 +1,6 @@
 //! Which servers a client of the HTTP ports believes.
 
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -35,6 +36,11 @@ pub fn client_config(ca: Option<&Path>, node_dir: Option<&Path>) -> Result<Clien
     Ok(config)
 }
 
+/// A link that leads nowhere is a list that cannot be read.
+fn is_absent(list: &Path) -> bool {
+    list.symlink_metadata().is_err_and(|error| error.kind() == ErrorKind::NotFound)
+}
+
 #[derive(Debug)]
 struct UnlessRevoked {
     usual: Arc<WebPkiServerVerifier>,
@@ -50,7 +56,7 @@ impl ServerCertVerifier for UnlessRevoked {
         ocsp: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, rustls::Error> {
-        for list in self.lists.iter().filter(|list| list.exists()) {
+        for list in self.lists.iter().filter(|list| !is_absent(list)) {
             let revoked = PemFile::read(list).and_then(|file| keys_in(&file));
             let revoked = revoked.map_err(|error| rustls::Error::General(error.to_string()))?;
             if revoked.contains(&key_hash(own)?) {

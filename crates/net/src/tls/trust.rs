@@ -143,7 +143,7 @@ impl Trust {
 
 pub(super) fn keys_in(file: &PemFile) -> Result<RevokedKeys, Error> {
     let key = |(index, it)| key_hash(&it).map_err(|error| file.unreadable(index, &error));
-    file.list()?.into_iter().enumerate().map(key).collect()
+    file.revocations()?.into_iter().enumerate().map(key).collect()
 }
 
 /// The SHA-256 of its public key.
