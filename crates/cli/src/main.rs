@@ -11,6 +11,7 @@ mod allocator;
 mod data;
 mod dev;
 mod init;
+mod logging;
 mod node;
 mod nodes;
 mod output;
@@ -145,7 +146,10 @@ impl Command {
 
 fn main() -> ExitCode {
     process::abort_on_panic();
-    parse().and_then(run_on_its_thread).unwrap_or_else(|error| {
+    let ending = parse().and_then(run_on_its_thread);
+    let has_failed = ending.is_err();
+    logging::finish(move || process::exit_at_once(has_failed));
+    ending.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE
     })
@@ -182,7 +186,8 @@ fn run_on_its_thread(command: Command) -> Result<ExitCode> {
 }
 
 fn run(command: Command) -> Result<ExitCode> {
-    process::start_logging(command.log_filter(), command.node())?;
+    let serves = matches!(command, Command::Store(_) | Command::Worker(_) | Command::Dev(_));
+    logging::start(command.log_filter(), command.node(), serves)?;
     process::raise_open_file_limit();
     let runtime = command.runtime()?;
     runtime.block_on(async {

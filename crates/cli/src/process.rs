@@ -1,20 +1,16 @@
 //! What holds for the whole process, whichever command it runs.
 
-use std::io::{self, IsTerminal};
 use std::time::Duration;
 use std::{panic, process, thread};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
-use tracing_subscriber::EnvFilter;
 
-use crate::node::{self, LogFormat};
+use crate::logging;
 
-const LOG_VARIABLE: &str = "LEASEFLOW_LOG";
 /// Twice what a node takes to hand over and stop.
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
-const LAST_WORDS_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A panic is a broken invariant. Going on without the thread that met it could
 /// give a wrong answer, whereas the cluster is built to survive a crash.
@@ -24,33 +20,14 @@ pub(crate) fn abort_on_panic() {
         if leaseflow_runtime::handles_panic() {
             return;
         }
-        report(panic);
-        if !leaseflow_store_node::handles_panic() {
-            process::abort();
+        if leaseflow_store_node::handles_panic() {
+            // This thread goes on, so it must not wait for standard error.
+            return tracing::error!("{panic}");
         }
+        logging::finish(|| process::abort());
+        report(panic);
+        process::abort();
     }));
-}
-
-/// Sends logs to standard error. A node's flags, or `LEASEFLOW_LOG`, override `default_filter`.
-pub(crate) fn start_logging(default_filter: &str, node: Option<&node::Args>) -> Result<()> {
-    let filter = node.and_then(|node| node.log.clone()).or(std::env::var(LOG_VARIABLE).ok());
-    let filter =
-        EnvFilter::try_new(filter.as_deref().unwrap_or(default_filter)).with_context(|| {
-            format!(
-                "--log or {LOG_VARIABLE} is malformed; try `debug` or `info,leaseflow_store=debug`"
-            )
-        })?;
-    let logs = tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal())
-        // A log on a full disk or a closed pipe must not stop the node.
-        .log_internal_errors(false);
-    match node.map_or(LogFormat::Text, |node| node.log_format) {
-        LogFormat::Text => logs.init(),
-        LogFormat::Json => logs.json().flatten_event(true).init(),
-    }
-    Ok(())
 }
 
 /// The usual soft limit of 1,024 files is too few for a node's connections.
@@ -84,20 +61,23 @@ pub(crate) fn bound_stopping() -> Result<()> {
     thread::Builder::new().name("stop-watch".into()).spawn(move || {
         runtime.block_on(stop);
         thread::sleep(STOP_TIMEOUT);
-        // The log may be on that disk too.
-        let say =
-            || tracing::error!("not stopped after {STOP_TIMEOUT:?}, so exiting; check the disk");
-        thread::Builder::new().spawn(say).ok();
-        thread::sleep(LAST_WORDS_TIMEOUT);
-        // SAFETY: it takes no pointer. `exit` would run RocksDB's destructors, which join its threads.
-        unsafe { libc::_exit(1) }
+        tracing::error!("not stopped after {STOP_TIMEOUT:?}, so exiting; check the disk");
+        logging::finish(|| exit_at_once(true));
+        exit_at_once(true);
     })?;
     Ok(())
+}
+
+/// `exit` would run RocksDB's destructors, which join its threads.
+pub(crate) fn exit_at_once(has_failed: bool) {
+    // SAFETY: it takes no pointer.
+    unsafe { libc::_exit(has_failed.into()) }
 }
 
 #[cfg(test)]
 mod tests {
     use std::env;
+    use std::os::fd::AsRawFd;
     use std::os::unix::process::ExitStatusExt;
     use std::process::{Command, Output};
 
@@ -123,6 +103,19 @@ mod tests {
         let child = with_the_hook(|| drop(thread::spawn(|| panic!("a broken invariant")).join()));
         assert_eq!(child.status.signal(), Some(libc::SIGABRT));
         assert!(String::from_utf8_lossy(&child.stderr).contains("a broken invariant"));
+    }
+
+    #[test]
+    fn a_panic_stops_a_node_whose_log_is_blocked() {
+        let child = with_the_hook(|| {
+            let (_unread, pipe) = std::io::pipe().unwrap();
+            // SAFETY: it takes no pointer, and both are open.
+            unsafe { libc::dup2(pipe.as_raw_fd(), libc::STDERR_FILENO) };
+            logging::start("info", None, true).unwrap();
+            (0..20_000).for_each(|line| tracing::error!(line, "more than a pipe and the queue hold"));
+            panic!("a broken invariant");
+        });
+        assert_eq!(child.status.signal(), Some(libc::SIGABRT));
     }
 
     #[test]

@@ -21,6 +21,7 @@ mod id_window;
 mod ids;
 mod late;
 mod lifecycle;
+mod logs;
 mod many_keys;
 mod memory;
 mod nginx;

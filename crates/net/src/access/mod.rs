@@ -19,5 +19,5 @@ pub mod tokens;
 pub use failure::{Failure, json};
 pub use guard::{Caller, GuardWait, guard, let_in};
 pub use keyring::{Keyring, Rights};
-pub use process::{Usage, scrape};
+pub use process::{Usage, count_dropped_log_lines, scrape};
 pub use serve::{Entrance, IDLE_TIMEOUT, bounded_http, serve, uncached};

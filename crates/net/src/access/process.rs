@@ -1,5 +1,7 @@
 //! What every node's `/metrics` has in common.
 
+use std::sync::OnceLock;
+
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use prometheus_client::encoding::text::encode;
@@ -9,6 +11,13 @@ use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 
 use crate::tls::Transport;
+
+static DROPPED_LOG_LINES: OnceLock<Box<dyn Fn() -> u64 + Send + Sync>> = OnceLock::new();
+
+/// Has each scrape ask `count` how many lines the process's log has dropped.
+pub fn count_dropped_log_lines(count: impl Fn() -> u64 + Send + Sync + 'static) {
+    DROPPED_LOG_LINES.get_or_init(|| Box::new(count));
+}
 
 /// What this process has used.
 #[derive(Default)]
@@ -35,6 +44,10 @@ pub fn scrape(mut registry: Registry, transport: &Transport) -> Response {
     if let Some(seconds) = transport.expiry_seconds() {
         let (name, help) = ("leaseflow_certificate_expiry_timestamp_seconds", "When it expires");
         registry.register(name, help, ConstGauge::new(seconds as i64));
+    }
+    if let Some(count) = DROPPED_LOG_LINES.get() {
+        let help = "Lines that standard error did not take in time";
+        registry.register("leaseflow_log_lines_dropped", help, ConstCounter::new(count()));
     }
     if let Some(Usage { cpu_seconds, resident_bytes }) = Usage::read() {
         let resident = ConstGauge::new(resident_bytes as i64);
