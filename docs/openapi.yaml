@@ -160,13 +160,7 @@ paths:
                 properties:
                   events:
                     type: array
-                    items:
-                      type: object
-                      required: [id, attempt, value]
-                      properties:
-                        id: { type: string }
-                        attempt: { type: integer, minimum: 1 }
-                        value: {}
+                    items: { $ref: "#/components/schemas/Event" }
                   receipt:
                     type: integer
                     format: int64
@@ -258,6 +252,32 @@ paths:
                 receipt: { type: integer, format: int64, minimum: 1 }
       responses:
         "200": { $ref: "#/paths/~1v1~1topics~1%7Btopic%7D~1ack/post/responses/200" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/topics/{topic}/peek:
+    post:
+      operationId: peekEvents
+      x-scope: consume:{topic}
+      summary: Some of a topic's events, about the oldest first, with no lease
+      parameters:
+        - $ref: "#/components/parameters/Topic"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                max: { type: integer, minimum: 1, maximum: 10000, default: 10 }
+      responses:
+        "200":
+          description: As of a moment ago. Some may be leased.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [events]
+                properties:
+                  events: { type: array, items: { $ref: "#/components/schemas/Event" } }
         default: { $ref: "#/components/responses/NoOutcome" }
 
   /v1/keys:
@@ -853,6 +873,19 @@ paths:
         "200": { $ref: "#/paths/~1v1~1topics~1%7Btopic%7D~1ack/post/responses/200" }
         default: { $ref: "#/components/responses/NoOutcome" }
 
+  /v1/by-name/topics/peek:
+    post:
+      operationId: peekEventsByName
+      x-scope: consume:{topic}
+      summary: As `peekEvents`, with the name where no proxy rewrites it
+      parameters:
+        - $ref: "#/components/parameters/Name"
+        - $ref: "#/components/parameters/Target"
+      requestBody: { $ref: "#/paths/~1v1~1topics~1%7Btopic%7D~1peek/post/requestBody" }
+      responses:
+        "200": { $ref: "#/paths/~1v1~1topics~1%7Btopic%7D~1peek/post/responses/200" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
   /v1/by-name/keys:
     get:
       operationId: getByName
@@ -1430,9 +1463,19 @@ components:
           properties:
             topics: { type: object, additionalProperties: { type: integer } }
             timers: { type: integer }
+            oldest_event_ms: { type: object, additionalProperties: { type: integer, format: int64 } }
         is_data_withheld:
           type: boolean
           description: Whether `hot_keys`, `latest_aborts` and `failures` are empty for want of the `read` scope.
+    Event:
+      type: object
+      required: [id, attempt, value]
+      properties:
+        id: { type: string }
+        attempt: { type: integer, description: How often it has been delivered. }
+        emittedAtMs: { type: integer, format: int64 }
+        traceparent: { type: string }
+        value: {}
     Traffic:
       type: object
       required: [per_second, wait_p50_ms, wait_p99_ms]
@@ -1470,6 +1513,7 @@ components:
               type: array
               items: { type: string }
               description: The workers that it reaches only through a third, by name.
+            stuck_timer: { type: string, description: Why the deployed code cannot run a due timer. }
     StoreHealth:
       type: object
       required: [name, address, is_ready, state, is_awaited, advice]

@@ -43,6 +43,29 @@ groups:
           summary: "Many events wait in {{ $labels.topic }}."
           action: None is lost. Check that its consumers run, keep up and acknowledge.
 
+      - alert: LeaseflowEventIsStuck
+        expr: max by (topic) (max_over_time(leaseflow_oldest_event_seconds{topic!="leaseflow.dead-letters"}[5m])) > 900
+        labels: { severity: ticket }
+        annotations:
+          summary: "An event has waited for 15 minutes in {{ $labels.topic }}."
+          action: "`leaseflow topics peek` shows it. With no attempts, nobody consumes the topic. With many, its consumer fails at it or puts it off."
+
+      - alert: LeaseflowDeadLettersWait
+        expr: max(leaseflow_backlog_events{topic="leaseflow.dead-letters"}) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: Requests were aborted by an exception or a limit, and nobody has dealt with them.
+          action: "`leaseflow dead-letters` lists them. Mend the code, and then use `--redo` or `--discard`."
+
+      - alert: LeaseflowTimersAreLate
+        expr: max(max_over_time(leaseflow_timers_late_seconds[1m])) > 60
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: Timers are over a minute late.
+          action: "If `leaseflow status` says that a timer cannot run, deploy its workflow or cancel its id. Otherwise the workers are behind with them."
+
   - name: leaseflow-workers
     rules:
       - alert: LeaseflowWorkerIsDown

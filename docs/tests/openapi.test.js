@@ -114,6 +114,8 @@ test("answers fit their descriptions", async () => {
   await expect(200, "POST /v1/topics/news/receive", { body: '{"waitMs": 60000}' });
   await expect(400, "POST /v1/topics/news/receive", { body: '{"max": 0}' });
   await expect(200, "POST /v1/topics/news/ack", { body: '{"ids": ["unknown"]}' });
+  await expect(200, "POST /v1/topics/news/peek");
+  await expect(200, "POST /v1/by-name/topics/peek?name=News");
   const held = '{"events": [{"id": "unknown", "attempt": 1}], "leaseMs": 0}';
   await expect(200, "POST /v1/topics/news/lease", { body: held });
   await expect(200, "POST /v1/topics/news/release", { body: '{"ids": ["unknown"], "receipt": 1}' });

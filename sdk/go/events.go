@@ -38,6 +38,11 @@ type Event struct {
 	Value json.RawMessage `json:"value"`
 	// Attempt is 1 at its first delivery, and one more each time that it comes again.
 	Attempt int `json:"attempt"`
+	// EmittedAtMs is when the request that emitted it came. It is 0 for a dead letter, and for an
+	// event from before cluster version 26.
+	EmittedAtMs int64 `json:"emittedAtMs"`
+	// Traceparent is that request's, if it had one.
+	Traceparent string `json:"traceparent"`
 }
 
 // ReceiveOptions says how many events to lease, and for how long.

@@ -75,8 +75,8 @@ func TestLoopsWithSlowWork(t *testing.T) {
 	})
 
 	t.Run("an event that is put off comes again after its delay", func(t *testing.T) {
-		began := time.Now()
-		ok(t, client.Run(ctx, "announce", object{"topic": "busy", "values": []int{1}}, nil))
+		began, traceparent := time.Now(), "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01"
+		ok(t, client.Run(ctx, "announce", object{"topic": "busy", "values": []int{1}}, nil, leaseflow.WithTraceparent(traceparent)))
 		var given []leaseflow.Event
 		equal(t, client.Consume(ctx, "busy", leaseflow.ReceiveOptions{Lease: time.Hour}, func(_ context.Context, event leaseflow.Event) error {
 			if given = append(given, event); event.Attempt == 1 {
@@ -85,6 +85,7 @@ func TestLoopsWithSlowWork(t *testing.T) {
 			return io.EOF
 		}), io.EOF)
 		equal(t, []any{len(given), time.Since(began) > 2700*time.Millisecond}, []any{2, true})
+		equal(t, []any{given[1].Traceparent, given[1].EmittedAtMs >= began.UnixMilli()}, []any{traceparent, true})
 		lost, err := client.Lease(ctx, "busy", 0, given...)
 		equal(t, []any{lost, err}, []any{[]string{given[0].ID}, nil})
 	})

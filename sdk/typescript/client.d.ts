@@ -65,6 +65,10 @@ export interface Event<T = any> {
   value: T;
   /** 1 at its first delivery, and one more each time that it comes again. */
   attempt: number;
+  /** When the request that emitted it came. Dead letters and events from before version 26 lack it. */
+  emittedAtMs?: number;
+  /** That request's, if it had one. */
+  traceparent?: string;
 }
 
 /** The event that a loop has in hand. */

@@ -31,7 +31,7 @@ use leaseflow_protocol::version::{Program, Versions};
 use tokio::runtime::{self, Runtime};
 
 use crate::admin::{
-    archive, deploy, failures, id_window, standby, status, stores, tokens, upgrade,
+    archive, deploy, failures, id_window, standby, status, stores, tokens, topics, upgrade,
 };
 use crate::data::{backup, changes, dead_letters, each, import, read, restore, run};
 use crate::nodes::{certs, cluster, store, worker};
@@ -71,6 +71,8 @@ enum Command {
     Failures(failures::Args),
     /// List every id that an exception or a limit aborted, or run them again.
     DeadLetters(dead_letters::Args),
+    /// List each topic's backlog and its oldest event's age, or look at its events.
+    Topics(topics::Args),
     /// Write keys from JSON lines.
     Import(import::Args),
     /// Print every key as JSON lines.
@@ -205,6 +207,7 @@ fn run(command: Command) -> Result<ExitCode> {
             Command::Status(args) => status::run(args).await?,
             Command::Failures(args) => failures::run(args).await?,
             Command::DeadLetters(args) => dead_letters::run(args).await?,
+            Command::Topics(args) => topics::run(args).await?,
             Command::Stores(command) => stores::run(command).await?,
             Command::GoOnWithout(args) => stores::go_on_without(args).await?,
             Command::Cluster(command) => cluster::run(command).await?,

@@ -221,6 +221,17 @@ impl Client {
         Ok(received.events.len())
     }
 
+    /// Up to `max` of a topic's events, each as JSON. It leases none.
+    pub async fn peek_events(&self, topic: &str, max: usize) -> Result<Vec<String>, Error> {
+        #[derive(Deserialize)]
+        struct Peeked {
+            events: Vec<Box<serde_json::value::RawValue>>,
+        }
+        let body = serde_json::json!({ "max": max }).to_string();
+        let peeked: Peeked = self.call(Method::POST, &target("topics", topic, "/peek"), body).await?;
+        Ok(peeked.events.iter().map(ToString::to_string).collect())
+    }
+
     /// Removes a topic's events for good.
     pub async fn acknowledge(&self, topic: &str, ids: &[String]) -> Result<(), Error> {
         #[derive(Deserialize)]
@@ -425,7 +436,7 @@ fn may_be_repeated(method: &Method, target: &str) -> bool {
     let call = path.trim_start_matches("/v1/").trim_start_matches("by-name/");
     method.is_safe()
         || call.starts_with("dry-runs")
-        || call.starts_with("topics/") && call.ends_with("/ack")
+        || call.starts_with("topics/") && (call.ends_with("/ack") || call.ends_with("/peek"))
 }
 
 /// The path and query of a call about `name`, which is in the path only if no proxy would tidy it.

@@ -78,7 +78,7 @@ pub use ids::Ticket;
 pub use layers::collections::{Walk, collection_of_page, entries_in};
 pub use layers::counters::Split;
 pub use layers::queues::{
-    Requeue, Waiting, batches_of_queues, is_backed_up, is_outbox, messages_in,
+    Requeue, Stamp, Waiting, batches_of_queues, is_backed_up, is_outbox, messages_in,
 };
 pub use peers::Envelope;
 pub use recovery::Redo;

@@ -186,7 +186,8 @@ impl Submission {
     pub(crate) fn sender(&self) -> Sender<'_> {
         let is_due_timer = matches!(self.command, Command::Timer(..));
         let (priority, fingerprint) = (self.priority, self.fingerprint);
-        Sender { priority, id: self.command.id(), fingerprint, is_due_timer }
+        let (id, traceparent) = (self.command.id(), self.command.traceparent());
+        Sender { priority, id, fingerprint, is_due_timer, traceparent }
     }
 
     /// For one that comes from another worker. Running it takes for granted what `new` checked.

@@ -69,6 +69,9 @@ pub struct Backlog {
     pub topics: BTreeMap<String, u64>,
     /// Timers that have not run, whether or not they are due.
     pub timers: u64,
+    /// For each of those topics, about how long its oldest event has waited.
+    #[serde(default)]
+    pub oldest_event_ms: BTreeMap<String, u64>,
 }
 
 /// What happened in the last second.
@@ -127,6 +130,9 @@ pub struct Vitals {
     pub journal_bytes: u64,
     /// The workers that it reaches only through a third, by name.
     pub broken_links: Vec<String>,
+    /// Why the deployed code cannot run a due timer, if it has lately met one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stuck_timer: Option<String>,
 }
 
 /// One store node.

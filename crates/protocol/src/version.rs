@@ -105,6 +105,8 @@ impl ClusterVersion {
     pub const CREATIONS: Self = Self(26);
     /// A consumer may change the lease of an event that it holds.
     pub const EVENT_LEASES: Self = Self(26);
+    /// An event is stored with its time, and its request's `traceparent`.
+    pub const EVENT_STAMPS: Self = Self(26);
     /// The last release's. A worker serves no earlier one: it raises such a cluster to this first.
     pub const OLDEST_SERVED: Self = Self(25);
     /// The last of these.

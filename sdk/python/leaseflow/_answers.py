@@ -30,6 +30,10 @@ class Event:
     value: Any
     attempt: int = field(default=1, compare=False)
     """1 at its first delivery, and one more each time that it comes again."""
+    emitted_at_ms: int | None = field(default=None, compare=False)
+    """When its request came. Dead letters and events from before cluster version 26 lack it."""
+    traceparent: str | None = field(default=None, compare=False)
+    """That request's, if it had one."""
 
     def retry_in(self, seconds: float) -> None:
         """Has a loop's event offered again after this time, and not acknowledged."""

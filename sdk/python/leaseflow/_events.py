@@ -123,7 +123,10 @@ class Reader:
 
 
 def events_of(answer: Body) -> list[Event]:
-    return [Event(it["id"], it["value"], it.get("attempt", 1)) for it in answer["events"]]
+    return [
+        Event(it["id"], it["value"], it.get("attempt", 1), it.get("emittedAtMs"), it.get("traceparent"))
+        for it in answer["events"]
+    ]
 
 
 def _check_range(what: str, number: float, least: float, most: float) -> None:

@@ -72,9 +72,12 @@ def test_loops_share_events_that_turn_slow_and_count_no_attempt_for_that(cluster
 
 def test_an_event_that_is_put_off_comes_again_after_its_delay(client):
     topic, began = uuid.uuid4().hex, time.monotonic()
-    client.run("announce", {"topic": topic, "values": [1, 2]})
+    traceparent = f"00-{'a' * 32}-{'b' * 16}-01"
+    client.run("announce", {"topic": topic, "values": [1, 2]}, traceparent=traceparent)
     with closing(client.events(topic, lease_s=3600)) as events:
         first = next(events)
+        assert first.traceparent == traceparent
+        assert abs(first.emitted_at_ms / 1000 - time.time()) < 600
         assert pickle.loads(pickle.dumps(first)) == first
         with pytest.raises(RefusedError):
             first.retry_in(-1)

@@ -8,4 +8,5 @@ pub(crate) mod standby;
 pub(crate) mod status;
 pub(crate) mod stores;
 pub(crate) mod tokens;
+pub(crate) mod topics;
 pub(crate) mod upgrade;

@@ -42,7 +42,7 @@ pub(crate) struct Args {
     #[arg(long)]
     json: bool,
     /// Exit with 1, and say why, unless every group has all its replicas up, every worker is ready,
-    /// and the archive or the standby is getting on.
+    /// the code can run every due timer, and the archive or the standby is getting on.
     #[arg(long)]
     check: bool,
     #[command(flatten)]
@@ -143,6 +143,12 @@ fn awaited_clocks(view: &View) -> Option<String> {
     ))
 }
 
+fn stuck_timer(workers: &[WorkerHealth]) -> Option<String> {
+    let why = workers.iter().find_map(|worker| worker.vitals.as_ref()?.stuck_timer.as_ref())?;
+    let advice = "deploy code that takes it, or cancel its id, which the workers' logs have";
+    Some(format!("{}; {advice}", printable(why)))
+}
+
 /// Why the cluster's archive is not getting on, or the cluster as a standby.
 async fn stuck(remote: &Remote, url: &str, view: &View) -> Option<String> {
     let behind = |lag_ms: Option<u64>| {
@@ -191,7 +197,8 @@ impl Report {
         let awaited = stores.iter().filter(|store| store.is_awaited);
         let awaiting = awaited.map(|store| store.name.clone()).collect();
         let notice = worker.view.is_replaced().then(|| REPLACED.to_owned()).or(stuck);
-        let notices = Vec::from_iter(notice.into_iter().chain(awaited_clocks(&worker.view)));
+        let notices = [notice, awaited_clocks(&worker.view), stuck_timer(&workers)];
+        let notices = Vec::from_iter(notices.into_iter().flatten());
         let problems = problems(&workers, &stores).into_iter().chain(notices.clone()).collect();
         Self {
             worker: Some(worker),

@@ -10,7 +10,7 @@ use super::host::{Host, step, steps};
 use super::state::Queues;
 use crate::layers::queues::chunks::{ByChunk, Opened, Removed, is_tried_alone};
 use crate::layers::queues::format::{
-    Message, MessageId, TIMERS, event_id, index_key, parse_event_id,
+    Message, MessageId, Stamp, TIMERS, event_id, index_key, parse_event_id,
 };
 use crate::layers::queues::index::{Due, Name, Pointer};
 use crate::layers::queues::steps::{QueueStep, STEP_CHUNKS_MAX, Taken};
@@ -43,6 +43,15 @@ pub struct Event {
     pub attempt: u16,
     /// When its lease ends, by the logical clock. That tells this delivery from any later one.
     pub receipt: u64,
+    /// Where it came from, if that was kept.
+    pub stamp: Option<Stamp>,
+}
+
+impl Event {
+    pub(super) fn of((name, Message { number, deliveries, due_ms, body, .. }): (Name, Message)) -> Self {
+        let (stamp, value) = Stamp::split(body);
+        Self { id: event_id(name, number), value, attempt: deliveries, receipt: due_ms, stamp }
+    }
 }
 
 /// Messages that have been leased, the time that they were due by, and when more may be.
@@ -75,13 +84,7 @@ impl Queues {
         }
         let messages = self.with_whole_lease(host, topic, messages, receive.lease_ms).await?;
         self.state().stats.add(Counter::EventsDelivered, messages.len());
-        let event = |(name, Message { number, deliveries, due_ms, body, .. })| Event {
-            id: event_id(name, number),
-            value: body,
-            attempt: deliveries,
-            receipt: due_ms,
-        };
-        Ok((messages.into_iter().map(event).collect(), matches!(next, Some(Due::Ready(_)))))
+        Ok((messages.into_iter().map(Event::of).collect(), matches!(next, Some(Due::Ready(_)))))
     }
 
     /// A lease is dated before the steps that take it, which may wait long for their keys. So it is

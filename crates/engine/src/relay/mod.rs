@@ -14,9 +14,11 @@
 //! | `delivery` | From outboxes to indexes |
 //! | `checking` | Finding what a store that went back has left out of those |
 //! | `consumer`, `timers` | From indexes to whoever receives events, and to timers' workflows |
+//! | `backlog` | What waits, for people and their alerts |
 //! | `reclaiming` | Having the store drop expired keys |
 //! | `recalling` | Freeing the timers that were leased while every clock was ahead |
 
+mod backlog;
 mod batch_size;
 mod checking;
 mod clock;

@@ -5,18 +5,16 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use leaseflow_protocol::membership::View;
-use leaseflow_protocol::overview::Backlog;
 use leaseflow_protocol::store::{Groups, Layout, RecordRequest, Reply, Request};
 use leaseflow_protocol::{Key, Tenure, Value};
 
+use super::backlog::Recent;
 use super::batch_size::BatchSize;
 use super::clock::Clock;
 use super::host::Host;
 use crate::engine::Engine;
 use crate::health::Outage;
 use crate::layers::queues::chunks::ByChunk;
-use crate::layers::queues::format::{TIMERS, decode, directory_key, index_key};
-use crate::layers::queues::index::Index;
 use crate::layers::queues::sites::Site;
 use crate::stats::Stats;
 
@@ -47,6 +45,10 @@ pub(super) struct State {
     pub late: VecDeque<Late>,
     /// When a timer that cannot run was last logged.
     pub warned_ms: u64,
+    /// How late the latest of its timers was, when it was tried.
+    pub timers_late_ms: Recent<u64>,
+    /// Why the deployed code cannot run a timer that is due.
+    pub stuck_timer: Recent<String>,
     /// How long the last events took to lease.
     pub leasing_ms: u64,
     pub stats: Stats,
@@ -116,34 +118,6 @@ impl Queues {
         }
         state.written |= written;
         has_news
-    }
-
-    /// About how many messages each queue has, if this worker is the sweeper and the store
-    /// answers. It reads only the indexes' records, so it moves no lease and scans nothing.
-    pub async fn backlog(&self, host: &impl Host) -> Option<Backlog> {
-        self.state().departures()?;
-        let directories = self.read_sites(host, directory_key()).await?;
-        let mut backlog = Backlog::default();
-        for queue in directories.iter().flat_map(|value| decode::<Vec<String>>(value)) {
-            let index = self.read_record(host, index_key(&queue)).await?;
-            let pointers = index.map_or_else(Index::default, |value| decode(&value)).pointers;
-            let count = pointers.iter().map(|pointer| pointer.count).sum();
-            if queue == TIMERS {
-                backlog.timers = count;
-            } else {
-                backlog.topics.insert(queue, count);
-            }
-        }
-        Some(backlog)
-    }
-
-    /// The values at all of a key's sites.
-    async fn read_sites(&self, host: &impl Host, home: Key) -> Option<Vec<Value>> {
-        let mut values = Vec::new();
-        for site in Site::all() {
-            values.extend(self.read_record(host, site.key(&home, &self.layout)).await?);
-        }
-        Some(values)
     }
 
     pub(super) async fn read_record(&self, host: &impl Host, key: Key) -> Option<Option<Value>> {

@@ -16,7 +16,7 @@ use super::host::{Host, RETRY_PAUSE_MS, sleep, step};
 use super::state::{Late, Queues};
 use crate::command::Command;
 use crate::layers::queues::chunks::Opened;
-use crate::layers::queues::format::{Guard, Message, MessageId, TIMERS, Timer, decode};
+use crate::layers::queues::format::{Guard, Message, MessageId, Names, TIMERS, Timer, decode};
 use crate::layers::queues::index::{Due, Name};
 use crate::layers::queues::steps::QueueStep;
 use crate::stats::Counter;
@@ -133,6 +133,9 @@ impl Queues {
         let longest_ms = doubled_ms(doublings);
         let timer = |(name, it): (Name, Message)| ((name, it.number), decode::<Timer>(&it.body));
         let mut timers: Vec<_> = messages.into_iter().map(timer).collect();
+        // A timer that was set for a time gone by is late only from when it was set.
+        let dues = timers.iter().map(|((name, _), it)| it.at_ms.max(Names::unix_ms_of(*name)));
+        self.note_timers_late(now_ms.saturating_sub(dues.min()?), host.steady_ms());
         // These could only keep the others waiting.
         let outage = self.outage();
         timers.retain(|(_, timer)| outage.lost().is_empty() || !outage.covers(&Key::id(&timer.id)));
@@ -169,7 +172,7 @@ impl Queues {
                     done.push((place, Key::id(&timer.id), 0));
                     continue;
                 }
-                self.defer(&timer, &answer, now_ms);
+                self.defer(host, &timer, &answer, now_ms);
                 if answer.is_overloaded() {
                     timers.push((place, timer));
                 } else if matches!(answer, Answer::Unknown(Problem { code: Code::Timeout, .. })) {
@@ -204,9 +207,16 @@ impl Queues {
     }
 
     /// A refusal, as when its workflow is gone, lasts until somebody acts. So it is logged.
-    fn defer(&self, Timer { id, workflow, .. }: &Timer, answer: &Answer, now_ms: u64) {
+    fn defer(&self, host: &impl Host, Timer { id, workflow, .. }: &Timer, answer: &Answer, now_ms: u64) {
         let mut state = self.state();
         state.stats.count(Counter::TimersDeferred);
+        if let Answer::Refused(Problem { code, .. }) = answer
+            && !matches!(code, Code::Overloaded | Code::Unavailable | Code::Timeout)
+        {
+            // Its id and the refusal's message may have users' data, which a monitor may not read.
+            let why = format!("a due timer cannot run {workflow} ({code})");
+            state.stuck_timer.set(why, host.steady_ms());
+        }
         if let Answer::Refused(Problem { message, .. }) = answer
             && now_ms.abs_diff(state.warned_ms) >= FIRST_LEASE_MS
         {

@@ -175,6 +175,7 @@ fn router(shell: Arc<Shell>) -> Router {
         .route("/v1/topics/{topic}/ack", post(topics::acknowledge))
         .route("/v1/topics/{topic}/lease", post(topics::lease))
         .route("/v1/topics/{topic}/release", post(topics::release))
+        .route("/v1/topics/{topic}/peek", post(topics::peek))
         .route("/v1/keys", get(admin::keys))
         .route("/v1/keys/{*key}", get(operations::get))
         .route("/v1/ranges/{*key}", post(operations::range))

@@ -1,6 +1,7 @@
 //! What `/metrics` says. The engine's and the driver's plain counters are copied at each scrape.
 
 use std::fmt;
+use std::sync::atomic::AtomicU64;
 
 use axum::response::Response;
 use leaseflow_engine::Counter as EngineCounter;
@@ -17,6 +18,7 @@ use prometheus_client::metrics::histogram::exponential_buckets;
 use prometheus_client::registry::Registry;
 
 use super::call::Call;
+use crate::clock::steady_ms;
 use crate::inbox::Report;
 use crate::shell::Shell;
 use crate::stats::metrics::{Latencies, Metrics};
@@ -52,6 +54,8 @@ fn register_worker(registry: &mut Registry, shell: &Shell, Report { stats, gauge
     registry.register("peer_bytes", "Bytes queued for other workers", peer_bytes.clone());
     let help = "Messages that did not fit in another worker's queue";
     registry.register("peer_messages_dropped", help, peer_messages_dropped.clone());
+    let late = ConstGauge::new(shell.queues.timers_late_ms(steady_ms()) as f64 / 1000.0);
+    registry.register("timers_late_seconds", "The most that a timer it lately tried was late", late);
     let is_offloaded = shell.offload.is_on(Stage::Engine);
     let live_workers = shell.standing.borrow().view.live().count();
     for (name, help, value) in [
@@ -178,6 +182,11 @@ fn register_backlog(registry: &mut Registry, backlog: &Backlog) {
         topics.get_or_create(&[("topic", topic.clone())]).set(*count as i64);
     }
     registry.register("backlog_events", "The cluster's events that are not acknowledged", topics);
+    let ages = Family::<[(&str, String); 1], Gauge<f64, AtomicU64>>::default();
+    for (topic, age_ms) in &backlog.oldest_event_ms {
+        ages.get_or_create(&[("topic", topic.clone())]).set(*age_ms as f64 / 1000.0);
+    }
+    registry.register("oldest_event_seconds", "How long a topic's oldest event has waited", ages);
     let help = "The cluster's timers that have not run";
     registry.register("backlog_timers", help, ConstGauge::new(backlog.timers as i64));
 }

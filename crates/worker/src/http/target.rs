@@ -21,7 +21,7 @@ use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use super::call::malformed;
 
 /// Each twin's path after `/v1/by-name/`. The name belongs after its first segment.
-const BY_NAME: [&str; 13] = [
+const BY_NAME: [&str; 14] = [
     "workflows",
     "watch",
     "dry-runs",
@@ -31,6 +31,7 @@ const BY_NAME: [&str; 13] = [
     "topics/ack",
     "topics/lease",
     "topics/release",
+    "topics/peek",
     "keys",
     "ranges",
     "leases",

@@ -1,4 +1,4 @@
-//! Receiving a topic's events, changing their leases, and acknowledging them.
+//! Receiving a topic's events, changing their leases, acknowledging them, and looking at them.
 
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -12,7 +12,7 @@ use axum::body::Body;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures::stream;
-use leaseflow_engine::{Event, Receive};
+use leaseflow_engine::{Event, Receive, Stamp};
 use leaseflow_protocol::limits::{ARGUMENTS_BYTES_MAX, EVENTS_PER_CALL_MAX};
 use leaseflow_protocol::number::whole_number;
 use leaseflow_protocol::request::{Code, Problem};
@@ -63,6 +63,19 @@ impl Default for Receiving {
 #[serde(deny_unknown_fields)]
 struct Acknowledging {
     ids: Vec<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Peeking {
+    #[serde(deserialize_with = "whole")]
+    max: u64,
+}
+
+impl Default for Peeking {
+    fn default() -> Self {
+        Self { max: 10 }
+    }
 }
 
 #[derive(Deserialize)]
@@ -232,6 +245,17 @@ pub(super) async fn lease(call: Call, body: Body) -> Result<Response, Failure> {
     Ok(spelling::json(StatusCode::OK, answer.to_string().into_bytes()))
 }
 
+pub(super) async fn peek(call: Call, body: Body) -> Result<Response, Failure> {
+    let Peeking { max } = call.json(body, ARGUMENTS_BYTES_MAX).await?;
+    let (topic, shell) = (topic(&call, "/peek")?, &*call.shell);
+    check("max", max, 1..=EVENTS_PER_CALL_MAX as u64)?;
+    let unread = || Problem::new(Code::Unavailable, "the store cannot be reached; try again");
+    let peeking = async { shell.queues.peek(&shell.host(), &topic, max as usize).await.ok_or_else(unread) };
+    let events = call.ask(peeking).await?;
+    call.confirm_afresh().await?;
+    Ok(spelling::json(StatusCode::OK, [spell_list(&events), b"}".into()].concat()))
+}
+
 fn topic(call: &Call, verb: &str) -> Result<String, Problem> {
     let refusal = || malformed("a topic's name is 1 to 128 letters, digits and the marks - _ . :");
     Some(call.subject(verb)?).filter(|topic| is_topic(topic)).ok_or_else(refusal)
@@ -243,14 +267,30 @@ fn check(what: &str, number: u64, range: RangeInclusive<u64>) -> Result<(), Prob
 }
 
 fn spell(events: &[Event]) -> Vec<u8> {
-    let mut body = br#"{"events":["#.to_vec();
-    for (place, Event { id, value, attempt, .. }) in events.iter().enumerate() {
-        let comma = if place == 0 { "" } else { "," };
-        body.extend(format!(r#"{comma}{{"id":"{id}","attempt":{attempt},"value":"#).as_bytes());
-        body.extend_from_slice(value);
-        body.push(b'}');
+    let mut body = spell_list(events);
+    if let Some(Event { receipt, .. }) = events.first() {
+        body.extend(format!(r#","receipt":{receipt}"#).as_bytes());
     }
-    let receipt = events.first().map(|event| format!(r#","receipt":{}"#, event.receipt));
-    body.extend(format!("]{}}}", receipt.unwrap_or_default()).as_bytes());
+    body.push(b'}');
+    body
+}
+
+/// The start of an answer, which lacks its last brace.
+fn spell_list(events: &[Event]) -> Vec<u8> {
+    let mut body = br#"{"events":["#.to_vec();
+    for (place, Event { id, value, attempt, stamp, .. }) in events.iter().enumerate() {
+        let comma = if place == 0 { "" } else { "," };
+        body.extend(format!(r#"{comma}{{"id":"{id}","attempt":{attempt},"#).as_bytes());
+        if let Some(Stamp { unix_ms, traceparent }) = stamp {
+            body.extend(format!(r#""emittedAtMs":{unix_ms},"#).as_bytes());
+            if let Some(traceparent) = traceparent {
+                body.extend(format!(r#""traceparent":{},"#, serde_json::json!(traceparent)).as_bytes());
+            }
+        }
+        for piece in [br#""value":"#, &value[..], b"}"] {
+            body.extend_from_slice(piece);
+        }
+    }
+    body.push(b']');
     body
 }

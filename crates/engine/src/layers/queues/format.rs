@@ -55,6 +55,11 @@ impl Names {
         Self(xxh3_128(value))
     }
 
+    /// About when a chunk's first message was posted, or when a page was made.
+    pub(crate) fn unix_ms_of(name: Name) -> u64 {
+        (name >> 80) as u64
+    }
+
     pub(crate) fn next(&mut self) -> Name {
         self.0 = self.0.wrapping_add(1);
         self.0
@@ -116,8 +121,38 @@ pub(crate) struct Message {
     pub failures: u32,
     /// It is not given out before this, by its queue's clock.
     pub due_ms: u64,
-    /// An event's JSON, or a [`Timer`].
+    /// An event's JSON, perhaps after a [`Stamp`], or a [`Timer`].
     pub body: Value,
+}
+
+/// Where an event came from. A dead letter has none, nor has an event from before cluster version 26.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// When its request came.
+    pub unix_ms: u64,
+    /// Its request's.
+    pub traceparent: Option<String>,
+}
+
+impl Stamp {
+    /// No JSON begins with this, and no timer.
+    const MARK: u8 = 0;
+
+    pub(crate) fn before(&self, json: &[u8]) -> Value {
+        let mut body = Vec::with_capacity(json.len() + 16);
+        body.push(Self::MARK);
+        postcard::to_io(self, &mut body).expect("it is plain data");
+        body.extend_from_slice(json);
+        body.into()
+    }
+
+    /// Takes any stamp off a message's body.
+    pub(crate) fn split(body: Value) -> (Option<Self>, Value) {
+        match body.strip_prefix(&[Self::MARK]).map(postcard::take_from_bytes) {
+            Some(Ok((stamp, json))) => (Some(stamp), body.slice_ref(json)),
+            _ => (None, body),
+        }
+    }
 }
 
 /// A message's chunk, and its number there.

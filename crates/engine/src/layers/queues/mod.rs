@@ -58,7 +58,7 @@ mod sorting;
 pub(crate) mod steps;
 
 pub(crate) use self::format::{OUTBOXES, is_index, outbox_key, outbox_of};
-pub use self::format::{is_backed_up, is_outbox};
+pub use self::format::{Stamp, is_backed_up, is_outbox};
 pub(crate) use self::posting::{Posting, Sender, check_identified, check_restored, with_pin};
 pub use self::requeue::Requeue;
 pub use self::sorting::{Waiting, batches_of_queues, messages_in};

@@ -18,7 +18,7 @@ use leaseflow_protocol::{Fingerprint, Key, Space, Tenure, Value, check_json};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::format::{
-    Guard, Names, OUTBOXES, Post, TIMERS, Timer, encode, is_backed_up, outbox_key, outbox_of, push,
+    Guard, Names, OUTBOXES, Post, Stamp, TIMERS, Timer, encode, is_backed_up, outbox_key, outbox_of, push,
     try_decode,
 };
 use super::lists::{register, site_for_list};
@@ -43,6 +43,7 @@ pub(crate) struct Sender<'a> {
     pub fingerprint: Option<Fingerprint>,
     /// It was made by a timer that came due, and not by a client.
     pub is_due_timer: bool,
+    pub traceparent: Option<&'a str>,
 }
 
 impl Sender<'_> {
@@ -158,6 +159,12 @@ impl<'a> Posting<'a> {
     ) -> Result<(), Stop> {
         assert!(is_topic(topic), "the runner checks a topic's name");
         self.admit(transaction, &body)?;
+        let body = if self.view.is_some_and(|view| view.version >= ClusterVersion::EVENT_STAMPS) {
+            let Sender { priority: Priority { unix_ms, .. }, traceparent, .. } = self.sender;
+            Stamp { unix_ms, traceparent: traceparent.map(String::from) }.before(&body)
+        } else {
+            body
+        };
         push(&mut self.events, &Post::Message { queue: topic, due_ms: 0, body });
         Ok(())
     }

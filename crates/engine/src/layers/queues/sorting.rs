@@ -13,7 +13,7 @@ use leaseflow_protocol::request::import_batches;
 use leaseflow_protocol::restore::{Batch, Kind};
 
 use super::format::{
-    FORMAT, Guard, Link, Message, Names, Post, TIMERS, Timer, chunk_key, encode, event_id,
+    FORMAT, Guard, Link, Message, Names, Post, Stamp, TIMERS, Timer, chunk_key, encode, event_id,
     next_post, parse_chunk, push, try_decode,
 };
 use super::index::Name;
@@ -191,7 +191,7 @@ pub fn messages_in<'a>(name: &'a str, value: &'a [u8]) -> Option<Vec<Waiting<'a>
             queue,
             id: event_id(name, number),
             due_ms,
-            body,
+            body: Stamp::split(body).1,
         })
     };
     Some(sorting.into_chunks(&mut Names::default()).into_iter().flat_map(waiting).collect())

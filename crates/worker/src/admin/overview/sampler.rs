@@ -83,6 +83,7 @@ impl Reading {
             cached_keys: gauges.cached_keys as u64,
             journal_bytes: gauges.journal_bytes as u64,
             broken_links: self.report.broken_links.clone(),
+            stuck_timer: shell.queues.stuck_timer(crate::clock::steady_ms()),
         };
         Sample {
             vitals,
