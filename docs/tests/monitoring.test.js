@@ -26,6 +26,9 @@ async function scrapeAll() {
   const news = { method: "POST", body: '{"topic": "news", "values": [1]}' };
   await fetch(`${cluster.urls[0]}/v1/workflows/announce`, news);
   const scrapeWorkers = async () => (await Promise.all(cluster.workers.map(scrape))).join("");
+  const failing = { method: "POST", headers: { "idempotency-key": "fails" }, body: '"throw"' };
+  await fetch(`${cluster.urls[0]}/v1/workflows/misbehave`, failing);
+  while (!(await scrapeWorkers()).includes('{topic="leaseflow.dead-letters"} 1')) await sleep(100);
   while (!(await scrapeWorkers()).includes('{topic="news"} 1')) await sleep(100);
   for (let round = 0; round < 10; round++) await Promise.all(Array.from({ length: 32 }, use));
   const texts = await Promise.all([...cluster.workers, cluster.stores[0]].map(scrape));
@@ -66,7 +69,7 @@ for (const file of ["alerts.yml", "monitoring.md"]) {
     const selectors = [...read(file).matchAll(/\b((?:leaseflow|process)_\w+)(?:{([^}]*)})?/g)];
     assert.ok(selectors.length > 10);
     for (const [selector, name, labels = ""] of selectors) {
-      const wanted = [...labels.matchAll(/(\w+)(?:=~?"([^"]*)")?/g)].flatMap(([, label, values]) =>
+      const wanted = [...labels.matchAll(/(\w+)(?:(?:!=|=~?)"([^"]*)")?/g)].flatMap(([, label, values]) =>
         values === undefined ? `${label}="` : values.split("|").map((it) => `${label}="${it}"`),
       );
       const series = lines.filter((line) => line.split(/[{ ]/)[0] === name).join();

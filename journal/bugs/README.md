@@ -383,6 +383,9 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A standby behind a gap could not be promoted after its store restarted](r2-new-restart-behind-a-gap-bars-promotion.md)
 - [`stores spread` hung once every founder had been created again](r2-new-spread-hangs-after-a-second-creation.md)
 - [Text outside the blocks of a certificate file is misjudged](r2-new-comments-in-certificate-files.md)
+- [A `revoked.pem` in base64 revoked nothing](r3-11-revoked-pem-revokes-nothing.md)
+- [An event loop made 100 payouts 200 times](r3-15-event-loop-outlasts-its-lease.md)
+- [A log that nobody read hung a node](r3-16-blocked-log-hangs-a-node.md)
 - [A standby whose shard was loaded again lacks events or timers](r2-new-reloaded-shard-lacks-messages.md)
 - [A restore could not go on once its time lay in a gap](r2-new-restore-cannot-go-on-after-a-gap.md)
 - [A restore took a time in the first half second of a gap](r2-new-restore-into-the-start-of-a-gap.md)

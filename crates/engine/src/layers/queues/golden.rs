@@ -6,7 +6,7 @@ use leaseflow_protocol::id::Posted;
 use leaseflow_protocol::portion::Portion;
 use leaseflow_protocol::restore::Mark;
 
-use super::format::{Links, Message, Post, Timer};
+use super::format::{Links, Message, Post, Stamp, Timer};
 use super::index::{Index, Pointer};
 use crate::decision::Decision;
 use crate::{Entry, Split};
@@ -21,6 +21,7 @@ fn what_a_worker_stores_keeps_its_bytes() {
         "Posts" => sample.encoded::<Vec<Post<'_>>>(),
         "Links" => sample.encoded::<Links>(),
         "Messages" => sample.encoded::<Vec<Message>>(),
+        "Stamp" => sample.encoded::<Stamp>(),
         "Timers" => sample.encoded::<Vec<Timer>>(),
         "Posted" => sample.encoded::<Posted>(),
         "Index" => sample.encoded::<Index>(),
