@@ -69,8 +69,9 @@ for (const file of ["alerts.yml", "monitoring.md"]) {
     const selectors = [...read(file).matchAll(/\b((?:leaseflow|process)_\w+)(?:{([^}]*)})?/g)];
     assert.ok(selectors.length > 10);
     for (const [selector, name, labels = ""] of selectors) {
-      const wanted = [...labels.matchAll(/(\w+)(?:(?:!=|=~?)"([^"]*)")?/g)].flatMap(([, label, values]) =>
-        values === undefined ? `${label}="` : values.split("|").map((it) => `${label}="${it}"`),
+      const wanted = [...labels.matchAll(/(\w+)(?:(?:!=|=~?)"([^"]*)")?/g)].flatMap(
+        ([, label, values]) =>
+          values === undefined ? `${label}="` : values.split("|").map((it) => `${label}="${it}"`),
       );
       const series = lines.filter((line) => line.split(/[{ ]/)[0] === name).join();
       assert.ok(

@@ -12,7 +12,7 @@ const validator = new Validator();
 const validity = await validator.validate(join(CLONE, "docs/openapi.yaml"));
 /** @type {Record<string, Record<string, any>>} */
 const paths = /** @type {any} */ (validator.resolveRefs()).paths;
-const ajv = new Ajv2020({ allowUnionTypes: true });
+const ajv = new Ajv2020({ allowUnionTypes: true, formats: { int64: true } });
 
 const cluster = await startCluster();
 after(cluster.stop);
@@ -173,8 +173,12 @@ test("answers fit their descriptions", async () => {
   await expect(200, "POST /v1/by-name/outcomes/cancel?name=../id");
   await expect(200, "POST /v1/by-name/topics/receive?name=News");
   await expect(200, "POST /v1/by-name/topics/ack?name=News", { body: '{"ids": []}' });
-  await expect(200, "POST /v1/by-name/topics/lease?name=News", { body: '{"events": [], "leaseMs": 1}' });
-  await expect(200, "POST /v1/by-name/topics/release?name=News", { body: '{"ids": [], "receipt": 1}' });
+  await expect(200, "POST /v1/by-name/topics/lease?name=News", {
+    body: '{"events": [], "leaseMs": 1}',
+  });
+  await expect(200, "POST /v1/by-name/topics/release?name=News", {
+    body: '{"ids": [], "receipt": 1}',
+  });
   await expect(200, "GET /v1/by-name/keys?name=a//b");
   await expect(404, "GET /v1/by-name/keys?name=a/b");
   await expect(400, "GET /v1/by-name/keys?name=%FF");

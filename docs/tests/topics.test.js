@@ -5,7 +5,12 @@ import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import test, { after } from "node:test";
 import { Client } from "leaseflow/client";
-import { PATIENCE_MS, WORKFLOWS, eventually, startCluster } from "../../sdk/typescript/test/cluster.js";
+import {
+  PATIENCE_MS,
+  WORKFLOWS,
+  eventually,
+  startCluster,
+} from "../../sdk/typescript/test/cluster.js";
 
 const cluster = await startCluster();
 after(cluster.stop);
@@ -14,8 +19,13 @@ const patient = { timeout: 2 * PATIENCE_MS };
 
 /** The greatest of all workers. @param {string} series */
 async function gauge(series) {
-  const texts = await Promise.all(cluster.urls.map(async (url) => (await fetch(`${url}/metrics`)).text()));
-  const lines = texts.join("").split("\n").filter((line) => line.startsWith(`${series} `));
+  const texts = await Promise.all(
+    cluster.urls.map(async (url) => (await fetch(`${url}/metrics`)).text()),
+  );
+  const lines = texts
+    .join("")
+    .split("\n")
+    .filter((line) => line.startsWith(`${series} `));
   return Math.max(...lines.map((line) => Number(line.slice(series.length))));
 }
 
@@ -60,7 +70,7 @@ test("a due timer that lacks its workflow fails the check, and is late", patient
     export const later = workflow({ run: (tx) => tx.schedule("gone", null, { afterMs: 5000 }) });`;
   await writeFile(less, `${without} export const gone = workflow({ run() {} });`);
   await cluster.operate("deploy", less, "--allow-removing");
-  const id = await client.run("later");
+  const id = await client.run("later", null);
   await cluster.operate("deploy", WORKFLOWS, "--allow-removing");
   await eventually(async () => /a due timer cannot run gone/.test(await check()));
   await eventually(async () => (await late()) > 4);

@@ -112,7 +112,8 @@ mod tests {
             // SAFETY: it takes no pointer, and both are open.
             unsafe { libc::dup2(pipe.as_raw_fd(), libc::STDERR_FILENO) };
             logging::start("info", None, true).unwrap();
-            (0..20_000).for_each(|line| tracing::error!(line, "more than a pipe and the queue hold"));
+            (0..20_000)
+                .for_each(|line| tracing::error!(line, "more than a pipe and the queue hold"));
             panic!("a broken invariant");
         });
         assert_eq!(child.status.signal(), Some(libc::SIGABRT));

@@ -228,7 +228,8 @@ impl Client {
             events: Vec<Box<serde_json::value::RawValue>>,
         }
         let body = serde_json::json!({ "max": max }).to_string();
-        let peeked: Peeked = self.call(Method::POST, &target("topics", topic, "/peek"), body).await?;
+        let peeked: Peeked =
+            self.call(Method::POST, &target("topics", topic, "/peek"), body).await?;
         Ok(peeked.events.iter().map(ToString::to_string).collect())
     }
 

@@ -124,7 +124,13 @@ class Reader:
 
 def events_of(answer: Body) -> list[Event]:
     return [
-        Event(it["id"], it["value"], it.get("attempt", 1), it.get("emittedAtMs"), it.get("traceparent"))
+        Event(
+            it["id"],
+            it["value"],
+            it.get("attempt", 1),
+            it.get("emittedAtMs"),
+            it.get("traceparent"),
+        )
         for it in answer["events"]
     ]
 

@@ -164,7 +164,10 @@ class Acks {
 /** @param {number} timeoutMs @param {Promise<void>[]} calls */
 async function within(timeoutMs, calls) {
   let timer;
-  await Promise.race([Promise.all(calls), new Promise((wake) => (timer = setTimeout(wake, timeoutMs)))]);
+  await Promise.race([
+    Promise.all(calls),
+    new Promise((wake) => (timer = setTimeout(wake, timeoutMs))),
+  ]);
   clearTimeout(timer);
 }
 

@@ -11,7 +11,8 @@ const { dirname, isAbsolute, resolve } = require("node:path");
 const { checkServerIdentity } = require("node:tls");
 
 /** A block, or else the rest of a line. */
-const PIECE = /-----BEGIN ([^-\r\n]+)-----((?:(?!-----).)*)-----END \1-----|[^ \t\r\n\f\ufeff][^\r\n]*/gs;
+const PIECE =
+  /-----BEGIN ([^-\r\n]+)-----((?:(?!-----).)*)-----END \1-----|[^ \t\r\n\f\ufeff][^\r\n]*/gs;
 /** As where a file's line breaks were lost. A comment that only names the markers has none. */
 const BLOCK_IN_A_LINE = /-----BEGIN [^-]+-----[^-]{64,}-----END /;
 const BASE64 = /^[A-Za-z0-9+/= \t\r\n\f]*$/;
@@ -92,7 +93,8 @@ function faultIn([text, label, body], isOfRevocations) {
   if (label && (BASE64.test(body) || label.endsWith("PRIVATE KEY"))) return undefined;
   if (text.startsWith("-----BEGIN ")) return "begins a block that is damaged or cut short";
   if (text.startsWith("-----END ")) return "ends a block that did not begin at the start of a line";
-  if (BLOCK_IN_A_LINE.test(text)) return "has a block after other text; give that a line of its own";
+  if (BLOCK_IN_A_LINE.test(text))
+    return "has a block after other text; give that a line of its own";
   if (!isOfRevocations || text.startsWith("#")) return undefined;
   return "is neither in a block nor a comment; if the file is in base64, decode it; begin any comment with #";
 }

@@ -20,7 +20,10 @@ for (const line of readFileSync(join(SAMPLES, "expected.txt"), "utf8").match(/^[
       try {
         found = certificatesIn(join(SAMPLES, name), isOfRevocations);
       } catch (error) {
-        assert.ok(choices.some((it) => Number.isNaN(Number(it)) && `${error}`.includes(it)), `${error}`);
+        assert.ok(
+          choices.some((it) => Number.isNaN(Number(it)) && `${error}`.includes(it)),
+          `${error}`,
+        );
         continue;
       }
       const subjects = new Set(found.map((it) => new X509Certificate(it).subject));

@@ -41,7 +41,8 @@ pub(crate) async fn run(Args { command, json, remote }: Args) -> Result<()> {
         return events.iter().try_for_each(|event| Ok(writeln!(out, "{event}")?));
     }
     let backlog = remote.connect().await?.overview().await?.backlog;
-    let backlog = backlog.context("the worker that counts events, or the store, did not answer; try again")?;
+    let backlog = backlog
+        .context("the worker that counts events, or the store, did not answer; try again")?;
     let mut out = output::stdout()?;
     if json {
         return Ok(writeln!(out, "{}", serde_json::to_string_pretty(&backlog)?)?);

@@ -5,6 +5,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::process::Stdio;
 
+use futures::{StreamExt, stream};
 use leaseflow_cluster::Node;
 use reqwest::Method;
 use rustix::process::{Pid, Signal, kill_process};
@@ -14,14 +15,13 @@ use tokio::time::timeout;
 
 use crate::harness::{Api, PATIENCE, TestCluster, eventually};
 
+/// Each abort is a line at the debug level.
 const MODULE: &str = r#"
-    import { workflow } from "leaseflow";
-    export const chat = workflow({
-      run(tx, key) {
-        for (let line = 0; line < 100; line++) console.log(line);
-        tx.put(key, 1);
-      },
-    });"#;
+    import { abort, workflow } from "leaseflow";
+    export const decline = workflow({ run: () => abort("declined") });
+    export const pay = workflow({ run: (tx) => tx.put("paid", 1) });"#;
+/// More than a node keeps.
+const LINES: usize = 9000;
 
 /// Runs it as under a journald that has hung. The socket is that reader's end.
 fn run_unread(node: &Node) -> (Child, UnixStream) {
@@ -43,7 +43,7 @@ async fn ask(node: &Node, path: &str) -> Option<String> {
 #[tokio::test]
 async fn nodes_whose_logs_nobody_reads_serve_count_what_they_drop_and_stop() {
     let test = TestCluster::start().await;
-    let module = test.place.write("chat.js", MODULE);
+    let module = test.place.write("pay.js", MODULE);
     test.worker(0).command(&["deploy", &module, "--allow-removing"]).succeeds();
     let nodes = ["store-0", "worker-0"].map(|name| test.cluster.node(name).unwrap());
     let mut running = Vec::new();
@@ -52,11 +52,15 @@ async fn nodes_whose_logs_nobody_reads_serve_count_what_they_drop_and_stop() {
         running.push(run_unread(node));
         eventually("the node to be ready", async || ask(node, "/readyz").await).await;
     }
-    for number in 0..200 {
-        test.worker(0).run("chat", json!(format!("key-{number}"))).await.result();
-    }
+    let decline = async |_| {
+        let request = test.worker(0).request(Method::POST, "/v1/workflows/decline").body("null");
+        test.worker(0).settle(request).await.message(409, "aborted", "declined");
+    };
+    stream::iter(0..LINES).for_each_concurrent(32, decline).await;
+    test.worker(0).run("pay", json!(null)).await.result();
     let metrics = ask(nodes[1], "/metrics").await.unwrap();
-    let dropped = metrics.lines().find_map(|it| it.strip_prefix("leaseflow_log_lines_dropped_total "));
+    let dropped =
+        metrics.lines().find_map(|it| it.strip_prefix("leaseflow_log_lines_dropped_total "));
     assert_ne!(dropped.unwrap(), "0");
 
     // A node that cannot start, since its ports are taken, must not wait to say so.

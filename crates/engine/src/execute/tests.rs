@@ -168,7 +168,13 @@ impl Keys {
             let mut counters = Counters::new(Some(escrow_owner), turn.folds.then_some(&nobody));
             counters.era = era;
             let priority = Priority { unix_ms: 0, seed: 0 };
-            let sender = Sender { priority, id: None, fingerprint: None, is_due_timer: false, traceparent: None };
+            let sender = Sender {
+                priority,
+                id: None,
+                fingerprint: None,
+                is_due_timer: false,
+                traceparent: None,
+            };
             let expiry = Expiry { now_ms: 0, lag: Default::default(), view: &nobody };
             let mut api = Api::new(&mut transaction, &counters, sender, expiry);
             let seen = perform(turn, &mut api).inspect(|_| api.end(!turn.aborts));

@@ -51,7 +51,8 @@ impl Queues {
                 continue;
             }
             // A page is younger than its chunks, which show once they come to the front again.
-            let dates = pointers.iter().filter(|it| it.count > 0).map(|it| Names::unix_ms_of(it.name));
+            let dates =
+                pointers.iter().filter(|it| it.count > 0).map(|it| Names::unix_ms_of(it.name));
             let age_ms = dates.min().map_or(0, |unix_ms| host.unix_ms().saturating_sub(unix_ms));
             backlog.oldest_event_ms.insert(queue.clone(), age_ms);
             backlog.topics.insert(queue, count);
@@ -80,7 +81,8 @@ impl Queues {
             let key = site.key(&chunk_key(topic, name), &self.layout);
             let Some(chunk) = self.read_record(host, key).await? else { continue };
             bytes += chunk.len();
-            events.extend(decode::<Vec<Message>>(&chunk).into_iter().map(|it| Event::of((name, it))));
+            events
+                .extend(decode::<Vec<Message>>(&chunk).into_iter().map(|it| Event::of((name, it))));
         }
         events.truncate(max);
         Some(events)

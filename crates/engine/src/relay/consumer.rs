@@ -48,7 +48,9 @@ pub struct Event {
 }
 
 impl Event {
-    pub(super) fn of((name, Message { number, deliveries, due_ms, body, .. }): (Name, Message)) -> Self {
+    pub(super) fn of(
+        (name, Message { number, deliveries, due_ms, body, .. }): (Name, Message),
+    ) -> Self {
         let (stamp, value) = Stamp::split(body);
         Self { id: event_id(name, number), value, attempt: deliveries, receipt: due_ms, stamp }
     }

@@ -207,14 +207,20 @@ impl Queues {
     }
 
     /// A refusal, as when its workflow is gone, lasts until somebody acts. So it is logged.
-    fn defer(&self, host: &impl Host, Timer { id, workflow, .. }: &Timer, answer: &Answer, now_ms: u64) {
+    fn defer(
+        &self,
+        host: &impl Host,
+        Timer { id, workflow, .. }: &Timer,
+        answer: &Answer,
+        now_ms: u64,
+    ) {
         let mut state = self.state();
         state.stats.count(Counter::TimersDeferred);
         if let Answer::Refused(Problem { code, .. }) = answer
             && !matches!(code, Code::Overloaded | Code::Unavailable | Code::Timeout)
         {
             // Its id and the refusal's message may have users' data, which a monitor may not read.
-            let why = format!("a due timer cannot run {workflow} ({code})");
+            let why = format!("a due timer cannot run {workflow}");
             state.stuck_timer.set(why, host.steady_ms());
         }
         if let Answer::Refused(Problem { message, .. }) = answer

@@ -52,7 +52,9 @@ fn a_list_of_revocations_that_is_cut_short_or_binary_is_refused() {
     let list = own.join(REVOKED_FILE);
     let whole = fs::read(&list).unwrap();
     let binary = PemFile::read(&list).unwrap().certificates().unwrap().remove(0);
-    for bytes in [&whole[..200], &whole[200..], &binary] {
+    let wrapped =
+        block("A", &whole).replace("-----BEGIN A-----", "").replace("-----END A-----", "");
+    for bytes in [&whole[..200], &whole[200..], &binary, wrapped.as_bytes()] {
         fs::write(&list, bytes).unwrap();
         let error = Transport::secured(&own).unwrap_err().to_string();
         assert!(error.contains("revoked.pem: it is not in PEM format"), "{error}");

@@ -163,7 +163,9 @@ fn split_block(text: &str) -> Option<(Pem, &str)> {
 fn has_a_block(line: &str) -> bool {
     let pieces: Vec<_> = line.split("-----").collect();
     pieces.windows(3).any(|it| {
-        it[0].starts_with("BEGIN ") && it[1].len() >= BODY_CHARACTERS_MIN && it[2].starts_with("END ")
+        it[0].starts_with("BEGIN ")
+            && it[1].len() >= BODY_CHARACTERS_MIN
+            && it[2].starts_with("END ")
     })
 }
 

@@ -55,7 +55,11 @@ fn register_worker(registry: &mut Registry, shell: &Shell, Report { stats, gauge
     let help = "Messages that did not fit in another worker's queue";
     registry.register("peer_messages_dropped", help, peer_messages_dropped.clone());
     let late = ConstGauge::new(shell.queues.timers_late_ms(steady_ms()) as f64 / 1000.0);
-    registry.register("timers_late_seconds", "The most that a timer it lately tried was late", late);
+    registry.register(
+        "timers_late_seconds",
+        "The most that a timer it lately tried was late",
+        late,
+    );
     let is_offloaded = shell.offload.is_on(Stage::Engine);
     let live_workers = shell.standing.borrow().view.live().count();
     for (name, help, value) in [

@@ -241,7 +241,8 @@ pub(super) async fn lease(call: Call, body: Body) -> Result<Response, Failure> {
     version.require(ClusterVersion::EVENT_LEASES, "changing an event's lease")?;
     let host = OnBehalf { shell, caller: call.caller.clone() };
     let lost = shell.queues.set_leases(&host, &topic, events, lease_ms).await;
-    let answer = serde_json::json!({ "status": "committed", "lost": lost.map_err(Failure::Unknown)? });
+    let answer =
+        serde_json::json!({ "status": "committed", "lost": lost.map_err(Failure::Unknown)? });
     Ok(spelling::json(StatusCode::OK, answer.to_string().into_bytes()))
 }
 
@@ -250,9 +251,9 @@ pub(super) async fn peek(call: Call, body: Body) -> Result<Response, Failure> {
     let (topic, shell) = (topic(&call, "/peek")?, &*call.shell);
     check("max", max, 1..=EVENTS_PER_CALL_MAX as u64)?;
     let unread = || Problem::new(Code::Unavailable, "the store cannot be reached; try again");
-    let peeking = async { shell.queues.peek(&shell.host(), &topic, max as usize).await.ok_or_else(unread) };
+    let peeking =
+        async { shell.queues.peek(&shell.host(), &topic, max as usize).await.ok_or_else(unread) };
     let events = call.ask(peeking).await?;
-    call.confirm_afresh().await?;
     Ok(spelling::json(StatusCode::OK, [spell_list(&events), b"}".into()].concat()))
 }
 
@@ -284,7 +285,9 @@ fn spell_list(events: &[Event]) -> Vec<u8> {
         if let Some(Stamp { unix_ms, traceparent }) = stamp {
             body.extend(format!(r#""emittedAtMs":{unix_ms},"#).as_bytes());
             if let Some(traceparent) = traceparent {
-                body.extend(format!(r#""traceparent":{},"#, serde_json::json!(traceparent)).as_bytes());
+                body.extend(
+                    format!(r#""traceparent":{},"#, serde_json::json!(traceparent)).as_bytes(),
+                );
             }
         }
         for piece in [br#""value":"#, &value[..], b"}"] {

@@ -149,7 +149,7 @@ impl Stamp {
     /// Takes any stamp off a message's body.
     pub(crate) fn split(body: Value) -> (Option<Self>, Value) {
         match body.strip_prefix(&[Self::MARK]).map(postcard::take_from_bytes) {
-            Some(Ok((stamp, json))) => (Some(stamp), body.slice_ref(json)),
+            Some(Ok((stamp, json))) => (Some(stamp), json.into()),
             _ => (None, body),
         }
     }

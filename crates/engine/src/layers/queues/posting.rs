@@ -18,8 +18,8 @@ use leaseflow_protocol::{Fingerprint, Key, Space, Tenure, Value, check_json};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::format::{
-    Guard, Names, OUTBOXES, Post, Stamp, TIMERS, Timer, encode, is_backed_up, outbox_key, outbox_of, push,
-    try_decode,
+    Guard, Names, OUTBOXES, Post, Stamp, TIMERS, Timer, encode, is_backed_up, outbox_key,
+    outbox_of, push, try_decode,
 };
 use super::lists::{register, site_for_list};
 use super::sites::Site;
