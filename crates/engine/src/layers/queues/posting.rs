@@ -13,6 +13,7 @@ use leaseflow_protocol::limits::{
 };
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Code, Problem};
+use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::workflow::{Schedule, Scheduled, Stop, is_topic};
 use leaseflow_protocol::{Fingerprint, Key, Space, Tenure, Value, check_json};
 use xxhash_rust::xxh3::xxh3_64;
