@@ -72,6 +72,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [What a rolling upgrade costs, and checking one from outside](rolling-upgrades.md)
 - [Serving only this release and the last](two-versions.md)
 - [What changed in the builds up to `bb3b0a76`](earlier-changes.md)
+- [The latest check of every promise](promise-results.md)
 
 **The worker**
 

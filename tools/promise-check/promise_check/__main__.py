@@ -22,7 +22,7 @@ def parse_options():
     flag("--commit", help="what LEASEFLOW_BIN was built from, for the results")
     flag("--list", action="store_true", help="name the checks, and run nothing")
     flag("--report", action="store_true", help="give the verdicts so far, and run nothing")
-    flag("--record", action="store_true", help="and write them to docs/results/promises.md")
+    flag("--record", action="store_true", help="and write them to journal/promise-results.md")
     words = sys.argv[1:] + ["--"]
     options = parser.parse_args(words[: words.index("--")])
     options.flags = words[words.index("--") + 1 : -1]

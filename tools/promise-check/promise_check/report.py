@@ -8,7 +8,7 @@ from .lab import ROOT
 from .parts import PARTS
 from .results import BROKEN, HELD, KNOWN_ISSUE, UNCLEAR, verdict_of
 
-PAGE = ROOT / "docs/results/promises.md"
+PAGE = ROOT / "journal/promise-results.md"
 # What comes before this on the page is written by hand.
 GENERATED = "<!-- `tools/promise-check/run --record` writes the rest of this page. -->\n"
 IN_PART, NOT_CHECKED = "held in part", "not checked"

@@ -1,17 +1,17 @@
 # The latest check of every promise
 
-The verdicts on [the list of promises](../promise-list.md), from [`tools/promise-check`](../../tools/promise-check/README.md).
+The verdicts on [the list of promises](../docs/promise-list.md), from [`tools/promise-check`](../tools/promise-check/README.md).
 Every node was its own process, on one machine, and each part below was run once, at `0c3efaf`. The formats' probes compared it with `7d5cfc5`.
 Up to `b36cf9b` only docs, tests and a comment changed. The two tests that the list gained, and the one that changed, were run there.
 The machine was crowded, with a load average of up to 271 on 32 cores, so the runs sent fewer jobs than they would alone. `bench` ran last, when it was nearly idle.
 
-No check failed. A row marked `known issue` is broken all the same: it names a test that is expected to fail, and that [the known issues](../known-issues.md) or [the fault model](../fault-model.md#what-an-operator-must-never-do) explain.
+No check failed. A row marked `known issue` is broken all the same: it names a test that is expected to fail, and that [the known issues](../docs/known-issues.md) or [the fault model](../docs/fault-model.md#what-an-operator-must-never-do) explain.
 One marked `mended since` was a known issue in that run, and no longer names such a test. Those of P65 and P106 passed at `b3a74d71`. The other six rows were not checked again.
 
-- In `faults:endure` one timer ran early by the checker's clock, while a worker's clock was set wrong. [That is allowed](../reference/events.md), since `afterMs` counts from one worker's clock.
+- In `faults:endure` one timer ran early by the checker's clock, while a worker's clock was set wrong. [That is allowed](../docs/reference/events.md), since `afterMs` counts from one worker's clock.
 - The longest recovery, 51 s in `faults:five-replicas`, followed the loss of two disks. The cluster answered all the while.
 
-Later commits, and the rows from P124 on, have had no whole run. [In most of one](../../journal/verify.md#the-long-checks-at-0df8881f), `faults:disks` failed on recovery. [A shorter, independent check](../../journal/verify.md#an-independent-check-of-the-changes-since-679eb3a4) of `b3a74d71`, `240a58f2` and `71e198ce` found no broken promise,
+Later commits, and the rows from P124 on, have had no whole run. [In most of one](verify.md#the-long-checks-at-0df8881f), `faults:disks` failed on recovery. [A shorter, independent check](verify.md#an-independent-check-of-the-changes-since-679eb3a4) of `b3a74d71`, `240a58f2` and `71e198ce` found no broken promise,
 in 225 faults and 2.3 million commits, secured, on both stores. It covered the five promises, split values, watches, the feed, restores, a standby, healing, and the upgrade from `b160eb71`.
 
 <!-- `tools/promise-check/run --record` writes the rest of this page. -->
