@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::problem::{Code, Problem};
 
-/// What a cluster may store and send. Each feature that changes that has a constant here.
+/// What a cluster may store and send. A feature has a constant here while any code depends on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Display)]
 pub struct ClusterVersion(pub u32);
 
@@ -31,12 +31,8 @@ impl ClusterVersion {
     pub const HEARTBEATS: Self = Self(21);
     /// A value may have a deadline.
     pub const EXPIRY: Self = Self(22);
-    /// A forwarded request says if it was taken by a clock that is behind.
-    pub const CLOCK_LAGS: Self = Self(22);
     /// The store keeps rows that were written once in files of their own, and snapshots have those.
     pub const GENERATIONS: Self = Self(22);
-    /// There are sorted collections, and a space for their pages.
-    pub const COLLECTIONS: Self = Self(22);
     /// The store heals itself, and its nodes vouch for one that has stopped cleanly.
     pub const HEALING: Self = Self(22);
     /// Store nodes tell workers when their disks are nearly full.
@@ -47,41 +43,20 @@ impl ClusterVersion {
     pub const REPORTED_PORTIONS: Self = Self(23);
     /// An archive has a [head](crate::archive::claim), and what it is found to lack becomes a gap.
     pub const AUDITS: Self = Self(23);
-    /// A reader asks each worker to write its journal back, and does not redo that itself.
-    pub const HURRIED_WRITE_BACKS: Self = Self(24);
-    /// A journal entry may be over [96 MiB](crate::limits::ENTRY_BYTES_MAX), for its before-images.
-    pub const LONG_ENTRIES: Self = Self(24);
-    /// A deployment may have queries, and workers send those on with no id.
-    pub const QUERIES: Self = Self(22);
-    /// A query may be watched. Workers send such runs on, and share cold keys for them.
-    pub const WATCHES: Self = Self(22);
-    /// The answer to a forwarded request says where its time went.
-    pub const STAGES: Self = Self(22);
     /// Each zone leads its share of the journals, and a worker may choose a tenure in its own.
     pub const ZONES: Self = Self(22);
-    /// A plain value may be split into [portions](crate::portion).
-    pub const PORTIONS: Self = Self(22);
-    /// A worker may answer a lease request by letting go of the key, before that is durable.
-    pub const EARLY_RELEASES: Self = Self(22);
     /// A view says whether [ids are stored with quotes](crate::membership::View::has_quoted_ids).
     pub const QUOTED_IDS: Self = Self(23);
     /// Each incarnation has a [salt](crate::membership::View::salt), and checks the queues.
     pub const SALTS: Self = Self(23);
-    /// A deployment may have the loops and exports that earlier interpreters get wrong.
-    pub const MENDED_INTERPRETER: Self = Self(23);
     /// A [standby](crate::standby) crosses gaps, and its ids' horizon is only its primary's. A load
     /// begins again if the store may have gone back.
     pub const HANDSHAKE: Self = Self(23);
-    /// A load is abandoned [as it was seen](crate::load::LoadStep::AbandonAt).
-    pub const GUARDED_ABANDONS: Self = Self(23);
     /// A table keeps the fingerprints of the entries that each member is not known to have.
     pub const BACKLOGS: Self = Self(23);
     /// Workers' clocks bound the store's time, a value may be [sheltered](crate::expiry::sheltered),
     /// and the clock of events' leases does not go back with the store.
     pub const TIME_BOUNDS: Self = Self(23);
-    /// An archive shuts out programs that do not speak its cluster's version, and each of its
-    /// timelines has a copy of its first head.
-    pub const VERSIONED_ARCHIVES: Self = Self(24);
     /// Cuts are dated by the workers' clocks while the store's has gone back, and a standby takes
     /// none for later than its own clock.
     pub const STEADY_DATES: Self = Self(24);
@@ -91,8 +66,6 @@ impl ClusterVersion {
     pub const READMISSIONS: Self = Self(24);
     /// Store nodes tell workers when their reserve of disk is nearly spent.
     pub const SPENT_RESERVES: Self = Self(24);
-    /// A standby notes its [opening](crate::standby::Opening), and loads any shard again that goes back.
-    pub const OPENINGS: Self = Self(25);
     /// A restore's batches are [requests of their own](crate::store::RecordRequest::Load).
     pub const FENCED_LOADS: Self = Self(25);
     /// A listing asks every worker for a cutoff, before it leaves an expired key out.
