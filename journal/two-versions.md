@@ -32,6 +32,22 @@ A worker already had a gate, which keeps all its tasks from the store until a su
 
 A release before `bb3b0a76` can no longer be rolled straight to this one. It stops once, or rolls to `bb3b0a76` first. After the first new worker has started, it cannot be put back.
 
+Raising needs every store node that has replicas, as finalizing does. So an older cluster with a dead node serves nothing until that node is started or replaced.
+A majority of each group would be as safe, since a node that missed the floor is like one with an old disk. That is not built.
+
+## On real processes
+
+A primary and its standby, of three store nodes and two workers each, left the real `bb3b0a76` under six clients. Each pair was rolled forward, back and forward again, finalized, and promoted.
+Every receipt, timer and event was then there once, sampled ids replayed, and the archive had no gap. The machine's load average was about 30 on 32 cores.
+
+| Start | Payments | Longest wait |
+|---|--:|--:|
+| Version 25 | 6,088 | 0.4 s |
+| Version 22, finalized by `bb3b0a76` first | 11,198 | 0.5 s |
+| Held to version 22, and killed whole | 5,450 | 5.9 s |
+
+A standby that was promoted at version 22 had noted its cut by the time that the new program was ready.
+
 ## What went
 
 The checks, the worker's own search for quoted ids below version 23, the handshake's care for primaries and standbys that could not cross a gap, the guard on deploys, and the interpreter's notes of what version 22 ran wrongly.

@@ -91,15 +91,17 @@ impl OldStore {
         self.store.memory.lock().meta().view()
     }
 
-    async fn assert_is_left_alone_by(&self, node: &Node) {
-        let (before, attempts) = (self.view(), self.attempts.load(SeqCst));
-        eventually(async || self.attempts.load(SeqCst) > attempts + 3).await;
+    async fn start_a_worker_that_waits(self: &Arc<Self>) -> Node {
+        let before = self.view();
+        let node = Node::start(config("new"), self.clone()).await;
+        eventually(async || self.attempts.load(SeqCst) > 3 || self.view().version > OLD).await;
         let hasty = [("Leaseflow-Timeout-Ms", "100")];
         for path in ["/readyz", "/v1/keys/a", "/v1/keys", "/v1/export"] {
             assert_ne!(node.call(reqwest::Method::GET, path, &hasty, "").await.status, 200);
         }
         let View { version, version_floor, tenures_begun, .. } = self.view();
         assert_eq!((version, version_floor, tenures_begun), (OLD, OLD, before.tenures_begun));
+        node
     }
 
     async fn assert_is_raised_by(&self, node: &Node) {
@@ -115,8 +117,7 @@ impl OldStore {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_older_cluster_is_neither_served_nor_raised_until_its_store_nodes_are_upgraded() {
     let old = OldStore::new(old_program()).await;
-    let node = Node::start(config("new"), old.clone()).await;
-    old.assert_is_left_alone_by(&node).await;
+    let node = old.start_a_worker_that_waits().await;
     *old.node_program.lock() = Program::default();
     old.assert_is_raised_by(&node).await;
 }
@@ -134,8 +135,7 @@ async fn an_older_cluster_is_neither_served_nor_raised_until_its_older_workers_h
     let Reply::Begun(tenure, _) = old.tell(MetaRequest::Begin { profile, nonce: 1 }).await else {
         panic!("the old worker was refused")
     };
-    let node = Node::start(config("new"), old.clone()).await;
-    old.assert_is_left_alone_by(&node).await;
+    let node = old.start_a_worker_that_waits().await;
     old.tell(MetaRequest::Resign(tenure)).await;
     old.assert_is_raised_by(&node).await;
 }
