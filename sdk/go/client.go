@@ -104,7 +104,7 @@ type ID struct {
 	// Name is 1 to 256 visible ASCII characters, and global to the cluster.
 	Name string
 	// FirstSent is part of the id where the cluster has an id window, so store the two together.
-	// If it is zero, Run takes the present time.
+	// Such a cluster refuses to run or cancel an id whose FirstSent is zero.
 	FirstSent time.Time
 }
 
@@ -156,8 +156,6 @@ func (c *Client) Run(ctx context.Context, workflow string, args, result any, opt
 	} else if r.id.Name == "" || !isVisibleASCII(r.id.Name) {
 		// HTTP would trim or refuse what a worker must never be left to guess at.
 		return &RefusedError{Code: "bad_request", Message: "an id must be made of visible ASCII characters"}
-	} else if r.id.FirstSent.IsZero() {
-		r.id.FirstSent = time.Now()
 	}
 	a, err := c.settle(ctx, r)
 	if err != nil {

@@ -208,7 +208,10 @@ func testTracing(t *testing.T, c *cluster, client *leaseflow.Client) {
 
 func testWindow(t *testing.T, c *cluster, client *leaseflow.Client) {
 	c.operate("id-window", "1h", "--yes")
-	counts(t, 1, client, "new", named("new"))
+	counts(t, 1, client, "new")
+	_, undated := increment(client, "own", named("own"))
+	equal(t, refusal(t, undated), "bad_request")
+	counts(t, 1, client, "own", leaseflow.WithID(leaseflow.ID{Name: "own", FirstSent: time.Now()}))
 	old := leaseflow.ID{Name: "old", FirstSent: time.UnixMilli(1)}
 	_, running := increment(client, "old", leaseflow.WithID(old))
 	_, asking := client.Outcome(ctx, old)

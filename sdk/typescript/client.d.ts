@@ -39,7 +39,10 @@ export interface CallOptions {
 }
 
 export interface IdOptions extends CallOptions {
-  /** When this id was first sent, in Unix milliseconds, if an earlier call sent it. */
+  /**
+   * When this id was first sent, in Unix milliseconds. A cluster with an id window needs it with any
+   * id of your own. It must be the same on every retry, so store it with the id.
+   */
   firstSentMs?: number;
 }
 

@@ -220,8 +220,9 @@ impl Submission {
         let latest_ms = now_ms.saturating_add(FIRST_SENT_LEAD_MS_MAX);
         let message = match self.command.dated_id().map(|id| id.first_sent_ms) {
             Some(None) if !matches!(self.command, Client(Operation::Outcome { .. })) => {
-                "this cluster has an id window; with each id, send the time that it was \
-                 first sent (Leaseflow-First-Sent, or --first-sent)"
+                "this cluster has an id window, so an id needs the time that it was first sent \
+                 (Leaseflow-First-Sent, --first-sent, or an SDK's firstSentMs, first_sent_ms or \
+                 FirstSent); store that with the id, since a retry with a new time may run again"
             }
             Some(Some(first_sent_ms)) if first_sent_ms > latest_ms => {
                 "Leaseflow-First-Sent is over a day ahead; it must be in Unix milliseconds"

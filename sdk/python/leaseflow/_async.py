@@ -107,14 +107,16 @@ class AsyncClient:
         """Runs a workflow at most once for `id`, and gives its result once it has committed.
 
         Otherwise it raises `AbortedError`, `RefusedError` or `UnknownError`.
+        With `id`, a cluster with an id window needs `first_sent_ms`, the same on every retry.
         """
         if id is None:
             id = os.urandom(16).hex()
+            # Only here: with a new time, an id window would take a caller's old id for a new one.
+            first_sent_ms = first_sent_ms or time.time_ns() // 1_000_000
         elif not VISIBLE_ASCII.fullmatch(_checked("an id", id)):
             raise RefusedError("bad_request", "an id must be made of visible ASCII characters")
-        first_sent_ms = first_sent_ms or time.time_ns() // 1_000_000
         traceparent = traceparent if traceparent and TRACEPARENT.fullmatch(traceparent) else None
-        run = Operation("run", name, id, first_sent_ms, to_json(args), traceparent)
+        run = Operation("run", name, id, first_sent_ms or None, to_json(args), traceparent)
         body = await self._settle(run, timeout_s)
         if body["status"] == "aborted":
             raise AbortedError(body["code"], body["message"], id)

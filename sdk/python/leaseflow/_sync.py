@@ -57,6 +57,7 @@ class Client:
         """Runs a workflow at most once for `id`, and gives its result once it has committed.
 
         Otherwise it raises `AbortedError`, `RefusedError` or `UnknownError`.
+        With `id`, a cluster with an id window needs `first_sent_ms`, the same on every retry.
         """
         return own_thread().wait(
             self._client.run(

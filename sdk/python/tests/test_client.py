@@ -205,6 +205,10 @@ def test_under_an_id_window_an_old_id_is_refused_and_not_taken_for_a_new_one(con
         windowed.operate("id-window", "1h", "--yes")
         client = connect(windowed.urls)
         assert client.run("increment", {"keys": ["new"]}) == [1]
+        with pytest.raises(RefusedError, match="bad_request.*first_sent_ms"):
+            client.run("increment", {"keys": ["own"]}, id="own")
+        now_ms = time.time_ns() // 1_000_000
+        assert client.run("increment", {"keys": ["own"]}, id="own", first_sent_ms=now_ms) == [1]
         with pytest.raises(RefusedError, match="id_expired"):
             client.run("increment", {"keys": ["old"]}, id="old", first_sent_ms=1)
         for call in [client.outcome, client.cancel]:

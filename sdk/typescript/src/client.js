@@ -64,7 +64,10 @@ class Client {
   /** @param {string} name @param {unknown} args @param {import("../client.js").RunOptions} options @param {unknown[]} surplus */
   async run(name, args, options = {}, ...surplus) {
     checkOptions(options, RUN_OPTIONS, surplus);
-    const { id = randomUUID(), firstSentMs = Date.now(), timeoutMs = this.#timeoutMs } = options;
+    // A caller's id may be old, and with a new time an id window would take it for a new request.
+    const isNewId = options.id === undefined;
+    const { id = randomUUID(), firstSentMs = isNewId ? Date.now() : undefined } = options;
+    const { timeoutMs = this.#timeoutMs } = options;
     checkName("a workflow's name", name);
     checkId(id);
     const traceparent = options.traceparent?.match(TRACEPARENT)?.[0];

@@ -92,6 +92,9 @@ test("under an id window, an old id is refused and not taken for a new one", asy
   await windowed.operate("id-window", "1h", "--yes");
   const [own, old] = [connect(windowed.urls), { id: "old", firstSentMs: 1 }];
   assert.deepEqual(await own.run("increment", { keys: ["new"] }), [1]);
+  const pay = (/** @type {object} */ options) => own.run("increment", { keys: ["own"] }, options);
+  await assert.rejects(pay({ id: "own" }), { code: "bad_request", message: /firstSentMs/ });
+  assert.deepEqual(await pay({ id: "own", firstSentMs: Date.now() }), [1]);
   const expired = { name: "RefusedError", code: "id_expired" };
   await assert.rejects(own.run("increment", { keys: ["old"] }, old), expired);
   await assert.rejects(own.outcome(old.id, old), expired);

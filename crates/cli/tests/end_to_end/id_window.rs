@@ -97,3 +97,30 @@ async fn a_worker_that_has_lost_the_store_is_not_believed_about_the_window() {
     let asked = worker.command(&["id-window", "--timeout-ms", "1000"]);
     assert_eq!(asked.code, Some(1), "{asked:?}");
 }
+
+#[tokio::test]
+async fn a_job_with_a_name_gets_no_new_time_in_another_folder() {
+    let test = TestCluster::start().await;
+    let (worker, first_sent) = (test.worker(0), unix_ms().to_string());
+    let folders = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let each = |folder: usize, flags: &[&str]| {
+        let dir = folders[folder].path().to_str().unwrap();
+        let command = ["each", "paid", "--run", "increment", "--dir", dir];
+        worker.command(&[&command[..], &["--args", r#"{"keys": ["paid"]}"#], flags].concat())
+    };
+    let dated = ["--id", "payout", "--first-sent", &first_sent];
+    worker.command(&["run", "increment", r#"{"keys": ["paid"]}"#]).succeeds();
+    each(0, &dated).succeeds();
+    worker.command(&["id-window", "1s", "--yes"]).succeeds();
+    eventually("the job's id to be forgotten", async || {
+        (worker.call(Method::GET, "/v1/outcomes/payout:paid").await.status == 404).then_some(())
+    })
+    .await;
+
+    each(1, &["--id", "payout"]).fails_saying("the job needs --first-sent");
+    each(2, &dated).fails_saying("older than the id window");
+    each(0, &["--id", "payout"]).fails_saying("older than the id window");
+    let anew = ["--id", "payout", "--first-sent", &unix_ms().to_string()];
+    each(0, &anew).fails_saying(&format!("was first sent at {first_sent}"));
+    assert_eq!(worker.get("paid").await, Some(json!(2)));
+}

@@ -35,19 +35,28 @@ pub(super) fn path_of(dir: &Path, command: &impl Serialize, id: Option<&str>) ->
 
 impl Checkpoint {
     /// The job that this command left open, or else a new one.
-    pub(super) fn open(path: PathBuf, id: Option<&str>, cluster: Cluster) -> Result<Self> {
+    pub(super) fn open(path: PathBuf, id: Option<Id>, cluster: Cluster) -> Result<Self> {
         let (job, is_resumed, stamp, running) = change(&path, |jobs| {
             let found = choose(jobs, &cluster)?;
             if found.is_none() {
-                jobs.push(Job::new(id.map_or_else(|| new_id().name, str::to_owned), unix_ms()));
+                jobs.push(Job::new(id.clone().unwrap_or_else(new_id).name, unix_ms()));
             }
             let index = found.unwrap_or(jobs.len() - 1);
+            if let Some(Id { first_sent_ms: Some(first_sent_ms), .. }) = id {
+                jobs[index].date(first_sent_ms)?;
+            }
             let (stamp, job) = (jobs[index].begin_on(&cluster), &jobs[index]);
             let lock = path.with_extension(format!("{stamp}.lock"));
             let running = id.is_none().then(|| hold(lock, &job.id)).transpose()?;
             Ok((job.clone(), found.is_some(), stamp, running))
         })?;
         Ok(Self { job, is_resumed, path, cluster, stamp, running })
+    }
+
+    /// When every run's id counts as first sent. Only a job whose id was made up here is known to
+    /// have begun here, so a job with a name has no time unless it was given one.
+    pub(super) fn first_sent_ms(&self) -> Option<u64> {
+        if self.running.is_some() { Some(self.job.began_ms) } else { self.job.first_sent_ms }
     }
 
     pub(super) fn needs_receipt(&self) -> bool {
@@ -73,8 +82,8 @@ impl Checkpoint {
         })
     }
 
-    /// A job with a name stays open. It keeps its time, or an id window would take it for new. Its
-    /// next pass is from the first key, to find any new ones.
+    /// A job with a name stays open. It keeps its `--first-sent`, and its next pass is from the
+    /// first key, to find any new ones.
     pub(super) fn finish(self, receipt: Option<Id>) -> Result<()> {
         change(&self.path, |jobs| {
             let own = jobs.iter_mut().filter(|job| job.id == self.job.id);

@@ -7,7 +7,7 @@
 
 use std::collections::HashMap;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use leaseflow_client::{Client, Code, Error, Id, Problem};
 use leaseflow_protocol::admin::Deployments;
 use serde::{Deserialize, Serialize};
@@ -88,8 +88,11 @@ struct End {
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Job {
     pub id: String,
-    /// Every run's id counts as first sent then.
+    /// In this folder. A job with a name may have begun earlier in another.
     pub began_ms: u64,
+    /// The `--first-sent` that a job with a name was given.
+    #[serde(default)]
+    pub first_sent_ms: Option<u64>,
     /// A file from before there were any has none.
     #[serde(default)]
     places: Vec<Whereabouts>,
@@ -101,7 +104,20 @@ pub(super) struct Job {
 
 impl Job {
     pub(super) fn new(id: String, began_ms: u64) -> Self {
-        Self { id, began_ms, places: Vec::new(), ends: Vec::new(), bookmarks: Bookmarks::default() }
+        let (places, ends, bookmarks) = Default::default();
+        Self { id, began_ms, first_sent_ms: None, places, ends, bookmarks }
+    }
+
+    /// Keeps the first time that it is given, since under a later one its keys could be done again.
+    pub(super) fn date(&mut self, first_sent_ms: u64) -> Result<()> {
+        let kept_ms = *self.first_sent_ms.get_or_insert(first_sent_ms);
+        ensure!(
+            kept_ms == first_sent_ms,
+            "job {} was first sent at {kept_ms}, so nothing was run; pass that as --first-sent, \
+             or give a new job another --id",
+            self.id
+        );
+        Ok(())
     }
 
     /// Notes that it is open on this cluster, and gives the stamp that it knows that by.
@@ -159,12 +175,12 @@ pub(super) fn choose(jobs: &mut Vec<Job>, cluster: &Cluster) -> Result<Option<us
         [] => Ok(None),
         [(index, job)] if job.has_ended_on(cluster).is_some() => Ok(Some(index)),
         _ => {
-            let ids: Vec<_> = open.iter().map(|(_, job)| job.id.as_str()).collect();
+            let flags = |job: &Job| format!("--id {} --first-sent {}", job.id, job.began_ms);
+            let flags: Vec<_> = open.iter().map(|(_, job)| flags(job)).collect();
             bail!(
                 "this command has left jobs open, and cannot tell which are unfinished on this \
-                 cluster: {}; to go on with one, pass it as --id, and to do every key again, pass \
-                 another --dir",
-                ids.join(", ")
+                 cluster; to go on with one, pass {}, and to do every key again, pass another --dir",
+                flags.join(" or ")
             )
         }
     }

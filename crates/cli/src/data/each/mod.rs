@@ -47,6 +47,9 @@ pub(crate) struct Args {
     /// Names the job. However often it is run, and from anywhere, it does each key at most once.
     #[arg(long, value_parser = job_id)]
     id: Option<String>,
+    /// When the job was first run, the same on each repeat. Needed if there is an id window.
+    #[arg(long, value_name = "UNIX_MS", requires = "id")]
+    first_sent: Option<u64>,
     /// How many workflows to have in flight.
     #[arg(long, value_name = "N", default_value_t = 256)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
@@ -78,7 +81,8 @@ pub(crate) async fn run(args: Args) -> Result<ExitCode> {
     let command = [&args.prefix, &args.run, &args.args];
     let path = checkpoint::path_of(&args.dir, &command, args.id.as_deref())?;
     let cluster = Cluster::of(&client, &args.remote.urls, &checkpoint::read(&path)?).await?;
-    let checkpoint = Checkpoint::open(path, args.id.as_deref(), cluster)?;
+    let id = args.id.clone().map(|name| Id { name, first_sent_ms: args.first_sent });
+    let checkpoint = Checkpoint::open(path, id, cluster)?;
     let Job { id, began_ms, .. } = &checkpoint.job;
     let start = start_of(&client, &checkpoint).await;
     let may_be_stale = args.id.is_some() && start.witness.is_none();
@@ -122,23 +126,31 @@ pub(crate) async fn run(args: Args) -> Result<ExitCode> {
 }
 
 fn with_advice(error: anyhow::Error, checkpoint: &Checkpoint) -> anyhow::Error {
-    if let Some(Error::Refused(Problem { code: Code::IdExpired, .. })) = error.downcast_ref() {
-        let path = checkpoint.path.display();
-        return error.context(format!(
+    let advice = match error.downcast_ref() {
+        Some(Error::Refused(Problem { code: Code::IdExpired, .. })) => format!(
             "the job is older than the id window, and cannot go on; only if every key may be \
-             done again, delete {path} to begin another"
-        ));
-    }
-    error.context("the job is incomplete; the same command goes on with it")
+             done again, begin another: give it a new --id, or if it had none, delete {}",
+            checkpoint.path.display()
+        ),
+        Some(Error::Refused(Problem { message, .. })) if message.contains("--first-sent") => {
+            let began_ms = checkpoint.job.began_ms;
+            format!(
+                "the job needs --first-sent, the same wherever it is repeated; that is \
+                 {began_ms} only if it has never been run from another folder"
+            )
+        }
+        _ => "the job is incomplete; the same command goes on with it".to_owned(),
+    };
+    error.context(advice)
 }
 
 async fn start_of(client: &Client, checkpoint: &Checkpoint) -> Bookmark {
     for bookmark in checkpoint.bookmarks() {
         // Not every token may look an id up, and the first key is always a safe start.
-        if let Ok(Some(_)) = client.outcome(id_of(&checkpoint.job, &bookmark.key)).await {
+        if let Ok(Some(_)) = client.outcome(id_of(checkpoint, &bookmark.key)).await {
             let mut start = bookmark.clone();
             if let Some(key) = start.witness.take() {
-                start.witness = is_undone(client, &checkpoint.job, &key).await.then_some(key);
+                start.witness = is_undone(client, checkpoint, &key).await.then_some(key);
             }
             return start;
         }
@@ -146,15 +158,16 @@ async fn start_of(client: &Client, checkpoint: &Checkpoint) -> Bookmark {
     Bookmark::default()
 }
 
-async fn is_undone(client: &Client, job: &Job, key: &str) -> bool {
-    matches!(client.outcome(id_of(job, key)).await, Ok(None))
+async fn is_undone(client: &Client, checkpoint: &Checkpoint, key: &str) -> bool {
+    matches!(client.outcome(id_of(checkpoint, key)).await, Ok(None))
         && matches!(client.get(key).await, Ok(Some(_)))
 }
 
-fn id_of(job: &Job, key: &str) -> Id {
+fn id_of(checkpoint: &Checkpoint, key: &str) -> Id {
+    let job = &checkpoint.job;
     let readable = Some(format!("{}:{key}", job.id)).filter(|name| is_id(name));
     let name = readable.unwrap_or_else(|| format!("{}#{:032x}", job.id, xxh3_128(key.as_bytes())));
-    Id { name, first_sent_ms: Some(job.began_ms) }
+    Id { name, first_sent_ms: checkpoint.first_sent_ms() }
 }
 
 /// Gives how many keys there were, and how many of them aborted.
@@ -171,7 +184,7 @@ async fn run_pages(
     if !start.key.is_empty() {
         page = client.keys(&args.prefix, &start.key).await?;
     }
-    let (job, mut done, mut aborted) = (&checkpoint.job, start.keys, start.aborted);
+    let (mut done, mut aborted) = (start.keys, start.aborted);
     let (mut digest, mut witness) = (start.digest, start.witness.clone());
     if args.id.is_some() && start.key.is_empty() && page.next.is_some() {
         witness = find_witness(client, &args.prefix).await?;
@@ -180,7 +193,7 @@ async fn run_pages(
         let KeyPage { keys, next } = &page;
         // The very last key is the witness, and must be undone for as long as any other is.
         let (together, last) = keys.split_at(keys.len().saturating_sub(next.is_none().into()));
-        let run = async |(key, client)| run_one(client, args, job, key, progress).await;
+        let run = async |(key, client)| run_one(client, args, checkpoint, key, progress).await;
         let runs = stream::iter(together.iter().zip(clients.iter().cycle())).map(run);
         let outcomes = runs.buffer_unordered(args.parallel.into()).try_collect::<Vec<bool>>();
         let listing = async {
@@ -191,7 +204,7 @@ async fn run_pages(
         let done_before = done;
         aborted += outcomes?.iter().filter(|committed| !**committed).count() as u64;
         for key in last {
-            aborted += u64::from(!run_one(client, args, job, key, progress).await?);
+            aborted += u64::from(!run_one(client, args, checkpoint, key, progress).await?);
         }
         done += keys.len() as u64;
         digest = digest_with(digest, keys);
@@ -214,11 +227,11 @@ async fn run_pages(
 async fn run_one(
     client: &Client,
     args: &Args,
-    job: &Job,
+    checkpoint: &Checkpoint,
     key: &String,
     progress: &ProgressBar,
 ) -> Result<bool> {
-    let id = id_of(job, key);
+    let id = id_of(checkpoint, key);
     let arguments = format!(r#"{{"key":{}{}"#, json!(key), args.args);
     let outcome = client.run_with_id(&args.run, arguments, id.clone()).await;
     progress.inc(1);
