@@ -16,7 +16,7 @@ paths:
       operationId: run
       x-scope: run:{name}
       summary: Run a workflow, as one strictly serializable transaction
-      description: A query is run in the same way. It stores nothing, and any id is ignored.
+      description: A query is run in the same way. It looks any id up, and stores nothing.
       parameters:
         - { name: name, in: path, required: true, schema: { type: string } }
         - $ref: "#/components/parameters/IdempotencyKey"

@@ -152,7 +152,7 @@ func (c *Client) Run(ctx context.Context, workflow string, args, result any, opt
 	}
 	if r.id == nil {
 		id := NewID()
-		r.id = &id
+		r.id, r.isNewID = &id, true
 	} else if r.id.Name == "" || !isVisibleASCII(r.id.Name) {
 		// HTTP would trim or refuse what a worker must never be left to guess at.
 		return &RefusedError{Code: "bad_request", Message: "an id must be made of visible ASCII characters"}

@@ -20,6 +20,7 @@ import (
 	"reflect"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -115,6 +116,17 @@ func eachWay(t *testing.T, test func(t *testing.T, config leaseflow.Config)) {
 type tunnel struct {
 	url                   string
 	connections, upgrades atomic.Int32
+
+	mutex sync.Mutex
+	sent  []byte
+}
+
+// Write notes what a client has sent.
+func (t *tunnel) Write(sent []byte) (int, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.sent = append(t.sent, sent...)
+	return len(sent), nil
 }
 
 // newTunnel passes bytes to a worker and back. What the worker sends after the nth upgrade
@@ -131,7 +143,7 @@ func newTunnel(t *testing.T, worker string, meddle func(nth int32, sent []byte, 
 			return
 		}
 		go func() {
-			_, _ = io.Copy(onward, client)
+			_, _ = io.Copy(onward, io.TeeReader(client, seen))
 			onward.Close()
 		}()
 		for buffer, nth := make([]byte, 1<<16), int32(0); err == nil; {

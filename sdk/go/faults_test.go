@@ -57,6 +57,27 @@ func TestTheWayToAWorker(t *testing.T) {
 		equal(t, errors.Is(err, net.ErrClosed), true)
 	})
 
+	t.Run("only the first sending of an id that was made up is marked as new", func(t *testing.T) {
+		seen := newTunnel(t, c.urls[0], func(nth int32, sent []byte, client net.Conn) {
+			if nth == 1 {
+				client.Close()
+			} else {
+				_, _ = client.Write(sent)
+			}
+		})
+		client := connect(t, at(seen.url))
+		counts(t, 1, client, "marked")
+		counts(t, 2, client, "marked", leaseflow.WithID(leaseflow.NewID()))
+		seen.mutex.Lock()
+		defer seen.mutex.Unlock()
+		// What follows is an id's name in 32 bytes, its time in six, and any mark.
+		marks := ""
+		for _, rest := range strings.Split(string(seen.sent), "\"marked\"]}\x01 ")[1:] {
+			marks += fmt.Sprint(strings.Count((rest + " ")[39:40], "\x01"))
+		}
+		equal(t, regexp.MustCompile("^100+$").MatchString(marks), true)
+	})
+
 	for how, lose := range map[string]func(net.Conn){
 		"closed":  func(client net.Conn) { client.Close() },
 		"garbled": func(client net.Conn) { _, _ = client.Write([]byte{2, 0, 0, 0, 0, 99}) },

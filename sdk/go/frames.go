@@ -19,6 +19,7 @@ const (
 	// Anything longer would hold up the calls behind it.
 	callBytesMax = 64 << 10
 	verbRunWith  = 8
+	newIDMark    = 1
 	idReused     = "the id was first used with another workflow or other arguments"
 )
 
@@ -61,6 +62,9 @@ func appendCall(frames []byte, number, timeoutMs uint64, r *request) []byte {
 	}
 	if r.traceparent != "" {
 		frames = appendText(append(frames, 0), r.traceparent)
+	}
+	if r.isNewID {
+		frames = append(frames, newIDMark)
 	}
 	binary.LittleEndian.PutUint32(frames[start:], uint32(len(frames)-start-lengthBytes))
 	return frames

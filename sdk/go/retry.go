@@ -89,6 +89,8 @@ type request struct {
 	traceparent string
 	// seen is the digest of the last result that a watch was given.
 	seen string
+	// isNewID says that the id was made up for this call, and no copy has been sent.
+	isNewID bool
 }
 
 // answer is the body of an HTTP answer, or what that would have been.
@@ -162,6 +164,7 @@ func (c *Client) settle(ctx context.Context, r *request) (answer, error) {
 		sent := time.Now()
 		if isSent {
 			a = w.attempt(ctx, r, patience, deadline)
+			r.isNewID = false
 		}
 		if a.advice != nil {
 			c.routes.learn(a.advice)

@@ -15,6 +15,7 @@ from leaseflow import AsyncClient, Client
 USES_THREADS = sys.argv[1:] == ["threads"]
 IN_FLIGHT = int(os.environ.get("IN_FLIGHT", "64" if USES_THREADS else "256"))
 SECONDS_TIMED = float(os.environ.get("SECONDS_TIMED", "5"))
+QUERIES = bool(os.environ.get("QUERIES"))
 WARM_UP_S = 2
 
 latencies_s = []
@@ -24,16 +25,20 @@ def below(count):
     return int(random() * count)
 
 
-def rides(end):
-    """Each ride's latency is the time until the next is asked for."""
+def new_ride():
+    # About Zipf 1.0, over 600 cities.
+    city = str(int(601 ** random()) - 1)
+    riders = [str(below(200_000)) for _ in range(1 if below(10) else 2 + below(3))]
+    ride = {"id": os.urandom(16).hex(), "riders": riders, "driver": str(below(20_000))}
+    return ride | {"city": city, "fare": 500 + below(2500), "promo": city if below(2) else None}
+
+
+def calls(end):
+    """Each call's latency is the time until the next is asked for."""
     while time.monotonic() < end:
-        # About Zipf 1.0, over 600 cities.
-        city = str(int(601 ** random()) - 1)
-        riders = [str(below(200_000)) for _ in range(1 if below(10) else 2 + below(3))]
-        ride = {"id": os.urandom(16).hex(), "riders": riders, "driver": str(below(20_000))}
-        ride |= {"city": city, "fare": 500 + below(2500), "promo": city if below(2) else None}
+        call = ("balance", {"rider": str(below(1000))}) if QUERIES else ("settle", new_ride())
         start = time.monotonic()
-        yield ride
+        yield call
         latencies_s.append(time.monotonic() - start)
 
 
@@ -42,14 +47,14 @@ async def main():
     client, blocking, threads = AsyncClient(), Client(), ThreadPoolExecutor(IN_FLIGHT)
 
     def call_blocking():
-        for ride in rides(end):
-            blocking.run("settle", ride, id=ride["id"])
+        for name, args in calls(end):
+            blocking.run(name, args, id=args.get("id"))
 
     async def call():
         if USES_THREADS:
             return await asyncio.wrap_future(threads.submit(call_blocking))
-        for ride in rides(end):
-            await client.run("settle", ride, id=ride["id"])
+        for name, args in calls(end):
+            await client.run(name, args, id=args.get("id"))
 
     callers = asyncio.gather(*(call() for _ in range(IN_FLIGHT)))
     await asyncio.sleep(WARM_UP_S)

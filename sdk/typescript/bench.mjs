@@ -6,6 +6,7 @@ import { Client } from "leaseflow/client";
 
 const IN_FLIGHT = Number(process.env.IN_FLIGHT ?? 1024);
 const SECONDS_TIMED = Number(process.env.SECONDS_TIMED ?? 5);
+const QUERIES = Boolean(process.env.QUERIES);
 const WARM_UP_MS = 2000;
 
 const below = (/** @type {number} */ count) => Math.floor(Math.random() * count);
@@ -24,8 +25,9 @@ const latenciesMs = [];
 let isOver = false;
 const callers = Array.from({ length: IN_FLIGHT }, async () => {
   while (!isOver) {
-    const [args, start] = [ride(), performance.now()];
-    await client.run("settle", args, { id: args.id });
+    const [args, start] = [QUERIES ? undefined : ride(), performance.now()];
+    if (args) await client.run("settle", args, { id: args.id });
+    else await client.run("balance", { rider: `${below(1000)}` });
     latenciesMs.push(performance.now() - start);
   }
 });

@@ -104,7 +104,8 @@ impl Client {
     /// Runs a workflow on JSON `arguments`, under a new id. To learn its fate
     /// even after [`Error::Unknown`], use [`Client::run_with_id`].
     pub async fn run(&self, workflow: &str, arguments: impl Into<Value>) -> Result<Outcome, Error> {
-        self.run_with_id(workflow, arguments, new_id()).await
+        let (workflow, arguments, id) = (workflow.into(), arguments.into(), Some(new_id()));
+        decided(self.settle(Operation::Run { workflow, arguments, id }, true).await)
     }
 
     /// Runs a workflow at most once for `id`, and gives that run's outcome.
@@ -143,6 +144,11 @@ impl Client {
     /// Sends `operation` to one worker after another, until it has a lasting
     /// answer, cannot safely be repeated, or runs out of time.
     pub async fn submit(&self, operation: Operation) -> Answer {
+        self.settle(operation, false).await
+    }
+
+    /// An id is new only until its first attempt.
+    async fn settle(&self, operation: Operation, mut is_new_id: bool) -> Answer {
         let deadline = Instant::now() + self.timeout;
         let crossing = operation.is_bulk().then(|| self.pace.begin(operation.size_bytes()));
         let mut patience = match &crossing {
@@ -157,7 +163,8 @@ impl Client {
                 % self.pool.connections().len();
             let timeout = patience.min(deadline.saturating_duration_since(Instant::now()));
             let timed = crossing.as_ref().map(|crossing| (crossing, Instant::now()));
-            let answer = self.call_and_confirm(index, operation.clone(), timeout).await;
+            let answer = self.call_and_confirm(index, operation.clone(), is_new_id, timeout).await;
+            is_new_id = false;
             match (timed, &answer) {
                 (Some((crossing, _)), Answer::Unknown(Problem { code: Code::Timeout, .. })) => {
                     crossing.back_off();
@@ -220,10 +227,11 @@ impl Client {
         &self,
         index: usize,
         operation: Operation,
+        is_new_id: bool,
         timeout: Duration,
     ) -> Answer {
         let began = Instant::now();
-        let mut answer = self.pool.call(index, operation, timeout).await;
+        let mut answer = self.pool.call_marked(index, operation, is_new_id, timeout).await;
         while let Answer::Held(nonce) = answer {
             let left = timeout.saturating_sub(began.elapsed());
             // Its keys are held meanwhile, and on a narrow link other batches take seconds to pass.

@@ -23,7 +23,7 @@ use tokio::time::sleep;
 use crate::endpoint::{Endpoint, Link, Stream};
 use crate::recipient::{Completions, Recipient};
 use crate::routes::Routes;
-use crate::table::{TIMEOUT_MAX, Table, Waiting};
+use crate::table::{Sending, TIMEOUT_MAX, Table, Waiting};
 use crate::{Answer, Code, Credentials, Error, Operation, Problem};
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(25);
@@ -150,7 +150,7 @@ impl Connection {
         timeout: Duration,
     ) -> impl Future<Output = Answer> + Send + Unpin + use<> {
         let (recipient, answer) = future_answer();
-        self.enqueue(&operation, (Instant::now(), timeout), false, recipient);
+        self.enqueue(&operation, (Instant::now(), timeout), Sending::default(), recipient);
         answer
     }
 
@@ -165,7 +165,7 @@ impl Connection {
         self.enqueue(
             &operation,
             (Instant::now(), timeout),
-            false,
+            Sending::default(),
             Recipient::Callback(Box::new(on_answer)),
         );
     }
@@ -181,7 +181,7 @@ impl Connection {
         self.enqueue(
             operation,
             (Instant::now(), timeout),
-            false,
+            Sending::default(),
             Recipient::Queue(completions.clone(), tag),
         );
     }
@@ -195,7 +195,7 @@ impl Connection {
         &self,
         operation: &Operation,
         (now, timeout): (Instant, Duration),
-        is_routed: bool,
+        sending: Sending,
         recipient: Recipient,
     ) {
         // The worker would hang up on such a frame, and so on every other request.
@@ -214,8 +214,8 @@ impl Connection {
             return recipient.give(Answer::turned_away(operation.id().is_some(), problem));
         }
         let was_idle = !table.has_unsent();
-        table.insert(operation, deadline, is_routed, recipient);
-        if is_routed {
+        table.insert(operation, deadline, sending, recipient);
+        if sending.is_routed {
             table.routed_since.get_or_insert(now);
         }
         drop(table);

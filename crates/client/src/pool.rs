@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use crate::connection::future_answer;
 use crate::recipient::{Completions, Recipient};
 use crate::routes::Routes;
+use crate::table::Sending;
 use crate::{Answer, Connection, Operation};
 
 /// One attempt at each request, at the worker that the caller names or at a better one.
@@ -36,8 +37,18 @@ impl Pool {
     /// Like [`Connection::call`], on connection number `worker` unless another is known
     /// to be better.
     pub async fn call(&self, worker: usize, operation: Operation, timeout: Duration) -> Answer {
+        self.call_marked(worker, operation, false, timeout).await
+    }
+
+    pub(crate) async fn call_marked(
+        &self,
+        worker: usize,
+        operation: Operation,
+        is_new_id: bool,
+        timeout: Duration,
+    ) -> Answer {
         let (recipient, answer) = future_answer();
-        self.enqueue(worker, &operation, timeout, recipient);
+        self.enqueue(worker, &operation, is_new_id, timeout, recipient);
         drop(operation);
         answer.await
     }
@@ -51,13 +62,15 @@ impl Pool {
         completions: &Completions,
         tag: usize,
     ) {
-        self.enqueue(worker, operation, timeout, Recipient::Queue(completions.clone(), tag));
+        let recipient = Recipient::Queue(completions.clone(), tag);
+        self.enqueue(worker, operation, false, timeout, recipient);
     }
 
     fn enqueue(
         &self,
         worker: usize,
         operation: &Operation,
+        is_new_id: bool,
         timeout: Duration,
         recipient: Recipient,
     ) {
@@ -68,7 +81,7 @@ impl Pool {
         self.connections[learned.unwrap_or(worker)].enqueue(
             operation,
             (now, timeout),
-            learned.is_some(),
+            Sending { is_routed: learned.is_some(), is_new_id },
             recipient,
         );
     }

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, BufMut, BytesMut};
-use leaseflow_protocol::batch::Call;
+use leaseflow_protocol::batch::{Call, NEW_ID_MARK};
 use slab::Slab;
 
 use crate::recipient::Recipient;
@@ -25,6 +25,15 @@ const UNSENT_BYTES_MAX: usize = 64 << 20;
 const GRACE: Duration = Duration::from_millis(100);
 /// The longest timeout that a frame can carry.
 pub(crate) const TIMEOUT_MAX: Duration = Duration::from_millis(u32::MAX as u64);
+
+/// What is known of one attempt, beside its operation.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Sending {
+    /// It goes to this worker because of a learned route.
+    pub(crate) is_routed: bool,
+    /// See [`NEW_ID_MARK`].
+    pub(crate) is_new_id: bool,
+}
 
 pub(crate) struct Waiting {
     pub(crate) recipient: Recipient,
@@ -74,7 +83,7 @@ impl Table {
         &mut self,
         operation: &Operation,
         deadline: Instant,
-        is_routed: bool,
+        Sending { is_routed, is_new_id }: Sending,
         recipient: Recipient,
     ) {
         let (slot, has_id) = (self.waiting.vacant_key(), operation.id().is_some());
@@ -90,6 +99,9 @@ impl Table {
         let start = self.operations.len();
         postcard::to_io(operation, (&mut self.operations).writer())
             .expect("an operation can be encoded");
+        if is_new_id {
+            self.operations.put_u8(NEW_ID_MARK);
+        }
         self.unsent.push_back((slot, self.operations.len() - start));
         self.first_deadline = Some(self.first_deadline.map_or(deadline, |at| at.min(deadline)));
         self.inserted += 1;
@@ -165,7 +177,12 @@ mod tests {
         let (mut table, now) = (Table::default(), Instant::now());
         let get = |key: &str| Operation::Get { key: key.into() };
         let insert = |table: &mut Table, key, deadline| {
-            table.insert(&get(key), deadline, false, Recipient::Callback(Box::new(drop)));
+            table.insert(
+                &get(key),
+                deadline,
+                Sending::default(),
+                Recipient::Callback(Box::new(drop)),
+            );
         };
         insert(&mut table, "late", now);
         let late = table.take_call(now).unwrap();

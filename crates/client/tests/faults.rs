@@ -11,7 +11,7 @@ use leaseflow_net::wire::{Reader, Writer};
 use leaseflow_protocol::IdWindow;
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::advice::Advice;
-use leaseflow_protocol::batch::{Call, FRAME_BYTES_MAX, Return, UPGRADE};
+use leaseflow_protocol::batch::{Call, FRAME_BYTES_MAX, IsNewId, Return, UPGRADE};
 use leaseflow_protocol::request::Nonce;
 use leaseflow_protocol::restore::RestoreStep;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -150,6 +150,23 @@ async fn a_retry_goes_to_another_worker_under_the_same_id() {
     assert_eq!(retry.operation, original.operation);
     line.answer(&retry, committed("7")).await;
     assert_eq!(outcome.await.unwrap(), Ok(Outcome::Committed { result: "7".into() }));
+}
+
+#[tokio::test]
+async fn only_the_first_sending_of_an_id_that_was_made_up_is_marked_as_new() {
+    let worker = Puppet::new().await;
+    let (client, mut line) = worker.client(&[]).await;
+    let client = client.with_timeout(LONG);
+    tokio::spawn(async move {
+        client.run("pay", "{}").await?;
+        client.run_with_id("pay", "{}", "own").await
+    });
+    let unknown = Answer::Unknown(problem(Code::Unavailable));
+    for (is_new, answer) in [(true, unknown), (false, committed("1")), (false, committed("2"))] {
+        let (call, mark): (Call, IsNewId) = line.reader.next().await.unwrap();
+        assert_eq!(mark, IsNewId(is_new));
+        line.answer(&call, answer).await;
+    }
 }
 
 #[tokio::test]

@@ -21,8 +21,11 @@ pub enum Command {
     Queue(Value),
     /// Reads a range of a collection, with options in JSON. Answered by `Found`, and only over HTTP.
     Range(String, Value),
-    /// Runs a query with arguments. It has no id, whatever its client sent.
+    /// Runs a query with arguments.
     Query(String, Value, Option<Mode>),
+    /// The same, unless the id has an outcome: a workflow of that name may have decided it before a
+    /// deploy. It stores nothing under the id.
+    QueryWithId(String, Value, Option<Mode>, Id),
 }
 
 impl From<Operation> for Command {
@@ -32,16 +35,37 @@ impl From<Operation> for Command {
 }
 
 impl Command {
-    /// Turns a client's run into a query, if it calls one. With no id to store, it claims none.
+    /// Turns a client's run into a query, if it calls one.
     pub(crate) fn or_query(self, is_query: impl Fn(&str) -> bool) -> Self {
+        let query = |workflow, arguments, mode, id| match id {
+            Some(id) => Self::QueryWithId(workflow, arguments, mode, id),
+            None => Self::Query(workflow, arguments, mode),
+        };
         match self {
-            Self::Client(Operation::Run { workflow, arguments, .. }) if is_query(&workflow) => {
-                Self::Query(workflow, arguments, None)
+            Self::Client(Operation::RunWith {
+                workflow,
+                arguments,
+                mode: mode @ Mode::Watch(_),
+                ..
+            }) => Self::Query(workflow, arguments, Some(mode)),
+            Self::Client(Operation::Run { workflow, arguments, id }) if is_query(&workflow) => {
+                query(workflow, arguments, None, id)
             }
-            Self::Client(Operation::RunWith { workflow, arguments, mode, .. })
-                if matches!(mode, Mode::Watch(_)) || is_query(&workflow) =>
+            Self::Client(Operation::RunWith { workflow, arguments, id, mode })
+                if is_query(&workflow) =>
             {
-                Self::Query(workflow, arguments, Some(mode))
+                query(workflow, arguments, Some(mode), id)
+            }
+            other => other,
+        }
+    }
+
+    /// For an id that has never been sent before, and so has no outcome. If this calls a query, it
+    /// becomes one with no id, which claims no key for that. A workflow keeps its id.
+    pub fn sparing_lookup(self, is_query: impl Fn(&str) -> bool) -> Self {
+        match self.or_query(is_query) {
+            Self::QueryWithId(workflow, arguments, mode, _) => {
+                Self::Query(workflow, arguments, mode)
             }
             other => other,
         }
@@ -56,6 +80,7 @@ impl Command {
             )
             | Self::Timer(workflow, arguments, _)
             | Self::Query(workflow, arguments, _)
+            | Self::QueryWithId(workflow, arguments, ..)
             | Self::DryRun(workflow, arguments) => Some((workflow, arguments)),
             Self::Client(_) | Self::Queue(_) | Self::Range(..) => None,
         }
@@ -64,7 +89,8 @@ impl Command {
     /// The trace that it is part of, unless that is malformed.
     pub fn traceparent(&self) -> Option<&str> {
         let (Self::Client(Operation::RunWith { mode: Mode::Traced(parent), .. })
-        | Self::Query(.., Some(Mode::Traced(parent)))) = self
+        | Self::Query(.., Some(Mode::Traced(parent)))
+        | Self::QueryWithId(.., Some(Mode::Traced(parent)), _)) = self
         else {
             return None;
         };
@@ -90,7 +116,7 @@ impl Command {
     pub(crate) fn dated_id(&self) -> Option<&Id> {
         match self {
             Self::Client(operation) => operation.dated_id(),
-            Self::Timer(.., id) => Some(id),
+            Self::Timer(.., id) | Self::QueryWithId(.., id) => Some(id),
             Self::DryRun(..) | Self::Queue(_) | Self::Range(..) | Self::Query(..) => None,
         }
     }
@@ -98,7 +124,7 @@ impl Command {
     pub(crate) fn dated_id_mut(&mut self) -> Option<&mut Id> {
         match self {
             Self::Client(operation) => operation.dated_id_mut(),
-            Self::Timer(.., id) => Some(id),
+            Self::Timer(.., id) | Self::QueryWithId(.., id) => Some(id),
             Self::DryRun(..) | Self::Queue(_) | Self::Range(..) | Self::Query(..) => None,
         }
     }
@@ -106,7 +132,7 @@ impl Command {
     pub(crate) fn is_repeatable(&self) -> bool {
         match self {
             Self::Client(operation) => operation.is_repeatable(),
-            Self::Timer(..) | Self::Range(..) | Self::Query(..) => true,
+            Self::Timer(..) | Self::Range(..) | Self::Query(..) | Self::QueryWithId(..) => true,
             Self::DryRun(..) | Self::Queue(_) => false,
         }
     }
@@ -123,7 +149,8 @@ impl Command {
                 workflow.len() + arguments.len()
             }
             Self::Queue(step) => step.len(),
-            Self::Query(workflow, arguments, mode) => {
+            Self::Query(workflow, arguments, mode)
+            | Self::QueryWithId(workflow, arguments, mode, _) => {
                 workflow.len() + arguments.len() + mode.as_ref().map_or(0, Mode::size_bytes)
             }
             Self::Range(name, options) => name.len() + options.len(),

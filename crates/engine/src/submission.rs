@@ -156,6 +156,12 @@ impl Submission {
         Self { bearer, ..self }
     }
 
+    /// Makes it a query with no id. For a command that calls one.
+    pub(crate) fn drop_id(&mut self) {
+        self.command = self.command.clone().sparing_lookup(|_| true);
+        self.keys.retain(|key| key.space() != Space::Id);
+    }
+
     /// Has a run with a bare id look under the name with quotes too.
     pub(crate) fn declare_quoted_id(&mut self) {
         let twin = self.command.id().filter(|id| unquoted(id) == *id).map(quoted);

@@ -4,14 +4,15 @@
 //! [`Call`]s, and the worker sends one [`Return`] for each, in any order.
 //! The SDKs encode these by hand, from docs/reference/batched-protocol.md: change all of them together.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::advice::Advice;
 use crate::request::{Answer, Operation};
 
 /// Where a worker offers the upgrade.
 pub const PATH: &str = "/v1/batch";
-/// The `Upgrade` header. Its version rises with any change to the frames.
+/// The `Upgrade` header. Its version rises with any change to the frames that the other side
+/// would misread.
 pub const UPGRADE: &str = "leaseflow-batch/4";
 /// Where a proxy passes no upgrade, a client may post one [`Operation`] of this type to [`PATH`],
 /// and get its [`Answer`]. The version is that of [`UPGRADE`].
@@ -30,6 +31,22 @@ pub struct Call {
     pub timeout_ms: u32,
     /// What to do.
     pub operation: Operation,
+}
+
+/// A last byte that may follow a [`Call`] in its frame. It says that the client made the id up for
+/// this very call, and has sent no other copy. A worker of an earlier release ignores it.
+///
+/// HTTP has no such mark, since a proxy may send a request twice.
+pub const NEW_ID_MARK: u8 = 1;
+
+/// Whether a frame ends with [`NEW_ID_MARK`]. It is read as `(Call, IsNewId)`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct IsNewId(pub bool);
+
+impl<'de> Deserialize<'de> for IsNewId {
+    fn deserialize<D: Deserializer<'de>>(rest: D) -> Result<Self, D::Error> {
+        Ok(Self(u8::deserialize(rest).is_ok_and(|byte| byte == NEW_ID_MARK)))
+    }
 }
 
 /// A frame from the worker.

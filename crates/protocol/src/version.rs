@@ -80,6 +80,8 @@ impl ClusterVersion {
     pub const EVENT_LEASES: Self = Self(26);
     /// An event is stored with its time, and its request's `traceparent`.
     pub const EVENT_STAMPS: Self = Self(26);
+    /// A query keeps its id as it is forwarded, and looks that up.
+    pub const QUERY_IDS: Self = Self(26);
     /// The last release's. A worker serves no earlier one: it raises such a cluster to this first.
     pub const OLDEST_SERVED: Self = Self(25);
     /// The last of these.

@@ -44,6 +44,17 @@ func newRide(id string, random *rand.Rand) ride {
 	return r
 }
 
+func settle(client *leaseflow.Client, random *rand.Rand) error {
+	id := leaseflow.NewID()
+	var result struct{ Discount, Fee int }
+	return client.Run(context.Background(), "settle", newRide(id.Name, random), &result, leaseflow.WithID(id))
+}
+
+func readBalance(client *leaseflow.Client, random *rand.Rand) error {
+	var cents int
+	return client.Run(context.Background(), "balance", map[string]string{"rider": strconv.Itoa(random.Intn(1000))}, &cents)
+}
+
 func setting(name string, fallback int) int {
 	if value, err := strconv.Atoi(os.Getenv(name)); err == nil {
 		return value
@@ -62,6 +73,10 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
+	call := settle
+	if os.Getenv("QUERIES") != "" {
+		call = readBalance
+	}
 	length := time.Duration(setting("SECONDS_TIMED", 5)) * time.Second
 	from := time.Now().Add(warmUp)
 	var callers sync.WaitGroup
@@ -74,9 +89,8 @@ func main() {
 			defer callers.Done()
 			random := rand.New(rand.NewSource(time.Now().UnixNano()))
 			for time.Since(from) < length {
-				id, start := leaseflow.NewID(), time.Now()
-				var result struct{ Discount, Fee int }
-				if err := client.Run(context.Background(), "settle", newRide(id.Name, random), &result, leaseflow.WithID(id)); err != nil {
+				start := time.Now()
+				if err := call(client, random); err != nil {
 					log.Fatal(err)
 				}
 				mutex.Lock()

@@ -109,6 +109,7 @@ class AsyncClient:
         Otherwise it raises `AbortedError`, `RefusedError` or `UnknownError`.
         With `id`, a cluster with an id window needs `first_sent_ms`, the same on every retry.
         """
+        is_new_id = id is None
         if id is None:
             id = os.urandom(16).hex()
             # Only here: with a new time, an id window would take a caller's old id for a new one.
@@ -116,7 +117,9 @@ class AsyncClient:
         elif not VISIBLE_ASCII.fullmatch(_checked("an id", id)):
             raise RefusedError("bad_request", "an id must be made of visible ASCII characters")
         traceparent = traceparent if traceparent and TRACEPARENT.fullmatch(traceparent) else None
-        run = Operation("run", name, id, first_sent_ms or None, to_json(args), traceparent)
+        run = Operation(
+            "run", name, id, first_sent_ms or None, to_json(args), traceparent, "", is_new_id
+        )
         body = await self._settle(run, timeout_s)
         if body["status"] == "aborted":
             raise AbortedError(body["code"], body["message"], id)

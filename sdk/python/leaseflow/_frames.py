@@ -17,6 +17,7 @@ FRAME_BYTES_MAX = 2 << 20
 # Anything longer would hold up the calls behind it.
 CALL_CHARACTERS_MAX = 64 << 10
 RUN_WITH = b"\x08"
+NEW_ID_MARK = b"\1"
 VERBS = {"run": b"\0", "get": b"\1", "outcome": b"\2", "cancel": b"\3", "watch": RUN_WITH}
 CODES = (
     "bad_request",
@@ -46,6 +47,8 @@ class Operation(NamedTuple):
     traceparent: str | None = None
     # The digest of the last result that a watch was given.
     seen: str = ""
+    # The id was made up for this call, and no copy has been sent.
+    is_new_id: bool = False
 
 
 class Advice(NamedTuple):
@@ -61,7 +64,7 @@ def fits_frame(operation: Operation) -> bool:
 
     So whatever is large or malformed is left to HTTP, where it is answered alone.
     """
-    _, subject, id, first_sent_ms, args, _, _ = operation
+    _, subject, id, first_sent_ms, args, _, _, _ = operation
     is_dated_well = (
         first_sent_ms is None or type(first_sent_ms) is int and 0 <= first_sent_ms < 2**64
     )
@@ -69,7 +72,7 @@ def fits_frame(operation: Operation) -> bool:
 
 
 def encode_call(number: int, timeout_ms: int, operation: Operation) -> bytes:
-    verb, subject, id, first_sent_ms, args, traceparent, seen = operation
+    verb, subject, id, first_sent_ms, args, traceparent, seen, is_new_id = operation
     frame = _integer(number) + _integer(min(timeout_ms, 2**32 - 1))
     frame += (RUN_WITH if traceparent else VERBS[verb]) + _text(subject)
     if verb == "run":
@@ -80,6 +83,8 @@ def encode_call(number: int, timeout_ms: int, operation: Operation) -> bytes:
         frame += b"\0" if first_sent_ms is None else b"\1" + _integer(first_sent_ms)
     if traceparent:
         frame += b"\0" + _text(traceparent)
+    if is_new_id:
+        frame += NEW_ID_MARK
     return len(frame).to_bytes(LENGTH_BYTES, "little") + frame
 
 

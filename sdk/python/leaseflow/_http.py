@@ -48,7 +48,7 @@ def target(collection: str, name: str, verb: str = "") -> str:
 
 
 def to_http(operation: Operation) -> Request:
-    verb, subject, id, first_sent_ms, args, traceparent, seen = operation
+    verb, subject, id, first_sent_ms, args, traceparent, seen, _ = operation
     headers = {"leaseflow-first-sent": str(first_sent_ms)} if first_sent_ms else {}
     if verb == "get":
         return Request("GET", target("keys", subject), headers, reads="value")

@@ -98,6 +98,8 @@ class Workers:
                 if reads in self._needed_s and body.get(reads or ""):
                     self._needed_s[reads] = 2 * (time.monotonic() - sent)
                 return body
+            if isinstance(request, Operation):
+                request = request._replace(is_new_id=False)
             status, code, message = body["status"], body["code"], body["message"]
             # This refusal speaks for every copy, since the id belongs to another request.
             if code == "id_reused":

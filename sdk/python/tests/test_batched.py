@@ -41,10 +41,12 @@ def tunnel(cluster):
     listener = socket.create_server(("127.0.0.1", 0))
     seen = SimpleNamespace(url=f"http://127.0.0.1:{listener.getsockname()[1]}")
     seen.connections = seen.upgrades = 0
+    seen.sent = b""
     seen.meddle = lambda nth, data, client: client.sendall(data)
 
     def send_on(client, worker):
         while data := client.recv(1 << 16):
+            seen.sent += data
             worker.sendall(data)
         worker.shutdown(socket.SHUT_RDWR)
 
@@ -70,6 +72,19 @@ def tunnel(cluster):
     with listener:
         yield seen
         listener.shutdown(socket.SHUT_RDWR)
+
+
+def test_only_the_first_sending_of_an_id_that_was_made_up_is_marked_as_new(connect, tunnel):
+    def lose_the_first(nth, data, client):
+        client.shutdown(socket.SHUT_RDWR) if nth == 1 else client.sendall(data)
+
+    tunnel.meddle = lose_the_first
+    client = connect([tunnel.url])
+    client.run("observe", "marked")
+    client.run("observe", "marked", id="own", first_sent_ms=time.time_ns() // 1_000_000)
+    # An id's name, its time in six bytes, and any mark.
+    marks = re.findall(rb'(?s)"marked"\x01(?: .{32}|\x03own)\x01.{6}(\x01?)', tunnel.sent)
+    assert re.fullmatch("100+", "".join(str(len(mark)) for mark in marks))
 
 
 def test_calls_share_one_connection_and_each_gets_its_own_answer(connect, tunnel):

@@ -71,7 +71,8 @@ class Client {
     checkName("a workflow's name", name);
     checkId(id);
     const traceparent = options.traceparent?.match(TRACEPARENT)?.[0];
-    const run = { verb: "run", subject: name, args: toJson(args), id, firstSentMs, traceparent };
+    const json = toJson(args);
+    const run = { verb: "run", subject: name, args: json, id, firstSentMs, isNewId, traceparent };
     return resultOf(await this.#workers.settle(run, timeoutMs), id);
   }
 

@@ -16,6 +16,7 @@ const CALL_CHARACTERS_MAX = 64 << 10;
 const CALL_OVERHEAD_BYTES = 64;
 const VERBS = ["run", "get", "outcome", "cancel"];
 const RUN_WITH = 8;
+const NEW_ID_MARK = 1;
 const CODES = [
   "bad_request",
   "too_large",
@@ -34,7 +35,8 @@ const ID_REUSED = "the id was first used with another workflow or other argument
 
 /**
  * A call that is a transaction. `subject` is the workflow, the key or the id, and `args` is JSON.
- * @typedef {{ verb: string, subject: string, args?: string, id?: string, firstSentMs?: number, traceparent?: string, seen?: string, signal?: AbortSignal }} Operation
+ * `isNewId` says that the id was made up for this call, and no copy has been sent.
+ * @typedef {{ verb: string, subject: string, args?: string, id?: string, firstSentMs?: number, isNewId?: boolean, traceparent?: string, seen?: string, signal?: AbortSignal }} Operation
  * @typedef {{ workflow: string, member: string, value: string, url: string, strength: number }} Advice
  * @typedef {{ body: any, advice?: Advice, isSilence?: boolean }} Reply
  */
@@ -95,6 +97,7 @@ class Encoder {
       this.#integer(1);
       this.#text(seen);
     }
+    if (operation.isNewId) this.#integer(NEW_ID_MARK);
     this.#bytes.writeUInt32LE(this.#end - frame - LENGTH_BYTES, frame);
   }
 

@@ -83,6 +83,7 @@ class Workers {
       if (isSent) {
         const sentMs = reads ? performance.now() : 0;
         const answer = await worker.attempt(request, patienceMs, deadline);
+        if ("isNewId" in request) request.isNewId = false;
         signal?.throwIfAborted();
         if (answer.advice) this.#routes.learn(answer.advice);
         body = answer.body;

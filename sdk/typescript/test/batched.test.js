@@ -24,12 +24,12 @@ const atOnce = (count, call) => Promise.all(Array.from({ length: count }, (_, i)
  * @param {(bytes: Buffer, client: net.Socket) => unknown} meddle
  */
 async function tunnel(t, url, meddle = (bytes, client) => client.write(bytes)) {
-  const seen = { url: "", connections: 0, upgrades: 0 };
+  const seen = { url: "", connections: 0, upgrades: 0, sent: "" };
   const server = net.createServer({ noDelay: true }, async (client) => {
     const worker = net.connect(Number(new URL(url).port), "127.0.0.1");
     t.after(() => void client.destroy());
     client.on("error", () => {}).on("close", () => worker.destroy());
-    client.pipe(worker);
+    client.on("data", (bytes) => (seen.sent += bytes.toString("latin1"))).pipe(worker);
     seen.connections += 1;
     let isUpgraded = false;
     try {
@@ -127,6 +127,18 @@ for (const [how, lose] of Object.entries(losses)) {
     assert.ok(seen.upgrades > 1);
   });
 }
+
+test("only the first sending of an id that was made up is marked as new", async (t) => {
+  const seen = await tunnel(t, cluster.urls[0], (bytes, client) =>
+    seen.upgrades === 1 ? client.destroy() : client.write(bytes),
+  );
+  const client = connect([seen.url]);
+  await client.run("increment", { keys: ["marked"] });
+  await client.run("increment", { keys: ["marked"] }, { id: "own", firstSentMs: Date.now() });
+  // An id's name, its time in six bytes, and any mark.
+  const ids = seen.sent.matchAll(/"marked"]}\x01(?:\$.{36}|\x03own)\x01.{6}(\x01?)/gs);
+  assert.match([...ids].map(([, mark]) => mark.length).join(""), /^100+$/);
+});
 
 test("a refusal that follows a lost return is unknown", async (t) => {
   // Call 0 is refused as `unknown_workflow`, with no message and no advice.

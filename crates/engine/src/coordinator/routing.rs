@@ -7,12 +7,13 @@ use std::sync::Arc;
 use leaseflow_protocol::advice::ArgumentHash;
 use leaseflow_protocol::expiry::ClockLag;
 use leaseflow_protocol::request::{Answer, Code, Nonce, Operation};
+use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{Key, Space, Tenure};
 
 use super::confirming::UNCONFIRMED;
 use super::state::Coordinator;
 use crate::admission::{Arrival, Seat};
-use crate::command::Command::Client;
+use crate::command::Command::{Client, QueryWithId};
 use crate::ids::{JobId, Set, Ticket};
 use crate::leases::{GatherRequest, Stage};
 use crate::peers::{Message, Task};
@@ -42,6 +43,11 @@ const CLAIMS_PER_JOB_MAX: usize = 8;
 
 impl Coordinator {
     pub(crate) fn handle_request(&mut self, ticket: Ticket, mut submission: Arc<Submission>) {
+        if self.cx.view.version < ClusterVersion::QUERY_IDS
+            && matches!(submission.command, QueryWithId(..))
+        {
+            Arc::make_mut(&mut submission).drop_id();
+        }
         if self.cx.view.id_window.is_in_force()
             && let Err(problem) = submission.check_first_sent(self.cx.view.id_date_ms)
         {

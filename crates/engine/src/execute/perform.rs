@@ -146,6 +146,16 @@ fn perform_as_named(
         }
         // It may write by now, and has no id to keep it from doing so twice.
         Command::Query(name, ..) if !runner.is_query(name) => return Ok(no_query(name, command)),
+        Command::QueryWithId(..) => {
+            return perform_query(submission, (tenure, view), counters, transaction, runner);
+        }
+        // It was a workflow where it entered.
+        Client(
+            Operation::Run { workflow, id: Some(_), .. }
+            | Operation::RunWith { workflow, id: Some(_), .. },
+        ) if runner.is_query(workflow) => {
+            return perform_query(submission, (tenure, view), counters, transaction, runner);
+        }
         Client(
             Operation::Run { workflow, arguments, .. }
             | Operation::RunWith { workflow, arguments, .. },
@@ -179,6 +189,23 @@ fn perform_as_named(
         return Ok(submission.not_run(Code::Overloaded, reason));
     }
     decide(Decision { fingerprint, outcome }, submission, view, transaction)
+}
+
+/// For a query whose id has been looked up, and has no outcome.
+fn perform_query(
+    submission: &Submission,
+    (tenure, view): (Tenure, &View),
+    counters: &Counters<'_>,
+    transaction: &mut Transaction<'_>,
+    runner: &mut dyn Runner,
+) -> Result<Answer, Stop> {
+    if view.is_deploying() || runner.deployment() > Some(view.deployment) {
+        let reason = "a deploy is under way, and older code may yet decide this id; ask again";
+        return Ok(submission.not_run(Code::Unavailable, reason));
+    }
+    let mut query = submission.clone();
+    query.drop_id();
+    perform_as_named(&query, (tenure, view), counters, transaction, runner)
 }
 
 /// Stores the decision under the id, if there is one.

@@ -1,7 +1,9 @@
-//! Queries, which lose their ids where they enter.
+//! Queries, which look their ids up and store none.
 
+use leaseflow_machines::{MemoryStore, Meta};
 use leaseflow_protocol::Key;
 use leaseflow_protocol::request::{Answer, Code, Outcome};
+use leaseflow_protocol::version::ClusterVersion;
 
 use super::world::World;
 use super::{A, B};
@@ -30,4 +32,55 @@ fn a_query_that_has_become_a_workflow_does_not_run() {
     assert!(
         matches!(world.answer(ticket), Some(Answer::Refused(it)) if it.code == Code::Unavailable)
     );
+}
+
+#[test]
+fn a_retry_gets_its_first_outcome_though_its_workflow_has_become_a_query() {
+    let mut world = World::new();
+    world.has_queries = false;
+    let first = world.submit(A, "add_query", &["x"], Some("paid"));
+    world.wait(1000);
+    world.has_queries = true;
+    let retry = world.submit(B, "add_query", &["x"], Some("paid"));
+    let other = world.submit(B, "read_query", &["x"], Some("paid"));
+    world.wait(1000);
+    assert_eq!([world.result(first), world.result(retry)], [[1], [1]]);
+    assert!(matches!(world.answer(other), Some(Answer::IdReused { .. })));
+}
+
+#[test]
+fn a_workflow_that_has_become_a_query_on_its_way_stores_no_id() {
+    let mut world = World::new();
+    world.has_queries = false;
+    let ticket = world.submit(A, "read_query", &["x"], Some("id"));
+    world.has_queries = true;
+    world.wait(1000);
+    assert_eq!((world.result(ticket), world.record(Key::id("id")).value), (vec![0], None));
+}
+
+#[test]
+fn a_query_does_not_answer_for_an_id_that_older_code_may_yet_decide() {
+    let mut world = World::new();
+    let is_answered = |world: &mut World, id| {
+        let ticket = world.submit(A, "read_query", &["x"], id);
+        world.settle();
+        matches!(world.answer(ticket).unwrap(), Answer::Decided { .. })
+    };
+    world.deploy(None);
+    world.deploy(Some(B));
+    assert!(!is_answered(&mut world, Some("id")) && is_answered(&mut world, None));
+    world.deploy(None);
+    assert!(is_answered(&mut world, Some("id")));
+}
+
+#[test]
+fn a_query_drops_its_id_while_an_earlier_release_may_be_sent_it() {
+    let mut meta = Meta::before_any_entry();
+    meta.enter(ClusterVersion(ClusterVersion::QUERY_IDS.0 - 1));
+    let mut world = World::on(MemoryStore::with_meta(World::new().layout().clone(), meta), |_| {});
+    world.submit(A, "add", &["x"], Some("id"));
+    world.wait(1000);
+    let read = world.submit(B, "read_query", &["x"], Some("id"));
+    world.wait(1000);
+    assert_eq!(world.result(read), [1]);
 }

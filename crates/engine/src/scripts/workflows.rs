@@ -15,20 +15,22 @@ const TIMED: [&str; 5] = ["read_and_tell_time", "lend_until_undeclared", "hold",
 
 pub(super) struct Workflows {
     pub are_deployed: bool,
+    /// Without them, those that end in `_query` are workflows, as in an earlier deployment.
+    pub has_queries: bool,
     pub runs: usize,
     pub store_time: StoreTime,
 }
 
 impl Workflows {
     pub(super) fn deployed() -> Self {
-        Self { are_deployed: true, runs: 0, store_time: StoreTime::default() }
+        Self { are_deployed: true, has_queries: true, runs: 0, store_time: StoreTime::default() }
     }
 }
 
 impl Runner for Workflows {
     /// With no code, an executor stands for one whose deployment differs from the entry's.
     fn is_query(&self, workflow: &str) -> bool {
-        self.are_deployed && workflow.ends_with("_query")
+        self.are_deployed && self.has_queries && workflow.ends_with("_query")
     }
 
     fn keys(&mut self, invocation: Invocation<'_>) -> Vec<Key> {

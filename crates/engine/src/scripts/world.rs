@@ -34,6 +34,7 @@ pub(super) struct World {
     pub ties_priorities: bool,
     /// No workflow is deployed, though `keys` still gives its hints.
     pub lacks_code: bool,
+    pub has_queries: bool,
     /// Every part's time slice is used up once it has looked at the time this often.
     pub looks_in_time: usize,
     /// The most runs that one part has made.
@@ -130,6 +131,7 @@ impl World {
             drops_leads: false,
             ties_priorities: false,
             lacks_code: false,
+            has_queries: true,
             looks_in_time: usize::MAX,
             runs_in_a_part_max: 0,
             broken_links: Vec::new(),
@@ -243,7 +245,7 @@ impl World {
             unix_ms,
             seed,
             Secret([self.tickets as u8; 16]),
-            &mut Workflows::deployed(),
+            &mut Workflows { has_queries: self.has_queries, ..Workflows::deployed() },
         );
         let submission = submission.unwrap().on_behalf_of(self.bearer).lagging(self.lag);
         self.engines[worker].handle_request(self.now_ms, Ticket(self.tickets), submission);
@@ -534,6 +536,7 @@ impl World {
                 Action::Execute(part) => {
                     let mut workflows = Workflows {
                         are_deployed: !self.lacks_code,
+                        has_queries: self.has_queries,
                         runs: 0,
                         store_time: self.store_time,
                     };

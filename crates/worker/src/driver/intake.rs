@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use leaseflow_engine::{Command, Submission};
 use leaseflow_protocol::expiry::ClockLag;
-use leaseflow_protocol::request::{Answer, Problem};
+use leaseflow_protocol::request::{Answer, Operation, Problem};
 use leaseflow_protocol::workflow::{Runner, Secret};
 use parking_lot::MutexGuard;
 
@@ -44,6 +44,11 @@ impl<'a> Intake<'a> {
         let lag = shell.queues.clock_lag(now_unix_ms, steady_ms);
         let sandbox = shell.sandboxes.any_shared();
         Self { shell, sandbox, now_unix_ms, steady_ms, lag, submissions: Vec::new() }
+    }
+
+    /// The command for the first sending of an id that its client has just made up.
+    pub(crate) fn with_new_id(&self, operation: Operation) -> Command {
+        Command::from(operation).sparing_lookup(|workflow| self.sandbox.is_query(workflow))
     }
 
     pub(crate) fn submit(&mut self, command: Command, responder: Responder) {
@@ -95,7 +100,6 @@ fn prepare(
 #[cfg(test)]
 mod tests {
     use leaseflow_protocol::Key;
-    use leaseflow_protocol::request::Operation;
     use leaseflow_protocol::workflow::{Ending, Invocation, Transaction};
 
     use super::*;

@@ -12,7 +12,7 @@ use axum::body::{Body, BodyDataStream, Bytes, HttpBody};
 use futures::TryStreamExt;
 use leaseflow_net::access::Caller;
 use leaseflow_net::wire::Reader;
-use leaseflow_protocol::batch::Call;
+use leaseflow_protocol::batch::{Call, IsNewId};
 use leaseflow_protocol::request::{Answer, Code, Problem};
 use tokio::io::AsyncRead;
 use tokio::time::{Instant, sleep};
@@ -38,7 +38,7 @@ pub(super) struct Arrival<'a> {
 }
 
 pub(super) enum Frame {
-    Whole(Call),
+    Whole((Call, IsNewId)),
     /// The call with this number was not kept, and is due this answer.
     Dropped(u64, Answer),
 }

@@ -19,7 +19,7 @@ use hyper_util::rt::TokioIo;
 use leaseflow_net::access::Caller;
 use leaseflow_net::wire::Reader;
 use leaseflow_protocol::access::Need;
-use leaseflow_protocol::batch::{CLUSTER, Call, FRAME_BYTES_MAX, UPGRADE};
+use leaseflow_protocol::batch::{CLUSTER, Call, FRAME_BYTES_MAX, IsNewId, UPGRADE};
 use leaseflow_protocol::request::{Answer, Code};
 use tokio::io::AsyncRead;
 use tokio::time::sleep;
@@ -122,7 +122,7 @@ fn submit_group(
     shell: &Shell,
     (caller, connection): (&Caller, &Connection),
     outbox: &Arc<Outbox>,
-    first: Call,
+    first: (Call, IsNewId),
     calls: &mut Reader<impl AsyncRead + Unpin>,
 ) -> io::Result<Duration> {
     let (rights, mut intake) = (caller.rights(), Intake::new(shell));
@@ -131,7 +131,7 @@ fn submit_group(
         connection.note_call(caller);
     }
     let mut next = Some(first);
-    while let Some(Call { number, timeout_ms, operation }) = next {
+    while let Some((Call { number, timeout_ms, operation }, IsNewId(is_new_id))) = next {
         let reply_to = ReplyTo::Batch { outbox: outbox.clone(), number };
         let allowed = rights.check(Need::of(&operation));
         let reserve = |()| shell.memory.reserve_for(Some(connection), operation.size_bytes());
@@ -147,7 +147,9 @@ fn submit_group(
                     may_read,
                     timing: None,
                 };
-                let small = shell.large_requests.offer(connection, operation.into(), responder);
+                let command =
+                    if is_new_id { intake.with_new_id(operation) } else { operation.into() };
+                let small = shell.large_requests.offer(connection, command, responder);
                 if let Some((command, responder)) = small {
                     intake.submit(command, responder);
                 }

@@ -12,6 +12,7 @@ mod fuzz;
 mod going_back;
 mod http;
 mod promotion;
+mod queries;
 mod queues;
 mod raising;
 mod reads;
