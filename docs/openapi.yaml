@@ -1112,7 +1112,8 @@ components:
     NoOutcome:
       description: >
         `refused` (4xx, 503) had no effects and never will.
-        `unknown` (429, 503, 504) may have taken effect, or may yet.
+        `unknown` may have taken effect, or may yet. It is 429, 503 or 504 if the request is safe
+        to send again, and otherwise 500.
       content:
         application/json:
           schema:

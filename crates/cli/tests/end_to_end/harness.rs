@@ -134,7 +134,7 @@ impl Api {
     pub(crate) async fn settle(&self, request: RequestBuilder) -> Reply {
         eventually("an outcome", async || {
             let reply = Reply::to(request.try_clone().unwrap()).await;
-            (![429, 503, 504].contains(&reply.status)).then_some(reply)
+            (![429, 500, 503, 504].contains(&reply.status)).then_some(reply)
         })
         .await
     }

@@ -1,5 +1,6 @@
 //! How any node says over HTTP that a request has no outcome.
 
+use axum::Extension;
 use axum::body::Body;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -21,14 +22,33 @@ impl From<Problem> for Failure {
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        let (status, word, problem) = match self {
-            Self::Refused(problem) => (refused_status(problem.code), "refused", problem),
-            Self::Unknown(problem) => (unknown_status(problem.code), "unknown", problem),
+        let (status, word, retry, problem) = match self {
+            Self::Refused(problem) => (refused_status(problem.code), "refused", None, problem),
+            Self::Unknown(problem) => {
+                let retry = Extension(RetryStatus(retry_status(problem.code)));
+                (StatusCode::INTERNAL_SERVER_ERROR, "unknown", Some(retry), problem)
+            }
         };
         let challenge = Some([(header::WWW_AUTHENTICATE, "Bearer")]);
         let challenge = challenge.filter(|_| status == StatusCode::UNAUTHORIZED);
-        (challenge, json(status, explained(word, problem.code, &problem.message))).into_response()
+        let body = explained(word, problem.code, &problem.message);
+        (challenge, retry, json(status, body)).into_response()
     }
+}
+
+/// The status that an `unknown` has if its request is safe to send again.
+#[derive(Clone, Copy)]
+struct RetryStatus(StatusCode);
+
+/// Gives an `unknown` a status that asks for a retry, if its request is safe to repeat.
+///
+/// Proxies and HTTP libraries take 429, 503 and 504 for "not done", and send the request again.
+/// So an `unknown` is a 500 unless it passes through here.
+pub fn invite_retry(mut response: Response, is_repeatable: bool) -> Response {
+    if is_repeatable && let Some(RetryStatus(status)) = response.extensions_mut().remove() {
+        *response.status_mut() = status;
+    }
+    response
 }
 
 fn refused_status(code: Code) -> StatusCode {
@@ -46,7 +66,7 @@ fn refused_status(code: Code) -> StatusCode {
     }
 }
 
-fn unknown_status(code: Code) -> StatusCode {
+fn retry_status(code: Code) -> StatusCode {
     match code {
         Code::Overloaded => StatusCode::TOO_MANY_REQUESTS,
         Code::Timeout => StatusCode::GATEWAY_TIMEOUT,

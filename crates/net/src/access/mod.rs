@@ -16,7 +16,7 @@ mod process;
 mod serve;
 pub mod tokens;
 
-pub use failure::{Failure, json};
+pub use failure::{Failure, invite_retry, json};
 pub use guard::{Caller, GuardWait, guard, let_in};
 pub use keyring::{Keyring, Rights};
 pub use process::{Usage, count_dropped_log_lines, scrape};

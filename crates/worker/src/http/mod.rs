@@ -17,6 +17,7 @@ mod hangup;
 mod needs;
 mod operations;
 mod prometheus;
+mod repeats;
 mod restore;
 mod spelling;
 mod streams;
@@ -35,7 +36,7 @@ use futures::TryFutureExt;
 use futures::future::{Either, ok};
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
-use leaseflow_net::access::{Entrance, Failure, bounded_http, guard, uncached};
+use leaseflow_net::access::{Entrance, Failure, bounded_http, guard, invite_retry, uncached};
 use leaseflow_net::tls::{Port, Transport};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -125,6 +126,7 @@ async fn converse(
         if let Err(problem) = target::resolve(&mut request) {
             return Either::Left(ok(uncached(Failure::Refused(problem).into_response())));
         }
+        let is_repeatable = repeats::is_repeatable(&request);
         let mut routers = routers.clone();
         let routes = routers.borrow_and_update();
         let call = if !direct::takes(&request) {
@@ -141,7 +143,9 @@ async fn converse(
         let (backlog, connection) = (routes.shell.backlog.clone(), connection.clone());
         drop(routes);
         let call = afresh::unless_replaced(call, routers);
-        Either::Right(call.map_ok(move |it| uncached(answers::bounded(it, &backlog, connection))))
+        Either::Right(call.map_ok(move |response| {
+            uncached(invite_retry(answers::bounded(response, &backlog, connection), is_repeatable))
+        }))
     });
     let mut http = bounded_http();
     http.half_close(true).title_case_headers(true);

@@ -15,7 +15,9 @@ use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 
-use crate::fixture::{Node, TestStore, begin_to_stop, cluster, config, eventually};
+use crate::fixture::{
+    Node, TestStore, WORKFLOWS, begin_to_stop, bundle, cluster, config, eventually,
+};
 
 const ECHO: &str = "/v1/workflows/echo";
 
@@ -120,6 +122,30 @@ async fn without_the_store_only_a_request_with_no_id_is_refused() {
     store.down.store(false, SeqCst);
     node.worker.ready().await;
     assert_eq!(node.get("/readyz").await.status, 200);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_unknown_outcome_invites_a_retry_only_if_that_is_safe() {
+    let (store, [node]) = cluster().await;
+    store.journals_stuck.store(true, SeqCst);
+    let hurried = ("Leaseflow-Timeout-Ms", "50");
+    // One that was still waiting to run is refused.
+    let unknown = async |path: &str, headers: &[(&str, &str)], body: &[u8]| loop {
+        let summary = node.call(Method::POST, path, headers, body).await.summary();
+        if !summary.starts_with("503 refused") {
+            return summary;
+        }
+    };
+    // The first is served by the fast path, and the others by the general server.
+    for path in ["/v1/workflows/add", "/v1/by-name/workflows?name=add", "/v1/workflows/%61dd"] {
+        let (id, keys) = (("Idempotency-Key", path), br#"["a"]"#);
+        assert_eq!(unknown(path, &[hurried], keys).await, "500 unknown timeout");
+        assert_eq!(unknown(path, &[hurried, id], keys).await, "504 unknown timeout");
+    }
+    assert_eq!(unknown("/v1/outcomes/b/cancel", &[hurried], b"").await, "504 unknown timeout");
+    store.code_stuck.store(true, SeqCst);
+    let (timeout, code) = (("Leaseflow-Timeout-Ms", "2000"), bundle(WORKFLOWS));
+    assert_eq!(unknown("/v1/deployments", &[timeout], &code).await, "500 unknown timeout");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -170,7 +170,7 @@ async fn a_worker_that_was_stopped_through_a_revocation_gives_the_token_nothing(
     stores().for_each(|node| node.resume().unwrap());
     for reply in join_all(held).await {
         let Reply { status, body, .. } = reply.unwrap();
-        assert!(matches!(status, 401 | 503 | 504), "{status}: {body}");
+        assert!(matches!(status, 401 | 500 | 503 | 504), "{status}: {body}");
     }
     test.cluster.wait_until_ready().await.unwrap();
     assert_eq!(operator.get("loot").await, None);

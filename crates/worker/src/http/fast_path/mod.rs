@@ -16,7 +16,7 @@ use std::thread::{self, ThreadId};
 use axum::http::Request;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use leaseflow_net::access::{Caller, Entrance, IDLE_TIMEOUT, uncached};
+use leaseflow_net::access::{Caller, Entrance, IDLE_TIMEOUT, invite_retry, uncached};
 use leaseflow_net::tls::Stream;
 use leaseflow_protocol::Id;
 use leaseflow_protocol::access::Need;
@@ -78,9 +78,9 @@ impl<'a> FastPath<'a> {
             let submitted = parsed.unwrap_or(Err(Other::Incomplete)).and_then(|call| {
                 let is_current = routers.has_changed().is_ok_and(|has_changed| !has_changed);
                 let answer = is_current.then(|| self.submit(&call)).flatten();
-                Ok((answer.ok_or(Other::Unusual)?, call.end))
+                Ok((answer.ok_or(Other::Unusual)?, call.end, call.id.is_some()))
             });
-            let (mut answer, end) = match submitted {
+            let (mut answer, end, has_id) = match submitted {
                 Ok(submitted) => submitted,
                 Err(Other::Unusual) => return Ok(Some(unread)),
                 Err(Other::Incomplete) => tokio::select! {
@@ -100,7 +100,7 @@ impl<'a> FastPath<'a> {
                 Some(Ok(())) = replaced.next() => Answer::Unknown(afresh::problem()),
                 () = self.hung_up(timer.as_mut()) => Answer::Unknown(hangup::problem()),
             };
-            self.write(answer, &mut out).await?;
+            self.write(answer, has_id, &mut out).await?;
             // Otherwise each call would wake one thread, for it to wake another.
             let thread = thread::current().id();
             if self.thread.replace(thread) != Some(thread) {
@@ -109,9 +109,10 @@ impl<'a> FastPath<'a> {
         }
     }
 
-    async fn write(&mut self, answer: Answer, out: &mut Vec<u8>) -> io::Result<()> {
-        let spell =
-            |answer, out: &mut _| response::spell(uncached(spelling::answer(answer, "")), out);
+    async fn write(&mut self, answer: Answer, has_id: bool, out: &mut Vec<u8>) -> io::Result<()> {
+        let spell = |answer, out: &mut _| {
+            response::spell(uncached(invite_retry(spelling::answer(answer, ""), has_id)), out);
+        };
         spell(answer, out);
         match answers::borrow(&self.shell.backlog, self.connection, out.len()) {
             Ok(None) => self.stream.write_all(out).await?,
