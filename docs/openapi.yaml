@@ -423,6 +423,10 @@ paths:
       summary: Deploy the code of an earlier deployment again, under a new number
       parameters:
         - { name: number, in: path, required: true, schema: { type: integer } }
+        - name: allow_removing
+          in: query
+          description: Whether it may lack workflows that are served now.
+          schema: { type: boolean, default: false }
         - { name: author, in: query, schema: { type: string } }
         - { name: message, in: query, schema: { type: string } }
         - $ref: "#/components/parameters/Replaces"

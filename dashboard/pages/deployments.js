@@ -46,10 +46,20 @@ function deploymentTable(page, deployments) {
 async function rollBack(page, id, current) {
   if (!confirm(`Make every worker serve the code of deployment ${id}?`)) return;
   page.replaceChildren(notice("plain", `Rolling back to deployment ${id}…`));
-  const { status, body } = await call("POST", `v1/deployments/${id}/rollback?author=dashboard`, {
-    headers: { "leaseflow-replaces": current },
-    expected: "deployment",
-  });
+  const send = (flags = "") =>
+    call("POST", `v1/deployments/${id}/rollback?author=dashboard${flags}`, {
+      headers: { "leaseflow-replaces": current },
+      expected: "deployment",
+    });
+  let { status, body } = await send();
+  const removed = body.status === "refused" && /^this would remove (.*), which/s.exec(body.message);
+  if (removed) {
+    const lack = `Deployment ${id} lacks ${removed[1]}, which clients and timers may still call.`;
+    if (!confirm(`${lack} Roll back even so?`)) {
+      return list(page, notice("warn", `${lack} Nothing was rolled back.`));
+    }
+    ({ status, body } = await send("&allow_removing=true"));
+  }
   const done = `Every worker serves the code of deployment ${id}, as deployment ${body.deployment}.`;
   await list(
     page,

@@ -189,6 +189,27 @@ pageTest("a rollback replaces no deploy that the page has not shown", "", async 
   await page.getByText("refused: another deployment was made meanwhile").waitFor();
 });
 
+pageTest("a rollback names the workflows that it would remove, and asks", "", async (page) => {
+  const more = join(cluster.dir, "more.ts");
+  const source = `import { workflow } from "leaseflow"; export * from ${JSON.stringify(WORKFLOWS)};
+    export const giveBack = workflow({ run: () => 1 });`;
+  await writeFile(more, source);
+  await cluster.operate("deploy", more);
+  await go(page, "Deployments");
+  let isAgreed = false;
+  page.on("dialog", (question) =>
+    isAgreed || !question.message().includes("lacks giveBack") ? question.accept() : question.dismiss(),
+  );
+  const rollBack = () => page.getByRole("button", { name: "Roll back" }).first().click();
+  await rollBack();
+  await page.getByText("Nothing was rolled back").waitFor();
+  assert.ok((await get("status")).workflows.includes("giveBack"));
+  isAgreed = true;
+  await rollBack();
+  await page.getByText("Every worker serves the code").waitFor();
+  assert.ok(!(await get("status")).workflows.includes("giveBack"));
+});
+
 pageTest("a deploy is no alarm, unless a worker stays behind", "keys", async (page) => {
   let nowMs = 0;
   await changeOverviews(page, (overview) => {

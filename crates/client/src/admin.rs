@@ -59,8 +59,7 @@ impl Client {
         options: &DeployOptions,
     ) -> Result<Deployed, Error> {
         let path = format!("/v1/deployments?{}", query_of(options));
-        let condition = Some((REPLACES_HEADER, current.0));
-        self.json(self.request_if(condition, Method::POST, &path, bundle).await?).await
+        self.replace_only(current, &path, bundle.into()).await
     }
 
     /// The latest deployments.
@@ -69,9 +68,31 @@ impl Client {
     }
 
     /// Deploys the code of an earlier deployment again, under a new number.
+    /// As a deploy is, it is refused if it lacks a workflow that is served now.
     pub async fn roll_back(&self, number: u64, options: &DeployOptions) -> Result<Deployed, Error> {
         let path = format!("/v1/deployments/{number}/rollback?{}", query_of(options));
         self.replace_deployment(&path, Bytes::new()).await
+    }
+
+    /// The same, but it is refused unless `current` still is.
+    pub async fn roll_back_over(
+        &self,
+        current: DeploymentId,
+        number: u64,
+        options: &DeployOptions,
+    ) -> Result<Deployed, Error> {
+        let path = format!("/v1/deployments/{number}/rollback?{}", query_of(options));
+        self.replace_only(current, &path, Bytes::new()).await
+    }
+
+    async fn replace_only(
+        &self,
+        current: DeploymentId,
+        path: &str,
+        body: Bytes,
+    ) -> Result<Deployed, Error> {
+        let condition = Some((REPLACES_HEADER, current.0));
+        self.json(self.request_if(condition, Method::POST, path, body).await?).await
     }
 
     async fn replace_deployment(&self, path: &str, body: Bytes) -> Result<Deployed, Error> {

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use leaseflow_client::{DeployOptions, Deployed};
+use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_runtime::compile;
 
 use crate::output;
@@ -16,13 +17,23 @@ use crate::terminal::{printable, time};
 pub(crate) struct Args {
     /// A TypeScript or JavaScript module that exports workflows.
     file: PathBuf,
-    /// Go ahead even if it lacks workflows that are served now.
-    #[arg(long)]
-    allow_removing: bool,
+    #[command(flatten)]
+    guards: Guards,
     #[command(flatten)]
     note: Note,
     #[command(flatten)]
     remote: Remote,
+}
+
+/// What a deploy or a rollback may undo.
+#[derive(Debug, clap::Args)]
+struct Guards {
+    /// Go ahead even if it lacks workflows that are served now.
+    #[arg(long)]
+    allow_removing: bool,
+    /// Go ahead only if this deployment is the current one, or with 0, if there is none.
+    #[arg(long, value_name = "NUMBER")]
+    replaces: Option<u64>,
 }
 
 /// What `leaseflow deployments` will say of it.
@@ -45,10 +56,15 @@ impl Note {
 }
 
 pub(crate) async fn run(args: Args) -> Result<()> {
-    let (mut bundle, options) = (compile(&args.file)?, args.note.options(args.allow_removing));
+    let mut bundle = compile(&args.file)?;
     // The worker that takes it may be of a release that would not.
     bundle.guard();
-    announce(&args.remote.connect().await?.deploy(bundle.encode().to_vec(), &options).await?)
+    let (code, options) = (bundle.encode().to_vec(), args.note.options(args.guards.allow_removing));
+    let client = args.remote.connect().await?;
+    announce(&match args.guards.replaces.map(DeploymentId) {
+        Some(current) => client.deploy_over(current, code, &options).await?,
+        None => client.deploy(code, &options).await?,
+    })
 }
 
 pub(crate) fn announce(deployed: &Deployed) -> Result<()> {
@@ -60,6 +76,8 @@ pub(crate) fn announce(deployed: &Deployed) -> Result<()> {
 pub(crate) struct RollbackArgs {
     /// The deployment to go back to, as `leaseflow deployments` lists it.
     number: u64,
+    #[command(flatten)]
+    guards: Guards,
     #[command(flatten)]
     note: Note,
     #[command(flatten)]
@@ -89,5 +107,10 @@ pub(crate) async fn list(remote: Remote) -> Result<()> {
 }
 
 pub(crate) async fn roll_back(args: RollbackArgs) -> Result<()> {
-    announce(&args.remote.connect().await?.roll_back(args.number, &args.note.options(true)).await?)
+    let options = args.note.options(args.guards.allow_removing);
+    let client = args.remote.connect().await?;
+    announce(&match args.guards.replaces.map(DeploymentId) {
+        Some(current) => client.roll_back_over(current, args.number, &options).await?,
+        None => client.roll_back(args.number, &options).await?,
+    })
 }

@@ -143,7 +143,8 @@ async fn a_rollback_serves_old_code_under_a_new_number() {
     let command = |arguments: &[&str]| test.worker(0).command(arguments);
     let other = "import { workflow } from 'leaseflow'; export const a = workflow({ run() {} });";
     command(&["deploy", &test.place.write("other.ts", other), "--allow-removing"]).succeeds();
-    assert!(command(&["rollback", "1"]).succeeds().starts_with("deployment 3 serves"));
+    let rolled_back = command(&["rollback", "1", "--allow-removing"]).succeeds();
+    assert!(rolled_back.starts_with("deployment 3 serves"));
     assert_eq!(test.worker(1).run("increment", json!({"keys": ["a"]})).await.result(), &json!([1]));
     command(&["rollback", "4"]).fails_saying("no code for deployment 4");
 

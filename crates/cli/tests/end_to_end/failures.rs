@@ -272,7 +272,9 @@ async fn a_deploy_removes_no_workflow_unasked_and_says_who_made_it_and_why() {
     worker.command(&[&["deploy", &file][..], &flags].concat()).succeeds();
     let more = format!("{MODULE}\nexport const more = workflow({{ run() {{}} }});");
     worker.command(&["deploy", &test.place.write("more.js", &more)]).succeeds();
-    worker.command(&["rollback", "2", "--author", "cy", "-m", "sorry"]).succeeds();
+    worker
+        .command(&["rollback", "2", "--allow-removing", "--author", "cy", "-m", "sorry"])
+        .succeeds();
     let listed = worker.command(&["deployments"]).succeeds();
     let notes = ["ann & bob: only pay", "cy: rollback to 2: sorry"];
     assert!(notes.iter().all(|note| listed.contains(note)), "{listed}");

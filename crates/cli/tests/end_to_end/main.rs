@@ -9,6 +9,7 @@ mod bad_input;
 mod bench;
 mod commands;
 mod definitions;
+mod deploys;
 mod dev;
 mod expiry;
 mod failures;

@@ -62,7 +62,6 @@ pub(super) async fn deploy(call: Call, body: Body) -> Reply<Deployed> {
 }
 
 /// Deploys old code under a new number, so that the numbers that workers follow only rise.
-/// It may remove workflows, since undoing a deploy that added one must not be held up.
 pub(super) async fn roll_back(call: Call, body: Body) -> Reply<Deployed> {
     call.nothing(body).await?;
     let (number, options) = (call.subject("/rollback")?.parse(), call.query::<DeployOptions>()?);
@@ -72,7 +71,7 @@ pub(super) async fn roll_back(call: Call, body: Body) -> Reply<Deployed> {
     let permit = call.acquire(&call.shell.limits.trial_loads).await?;
     let code =
         call.ask(deployments::code_of(call.shell.store.as_ref(), DeploymentId(number))).await?;
-    let options = DeployOptions { allow_removing: true, was_accepted: true, message, ..options };
+    let options = DeployOptions { was_accepted: true, message, ..options };
     switch_to(&call, code, options, permit).await
 }
 
@@ -111,8 +110,9 @@ async fn switch_to(
             break;
         }
     }
-    Err(malformed("another deployment was made meanwhile, so this one was not; run it again")
-        .into())
+    let message = "another deployment was made meanwhile, so this one was not; see \
+                   `leaseflow deployments` for what it would have undone";
+    Err(malformed(message).into())
 }
 
 pub(super) async fn deployments(call: Call) -> Reply<Deployments> {
