@@ -1,4 +1,9 @@
 // Calls to the worker that served the page, which is the only host that it talks to.
+//
+// A page that has shown anything to one token is never shown to another. When its token is
+// forgotten or refused, it is loaded afresh.
+
+import { withholdRunsOf } from "./runs.js";
 
 const TIMEOUT_MS = 10_000;
 /** The worker gets the time to say what held it up. */
@@ -7,11 +12,15 @@ const FOREIGN_CHARACTERS_MAX = 200;
 /** A path up to this long is in `Accept` too, for a proxy that drops unknown headers. */
 const REPEATED_PATH_BYTES_MAX = 4096;
 const TOKEN_ITEM = "leaseflow-token";
+/** Why the last token was refused, until the dialog has said so. */
+const COMPLAINT_ITEM = "leaseflow-complaint";
 
 const find = (selector) => document.querySelector(selector);
 
 /** Set while the dialog is open, so that calls which are refused together ask once. */
 let asking;
+/** Whether the token was typed into this page, and no worker has taken it yet. */
+let isUntried = false;
 
 /** @typedef {{ status: number, text: string, body: any, headers: Headers }} Answer */
 
@@ -27,17 +36,21 @@ export async function call(method, path, { body, headers, expected } = {}) {
   const accept = path.length < REPEATED_PATH_BYTES_MAX ? `*/*; target="/${path}"` : "*/*";
   const told = { accept, "leaseflow-timeout-ms": TIMEOUT_MS, "leaseflow-target": `/${path}` };
   for (;;) {
-    const token = sessionStorage.getItem(TOKEN_ITEM);
+    const token = currentToken();
     const credentials = token ? { authorization: `Bearer ${token}` } : {};
     const answer = await attempt(path, expected, {
       method,
       body,
       headers: { ...told, ...credentials, ...headers },
     });
-    if (answer.status !== 401) return answer;
-    if (token === sessionStorage.getItem(TOKEN_ITEM)) {
-      await (asking ??= askForToken(token ? answer.body.message : ""));
+    if (answer.status !== 401) {
+      isUntried &&= answer.status === 0 || token !== currentToken();
+      return answer;
     }
+    if (token !== currentToken()) continue;
+    if (token) sessionStorage.setItem(COMPLAINT_ITEM, answer.body.message);
+    if (token && !isUntried) await forgetToken();
+    await (asking ??= askForToken());
   }
 }
 
@@ -83,7 +96,8 @@ function unknown(message) {
 /** @param {Answer} answer */
 export const isDecided = ({ body }) => body.status === "committed" || body.status === "aborted";
 
-async function askForToken(complaint) {
+async function askForToken() {
+  const complaint = sessionStorage.getItem(COMPLAINT_ITEM);
   const [dialog, input] = [find("dialog"), find("#token")];
   find("#token-reason").textContent = complaint
     ? `That token was refused: ${complaint}.`
@@ -92,13 +106,25 @@ async function askForToken(complaint) {
   await new Promise((resolve) => dialog.addEventListener("close", resolve, { once: true }));
   // Escape closes the dialog without checking what was typed.
   if (input.validity.valid) sessionStorage.setItem(TOKEN_ITEM, input.value.trim());
-  input.value = "";
+  sessionStorage.removeItem(COMPLAINT_ITEM);
+  [input.value, isUntried] = ["", true];
   find("#forget-token").hidden = !hasToken();
   asking = undefined;
 }
 
-export const hasToken = () => sessionStorage.getItem(TOKEN_ITEM) !== null;
-export const forgetToken = () => sessionStorage.removeItem(TOKEN_ITEM);
+export const currentToken = () => sessionStorage.getItem(TOKEN_ITEM);
+export const hasToken = () => currentToken() !== null;
+
+/** Drops all that the token was shown or has typed, by loading the page afresh. It never ends. */
+export function forgetToken() {
+  withholdRunsOf(currentToken());
+  sessionStorage.removeItem(TOKEN_ITEM);
+  // The address may name a key or an id.
+  history.replaceState(null, "", location.hash.split("?")[0] || "#/");
+  document.body.hidden = true;
+  location.reload();
+  return (asking = new Promise(() => {}));
+}
 
 /** The path and query of a call about `name`. Browsers and proxies rewrite only paths. */
 export const target = (collection, name) =>

@@ -81,10 +81,9 @@ find("#theme").addEventListener("click", () => {
 });
 
 find("#forget-token").hidden = !hasToken();
-find("#forget-token").addEventListener("click", () => {
-  forgetToken();
-  location.reload();
-});
+find("#forget-token").addEventListener("click", forgetToken);
+// A page that Back brings out of the browser's cache may be an earlier token's.
+addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 
 addEventListener("hashchange", navigate);
 navigate();

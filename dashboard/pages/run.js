@@ -1,15 +1,15 @@
 // Running a workflow by hand. Every run has an id, and the same request keeps its id until the
 // user asks for a new one. So no double click, reload or retry can run it twice.
 
-import { call, isDecided, target } from "../api.js";
+import { call, currentToken, isDecided, target } from "../api.js";
 import { element } from "../dom.js";
 import { milliseconds } from "../format.js";
 import { badge, card, empty, field, form, hint, link, notice, outcome, padded } from "../parts.js";
+import { decidedRun, forget, remember, renew, requestOf, settle, unsettledRuns } from "../runs.js";
 import { code } from "../text.js";
-import { forget, remember, unsettledRuns } from "../unsettled.js";
 import { ID_PATTERN } from "./outcomes.js";
 
-/** @typedef {import("../unsettled.js").Run} Run */
+/** @typedef {import("../runs.js").Run} Run */
 
 export const title = "Run";
 export const purpose = "Runs a workflow for real, on this cluster's keys.";
@@ -23,7 +23,7 @@ export function open(parameters) {
     field("Workflow", page.workflow),
     field("Arguments, as JSON", page.args),
     field("Id", page.id),
-    page.windowHint,
+    field("First sent, in Unix milliseconds", page.firstSent),
   ];
   const request = form("stack", "Run", () => page.run(), fields);
   const answers = element("div.stack", page.unsettled, card("Answer", false, page.result));
@@ -42,28 +42,28 @@ class RunPage {
     spellcheck: false,
     placeholder: "A new one for each new request",
   });
-  windowHint = element(
-    "p.hint",
-    { hidden: "" },
-    "An id that you type counts as first sent now. One that the id window has forgotten runs again.",
-  );
+  firstSent = element("input", {
+    pattern: "[0-9]{1,15}",
+    placeholder: "With an id window, an id that you type needs this",
+  });
   problems = element("div.stack");
   unsettled = element("div.stack");
   result = element("div", empty("Nothing has been run."));
   /** The workflows that store no id, and so have no outcome to link to. @type {string[]} */
   queries = [];
-  /** @type {Run | undefined} */
+  /** A refusal leaves its id in the form, and this has that id's time. @type {Run | undefined} */
   last;
 
   /** @param {string | null} chosen the workflow that the address names */
   async prepare(chosen) {
-    const earlier = unsettledRuns().find((run) => run.workflow === (chosen ?? run.workflow));
+    // Only this answer says that the token is good, and so whose runs may be shown.
+    const { status, body } = await call("GET", "v1/status", { expected: "queries" });
+    const isChosen = ({ workflow }) => workflow !== undefined && workflow === (chosen ?? workflow);
+    const earlier = unsettledRuns(currentToken()).find(isChosen);
     this.listUnsettled();
     if (earlier) this.fillIn(earlier);
-    const { status, body } = await call("GET", "v1/status", { expected: "queries" });
     if (status !== 200) return this.problems.append(notice("bad", body.message));
     this.queries = body.queries;
-    this.windowHint.hidden = !body.view.id_window.horizon_ms;
     const label = (name) => (body.queries.includes(name) ? `${name} (query)` : name);
     this.workflow.append(...body.workflows.map((name) => new Option(label(name), name)));
     const wanted = this.last?.workflow ?? chosen;
@@ -90,38 +90,45 @@ class RunPage {
         if (confirm("Forget its id? If it committed, another run repeats it.")) forget(run);
         this.listUnsettled();
       };
-      const sent = ` at ${new Date(run.firstSentMs).toLocaleString()} may have committed, as `;
+      const sent = ` at ${new Date(run.sentMs).toLocaleString()} may have committed`;
+      const own = () => [
+        element("span", "The run of ", code(run.workflow), `${sent}, as `, outcomeLink(run)),
+        element("button", { onclick: () => this.fillIn(run) }, "Fill in"),
+      ];
+      const others = `A run with an earlier token${sent}. The same request keeps its id.`;
       return element(
         "p.notice.warn.wrap",
-        element("span", "The run of ", code(run.workflow), sent, outcomeLink(run)),
-        element("button", { onclick: () => this.fillIn(run) }, "Fill in"),
+        run.workflow === undefined ? element("span", others) : own(),
         element("button", { onclick: drop }, "Forget"),
       );
     };
-    this.unsettled.replaceChildren(...unsettledRuns().map(describe));
+    this.unsettled.replaceChildren(...unsettledRuns(currentToken()).map(describe));
   }
 
   /** What the form asks for. With no id, it takes that of the same request. @returns {Run} */
   read() {
     const [workflow, args, id] = [this.workflow.value, this.args.value, this.id.value];
-    const isAsked = (run) => isSameRequest(run, { workflow, args });
-    const runs = [this.last ?? [], unsettledRuns()].flat();
-    const known = runs.find((run) => (id ? run.id === id : isAsked(run)));
-    if (known && isAsked(known)) return known;
-    const fresh = { id: id || newId(), firstSentMs: Date.now(), isTyped: id !== "" };
-    return { ...(known ?? fresh), workflow, args };
+    const request = requestOf({ workflow, args });
+    const runs = [unsettledRuns(currentToken()), decidedRun(request) ?? []].flat();
+    const known = id
+      ? runs.concat(this.last ?? []).find((run) => run.id === id)
+      : runs.find((run) => run.request === request);
+    const run = known ?? (id ? { id, isTyped: true } : newRun());
+    // A typed id may be old, and with a new time an id window would take it for a new request.
+    const firstSentMs = run.firstSentMs ?? (Number(this.firstSent.value) || undefined);
+    return { ...run, firstSentMs, request, workflow, args };
   }
 
   async run() {
     const run = this.read();
-    const earlier = unsettledRuns().find(({ id }) => id === run.id);
-    if (earlier && !isSameRequest(earlier, run)) {
+    const earlier = unsettledRuns(currentToken()).find(({ id }) => id === run.id);
+    if (earlier && earlier.request !== run.request) {
       this.listUnsettled();
       const why = "that is the id of another request, which may have committed";
       return this.holdBack(`${why}. Clear the Id field to run this one.`);
     }
     try {
-      remember(run);
+      remember(run, currentToken());
     } catch (error) {
       return this.holdBack(`the browser cannot keep its id: ${error.message}`);
     }
@@ -131,9 +138,9 @@ class RunPage {
     const answer = await send(run);
     // Whoever has left the page has not seen this answer.
     if (!this.result.isConnected) return;
+    if (isDecided(answer)) settle(run);
     // A refusal says nothing of an earlier try under the same id, which may have committed.
-    if (isDecided(answer) || (!earlier && answer.body.status === "refused")) forget(run);
-    if (answer.body.code === "id_reused") this.last = undefined;
+    if (!earlier && answer.body.status === "refused") forget(run);
     if (isDecided(answer) && !run.isTyped && this.id.value === run.id) this.id.value = "";
     this.listUnsettled();
     this.show(run, answer, `${milliseconds(performance.now() - started)} ms`);
@@ -146,30 +153,26 @@ class RunPage {
 
   /** @param {Run} run @param {import("../api.js").Answer} answer @param {string} took */
   show(run, answer, took) {
-    const renew = () => {
-      [this.last, this.id.value] = [undefined, ""];
+    const useNewId = () => {
+      renew(run);
+      [this.id.value, this.firstSent.value] = ["", ""];
       again.replaceChildren(hint("The next run is a new one."));
     };
     const again = element(
       "p.wrap",
-      hint("Running the same request again only replays it. To repeat it:"),
-      element("button", { onclick: renew }, "Use a new id"),
+      hint("The same request keeps this id, so it does not run again. To repeat it:"),
+      element("button", { onclick: useNewId }, "Use a new id"),
     );
+    const isReplayed = answer.headers.has("idempotent-replayed");
+    const isUsedUp = isDecided(answer) || answer.body.code === "id_expired";
     this.result.replaceChildren(
-      outcome(answer, answer.headers.has("idempotent-replayed") && badge("blue", "replayed")),
-      isDecided(answer) && this.queries.includes(run.workflow)
+      outcome(answer, isReplayed && badge("blue", "replayed")),
+      isDecided(answer) && !isReplayed && this.queries.includes(run.workflow)
         ? padded(hint(`${took}. A query stores nothing.`))
-        : padded(hint(`${took}, under the id `, outcomeLink(run)), isDecided(answer) && again),
+        : padded(hint(`${took}, under the id `, outcomeLink(run)), isUsedUp && again),
     );
   }
 }
-
-/** @param {string} json */
-const compact = (json) => json.match(/"(?:[^"\\]|\\.)*"|[\w.+-]+|\S/g)?.join(" ");
-
-/** @param {Run} one @param {Pick<Run, "workflow" | "args">} other */
-const isSameRequest = (one, other) =>
-  one.workflow === other.workflow && compact(one.args) === compact(other.args);
 
 /** @param {Run} run */
 const outcomeLink = ({ id }) => link("outcomes", { id }, code(id));
@@ -179,13 +182,14 @@ function send({ workflow, args, id, firstSentMs }) {
   const headers = {
     "content-type": "application/json",
     "idempotency-key": id,
-    "leaseflow-first-sent": firstSentMs,
+    ...(firstSentMs && { "leaseflow-first-sent": firstSentMs }),
   };
   return call("POST", target("workflows", workflow), { body: args, headers });
 }
 
 /** `crypto.randomUUID` is missing from pages that are served over plain HTTP. */
-function newId() {
+function newRun() {
   const hex = (byte) => byte.toString(16).padStart(2, "0");
-  return Array.from(crypto.getRandomValues(new Uint8Array(16)), hex).join("");
+  const id = Array.from(crypto.getRandomValues(new Uint8Array(16)), hex).join("");
+  return { id, firstSentMs: Date.now(), isTyped: false };
 }

@@ -84,6 +84,39 @@ for (const [key, comeBack] of Object.entries(RETURNS)) {
   });
 }
 
+const DETOURS = {
+  ...RETURNS,
+  query: async (page) => {
+    await page.getByLabel("Workflow").selectOption("look");
+    await page.getByLabel("Arguments").fill("[]");
+    await press(page, "Run");
+    await see(page, "Answer", "A query stores nothing");
+    await page.getByLabel("Workflow").selectOption("increment");
+    return page;
+  },
+  payment: async (page) => {
+    await fillIn(page, "in between");
+    await press(page, "Run");
+    await see(page, "Answer", "committed");
+    return page;
+  },
+};
+for (const [name, comeBack] of Object.entries(DETOURS)) {
+  pageTest(`a run whose outcome was seen keeps its id: ${name}`, PAY, async (first) => {
+    const key = `seen:${name}`;
+    await fillIn(first, key);
+    await press(first, "Run");
+    await see(first, "Answer", "committed");
+
+    const page = await comeBack(first);
+    await fillIn(page, key);
+    await press(page, "Run");
+    await see(page, "Answer", "committed");
+    assert.equal(await balance(key), 1);
+    await see(page, "Answer", "replayed");
+  });
+}
+
 pageTest("another request does not take the id of an unknown outcome", PAY, async (page) => {
   const pay = async (args, id, answer) => {
     await page.getByLabel("Arguments").fill(args);
@@ -198,7 +231,9 @@ pageTest("a rollback names the workflows that it would remove, and asks", "", as
   await go(page, "Deployments");
   let isAgreed = false;
   page.on("dialog", (question) =>
-    isAgreed || !question.message().includes("lacks giveBack") ? question.accept() : question.dismiss(),
+    isAgreed || !question.message().includes("lacks giveBack")
+      ? question.accept()
+      : question.dismiss(),
   );
   const rollBack = () => page.getByRole("button", { name: "Roll back" }).first().click();
   await rollBack();
@@ -263,21 +298,25 @@ pageTest("entries are shown as stored, and invisible characters marked", "keys",
   await see(page, "Value", "12345678901234567891");
 });
 
-pageTest("with an id window, a typed id runs, and keeps its first time", PAY, async (page) => {
+pageTest("with an id window, a typed id needs its time, and keeps it", PAY, async (page) => {
   await cluster.operate("id-window", "24h", "--yes");
   const times = [];
   page.on("request", (sent) => times.push(sent.headers()["leaseflow-first-sent"]));
   await fillIn(page, "typed");
   await page.getByLabel("Id").fill("order-17");
+  await press(page, "Run");
+  await see(page, "Answer", /bad_request.*id window/s);
+  const firstSent = String(Date.now() - 1000);
+  await page.getByLabel("First sent").fill(firstSent);
   await page.route(RUNS, loseAnswer, { times: 1 });
   await press(page, "Run");
   await see(page, "Answer", "It may have committed");
   assert.equal(await balance("typed"), 1);
   await page.reload();
-  await page.getByText("counts as first sent now").waitFor();
+  await seeWorkflows(page);
   await press(page, "Run");
   await see(page, "Answer", /replayed.*order-17/s);
-  assert.equal(new Set(times.filter(Boolean)).size, 1);
+  assert.deepEqual(times.filter(Boolean), [firstSent, firstSent]);
 });
 
 pageTest("a worker that has died is still missed after a reload", "nodes", async (page) => {

@@ -7,7 +7,7 @@ import { join } from "node:path";
 import test, { after } from "node:test";
 import { connect } from "node:tls";
 import { PATIENCE_MS, startCluster } from "../../sdk/typescript/test/cluster.js";
-import { browser, press, seeRow } from "./page.js";
+import { browser, go, press, see, seeRow } from "./page.js";
 
 const secured = await startCluster({ isSecured: true });
 after(secured.stop);
@@ -41,3 +41,85 @@ test("every worker's dashboard keeps its token in one tab", async (t) => {
   }
   assert.ok(!JSON.stringify(await profile.storageState()).includes(token));
 });
+
+const SECRET = "hush-4711";
+let tokensMade = 0;
+
+/** Gives its name, and the token. */
+async function createToken(scopes) {
+  const name = `token-${++tokensMade}`;
+  return [name, (await secured.operate("tokens", "create", name, "--scopes", scopes)).trim()];
+}
+
+async function enter(page, token) {
+  await page.getByLabel("Token", { exact: true }).fill(token);
+  await press(page, "Continue");
+}
+
+async function openAs(t, token, path, profile) {
+  profile ??= await browser.newContext({ ignoreHTTPSErrors: true });
+  t.after(() => profile.close());
+  profile.setDefaultTimeout(PATIENCE_MS);
+  const page = await profile.newPage();
+  await page.goto(`${secured.urls[0]}/#/${path}`);
+  await enter(page, token);
+  return page;
+}
+
+/** All that is on the page, in its fields and in its address. */
+const shown = async (page) =>
+  (await page.content()) +
+  (await page.locator("input, textarea").evaluateAll((all) => all.map((it) => it.value))) +
+  page.url();
+
+const PARTINGS = {
+  revoked: (_, name) => secured.operate("tokens", "revoke", name),
+  forgotten: (page) => press(page, "Forget token"),
+};
+for (const [how, part] of Object.entries(PARTINGS)) {
+  test(`nothing that a token has read is shown once it is ${how}`, async (t) => {
+    const [[name, reader], [, monitor]] = [await createToken("read"), await createToken("monitor")];
+    await secured.operate("run", "put", JSON.stringify({ key: SECRET, value: `of ${SECRET}` }));
+    const page = await openAs(t, reader, `keys?key=${SECRET}`);
+    await see(page, "Value", `of ${SECRET}`);
+    await part(page, name);
+    await page.getByRole("dialog").waitFor();
+    assert.ok(!(await shown(page)).includes(SECRET));
+    await enter(page, monitor);
+    await see(page, "Names", "scope");
+    assert.ok(!(await shown(page)).includes(SECRET));
+  });
+}
+
+for (const [how, part] of Object.entries({ ...PARTINGS, "left in a closed tab": undefined })) {
+  test(`a run keeps its id, and hides its arguments, once its token is ${how}`, async (t) => {
+    const scopes = "monitor,run:increment";
+    const [[name, first], [, second]] = [await createToken(scopes), await createToken(scopes)];
+    const key = `${SECRET}:${name}`;
+    let page = await openAs(t, first, "run?workflow=increment");
+    const pay = async (answer) => {
+      await page.getByLabel("Workflow").selectOption("increment");
+      await page.getByLabel("Arguments").fill(JSON.stringify({ keys: [key] }));
+      await press(page, "Run");
+      await see(page, "Answer", answer);
+    };
+    const loseAnswer = async (route) => (await route.fetch(), route.abort());
+    await page.route("**/v1/workflows/*", loseAnswer, { times: 1 });
+    await pay("It may have committed");
+    const id = await page.getByLabel("Id").inputValue();
+
+    if (part) {
+      await part(page, name);
+      await enter(page, second);
+      assert.ok(!JSON.stringify(await page.context().storageState()).includes(SECRET));
+    } else {
+      await page.close();
+      page = await openAs(t, second, "", page.context());
+      await go(page, "Run");
+    }
+    await page.getByText("A run with an earlier token").waitFor();
+    assert.doesNotMatch(await shown(page), new RegExp(`${SECRET}|${id}`));
+    await pay("replayed");
+    assert.equal((await secured.operate("get", key)).trim(), "1");
+  });
+}
