@@ -192,7 +192,8 @@ def bad_input():
     for method, path, body, headers in junk_requests():
         answer = cluster.call(method, path, body, headers)
         is_explained = answer.status in range(400, 500) and answer.field("code")
-        is_answered = is_explained or answer.status in (200, 409, 429, 503, 504)
+        is_unknown = answer.status == 500 and answer.field("status") == "unknown"
+        is_answered = is_explained or is_unknown or answer.status in (200, 409, 429, 503, 504)
         expect(f"{method} {path:.40} {body[:30]} {headers!s:.90} is answered", is_answered, answer)
 
     for frame in mangled_frames(4000):

@@ -101,7 +101,10 @@ def no_majority():
         answers = together(ask, CALLS_THAT_NEED_THE_STORE)
         for (_, path, _), (answer, took_s) in zip(CALLS_THAT_NEED_THE_STORE, answers):
             expect(f"{path} keeps to its timeout", took_s < 3, took_s)
-            is_turned_away = answer.status in (503, 504) or path.endswith("ack")
+            is_unknown = answer.field("status") == "unknown"
+            is_unsafe = path.endswith(("workflows/add", "rollback"))
+            statuses = (500,) if is_unknown and is_unsafe else (503, 504)
+            is_turned_away = answer.status in statuses or path.endswith("ack")
             expect(f"{path} gives no answer from a minority", is_turned_away, answer)
         named = cluster.run("add", N, id, headers={"Leaseflow-Timeout-Ms": "500"})
         expect("a request with an id is unknown", named.field("status") == "unknown", named)
