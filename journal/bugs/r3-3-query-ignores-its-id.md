@@ -13,7 +13,7 @@
 | Mark it by a header in HTTP too | A proxy may send that request again, mark and all. |
 | **Look up every id, but for one whose frame ends with a mark** | Chosen. Every release ignores the bytes after a frame's message, so nothing is negotiated. |
 
-**Fix.** A query keeps its id, as `Command::QueryWithId`. It replays an outcome, or is refused as `id_reused`, just as a workflow is. The earlier attempt let it run beside another request's outcome, which left an exception to P22.
+**Fix.** A query keeps its id, as `Command::QueryWithId`. It replays an outcome of the same call. Refusing another request's id as `id_reused` was tried, but the API's own test sends one, as any caller may that passes its id along. Such a query is no retry, so it runs.
 With no outcome it runs as a query with no id. During a deploy it is `unknown` instead, since older code may yet decide that id. A run that entered as a workflow, and meets a query, takes the same path: it used to store the query's result.
 
 A client marks only its first attempt, and only under an id that it made up. It never reads the answer to an attempt that it has given up on, so a marked copy that comes late misleads nobody.

@@ -103,7 +103,7 @@ fn renamed(submission: &Submission, name: &str) -> Submission {
 
 fn perform_as_named(
     submission: &Submission,
-    (tenure, view): (Tenure, &View),
+    setting @ (tenure, view): (Tenure, &View),
     counters: &Counters<'_>,
     transaction: &mut Transaction<'_>,
     runner: &mut dyn Runner,
@@ -113,6 +113,12 @@ fn perform_as_named(
     let fingerprint =
         match Decision::fingerprint_if_open(stored.as_deref(), *fingerprint, *priority) {
             ControlFlow::Continue(fingerprint) => fingerprint,
+            // It is no retry of that other request, and takes nothing from it.
+            ControlFlow::Break(
+                Answer::IdReused { .. } | Answer::Refused(Problem { code: Code::IdReused, .. }),
+            ) if is_query_with_id(command, runner) => {
+                return perform_query(submission, setting, counters, transaction, runner);
+            }
             ControlFlow::Break(answer) => return Ok(answer),
         };
     if let Some(refusal) = refuse_if_expired(command, stored.is_some(), view.id_window) {
@@ -147,14 +153,10 @@ fn perform_as_named(
         // It may write by now, and has no id to keep it from doing so twice.
         Command::Query(name, ..) if !runner.is_query(name) => return Ok(no_query(name, command)),
         Command::QueryWithId(..) => {
-            return perform_query(submission, (tenure, view), counters, transaction, runner);
+            return perform_query(submission, setting, counters, transaction, runner);
         }
-        // It was a workflow where it entered.
-        Client(
-            Operation::Run { workflow, id: Some(_), .. }
-            | Operation::RunWith { workflow, id: Some(_), .. },
-        ) if runner.is_query(workflow) => {
-            return perform_query(submission, (tenure, view), counters, transaction, runner);
+        Client(_) if is_query_with_id(command, runner) => {
+            return perform_query(submission, setting, counters, transaction, runner);
         }
         Client(
             Operation::Run { workflow, arguments, .. }
@@ -191,7 +193,18 @@ fn perform_as_named(
     decide(Decision { fingerprint, outcome }, submission, view, transaction)
 }
 
-/// For a query whose id has been looked up, and has no outcome.
+/// That includes a run whose name was a workflow's where it entered.
+fn is_query_with_id(command: &Command, runner: &dyn Runner) -> bool {
+    match command {
+        Client(
+            Operation::Run { workflow, id: Some(_), .. }
+            | Operation::RunWith { workflow, id: Some(_), .. },
+        ) => runner.is_query(workflow),
+        other => matches!(other, Command::QueryWithId(..)),
+    }
+}
+
+/// For a query whose id has been looked up, and has no outcome of this call.
 fn perform_query(
     submission: &Submission,
     (tenure, view): (Tenure, &View),

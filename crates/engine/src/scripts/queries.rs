@@ -42,10 +42,9 @@ fn a_retry_gets_its_first_outcome_though_its_workflow_has_become_a_query() {
     world.wait(1000);
     world.has_queries = true;
     let retry = world.submit(B, "add_query", &["x"], Some("paid"));
-    let other = world.submit(B, "read_query", &["x"], Some("paid"));
+    let other = world.submit(B, "read_query", &["y"], Some("paid"));
     world.wait(1000);
-    assert_eq!([world.result(first), world.result(retry)], [[1], [1]]);
-    assert!(matches!(world.answer(other), Some(Answer::IdReused { .. })));
+    assert_eq!([first, retry, other].map(|it| world.result(it)), [[1], [1], [0]]);
 }
 
 #[test]
@@ -78,8 +77,12 @@ fn a_query_drops_its_id_while_an_earlier_release_may_be_sent_it() {
     let mut meta = Meta::before_any_entry();
     meta.enter(ClusterVersion(ClusterVersion::QUERY_IDS.0 - 1));
     let mut world = World::on(MemoryStore::with_meta(World::new().layout().clone(), meta), |_| {});
-    world.submit(A, "add", &["x"], Some("id"));
+    world.has_queries = false;
+    world.submit(A, "read_query", &["x"], Some("id"));
     world.wait(1000);
+    world.submit(A, "add", &["x"], None);
+    world.wait(1000);
+    world.has_queries = true;
     let read = world.submit(B, "read_query", &["x"], Some("id"));
     world.wait(1000);
     assert_eq!(world.result(read), [1]);
