@@ -429,3 +429,8 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [Runs acted on deadlines by a time that was out of date](r3-07-runs-act-on-an-old-time.md)
 - [One machine's clock was believed by itself](r3-13-one-machines-clock.md)
 - [A standstill of a worker's clocks shortened lives, and showed keys late](r3-13-standstill-shortens-lives.md)
+- [Our own clients gave an old id a new time, and paid twice](r3-2-old-id-gets-a-new-time.md)
+- [A retry was told `committed` by a query, though its payment had aborted](r3-3-query-ignores-its-id.md)
+- [A proxy that retried a 503 paid twice](r3-15-retrying-proxy-pays-twice.md)
+- [A rollback dropped newer workflows in silence](r3-15-rollback-drops-workflows.md)
+- [The dashboard paid twice, and showed one token's data to the next](r3-15-dashboard-pays-twice.md)
