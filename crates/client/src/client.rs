@@ -156,8 +156,7 @@ impl Client {
             None if operation.is_repeatable() && !operation.is_watch() => ATTEMPT_TIMEOUT_FIRST,
             None => self.timeout,
         };
-        let mut pause = PAUSE_FIRST;
-        let (mut may_have_run, mut overloads) = (false, 0);
+        let (mut pause, mut may_have_run, mut overloads) = (PAUSE_FIRST, false, 0);
         loop {
             let index = (self.preferred.load(Ordering::Relaxed) + overloads / OVERLOAD_TRIES)
                 % self.pool.connections().len();

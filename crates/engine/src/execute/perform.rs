@@ -6,7 +6,7 @@ use leaseflow_protocol::id::{encode_date, is_placeholder, pinned};
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Answer, Code, Operation, Outcome, Problem};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop};
-use leaseflow_protocol::{Id, IdWindow, Space, Tenure, Value};
+use leaseflow_protocol::{Fingerprint, Id, IdWindow, Space, Tenure, Value};
 use serde::Serialize;
 
 use super::api::Api;
@@ -103,7 +103,7 @@ fn renamed(submission: &Submission, name: &str) -> Submission {
 
 fn perform_as_named(
     submission: &Submission,
-    setting @ (tenure, view): (Tenure, &View),
+    setting @ (_, view): (Tenure, &View),
     counters: &Counters<'_>,
     transaction: &mut Transaction<'_>,
     runner: &mut dyn Runner,
@@ -124,6 +124,22 @@ fn perform_as_named(
     if let Some(refusal) = refuse_if_expired(command, stored.is_some(), view.id_window) {
         return Ok(refusal);
     }
+    if is_query_with_id(command, runner) {
+        return perform_query(submission, setting, counters, transaction, runner);
+    }
+    perform_undecided(submission, fingerprint, setting, counters, transaction, runner)
+}
+
+/// For a command with no id, or one that it may decide under `fingerprint`.
+fn perform_undecided(
+    submission: &Submission,
+    fingerprint: Option<Fingerprint>,
+    (tenure, view): (Tenure, &View),
+    counters: &Counters<'_>,
+    transaction: &mut Transaction<'_>,
+    runner: &mut dyn Runner,
+) -> Result<Answer, Stop> {
+    let command = &submission.command;
     let (mut has_room, (now_ms, lag)) = (true, submission.date());
     let expiry = Expiry { now_ms, lag, view };
     let outcome = match command {
@@ -152,12 +168,7 @@ fn perform_as_named(
         }
         // It may write by now, and has no id to keep it from doing so twice.
         Command::Query(name, ..) if !runner.is_query(name) => return Ok(no_query(name, command)),
-        Command::QueryWithId(..) => {
-            return perform_query(submission, setting, counters, transaction, runner);
-        }
-        Client(_) if is_query_with_id(command, runner) => {
-            return perform_query(submission, setting, counters, transaction, runner);
-        }
+        Command::QueryWithId(..) => unreachable!("it drops its id once that has been looked up"),
         Client(
             Operation::Run { workflow, arguments, .. }
             | Operation::RunWith { workflow, arguments, .. },
@@ -218,7 +229,7 @@ fn perform_query(
     }
     let mut query = submission.clone();
     query.drop_id();
-    perform_as_named(&query, (tenure, view), counters, transaction, runner)
+    perform_undecided(&query, None, (tenure, view), counters, transaction, runner)
 }
 
 /// Stores the decision under the id, if there is one.
