@@ -14,6 +14,7 @@
 | **Look up every id, but for one whose frame ends with a mark** | Chosen. Every release ignores the bytes after a frame's message, so nothing is negotiated. |
 
 **Fix.** A query keeps its id, as `Command::QueryWithId`. It replays an outcome of the same call. Refusing another request's id as `id_reused` was tried, but the API's own test sends one, as any caller may that passes its id along. Such a query is no retry, so it runs.
+At first it never ended: a job whose id is decided gathers no other key, so it asked for its keys again and again. A query now always gathers them, even for a replay.
 With no outcome it runs as a query with no id. During a deploy it is `unknown` instead, since older code may yet decide that id. A run that entered as a workflow, and meets a query, takes the same path: it used to store the query's result.
 
 A client marks only its first attempt, and only under an id that it made up. It never reads the answer to an attempt that it has given up on, so a marked copy that comes late misleads nobody.

@@ -129,6 +129,12 @@ impl Command {
         }
     }
 
+    /// Whether it needs no other key once its id has an outcome. A query still runs if that is
+    /// another request's.
+    pub(crate) fn stops_at_a_decided_id(&self) -> bool {
+        self.id().is_some() && !matches!(self, Self::QueryWithId(..))
+    }
+
     pub(crate) fn is_repeatable(&self) -> bool {
         match self {
             Self::Client(operation) => operation.is_repeatable(),

@@ -116,7 +116,7 @@ fn perform_as_named(
             // It is no retry of that other request, and takes nothing from it.
             ControlFlow::Break(
                 Answer::IdReused { .. } | Answer::Refused(Problem { code: Code::IdReused, .. }),
-            ) if is_query_with_id(command, runner) => {
+            ) if !command.stops_at_a_decided_id() => {
                 return perform_query(submission, setting, counters, transaction, runner);
             }
             ControlFlow::Break(answer) => return Ok(answer),

@@ -50,7 +50,7 @@ impl Leases {
         let (priority, round_began_ms) = (task.submission.priority, cx.now_ms);
         self.youngest = self.youngest.max(priority);
         let stage = Stage::Running;
-        let has_own_id = task.submission.command.id().is_some() && only.is_none();
+        let has_own_id = task.submission.command.stops_at_a_decided_id() && only.is_none();
         let mut request = LockRequest {
             priority,
             hottest,
